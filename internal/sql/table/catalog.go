@@ -98,6 +98,8 @@ func (r *Root) take(ctx *sql.Context, name string) (*contents, error) {
 	if err := r.checkWritable(ctx, stored, table); err != nil {
 		return nil, err
 	}
+	// Another table with the same schema may take the name, which a replay could not tell from a change of rows.
+	r.LockTable(stored)
 	r.set(stored, nil)
 	return table, nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -49,22 +48,32 @@ func (w Winners) Merge(ctx *sql.Context, store Store, base, ours, theirs chunk.A
 
 // settle takes a change of theirs that clashes, and returns our row and the winner's.
 func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row, winner Side) (ours, won layout.Row, err error) {
-	if ours, won, err = r.bothRows(ctx, base, theirs); err != nil || (winner == Ours) != r.swapped {
-		return ours, ours, err
+	if base, theirs, err = r.convertBoth(ctx, base, theirs); err != nil {
+		return ours, won, err
 	}
-	if won.Exists() {
+	ours, identified, err := r.findOurs(ctx, base, theirs)
+	if err != nil {
+		return ours, won, err
+	}
+	won, lost, loser := theirs, ours, r.ours
+	if (winner == Ours) != r.swapped {
+		won, lost, loser = ours, theirs, r.theirs
+	}
+	if !identified {
+		err = r.checkWinnable(ctx, loser, base, lost)
+	}
+	if err == nil && won.Exists() && !sameRow(won, ours) {
 		err = r.check(ctx, won)
 	}
 	return ours, won, err
 }
 
-// bothRows finds our row for one of their changes, and restates theirs in our layout.
-func (r *rowMerger) bothRows(ctx *sql.Context, base, theirs layout.Row) (ours, restated layout.Row, err error) {
-	if base, theirs, err = r.convertBoth(ctx, base, theirs); err != nil {
-		return ours, restated, err
+// ourRow finds our row for one of their changes.
+func (r *rowMerger) ourRow(ctx *sql.Context, base, theirs layout.Row) (ours layout.Row, err error) {
+	if base, theirs, err = r.convertBoth(ctx, base, theirs); err == nil {
+		ours, _, err = r.findOurs(ctx, base, theirs)
 	}
-	ours, err = r.findOurs(ctx, base, theirs)
-	return ours, theirs, err
+	return ours, err
 }
 
 // mergeDocument joins the changes to a JSON column. It gives nil for any other column, and if the changes clash.
@@ -81,7 +90,7 @@ func (r *rowMerger) mergeDocument(
 		if err != nil {
 			return nil, err
 		}
-		if documents[i], err = jsondoc.Parse(string(text)); err != nil {
+		if documents[i], err = jsondoc.NewStored(text).ToInterface(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -129,20 +138,18 @@ var errPreviewEnded = errors.New("no more conflicts are wanted")
 
 // listConflicts takes the place of apply in a preview.
 func (r *rowMerger) listConflicts(ctx *sql.Context) error {
-	return r.theirDifferences(ctx, func(difference tree.Difference) error {
-		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
-		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+	return r.theirChanges(ctx, func(key []byte, base, theirs layout.Row) error {
 		if _, _, err := r.resolve(ctx, base, theirs); !isConflict(err) {
 			if err != nil && !isRowClash(err) {
 				return err
 			}
 			return ctx.Err()
 		}
-		ours, _, err := r.bothRows(ctx, base, theirs)
+		ours, err := r.ourRow(ctx, base, theirs)
 		if err != nil {
 			return err
 		}
-		conflict := Conflict{Key: difference.Key()}
+		conflict := Conflict{Key: key}
 		var errs [3]error
 		conflict.Base, errs[0] = r.version(ctx, r.base, base)
 		conflict.Ours, errs[1] = r.version(ctx, r.ours, ours)

@@ -48,8 +48,7 @@ func DiffTables(ctx context.Context, store Store, from, to chunk.Addr) ([]*Diff,
 }
 
 func (d *Diff) creates(like *layout.Layout) bool {
-	return d.From.Layout == nil &&
-		slices.ContainsFunc(like.Columns, func(c layout.Column) bool { return d.To.Layout.ColumnByTag(c.Tag) >= 0 })
+	return d.From.Layout == nil && shareTag(like, d.To.Layout)
 }
 
 // FindDiff compares the table that has a name, in any letter case, on either side.

@@ -165,14 +165,24 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	case sameContents(ours, base):
 		m.root.set(name, theirs)
 		return nil
-	case sameContents(ours, theirs) && (m.mode == MergeBranches || ours == nil):
-		return nil
+	case ours == nil && theirs == nil:
+		return m.checkGone(ctx, name, base)
 	case ours == nil || theirs == nil:
 		return m.clash("table %s: one side dropped it and the other changed it", name)
-	case base == nil && (m.mode == Replay || ours.layout.Addr != theirs.layout.Addr):
+	}
+	if base == nil && m.mode == MergeBranches {
+		var err error
+		if base, err = m.formerSelf(ctx, ours, theirs); err != nil {
+			return err
+		}
+	}
+	if m.mode == MergeBranches && sameContents(ours, theirs) {
+		if twice, err := m.addedTwice(ctx, name, base, ours); err != nil || !twice {
+			return err
+		}
+	}
+	if base == nil {
 		return m.clash("table %s: both sides created it", name)
-	case base == nil:
-		base = emptyContents(ours.layout)
 	}
 	// The side that changed the schema is the one to edit.
 	swapped := ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr

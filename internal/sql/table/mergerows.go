@@ -24,6 +24,10 @@ type rowMerger struct {
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
 	coders map[*layout.Layout]*coder
+	// standIn is nil in a replay, which pairs no rows.
+	standIn standIn
+	// loserOnlyRemoved is set once checkWinnable has found that the losing side added no row.
+	loserOnlyRemoved bool
 }
 
 // rowClash says why one row cannot be merged.
@@ -58,6 +62,9 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 		if l.Addr != ours.layout.Addr {
 			r.coders[l] = newCoder(l, name, &m.root.storage)
 		}
+	}
+	if m.mode == MergeBranches {
+		r.standIn = findStandIn(base, ours, theirs)
 	}
 	if m.preview != nil {
 		return r.listConflicts(ctx)
@@ -127,38 +134,8 @@ func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Differenc
 	return err
 }
 
-// convertible reports whether rows of one layout keep their identity and their values in another.
-func convertible(from, to *layout.Layout) bool {
-	if from.Addr == to.Addr {
-		return true
-	}
-	for _, column := range from.Columns {
-		position := to.ColumnByTag(column.Tag)
-		if position < 0 && (from.Keyless || column.Place.InKey) {
-			return false
-		}
-		if position >= 0 && !layout.Widens(column.Codec.Type, to.Columns[position].Codec.Type) {
-			return false
-		}
-	}
-	return slices.Equal(from.Definition().PrimaryKey, to.Definition().PrimaryKey)
-}
-
-// extends reports whether the same bytes are the same row in both layouts, which a diff of their trees relies on.
-func extends(from, to *layout.Layout) bool {
-	kept := 0
-	for _, column := range to.Columns {
-		if position := from.ColumnByTag(column.Tag); position >= 0 && from.Columns[position].Place == column.Place {
-			kept++
-		} else if position >= 0 || !column.Virtual && (column.Default != "" || !column.Nullable) {
-			return false
-		}
-	}
-	return kept == len(from.Columns)
-}
-
 func (r *rowMerger) apply(ctx *sql.Context) error {
-	put := func(before, after layout.Row) error { return r.writer.replace(ctx, before, after) }
+	put := func(before, after layout.Row) error { return r.put(ctx, before, after) }
 	isUnique := func(ix *layout.Index) bool { return ix.Unique }
 	if !slices.ContainsFunc(r.ours.layout.Indexes, isUnique) && !hasPadding(r.ours.layout.Primary) {
 		return r.eachChange(ctx, put)
@@ -172,11 +149,22 @@ func (r *rowMerger) apply(ctx *sql.Context) error {
 	return r.eachChange(ctx, func(_, after layout.Row) error { return put(layout.Row{}, after) })
 }
 
+// put is the writer's replace, for a row whose key may be taken: a merge computes generated keys anew.
+func (r *rowMerger) put(ctx *sql.Context, before, after layout.Row) error {
+	primary := r.ours.layout.Primary
+	if after.Exists() && (!before.Exists() || primary.Order.Compare(before.Key, after.Key) != 0) {
+		if rival, err := r.writer.rows.Find(ctx, after.Key); err != nil {
+			return err
+		} else if rival.Exists() {
+			return r.writer.duplicate(ctx, primary, rival)
+		}
+	}
+	return r.writer.replace(ctx, before, after)
+}
+
 // eachChange visits each row that the merge changes in ours, and records the clashes.
 func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout.Row) error) error {
-	return r.theirDifferences(ctx, func(difference tree.Difference) error {
-		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
-		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+	return r.theirChanges(ctx, func(_ []byte, base, theirs layout.Row) error {
 		before, after, err := r.resolve(ctx, base, theirs)
 		if isConflict(err) && r.winners.of(r.name) != 0 {
 			before, after, err = r.settle(ctx, base, theirs, r.winners.of(r.name))
@@ -193,7 +181,8 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 
 func isRowClash(err error) bool {
 	return isConflict(err) || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
-		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err)
+		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) ||
+		errors.Is(err, errUnpaired)
 }
 
 func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
@@ -225,7 +214,8 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 			return ours, merged, err
 		}
 	}
-	if ours, err = r.findOurs(ctx, base, theirs); err != nil {
+	ours, identified, err := r.findOurs(ctx, base, theirs)
+	if err != nil {
 		return ours, merged, err
 	}
 	replayed := theirs
@@ -239,7 +229,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		merged = theirs
 	case r.ours.layout.Keyless && r.mode == Replay && tuple.Copies(replayed.Value) > tuple.Copies(base.Value):
 		merged = withCopies(replayed, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
-	case r.ours.layout.Keyless || r.mode == Replay:
+	case !identified || r.mode == Replay:
 		return ours, merged, rowClash("both sides changed it")
 	case sameRow(ours, theirs):
 		return ours, ours, nil
@@ -255,12 +245,17 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	return ours, merged, err
 }
 
-func (r *rowMerger) findOurs(ctx *sql.Context, base, theirs layout.Row) (layout.Row, error) {
-	key := theirs.Key
-	if key == nil {
-		key = base.Key
+// findOurs finds our row for a change in our layout. identified is false if only its values tell that row from others.
+func (r *rowMerger) findOurs(ctx *sql.Context, base, theirs layout.Row) (ours layout.Row, identified bool, err error) {
+	row := theirs
+	if !row.Exists() {
+		row = base
 	}
-	return r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, key)
+	if ours, identified, err = r.namesake(ctx, r.ours, row); identified || err != nil {
+		return ours, identified, err
+	}
+	ours, err = r.ours.maps[0].Find(ctx, &r.root.storage, r.ours.layout.Primary, row.Key)
+	return ours, !r.ours.layout.Keyless, err
 }
 
 func (r *rowMerger) check(ctx *sql.Context, row layout.Row) error {
@@ -317,7 +312,7 @@ func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_,
 		for i, column := range r.theirs.layout.Columns {
 			if same, err := coder.Same(ctx, i, base, theirs); err != nil {
 				return base, theirs, err
-			} else if !same && !column.Generated && r.ours.layout.ColumnByTag(column.Tag) < 0 {
+			} else if !same && !column.Generated && sameColumn(r.theirs.layout, i, r.ours.layout) < 0 {
 				return base, theirs, rowClash("one side changed " + column.Name + " and the other dropped that column")
 			}
 		}
@@ -350,8 +345,8 @@ func (r *rowMerger) convert(
 	values := make(sql.Row, len(to.Columns))
 	copy(values, added)
 	var missing []int
-	for i, column := range to.Columns {
-		if position := from.ColumnByTag(column.Tag); position >= 0 {
+	for i := range to.Columns {
+		if position := sameColumn(to, i, from); position >= 0 {
 			values[i] = old[position]
 		} else if added == nil {
 			missing = append(missing, i)

@@ -175,7 +175,9 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 			return err
 		}
 	}
-	if sameRow(original, after) {
+	// Without a key, a removed copy is hidden among those that the transaction has added.
+	hidden := l.Keyless && original.Exists() && copiesOf(original) < copiesOf(after) && copiesOf(after) < copiesOf(before)
+	if sameRow(original, after) || hidden {
 		r.protection.lockRow(name, l.Primary, key)
 	}
 	return nil

@@ -100,7 +100,8 @@ func (d *Diff) Likeness() tree.Likeness {
 	}
 	switch {
 	case from.Keyless != to.Keyless,
-		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField):
+		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField),
+		!slices.Equal(tagsOf(from, from.Primary), tagsOf(to, to.Primary)):
 		return tree.Unrelated
 	case keepsFields(from, to) || keepsFields(to, from):
 		return tree.SameEntries

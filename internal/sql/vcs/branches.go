@@ -3,6 +3,7 @@ package vcs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -91,19 +92,29 @@ func (t *Tx) RenameBranch(ctx context.Context, at Name, oldName, newName string,
 	})
 }
 
-// DeleteBranches deletes all the branches or none. Without force, each must be merged into at.
+// DeleteBranches deletes all the branches or none. Without force, each must be merged into at, or into
+// the default branch if at is a bare commit.
 func (t *Tx) DeleteBranches(ctx context.Context, at Name, names []string, force bool) error {
 	return t.apply(ctx, at.Database, func(c *change) error {
+		current, err := c.Resolve(ctx, at)
+		if err != nil && (!force || !IsNotFound(err)) {
+			return err
+		}
+		into := at
+		isSource := func(name string) bool { return refname.Branch(name) == current.Source.Name }
+		if !current.Source.Exists() || slices.ContainsFunc(names, isSource) { // no ref would be left to keep it
+			into.Revision = ""
+		}
 		for _, name := range names {
 			branch, err := c.existing("branch", name, refname.Branch(name))
 			if err != nil {
 				return err
 			}
-			if name == at.Revision {
+			if at.Revision != "" && current.Branch == name {
 				return fmt.Errorf("cannot delete the checked out branch '%s'", name)
 			}
 			if !force {
-				if err := c.checkMerged(ctx, at, name, branch); err != nil {
+				if err := c.checkMerged(ctx, into, name, branch); err != nil {
 					return err
 				}
 			}

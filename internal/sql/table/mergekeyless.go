@@ -1,0 +1,156 @@
+package table
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// A table without a primary key stores a row under its hash, so an edit is a delete and an insert. A merge pairs the
+// two again by a unique index, the stand-in, and then treats the row as if that were its primary key.
+
+// errUnpaired has no winner: taking a side's rows could keep the other side's edit of the same row.
+var errUnpaired = errors.New("both sides changed it, and without a unique key it is not known which new row is its " +
+	"edit; undo the change on the side that is to lose")
+
+// standIn gives the position of the stand-in among the indexes of each side. It is nil if there is none.
+type standIn map[*contents]int
+
+// findStandIn picks a unique index that all sides have, if possible one that takes no NULL.
+func findStandIn(base, ours, theirs *contents) (found standIn) {
+	if !base.layout.Keyless {
+		return nil
+	}
+	for _, index := range base.layout.Indexes {
+		candidate := standIn{}
+		for _, side := range []*contents{base, ours, theirs} {
+			if at := slices.IndexFunc(side.layout.Indexes, func(other *layout.Index) bool {
+				return other.Unique && other.Searchable &&
+					slices.Equal(tagsOf(side.layout, other), tagsOf(base.layout, index))
+			}); at >= 0 {
+				candidate[side] = at
+			} else {
+				candidate = nil
+				break
+			}
+		}
+		isNullable := func(column int) bool { return base.layout.Columns[column].Nullable }
+		if candidate != nil && !slices.ContainsFunc(index.Declared, isNullable) {
+			return candidate
+		} else if found == nil {
+			found = candidate
+		}
+	}
+	return found
+}
+
+func tagsOf(l *layout.Layout, index *layout.Index) (tags []uint64) {
+	for _, column := range index.Declared {
+		tags = append(tags, l.Columns[column].Tag)
+	}
+	return tags
+}
+
+// namesake finds the row of a side that has the same values in the stand-in as a row in that side's layout.
+// named is false if there is no stand-in, or the row has a NULL in it.
+func (r *rowMerger) namesake(
+	ctx *sql.Context, side *contents, row layout.Row,
+) (found layout.Row, named bool, _ error) {
+	if r.standIn == nil {
+		return found, false, nil
+	}
+	at := r.standIn[side]
+	index := side.layout.Indexes[at]
+	key, err := cmp.Or(r.coders[side.layout], r.writer.coder).IndexKey(ctx, index, row, nil)
+	if err != nil || index.HasNull(key) {
+		return found, false, err
+	}
+	entry, err := side.maps[1+at].Find(ctx, &r.root.storage, index, key)
+	if err != nil || !entry.Exists() {
+		return found, true, err
+	}
+	found, err = side.maps[0].Find(ctx, &r.root.storage, side.layout.Primary, index.AppendRowKey(nil, entry.Key))
+	if err == nil && !found.Exists() {
+		err = errDanglingEntry(r.name, index)
+	}
+	return found, true, err
+}
+
+// theirChanges yields each row that theirs changed, as it was and as it is, with its stored key.
+func (r *rowMerger) theirChanges(ctx *sql.Context, yield func(key []byte, base, theirs layout.Row) error) error {
+	return r.theirDifferences(ctx, func(difference tree.Difference) (err error) {
+		base := layout.Row{Key: difference.From.Key, Value: difference.From.Value}
+		theirs := layout.Row{Key: difference.To.Key, Value: difference.To.Value}
+		if !theirs.Exists() {
+			if theirs, _, err = r.namesake(ctx, r.theirs, base); err != nil {
+				return err
+			}
+		} else if !base.Exists() {
+			// An edit is yielded where its old row is met.
+			if old, _, err := r.namesake(ctx, r.base, theirs); err != nil || old.Exists() {
+				return err
+			}
+		}
+		return yield(difference.Key(), base, theirs)
+	})
+}
+
+// checkWinnable refuses a clash over a row that has no identity, if the loser may have edited it: that side has fewer
+// copies of the row than before, and more of some other.
+func (r *rowMerger) checkWinnable(ctx *sql.Context, loser *contents, base, lost layout.Row) error {
+	if copiesOf(lost) >= copiesOf(base) {
+		return nil
+	}
+	if !r.loserOnlyRemoved {
+		if !extends(r.base.layout, loser.layout) {
+			return errUnpaired
+		}
+		if added, err := r.root.addsRows(ctx, r.base, loser); err != nil || added {
+			return cmp.Or(err, errUnpaired)
+		}
+	}
+	r.loserOnlyRemoved = true
+	return nil
+}
+
+// addedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,
+// equal rows that each side has added may be two rows. With a winner, either side's rows are the answer.
+func (m *merger) addedTwice(ctx *sql.Context, name string, base, both *contents) (bool, error) {
+	switch {
+	case !both.layout.Keyless || m.winners.of(name) != 0:
+		return false, nil
+	case base == nil:
+		return true, nil
+	case base.layout.Keyless && extends(base.layout, both.layout):
+		return m.root.addsRows(ctx, base, both)
+	}
+	return both.count > base.count, nil // the rows were rewritten, so only their number can be compared
+}
+
+// addsRows reports whether a version of a table without a primary key has more copies of any row than an earlier one.
+func (r *Root) addsRows(ctx *sql.Context, from, to *contents) (bool, error) {
+	differ, err := r.differ(ctx, from, to)
+	if err != nil {
+		return false, err
+	}
+	for change, err := range storedChanges(ctx, differ) {
+		if err != nil || copiesOf(change.after) > copiesOf(change.before) {
+			return err == nil, err
+		}
+	}
+	return false, ctx.Err()
+}
+
+// copiesOf takes a row of a table without a primary key, or the zero Row.
+func copiesOf(row layout.Row) uint64 {
+	if !row.Exists() {
+		return 0
+	}
+	return tuple.Copies(row.Value)
+}
