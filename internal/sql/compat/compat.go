@@ -68,7 +68,6 @@ type Correction struct {
 const (
 	orderOfTargets = iota - 3
 	orderOfPlannedCollations
-	orderOfKeptEqualities
 	_
 	orderOfInLists
 	orderOfKinds

@@ -5,60 +5,29 @@ import (
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // The engine turns LIKE into a comparison with the pattern's text, backslashes included, and so misses the rows that an
 // escaped character matches. Under most collations it also finds no end to the range, and reads on through the index.
-func init() {
-	register(Correction{
-		Name:  "likeprefix",
-		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"simplifyFilters": withLikeRanges},
-	})
-}
+// So it is kept from most LIKEs, which are given a range here instead.
 
 const likeEscape = `\`
 
-func withLikeRanges(simplify analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
-		flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		root, noLikes, err := rewriteLikes(ctx, root, spellOutEscape)
-		if err != nil {
-			return nil, noLikes, err
-		}
-		root, same, err := simplify(ctx, a, root, scope, selector, flags)
-		if noLikes == transform.SameTree || err != nil {
-			return root, same, err
-		}
-		root, _, err = rewriteLikes(ctx, root, withinPrefix)
-		return root, transform.NewTree, err
-	}
-}
-
-// rewriteLikes rewrites each LIKE in the conditions of a plan.
+// rewriteLikes rewrites each LIKE in a condition.
 func rewriteLikes(
-	ctx *sql.Context, root sql.Node, rewrite func(*sql.Context, *expression.Like) sql.Expression,
-) (sql.Node, transform.TreeIdentity, error) {
-	ofExpression := func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if like, ok := e.(*expression.Like); ok {
-			return rewrite(ctx, like), transform.NewTree, nil
-		}
-		return e, transform.SameTree, nil
-	}
-	return transform.NodeWithOpaque(ctx, root,
-		func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-			switch node.(type) {
-			case *plan.Filter, *plan.JoinNode:
-				return transform.OneNodeExpressions(ctx, node, ofExpression)
+	ctx *sql.Context, condition sql.Expression, rewrite func(*sql.Context, *expression.Like) sql.Expression,
+) (sql.Expression, error) {
+	rewritten, _, err := transform.Expr(ctx, condition,
+		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if like, ok := e.(*expression.Like); ok {
+				return rewrite(ctx, like), transform.NewTree, nil
 			}
-			return node, transform.SameTree, nil
+			return e, transform.SameTree, nil
 		})
+	return rewritten, err
 }
 
 func literalText(e sql.Expression) (text string, ok bool) {
@@ -68,12 +37,13 @@ func literalText(e sql.Expression) (text string, ok bool) {
 	return text, ok
 }
 
-// spellOutEscape gives an ESCAPE clause to a pattern that may need it, since the engine then leaves the LIKE alone.
-// LIKE never pads, so it is also kept from becoming a comparison that does.
+// spellOutEscape gives a LIKE an ESCAPE clause, since the engine then leaves it alone. It is right only about a text
+// that is compared by code point with a pattern that escapes nothing.
 func spellOutEscape(ctx *sql.Context, like *expression.Like) sql.Expression {
 	pattern, known := literalText(like.RightChild)
-	pads := Pads(like.LeftChild.Type(ctx)) || Pads(like.RightChild.Type(ctx))
-	if like.Escape != nil || known && !strings.Contains(pattern, likeEscape) && !pads {
+	collation, _ := resolve(ctx, like.LeftChild, like.RightChild)
+	if like.Escape != nil || known && !strings.Contains(pattern, likeEscape) && isText(ctx, like.LeftChild) &&
+		collation == sql.Collation_utf8mb4_0900_bin {
 		return like
 	}
 	return expression.NewLike(like.LeftChild, like.RightChild, expression.NewLiteral(likeEscape, types.LongText))
@@ -93,7 +63,7 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 		return like
 	}
 	prefix := likePrefix(pattern, rune(escape[0]))
-	if len(prefix) == 0 {
+	if collation, _ := resolve(ctx, like.LeftChild, like.RightChild); len(prefix) == 0 || collation != column.Collation() {
 		return like
 	}
 	bound := func(text string) sql.Expression { return expression.NewLiteral(text, like.RightChild.Type(ctx)) }

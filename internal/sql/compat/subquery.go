@@ -24,8 +24,7 @@ func init() {
 		Order: 100, // after the corrections that carry types from an outer query into its subqueries
 		Plan:  isolateSubqueries, PlansSimpleWrites: true,
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
-			"validateGroupBy": withoutUnknowns, "validateDeleteFrom": allowingSemiJoins,
-			"assignExecIndexes": sparingInsertSource, "pruneTables": sparingAntiJoins,
+			"validateGroupBy": withoutUnknowns, "assignExecIndexes": sparingInsertSource,
 		},
 	})
 }
@@ -74,7 +73,7 @@ func (in isolator) node(ctx *sql.Context, node sql.Node) (_ sql.Node, err error)
 			node, err = isolateLateral(ctx, n)
 		}
 	case *plan.Filter:
-		node = semiJoins(ctx, in.withListedKeys(ctx, n))
+		node = in.withListedKeys(ctx, n)
 	}
 	if err != nil {
 		return nil, err

@@ -165,7 +165,7 @@ func TestSubqueriesSearchIndexes(t *testing.T) {
 		"SELECT * FROM a WHERE id IN (SELECT aid FROM b GROUP BY aid HAVING COUNT(*) > 0)": "index: [a.id]",
 		"SELECT * FROM a WHERE EXISTS (SELECT 1 FROM b, c WHERE b.id = 10 AND aid = a.id)": "index: [a.id]",
 		"SELECT * FROM a WHERE id = (SELECT MAX(aid) FROM b)":                              "index: [a.id]",
-		"SELECT * FROM a WHERE EXISTS (SELECT 1 FROM b WHERE aid = a.id)":                  "Join",
+		"SELECT * FROM a WHERE EXISTS (SELECT 1 FROM b WHERE aid = a.id)":                  "index: [a.id]",
 		"SELECT (SELECT COUNT(*) FROM b WHERE aid + 1 = a.id) FROM a":                      "Kept(by",
 	} {
 		assert.Contains(t, conn.Ask("EXPLAIN PLAN "+query), want, query)

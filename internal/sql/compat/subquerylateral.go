@@ -3,14 +3,12 @@ package compat
 import (
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 func isLateral(join *plan.JoinNode) bool {
@@ -31,9 +29,7 @@ func isolateLateral(ctx *sql.Context, join *plan.JoinNode) (sql.Node, error) {
 	}
 	right = filteredBy(ctx, right, conjuncts(ctx, join.Filter))
 	if join.Op == plan.JoinTypeLateralLeft || join.Op.IsLeftOuter() {
-		// The optimizer moves no condition from above past a LIMIT.
-		all := plan.NewLimit(expression.NewLiteral(int64(math.MaxInt64), types.Int64), right)
-		return newLoopJoin(ctx, plan.JoinTypeLeftOuter, join.Left(), all)
+		return newLoopJoin(ctx, plan.JoinTypeLeftOuter, join.Left(), right)
 	}
 	return newLoopJoin(ctx, plan.JoinTypeInner, join.Left(), right)
 }
@@ -91,7 +87,7 @@ func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql
 
 // loopJoin runs its right side for each row of its left side, with that row's values as parameters.
 type loopJoin struct {
-	// kind is an inner, a left, a semi or an anti join.
+	// kind is an inner or a left join.
 	kind        plan.JoinType
 	left, right sql.Node
 	arguments   []sql.Expression
@@ -141,8 +137,8 @@ func (j *loopJoin) WithExpressions(_ *sql.Context, arguments ...sql.Expression) 
 }
 
 // BuildRowIter implements sql.ExecBuilderNode.
-func (j *loopJoin) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilder, _ sql.Row) (sql.RowIter, error) {
-	lefts, err := executor.Build(ctx, j.left, nil)
+func (j *loopJoin) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilder, outer sql.Row) (sql.RowIter, error) {
+	lefts, err := executor.Build(ctx, j.left, outer)
 	if err != nil {
 		return nil, err
 	}
@@ -172,15 +168,14 @@ func (r *loopRows) Next(ctx *sql.Context) (sql.Row, error) {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		found := err == nil
-		r.matched = r.matched || found
-		if found && !r.kind.IsPartial() {
+		if err == nil {
+			r.matched = true
 			return slices.Concat(r.current, right), nil
 		}
 		if err := r.closeRight(ctx); err != nil {
 			return nil, err
 		}
-		if r.kind != plan.JoinTypeInner && r.matched == r.kind.IsSemi() {
+		if r.kind != plan.JoinTypeInner && !r.matched {
 			return slices.Concat(r.current, r.nulls), nil
 		}
 	}

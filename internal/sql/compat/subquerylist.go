@@ -112,7 +112,7 @@ func (in isolator) withListedKeys(ctx *sql.Context, filter *plan.Filter) *plan.F
 	for _, condition := range conjuncts(ctx, filter.Expression) {
 		var list sql.Expression
 		p, plain := plainSubqueryOf(ctx, condition)
-		if plain && !p.negated {
+		if plain {
 			list = in.listedKeys(ctx, filter.Child, p)
 		}
 		if list != nil {
@@ -140,7 +140,8 @@ func (in isolator) listedKeys(ctx *sql.Context, outer sql.Node, p plainSubquery)
 		source = plan.NewCrossJoin(ctx, source, table)
 	}
 	narrows := func(e sql.Expression) bool { return beginsIndex(ctx, source, columnsUsedBy(ctx, e)) }
-	if !beginsIndex(ctx, outer, columnsUsedBy(ctx, sought)) || !slices.ContainsFunc(p.local, narrows) {
+	if !beginsIndex(ctx, outer, columnsUsedBy(ctx, sought)) ||
+		!slices.ContainsFunc(p.local, narrows) && sizeOf(ctx, source, nil).read >= sizeOf(ctx, outer, nil).all {
 		return nil
 	}
 	body, err := in.optimize(ctx, plan.NewProject(ctx, []sql.Expression{key}, filteredBy(ctx, source, p.local)))
@@ -178,6 +179,6 @@ func beginsIndex(ctx *sql.Context, node sql.Node, columns sql.ColSet) bool {
 		return false
 	}
 	column := expression.NewGetField(int(id), schema[id-first].Type, schema[id-first].Name, true)
-	index, _ := bestIndex(ctx, table, []equality{{column, column}})
+	index, _ := bestIndex(ctx, table, []equality{{own: column, value: column}})
 	return index != nil
 }

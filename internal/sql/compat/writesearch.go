@@ -17,7 +17,6 @@ func init() {
 		Name:  "writesearch",
 		Order: 200, // after all corrections of the conditions, as the engine's rules are
 		Plan:  searchLikeSelect, PlansSimpleWrites: true,
-		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": reachingUpdatedRows},
 	})
 }
 
@@ -56,12 +55,12 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	}
 	// Simplifying evaluates constants, so their collations and kinds must be mended first.
 	rules := []analyzer.RuleFunc{
-		OverPlan(carryCollations), OverPlan(keepEqualities), ruleCalled(a, "simplifyFilters"),
-		ruleCalled(a, "pushNotFilters"),
+		OverPlan(carryCollations), ruleCalled(a, "simplifyFilters"), ruleCalled(a, "pushNotFilters"),
 	}
 	if sorts {
 		rules = append(rules,
-			ruleCalled(a, "optimizeJoins"), ruleCalled(a, "replaceIdxSort"), ruleCalled(a, "insertTopNNodes"))
+			ruleCalled(a, "optimizeJoins"), ruleCalled(a, "replaceIdxSort"), ruleCalled(a, "insertTopNNodes"),
+			OverPlan(settleSearch))
 	}
 	return rules
 }
@@ -81,21 +80,16 @@ func isInvolved(condition sql.Expression) bool {
 	return !ok || !isOfType[*expression.GetField](equals.Left()) || !isOfType[*expression.Literal](equals.Right())
 }
 
-// reachingUpdatedRows applies a rule that stops at an UPDATE to the rows that the UPDATE reads.
-func reachingUpdatedRows(rule analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
-		flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		if update, ok := root.(*plan.Update); !ok || update.IsJoin {
-			return rule(ctx, a, root, scope, selector, flags)
+// settleSearch moves a filter below the alias of a table whose index has been chosen. The engine would otherwise choose
+// another, and forget the conditions and the order that the first one served.
+func settleSearch(ctx *sql.Context, write sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.Node(ctx, write, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if filter, ok := node.(*plan.Filter); ok {
+			if alias, ok := filter.Child.(*plan.TableAlias); ok && storedTableOf(alias) == nil {
+				settled, err := alias.WithChildren(ctx, plan.NewFilter(ctx, filter.Expression, alias.Child))
+				return settled, transform.NewTree, err
+			}
 		}
-		return transform.Node(ctx, root,
-			func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-				if source, ok := node.(*plan.UpdateSource); !ok || !takesFirstInOrder(source.Child) {
-					return node, transform.SameTree, nil
-				}
-				return rule(ctx, a, node, scope, selector, flags)
-			})
-	}
+		return node, transform.SameTree, nil
+	})
 }

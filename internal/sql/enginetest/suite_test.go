@@ -94,6 +94,7 @@ func TestSuite(t *testing.T) {
 	}
 	ignoreWordsOfWarnings()
 	expectWhatMySQLShows()
+	ignoreMethodsOfJoins()
 	dropUnsupported(&queries.OnUpdateExprScripts)
 	dropUnsupported(&queries.JsonScripts)
 	suite.SpatialIndexTests = slices.DeleteFunc(suite.SpatialIndexTests, func(test suite.SpatialIndexPlanTest) bool {
@@ -139,6 +140,18 @@ func ignoreWordsOfWarnings() {
 	) {
 		for i := range script.Assertions {
 			script.Assertions[i].ExpectedWarningMessageSubstring = ""
+		}
+	}
+}
+
+// ignoreMethodsOfJoins leaves the rows of a join to be compared. Our planner ignores hints and has no merge join, and
+// does not search an index whose lookups scan the table.
+func ignoreMethodsOfJoins() {
+	for _, script := range slices.Concat(queries.IndexPrefixQueries, queries.IndexedExpressionsScriptTests) {
+		for i, assertion := range script.Assertions {
+			if assertion.JoinTypes != nil || slices.Contains(assertion.ExpectedIndexes, "idx_category") {
+				script.Assertions[i].JoinTypes, script.Assertions[i].ExpectedIndexes = nil, nil
+			}
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package spatial
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -38,22 +36,6 @@ func SearchFor(ctx *sql.Context, filter sql.Expression) (Search, bool) {
 		}
 	}
 	return Search{}, false
-}
-
-// ConfineSearch is for a filter over one table. If it relates a column of another table, as it can in a subquery, the
-// result means the same but SearchFor does not recognise it.
-func ConfineSearch(e sql.Expression, table sql.TableId) (sql.Expression, transform.TreeIdentity) {
-	isForeign := func(arg sql.Expression) bool {
-		column, ok := arg.(*expression.GetField)
-		return ok && column.TableId() != table
-	}
-	c, ok := e.(*call)
-	if !ok || !c.needsContact || !slices.ContainsFunc(c.args, isForeign) {
-		return e, transform.SameTree
-	}
-	unsearchable := *c.function
-	unsearchable.needsContact = false
-	return &call{function: &unsearchable, name: c.name, args: c.args}, transform.NewTree
 }
 
 // assertedBy looks through the `= 1` or `= TRUE` that some mappers put after a relation.

@@ -126,6 +126,9 @@ func (ix *index) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType 
 func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool                    { return !ix.index.FullText }
 func (ix *index) CanSupportOrderBy(sql.Expression) bool                         { return false }
 
+// IsSearchable is false for an index whose lookups scan the table.
+func (ix *index) IsSearchable() bool { return ix.index.Searchable }
+
 func (ix *index) CoversColumns(names []string) bool {
 	return !slices.ContainsFunc(names, func(name string) bool {
 		return ix.index.FieldOf(ix.layout.ColumnByName(name)) < 0

@@ -1,0 +1,205 @@
+package compat
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+)
+
+// hashedRows has rows in memory, and finds those that may meet some equalities, in the order in which they came.
+type hashedRows struct {
+	rows []sql.Row
+	ways []*rowsByKey
+}
+
+// rowsByKey has the positions of rows by the own sides of equalities.
+type rowsByKey struct {
+	equalities []equality
+	keys       *keyer
+	// groups has the positions for each key, whose number in numbers is one more than its place here.
+	numbers numbers
+	groups  [][]int
+	values  sql.Row
+}
+
+// newHashedRows takes the ways of a pairing.
+func newHashedRows(ctx *sql.Context, ways [][]equality) *hashedRows {
+	k := &hashedRows{}
+	for _, way := range ways {
+		by := &rowsByKey{keys: &keyer{}}
+		for _, e := range way {
+			if own, value, ok := equalityKeys(ctx, withAllDigits(ctx, e.own), withAllDigits(ctx, e.value)); ok {
+				by.equalities = append(by.equalities, equality{own, value, e.nullSafe})
+				by.keys.add(own.Type(ctx))
+			}
+		}
+		k.ways = append(k.ways, by)
+	}
+	return k
+}
+
+// keyOf is false for a key with a NULL that equals nothing.
+func (by *rowsByKey) keyOf(ctx *sql.Context, row sql.Row, own bool) (key []byte, ok bool, _ error) {
+	by.values = by.values[:0]
+	for _, e := range by.equalities {
+		side := e.value
+		if own {
+			side = e.own
+		}
+		value, err := side.Eval(ctx, row)
+		if value == nil && !e.nullSafe || err != nil {
+			return nil, false, err
+		}
+		by.values = append(by.values, value)
+	}
+	key, err := by.keys.of(ctx, by.values)
+	return key, err == nil, err
+}
+
+// add keeps a row. Its keys are read from whole, in which the equalities find their columns.
+func (k *hashedRows) add(ctx *sql.Context, row, whole sql.Row) error {
+	for _, by := range k.ways {
+		key, ok, err := by.keyOf(ctx, whole, true)
+		if err != nil {
+			return err
+		} else if !ok {
+			continue
+		}
+		number := by.numbers.get(key)
+		if number == 0 {
+			by.groups = append(by.groups, nil)
+			number = len(by.groups)
+			by.numbers.set(key, number)
+		}
+		by.groups[number-1] = append(by.groups[number-1], len(k.rows))
+	}
+	k.rows = append(k.rows, row)
+	return nil
+}
+
+// find gives the candidates for the values that the equalities have in a row.
+func (k *hashedRows) find(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
+	if len(k.ways) == 0 || len(k.rows) == 0 {
+		return sql.RowsToRowIter(k.rows...), nil
+	}
+	var positions []int
+	for _, by := range k.ways {
+		key, ok, err := by.keyOf(ctx, row, false)
+		if err != nil {
+			return nil, err
+		}
+		switch number := by.numbers.get(key); {
+		case !ok || number == 0:
+		case positions == nil:
+			positions = by.groups[number-1]
+		default:
+			positions = slices.Concat(positions, by.groups[number-1])
+			slices.Sort(positions)
+			positions = slices.Compact(positions)
+		}
+	}
+	return &rowsAt{k.rows, positions}, nil
+}
+
+type rowsAt struct {
+	rows      []sql.Row
+	positions []int
+}
+
+func (r *rowsAt) Next(*sql.Context) (sql.Row, error) {
+	if len(r.positions) == 0 {
+		return nil, io.EOF
+	}
+	row := r.rows[r.positions[0]]
+	r.positions = r.positions[1:]
+	return row, nil
+}
+
+func (r *rowsAt) Close(*sql.Context) error { return nil }
+
+// maxKeptRows bounds a keptTable. A larger source is read anew in each run.
+const maxKeptRows = 1 << 20
+
+// keptTable stands in for a missing index in a plan with parameters. From its second run on it has the rows of its
+// source in memory, and gives only those that may meet the conditions.
+type keptTable struct {
+	source sql.Node
+	// by is never evaluated as a whole.
+	by *pairing
+}
+
+// keptBetweenRuns filters a planned node. If only the conditions change from run to run, the node runs just twice.
+func keptBetweenRuns(ctx *sql.Context, source sql.Node, conditions []sql.Expression) sql.Node {
+	varying, fixed := partition(conditions, func(e sql.Expression) bool { return varies(ctx, e) })
+	_, kept := source.(*keptTable)
+	if kept || !slices.ContainsFunc(varying, func(e sql.Expression) bool { return hasParameter(ctx, e) }) ||
+		!isSteady(ctx, source) {
+		return filteredBy(ctx, source, conditions)
+	}
+	by := &pairing{expression.NewTrue(), waysToPair(ctx, source, varying), &pairingState{reads: 1}}
+	return filteredBy(ctx, &keptTable{filteredBy(ctx, source, fixed), by}, varying)
+}
+
+func (t *keptTable) Resolved() bool                     { return t.source.Resolved() }
+func (t *keptTable) IsReadOnly() bool                   { return true }
+func (t *keptTable) Children() []sql.Node               { return []sql.Node{t.source} }
+func (t *keptTable) Schema(ctx *sql.Context) sql.Schema { return t.source.Schema(ctx) }
+func (t *keptTable) Expressions() []sql.Expression      { return []sql.Expression{t.by} }
+
+// GathersRows tells the limit on memory that this node uses some.
+func (t *keptTable) GathersRows() {}
+
+func (t *keptTable) String() string {
+	printer := sql.NewTreePrinter()
+	_ = printer.WriteNode("Kept(by %s)", t.by.Children()[1:])
+	_ = printer.WriteChildren(t.source.String())
+	return printer.String()
+}
+
+func (t *keptTable) WithChildren(_ *sql.Context, children ...sql.Node) (sql.Node, error) {
+	return &keptTable{children[0], t.by}, nil
+}
+
+func (t *keptTable) WithExpressions(_ *sql.Context, exprs ...sql.Expression) (sql.Node, error) {
+	return &keptTable{t.source, exprs[0].(*pairing)}, nil
+}
+
+// BuildRowIter implements sql.ExecBuilderNode.
+func (t *keptTable) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilder, outer sql.Row) (sql.RowIter, error) {
+	state := t.by.state
+	if state.reads--; state.reads == -1 {
+		if err := t.keep(ctx, executor, outer); err != nil {
+			return nil, err
+		}
+	}
+	if state.kept == nil {
+		return executor.Build(ctx, t.source, outer)
+	}
+	return state.kept.find(ctx, nil)
+}
+
+func (t *keptTable) keep(ctx *sql.Context, executor sql.NodeExecBuilder, outer sql.Row) (err error) {
+	rows, err := executor.Build(ctx, t.source, outer)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, rows.Close(ctx)) }()
+	kept := newHashedRows(ctx, t.by.ways)
+	for range maxKeptRows {
+		row, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			t.by.state.kept = kept
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := kept.add(ctx, row.Copy(), row); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+)
+
+// The engine drops a sort if any table below it can be read in that order, even under a LIMIT or on the wrong side of a
+// join, and it knows the columns by their names. Here it sees only a sort of one table by its own columns, and only if
+// every node between the two keeps the order of its rows.
+func init() {
+	register(Correction{
+		Name:  "indexorder",
+		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"replaceIdxSort": onlyWhereOrderIsKept},
+	})
+}
+
+func onlyWhereOrderIsKept(dropSort analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		switch root.(type) {
+		case *plan.Update, *plan.DeleteFrom:
+			if !hasNode(root, takesFirstInOrder) {
+				return root, transform.SameTree, nil
+			}
+		}
+		read := orderedReader(func(ctx *sql.Context, sort sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			return dropSort(ctx, a, sort, scope, selector, flags)
+		})
+		return transform.Node(ctx, root,
+			func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+				if sort, ok := node.(*plan.Sort); ok {
+					if ordered, err := read.inOrder(ctx, sort.Child, sort.SortConditions); ordered != nil || err != nil {
+						return ordered, transform.NewTree, err
+					}
+				}
+				return node, transform.SameTree, nil
+			})
+	}
+}
+
+// orderedReader replaces the sort of one table by a read of an index, if it can.
+type orderedReader transform.NodeFunc
+
+// inOrder returns a node that gives the same rows in this order without sorting them, or nil.
+func (read orderedReader) inOrder(ctx *sql.Context, node sql.Node, order sql.SortConditions) (sql.Node, error) {
+	switch n := node.(type) {
+	case *plan.ResolvedTable, *plan.IndexedTableAccess:
+		return read.table(ctx, n.(plan.TableIdNode), order)
+	case *plan.Filter, *plan.Distinct, *plan.TableAlias:
+	case *plan.JoinNode:
+		if !isPlanned(n) {
+			return nil, nil
+		}
+	case *plan.Project:
+		sources := make(map[sql.ColumnId]sql.Expression)
+		for _, result := range n.Projections {
+			sources[columnID(result)] = withoutAlias(result)
+		}
+		order = orderBySources(order, sources)
+	case *plan.SubqueryAlias:
+		var results []sql.Expression
+		switch query := n.Child.(type) {
+		case *plan.Project:
+			results = query.Projections
+		case plan.TableIdNode:
+			results = fieldsOf(ctx, query)
+		}
+		order = orderBySources(order, passedOn(ctx, n, results))
+	default:
+		return nil, nil
+	}
+	children := slices.Clone(node.Children())
+	first, err := read.inOrder(ctx, children[0], order)
+	if first == nil || err != nil {
+		return nil, err
+	}
+	children[0] = first
+	return node.WithChildren(ctx, children...)
+}
+
+func orderBySources(order sql.SortConditions, sources map[sql.ColumnId]sql.Expression) sql.SortConditions {
+	order = slices.Clone(order)
+	for i, key := range order {
+		if id := columnID(key.Expr); id != 0 && sources[id] != nil {
+			order[i].Expr = sources[id]
+		}
+	}
+	return order
+}
+
+func (read orderedReader) table(ctx *sql.Context, table plan.TableIdNode, order sql.SortConditions) (sql.Node, error) {
+	if search, ok := table.(*plan.IndexedTableAccess); ok {
+		if !search.IsStatic() {
+			return nil, nil
+		}
+		if lookup, _, err := search.GetLookup(ctx, nil); lookup.IsReverse || err != nil {
+			return nil, err
+		}
+	}
+	order = slices.Clone(order)
+	for i, key := range order {
+		field, ok := withoutAlias(key.Expr).(*expression.GetField)
+		if !ok || !table.Columns().Contains(field.Id()) {
+			return nil, nil
+		}
+		order[i].Expr = field.WithTable(table.Name())
+	}
+	ordered, same, err := read(ctx, plan.NewSort(order, table))
+	if same == transform.SameTree || err != nil {
+		return nil, err
+	}
+	return ordered, nil
+}

@@ -1,0 +1,193 @@
+package compat
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+// Nothing in this file decides an answer: it only chooses among chains of joins that are all right.
+
+// Tables have no statistics but their counts of rows, so these are guesses. A cost is in rows that are read in order.
+const (
+	unknownRows = 1000
+	// The shares of its rows that a table has left after an equality, and after any other condition.
+	equalShare, otherShare = 0.02, 0.3
+	searchCost, keepCost   = 2, 4
+	// fewRows may each be joined by an index that serves only some of the join's equalities.
+	fewRows = 16
+	// smallTable is read whole rather than searched for more rows than it has.
+	smallTable = 1000
+	// maxBeginnings bounds the members from which a chain is tried.
+	maxBeginnings = 6
+)
+
+// tableSize describes the rows of a table that meet some conditions.
+type tableSize struct {
+	// Of all rows, so many are read, and so many are left. None is less than 1.
+	all, read, left float64
+}
+
+func sizeOf(ctx *sql.Context, node sql.Node, conditions []sql.Expression) (size tableSize) {
+	switch n := node.(type) {
+	case *plan.Filter:
+		return sizeOf(ctx, n.Child, slices.Concat(conjuncts(ctx, n.Expression), conditions))
+	case *plan.ResolvedTable, *plan.TableAlias, *plan.RecursiveTable, *plan.ValueDerivedTable:
+		size.all = countOf(ctx, node)
+		size.read, size.left = size.all, size.all
+	default:
+		size = tableSize{1, 1, 1}
+		for _, child := range node.Children() {
+			part := sizeOf(ctx, child, nil)
+			size = tableSize{max(size.all, part.all), size.read + part.read, max(size.left, part.left)}
+		}
+		size.left = min(size.left, mostRowsOf(node))
+	}
+	if index, keys := bestIndex(ctx, node, equalitiesOn(ctx, node, conditions)); index != nil && isWholeKey(index, keys) {
+		return tableSize{size.all, 1, 1}
+	}
+	for _, condition := range conditions {
+		share, indexed := otherShare, storedTableOf(node) != nil && beginsIndex(ctx, node, columnsUsedBy(ctx, condition))
+		switch e := condition.(type) {
+		case *expression.Equals:
+			share = equalShare
+		case *expression.InTuple:
+			if indexed {
+				share = min(1, float64(len(e.Right().Children()))/size.all)
+			}
+		case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
+		default:
+			indexed = false
+		}
+		if size.left = max(1, size.left*share); indexed {
+			size.read = max(1, size.read*share)
+		}
+	}
+	return size
+}
+
+func countOf(ctx *sql.Context, node sql.Node) float64 {
+	if values, ok := node.(*plan.ValueDerivedTable); ok {
+		return float64(max(1, len(values.ExpressionTuples)))
+	}
+	if table, ok := TableOf(node).(sql.StatisticsTable); ok {
+		count, _, _ := table.RowCount(ctx) // an error comes again when the table is read
+		return float64(max(1, count))
+	}
+	if stored := storedTableOf(node); hasNode(node, isWorkingTable) || stored != nil && plan.IsDualTable(stored.Table) {
+		return 1
+	}
+	return unknownRows
+}
+
+func mostRowsOf(node sql.Node) float64 {
+	switch n := node.(type) {
+	case *plan.GroupBy:
+		if len(n.GroupByExprs) == 0 {
+			return 1
+		}
+	case *plan.Limit:
+		if literal, ok := n.Limit.(*expression.Literal); ok {
+			count, _ := literal.Value().(int64)
+			return float64(max(1, count))
+		}
+	}
+	return math.Inf(1)
+}
+
+// chain is the beginning of a chain of joins.
+type chain struct {
+	steps      []joinStep
+	columns    sql.ColSet
+	rows, cost float64
+}
+
+// cheapestChain begins at each of the smallest members in turn, and always adds the member that costs least.
+func (t *joinTree) cheapestChain(ctx *sql.Context) []joinStep {
+	var beginnings []chain
+	for _, m := range t.members {
+		if !m.optional {
+			step := t.stepTo(m, sql.ColSet{}, true)
+			size := sizeOf(ctx, m.node, slices.Concat(m.own, step.on))
+			beginnings = append(beginnings, chain{[]joinStep{step}, m.columns, size.left, size.read})
+		}
+	}
+	slices.SortStableFunc(beginnings, func(a, b chain) int {
+		return cmp.Or(cmp.Compare(a.rows, b.rows), cmp.Compare(len(b.steps[0].on), len(a.steps[0].on)))
+	})
+	beginnings = beginnings[:min(len(beginnings), maxBeginnings)]
+	for i := range beginnings {
+		for range t.members[1:] {
+			beginnings[i] = t.extend(ctx, beginnings[i])
+		}
+	}
+	return slices.MinFunc(beginnings, func(a, b chain) int { return cmp.Compare(a.cost, b.cost) }).steps
+}
+
+// extend always finds a member, since the written order is one that is allowed.
+func (t *joinTree) extend(ctx *sql.Context, c chain) chain {
+	var best chain
+	var bestIsTied bool
+	for _, m := range t.members {
+		if !m.needs.SubsetOf(c.columns) || slices.ContainsFunc(c.steps, func(s joinStep) bool { return s.member == m }) {
+			continue
+		}
+		step := t.stepTo(m, c.columns, false)
+		rows, cost, tied := t.chooseMethod(ctx, &step, c.rows)
+		// A member that no equality ties to the rows so far multiplies them, however little that costs now.
+		if cost += c.cost + rows; best.steps == nil || tied && !bestIsTied || tied == bestIsTied && cost < best.cost {
+			best, bestIsTied = chain{append(slices.Clip(c.steps), step), c.columns.Union(m.columns), rows, cost}, tied
+		}
+	}
+	return best
+}
+
+// chooseMethod gives a step an index if that is better than to keep the member's rows in memory.
+func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64) (rows, cost float64, tied bool) {
+	m := step.member
+	if len(waysToPair(ctx, m.node, step.on)) == 0 {
+		rows = before * m.size.left
+		return rows, m.size.read + rows, m.size.left == 1
+	}
+	ties := equalitiesOn(ctx, m.node, step.on)
+	index, keys := bestIndex(ctx, m.node, slices.Concat(ties, equalitiesOn(ctx, m.node, m.own)))
+	unique, matches := index != nil && isWholeKey(index, keys), 1.0
+	if !unique {
+		matches = max(1, m.size.all/t.valuesAmong(ctx, ties))
+	}
+	if rows = max(1, before*matches*m.size.left/m.size.all); m.optional {
+		rows = max(rows, before)
+	}
+	kept, searched := m.size.read+keepCost*m.size.left+before, before*(searchCost+matches)
+	served := 0
+	for _, tie := range ties {
+		if slices.ContainsFunc(keys, func(key sql.Expression) bool { return isSameScalar(key, tie.value) }) {
+			served++
+		}
+	}
+	// An index that leaves out an equality may give much of the table for each row.
+	exact := unique || served == len(ties) && index != nil && len(index.PrefixLengths()) == 0
+	if served == 0 || !exact && before > fewRows || m.size.read <= smallTable && m.size.read < before {
+		return rows, kept, true
+	}
+	step.index, step.keys = index, keys
+	return rows, searched, true
+}
+
+// valuesAmong guesses how many different values the equalities may be given: as many as their source has rows.
+func (t *joinTree) valuesAmong(ctx *sql.Context, ties []equality) float64 {
+	count := 1 / equalShare
+	for _, tie := range ties {
+		used := columnsUsedBy(ctx, tie.value)
+		for _, m := range t.members {
+			if m.columns.Intersects(used) {
+				count = max(count, m.size.all)
+			}
+		}
+	}
+	return count
+}

@@ -1,0 +1,93 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// isOneRow reports whether a filter fixes a unique key of its only table.
+func isOneRow(ctx *sql.Context, filter *plan.Filter) bool {
+	index, keys := bestIndex(ctx, filter.Child, equalitiesOn(ctx, filter.Child, conjuncts(ctx, filter.Expression)))
+	return index != nil && isWholeKey(index, keys)
+}
+
+func isInnerJoinOfTables(ctx *sql.Context, node sql.Node) bool {
+	tables, _ := innerJoinParts(ctx, node)
+	return !slices.ContainsFunc(tables, func(n sql.Node) bool {
+		return storedTableOf(n) == nil || plan.IsDualTable(storedTableOf(n).Table)
+	})
+}
+
+// plainSubquery is an EXISTS, or an IN said as one, whose subquery only joins and filters stored tables.
+type plainSubquery struct {
+	tables  []sql.Node
+	columns sql.ColSet
+	// local has the conditions on the subquery's own columns, and ties the others.
+	local, ties []sql.Expression
+}
+
+func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquery, ok bool) {
+	query, test := subqueryOf(condition)
+	if query == nil || test == nil {
+		return p, false
+	}
+	project, ok := withoutNeedlessNodes(query.Query, isOfType[*plan.ExistsSubquery](test)).(*plan.Project)
+	if !ok || !isInnerJoinOfTables(ctx, project.Child) || isVolatile(ctx, project) ||
+		hasExpression(ctx, project, isOfType[*plan.Subquery]) {
+		return p, false
+	}
+	tables, conditions := innerJoinParts(ctx, project.Child)
+	if in, ok := test.(anyComparison); ok {
+		if in.operator != "=" || len(project.Projections) != 1 {
+			return p, false
+		}
+		result := project.Projections[0]
+		if alias, ok := result.(*expression.Alias); ok {
+			result = alias.Child
+		}
+		if !isOfType[*expression.GetField](in.sought) {
+			return p, false
+		}
+		conditions = append(conditions, expression.NewEquals(in.sought, result))
+	}
+	p.tables, p.columns = tables, columnsGivenBy(project.Child)
+	p.local, p.ties = partition(conditions, func(e sql.Expression) bool {
+		return columnsUsedBy(ctx, e).SubsetOf(p.columns)
+	})
+	return p, len(p.ties) > 0
+}
+
+// withoutNeedlessNodes leaves out the top of a subquery where that cannot change which values it has, or for EXISTS,
+// whether it has a row.
+func withoutNeedlessNodes(node sql.Node, exists bool) sql.Node {
+	switch n := node.(type) {
+	case *plan.Distinct:
+		return withoutNeedlessNodes(n.Child, exists)
+	case *plan.Limit:
+		if count, ok := n.Limit.(*expression.Literal); ok && exists && count.Value() == int64(1) {
+			return withoutNeedlessNodes(n.Child, exists)
+		}
+	}
+	return node
+}
+
+// isPlainTie accepts an equality of an inner and an outer column, whose values are equal only if they are the same.
+func isPlainTie(ctx *sql.Context, condition sql.Expression, inner sql.ColSet) bool {
+	equals, ok := condition.(*expression.Equals)
+	if !ok || !isOfType[*expression.GetField](equals.Left()) || !isOfType[*expression.GetField](equals.Right()) {
+		return false
+	}
+	return inner.Contains(columnID(equals.Left())) != inner.Contains(columnID(equals.Right())) &&
+		areExactlyComparable(equals.Left().Type(ctx), equals.Right().Type(ctx))
+}
+
+func areExactlyComparable(a, b sql.Type) bool {
+	if types.IsTextOnly(a) && types.IsTextOnly(b) {
+		return textCollation(a) == textCollation(b) && !IsLenient(a)
+	}
+	return types.IsInteger(a) && types.IsInteger(b) || a.Equals(b) && (types.IsTime(a) || types.IsBinaryType(a))
+}

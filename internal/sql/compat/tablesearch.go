@@ -1,0 +1,221 @@
+package compat
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+)
+
+// search plans those rows of a stored table that meet the conditions. The engine chooses an index for constants. It
+// cannot for parameters, with which a plan runs many times.
+func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (_ sql.Node, err error) {
+	columns := columnsGivenBy(table)
+	known := slices.DeleteFunc(equalitiesOn(ctx, table, conditions), func(e equality) bool {
+		return !columnsUsedBy(ctx, e.value).Empty()
+	})
+	index, keys := bestIndex(ctx, table, known)
+	if slices.ContainsFunc(keys, func(key sql.Expression) bool { return hasParameter(ctx, key) }) {
+		search, err := searchFor(ctx, table, index, keys)
+		return filteredBy(ctx, search, conditions), err
+	}
+	fixed, others := partition(conditions, func(e sql.Expression) bool { return isOwn(ctx, e, columns) })
+	read := table
+	if len(fixed) > 0 {
+		if read, err = p.chooseIndex(ctx, filteredBy(ctx, table, fixed)); err != nil {
+			return nil, err
+		}
+		if read, err = underAliasOf(ctx, table, read); err != nil {
+			return nil, err
+		}
+	}
+	if len(waysToPair(ctx, table, others)) == 0 { // so that it may yet be read in the order of an index
+		return filteredBy(ctx, read, others), nil
+	}
+	return keptBetweenRuns(ctx, read, others), nil
+}
+
+// underAliasOf restores the alias that the engine drops when a table chooses its own index.
+func underAliasOf(ctx *sql.Context, table, read sql.Node) (sql.Node, error) {
+	switch read.(type) {
+	case *plan.Filter:
+		return mapChildren(ctx, read, func(ctx *sql.Context, child sql.Node) (sql.Node, error) {
+			return underAliasOf(ctx, table, child)
+		})
+	case *plan.IndexedTableAccess:
+		if alias, aliased := table.(*plan.TableAlias); aliased {
+			return alias.WithChildren(ctx, read)
+		}
+	}
+	return read, nil
+}
+
+// searchFor reads the rows of a stored table in which the first columns of an index may equal the keys.
+func searchFor(ctx *sql.Context, table sql.Node, index sql.Index, keys []sql.Expression) (sql.Node, error) {
+	lookup := plan.NewLookupBuilder(ctx, index, keys, make([]bool, len(keys)))
+	search, err := plan.NewIndexedAccessForTableNode(ctx, storedTableOf(table), lookup)
+	if err != nil {
+		return nil, err
+	}
+	return underAliasOf(ctx, table, search)
+}
+
+func hasParameter(ctx *sql.Context, e sql.Expression) bool {
+	return hasPart(ctx, e, isOfType[*parameter])
+}
+
+// varies reports whether an expression may have another value for the same row in another run of its plan.
+func varies(ctx *sql.Context, e sql.Expression) bool {
+	return hasParameter(ctx, e) || hasPart(ctx, e, isVolatileExpression)
+}
+
+// isSteady reports whether a node has the same rows in every run of its plan.
+func isSteady(ctx *sql.Context, node sql.Node) bool {
+	return !hasExpression(ctx, node, isOfType[*parameter]) && !isVolatile(ctx, node) && !readsWorkingTable(node)
+}
+
+// isWorkingTable picks the table of a recursion, which has other rows in each round.
+func isWorkingTable(node sql.Node) bool {
+	_, working := node.(*plan.RecursiveTable)
+	return working
+}
+
+// readsWorkingTable is false for a recursion that lies wholly under the node.
+func readsWorkingTable(node sql.Node) bool {
+	_, recursion := node.(*plan.RecursiveCte)
+	return isWorkingTable(node) || !recursion && slices.ContainsFunc(node.Children(), readsWorkingTable)
+}
+
+// equality says that an expression of a table's columns has a value which does not depend on them.
+type equality struct {
+	own, value sql.Expression
+	// nullSafe is set if NULL equals NULL.
+	nullSafe bool
+}
+
+func equalitiesOn(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (found []equality) {
+	columns := columnsGivenBy(table)
+	for _, condition := range conditions {
+		nullSafe := isOfType[*expression.NullSafeEquals](condition)
+		if !nullSafe && !isOfType[*expression.Equals](condition) || hasPart(ctx, condition, isVolatileExpression) {
+			continue
+		}
+		sides := condition.Children()
+		eachPair(sides[0], sides[1], func(a, b sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+			for _, e := range []equality{{a, b, nullSafe}, {b, a, nullSafe}} {
+				if !columnsUsedBy(ctx, e.own).Empty() && isOwn(ctx, e.own, columns) && !types.IsTuple(e.own.Type(ctx)) &&
+					!columnsUsedBy(ctx, e.value).Intersects(columns) {
+					found = append(found, e)
+				}
+			}
+			return a, b, transform.SameTree
+		})
+	}
+	return found
+}
+
+// fitsIndex reports whether the comparison is the one by which an index of the column is ordered.
+func (e equality) fitsIndex(ctx *sql.Context) bool {
+	column, value := e.own.Type(ctx), e.value.Type(ctx)
+	if types.IsTextOnly(column) && types.IsTextOnly(value) {
+		collation, _ := resolve(ctx, e.own, e.value)
+		return collation == textCollation(column)
+	}
+	if types.IsInteger(column) && types.IsFloat(value) { // where no two integers are the same DOUBLE
+		return column.Type() != sqltypes.Int64 && column.Type() != sqltypes.Uint64
+	}
+	exact := func(t sql.Type) bool { return types.IsInteger(t) || types.IsDecimal(t) }
+	return column.Equals(value) || exact(column) && exact(value) || types.IsFloat(column) && types.IsNumber(value) ||
+		types.IsTime(column) && types.IsTime(value) || types.IsBinaryType(column) && types.IsBinaryType(value)
+}
+
+func storedTableOf(node sql.Node) *plan.ResolvedTable {
+	if alias, ok := node.(*plan.TableAlias); ok {
+		node = alias.Child
+	}
+	table, _ := node.(*plan.ResolvedTable)
+	return table
+}
+
+func isWholeKey(index sql.Index, keys []sql.Expression) bool {
+	return index.IsUnique() && len(keys) == len(index.Expressions())
+}
+
+// bestIndex returns the index of which the equalities fix the most, and the values of its first columns.
+func bestIndex(ctx *sql.Context, node sql.Node, equalities []equality) (best sql.Index, bestKeys []sql.Expression) {
+	table := storedTableOf(node)
+	if table == nil {
+		return nil, nil
+	}
+	indexed, ok := table.UnderlyingTable().(sql.IndexAddressable)
+	if !ok {
+		return nil, nil
+	}
+	indexes, _ := indexed.GetIndexes(ctx) // without them, the table is scanned
+	bestRank := 0
+	for _, index := range indexes {
+		if ours, ok := index.(interface{ IsSearchable() bool }); ok && !ours.IsSearchable() || index.IsSpatial() ||
+			index.IsFullText() || index.IsVector() {
+			continue
+		}
+		keys, rank := keysFor(ctx, table, index, equalities), 0
+		for _, key := range keys {
+			if rank++; !isOfType[*expression.Literal](key) { // a constant is more often a flag
+				rank += 16
+			}
+		}
+		if isWholeKey(index, keys) {
+			return index, keys
+		}
+		if rank > bestRank {
+			best, bestKeys, bestRank = index, keys, rank
+		}
+	}
+	return best, bestKeys
+}
+
+func keysFor(
+	ctx *sql.Context, table *plan.ResolvedTable, index sql.Index, equalities []equality,
+) (keys []sql.Expression) {
+	for _, column := range index.Expressions() {
+		name := column[min(len(table.Name())+1, len(column)):]
+		i := slices.IndexFunc(equalities, func(e equality) bool {
+			return !e.nullSafe && isColumn(ctx, table, name, e.own) && e.fitsIndex(ctx)
+		})
+		if i < 0 {
+			break
+		}
+		keys = append(keys, equalities[i].value)
+	}
+	return keys
+}
+
+// isColumn reports whether an expression of a table's columns is the named one, which may stand for the expression of
+// an index.
+func isColumn(ctx *sql.Context, table *plan.ResolvedTable, name string, e sql.Expression) bool {
+	if field, ok := e.(*expression.GetField); ok {
+		return strings.EqualFold(name, field.Name())
+	}
+	virtual, ok := table.Table.(*plan.VirtualColumnTable)
+	position := table.Schema(ctx).IndexOfColName(name)
+	if !ok || position < 0 || !table.Schema(ctx)[position].HiddenSystem {
+		return false
+	}
+	bare := replacer(func(e sql.Expression) (sql.Expression, error) {
+		if field, ok := e.(*expression.GetField); ok {
+			return expression.NewGetField(0, field.Type(ctx), strings.ToLower(field.Name()), true), nil
+		}
+		return nil, nil
+	})
+	indexed := virtual.Projections[position]
+	if generated, ok := indexed.(*sql.ColumnDefaultValue); ok {
+		indexed = generated.Expr
+	}
+	both, _, err := bare.inEach(ctx, []sql.Expression{indexed, e})
+	return err == nil && both[0].String() == both[1].String() && indexed.Type(ctx).Equals(e.Type(ctx))
+}
