@@ -47,6 +47,9 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		verified.Problems = append(verified.Problems,
 			c.Data+" is no backup: its node kept only some refs, or was still filling in")
 	}
+	if c.Data != "" && verified.Position == 0 && len(verified.Problems) == 0 {
+		verified.Problems = append(verified.Problems, c.Data+" is no backup: its node had no data")
+	}
 	err = report(c.output, verified, func(w io.Writer) { console.Verified(w, verified) })
 	if err == nil && len(verified.Problems) > 0 {
 		return errUnhealthy

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
@@ -13,7 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A voter keeps its damaged data until it has caught up again, since the other voters may be damaged too.
+// A node keeps its damaged data until it has the same again from other nodes, since it may be the only copy.
 // The place for it is inside the data directory, which may be a mount point.
 const (
 	keptName = "damaged"
@@ -21,16 +22,23 @@ const (
 	movingName = "damaged.moving"
 )
 
-// discardData leaves the node with no data, so that it copies afresh.
-func (n *Node) discardData(damage error) error {
+// mayCopyAfresh reports whether the node has a way to a leader of its own history. Otherwise it may have the only copy
+// of its entries, and is of more use with what still works than empty.
+func (i *instance) mayCopyAfresh() bool {
+	route, _ := i.Route()
+	return len(route.Path) > 0 && i.Status().State != status.Stopped
+}
+
+// setDataAside leaves the node with no data, so that it copies afresh.
+func (n *Node) setDataAside(damage error) error {
 	cfg := n.Config()
-	if cfg.Role == status.Primary && len(sourcesOf(cfg)) == 0 {
+	if cfg.Role == status.Primary && (len(sourcesOf(cfg)) == 0 || n.isOnlyVoter.Load()) {
 		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup "+
 			"(docs/guides/runbook.md)", damage)
 	}
 	n.logger.Error("copying the data afresh from other nodes", "error", damage)
-	if cfg.Role != status.Primary {
-		return store.Discard(nil, cfg.Data)
+	if err := os.RemoveAll(filepath.Join(cfg.Data, cacheName)); err != nil {
+		return errors.Join(damage, err)
 	}
 	moving := filepath.Join(cfg.Data, movingName)
 	if err := errors.Join(os.Mkdir(moving, 0o750), atomicfile.SyncDir(cfg.Data)); err != nil {
@@ -47,14 +55,14 @@ func finishMove(data string) error {
 	}
 	entries, err := os.ReadDir(data)
 	for _, entry := range entries {
-		if name := entry.Name(); name != movingName && name != keptName && name != lostAndFound {
+		if name := entry.Name(); !strings.HasPrefix(name, keptName) && name != lostAndFound {
 			err = errors.Join(err, os.Rename(filepath.Join(data, name), filepath.Join(moving, name)))
 		}
 	}
 	if err = errors.Join(err, atomicfile.SyncDir(data)); err != nil {
 		return fmt.Errorf("move the damaged data aside: %w", err)
 	}
-	if _, err = os.Stat(kept); err == nil { // the voter has not caught up since, so the earlier data is the better
+	if _, err = os.Stat(kept); err == nil { // the node has not caught up since, so the earlier data is the better
 		err = os.RemoveAll(moving)
 	} else {
 		err = os.Rename(moving, kept)
@@ -62,16 +70,34 @@ func finishMove(data string) error {
 	return errors.Join(err, atomicfile.SyncDir(data))
 }
 
-// dropKeptData removes what discardData kept, once the voter has caught up or needs the room to do so.
-func (i *instance) dropKeptData() {
+// tidyKeptData removes what setDataAside kept, once the node has caught up in the same history or needs the room to do
+// so. After a promotion it may be the only copy of entries that were given up, and is renamed so that it stays.
+func (i *instance) tidyKeptData() {
 	kept := filepath.Join(i.Config().Data, keptName)
 	var disk syscall.Statfs_t
-	if i.group == nil || syscall.Statfs(kept, &disk) != nil {
+	if syscall.Statfs(kept, &disk) != nil {
 		return
 	}
-	if state := i.Status().State; state == status.Ready || state == status.Copying && disk.Bavail < disk.Blocks/10 {
-		if err := os.RemoveAll(kept); err != nil {
-			i.logger.Warn("cannot remove the damaged data", "error", err)
-		}
+	self := i.Status()
+	epoch, known := self.Epoch, self.Position > 0 || self.State == status.Ready
+	if i.group != nil {
+		epoch, known = i.group.Epoch()
+	}
+	had, _ := store.Checkpointed(kept) // what cannot be read may be of any epoch, and so counts as of the first
+	caughtUp := self.State == status.Ready && self.Whole >= had.Position
+	// A voter copies from a leader, which has all. A follower has the refs before their data.
+	willCatchUp := i.group != nil && self.State == status.Copying || i.group == nil && self.Position >= had.Position
+	var err error
+	switch {
+	case !known || epoch < had.Epoch.Number:
+	case epoch > had.Epoch.Number:
+		lasting := fmt.Sprintf("%s.before-%d", kept, epoch)
+		i.logger.Warn("keeping damaged data from before a promotion; remove it if you need none of it", "path", lasting)
+		err = os.Rename(kept, lasting)
+	case caughtUp || willCatchUp && disk.Bavail < disk.Blocks/10:
+		err = os.RemoveAll(kept)
+	}
+	if err != nil {
+		i.logger.Warn("cannot tidy the damaged data", "error", err)
 	}
 }

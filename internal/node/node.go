@@ -46,6 +46,8 @@ type Node struct {
 	shown atomic.Pointer[tls.Certificate]
 	// misread says why a changed file was not taken up. It is nil if the node runs with what its files say.
 	misread atomic.Pointer[status.Problem]
+	// isOnlyVoter says that the last instance was alone in its group, whatever the configuration lists.
+	isOnlyVoter atomic.Bool
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
 	read fileStamps
 }
@@ -87,7 +89,7 @@ func (n *Node) Run(ctx context.Context) error {
 		switch err := n.runInstance(ctx); {
 		case errors.Is(err, errReopen):
 		case errors.Is(err, store.ErrCorrupt):
-			if err := n.discardData(err); err != nil {
+			if err := n.setDataAside(err); err != nil {
 				return err
 			}
 			pause = min(2*pause+100*time.Millisecond, time.Minute) // a bad disk must not keep the upstreams busy

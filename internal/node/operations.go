@@ -10,12 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 func (i *instance) handleOperations() {
@@ -60,13 +62,17 @@ func (n *Node) VerifyStopped(ctx context.Context, dir string, progress func(http
 	if err != nil {
 		return store.Verified{}, err
 	}
+	if err := primary.SpareForRaftLog(st, disk.System, options.Dir); err != nil {
+		return store.Verified{}, errors.Join(err, st.Close())
+	}
 	verified, err := verify(ctx, st, progress)
 	return verified, errors.Join(err, st.Close())
 }
 
 func openExisting(options store.Options) (*store.Store, error) {
-	if !holdsFiles(options.Dir) {
-		return nil, fmt.Errorf("%s is absent, empty or unreadable", options.Dir)
+	if !store.Exists(options.Dir) {
+		return nil, fmt.Errorf("%s has no data of a node: it is absent, empty or unreadable, or has other files only",
+			options.Dir)
 	}
 	return store.Open(options)
 }
@@ -76,7 +82,9 @@ const lostAndFound = "lost+found"
 
 func holdsFiles(dir string) bool {
 	entries, _ := os.ReadDir(dir)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() != lostAndFound })
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return entry.Name() != lostAndFound && entry.Name() != files.LockName
+	})
 }
 
 func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {

@@ -41,7 +41,7 @@ func stamp(path string) fileStamp {
 	return fileStamp{info.ModTime().UnixNano(), info.Size()}
 }
 
-// watch takes up changes to the node's files, and ends the instance if its store is found damaged.
+// watch takes up changes to the node's files, and ends the instance to mend a store that is found damaged.
 func (i *instance) watch(ctx context.Context) {
 	stamps := func() fileStamps { return stampsOf(stamp(i.opts.Config), i.Config()) }
 	for ticks := time.Tick(watchInterval); ; {
@@ -51,10 +51,10 @@ func (i *instance) watch(ctx context.Context) {
 		case <-i.opts.Reload:
 			i.reload(stamps())
 		case <-ticks:
-			if damage := i.store.Stats().Damage; damage != nil {
+			if damage := i.store.Stats().Damage; damage != nil && i.mayCopyAfresh() {
 				i.stop(damage)
 			}
-			i.dropKeptData()
+			i.tidyKeptData()
 			// A file can become readable without a change to its stamp.
 			if changed := stamps(); changed != i.read || i.users.ShutOut() {
 				time.Sleep(settleTime)

@@ -75,7 +75,7 @@ func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *tr
 	i.group, err = primary.Open(primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
 		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe, Filler: filler,
-		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)),
+		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestone: i.milestonePath(),
 	}, i.peers)
 	i.replicator = i.group
 	i.reconfigure = func(cfg config.Node) error {
@@ -108,6 +108,9 @@ func (i *instance) assembleFollower(
 	}
 	return i.reconfigure(cfg)
 }
+
+// milestonePath is beside the configuration, which a restore of the data directory leaves alone.
+func (n *Node) milestonePath() string { return n.opts.Config + ".reached" }
 
 func voterSettings(cfg config.Node) primary.Settings {
 	return primary.Settings{

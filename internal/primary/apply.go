@@ -89,6 +89,7 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	if err == nil && e.Membership != nil {
 		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
 		_ = g.store.Sync(ctx) // a failure shows in the store's own status
+		g.recordMilestone(g.machine.checkpoint)
 	}
 	if !chunk.IsMissing(err) {
 		return o, false, err

@@ -119,9 +119,10 @@ func TestNotesOlderThanTheHeadGiveNoMirror(t *testing.T) {
 	defer func() { require.NoError(t, st.Close()) }()
 	m, err := loadMachine(st, chunktest.Format{}, n.credentials.GroupSecret)
 	require.NoError(t, err)
-	log, err := readLog(disktest.Over(n.fs()), n.dir)
+	log, err := readLog(disktest.Over(n.fs()), raftDir(n.dir), 0)
 	require.NoError(t, err)
-	require.NoError(t, m.replay(t.Context(), log, math.MaxUint64))
+	log.Commit = math.MaxUint64
+	require.NoError(t, m.replay(t.Context(), tailOf(log, m.checkpoint)))
 	require.Len(t, m.state.Load().decided.Mirrors, 1)
 	require.NoError(t, st.Apply(t.Context(), store.Batch{Notes: notes}))
 	require.NoError(t, m.reload())

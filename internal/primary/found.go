@@ -34,7 +34,7 @@ func bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir str
 		}
 		membership.Members = append(membership.Members, consensus.Member{Name: voter.Name, Address: voter.Address})
 	}
-	if record, err := readLog(filesystem, dir); err != nil || record.Term != 0 {
+	if record, err := readLog(filesystem, raftDir(dir), 0); err != nil || record.Term != 0 {
 		return errors.Join(fmt.Errorf("%s is a voter's data directory already: serve it, or promote it", dir), err)
 	}
 	// Notes that came with a seed may differ between the founders, so all start without.
@@ -45,14 +45,6 @@ func bootstrap(ctx context.Context, st *store.Store, filesystem disk.FS, dir str
 		return err
 	}
 	return createLog(ctx, st, filesystem, dir, first)
-}
-
-func readLog(filesystem disk.FS, dir string) (consensus.Record, error) {
-	log, record, err := wal.Open(filesystem, raftDir(dir))
-	if err != nil {
-		return record, err
-	}
-	return record, log.Close()
 }
 
 // found applies s as the beginning of a new group, and returns the first record of its Raft log.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,6 +75,8 @@ type Options struct {
 	DefaultRetention *decision.Retention
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
+	// Milestone, unless it is empty, is the path of a file outside Dir. See milestone.
+	Milestone string
 	// FS is nil for the real disk.
 	FS disk.FS
 	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB, or less on
@@ -97,6 +98,7 @@ type Group struct {
 	transfer *transfer.Exchange
 	log      *wal.Log
 	machine  *machine
+	furthest milestoneFile
 
 	leadership leadership
 	routing    routing
@@ -179,14 +181,15 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}
 	// What the rest of the log needs can be leased only once these entries have put their chunks back.
 	// An entry that was committed without this voter enters its log before its chunks come. Those are fetched later.
-	if err := g.machine.replay(g.life, record, record.Commit); err != nil && !chunk.IsMissing(err) {
+	err = g.machine.replay(g.life, tailOf(record, g.machine.checkpoint))
+	if err != nil && !chunk.IsMissing(err) {
 		opts.Logger.Warn("cannot replay the Raft log yet", "error", err)
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	g.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
-		Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
+		Reached: g.checkDiskAge(), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 	}, host{g})
 	g.reroute()
 	server.Handle(linkService, g.links.serve)
@@ -199,23 +202,6 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	return g, nil
 }
 
-func raftDir(dir string) string { return filepath.Join(dir, "raft") }
-
-// openLog starts afresh if the log is damaged. The voter is then blank, and trusts only a leader.
-func (g *Group) openLog() (record consensus.Record, err error) {
-	filesystem := g.opts.FS
-	dir := raftDir(g.opts.Dir)
-	if g.log, record, err = wal.Open(filesystem, dir); !errors.Is(err, wal.ErrDamaged) {
-		return record, err
-	}
-	g.opts.Logger.Error("setting the Raft log aside; this voter must catch up from the others", "error", err)
-	if err := wal.SetAside(filesystem, dir); err != nil {
-		return record, err
-	}
-	g.log, record, err = wal.Open(filesystem, dir)
-	return record, err
-}
-
 // Run takes part in the group until ctx ends, and closes the Raft log. If it fails with store.ErrCorrupt,
 // the directory must be emptied, and is then copied afresh from the other voters.
 func (g *Group) Run(ctx context.Context) error {
@@ -223,12 +209,14 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.keepCurrent, g.keepFloor, g.keepDecisions, g.tidyLog, g.backfill, g.watchRoom,
+		g.keepMilestone,
 		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
 		g.spawn(task)
 	}
 	g.wait()
+	g.recordMilestone(g.machine.checkpoint)
 	g.reroute()
 	if cause := context.Cause(g.life); !errors.Is(cause, errStopping) {
 		return errors.Join(cause, g.log.Close())

@@ -54,21 +54,10 @@ func (m *machine) reload() error {
 	return err
 }
 
-// unapplied returns the entries of a Raft log that continue the machine.
-func (m *machine) unapplied(log consensus.Record) (entries []consensus.Committed) {
-	if m.checkpoint.Group.IsZero() || log.Group != m.checkpoint.Group.ID {
-		return nil
-	}
-	for _, e := range log.After(m.checkpoint.Applied) {
-		entries = append(entries, consensus.Decode(e))
-	}
-	return entries
-}
-
-// replay applies a Raft log up to an index, with no help from the network.
-func (m *machine) replay(ctx context.Context, log consensus.Record, until uint64) error {
-	for _, e := range m.unapplied(log) {
-		if e.Index > until {
+// replay applies the committed entries of a Raft log, with no help from the network.
+func (m *machine) replay(ctx context.Context, t tail) error {
+	for _, e := range t.entries {
+		if e.Index > t.commit {
 			break
 		}
 		if _, err := m.apply(ctx, e, nil); err != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -33,7 +32,7 @@ type Promotion struct {
 
 	loss    reflog.Loss
 	machine *machine
-	log     consensus.Record
+	log     tail
 }
 
 // PromoteOptions describe the node to promote.
@@ -64,7 +63,7 @@ func PlanPromotion(ctx context.Context, opts PromoteOptions) (plan Promotion, er
 	if plan.machine, err = loadMachine(st, opts.Format, opts.GroupSecret); err != nil {
 		return plan, err
 	}
-	if plan.log, err = readLog(cmp.Or(opts.FS, disk.System), opts.Dir); err != nil && !errors.Is(err, wal.ErrDamaged) {
+	if plan.log, err = readTail(cmp.Or(opts.FS, disk.System), opts.Dir, plan.machine.checkpoint); err != nil {
 		return plan, err
 	}
 	plan.Head, plan.Floor = st.Head().Mark, st.Oldest()
@@ -79,7 +78,7 @@ func PlanPromotion(ctx context.Context, opts PromoteOptions) (plan Promotion, er
 	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool {
 		return name == opts.Self.Name
 	})
-	for _, e := range plan.machine.unapplied(plan.log) {
+	for _, e := range plan.log.entries {
 		if isWrite(e.Data) {
 			plan.Recovered++
 		}
@@ -108,7 +107,8 @@ func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 		return reflog.Mark{}, err
 	}
 	st, m := opts.Store, plan.machine
-	if err := m.replay(ctx, plan.log, math.MaxUint64); err != nil && !chunk.IsMissing(err) {
+	plan.log.commit = math.MaxUint64
+	if err := m.replay(ctx, plan.log); err != nil && !chunk.IsMissing(err) {
 		return reflog.Mark{}, err
 	}
 	epoch := reflog.NextEpoch(max(plan.Head.Epoch.Number, opts.AboveEpoch), time.Now())

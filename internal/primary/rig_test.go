@@ -55,8 +55,10 @@ type node struct {
 	voter       Voter
 	credentials *peer.Credentials
 	dir         string
-	disk        *vfs.MemFS
-	full        atomic.Bool
+	// milestone is empty unless the test gives the node a place outside its disk.
+	milestone string
+	disk      *vfs.MemFS
+	full      atomic.Bool
 	// distance delays each new connection to the node.
 	distance atomic.Int64
 	accepted atomic.Pointer[listener]
@@ -189,7 +191,7 @@ func (n *node) start() {
 		Settings: Settings{Peers: r.voters(), Hold: time.Hour, MinHistory: time.Hour},
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
 		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Logger: n.logger(),
-		Filler: filler,
+		Filler: filler, Milestone: n.milestone,
 	}
 	if r.configure != nil {
 		r.configure(&opts)

@@ -58,6 +58,9 @@ func (s standing) whyNotCurrent() string {
 	case s.Doubting && s.Blank:
 		return s.name + " has no Raft log, and waits for a leader that the other voters have elected. A new voter " +
 			"must be added to the group. If most voters have lost their data, promote the most advanced node"
+	case s.Old:
+		return s.name + " has a data directory that is older than what it had before, as after a restore, and waits " +
+			"for a voter that has the rest. If there is none, promote the most advanced node"
 	case s.Doubting:
 		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or "+
 			"for %s. If those are gone for good, promote the most advanced node", s.name,

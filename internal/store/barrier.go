@@ -87,8 +87,10 @@ type Lease struct {
 	roots   []chunk.Addr
 }
 
-// lease starts a lease on roots that are present, and keeps the slice. The caller holds mu.
+// lease starts a lease on roots that are present, and keeps the slice. A pass shades only the leases that it finds when
+// it begins, so a later one shades itself. The caller holds mu.
 func (b *writeBarrier) lease(roots []chunk.Addr) *Lease {
+	b.shade(roots...)
 	l := &Lease{barrier: b, roots: roots}
 	b.leases[l] = struct{}{}
 	return l

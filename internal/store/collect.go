@@ -48,6 +48,8 @@ type collector struct {
 	store *Store
 	// lastFull is when the latest full pass ended, or else when the store was opened.
 	lastFull atomic.Pointer[time.Time]
+	// spared is the argument of Spare.
+	spared atomic.Pointer[error]
 
 	// turn is held for a whole pass, and guards the fields below.
 	turn     *semaphore.Weighted
@@ -86,6 +88,9 @@ func (s *Store) Collect(ctx context.Context, opts CollectOptions) (Collected, er
 	return result, err
 }
 
+// Spare makes every later pass fail for that reason, before it removes anything.
+func (s *Store) Spare(reason error) { s.collector.spared.Store(&reason) }
+
 // hopelessPasses is how many passes in a row must fail for a chunk that no node has, before the directory counts as
 // damaged. A single failure may only mean that this node is a moment behind the others.
 const hopelessPasses = 3
@@ -95,6 +100,9 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	result := Collected{Full: opts.Full, DryRun: opts.DryRun}
 	if s.life.Err() != nil {
 		return result, ErrClosed
+	}
+	if reason := c.spared.Load(); reason != nil {
+		return result, *reason
 	}
 	if opts.Floor > s.Durable().Position {
 		if err := s.Sync(ctx); err != nil {

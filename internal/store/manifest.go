@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
@@ -30,6 +34,31 @@ func readManifest(dir *files.Dir) (*catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseManifest(content)
+}
+
+// Exists reports whether dir has a store, even a damaged one. It changes nothing.
+func Exists(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return entry.Name() == manifestName || files.IsNumbered(entry.Name())
+	})
+}
+
+// Checkpointed returns the head at the last checkpoint of a store that is not open, however damaged its other files.
+func Checkpointed(dir string) (reflog.Head, error) {
+	content, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if err != nil {
+		return reflog.Head{}, err
+	}
+	saved, err := parseManifest(content)
+	if err != nil {
+		return reflog.Head{}, err
+	}
+	return saved.Head, nil
+}
+
+func parseManifest(content []byte) (*catalog, error) {
 	lines := bytes.Split(content, []byte("\n"))
 	if text, titled := bytes.CutPrefix(lines[0], []byte(manifestTitle)); titled {
 		version, err := strconv.ParseUint(string(text), 10, 32)

@@ -225,16 +225,24 @@ func (p *pass) markLog(ctx context.Context) error {
 }
 
 // markGap marks the earlier targets of refs whose present targets have not arrived yet. The two share most of their
-// chunks, which would otherwise have to be fetched again.
+// chunks, which would otherwise have to be fetched again, and a promotion may have to go back to one of them.
 func (p *pass) markGap(ctx context.Context) error {
 	now := p.view.state
-	sinceWhole := p.view.changesAfter(max(now.wholeAt(), now.saved.oldest()), p.store.Keeps())
-	for logged, err := range pace.Each(p.pacer, sinceWhole) {
+	after := max(now.wholeAt(), now.saved.oldest())
+	lacks := func(ref reflog.Ref) (bool, error) {
+		current, err := p.view.Ref(ref)
+		return current.Exists() && !now.surelyHas(current.Target), err
+	}
+	formerNames, err := p.formerNames(after, lacks)
+	if err != nil {
+		return err
+	}
+	for logged, err := range pace.Each(p.pacer, p.view.changesAfter(after, p.store.Keeps())) {
 		if err != nil {
 			return err
 		}
-		current, err := p.view.Ref(logged.Ref)
-		if err == nil && current.Exists() && !now.surelyHas(current.Target) {
+		lacking, err := lacks(logged.Ref)
+		if err == nil && (lacking || formerNames[logged.Ref]) {
 			err = p.mark(ctx, holderOf(logged.Ref, logged.Incarnation), logged.Old)
 		}
 		if err != nil {
@@ -242,6 +250,28 @@ func (p *pass) markGap(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// formerNames finds the names that the chosen refs have had since a position.
+func (p *pass) formerNames(after reflog.Position, chosen func(reflog.Ref) (bool, error)) (map[reflog.Ref]bool, error) {
+	var renames []reflog.Rename
+	for item, err := range paced(p, p.view.state.entries(after)) {
+		if err != nil {
+			return nil, err
+		}
+		renames = append(renames, item.Entry.Renames()...)
+	}
+	former := map[reflog.Ref]bool{}
+	for _, rename := range slices.Backward(renames) {
+		isChosen, err := chosen(rename.To)
+		if err != nil {
+			return nil, err
+		}
+		if isChosen || former[rename.To] {
+			former[rename.From] = true
+		}
+	}
+	return former, nil
 }
 
 // markShadedAndHide marks what writers have shaded until it has caught up with them. At that moment it hides every

@@ -197,18 +197,6 @@ func (s *Store) release() error {
 	return err
 }
 
-// Discard empties a data directory that is not open, so that the node can copy afresh. filesystem is nil for the real
-// disk. Names that are not the store's are left alone. If it is interrupted, Open says ErrCorrupt and it can be called
-// again.
-func Discard(filesystem disk.FS, path string) (err error) {
-	dir, err := files.Lock(cmp.Or(filesystem, disk.System), path)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, dir.Close()) }()
-	return empty(dir)
-}
-
 func empty(dir *files.Dir) error {
 	found, err := dir.List()
 	if err != nil {

@@ -11,7 +11,21 @@ import (
 
 // Seed makes dir a data directory with the present state, notes included, hard-linking sealed files where the
 // filesystem allows. dir must hold no store yet.
-func (s *Store) Seed(ctx context.Context, dir string) (head reflog.Head, err error) {
+func (s *Store) Seed(ctx context.Context, dir string) (reflog.Head, error) {
+	if err := s.RequireAll(); err != nil {
+		return reflog.Head{}, fmt.Errorf("seed %s: %w", dir, err)
+	}
+	return s.cloneIf(ctx, dir, requireAll)
+}
+
+// Clone is Seed for a store that need not be whole.
+func (s *Store) Clone(ctx context.Context, dir string) (reflog.Head, error) {
+	return s.cloneIf(ctx, dir, func(map[string][]byte) error { return nil })
+}
+
+func (s *Store) cloneIf(
+	ctx context.Context, dir string, check func(notes map[string][]byte) error,
+) (head reflog.Head, err error) {
 	target, err := files.Lock(s.opts.FS, dir)
 	if err != nil {
 		return head, err
@@ -25,7 +39,7 @@ func (s *Store) Seed(ctx context.Context, dir string) (head reflog.Head, err err
 		return head, err
 	}
 	defer held.release()
-	if err := requireAll(sealed.Notes); err != nil {
+	if err := check(sealed.Notes); err != nil {
 		return head, fmt.Errorf("seed %s: %w", dir, err)
 	}
 	if err := copyInto(ctx, target, sealed); err != nil {

@@ -50,22 +50,14 @@ func TestOpenRefusesByName(t *testing.T) {
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 
-func TestDiscardLeavesForeignFiles(t *testing.T) {
+func TestDataFilesWithoutAManifestAreDamage(t *testing.T) {
 	f := newFixture(t, diskOptions(t), tinyLimits())
 	f.push("a", f.origin.Tree(smallTree))
-	foreign := filepath.Join(f.opts.Dir, "raft", "00000001.log")
-	require.NoError(t, os.Mkdir(filepath.Dir(foreign), 0o750))
-	require.NoError(t, os.WriteFile(foreign, nil, 0o600))
-	require.ErrorContains(t, Discard(nil, f.opts.Dir), "is locked")
 	require.NoError(t, f.Close())
-
 	require.NoError(t, os.Remove(filepath.Join(f.opts.Dir, manifestName)))
+	require.True(t, Exists(f.opts.Dir))
 	_, err := Open(f.opts)
 	require.ErrorIs(t, err, ErrCorrupt)
-	require.NoError(t, Discard(nil, f.opts.Dir))
-	f.reopen()
-	require.Equal(t, Stats{}, f.Stats())
-	require.FileExists(t, foreign)
 }
 
 func TestRefusedApplyChangesNothing(t *testing.T) {

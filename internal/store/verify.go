@@ -221,7 +221,9 @@ func (v *verifier) checkLost(ctx context.Context) {
 		return
 	}
 	s := v.view.store
-	_, _ = s.Collect(ctx, CollectOptions{Full: true}) // if it fails, the chunks stay and are reported
+	if _, err := s.Collect(ctx, CollectOptions{Full: true}); err != nil && !errors.Is(err, ErrNoCopy) {
+		v.report(fmt.Errorf("cannot tell whether the damaged chunks are garbage: %w", err))
+	}
 	after := s.View()
 	defer after.Release()
 	for addr, problem := range v.lost {

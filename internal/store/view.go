@@ -137,6 +137,5 @@ func (s *Store) LeasedView() (*View, *Lease, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.barrier.shade(targets...)
 	return view, s.barrier.lease(targets), nil
 }

@@ -57,6 +57,9 @@ type Config struct {
 	Name string
 	// Peers names the voters in the node's configuration, which unlike its disk cannot be old.
 	Peers []string
+	// Reached is an entry that this voter is known to have applied, on other evidence than its disk. It is committed,
+	// so the voter helps nobody to lead who lacks it, whatever the others answer.
+	Reached Point
 	// Checkpoint describes the state machine, and is zero if that has none.
 	Checkpoint Checkpoint
 	// Log is all records on disk, merged.
@@ -107,6 +110,7 @@ func New(config Config, host Host) *Core {
 	}
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
+	c.recovery.reached = config.Reached
 	c.SetPeers(config.Peers)
 	c.adopt(config.Checkpoint, config.Log.Entries)
 	for _, e := range c.log.after(c.checkpoint.Applied.Index) {
@@ -339,6 +343,8 @@ type Status struct {
 	Copying bool
 	// Unheard names those whose answers a doubting voter waits for.
 	Unheard []string
+	// Old is set while the voter's log is behind Config.Reached.
+	Old bool
 }
 
 // Status returns the voter's state. Callers must not change the slices.
@@ -346,6 +352,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
+		Old: c.log.last().Before(c.recovery.reached),
 	}
 	if s.Doubting {
 		s.Unheard = c.unheard()

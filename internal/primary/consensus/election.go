@@ -91,12 +91,14 @@ type reign struct {
 	parked    []parked
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
+	// handovers has, by member, the changes that wait for data.
+	handovers map[string]*handover
 }
 
 func newReign(term uint64, now ticks) *reign {
 	return &reign{
 		term: term, since: now, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]uint64{},
-		vouchers: map[string]voucher{}, sessions: map[uint64]*session{},
+		vouchers: map[string]voucher{}, sessions: map[uint64]*session{}, handovers: map[string]*handover{},
 	}
 }
 

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
@@ -151,11 +152,7 @@ func (c *Core) proposeChange(id ID, change Change) (done bool, refusal string) {
 		return true, fmt.Sprintf("%q is not a member of the primary group", change.Remove)
 	}
 	if change.Name == "" {
-		if refusal := c.checkRemoval(change.Remove); refusal != "" {
-			// A new leader may not have heard from everyone yet.
-			return c.now-c.reign.since > silenceTicks, refusal
-		}
-		return c.proposeRemoval(id, change.Remove), ""
+		return c.tryRemoval(id, change.Remove)
 	}
 	member, exists := c.checkpoint.Find(change.Name)
 	if !exists && len(c.checkpoint.Members) >= MaxMembers {
@@ -166,6 +163,66 @@ func (c *Core) proposeChange(id ID, change Change) (done bool, refusal string) {
 		member.Replaces = change.Remove
 	}
 	return c.proposeMembership(id, member.addition(), c.checkpoint.with(member)), ""
+}
+
+func (c *Core) tryRemoval(id ID, name string) (done bool, refusal string) {
+	if refusal := c.checkRemoval(name); refusal != "" {
+		// A new leader may not have heard from everyone yet.
+		return c.now-c.reign.since > silenceTicks, refusal
+	}
+	behind := c.lackData(name, c.checkpoint.without(name).Voters())
+	if behind == nil {
+		return c.proposeRemoval(id, name), ""
+	}
+	if c.now-c.reign.handovers[name].since <= quorumTicks {
+		return false, ""
+	}
+	delete(c.reign.handovers, name)
+	return true, fmt.Sprintf("without %s, no majority of the voters would have all confirmed data: wait for %s to "+
+		"catch up", name, strings.Join(behind, " and "))
+}
+
+// handover is a leader's wait until the voters that a change would leave have the data of all that was committed.
+type handover struct {
+	// index was the commit index at the tick since.
+	index uint64
+	since ticks
+	// askAt is when those that are not known to have applied index are asked again.
+	askAt   ticks
+	applied map[string]bool
+}
+
+// lackData names the voters that are behind, unless a majority of them has applied all that was committed when the
+// change of a member was first considered. A voter acknowledges committed entries without their data, so Raft's own
+// count does not say who has it. What is committed meanwhile is on a majority from before this one change, and every
+// majority from after it has one of those.
+func (c *Core) lackData(member string, voters []string) (behind []string) {
+	h := c.reign.handovers[member]
+	if h == nil {
+		h = &handover{index: c.state.Commit, since: c.now, applied: map[string]bool{}}
+		c.reign.handovers[member] = h
+	}
+	h.applied[c.name] = c.checkpoint.Applied.Index >= h.index
+	behind = slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return h.applied[name] })
+	if len(voters)-len(behind) > len(voters)/2 {
+		return nil
+	}
+	if c.now >= h.askAt {
+		h.askAt = c.now + probeTicks
+		for _, name := range behind {
+			if name != c.name {
+				c.send(name, Message{Probe: c.run})
+			}
+		}
+	}
+	return behind
+}
+
+// noteApplied takes a voter's word on how far it has applied.
+func (r *reign) noteApplied(name string, index uint64) {
+	for _, h := range r.handovers {
+		h.applied[name] = index >= h.index
+	}
 }
 
 func (c *Core) checkRemoval(name string) (refusal string) {
@@ -203,6 +260,7 @@ func (c *Core) proposeMembership(id ID, change *pb.ConfChange, next Membership) 
 		return false
 	}
 	c.reign.lastChange = c.log.last().Index + 1
+	clear(c.reign.handovers)
 	c.drain()
 	return true
 }
@@ -217,11 +275,15 @@ func (c *Core) advanceMembership() {
 		switch {
 		case member.Learner && c.live(member.Name) && c.reign.fit[member.Name]:
 			member.Learner = false
-			c.proposeMembership(ID{}, member.addition(), c.checkpoint.with(member))
-			return
+			if next := c.checkpoint.with(member); c.lackData(member.Name, next.Voters()) == nil {
+				c.proposeMembership(ID{}, member.addition(), next)
+				return
+			}
 		case !member.Learner && member.Replaces != "" && c.checkRemoval(member.Replaces) == "":
-			c.proposeRemoval(ID{}, member.Replaces)
-			return
+			if c.lackData(member.Replaces, c.checkpoint.without(member.Replaces).Voters()) == nil {
+				c.proposeRemoval(ID{}, member.Replaces)
+				return
+			}
 		}
 	}
 }

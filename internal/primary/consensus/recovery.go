@@ -25,6 +25,8 @@ type recovery struct {
 	since   ticks
 	// bound is the log that a candidate must have. It is zero once the voter's own log has got there.
 	bound Point
+	// reached is Config.Reached.
+	reached Point
 }
 
 const (
@@ -44,7 +46,9 @@ func (c *Core) SetPeers(names []string) {
 
 func (c *Core) doubt() {
 	c.stop()
-	c.recovery = recovery{peers: c.recovery.peers, answers: map[string]*Answer{}, since: c.now}
+	c.recovery = recovery{
+		peers: c.recovery.peers, reached: c.recovery.reached, answers: map[string]*Answer{}, since: c.now,
+	}
 	c.tickRecovery()
 }
 
@@ -108,6 +112,9 @@ func (c *Core) vouch(name string, run uint64) Point {
 type voucher struct{ run, index uint64 }
 
 func (c *Core) hear(from string, group Group, a *Answer) {
+	if c.reign != nil && a.Run == c.run {
+		c.reign.noteApplied(from, a.Applied)
+	}
 	if c.recovery.answers == nil || a.Run != c.run {
 		return
 	}
@@ -128,7 +135,7 @@ func (c *Core) weighAnswers() {
 	if !c.state.Sound || len(c.unheard()) > 0 {
 		return
 	}
-	term, bound := c.state.Term, Point{}
+	term, bound := max(c.state.Term, c.recovery.reached.Term), c.recovery.reached
 	witnesses, latest := c.witnesses()
 	// With one more than an odd number of voters, every majority still holds a majority of the old ones.
 	// So the newcomer, which may not know that it can stand, need not set the bound.

@@ -74,16 +74,17 @@ func parseFrame(data []byte, s salt) (sequence uint64, record []byte, ok bool) {
 	return binary.LittleEndian.Uint64(data[saltSize+8:]), data[frameHeader:end], true
 }
 
-func hasFrame(data []byte, s salt) bool {
-	for {
-		at := bytes.Index(data, s[:])
+// findFrame returns the offset of the first sound frame in data.
+func findFrame(data []byte, s salt) (offset int, found bool) {
+	for ; ; offset++ {
+		at := bytes.Index(data[offset:], s[:])
 		if at < 0 {
-			return false
+			return 0, false
 		}
-		if _, _, ok := parseFrame(data[at:], s); ok {
-			return true
+		offset += at
+		if _, _, ok := parseFrame(data[offset:], s); ok {
+			return offset, true
 		}
-		data = data[at+1:]
 	}
 }
 

@@ -6,20 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
-
-// ErrDamaged means that the log has lost records that were durable.
-var ErrDamaged = errors.New("the Raft log is damaged")
 
 const (
 	// SegmentSize is the usual size of a file. One grows if a single record needs more.
@@ -53,37 +47,18 @@ type segment struct {
 	last uint64
 }
 
-// Open reads the log in dir, which need not exist, and returns its records merged. It writes nothing.
-func Open(filesystem disk.FS, dir string) (*Log, consensus.Record, error) {
-	l := &Log{fs: filesystem, dir: dir}
-	var merged consensus.Record
-	names, err := filesystem.List(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, merged, err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		digits, isSegment := strings.CutSuffix(name, suffix)
-		number, err := strconv.ParseUint(digits, 10, 64)
-		if !isSegment || err != nil {
-			continue
-		}
-		if err := l.replay(number, &merged); err != nil {
-			return nil, consensus.Record{}, errors.Join(fmt.Errorf("read %s: %w", l.path(number), err), l.Close())
-		}
-	}
-	return l, merged, nil
-}
+// Aside is where SetAside puts the log in dir.
+func Aside(dir string) string { return dir + ".old" }
 
-// SetAside moves the log in dir, if there is one, to dir.old in one step, so that no part can pass for the whole.
+// SetAside moves the log in dir, if there is one, in one step, so that no part can pass for the whole.
 func SetAside(filesystem disk.FS, dir string) error {
 	if _, err := filesystem.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := filesystem.RemoveAll(dir + ".old"); err != nil {
+	if err := filesystem.RemoveAll(Aside(dir)); err != nil {
 		return err
 	}
-	if err := filesystem.Rename(dir, dir+".old"); err != nil {
+	if err := filesystem.Rename(dir, Aside(dir)); err != nil {
 		return err
 	}
 	return syncDir(filesystem, filepath.Dir(dir))
@@ -106,40 +81,6 @@ func Create(filesystem disk.FS, dir string, first consensus.Record) error {
 
 func (l *Log) path(number uint64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%012d%s", number, suffix))
-}
-
-func (l *Log) replay(number uint64, merged *consensus.Record) (err error) {
-	if err := l.Close(); err != nil {
-		return err
-	}
-	if l.file, err = l.fs.OpenReadWrite(l.path(number)); err != nil {
-		return err
-	}
-	data, err := io.ReadAll(l.file)
-	if err != nil {
-		return err
-	}
-	if l.salt, err = parseHeader(data); err != nil {
-		return err
-	}
-	l.segments, l.offset = append(l.segments, segment{number: number}), int64(headerSize)
-	for {
-		sequence, body, ok := parseFrame(data[l.offset:], l.salt)
-		if !ok {
-			break
-		}
-		record, err := parseRecord(body)
-		if err != nil || l.sequence != 0 && sequence != l.sequence+1 {
-			return fmt.Errorf("%w: record %d follows record %d", ErrDamaged, sequence, l.sequence)
-		}
-		merged.Merge(record)
-		l.wrote(sequence, frameHeader+len(body), record)
-	}
-	if hasFrame(data[l.offset:], l.salt) {
-		return fmt.Errorf("%w: bad record at offset %d", ErrDamaged, l.offset)
-	}
-	// A process that was killed may have left its last record in the page cache only.
-	return l.file.SyncData()
 }
 
 func (l *Log) wrote(sequence uint64, size int, r consensus.Record) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,7 +64,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 					return errors.New("injected")
 				}
 				return nil
-			}))), dir)
+			}))), dir, 0)
 			require.NoError(t, err, "seed %d", seed)
 			require.True(t, same(model, found, compacted), "seed %d", seed)
 
@@ -86,7 +87,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 			}
 			// The last record was never acknowledged, so it may have got there or not.
 			disk = crashed
-			_, found, err = Open(disktest.Over(disk), dir)
+			_, found, err = Open(disktest.Over(disk), dir, 0)
 			require.NoError(t, err, "seed %d", seed)
 			if found.Term != model.Term {
 				model.Merge(pending)
@@ -102,7 +103,7 @@ func TestWhatWasAppendedSurvivesFailuresAndPowerLosses(t *testing.T) {
 func fullLog(t *testing.T) (vfs.FS, *Log) {
 	disk := vfs.NewMem()
 	require.NoError(t, Create(disktest.Over(disk), dir, record(1, 1, 0, 0)))
-	log, _, err := Open(disktest.Over(disk), dir)
+	log, _, err := Open(disktest.Over(disk), dir, 0)
 	require.NoError(t, err)
 	for i := range uint64(12) {
 		require.NoError(t, log.Append(record(1, i+1, 1, SegmentSize/4)))
@@ -120,34 +121,77 @@ func TestTidyReusesOldSegments(t *testing.T) {
 	names, err := disk.List(dir)
 	require.NoError(t, err)
 	require.Len(t, names, 3)
-	_, found, err := Open(disktest.Over(disk), dir)
+	_, found, err := Open(disktest.Over(disk), dir, 0)
 	require.NoError(t, err)
 	require.EqualValues(t, 49, found.Entries[len(found.Entries)-1].GetIndex())
 }
 
-func TestDamageIsNotTakenForTheEnd(t *testing.T) {
-	flip := func(number uint64, offset int64) func(vfs.FS, *Log) error {
-		return func(disk vfs.FS, log *Log) error {
-			file, err := disktest.Over(disk).OpenReadWrite(log.path(number))
-			if err != nil {
-				return err
-			}
-			defer func(file io.Closer) { _ = file.Close() }(file)
-			return writeAt(file, []byte("damage"), offset)
+func overwrite(number uint64, offset int64, with string) func(vfs.FS, *Log) error {
+	return func(disk vfs.FS, log *Log) error {
+		file, err := disktest.Over(disk).OpenReadWrite(log.path(number))
+		if err != nil {
+			return err
 		}
+		defer func(file io.Closer) { _ = file.Close() }(file)
+		return writeAt(file, []byte(with), offset)
 	}
-	for name, damage := range map[string]func(vfs.FS, *Log) error{
-		"a header":                        flip(2, 9),
-		"a length":                        flip(4, int64(headerSize+saltSize+4)),
-		"a record in the last segment":    flip(4, 1000),
-		"the last record of a segment":    flip(2, SegmentSize*5/8),
-		"a segment gone from the middle ": func(disk vfs.FS, log *Log) error { return disk.Remove(log.path(2)) },
+}
+
+func TestDamageIsNotTakenForTheEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		damage func(vfs.FS, *Log) error
+		// lost is the last entry that the damage takes.
+		lost uint64
+	}{
+		"a header and a first record":     {overwrite(2, 9, "damage that goes on and on"), 6},
+		"a length":                        {overwrite(4, int64(headerSize+saltSize+4), "damage"), 10},
+		"a record in the last segment":    {overwrite(4, 1000, "damage"), 10},
+		"the last record of a segment":    {overwrite(2, SegmentSize*5/8, "damage"), 6},
+		"a segment gone from the middle ": {func(disk vfs.FS, log *Log) error { return disk.Remove(log.path(2)) }, 6},
 	} {
 		disk, log := fullLog(t)
-		require.NoError(t, damage(disk, log))
-		_, _, err := Open(disktest.Over(disk), dir)
-		require.ErrorIs(t, err, ErrDamaged, name)
+		require.NoError(t, c.damage(disk, log))
+		for _, applied := range []uint64{0, c.lost - 1} {
+			_, _, err := Open(disktest.Over(disk), dir, applied)
+			require.ErrorIs(t, err, ErrDamaged, name)
+		}
+
+		// Once the entry is applied nothing is lost, and the log goes on.
+		log, _, err := Open(disktest.Over(disk), dir, c.lost)
+		require.NoError(t, err, name)
+		require.NoError(t, log.Append(record(1, 13, 1, 10)))
+		_, found, err := Open(disktest.Over(disk), dir, c.lost)
+		require.NoError(t, err, name)
+		require.Len(t, found.Entries, int(13-c.lost), name)
 	}
+}
+
+func TestADamagedHeaderLosesNoRecord(t *testing.T) {
+	for _, number := range []uint64{1, 2, 4} {
+		disk, log := fullLog(t)
+		require.NoError(t, overwrite(number, 9, "damage")(disk, log))
+		_, found, err := Open(disktest.Over(disk), dir, 0)
+		require.NoError(t, err)
+		require.Len(t, found.Entries, 12)
+	}
+}
+
+func TestAnUnreadableSectorIsDamage(t *testing.T) {
+	mem, log := fullLog(t)
+	open := func(offset int64, applied uint64) error {
+		_, _, err := Open(disktest.Over(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Path == log.path(4) &&
+				(op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && op.Offset == offset) {
+				return syscall.EIO
+			}
+			return nil
+		}))), dir, applied)
+		return err
+	}
+	require.ErrorIs(t, open(sectorSize, 9), ErrDamaged)
+	require.NoError(t, open(sectorSize, 10))
+	require.ErrorIs(t, open(SegmentSize*5/8, 11), ErrDamaged, "the last record is not taken for a torn one")
+	require.NoError(t, open(SegmentSize-sectorSize, 0), "nothing was written there")
 }
 
 func FuzzParseRecord(f *testing.F) {
@@ -165,7 +209,7 @@ func FuzzParseRecord(f *testing.F) {
 func BenchmarkAppend(b *testing.B) {
 	for name, tidy := range map[string]bool{"filled": true, "growing": false} {
 		b.Run(name, func(b *testing.B) {
-			log, _, err := Open(disk.System, b.TempDir())
+			log, _, err := Open(disk.System, b.TempDir(), 0)
 			require.NoError(b, err)
 			require.NoError(b, log.Append(record(1, 1, 1, SegmentSize)))
 			for i := uint64(2); b.Loop(); i++ {

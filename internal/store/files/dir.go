@@ -19,7 +19,8 @@ var ErrCorrupt = errors.New("the data directory is damaged")
 // Version is the format of every file in a directory.
 const Version = 1
 
-const lockName = "LOCK"
+// LockName is a file that stays behind in any directory that was locked.
+const LockName = "LOCK"
 
 // Dir is safe for concurrent use.
 type Dir struct {
@@ -39,7 +40,7 @@ func Lock(filesystem disk.FS, path string) (*Dir, error) {
 	if err := makeDir(filesystem, path); err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
-	lock, err := filesystem.Lock(filepath.Join(path, lockName))
+	lock, err := filesystem.Lock(filepath.Join(path, LockName))
 	if cannotCreate := (*fs.PathError)(nil); errors.As(err, &cannotCreate) {
 		return nil, err
 	} else if err != nil {
@@ -99,6 +100,12 @@ func (d *Dir) whileOpen(change func() error) error {
 		return fs.ErrClosed
 	}
 	return change()
+}
+
+// IsNumbered reports whether List would return a file of that name.
+func IsNumbered(name string) bool {
+	_, ok := parseName(name)
+	return ok
 }
 
 // List returns the numbered files. Other names are not ours, and are left alone.

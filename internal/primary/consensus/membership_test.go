@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func calmWorld(voters, standbys int) *world {
+	w := newWorld(1, func(s *scenario) {
+		*s = scenario{voters: voters, standbys: standbys, latency: time.Millisecond, sync: time.Millisecond}
+	})
+	w.healed = true
+	w.run(3 * time.Second)
+	return w
+}
+
+func TestARemovalWaitsUntilTheRestHaveTheData(t *testing.T) {
+	w := calmWorld(5, 0)
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *simNode) bool { return n == leader })
+	leaving, slow := others[0], others[2:]
+	for _, n := range slow {
+		w.isolate(n, 200*time.Millisecond)
+	}
+	big := leader.swap(true)
+	require.True(t, w.runUntil(time.Second, func() bool { return big.done }))
+	for _, n := range w.nodes { // the slow ones get the entry, and not its data
+		n.rottenUntil = w.now + 10*time.Second
+	}
+	w.run(time.Second)
+
+	leader.core.SubmitChange(Change{Remove: leaving.name})
+	w.run(5 * time.Second)
+	require.False(t, slow[0].disk.has(big.value))
+	require.Len(t, w.membership().Members, 5)
+	require.Empty(t, leader.core.pending.list, "the removal is refused")
+
+	w.run(10 * time.Second)
+	leader.core.SubmitChange(Change{Remove: leaving.name})
+	w.run(time.Second)
+	require.Len(t, w.membership().Members, 4)
+}

@@ -1,0 +1,112 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+)
+
+func (r *rig) keepMilestones() {
+	for _, n := range r.nodes {
+		n.milestone = filepath.Join(r.TempDir(), "reached")
+		n.stop()
+	}
+	for _, n := range r.nodes {
+		n.start()
+	}
+	r.awaitReady(r.nodes...)
+}
+
+func TestVotersThatAllHaveOldDisksWait(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, voters, nil)
+			r.keepMilestones()
+			first := r.nodes[0]
+			main := first.create("main", small)
+			r.agree(main)
+			old := map[*node]*vfs.MemFS{}
+			for _, n := range r.nodes {
+				old[n] = n.copyDisk()
+			}
+			first.edit(main, 1)
+			r.agree(main)
+			for _, n := range r.nodes {
+				n.stop()
+			}
+			current := first.disk
+			for _, n := range r.nodes {
+				n.restartFrom(old[n])
+			}
+			first.refuses()
+			require.Contains(t, first.Status().Problems[0].Detail, "older than what it had")
+
+			first.restartFrom(current) // one disk that has it all is enough
+			r.agree(main)
+		})
+	}
+}
+
+func TestTheMembersFromBeforeAReplacementFormNoGroup(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	r.keepMilestones()
+	founders := r.voters()
+	rolledBack, absent, replaced := r.nodes[0], r.nodes[1], r.nodes[2]
+	main := rolledBack.create("main", small)
+	r.agree(main)
+	old := rolledBack.copyDisk()
+	absent.stop()
+	heir := r.addNode()
+	heir.start()
+	r.roles()
+	require.NoError(t, rolledBack.ReplaceVoter(t.Context(), replaced.voter.Name, heir.voter))
+	r.await("the replacement", func() bool {
+		_, stays := rolledBack.standing().Find(replaced.voter.Name)
+		return !stays
+	})
+	rolledBack.edit(main, 1)
+
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	r.configure = func(opts *Options) { opts.Peers = founders }
+	rolledBack.restartFrom(old)
+	replaced.restartFrom(emptyDisk())
+	absent.start()
+	rolledBack.refuses()
+	absent.refuses()
+}
+
+func TestMachinesThatAreAllRolledBackWholeWait(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	r.keepMilestones()
+	n := r.nodes[0]
+	main := n.create("main", small)
+	n.stop()
+	oldDisk := n.copyDisk()
+	oldMilestone, err := os.ReadFile(n.milestone)
+	require.NoError(t, err)
+	n.start()
+	r.awaitReady(n)
+	n.edit(main, 1)
+	n.stop()
+
+	require.NoError(t, os.WriteFile(n.milestone, oldMilestone, 0o600))
+	n.restartFrom(oldDisk)
+	knownbug.Open(t, "q4-old-disk-takes-writes", func(right require.TestingT) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := n.Prove(ctx)
+		require.Error(right, err)
+	})
+}

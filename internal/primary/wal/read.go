@@ -1,0 +1,151 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+)
+
+// ErrDamaged means that the log has lost records that were durable, and may be needed.
+var ErrDamaged = errors.New("the Raft log is damaged")
+
+// DamageError is ErrDamaged, with what is left.
+type DamageError struct {
+	// Sound has each stretch of sound records, merged, in order.
+	Sound []consensus.Record
+	where string
+}
+
+func (e *DamageError) Error() string { return fmt.Sprintf("%v: %s", ErrDamaged, e.where) }
+func (e *DamageError) Unwrap() error { return ErrDamaged }
+
+// reader merges records. Damage ends a stretch of them, and begins the next.
+type reader struct {
+	*Log
+	merged consensus.Record
+	damage *DamageError
+}
+
+// Open reads the log in dir, which need not exist, and returns its records merged. It writes nothing.
+//
+// The state machine has the entries up to applied on disk. Damage costs nothing if the records after it have all later
+// entries: each record has the whole State, and replaces the entries from its first on. Otherwise Open fails with a
+// *DamageError.
+func Open(filesystem disk.FS, dir string, applied uint64) (*Log, consensus.Record, error) {
+	r := &reader{Log: &Log{fs: filesystem, dir: dir}}
+	names, err := filesystem.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, r.merged, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, suffix)
+		number, err := strconv.ParseUint(digits, 10, 64)
+		if !isSegment || err != nil {
+			continue
+		}
+		if err := r.readSegment(number); err != nil {
+			return nil, consensus.Record{}, errors.Join(fmt.Errorf("read %s: %w", r.path(number), err), r.Close())
+		}
+	}
+	entries := r.merged.Entries
+	if r.damage != nil && !r.merged.Reset && (len(entries) == 0 || entries[0].GetIndex() > applied+1) {
+		r.damage.Sound = append(r.damage.Sound, r.merged)
+		return nil, consensus.Record{}, errors.Join(r.damage, r.Close())
+	}
+	return r.Log, r.merged, nil
+}
+
+func (r *reader) noteDamage(number uint64, offset int64) {
+	if r.damage == nil {
+		r.damage = &DamageError{}
+	}
+	r.damage.where = fmt.Sprintf("a record is lost at offset %d of %s", offset, r.path(number))
+	r.damage.Sound, r.merged = append(r.damage.Sound, r.merged), consensus.Record{}
+}
+
+func (r *reader) readSegment(number uint64) (err error) {
+	if err := r.Close(); err != nil {
+		return err
+	}
+	if r.file, err = r.fs.OpenReadWrite(r.path(number)); err != nil {
+		return err
+	}
+	data, unreadable, err := readAround(r.file)
+	if err != nil {
+		return err
+	}
+	r.segments, r.offset = append(r.segments, segment{number: number}), int64(headerSize)
+	if r.salt, err = parseHeader(data); errors.Is(err, ErrDamaged) {
+		// Each frame repeats the salt. Its sequence number tells the first from one that the file held before.
+		first := data[min(len(data), headerSize):]
+		copy(r.salt[:], first)
+		if sequence, _, ok := parseFrame(first, r.salt); !ok || r.sequence != 0 && sequence != r.sequence+1 {
+			r.noteDamage(number, 0)
+			return r.Close()
+		}
+	} else if err != nil {
+		return err
+	}
+	for {
+		skipped, found := findFrame(data[r.offset:], r.salt)
+		if !found {
+			break
+		}
+		r.offset += int64(skipped)
+		sequence, body, _ := parseFrame(data[r.offset:], r.salt)
+		record, err := parseRecord(body)
+		if skipped > 0 || err != nil || r.sequence != 0 && sequence != r.sequence+1 {
+			r.noteDamage(number, r.offset-int64(skipped))
+		}
+		if err != nil {
+			record = consensus.Record{}
+		}
+		r.merged.Merge(record)
+		r.wrote(sequence, frameHeader+len(body), record)
+	}
+	// What follows the last sound frame is no torn write if it cannot be read.
+	begun := bytes.HasPrefix(data[r.offset:], r.salt[:])
+	if slices.ContainsFunc(unreadable, func(at int64) bool {
+		return at+sectorSize > r.offset && (begun || at < r.offset+saltSize)
+	}) {
+		r.noteDamage(number, r.offset)
+	}
+	// A process that was killed may have left its last record in the page cache only.
+	return r.file.SyncData()
+}
+
+// sectorSize is the unit in which a disk fails to read.
+const sectorSize = 4 << 10
+
+// readAround reads a file, with zeros in place of the sectors that the disk cannot read. It lists their offsets.
+func readAround(file disk.File) (data []byte, unreadable []int64, err error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	data = make([]byte, info.Size())
+	if _, err := io.ReadFull(file, data); !errors.Is(err, syscall.EIO) {
+		return data, nil, err
+	}
+	var offset int64
+	for sector := range slices.Chunk(data, sectorSize) {
+		if _, err := file.ReadAt(sector, offset); errors.Is(err, syscall.EIO) {
+			clear(sector)
+			unreadable = append(unreadable, offset)
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return nil, nil, err
+		}
+		offset += sectorSize
+	}
+	return data, unreadable, nil
+}

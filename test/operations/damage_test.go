@@ -1,0 +1,101 @@
+package operations_test
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+// spoilText changes the first byte of a text in the files that match a pattern.
+func spoilText(t *testing.T, pattern, text string) {
+	t.Helper()
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			data[at] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+			return
+		}
+	}
+	t.Fatalf("no %s has %q", pattern, text)
+}
+
+func anyFileHas(dir, text string) (found bool) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		found = found || bytes.Contains(data, []byte(text))
+		return nil
+	})
+	return found
+}
+
+func TestADamagedFollowerKeepsWhatOnlyItHas(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 2, 0)
+	c := localtest.Up(t, topology)
+	primary, ahead := c.Node("primary-1"), c.Node("relay-1")
+	addPlaces(t, primary, 1, 1)
+	backup := filepath.Join(t.TempDir(), "backup")
+	exits(t, 0, "seed", "--node", primary.HTTP, backup)
+	require.NoError(t, c.Node("relay-2").Stop())
+	_, err := connect(t, primary.DSN("atlas")).Exec("CALL dolt_branch('only-here')")
+	require.NoError(t, err)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", ahead)
+	require.NoError(t, ahead.Stop())
+	require.NoError(t, primary.Wipe())
+	require.NoError(t, os.CopyFS(primary.Data, os.DirFS(backup)))
+	exits(t, 0, "promote", "--config", primary.Config, "--yes", "--force")
+	start(t, c, primary)
+
+	spoilText(t, filepath.Join(ahead.Data, "MANIFEST"), "Cluster")
+	start(t, c, ahead)
+	awaitPlaces(t, "1", ahead)
+	eventually(t, func(c *assert.CollectT) { assert.NoDirExists(c, filepath.Join(ahead.Data, "damaged")) })
+	require.True(t, anyFileHas(ahead.Data, "only-here"))
+}
+
+func TestADamagedFollowerDropsWhatItHasCopiedAgain(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 1))
+	replica := c.Nodes(status.Replica)[0]
+	addPlaces(t, c.Node("primary-1"), 1, 2)
+	awaitPlaces(t, "1,2", replica)
+	require.NoError(t, replica.Stop())
+	spoilText(t, filepath.Join(replica.Data, "MANIFEST"), "Cluster")
+	start(t, c, replica)
+	awaitPlaces(t, "1,2", replica)
+	eventually(t, func(c *assert.CollectT) {
+		kept, _ := filepath.Glob(filepath.Join(replica.Data, "damaged*"))
+		assert.Empty(c, kept)
+	})
+}
+
+func TestADirectoryWithoutAStoreIsNoBackup(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	backups := t.TempDir()
+	exits(t, 0, "seed", "--node", primary.HTTP, filepath.Join(backups, "monday"))
+	assert.Contains(t, exits(t, 1, "verify", "--config", primary.Config, "--data", backups), "has no data")
+	left, err := os.ReadDir(backups)
+	require.NoError(t, err)
+	assert.Len(t, left, 1)
+
+	require.NoError(t, primary.Wipe())
+	require.NoError(t, os.CopyFS(primary.Data, os.DirFS(backups)))
+	assert.Contains(t, exits(t, 1, "promote", "--config", primary.Config, "--yes"), "has no data")
+}
