@@ -48,7 +48,17 @@ func (r remote) editAccess(ctx context.Context, edit access.Edit) error {
 		return err
 	}
 	return report(r.output, edited, func(w io.Writer) {
-		fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
+		wider := edited.Outranked
+		if wider != nil && edit.Action == access.Grant {
+			fmt.Fprintf(w, "Recorded at position %d, but this grant changes nothing, since grants only add.\n",
+				edited.Position)
+		} else {
+			fmt.Fprintf(w, "Done. It holds from position %d on.\n", edited.Position)
+		}
+		if wider != nil {
+			fmt.Fprintf(w, "%s still has %s there, by the grant on %q. To give less, revoke or lower that one.\n",
+				edit.User, wider.Role, wider.Pattern)
+		}
 		if edited.AlsoOwn {
 			fmt.Fprintf(w,
 				"The primary's own users file also has %s. That account is unchanged, and still gets in.\n", edit.User)

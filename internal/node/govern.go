@@ -55,7 +55,7 @@ func (i *instance) editAccess(ctx context.Context, edit access.Edit) (httpapi.Ed
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
 			return httpapi.Edited{
 				Position: position, AlsoOwn: i.users.Works(edit.User),
-				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern),
+				MatchesNothing: addsPattern && i.matchesNothing(edit.Pattern), Outranked: i.outranking(edit),
 			}, err
 		}
 	}
@@ -74,6 +74,24 @@ func (i *instance) matchesNothing(pattern access.Pattern) bool {
 		}
 	}
 	return err == nil
+}
+
+// outranking finds the grant by which a user still has what a grant or a revoke was about. It too is for a hint.
+func (i *instance) outranking(edit access.Edit) *access.Edit {
+	if edit.Action != access.Grant && edit.Action != access.Revoke {
+		return nil
+	}
+	view := i.store.View()
+	defer view.Release()
+	policy, err := new(access.Policies).At(view)
+	if err != nil {
+		return nil
+	}
+	wider, role := policy.Users()[edit.User].Covering(edit.Pattern.Canonical())
+	if role < max(edit.Role, access.ReadOnly) {
+		return nil
+	}
+	return &access.Edit{Action: access.Grant, User: edit.User, Pattern: wider, Role: role}
 }
 
 func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Position, error) {

@@ -37,8 +37,8 @@ func (i *instance) clusterToJoin(ctx context.Context) (status.Cluster, error) {
 }
 
 func (i *instance) passwordless() bool {
-	rights, ok := i.users.Login(access.Root, "")
-	return ok && rights().Role == access.Admin
+	rights, err := i.users.Login(access.Root, "")
+	return err == nil && rights().Role == access.Admin
 }
 
 // upstreamsFor gives the peer addresses of names. Without names it gives the relays that serve, or else the primaries.

@@ -97,6 +97,10 @@ func (i *instance) assembleFollower(
 		Cache: cache, Format: serial.Format{}, Place: place, Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower
+	keeper := newKeeper(follower.Keep, func(err error) {
+		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: cfg.Name + " has not taken up keep: " + err.Error()})
+	})
+	i.tasks = append(i.tasks, keeper.run)
 	i.reconfigure = func(cfg config.Node) error {
 		follower.Reconfigure(followerSettings(cfg))
 		cache.SetLimit(cfg.DiskCache.Bytes)
@@ -104,7 +108,7 @@ func (i *instance) assembleFollower(
 		if err != nil {
 			return err
 		}
-		return follower.Keep(context.Background(), keeps)
+		return keeper.want(keeps)
 	}
 	return i.reconfigure(cfg)
 }

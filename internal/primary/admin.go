@@ -14,7 +14,9 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
@@ -79,6 +81,9 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if g.roster().Rules.Forgets(voter.Name) {
 		return fmt.Errorf("%s was forgotten: readmit it first", voter.Name)
 	}
+	if err := g.checkNoFollower(ctx, voter.Name); err != nil {
+		return err
+	}
 	if err := roster.CheckName(old); old != "" && err != nil {
 		return err
 	}
@@ -95,6 +100,29 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 		}
 	}
 	return nil
+}
+
+// checkNoFollower refuses the name of a follower that does not fall silent. As a member it would lose its hold, and no
+// wait would count it.
+func (g *Group) checkNoFollower(ctx context.Context, name string) error {
+	for began := time.Now(); ; {
+		cluster, err := g.Cluster(ctx)
+		follower := slices.IndexFunc(cluster.Nodes, func(m status.Member) bool {
+			return m.Name == name && m.Role != status.Primary
+		})
+		if err != nil || follower < 0 {
+			return err
+		}
+		m, waited := cluster.Nodes[follower], time.Since(began)
+		switch {
+		case m.Age >= protocol.Silence, m.Age < 0 && waited >= protocol.Silence:
+			return nil
+		case m.Age >= 0 && waited >= protocol.Silence:
+			return fmt.Errorf("%s is a %s that runs: choose another name, or stop it first", name, m.Role)
+		case !parallel.Sleep(ctx, consensus.TickInterval):
+			return ctx.Err()
+		}
+	}
 }
 
 // RemoveVoter takes a member out of the group, unless the rest that are in touch would be no majority.

@@ -30,6 +30,10 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 	if staged != nil && !isOwn {
 		return 0, errors.New("the stage is not from this node")
 	}
+	p, err := g.checkAhead(ctx, p)
+	if err != nil {
+		return 0, err
+	}
 	position, err := g.submit(ctx, p, own)
 	if !chunk.IsMissing(err) {
 		return position, err
@@ -45,6 +49,22 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 		return 0, err
 	}
 	return g.submit(ctx, p, own)
+}
+
+// checkAhead refuses only by the latest state, since this voter may have yet to hear that a protection is lifted.
+func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Proposal, error) {
+	check := func() (*reflog.Proposal, error) {
+		view := g.store.View()
+		defer view.Release()
+		return g.machine.policies.CheckAhead(view, p)
+	}
+	if checked, err := check(); !isRefusal(err) {
+		return checked, err
+	}
+	if err := g.barrier(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+	}
+	return check()
 }
 
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {

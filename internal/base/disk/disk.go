@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -81,7 +82,7 @@ func (f systemFile) WriteBack(offset int64) error {
 }
 
 func open(name string, flags int) (File, error) {
-	file, err := os.OpenFile(name, flags, 0o666) //nolint:gosec // the directory's permissions guard it
+	file, err := os.OpenFile(name, flags, 0o660) //nolint:gosec // a backup's reader may be in the group
 	if err != nil {
 		return nil, err
 	}
@@ -104,12 +105,25 @@ func (system) Open(name string) (File, error)          { return open(name, os.O_
 func (system) OpenReadWrite(name string) (File, error) { return open(name, os.O_RDWR|os.O_CREATE) }
 func (system) OpenDir(name string) (File, error)       { return open(name, os.O_RDONLY) }
 func (system) Stat(name string) (fs.FileInfo, error)   { return os.Stat(name) }
-func (system) Link(from, to string) error              { return os.Link(from, to) }
 func (system) Rename(from, to string) error            { return os.Rename(from, to) }
 func (system) Remove(name string) error                { return os.Remove(name) }
 func (system) RemoveAll(name string) error             { return os.RemoveAll(name) }
 func (system) MkdirAll(dir string, permissions fs.FileMode) error {
 	return os.MkdirAll(dir, permissions)
+}
+
+func (system) Link(from, to string) error {
+	_ = hideFromOthers(from) // if it is absent, Link says so
+	return os.Link(from, to)
+}
+
+func hideFromOthers(name string) error {
+	const others = 0o007
+	info, err := os.Stat(name)
+	if err != nil || info.Mode()&others == 0 || info.Mode()&fs.ModeSticky != 0 { // a sticky directory is a shared one
+		return err
+	}
+	return os.Chmod(name, info.Mode()&^others)
 }
 
 func (system) List(dir string) (names []string, err error) {
@@ -132,7 +146,10 @@ var locked sync.Map
 
 type lock struct{ file *os.File }
 
+// Lock also closes the file's directory to other accounts, if it may. The directory can have been made beforehand, and
+// can have files that an earlier release left readable.
 func (system) Lock(name string) (io.Closer, error) {
+	_ = hideFromOthers(filepath.Dir(name))
 	if _, held := locked.LoadOrStore(name, true); held {
 		return nil, errors.New("this process holds the lock")
 	}

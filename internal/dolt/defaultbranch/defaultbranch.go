@@ -15,6 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -73,11 +74,24 @@ func first(view repo.View, database string) (reflog.LiveRef, error) {
 	return reflog.LiveRef{}, nil
 }
 
-// Set adds to a proposal, which was made from view, what makes a live branch the default.
-func Set(ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal, branch reflog.LiveRef) error {
+// Set adds to a proposal, which was made from view, what makes a live branch the default. Only an admin may take that
+// rank from a protected branch, since every reader of the bare name would get other rows.
+func Set(
+	ctx context.Context, view repo.View, stage chunk.ReadWriter, p *reflog.Proposal, branch reflog.LiveRef,
+	rights *access.Rights,
+) error {
 	current, recorded, err := find(ctx, view, p.Database)
 	if err != nil || current == branch {
 		return err
+	}
+	if whole := (reflog.Ref{Database: p.Database}); current.Exists() && rights.On(whole) == access.ReadWrite {
+		policy, err := new(access.Policies).At(view)
+		if err == nil {
+			err = policy.RequireUnprotected(current.Ref, "so only an admin can choose another default branch")
+		}
+		if err != nil {
+			return err
+		}
 	}
 	guard(p, branch)
 	return record(ctx, stage, p, recorded, branch.Name)

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"google.golang.org/grpc/codes"
@@ -14,8 +15,9 @@ import (
 // caller is who made a gRPC call.
 type caller struct {
 	user string
-	// rights is nil if the login failed.
-	rights func() *access.Rights
+	// rights is nil if the login failed, and refusal then says why.
+	rights  func() *access.Rights
+	refusal error
 	// address is the client's end of the connection, and origin the server's as the client names it.
 	address, origin string
 }
@@ -34,15 +36,16 @@ func (s *Server) identify(r *http.Request) *caller {
 	if r.TLS != nil {
 		c.origin = "https://" + r.Host
 	}
-	if rights, ok := s.opts.Users.Login(user, password); ok {
-		c.rights = rights
-	}
+	c.rights, c.refusal = s.opts.Users.Login(user, password)
 	return c
 }
 
 // authorize lets in a caller who has a role on at least some refs of the database.
 func authorize(ctx context.Context, database string, need access.Role) (*caller, error) {
 	c, _ := ctx.Value(callerKey{}).(*caller)
+	if c != nil && errors.Is(c.refusal, access.ErrBusy) {
+		return nil, status.Error(codes.Unavailable, c.refusal.Error())
+	}
 	if c == nil || c.rights == nil || c.rights().Role == access.None {
 		return nil, status.Error(codes.Unauthenticated,
 			"wrong user or password: give Dolt --user NAME, and the password in DOLT_REMOTE_PASSWORD")

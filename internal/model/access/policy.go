@@ -35,9 +35,11 @@ type Policy struct {
 	// Protected selects the refs that nobody may delete, rename or move by force. It is sorted.
 	Protected []Pattern
 
-	version  reflog.State
-	accounts map[string]*account
-	facts    map[string]reflog.State
+	// foldedProtected has each of Protected as reflog.Fold gives it.
+	foldedProtected []Pattern
+	version         reflog.State
+	accounts        map[string]*account
+	facts           map[string]reflog.State
 	// hasEndings has the names of which some password has ended.
 	hasEndings map[string]bool
 }
@@ -55,6 +57,7 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 		p.facts[live.Name] = live.State
 		if pattern, is := strings.CutPrefix(live.Name, protectedPrefix); is {
 			p.Protected = append(p.Protected, Pattern(pattern))
+			p.foldedProtected = append(p.foldedProtected, Pattern(reflog.Fold(pattern)))
 		} else if fact, is := strings.CutPrefix(live.Name, userPrefix); is {
 			name, hash, _ := strings.Cut(fact, "/")
 			rights := &Rights{Author: reflog.Author{Name: name, Account: live.Incarnation}, Role: Limited}
@@ -210,8 +213,7 @@ func (p *Policy) checkProtection(c reflog.Change) error {
 	folded := reflog.Ref{Database: c.Ref.Database, Name: strings.ToLower(c.Ref.Name)}
 	for _, pattern := range p.Protected {
 		if Pattern(strings.ToLower(string(pattern))).Matches(folded) {
-			return fmt.Errorf("%w: %s is protected by %q, and cannot be deleted, renamed or moved by force",
-				ErrDenied, c.Ref, pattern)
+			return fmt.Errorf("%w: %s is protected by %q, %s", ErrDenied, c.Ref, pattern, cannotBeLost)
 		}
 	}
 	return nil

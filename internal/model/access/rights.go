@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -45,6 +46,20 @@ func (p Pattern) Matches(ref reflog.Ref) bool {
 
 // Grants give roles on refs. They only add: of those that match a ref, the highest holds.
 type Grants map[Pattern]Role
+
+// Covering returns the highest of the other grants that select all that a pattern does. Its role is None if there is no
+// such grant.
+func (g Grants) Covering(pattern Pattern) (wider Pattern, role Role) {
+	// Read as a name, the pattern is matched only by those that have a * wherever it has one.
+	database, name := pattern.Split()
+	asRef := reflog.Ref{Database: database, Name: reflog.BranchPrefix + name}
+	for _, other := range slices.Sorted(maps.Keys(g)) {
+		if other != pattern && g[other] > role && other.Matches(asRef) {
+			wider, role = other, g[other]
+		}
+	}
+	return wider, role
+}
 
 // Rights is what one user may do at one moment. It is never changed.
 type Rights struct {

@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -38,8 +39,15 @@ const (
 type Authenticator interface {
 	// Login checks a password. The function rights returns what the user may do at the moment of its call. It is cheap
 	// enough for every statement, and at least as current as any view that was opened before the call.
-	Login(name, password string) (rights func() *Rights, ok bool)
+	// It fails with ErrWrongLogin or ErrBusy.
+	Login(name, password string) (rights func() *Rights, _ error)
 }
+
+// The reasons for which a login fails.
+var (
+	ErrWrongLogin = errors.New("the user or the password is wrong or missing")
+	ErrBusy       = errors.New("too many passwords are waiting to be checked; try again")
+)
 
 // Users checks logins against the cluster's policy and the node's own users file. It is safe for concurrent use.
 type Users struct {
@@ -47,9 +55,10 @@ type Users struct {
 	exposed  bool
 	accounts atomic.Pointer[map[string]*account]
 	// unreadable is set while the file cannot be read.
-	unreadable atomic.Bool
-	policy     func() *Policy
-	hashing    chan struct{}
+	unreadable  atomic.Bool
+	policy      func() *Policy
+	hashing     chan struct{}
+	hashingWait time.Duration
 }
 
 type account struct {
@@ -72,7 +81,7 @@ func newAccount(hash string, rights *Rights, earlier *account) *account {
 // Open reads the users file at path. With an empty path the one user is Root, without a password.
 // exposed says that the node listens beyond loopback, where every user must have a password.
 func Open(path string, exposed bool) (*Users, error) {
-	u := &Users{path: path, exposed: exposed, hashing: make(chan struct{}, maxHashing)}
+	u := &Users{path: path, exposed: exposed, hashing: make(chan struct{}, maxHashing), hashingWait: hashingWait}
 	u.policy = func() *Policy { return &Policy{} }
 	u.accounts.Store(&map[string]*account{})
 	return u, u.takeUp()
@@ -129,9 +138,9 @@ func (u *Users) dropUnlisted() {
 	syntaxErr := tomlfile.Read(u.path, &document)
 	listed, _ := document["users"].(map[string]any)
 	accounts := maps.Clone(*u.accounts.Load())
-	if len(listed) > 0 {
+	if syntaxErr == nil {
 		maps.DeleteFunc(accounts, func(name string, _ *account) bool { return listed[name] == nil })
-	} else if syntaxErr != nil {
+	} else {
 		text, _ := os.ReadFile(u.path) // if it cannot be read either, nobody stays
 		text = tomlComment.ReplaceAll(text, nil)
 		maps.DeleteFunc(accounts, func(name string, a *account) bool {
@@ -164,28 +173,33 @@ func (u *Users) takeUp() error {
 }
 
 // Login implements Authenticator. If the cluster and the node both have the name, the cluster's account is tried first.
-func (u *Users) Login(name, password string) (rights func() *Rights, ok bool) {
+func (u *Users) Login(name, password string) (rights func() *Rights, _ error) {
 	if u.inCluster(name) == nil && u.inFile(name) == nil {
-		u.accepts(&account{hash: decoy}, password)
+		return nil, cmp.Or(u.check(&account{hash: decoy}, password), ErrWrongLogin)
 	}
+	refusal := ErrWrongLogin
 	for _, find := range []func(string) *account{u.inCluster, u.inFile} {
-		if found := find(name); found != nil && u.accepts(found, password) {
+		found := find(name)
+		if found == nil || errors.Is(refusal, ErrBusy) {
+			continue
+		}
+		if refusal = u.check(found, password); refusal == nil {
 			return func() *Rights {
 				if now := find(name); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
 					return now.rights
 				}
 				// A write that was under way still names its author, so that the primary refuses it.
 				return &Rights{Author: found.rights.Author}
-			}, true
+			}, nil
 		}
 	}
-	return nil, false
+	return nil, refusal
 }
 
 // IsOwnAdmin reports whether the node's own file has an admin with this name and password.
 func (u *Users) IsOwnAdmin(name, password string) bool {
 	a := u.inFile(name)
-	return a != nil && a.rights.Role == Admin && u.accepts(a, password)
+	return a != nil && a.rights.Role == Admin && u.check(a, password) == nil
 }
 
 func (u *Users) inCluster(name string) *account { return u.policy().accounts[name] }
@@ -225,28 +239,32 @@ func (u *Users) Digests() map[string]uint32 {
 	return digests
 }
 
-func (u *Users) accepts(a *account, password string) bool {
-	if a.hash == "" {
-		return password == ""
+func (u *Users) check(a *account, password string) error {
+	if a.hash == "" && password == "" {
+		return nil
 	}
-	if password == "" || len(password) > maxPassword {
-		return false
+	if a.hash == "" || password == "" || len(password) > maxPassword {
+		return ErrWrongLogin
 	}
 	digest := sha256.Sum256([]byte(a.hash + password))
 	if a.knows(digest) {
-		return true
+		return nil
 	}
+	refusal := ErrBusy
 	select {
 	case u.hashing <- struct{}{}:
-		defer func() { <-u.hashing }()
-	case <-time.After(hashingWait):
-		return a.knows(digest)
+		// If many log in at once with the same password, only the first pays for bcrypt.
+		if !a.knows(digest) && bcrypt.CompareHashAndPassword([]byte(a.hash), []byte(password)) == nil {
+			a.known.Store(&digest)
+		}
+		<-u.hashing
+		refusal = ErrWrongLogin
+	case <-time.After(u.hashingWait):
 	}
-	// If many log in at once with the same password, only the first pays for bcrypt.
-	if !a.knows(digest) && bcrypt.CompareHashAndPassword([]byte(a.hash), []byte(password)) == nil {
-		a.known.Store(&digest)
+	if a.knows(digest) {
+		return nil
 	}
-	return a.knows(digest)
+	return refusal
 }
 
 func (a *account) knows(digest [sha256.Size]byte) bool {

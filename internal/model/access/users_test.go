@@ -34,12 +34,12 @@ func TestOnlyTheRightPasswordGetsIn(t *testing.T) {
 	users, err := Open(path, true)
 	require.NoError(t, err)
 	for range 2 { // the second time the password is known
-		rights, ok := users.Login(Root, longest)
-		require.True(t, ok)
+		rights, refusal := users.Login(Root, longest)
+		require.NoError(t, refusal)
 		assert.Equal(t, Admin, rights().Role)
 		for _, wrong := range [][2]string{{Root, ""}, {Root, "x"}, {Root, longest + "x"}, {"Root", longest}, {"", ""}} {
-			_, ok := users.Login(wrong[0], wrong[1])
-			assert.False(t, ok, wrong)
+			_, refusal := users.Login(wrong[0], wrong[1])
+			assert.Error(t, refusal, wrong)
 		}
 	}
 	text, err := os.ReadFile(path)
@@ -58,8 +58,8 @@ func TestChangesReachOpenSessions(t *testing.T) {
 		require.NoError(t, users.Reload())
 	}
 	change(Edit{Action: AddUser, User: "ann", Role: ReadWrite, Hash: hashOf(t, "first")})
-	first, ok := users.Login("ann", "first")
-	require.True(t, ok)
+	first, refusal := users.Login("ann", "first")
+	require.NoError(t, refusal)
 
 	file, err := ReadFile(path)
 	require.NoError(t, err)
@@ -70,10 +70,10 @@ func TestChangesReachOpenSessions(t *testing.T) {
 
 	change(Edit{Action: SetPassword, User: "ann", Hash: hashOf(t, "second")})
 	assert.Equal(t, None, first().Role)
-	_, ok = users.Login("ann", "first")
-	assert.False(t, ok)
-	second, ok := users.Login("ann", "second")
-	require.True(t, ok)
+	_, refusal = users.Login("ann", "first")
+	assert.Error(t, refusal)
+	second, refusal := users.Login("ann", "second")
+	require.NoError(t, refusal)
 
 	change(Edit{Action: RemoveUser, User: "ann"})
 	assert.Equal(t, None, second().Role)
@@ -84,18 +84,17 @@ func TestABadFileChangesNothing(t *testing.T) {
 	users, err := Open(path, true)
 	require.NoError(t, err)
 	for text, want := range map[string]string{
-		"":                             "at least one user",
-		"[users.root]\nrole = 'admin'": "has no password",
-		"[users.root]\nrole = 'boss'":  "is not a role",
-		"[users.root]\nhash = ''":      "set role",
+		"[users.root]\nrole = 'admin'":                                "has no password",
+		"[users.root]\nrole = 'boss'":                                 "is not a role",
+		"[users.root]\nhash = ''":                                     "set role",
 		"[users.root]\nrole = 'admin'\nhash = 'pw'":                   "not a bcrypt hash",
 		"[users.root]\npassword = 'pw'":                               "unknown key",
 		"[users.'a:b']\nrole = 'admin'\n[users.root]\nrole = 'admin'": "a name is",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		assert.ErrorContains(t, users.Reload(), want)
-		_, ok := users.Login(Root, "secret")
-		assert.True(t, ok)
+		_, refusal := users.Login(Root, "secret")
+		assert.NoError(t, refusal)
 	}
 }
 
@@ -132,8 +131,8 @@ func TestABadFileKeepsNoRemovedUserIn(t *testing.T) {
 func TestRootNeedsNoPasswordOnlyOnLoopback(t *testing.T) {
 	users, err := Open("", false)
 	require.NoError(t, err)
-	_, ok := users.Login(Root, "")
-	assert.True(t, ok)
+	_, refusal := users.Login(Root, "")
+	assert.NoError(t, refusal)
 	_, err = Open("", true)
 	assert.Error(t, err)
 }
@@ -162,7 +161,7 @@ func TestACrowdWithTheRightPasswordAllGetsIn(t *testing.T) {
 	for range 1000 {
 		logins.Go(func() {
 			<-gate
-			if _, ok := users.Login(Root, "secret"); !ok {
+			if _, refusal := users.Login(Root, "secret"); refusal != nil {
 				refused.Add(1)
 			}
 		})
@@ -170,4 +169,29 @@ func TestACrowdWithTheRightPasswordAllGetsIn(t *testing.T) {
 	close(gate)
 	logins.Wait()
 	assert.Zero(t, refused.Load())
+}
+
+func TestAFileThatListsNobodyRemovesEverybody(t *testing.T) {
+	for _, text := range []string{"", "# [users.root]", "format = 1\n[user.root]\nrole = 'admin'"} {
+		path := newFile(t, "secret")
+		users, err := Open(path, true)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		require.Error(t, users.Reload())
+		_, err = users.Login(Root, "secret")
+		assert.ErrorIs(t, err, ErrWrongLogin, text)
+	}
+}
+
+func TestALoginThatGetsNoTurnIsNotCalledWrong(t *testing.T) {
+	users, err := Open(newFile(t, "secret"), true)
+	require.NoError(t, err)
+	users.hashingWait = 0
+	for range maxHashing {
+		users.hashing <- struct{}{}
+	}
+	for _, name := range []string{Root, "nobody"} {
+		_, err = users.Login(name, "secret")
+		assert.ErrorIs(t, err, ErrBusy)
+	}
 }

@@ -22,12 +22,16 @@ func (e *TwinError) Unwrap() error { return ErrInvalid }
 
 // CheckDatabaseTwin returns a *TwinError if the database does not exist, but one of another letter case does.
 func CheckDatabaseTwin(refs Catalog, database string) error {
+	return findTwin(refs, database, strings.EqualFold)
+}
+
+func findTwin(refs Catalog, database string, same func(a, b string) bool) error {
 	for _, err := range refs.Refs(database, "") {
 		return err
 	}
 	others, err := refs.Databases()
 	for _, other := range others {
-		if strings.EqualFold(other, database) {
+		if same(other, database) {
 			return &TwinError{Kind: "database", Name: database, Twin: other}
 		}
 	}

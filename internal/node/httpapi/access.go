@@ -29,6 +29,8 @@ type Edited struct {
 	AlsoOwn bool `json:"also_own,omitempty"`
 	// MatchesNothing says that a new grant or protection selects no ref yet, which is often a mistake in its pattern.
 	MatchesNothing bool `json:"matches_nothing,omitempty"`
+	// Outranked is the wider grant by which the user still has what a grant or a revoke was about.
+	Outranked *access.Edit `json:"outranked,omitempty"`
 }
 
 // OwnAccounts is the finding of a node whose users file has an account that the leader's file lacks.

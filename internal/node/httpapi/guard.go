@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -48,14 +49,16 @@ func (s *Server) require(role access.Role, next http.Handler) http.Handler {
 		if !given {
 			name = access.Root
 		}
-		rights, ok := s.opts.Users.Login(name, password)
+		rights, err := s.opts.Users.Login(name, password)
 		switch {
-		case !ok:
+		case errors.Is(err, access.ErrBusy):
+			refuse(w, refusal(http.StatusServiceUnavailable, "%v", err))
+		case err != nil:
 			// A browser would hold back the answer to the dashboard's script while it asks for another password.
 			if r.Header.Get("Sec-Fetch-Dest") != "empty" {
 				w.Header().Set("WWW-Authenticate", `Basic realm="RelayChain", charset="UTF-8"`)
 			}
-			refuse(w, refusal(http.StatusUnauthorized, "access denied: the user or the password is wrong or missing"))
+			refuse(w, refusal(http.StatusUnauthorized, "access denied: %v", err))
 		case rights().Role < role:
 			refuse(w, refusal(http.StatusForbidden,
 				"this needs the role %s, and user %s is %s", role, name, rights().Role))

@@ -114,6 +114,9 @@ func (l *link) problem(err error) status.Problem {
 		detail := fmt.Sprintf("%s lists %s as an upstream, but %v", self, l.address, foreign)
 		return status.Problem{Kind: status.Foreign, Detail: detail}
 	}
+	if forgotten, ok := errors.AsType[forgottenUpstreamError](err); ok {
+		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream", self, forgotten)}
+	}
 	if errors.Is(err, protocol.ErrForgotten) {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}
 	}
@@ -131,7 +134,26 @@ func rootCause(err error) error {
 }
 
 func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
-	return l.f.opts.Credentials.Dial(ctx, l.address, followService)
+	conn, err := l.f.opts.Credentials.Dial(ctx, l.address, followService)
+	if err == nil && l.f.shuns(conn.Peer) {
+		conn.Close()
+		return nil, forgottenUpstreamError(conn.Peer.Name)
+	}
+	return conn, err
+}
+
+// forgottenUpstreamError has the name of an upstream that is not followed.
+type forgottenUpstreamError string
+
+func (e forgottenUpstreamError) Error() string { return string(e) + ", which was forgotten" }
+
+// shuns reports whether an upstream is forgotten. The node's own refs count only if it can discover another way to hear
+// of a readmission. A primary is spared, since a promotion can make one of a forgotten relay.
+func (f *Follower) shuns(upstream peer.Identity) bool {
+	f.mu.Lock()
+	discovers, rules := f.core.Discovers(), f.route.Rules
+	f.mu.Unlock()
+	return upstream.Role != status.Primary && (rules.Forgets(upstream.Name) || discovers && f.logForgets(upstream.Name))
 }
 
 // converse exchanges messages until the connection ends. If it ended by being replaced, converse returns the

@@ -120,6 +120,9 @@ func (f *Follower) Reconfigure(now time.Duration, settings Settings) {
 	f.config.Settings, f.upstreams = settings, upstreams
 }
 
+// Discovers reports whether the node may use upstreams that it does not list.
+func (f *Follower) Discovers() bool { return f.config.Settings.Discover }
+
 // Tick lets time pass.
 func (f *Follower) Tick(now time.Duration) {
 	defer f.step(now)()
@@ -198,7 +201,7 @@ const (
 // Admit decides what the host should do with an entry that arrived on a link.
 func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Verdict {
 	u := f.upstream(address)
-	if u == nil || !u.connected {
+	if u == nil || !u.connected || f.rules.Forgets(u.name) {
 		return Drop
 	}
 	f.now, u.heardAt = now, now
@@ -311,6 +314,11 @@ func (f *Follower) decide() {
 func (f *Follower) learn(route Route) {
 	if route.Rules.Newer(f.rules) {
 		f.rules = route.Rules
+		for _, u := range f.upstreams {
+			if u.connected && f.rules.Forgets(u.name) {
+				f.host.HangUp(u.address)
+			}
+		}
 	}
 	self := Process{Name: f.config.Self.Name, Start: f.start}
 	if f.start != 0 && slices.Contains(route.NameConflicts.Superseded, self) {

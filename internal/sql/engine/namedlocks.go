@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strconv"
@@ -11,6 +12,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 )
@@ -18,6 +21,8 @@ import (
 const (
 	maxLockName = 64
 	erLockName  = 3057
+	// userCheckInterval is how long a user who is shut out can keep a lock.
+	userCheckInterval = 500 * time.Millisecond
 )
 
 // namedLocks are one session's part in GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each
@@ -26,6 +31,34 @@ type namedLocks struct {
 	node   repo.Node
 	all    *namedlock.Table
 	holder namedlock.Holder
+	// stopWatching is set from the session's first lock until it is reset.
+	stopWatching context.CancelFunc
+}
+
+// watchUser ends the connection, and so frees its locks, once its user is shut out. It could not release them itself.
+func (l *namedLocks) watchUser(client Client) {
+	if l.stopWatching != nil {
+		return
+	}
+	var ctx context.Context
+	ctx, l.stopWatching = context.WithCancel(context.Background())
+	go func() {
+		for parallel.Sleep(ctx, userCheckInterval) {
+			if client.Rights().Role == access.None {
+				client.Disconnect()
+				return
+			}
+		}
+	}()
+}
+
+// close frees all the session's locks.
+func (l *namedLocks) close() {
+	if l.stopWatching != nil {
+		l.stopWatching()
+		l.stopWatching = nil
+		l.all.ReleaseAll(&l.holder)
+	}
 }
 
 func onLocks(method func(*namedLocks, *sql.Context, []string) (any, error)) evaluator {
@@ -66,7 +99,7 @@ func (l *namedLocks) checkValid() error {
 		return nil
 	}
 	if err := l.node.Coordinates(); err != nil {
-		return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_Table()", err))
+		return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_LOCKS()", err))
 	}
 	return nil
 }
@@ -91,6 +124,7 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		if freed == nil {
 			// What follows must see the work of the last holder.
 			s := sessionOf(ctx)
+			l.watchUser(s.client)
 			s.tx.behind = s.tx.unread
 			return int8(1), nil
 		}

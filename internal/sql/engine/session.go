@@ -86,7 +86,7 @@ var _ sql.TransactionSession = (*Session)(nil)
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
 	s := &Session{engine: e, client: client}
-	s.namedLocks = namedLocks{e.config.Node, &e.locks, namedlock.Holder{Connection: client.ID}}
+	s.namedLocks = namedLocks{node: e.config.Node, all: &e.locks, holder: namedlock.Holder{Connection: client.ID}}
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()
@@ -146,9 +146,7 @@ func (s *Session) release() {
 	s.endTransaction()
 	ctx := s.Context(context.Background())
 	s.lookups.count(ctx)
-	if s.namedLocks.holder.HoldsAny() {
-		s.engine.locks.ReleaseAll(&s.namedLocks.holder)
-	}
+	s.namedLocks.close()
 }
 
 // Context returns a context in which go-mysql-server finds this session.

@@ -61,8 +61,10 @@ func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, e
 	case err != nil:
 		return nil, refuse(mysql.ERAccessDeniedError, ": "+err.Error())
 	}
-	rights, ok := options.Users.Login(login.User, password)
-	if !ok {
+	rights, err = options.Users.Login(login.User, password)
+	if errors.Is(err, access.ErrBusy) {
+		return nil, mysql.NewSQLError(mysql.ERConCount, "08004", "Too many connections: %v", err)
+	} else if err != nil {
 		return nil, refuse(mysql.ERAccessDeniedError, "")
 	}
 	return rights, nil

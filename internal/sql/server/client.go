@@ -133,7 +133,7 @@ func (c *client) obey(p wire.Parser) error {
 	case mysql.ComStmtClose:
 		c.prepared.close(p.Uint32())
 	case mysql.ComPing:
-		return c.acknowledge(nil)
+		return c.acknowledge(c.session.CheckAccess())
 	case mysql.ComInitDB:
 		return c.acknowledge(c.use(string(p.Rest())))
 	case mysql.ComResetConnection:

@@ -142,7 +142,7 @@ type changingRights struct {
 	now atomic.Pointer[access.Rights]
 }
 
-func (u *changingRights) Login(string, string) (func() *access.Rights, bool) { return u.now.Load, true }
+func (u *changingRights) Login(string, string) (func() *access.Rights, error) { return u.now.Load, nil }
 
 func (u *changingRights) grant(patterns ...access.Pattern) {
 	rights := &access.Rights{Role: access.Limited, Grants: map[access.Pattern]access.Role{}}

@@ -235,9 +235,9 @@ func TestChangeOfUserNeedsThePassword(t *testing.T) {
 
 type rootIsOpen struct{ access.Authenticator }
 
-func (u rootIsOpen) Login(name, password string) (func() *access.Rights, bool) {
+func (u rootIsOpen) Login(name, password string) (func() *access.Rights, error) {
 	if name == "root" {
-		return access.Fixed(name, access.ReadOnly), true
+		return access.Fixed(name, access.ReadOnly), nil
 	}
 	return u.Authenticator.Login(name, password)
 }

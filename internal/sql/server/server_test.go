@@ -32,13 +32,15 @@ func eventually(t *testing.T, condition func() bool) {
 // testUsers have the password "secret", but for "open".
 type testUsers struct{ roles sync.Map }
 
-func (u *testUsers) Login(name, password string) (func() *access.Rights, bool) {
+func (u *testUsers) Login(name, password string) (func() *access.Rights, error) {
 	rights := func() *access.Rights {
 		role, _ := u.roles.LoadOrStore(name, access.None)
 		return access.Holding(name, role.(access.Role))
 	}
-	return rights, rights().Role != access.None &&
-		(password == "secret" && name != "open" || password == "" && name == "open")
+	if rights().Role != access.None && (password == "secret" && name != "open" || password == "" && name == "open") {
+		return rights, nil
+	}
+	return nil, access.ErrWrongLogin
 }
 
 func selfSigned() *tls.Config {

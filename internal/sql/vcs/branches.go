@@ -131,7 +131,7 @@ func (t *Tx) SetDefaultBranch(ctx context.Context, database, name string) error 
 		if err != nil {
 			return err
 		}
-		return defaultbranch.Set(ctx, c.view, c.stage, &c.proposal, branch)
+		return defaultbranch.Set(ctx, c.view, c.stage, &c.proposal, branch, c.rights)
 	})
 }
 

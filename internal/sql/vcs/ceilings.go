@@ -21,8 +21,10 @@ import (
 // maxHeadroom bounds how far a ceiling is raised beyond need, and so the gap that a lost counter leaves.
 const maxHeadroom = 1 << 20
 
-func ceilingOf(table string) property.Property {
-	return property.Property(reflog.PropertyPrefix + "auto-increment/" + url.PathEscape(strings.ToLower(table)))
+func ceilingOf(table string) property.Property { return counterProperty("auto-increment/", table) }
+
+func counterProperty(kind, table string) property.Property {
+	return property.Property(reflog.PropertyPrefix + kind + url.PathEscape(strings.ToLower(table)))
 }
 
 // readCeiling gives zero if there is none.
@@ -54,34 +56,62 @@ func (c counters) startOfLostCounter(ctx context.Context, table string) (uint64,
 	return ceiling, err
 }
 
-// raiseCeiling must succeed before any value below end is given. limit is the largest that the column holds.
-func (c counters) raiseCeiling(ctx context.Context, table string, end, limit uint64) error {
+// raiseCeiling must succeed before any value from first up to end is given. limit is the largest that the column holds.
+func (c counters) raiseCeiling(ctx context.Context, table string, first, end, limit uint64) error {
 	for {
-		ceiling, old, err := c.latestCeiling(ctx, table)
-		if err != nil || ceiling >= end {
+		settings, err := c.planCeiling(ctx, table, first, end, limit)
+		if err != nil || settings == nil {
 			return err
 		}
-		headroom := min(maxHeadroom, (max(limit, end)-end)/aheadShare, math.MaxUint64-end)
-		err = c.writeCeiling(ctx, table, old, strconv.FormatUint(end+headroom, 10))
+		err = c.writeProperties(ctx, settings...)
 		if _, raced := errors.AsType[*reflog.ConflictError](err); !raced {
 			return err
 		}
 	}
 }
 
-// writeCeiling makes an entry of its own. An empty text removes the ceiling.
-func (c counters) writeCeiling(ctx context.Context, table string, old property.Value, text string) error {
+func (c counters) planCeiling(ctx context.Context, table string, first, end, limit uint64) ([]setting, error) {
+	view, err := c.tx.repo.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	ceiling, old, err := c.readCeiling(ctx, view, table)
+	if err != nil || ceiling >= end {
+		return nil, err
+	}
+	headroom := min(maxHeadroom, (max(limit, end)-end)/aheadShare, math.MaxUint64-end)
+	settings := []setting{{ceilingOf(table), old, strconv.FormatUint(end+headroom, 10)}}
+	last, err := c.readLeap(ctx, view, table)
+	if text := last.after(ceiling, first, limit); text != last.recorded.Text {
+		settings = append(settings, setting{leapOf(table), last.recorded, text})
+	}
+	return settings, err
+}
+
+// setting gives a property a new text. An empty one removes it.
+type setting struct {
+	property property.Property
+	old      property.Value
+	text     string
+}
+
+// writeProperties makes an entry of its own.
+func (c counters) writeProperties(ctx context.Context, settings ...setting) error {
 	node := c.tx.repo.node
 	stage, err := node.NewStage()
 	if err != nil {
 		return err
 	}
 	defer stage.Close()
-	update, err := ceilingOf(table).Change(ctx, stage, old, text)
-	if err != nil {
-		return err
+	proposal := &reflog.Proposal{Database: c.database}
+	for _, s := range settings {
+		update, err := s.property.Change(ctx, stage, s.old, s.text)
+		if err != nil {
+			return err
+		}
+		proposal.Updates = append(proposal.Updates, update)
 	}
-	proposal := &reflog.Proposal{Database: c.database, Updates: []reflog.Update{update}}
 	_, _ = rand.Read(proposal.Request[:])
 	if _, err = node.Submit(ctx, proposal, stage); errors.Is(err, repo.ErrUnknownOutcome) { // no data is in doubt
 		return fmt.Errorf("%w: it did not confirm the ceiling of AUTO_INCREMENT values", repo.ErrUnavailable)

@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -93,14 +95,37 @@ func (c counters) lock(table string) (*supply, repo.Counter) {
 		counter = group.Counter(c.name(table))
 	}
 	if s.era != 0 && s.era != counter.Era {
-		s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 0, 0
+		s.empty()
 	}
 	s.era = counter.Era
 	return s, counter
 }
 
+func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 0, 0 }
+
+// errUsedUp says that the counter itself is past the column's values, and not some branch.
+var errUsedUp = errors.New("the counter is used up")
+
 func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
+	first, err := c.draw(ctx, want)
+	if errors.Is(err, errUsedUp) {
+		if back, err := c.goBack(ctx, want.Table, want.Limit); err != nil || !back {
+			return 0, cmp.Or[error](err, table.ErrCounterExhausted)
+		}
+		c.tx.repo.supplies.forget(c.name(want.Table))
+		if first, err = c.draw(ctx, want); errors.Is(err, errUsedUp) {
+			err = table.ErrCounterExhausted
+		}
+	}
+	return first, err
+}
+
+func (c counters) draw(ctx context.Context, want table.Draw) (uint64, error) {
 	s, counter := c.lock(want.Table)
+	// A very high value from elsewhere may have been rolled back, or deleted with its branch, so look again.
+	if isLeap(counter.Next, s.skipped, want.Limit) || isUsedUp(s.skipped, want.Limit) {
+		s.empty()
+	}
 	seen := s.seen
 	// A new range starts above the counter, which may have been checked much more recently.
 	if s.end <= s.next && (seen == 0 || counter.Seen > seen+shortLog) {
@@ -112,6 +137,10 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// A draw that is bound to fail leaves no trace, or the counter would outlast the branch that is to blame.
+	if isUsedUp(max(stored, want.AtLeast), want.Limit) {
+		return 0, table.ErrCounterExhausted
+	}
 	if counter.Era == 0 {
 		start, err := c.startOfLostCounter(ctx, want.Table)
 		if err != nil {
@@ -121,6 +150,10 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	}
 
 	s.mu.Lock()
+	if isUsedUp(max(stored, s.next), want.Limit) || s.end <= s.next && isUsedUp(counter.Next, want.Limit) {
+		s.mu.Unlock()
+		return 0, errUsedUp
+	}
 	if seen != 0 && stored > s.next {
 		s.passed = time.Now()
 	}
@@ -189,7 +222,7 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
 	ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table)
 	if ceiling < counter.Next || counter.Era != reservation.Era {
-		if err := c.raiseCeiling(ctx, want.Table, counter.Next, want.Limit); err != nil {
+		if err := c.raiseCeiling(ctx, want.Table, first, counter.Next, want.Limit); err != nil {
 			return 0, err
 		}
 	}
@@ -230,7 +263,12 @@ func (c counters) Skip(table string, next uint64) {
 
 func (s *supply) skipTo(next uint64) { s.next, s.skipped = max(s.next, next), max(s.skipped, next) }
 
+// Peek tells a reader of only some refs nothing, since the counter follows the others too.
 func (c counters) Peek(table string) uint64 {
+	rights := c.tx.rights
+	if !rights.Reads(reflog.Ref{Database: c.database}) && rights.Within(c.database) < access.ReadWrite {
+		return 0
+	}
 	s, counter := c.lock(table)
 	defer s.mu.Unlock()
 	if s.next < s.end {
@@ -254,13 +292,8 @@ func (c counters) Restart(ctx context.Context, name string) error {
 			return err
 		}
 		defer view.Release()
-		for branch, err := range view.Refs(c.database, refname.BranchPrefix) {
-			if err != nil {
-				return err
-			}
-			if next, err := c.nextAt(ctx, view, branch.Target, name); next > 0 || err != nil {
-				return err
-			}
+		if next, err := c.nextStoredAt(ctx, view, name); next > 0 || err != nil {
+			return err
 		}
 		if err := c.drop(ctx, view, name, counter); err != nil {
 			return err
@@ -268,6 +301,21 @@ func (c counters) Restart(ctx context.Context, name string) error {
 	}
 	c.tx.repo.supplies.forget(c.name(name))
 	return nil
+}
+
+// nextStoredAt is above the table's values on every branch of a view. It is zero if no branch has the table.
+func (c counters) nextStoredAt(ctx context.Context, view repo.View, name string) (highest uint64, _ error) {
+	for branch, err := range view.Refs(c.database, refname.BranchPrefix) {
+		if err != nil {
+			return 0, err
+		}
+		next, err := c.nextAt(ctx, view, branch.Target, name)
+		if err != nil {
+			return 0, err
+		}
+		highest = max(highest, next)
+	}
+	return highest, nil
 }
 
 // drop removes a counter and then its ceiling, unless a statement has drawn from it since the view.
@@ -280,7 +328,11 @@ func (c counters) drop(ctx context.Context, view repo.View, name string, counter
 	if err != nil || !ceiling.State.Exists() || group.Counter(c.name(name)).Era != 0 {
 		return err
 	}
-	err = c.writeCeiling(ctx, name, ceiling, "")
+	last, err := c.readLeap(ctx, view, name)
+	if err != nil {
+		return err
+	}
+	err = c.writeProperties(ctx, setting{ceilingOf(name), ceiling, ""}, setting{leapOf(name), last.recorded, ""})
 	if _, raced := errors.AsType[*reflog.ConflictError](err); raced {
 		return nil
 	}

@@ -23,8 +23,8 @@ const Password = "open-sesame"
 
 type users struct{ removed *atomic.Bool }
 
-func (u users) Login(name, password string) (func() *access.Rights, bool) {
-	if name == "limited" {
+func (u users) Login(name, password string) (func() *access.Rights, error) {
+	if name == "limited" && password == Password {
 		rights := access.Holding(name, access.Limited)
 		rights.Grants = access.Grants{"atlas/main": access.ReadOnly, "atlas/own/*": access.ReadWrite}
 		return func() *access.Rights {
@@ -32,12 +32,15 @@ func (u users) Login(name, password string) (func() *access.Rights, bool) {
 				return access.Holding(name, access.None)
 			}
 			return rights
-		}, password == Password
+		}, nil
 	}
 	role := map[[2]string]access.Role{
 		{access.Root, ""}: access.Admin, {"reader", Password}: access.ReadOnly, {"writer", Password}: access.ReadWrite,
 	}[[2]string{name, password}]
-	return access.Fixed(name, role), role != access.None
+	if role == access.None {
+		return nil, access.ErrWrongLogin
+	}
+	return access.Fixed(name, role), nil
 }
 
 // Remote is a server on a loopback port.
