@@ -43,8 +43,6 @@ func planDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, 
 			return e, transform.SameTree, err
 		}
 		return e.WithQuery(query), same, nil
-	case *expression.SetField:
-		return convertAssignment(ctx, e)
 	case *expression.InTuple:
 		return compareListAsDates(ctx, e)
 	case *expression.Case:

@@ -1,11 +1,9 @@
 package compat
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -20,7 +18,7 @@ import (
 // The engine converts a value to its column's type itself, and there it misreads dates (see operand.go) and rounds the
 // numbers in a JSON text. It gets values that are converted already.
 func init() {
-	register(Correction{Name: "datewrites", Order: -1, Node: convertWrites, Expression: convertDefault})
+	register(Correction{Name: "datewrites", Order: -1, Node: fitAddedDefault})
 }
 
 // ForColumn converts a value that is written to a column, if either of them is a date, a TIME or a document. Any other
@@ -80,118 +78,49 @@ func (o operand) forDateColumn(ctx *sql.Context, column sql.Type) (any, error) {
 	return nil, errIncorrectValue(mysql.ERTruncatedWrongValue, column.String(), o.text(ctx))
 }
 
-// columnValue applies ForColumn.
-type columnValue struct {
-	// from is the value's type, which the engine may have replaced by the column's.
-	from, column sql.Type
-	// lenient is for INSERT IGNORE, which stores zero for a date that is wrong.
-	lenient bool
-}
-
-func (v columnValue) of(value sql.Expression) sql.Expression {
-	return &written[columnValue]{value, v, v.column}
-}
-
-func (v columnValue) apply(ctx *sql.Context, value any, _ sql.Expression) (any, error) {
-	value, err := ForColumn(ctx, value, v.from, v.column)
-	if err != nil && v.lenient && isMoment(v.column) {
-		ctx.Warn(mysql.ERTruncatedWrongValue, "%s", err.Error())
-		return v.column.Zero(), nil
-	}
-	return value, err
-}
-
-// needsColumnValue is false for what has been converted.
-func needsColumnValue(value sql.Expression, from, column sql.Type) bool {
-	return !isOfType[*written[columnValue]](value) && column != nil && (isDateOrJSON(column) || isDateOrJSON(from))
-}
-
-func convertAssignment(ctx *sql.Context, set *expression.SetField) (sql.Expression, transform.TreeIdentity, error) {
-	if !set.Resolved() {
-		return set, transform.SameTree, nil
-	}
-	from, column := set.RightChild.Type(ctx), set.LeftChild.Type(ctx)
-	if _, isDefault := set.RightChild.(*sql.ColumnDefaultValue); isDefault ||
-		!needsColumnValue(set.RightChild, from, column) {
-		return set, transform.SameTree, nil
-	}
-	value := columnValue{from: from, column: column}.of(set.RightChild)
-	return expression.NewSetField(set.LeftChild, value), transform.NewTree, nil
-}
-
-// ConvertedDefault applies ForColumn to a default or a generated column.
-func ConvertedDefault(ctx *sql.Context, d *sql.ColumnDefaultValue) *sql.ColumnDefaultValue {
-	if d == nil || !d.Resolved() || !needsColumnValue(d.Expr, d.Expr.Type(ctx), d.OutType) {
+// FittedDefault gives a default that is converted by Fit, for the places in which the engine evaluates one itself.
+func FittedDefault(d *sql.ColumnDefaultValue) *sql.ColumnDefaultValue {
+	if d == nil || !d.Resolved() || isOfType[*fitted](d.Expr) || types.IsGeometry(d.OutType) {
 		return d
 	}
 	converted := *d
-	converted.Expr = columnValue{from: d.Expr.Type(ctx), column: d.OutType}.of(d.Expr)
+	converted.Expr = &fitted{d.Expr, d.OutType}
 	return &converted
 }
 
-func convertDefault(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if d, ok := e.(*sql.ColumnDefaultValue); ok {
-		if converted := ConvertedDefault(ctx, d); converted != d {
-			return converted, transform.NewTree, nil
-		}
-	}
-	return e, transform.SameTree, nil
+// fitted prints as its expression does.
+type fitted struct {
+	sql.Expression
+	column sql.Type
 }
 
-func convertWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	switch n := node.(type) {
-	case *plan.AddColumn:
-		return transform.OneNodeExpressions(ctx, n, convertDefault)
-	case *plan.InsertInto:
-		return convertInsertedRows(ctx, n)
-	}
-	return node, transform.SameTree, nil
+func (f *fitted) Type(*sql.Context) sql.Type { return f.column }
+func (f *fitted) Children() []sql.Expression { return []sql.Expression{f.Expression} }
+
+func (f *fitted) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return &fitted{children[0], f.column}, nil
 }
 
-// convertInsertedRows changes the projection with which the planner puts an INSERT's values in the table's order.
-func convertInsertedRows(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform.TreeIdentity, error) {
-	project, ok := insert.Source.(*plan.Project)
-	if !ok {
-		return insert, transform.SameTree, nil
+func (f *fitted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := f.Expression.Eval(ctx, row)
+	if err != nil {
+		return nil, err
 	}
-	converted, same := *project, transform.SameTree
-	convert := func(value sql.Expression, from, column sql.Type) sql.Expression {
-		if !needsColumnValue(value, from, column) {
-			return value
-		}
-		same = transform.NewTree
-		return columnValue{from, column, insert.Ignore}.of(value)
+	return Destination{Type: f.column}.Fit(ctx, value, SourceType(ctx, f.Expression))
+}
+
+func fitAddedDefault(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if _, adds := node.(*plan.AddColumn); !adds {
+		return node, transform.SameTree, nil
 	}
-	values, listed := project.Child.(*plan.Values)
-	if listed { // each row's value has a type of its own
-		copied := *values
-		copied.ExpressionTuples = slices.Clone(values.ExpressionTuples)
-		values, converted.Child = &copied, &copied
-	}
-	source := project.Child.Schema(ctx)
-	converted.Projections = slices.Clone(project.Projections)
-	for i, projection := range project.Projections {
-		field, ok := projection.(*expression.GetField)
-		if !ok || field.Index() < 0 || field.Index() >= len(source) {
-			continue
-		}
-		if !listed {
-			converted.Projections[i] = convert(field, source[field.Index()].Type, field.Type(ctx))
-			continue
-		}
-		for row, tuple := range values.ExpressionTuples {
-			value := tuple[field.Index()]
-			if _, isDefault := value.(*expression.Wrapper); !isDefault &&
-				needsColumnValue(value, value.Type(ctx), field.Type(ctx)) {
-				values.ExpressionTuples[row] = slices.Clone(tuple)
-				values.ExpressionTuples[row][field.Index()] = convert(value, value.Type(ctx), field.Type(ctx))
+	return transform.OneNodeExpressions(ctx, node,
+		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if d, ok := e.(*sql.ColumnDefaultValue); ok {
+				converted := FittedDefault(d)
+				return converted, converted == d, nil
 			}
-		}
-	}
-	if same == transform.SameTree {
-		return insert, same, nil
-	}
-	return insert.WithSource(&converted), same, nil
+			return e, transform.SameTree, nil
+		})
 }
 
 // StrictFailure gives the error of a write that has met a date or a number which is wrong, and got another value for
@@ -204,6 +133,10 @@ func StrictFailure(ctx *sql.Context, statement sqlparser.Statement) error {
 		return strictFailure(ctx, s.Ignore)
 	case *sqlparser.Delete:
 		return strictFailure(ctx, "")
+	case *sqlparser.DDL:
+		if s.OptSelect != nil {
+			return strictFailure(ctx, "")
+		}
 	}
 	return nil
 }
@@ -214,6 +147,8 @@ func strictFailure(ctx *sql.Context, ignore string) error {
 	}
 	for _, warning := range ctx.Warnings() {
 		switch warning.Code {
+		case erCutByGroupConcat:
+			return mysql.NewSQLError(warning.Code, mysql.SSUnknownSQLState, "%s", warning.Message)
 		case mysql.ERTruncatedWrongValue, erWrongValueForType, erDatetimeFunctionOverflow:
 			return mysql.NewSQLError(warning.Code, "22007", "%s", warning.Message)
 		}

@@ -37,6 +37,10 @@ func isLiteralValue(e sql.Expression) bool {
 // a fraction, and prints a stored document otherwise than a computed one.
 func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.Value, error) {
 	switch v := value.(type) {
+	case int16:
+		if v == 0 && types.IsYear(typ) { // which would be read back as 2000
+			return sqltypes.MakeTrusted(sqltypes.Year, append(dst, "0000"...)), nil
+		}
 	case time.Time:
 		if types.IsTime(typ) {
 			return sqltypes.MakeTrusted(typ.Type(), appendDate(dst, v, typ)), nil

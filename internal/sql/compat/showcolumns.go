@@ -132,7 +132,7 @@ func columnKeys(schema sql.Schema, indexes []sql.Index) map[string]string {
 
 func shownDefault(ctx *sql.Context, column *sql.Column) any {
 	if column.Default != nil && column.Default.IsLiteral() && isMoment(column.Type) {
-		if value, err := ConvertedDefault(ctx, column.Default).Eval(ctx, nil); value != nil && err == nil {
+		if value, err := FittedDefault(column.Default).Eval(ctx, nil); value != nil && err == nil {
 			return operand{value, column.Type}.text(ctx)
 		}
 	}

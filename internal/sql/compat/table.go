@@ -9,14 +9,8 @@ import (
 // Table is what corrections need to know of one of our tables.
 type Table interface {
 	sql.Table
-	// IsSameAs holds for the same table of the same revision.
-	IsSameAs(other Table) bool
-	// IsConstrainedLike holds if an UPDATE that was planned with the other's checks and key is right for this one.
-	IsConstrainedLike(other Table) bool
 	// HiddenChecks are those that the engine does not see.
 	HiddenChecks() sql.CheckConstraints
-	// ComparingExactly returns a copy whose texts compare by code point, or nil if they do already.
-	ComparingExactly() Table
 }
 
 // TableOf returns the Table that a node reads, through any alias, or nil.
@@ -43,6 +37,16 @@ func TableUnder(node sql.Node) (sql.Node, sql.TableId) {
 // SwapTable replaces the Table that a node reads by a changed copy, under whatever the engine has wrapped it in.
 // If change returns nil, or the node is something else, the node stays as it is.
 func SwapTable(node sql.Node, change func(Table) Table) (sql.Node, transform.TreeIdentity) {
+	return SwapWrapped(node, func(table sql.Table) sql.Table {
+		if ours, ok := table.(Table); ok {
+			return change(ours)
+		}
+		return nil
+	})
+}
+
+// SwapWrapped is SwapTable for the outermost of a table and its wrappers that change returns a copy of.
+func SwapWrapped(node sql.Node, change func(sql.Table) sql.Table) (sql.Node, transform.TreeIdentity) {
 	switch n := node.(type) {
 	case *plan.ResolvedTable:
 		if table := rewrap(n.Table, change); table != nil {
@@ -51,7 +55,7 @@ func SwapTable(node sql.Node, change func(Table) Table) (sql.Node, transform.Tre
 			return &swapped, transform.NewTree
 		}
 	case *plan.IndexedTableAccess: // one of its tables describes the rows, and the other reads them
-		described, _ := SwapTable(n.TableNode, change)
+		described, _ := SwapWrapped(n.TableNode, change)
 		if read, ok := rewrap(n.Table, change).(sql.IndexedTable); ok {
 			swapped := *n
 			swapped.TableNode, swapped.Table = described.(sql.TableNode), read
@@ -61,10 +65,11 @@ func SwapTable(node sql.Node, change func(Table) Table) (sql.Node, transform.Tre
 	return node, transform.SameTree
 }
 
-func rewrap(table sql.Table, change func(Table) Table) sql.Table {
+func rewrap(table sql.Table, change func(sql.Table) sql.Table) sql.Table {
+	if changed := change(table); changed != nil {
+		return changed
+	}
 	switch t := table.(type) {
-	case Table:
-		return change(t)
 	case *plan.VirtualColumnTable:
 		if inner := rewrap(t.Table, change); inner != nil {
 			return t.WithUnderlying(inner)

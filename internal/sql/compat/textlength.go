@@ -1,19 +1,15 @@
 package compat
 
 import (
-	"unicode/utf8"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-// The engine takes bytes for characters in two places. Under IGNORE it cuts a long text after as many bytes as the
-// column has characters, even inside one. And it measures the default of a new latin1 column in bytes of UTF-8.
+// The engine measures the default of a new latin1 column in bytes of UTF-8, and not in characters.
 func init() {
 	register(Correction{
 		Name: "textlength", Order: orderOfOperators + 1, Plan: OverPlan(measureDefaults), Node: measureWrites,
@@ -39,51 +35,5 @@ func measureWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIde
 	if add, ok := node.(*plan.AddColumn); ok { // which fills the rows with the default
 		add.Column().Type = coerce.CountingCharacters(add.Column().Type)
 	}
-	if update, ok := node.(*plan.UpdateSource); ok && update.Ignore {
-		return transform.OneNodeExpressions(ctx, node, cutAssigned)
-	}
-	insert, ok := node.(*plan.InsertInto)
-	if !ok || !insert.Ignore {
-		return node, transform.SameTree, nil
-	}
-	cut := func(value sql.Expression, _ sql.Node, column sql.Type) sql.Expression {
-		return cutFor(ctx, value, column)
-	}
-	return rewriteInserted(ctx, insert, cutAssigned, cut)
-}
-
-func cutAssigned(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if set, ok := e.(*expression.SetField); ok {
-		if cut := cutFor(ctx, set.RightChild, set.LeftChild.Type(ctx)); cut != nil {
-			return expression.NewSetField(set.LeftChild, cut), transform.NewTree, nil
-		}
-	}
-	return e, transform.SameTree, nil
-}
-
-// cutFor returns nil for a value that needs no cut.
-func cutFor(ctx *sql.Context, value sql.Expression, column sql.Type) sql.Expression {
-	if !types.IsTextOnly(column) || isOfType[*sql.ColumnDefaultValue](value) || hasStep[cutText](ctx, value) {
-		return nil
-	}
-	return &written[cutText]{Expression: value, step: cutText{column.(sql.StringType)}}
-}
-
-// cutText gives as many whole characters of a text as its column holds.
-type cutText struct{ column sql.StringType }
-
-func (c cutText) apply(ctx *sql.Context, value any, _ sql.Expression) (any, error) {
-	if _, _, err := c.column.Convert(ctx, value); !types.ErrLengthBeyondLimit.Is(err) {
-		return value, nil
-	}
-	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-	if err != nil {
-		return nil, err
-	}
-	const erDataTruncated = 1265
-	ctx.Warn(erDataTruncated, "a text was cut to fit the type %s", c.column)
-	if types.IsTextBlob(c.column) && c.column.CharacterSet().MaxLength() > 1 { // whose limit is in bytes
-		return string(types.TruncateInvalidUTF8([]byte(text[:c.column.MaxByteLength()]))), nil
-	}
-	return string([]rune(text)[:min(utf8.RuneCountInString(text), int(c.column.MaxCharacterLength()))]), nil
+	return node, transform.SameTree, nil
 }

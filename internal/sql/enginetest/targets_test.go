@@ -23,9 +23,8 @@ func TestAJoinedWriteGoesToTheTableThatItNames(t *testing.T) {
 		"DELETE t FROM (SELECT * FROM other.t) o JOIN t ON t.id = o.id":               "2,2",
 		"DELETE u FROM other.u o JOIN t AS u ON u.id = o.id":                          "2,2",
 		"DELETE FROM t WHERE id IN (SELECT id FROM `atlas/p`.t WHERE a = 20)":         "1,1",
-		"UPDATE t JOIN `atlas/checked`.t o ON t.id = o.id SET t.a = 3": "several tables of this " +
-			"statement are called t",
-		"UPDATE t AS mine JOIN `atlas/checked`.t o ON mine.id = o.id SET mine.a = 3": "1,3;2,3",
+		"UPDATE t JOIN `atlas/checked`.t o ON t.id = o.id SET t.a = 3":                "1,3;2,3",
+		"UPDATE t AS mine JOIN `atlas/checked`.t o ON mine.id = o.id SET mine.a = 3":  "1,3;2,3",
 	} {
 		d := newAtlas(t)
 		must(t, d, "CREATE TABLE t (id INT PRIMARY KEY, a INT)", "INSERT INTO t VALUES (1, 1), (2, 2)",

@@ -27,11 +27,8 @@ func Gathers(node sql.Node) bool {
 // bytes that are taken for a geometry. It leaves alone a node that it has returned.
 func Guard(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
-	case *plan.Project, *plan.Filter, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN,
-		*plan.UpdateSource:
-		return transform.OneNodeExpressions(ctx, n, guardExpression)
-	case *plan.InsertInto:
-		return guardInsert(ctx, n)
+	case *plan.Project, *plan.Filter, *plan.Having, *plan.JoinNode, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN:
+		return transform.OneNodeExpressions(ctx, n, GuardExpression)
 	case *plan.JSONTable:
 		if slices.ContainsFunc(n.Schema(ctx), isShapeColumn) {
 			return nil, transform.SameTree, geometry.ErrNotShape
@@ -49,37 +46,12 @@ func Guard(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, e
 
 func isShapeColumn(column *sql.Column) bool { return types.IsGeometry(column.Type) }
 
-// guardInsert relies on the analyzer, which makes the source a projection with an expression for each column.
-func guardInsert(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform.TreeIdentity, error) {
-	schema := insert.Destination.Schema(ctx)
-	source, projected := insert.Source.(*plan.Project)
-	if !projected || !slices.ContainsFunc(schema, isShapeColumn) {
-		return insert, transform.SameTree, nil
-	}
-	values := slices.Clone(source.Projections)
-	same := transform.SameTree
-	for i, column := range schema {
-		// The others are defaults, which the projection must go on recognising.
-		if field, given := values[i].(*expression.GetField); given && isShapeColumn(column) {
-			values[i], same = checked{field, checkShape}, transform.NewTree
-		}
-	}
-	if same == transform.SameTree {
-		return transform.OneNodeExpressions(ctx, insert, guardExpression)
-	}
-	guarded, err := source.WithExpressions(ctx, values...)
-	return insert.WithSource(guarded), same, err
-}
-
-func guardExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+// GuardExpression is Guard for one part of an expression.
+func GuardExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.Convert:
 		if t := e.Child.Type(ctx); types.IsTextBlob(t) || types.IsJSON(t) {
 			return checked{e, admit}, transform.NewTree, nil
-		}
-	case *expression.SetField:
-		if types.IsGeometry(e.LeftChild.Type(ctx)) {
-			return checkShapeIn(ctx, e, 1)
 		}
 	case *sql.ColumnDefaultValue:
 		if e != nil && types.IsGeometry(e.OutType) {
@@ -111,10 +83,6 @@ func checkShape(_ *sql.Context, value any) error { return geometry.CheckShape(va
 func checkShapeIn(ctx *sql.Context, e sql.Expression, child int) (sql.Expression, transform.TreeIdentity, error) {
 	children := slices.Clone(e.Children())
 	value := children[child]
-	// A wrapper that only makes the value NULL is looked through, or it and the check would wrap each other for ever.
-	if wrapper, ok := value.(interface{ UnlessNull() sql.Expression }); ok {
-		value = wrapper.UnlessNull()
-	}
 	if _, done := value.(checked); done || !geometry.MayBeBytes(children[child].Type(ctx)) {
 		return e, transform.SameTree, nil
 	}

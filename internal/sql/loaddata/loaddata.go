@@ -3,8 +3,6 @@
 package loaddata
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,16 +15,16 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	trees "github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
-	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
-// Rows are the values for an INSERT, in the order of the statement's column list.
+// Rows are the lines of a file, in the order of the table's columns. Those in Columns have values that fit them.
 type Rows struct {
 	node    *plan.LoadData
 	file    io.Closer
@@ -35,14 +33,10 @@ type Rows struct {
 	targets []target
 	// assignments are the SET clause, in its order.
 	assignments []assignment
-	// columns are the positions in the table's schema of the values that the INSERT takes.
-	columns []int
 	// unread are the positions that no field fills. The SET clause sees their constant defaults.
 	unread []int
 	// line is where Next reads, or the last page, by which the next one is sized.
 	line sheet
-	// ended is set once Next has returned an error, or io.EOF.
-	ended bool
 }
 
 // target is a user variable, or else a position in the table's schema.
@@ -75,14 +69,6 @@ func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, er
 		return nil, fmt.Errorf("LOAD DATA reads utf8mb4, latin1 and binary, not %s", node.Charset)
 	}
 	r := &Rows{node: node}
-	for _, name := range node.ColNames {
-		r.columns = append(r.columns, node.DestSch.IndexOfColName(name))
-	}
-	if len(node.ColNames) == 0 {
-		for i := range node.DestSch {
-			r.columns = append(r.columns, i)
-		}
-	}
 	if err := r.resolve(ctx, ast); err != nil {
 		return nil, err
 	}
@@ -107,6 +93,9 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 		column := schema.IndexOfColName(set.Name.Name.String())
 		if column < 0 || slices.ContainsFunc(r.assignments, func(a assignment) bool { return a.column == column }) {
 			return fmt.Errorf("LOAD DATA can SET each column of its table once, which rules out %s", set.Name.Name)
+		}
+		if schema[column].Generated != nil {
+			return sql.ErrGeneratedColumnValue.New(schema[column].Name, schema[column].Source)
 		}
 		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
 		if err != nil {
@@ -138,27 +127,25 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 			r.unread = append(r.unread, column)
 		}
 	}
-	return r.computeUnread(ctx)
+	return nil
 }
 
-// computeUnread is for a list that has only variables. The INSERT then takes every column, and computes none itself.
-func (r *Rows) computeUnread(ctx *sql.Context) error {
-	if len(r.node.ColNames) > 0 {
-		return nil
-	}
-	for _, position := range r.unread {
-		column := r.node.DestSch[position]
-		computed := cmp.Or(column.Generated, column.Default)
-		if computed == nil || r.node.SetExprs[position] != nil {
-			continue
+// Columns gives the positions that the statement has values for. A field for a generated column is passed over.
+func (r *Rows) Columns() (columns []int) {
+	for _, t := range r.targets {
+		if t.variable == "" && r.node.DestSch[t.column].Generated == nil {
+			columns = append(columns, t.column)
 		}
-		value, err := inSchemaOrder(ctx, computed, r.node.DestSch)
-		if err != nil {
-			return err
-		}
-		r.assignments = append(r.assignments, assignment{position, value})
 	}
-	return nil
+	for _, set := range r.assignments {
+		columns = append(columns, set.column)
+	}
+	return columns
+}
+
+// HasPages reports whether NextPage may be used.
+func (r *Rows) HasPages() bool {
+	return len(r.assignments) == 0 && !slices.ContainsFunc(r.targets, func(t target) bool { return t.variable != "" })
 }
 
 func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (sql.Expression, error) {
@@ -172,37 +159,45 @@ func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (s
 			}
 			return e, trees.SameTree, nil
 		})
-	return value, err
+	if err != nil {
+		return nil, err
+	}
+	return compat.AsItRuns(ctx, value)
 }
 
 // Next implements sql.RowIter.
-func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
-	defer func() { r.ended = err != nil }()
+func (r *Rows) Next(ctx *sql.Context) (sql.Row, error) {
 	r.line = sheet{r.line.text[:0], r.line.fields[:0]}
 	if err := r.readLine(&r.line); err != nil {
 		return nil, err
 	}
-	whole, row := make(sql.Row, len(r.node.DestSch)), make(sql.Row, len(r.columns))
-	if err := r.assign(ctx, string(r.line.text), r.line.fields, whole, row); err != nil {
-		return nil, r.atLine(err)
+	row := make(sql.Row, len(r.node.DestSch))
+	if err := r.assign(ctx, string(r.line.text), r.line.fields, row); err != nil {
+		return nil, r.AtLine(err)
 	}
 	return row, nil
 }
 
 // readLine appends the next line that is to be loaded, which has a field for each target.
 func (r *Rows) readLine(s *sheet) error {
+	for int64(r.records.line) < r.node.IgnoreNum {
+		returns, err := r.records.skipLine()
+		if err != nil {
+			return err
+		}
+		if r.records.line == 1 && returns > 1 && r.records.atEnd() {
+			return errors.New(
+				`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
+		}
+	}
 	for textBefore, fieldsBefore := len(s.text), len(s.fields); ; {
 		if err := r.records.next(s); err != nil {
 			return err
 		}
 		fields := s.fields[fieldsBefore:]
-		if r.records.line == 1 && r.node.IgnoreNum > 0 && bytes.Count(s.text, []byte{'\r'}) > 1 && r.records.atEnd() {
-			return errors.New(
-				`the whole file is one ignored line; if its lines end in CR, say LINES TERMINATED BY '\r'`)
-		}
 		blank := len(fields) == 1 && !fields[0].null && len(s.bytes(fields[0])) == 0 && len(r.targets) != 1
 		switch {
-		case int64(r.records.line) <= r.node.IgnoreNum || blank:
+		case blank:
 			s.text, s.fields = s.text[:textBefore], s.fields[:fieldsBefore]
 		case len(fields) != len(r.targets):
 			// MySQL would fill in or drop fields, and so load a whole file with the wrong separator.
@@ -216,13 +211,18 @@ func (r *Rows) readLine(s *sheet) error {
 	}
 }
 
-func (r *Rows) atLine(err error) error { return errAtLine(r.records.line, err) }
+// AtLine names the line that Next gave last in an error, which may be nil.
+func (r *Rows) AtLine(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errAtLine(r.records.line, err)
+}
 
 func errAtLine(line int, err error) error { return fmt.Errorf("line %d of the file: %w", line, err) }
 
-// assign gives the fields of a line to variables and columns, applies the SET clause, and fills in row.
-// It works in whole, which has the order of the schema.
-func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole, row sql.Row) (err error) {
+// assign gives the fields of a line to variables and to the columns of whole, and applies the SET clause.
+func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole sql.Row) (err error) {
 	schema := r.node.DestSch
 	for i, target := range r.targets {
 		if err := r.take(ctx, target, text, fields[i], whole); err != nil {
@@ -232,7 +232,7 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole, row 
 	for _, position := range r.unread {
 		whole[position] = nil
 		if initial := schema[position].Default; initial != nil && initial.IsLiteral() {
-			if whole[position], err = initial.Eval(ctx, nil); err != nil {
+			if whole[position], err = compat.FittedDefault(initial).Eval(ctx, nil); err != nil {
 				return err
 			}
 		}
@@ -242,12 +242,10 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole, row 
 		if err != nil {
 			return err
 		}
-		if whole[set.column], err = convert(ctx, schema[set.column], value, set.value.Type(ctx)); err != nil {
+		if whole[set.column], err = convert(ctx, schema[set.column], value,
+			compat.SourceType(ctx, set.value)); err != nil {
 			return err
 		}
-	}
-	for i, position := range r.columns {
-		row[i] = whole[position]
 	}
 	return nil
 }
@@ -255,6 +253,9 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole, row 
 func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole sql.Row) (err error) {
 	if target.variable != "" {
 		return ctx.SetUserVariable(ctx, target.variable, f.value(text), types.ApproximateTypeFromValue(f.value(text)))
+	}
+	if r.node.DestSch[target.column].Generated != nil {
+		return nil
 	}
 	if target.shortcut != nil && !f.null {
 		if whole[target.column] = target.shortcut(text[f.start:f.end]); whole[target.column] != nil {
@@ -270,37 +271,28 @@ func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole
 
 func isNumeric(t sql.Type) bool { return types.IsNumber(t) && !types.IsBit(t) }
 
-// convert is fit, with the rules for text that comes from a file.
-func convert(ctx *sql.Context, column *sql.Column, field any, from sql.Type) (any, error) {
-	text, isText := field.(string)
-	if !isText {
-		return store(ctx, column, field, from)
-	}
-	if text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "" {
-		return fit(ctx, column, nil)
+// convert fits a value to its column, with the rules for text that comes from a file.
+func convert(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (any, error) {
+	text, isText := value.(string)
+	if isText && (text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "") {
+		value = nil
 	}
 	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
 		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET",
 			column.Name, text)
 	}
-	// The engine takes a sign alone, which spreadsheets write for "none", as 0.
-	if isNumeric(column.Type) && !strings.ContainsAny(text, "0123456789") {
-		return nil, fmt.Errorf("column %s: %.40q is not a number", column.Name, text)
+	if value == nil && !column.Nullable && !column.AutoIncrement {
+		return nil, fmt.Errorf("column %s has no value, and cannot be NULL", column.Name)
 	}
-	if types.IsGeometry(column.Type) {
-		if err := geometry.CheckShape(field); err != nil {
-			return nil, fmt.Errorf("column %s: %w", column.Name, err)
-		}
+	stored, err := compat.Destination{Name: column.Name, Type: column.Type, Row: 1}.Fit(ctx, value, from)
+	if sql.ErrInvalidValue.Is(err) {
+		return nil, mysql.NewSQLError(mysql.ERTruncatedWrongValueForField, mysql.SSUnknownSQLState,
+			"column %s: %.40q is not a number", column.Name, fmt.Sprint(value))
 	}
-	return store(ctx, column, field, types.LongText)
-}
-
-func store(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (any, error) {
-	value, err := compat.ForColumn(ctx, value, from, column.Type)
 	if err != nil {
 		return nil, fmt.Errorf("column %s: %w", column.Name, err)
 	}
-	return fit(ctx, column, value)
+	return stored, nil
 }
 
 // Close implements sql.RowIter. It waits until the client has sent all of the file.

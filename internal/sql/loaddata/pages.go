@@ -41,12 +41,11 @@ func (p *Page) Size() int { return len(p.sheet.text) }
 // Rows gives what Next would have: some rows, and then perhaps an error or io.EOF.
 func (p *Page) Rows(ctx *sql.Context) ([]sql.Row, error) {
 	r, text := p.file, string(p.sheet.text)
-	width, fields := len(r.columns), len(r.targets)
-	whole := make(sql.Row, len(r.node.DestSch))
+	width, fields := len(r.node.DestSch), len(r.targets)
 	rows, values := make([]sql.Row, len(p.lines)), make(sql.Row, len(p.lines)*width)
 	for i, line := range p.lines {
 		rows[i] = values[i*width:][:width:width]
-		if err := r.assign(ctx, text, p.sheet.fields[i*fields:][:fields], whole, rows[i]); err != nil {
+		if err := r.assign(ctx, text, p.sheet.fields[i*fields:][:fields], rows[i]); err != nil {
 			return rows[:i], errAtLine(line, err)
 		}
 	}

@@ -102,6 +102,24 @@ func (r *records) next(s *sheet) error {
 	}
 }
 
+// skipLine passes over a line that is ignored, and counts its carriage returns. As in MySQL, an escape hides the line's
+// end, while quotes and LINES STARTING BY mean nothing there.
+func (r *records) skipLine() (returns int, _ error) {
+	r.line++
+	for !r.skip(r.lineEnd) {
+		r.skip(r.escape)
+		b, err := r.in.ReadByte()
+		if errors.Is(err, io.EOF) && returns > 1 {
+			break
+		} else if err != nil {
+			return 0, err
+		} else if b == '\r' {
+			returns++
+		}
+	}
+	return returns, nil
+}
+
 // splitLine is a shortcut for a record that is one line in the buffer, and has no escapes or doubled quotes.
 // It leaves any other alone.
 func (r *records) splitLine(s *sheet) bool {

@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -57,24 +55,11 @@ type drawn struct {
 // maxRowsAhead bounds a draw for a statement whose rows are not counted.
 const maxRowsAhead = 1 << 16
 
-// countInsertedRows keeps the values of an INSERT ... VALUES consecutive, as in MySQL, since drivers work out the
-// other keys from the first. The engine asks for them one by one.
-func countInsertedRows(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	insert, ok := node.(*plan.InsertInto)
-	if !ok {
-		return node, transform.SameTree, nil
-	}
-	destination, _ := plan.GetInsertable(insert.Destination)
-	source := insert.Source
-	for len(source.Children()) == 1 {
-		source = source.Children()[0]
-	}
-	values, listed := source.(*plan.Values)
-	if t, ours := destination.(*Table); ours && listed {
-		t.root.giveBack()
-		t.root.drawn = drawn{table: t.name, rows: uint64(len(values.ExpressionTuples))}
-	}
-	return node, transform.SameTree, nil
+// expectRows keeps the values of an INSERT ... VALUES consecutive, as in MySQL, since drivers work out the other keys
+// from the first.
+func (t *Table) expectRows(count int) {
+	t.root.giveBack()
+	t.root.drawn = drawn{table: t.name, rows: uint64(count)} //nolint:gosec // a count of rows
 }
 
 // giveBack ends a statement's draws.

@@ -95,8 +95,9 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 	}
 	schema := e.table.Schema(ctx)
 	e.rules.Schema = schema.Copy()
-	compat.CompareExactly(e.rules.Schema) // a change of case alone is a change of the key
 	for _, column := range e.rules.Schema {
+		// A change of case alone is a change of the key.
+		column.Type = compat.ComparingExactly(column.Type)
 		column.Nullable = true // the writer tests that, and knows which columns were left unread
 	}
 	for _, key := range e.cascade.keys {
@@ -306,7 +307,7 @@ func (e *enforcer) Update(ctx *sql.Context, before, after sql.Row) error {
 	}
 	isCascaded := e.cascade.edits > 0
 	if isCascaded {
-		if err := e.admitCascaded(ctx, after); err != nil {
+		if err := e.admitCascaded(ctx, before, after); err != nil {
 			return err
 		}
 	}
@@ -340,8 +341,8 @@ func (e *enforcer) recheckSelfReferences(ctx *sql.Context, before, after sql.Row
 	return nil
 }
 
-// admitCascaded does for a row that an action has changed what the engine does for those of a statement.
-func (e *enforcer) admitCascaded(ctx *sql.Context, row sql.Row) error {
+// admitCascaded applies the table's rules to a row that an action has changed.
+func (e *enforcer) admitCascaded(ctx *sql.Context, before, row sql.Row) error {
 	for _, i := range e.columns {
 		column := e.rules.Schema[i]
 		if _, _, err := column.Type.Convert(ctx, row[i]); err != nil || wouldBeTrimmed(column.Type, row[i]) {
@@ -349,7 +350,7 @@ func (e *enforcer) admitCascaded(ctx *sql.Context, row sql.Row) error {
 				"cannot update a parent row: its new key does not fit column %s of %s", column.Name, e.table.name)
 		}
 	}
-	if err := e.writer.coder.Generate(ctx, row); err != nil {
+	if err := e.writer.coder.Regenerate(ctx, before, row); err != nil {
 		return err
 	}
 	return e.writer.coder.Check(ctx, row)

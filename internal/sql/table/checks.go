@@ -15,14 +15,6 @@ import (
 
 func hidesChecks(l *layout.Layout) bool { return l.HasVirtual && len(l.Message.Checks) > 0 }
 
-// admit refuses a row that the engine should have refused. before is nil for a new row.
-func (w *writer) admit(ctx *sql.Context, before, after sql.Row) error {
-	if err := w.coder.Admit(before, after); err != nil || !hidesChecks(w.table.layout) {
-		return err
-	}
-	return w.coder.Check(ctx, after)
-}
-
 // keepCheckedColumn refuses to rename a column that a hidden check reads, or to drop it, for which changed is nil.
 func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error {
 	if !hidesChecks(l) || changed != nil && strings.EqualFold(changed.Name, name) {

@@ -1,111 +1,149 @@
 package table
 
 import (
-	"cmp"
-	"fmt"
+	"bytes"
 	"slices"
+	"time"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
-	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
-	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// coder adds to a layout's coder what takes expressions: defaults, generated columns and checks. The engine evaluates
-// these itself for a statement; this copy serves merges and the indexes on virtual columns.
+// coder makes the rows of one table. It adds to a layout's coder the rules of the schema: it fits each value to its
+// column, and applies defaults, generated columns and checks. Statements, cascades, ALTER TABLE and merges all use it,
+// and nothing that the engine computes for these is stored.
 type coder struct {
 	*layout.Coder
 	layout *layout.Layout
 	blobs  layout.Blobs
 	table  string
-	// ours and dolts have an expression for each column, or nil, and then one for each check. They are built on demand.
-	ours, dolts []sql.Expression
+	// ignores is set under IGNORE, where a value that does not fit gives way to the nearest, with a warning.
+	ignores bool
+	// rowNumber is for messages.
+	rowNumber int64
+	rules     *rules
+	// dolts has the formulas that keyInDolt has needed so far, by column.
+	dolts []sql.Expression
 }
 
 func newCoder(l *layout.Layout, table string, blobs layout.Blobs) *coder {
 	return &coder{Coder: l.NewCoder(table, blobs), layout: l, blobs: blobs, table: table}
 }
 
-// resolve builds the expressions of a schema, ready to evaluate on a row.
-func (c *coder) resolve(
-	ctx *sql.Context, builder *planbuilder.Builder, schema sql.Schema,
-) (all []sql.Expression, err error) {
-	defer func() { // the plan builder reports errors by panicking
-		if cause := recover(); cause != nil {
-			all, err = nil, fmt.Errorf("cannot evaluate the expressions in the schema of %s: %v", c.table, cause)
+// Fit gives a value as its column holds it. from is the type of the expression that gave it.
+func (c *coder) Fit(ctx *sql.Context, position int, value any, from sql.Type) (any, error) {
+	column := &c.layout.Columns[position]
+	if value == nil {
+		if column.Nullable && !column.Place.InKey {
+			return nil, nil
 		}
-	}()
-	schema = builder.ResolveSchemaDefaults("", c.table, schema)
-	bind := func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if field, ok := e.(*expression.GetField); ok {
-			return field.WithIndex(schema.IndexOfColName(field.Name())), transform.NewTree, nil
-		}
-		return e, transform.SameTree, nil
+		return c.excuse(ctx, emptyValue(column), sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name))
 	}
-	all = make([]sql.Expression, len(schema))
-	for i, column := range schema {
-		if value := cmp.Or(column.Generated, column.Default); value != nil {
-			if all[i], _, err = transform.Expr(ctx, value, bind); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return all, nil
+	destination := compat.Destination{Name: column.Name, Type: column.Codec.Type, Row: max(c.rowNumber, 1)}
+	stored, err := destination.Fit(ctx, value, from)
+	return c.excuse(ctx, stored, err)
 }
 
-func (c *coder) resolveOurs(ctx *sql.Context) (err error) {
-	if c.ours != nil {
+// emptyValue is what IGNORE stores for a NULL. There is no empty shape.
+func emptyValue(column *layout.Column) any {
+	if types.IsGeometry(column.Codec.Type) {
 		return nil
 	}
-	schema := layout.InSessionZone(ctx, c.layout.Schema("", c.table))
-	for i, check := range c.layout.Message.Checks {
-		schema = append(schema, &sql.Column{
-			Name: sql.HiddenSystemColumnName("check", i), Source: c.table,
-			Generated: sql.NewUnresolvedColumnDefaultValue(check.Expression), Nullable: true, HiddenSystem: true,
-		})
-	}
-	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: compat.NewParser(limits.NewParser())}}
-	c.ours, err = c.resolve(ctx, planbuilder.NewBuilderForColumnDefaultResolution(ctx, overrides), schema)
-	for i, e := range c.ours {
-		if value, ok := e.(*sql.ColumnDefaultValue); ok {
-			c.ours[i] = compat.ConvertedDefault(ctx, value)
-		}
-	}
-	return err
+	return column.Codec.Type.Zero()
 }
 
-// CheckExpressions fails if a default, a generated column or a check cannot be evaluated on the table's rows.
-func (c *coder) CheckExpressions(ctx *sql.Context) error {
-	hasExpression := func(column layout.Column) bool { return column.Default != "" }
-	if len(c.layout.Message.Checks) == 0 && !slices.ContainsFunc(c.layout.Columns, hasExpression) {
-		return nil
+// excuse turns the error about a value into a warning under IGNORE, provided that there is a nearest value.
+func (c *coder) excuse(ctx *sql.Context, nearest any, err error) (any, error) {
+	if err == nil {
+		return nearest, nil
 	}
-	return c.resolveOurs(ctx)
+	if !c.ignores || nearest == nil {
+		return nil, err
+	}
+	warn(ctx, err)
+	return nearest, nil
+}
+
+func warn(ctx *sql.Context, err error) {
+	cast := sql.CastSQLError(err)
+	switch number := cast.Num; {
+	case types.ErrLengthBeyondLimit.Is(err), types.ErrDataTruncatedForColumnAtRow.Is(err):
+		const erDataTruncated = 1265
+		ctx.Warn(erDataTruncated, "%s", cast.Message)
+	case types.ErrBadCharsetString.Is(err):
+		ctx.Warn(mysql.ERTruncatedWrongValueForField, "%s", cast.Message)
+	case sql.ErrValueOutOfRange.Is(err), types.ErrConvertToDecimalLimit.Is(err), types.ErrConvertingToYear.Is(err):
+		ctx.Warn(mysql.ERWarnDataOutOfRange, "%s", cast.Message)
+	default:
+		ctx.Warn(number, "%s", cast.Message)
+	}
+}
+
+// evaluate gives the value of an expression as a column holds it.
+func (c *coder) evaluate(ctx *sql.Context, position int, e sql.Expression, row sql.Row) (any, error) {
+	value, err := e.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	return c.Fit(ctx, position, value, compat.SourceType(ctx, e))
 }
 
 // Decode gives all of a row's values, virtual ones too.
 func (c *coder) Decode(ctx *sql.Context, row layout.Row) (sql.Row, error) {
 	values, err := c.DecodeStored(ctx, row)
-	if err == nil && c.layout.HasVirtual {
-		err = c.generate(ctx, values, true)
+	for i := 0; c.layout.HasVirtual && i < len(values) && err == nil; i++ {
+		if c.layout.Columns[i].Virtual {
+			values[i], err = c.Virtual(ctx, i, values)
+		}
 	}
 	return values, err
 }
 
-// Generate recomputes a row's generated columns.
-func (c *coder) Generate(ctx *sql.Context, values sql.Row) error {
-	return c.generate(ctx, values, false)
+// Virtual reads a virtual column. A value that does not fit, which IGNORE or another time zone can leave, reads as the
+// nearest.
+func (c *coder) Virtual(ctx *sql.Context, position int, values sql.Row) (any, error) {
+	r, err := c.loadRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	value, err := r.values[position].Eval(ctx, values)
+	if err != nil {
+		return nil, err
+	}
+	column := &c.layout.Columns[position]
+	destination := compat.Destination{Name: column.Name, Type: column.Codec.Type}
+	if value, err = destination.Fit(ctx, value, compat.SourceType(ctx, r.values[position])); value == nil {
+		return nil, err
+	}
+	return value, nil
 }
 
-func (c *coder) generate(ctx *sql.Context, values sql.Row, onlyVirtual bool) (err error) {
-	for i, column := range c.layout.Columns {
-		if column.Virtual || column.Generated && !onlyVirtual {
-			if values[i], err = c.Default(ctx, i, values); err != nil {
+// Generate computes all of a row's generated columns.
+func (c *coder) Generate(ctx *sql.Context, values sql.Row) error {
+	return c.Regenerate(ctx, nil, values)
+}
+
+// Regenerate computes the generated columns whose inputs differ between two versions of a row. The others stay, since a
+// formula may depend on the session, as DATE does of a TIMESTAMP. before is nil for a new row.
+func (c *coder) Regenerate(ctx *sql.Context, before, after sql.Row) error {
+	differs := func(input int) bool { return !isSameValue(ctx, before[input], after[input]) }
+	for i := range c.layout.Columns {
+		if !c.layout.Columns[i].Generated {
+			continue
+		}
+		r, err := c.loadRules(ctx)
+		if err != nil {
+			return err
+		}
+		if before == nil || slices.ContainsFunc(r.inputs[i], differs) {
+			if after[i], err = c.evaluate(ctx, i, r.values[i], after); err != nil {
 				return err
 			}
 		}
@@ -115,16 +153,65 @@ func (c *coder) generate(ctx *sql.Context, values sql.Row, onlyVirtual bool) (er
 
 // Default is the value that ADD COLUMN gives a column in a row that was there before.
 func (c *coder) Default(ctx *sql.Context, position int, values sql.Row) (any, error) {
-	column := c.layout.Columns[position]
+	column := &c.layout.Columns[position]
 	if column.Default == "" && column.Nullable {
 		return nil, nil
 	} else if column.Default == "" {
-		return column.Codec.Type.Zero(), nil
+		return compat.ImplicitDefault(column.Codec.Type), nil
 	}
-	if err := c.resolveOurs(ctx); err != nil {
+	r, err := c.loadRules(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return c.ours[position].Eval(ctx, values)
+	return c.evaluate(ctx, position, r.values[position], values)
+}
+
+// Compute gives some columns their defaults or generated values, each after those of them that it reads.
+func (c *coder) Compute(ctx *sql.Context, values sql.Row, positions []int) error {
+	for pending := slices.Clone(positions); len(pending) > 0; {
+		r, err := c.loadRules(ctx)
+		if err != nil {
+			return err
+		}
+		isPending := func(input int) bool { return slices.Contains(pending, input) }
+		next := max(0,
+			slices.IndexFunc(pending, func(i int) bool { return !slices.ContainsFunc(r.inputs[i], isPending) }))
+		if values[pending[next]], err = c.Default(ctx, pending[next], values); err != nil {
+			return err
+		}
+		pending = slices.Delete(pending, next, next+1)
+	}
+	return nil
+}
+
+// statedDefault is the value of a column that a statement leaves out, or sets to DEFAULT.
+func (c *coder) statedDefault(ctx *sql.Context, position int, values sql.Row) (any, error) {
+	if column := &c.layout.Columns[position]; column.Default == "" && !column.Nullable &&
+		!types.IsEnum(column.Codec.Type) {
+		return c.excuse(ctx, emptyValue(column), sql.ErrInsertIntoNonNullableDefaultNullColumn.New(column.Name))
+	}
+	return c.Default(ctx, position, values)
+}
+
+// Revise completes a change of a row: it applies ON UPDATE to the columns that were not assigned, and computes the
+// generated ones. It reports false, and does neither, if the assigned columns have the values that they had.
+func (c *coder) Revise(ctx *sql.Context, before, after sql.Row, assigned []int) (changed bool, _ error) {
+	if !slices.ContainsFunc(assigned, func(i int) bool { return !isSameValue(ctx, before[i], after[i]) }) {
+		return false, nil
+	}
+	for i := range c.layout.Columns {
+		if c.layout.Columns[i].OnUpdate == "" || slices.Contains(assigned, i) {
+			continue
+		}
+		r, err := c.loadRules(ctx)
+		if err != nil {
+			return false, err
+		}
+		if after[i], err = c.evaluate(ctx, i, r.updates[i], after); err != nil {
+			return false, err
+		}
+	}
+	return true, c.Regenerate(ctx, before, after)
 }
 
 // Check refuses a row that fails an enforced check, or has a NULL where none may be.
@@ -132,14 +219,19 @@ func (c *coder) Check(ctx *sql.Context, values sql.Row) error {
 	if err := c.CheckNulls(values, layout.Kept{}); err != nil {
 		return err
 	}
+	return c.testChecks(ctx, values)
+}
+
+func (c *coder) testChecks(ctx *sql.Context, values sql.Row) error {
 	for i, check := range c.layout.Message.Checks {
 		if !check.Enforced {
 			continue
 		}
-		if err := c.resolveOurs(ctx); err != nil {
+		r, err := c.loadRules(ctx)
+		if err != nil {
 			return err
 		}
-		result, err := sql.EvaluateCondition(ctx, c.ours[len(c.layout.Columns)+i], values)
+		result, err := sql.EvaluateCondition(ctx, r.checks[i], values)
 		if err != nil {
 			return err
 		}
@@ -150,16 +242,25 @@ func (c *coder) Check(ctx *sql.Context, values sql.Row) error {
 	return nil
 }
 
-// Admit brings the values that a statement has given a row into the form that their columns hold, or refuses one.
-// before is nil for a new row. A text that was there before stays, since Dolt stores any character in any column.
-func (c *coder) Admit(before, after sql.Row) (err error) {
-	for i, value := range after[:min(len(after), len(c.layout.Columns))] {
-		typ := c.layout.Columns[i].Codec.Type
-		if text, isText := value.(string); !isText {
-			after[i] = coerce.WithDeclaredDigits(value, typ)
-		} else if err := coerce.CheckCharacters(text, typ); err != nil && (before == nil || before[i] != text) {
-			return err
+// isSameValue reports whether two values of one column are stored alike, whatever its collation says of them.
+func isSameValue(ctx *sql.Context, a, b any) bool {
+	switch a := a.(type) {
+	case []byte:
+		b, ok := b.([]byte)
+		return ok && bytes.Equal(a, b)
+	case *apd.Decimal:
+		b, ok := b.(*apd.Decimal)
+		return ok && a.Cmp(b) == 0
+	case time.Time:
+		b, ok := b.(time.Time)
+		return ok && a.Equal(b) && calendar.IsSecondPass(a) == calendar.IsSecondPass(b)
+	case sql.JSONWrapper, types.GeometryValue, []float32:
+		if b == nil {
+			return false
 		}
+		left, err := coerce.Text(ctx, a, types.LongBlob)
+		right, otherErr := coerce.Text(ctx, b, types.LongBlob)
+		return left == right && err == nil && otherErr == nil
 	}
-	return nil
+	return a == b
 }

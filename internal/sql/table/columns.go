@@ -1,13 +1,13 @@
 package table
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -157,7 +157,10 @@ type rewriter struct {
 
 // Insert computes the generated columns itself, since their expressions or their inputs may be what changed.
 func (r *rewriter) Insert(ctx *sql.Context, row sql.Row) error {
-	if err := cmp.Or(r.writer.coder.Generate(ctx, row), r.writer.coder.Admit(row, row)); err != nil {
+	for i, column := range r.writer.coder.layout.Columns {
+		row[i] = coerce.WithDeclaredDigits(row[i], column.Codec.Type)
+	}
+	if err := r.writer.coder.Generate(ctx, row); err != nil {
 		return err
 	}
 	return r.writer.insert(ctx, row)

@@ -87,7 +87,7 @@ func (t *Table) deleteEachRow(ctx *sql.Context) (removed int, err error) {
 			err = e.Delete(ctx, row)
 		}
 		if err != nil {
-			_ = e.DiscardChanges(ctx, err)
+			e.discard()
 			return 0, err
 		}
 	}
@@ -138,9 +138,6 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 	if err := e.open(ctx); err != nil {
 		return err
 	}
-	if err := e.writer.admit(ctx, nil, row); err != nil {
-		return err
-	}
 	if e.enforcer != nil {
 		return e.enforcer.insert(ctx, row)
 	}
@@ -151,13 +148,46 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 	if err := e.open(ctx); err != nil {
 		return err
 	}
-	if err := e.writer.admit(ctx, before, after); err != nil {
-		return err
-	}
 	if e.enforcer != nil {
 		return e.enforcer.update(ctx, before, after)
 	}
 	return e.writer.update(ctx, before, after)
+}
+
+// Revise stores the change of a row, unless it fails a check. A row that is set to the values that it had is written
+// all the same, and must clash with another transaction's change.
+func (e *editor) Revise(ctx *sql.Context, c *coder, before, after sql.Row, changed bool) error {
+	if changed {
+		if err := c.testChecks(ctx, after); err != nil {
+			return err
+		}
+		return e.Update(ctx, before, after)
+	}
+	key, err := e.keyOf(ctx, before)
+	if err == nil {
+		e.table.root.protection.lockRow(e.table.name, c.layout.Primary, key)
+	}
+	return err
+}
+
+// keyOf needs the writer, since the key of a row without a primary key comes from storing its large values.
+func (e *editor) keyOf(ctx *sql.Context, values sql.Row) (tuple.Tuple, error) {
+	if err := e.open(ctx); err != nil {
+		return nil, err
+	}
+	return e.writer.coder.EncodeKey(ctx, values, nil)
+}
+
+// reread gives a row as the statement has left it so far, or nil if it is gone.
+func (e *editor) reread(ctx *sql.Context, values sql.Row) (sql.Row, error) {
+	if err := e.open(ctx); err != nil {
+		return nil, err
+	}
+	stored, err := e.writer.stored(ctx, values)
+	if err != nil || !stored.Exists() {
+		return nil, err
+	}
+	return e.writer.coder.Decode(ctx, stored)
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
@@ -174,22 +204,28 @@ func (e *editor) StatementBegin(*sql.Context) {}
 
 func (e *editor) StatementComplete(*sql.Context) error { return nil }
 
-// DiscardChanges drops the whole statement. Under IGNORE the engine also calls it for each row that it skips, and
-// such a row has left nothing to undo.
-func (e *editor) DiscardChanges(ctx *sql.Context, cause error) error {
-	if _, skipped := errors.AsType[sql.IgnorableError](cause); skipped {
-		return nil
-	}
+func (e *editor) DiscardChanges(*sql.Context, error) error {
+	e.discard()
+	return nil
+}
+
+// discard drops the whole statement. It may follow Close, and then does nothing.
+func (e *editor) discard() {
+	e.table.root.giveBack()
 	if w := e.release(); w != nil {
 		w.abandon()
 	}
-	return e.table.root.endCascade(func(other *editor) error { return other.DiscardChanges(ctx, cause) })
+	_ = e.table.root.endCascade(func(other *editor) error {
+		other.discard()
+		return nil
+	})
 }
 
 func (e *editor) Close(ctx *sql.Context) error {
 	e.table.root.giveBack()
 	if err := e.table.root.endCascade(func(other *editor) error { return other.Close(ctx) }); err != nil {
-		return errors.Join(err, e.DiscardChanges(ctx, err))
+		e.discard()
+		return err
 	}
 	w := e.release()
 	if w == nil {

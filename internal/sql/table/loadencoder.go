@@ -2,8 +2,6 @@ package table
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
@@ -15,41 +13,32 @@ type loadEncoder struct {
 	name    string
 	layout  *layout.Layout
 	storage *edits.Storage
-	// sources has, for each column, its position in a row of the file, or -1 if it always has its value in defaults.
-	sources  []int
+	// defaults has the values of the columns that the file lacks.
+	given    []bool
 	defaults sql.Row
 }
 
-// newLoadEncoder returns nil if some column is computed, as an AUTO_INCREMENT is: rows must then go one by one.
-func (t *Table) newLoadEncoder(ctx *sql.Context, source sql.Node) (*loadEncoder, error) {
-	project, ok := source.(*plan.Project)
-	if !ok {
+// newLoadEncoder returns nil if rows must go one by one, as for an AUTO_INCREMENT or a foreign key.
+func (in *insertion) newLoadEncoder(ctx *sql.Context, given []bool) (_ *loadEncoder, err error) {
+	t, l := in.editor.table, in.coder.layout
+	if l.AutoIncrement >= 0 || in.replaces || t.mayNeedParents(ctx) {
 		return nil, nil
 	}
-	table, err := t.writable(ctx)
-	if err != nil {
+	if err := in.editor.open(ctx); err != nil {
 		return nil, err
 	}
-	e := &loadEncoder{name: t.name, layout: table.layout, storage: &t.root.storage}
-	for _, column := range project.Projections {
-		source, constant := -1, any(nil)
-		switch column := column.(type) {
-		case *expression.GetField:
-			source = column.Index()
-		case *sql.ColumnDefaultValue:
-			if column == nil {
-				break
-			}
-			if typ := column.Type(ctx); !column.IsLiteral() || !types.IsNumber(typ) && !types.IsText(typ) {
-				return nil, nil
-			}
-			if constant, err = column.Eval(ctx, nil); err != nil {
-				return nil, err
-			}
-		default:
+	e := &loadEncoder{name: t.name, layout: l, storage: &t.root.storage, given: given,
+		defaults: make(sql.Row, len(given))}
+	for i, column := range l.Columns {
+		if given[i] || column.Default == "" {
+			continue
+		}
+		if typ := column.Codec.Type; !types.IsNumber(typ) && !types.IsText(typ) {
 			return nil, nil
 		}
-		e.sources, e.defaults = append(e.sources, source), append(e.defaults, constant)
+		if e.defaults[i], err = in.coder.Default(ctx, i, nil); err != nil {
+			return nil, err
+		}
 	}
 	return e, nil
 }
@@ -66,13 +55,10 @@ func (e *loadEncoder) encode(ctx *sql.Context, rows []sql.Row, textSize int) []l
 	kept := keeper{block: make([]byte, 0, min(textSize, aheadBytes)+roomForAValue*len(rows)*len(values))}
 	var scratch layout.Row
 	for i, row := range rows {
-		for column, source := range e.sources {
-			if source >= 0 {
-				values[column] = row[source]
+		for column, given := range e.given {
+			if given {
+				values[column] = row[column]
 			}
-		}
-		if coder.Admit(nil, values) != nil {
-			continue
 		}
 		var err error
 		if scratch, err = coder.Encode(ctx, values, scratch); err == nil {

@@ -1,8 +1,6 @@
 package table
 
 import (
-	"slices"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -15,10 +13,10 @@ import (
 
 // Extensions are the hooks by which our tables take part in a plan. They are for compat.Install.
 var Extensions = []compat.Correction{
-	{Name: "autoincrement", Node: countInsertedRows},
 	{Name: "dropunwritable", Iterator: dropFullText},
 	{Name: "fulltext", Expression: matchStoredRows, Node: searchByWords},
-	{Name: "unchanged", Iterator: watchUnchanged},
+	{Name: "statement", Iterator: runWrite},
+	{Name: "virtual", Node: readVirtualColumns},
 	// These two change no answer. They hand parts of a plan to our tables, which run them faster.
 	{Name: "tables", Order: compat.OrderOfSpeedUps, Node: pushDown, Iterator: runFaster},
 }
@@ -78,10 +76,6 @@ func (t *Table) storedColumns(ctx *sql.Context, id sql.TableId) pushdown.Columns
 
 func runFaster(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	switch n := node.(type) {
-	case *plan.InsertInto:
-		if !n.OnDupExprs.HasUpdates() {
-			return buildLoad(ctx, executor, n, row)
-		}
 	case *plan.Limit:
 		return buildLimit(ctx, executor, n, row)
 	case *plan.JoinNode:
@@ -100,25 +94,5 @@ func swapTable(node sql.Node, change func(copied *Table) bool) (sql.Node, transf
 	})
 }
 
-// IsSameAs implements compat.Table.
-func (t *Table) IsSameAs(other compat.Table) bool {
-	o := other.(*Table)
-	return t.root == o.root && t.name == o.name
-}
-
-// IsConstrainedLike implements compat.Table.
-func (t *Table) IsConstrainedLike(other compat.Table) bool {
-	a, b := t.currentLayout(), other.(*Table).currentLayout()
-	return a.Addr == b.Addr || !a.Keyless && len(a.Message.Checks)+len(b.Message.Checks) == 0
-}
-
-// ComparingExactly implements compat.Table.
-func (t *Table) ComparingExactly() compat.Table {
-	isLenient := func(c layout.Column) bool { return compat.IsLenient(c.Codec.Type) }
-	if t.exact || !slices.ContainsFunc(t.currentLayout().Columns, isLenient) {
-		return nil
-	}
-	copied := *t
-	copied.exact, copied.schemaOf = true, nil
-	return &copied
-}
+// isSameAs holds for the same table of the same revision.
+func (t *Table) isSameAs(other *Table) bool { return t.root == other.root && t.name == other.name }

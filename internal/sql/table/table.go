@@ -20,9 +20,7 @@ type Table struct {
 	layout *layout.Layout
 	// projection is nil for all columns.
 	projection []string
-	// exact makes the schema's text types compare by code point: see makeExact.
-	exact  bool
-	filter pushdown.Filter
+	filter     pushdown.Filter
 	// backwards turns every read round: see readExtremeOnly.
 	backwards bool
 	// unread are the columns that read as NULL: see leaveBlobsUnread.
@@ -95,8 +93,10 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 		return layout.InSessionZone(ctx, t.schema)
 	}
 	schema := l.Schema(t.database, t.name)
-	if t.exact {
-		compat.CompareExactly(schema)
+	if ctx != nil && compat.UpdatesJoin(ctx) { // in which the engine would mix up the rules of several tables
+		for _, column := range schema {
+			column.Default, column.OnUpdate, column.Generated = nil, nil, nil
+		}
 	}
 	for _, position := range t.unread {
 		schema[position].Nullable = true

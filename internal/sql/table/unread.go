@@ -75,14 +75,14 @@ func unmentionedLargeColumns(ctx *sql.Context, l *layout.Layout, write sql.Node)
 // sameLargeValues lists the large columns that an update surely leaves as they are.
 func sameLargeValues(l *layout.Layout, before, after sql.Row) (columns []int) {
 	for position := range min(len(l.Columns), len(after)) {
-		if l.Columns[position].MayBeLarge() && isSameValue(before[position], after[position]) {
+		if l.Columns[position].MayBeLarge() && isSameText(before[position], after[position]) {
 			columns = append(columns, position)
 		}
 	}
 	return columns
 }
 
-func isSameValue(a, b any) bool {
+func isSameText(a, b any) bool {
 	switch a := a.(type) {
 	case nil, string:
 		return a == b

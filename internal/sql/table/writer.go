@@ -230,20 +230,39 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 	if before.Exists() && ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0 {
 		return nil
 	}
-	entry, err := ix.Find(ctx, ix.after)
-	if err == nil && !entry.Exists() {
-		entry, err = ix.FindTwin(ctx, ix.after, ix.before)
-	}
-	if err != nil || !entry.Exists() {
+	rival, err := w.holderOf(ctx, ix, ix.after, ix.before)
+	if err != nil || !rival.Exists() {
 		return err
-	}
-	rival, err := w.rows.Find(ctx, ix.index.AppendRowKey(nil, entry.Key))
-	if err != nil {
-		return err
-	} else if !rival.Exists() {
-		return errDanglingEntry(w.name, ix.index)
 	}
 	return w.duplicate(ctx, ix.index, rival)
+}
+
+// rivalIn finds the row that a unique index has in the place of a new one, if any.
+func (w *writer) rivalIn(ctx *sql.Context, ix *indexWriter, row layout.Row) (layout.Row, error) {
+	if !ix.index.Unique {
+		return layout.Row{}, nil
+	}
+	entry, err := w.coder.IndexKey(ctx, ix.index, row, nil)
+	if err != nil || ix.index.HasNull(entry) {
+		return layout.Row{}, err
+	}
+	return w.holderOf(ctx, ix, entry, nil)
+}
+
+// holderOf finds the row that has a unique key, other than the one with the entry own.
+func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted, own tuple.Tuple) (layout.Row, error) {
+	entry, err := ix.Find(ctx, wanted)
+	if err == nil && !entry.Exists() {
+		entry, err = ix.FindTwin(ctx, wanted, own)
+	}
+	if err != nil || !entry.Exists() {
+		return layout.Row{}, err
+	}
+	rival, err := w.rows.Find(ctx, ix.index.AppendRowKey(nil, entry.Key))
+	if err == nil && !rival.Exists() {
+		err = errDanglingEntry(w.name, ix.index)
+	}
+	return rival, err
 }
 
 // keepsEntry reports that a change surely leaves an index alone. It reads no blob.

@@ -41,36 +41,6 @@ func ForColumn(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 	return converted, nil
 }
 
-// IsMisread reports whether the engine's own conversion between two types is wrong.
-func IsMisread(from, to sql.Type) bool {
-	switch {
-	case IsMember(from):
-		return types.IsText(to) || IsMember(to) && from.String() != to.String() || isTemporal(to)
-	case types.IsText(to):
-		return isTemporal(from) || types.IsFloat(from) || types.IsBit(from) && IsBinary(to)
-	case types.IsNumber(to):
-		// LONGBLOB is left out, since it is also the type of a literal such as 0x41.
-		return isTemporal(from) || types.IsText(from) && IsBinary(from) && !types.IsJSON(from) && from != types.LongBlob
-	}
-	return false
-}
-
-// Restate gives a value in a form that the engine converts correctly for a column, or refuses as it should.
-func Restate(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
-	if _, data := value.([]byte); data && types.IsText(to) {
-		return value, nil
-	}
-	if types.IsNumber(to) {
-		n, err := NumberOf(ctx, value, from)
-		return n.value, err
-	}
-	text, err := Text(ctx, value, from)
-	if to.Type() == sqltypes.Char {
-		text = strings.TrimRight(text, " ")
-	}
-	return text, err
-}
-
 // UnfitError is about a value that a type cannot hold.
 type UnfitError struct{ message string }
 
@@ -125,7 +95,7 @@ func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 		document, err := jsondoc.Parse(text)
 		return jsondoc.Document{Value: document}, err
 	}
-	if (types.IsSet(to) || types.IsEnum(to) && IsMember(from)) && !hasMembers(ctx, to, text) {
+	if (types.IsSet(to) || types.IsEnum(to) && IsMember(from)) && !HasMembers(ctx, to, text) {
 		if _, numeral := prefix(leadingInteger, text); numeral { // which MySQL would take for the place of a member
 			return nil, errNotConverted(from, to)
 		}
@@ -149,7 +119,8 @@ func hasFraction(value any) bool {
 
 func isTemporal(typ sql.Type) bool { return types.IsTime(typ) || IsTimespan(typ) }
 
-func hasMembers(ctx *sql.Context, typ sql.Type, text string) bool {
+// HasMembers reports whether a text names a member of an ENUM, or only members of a SET.
+func HasMembers(ctx *sql.Context, typ sql.Type, text string) bool {
 	names, members := []string{text}, typ.(interface{ Values() []string }).Values()
 	if types.IsSet(typ) {
 		if text = strings.TrimRight(text, " "); text == "" {
@@ -193,7 +164,7 @@ func prepareNumber(ctx *sql.Context, value any, from, to sql.Type) (any, error) 
 	if !fits {
 		return nil, errUnfit(ctx, value, from, to)
 	}
-	if name := fmt.Sprint(whole); types.IsEnum(to) && hasMembers(ctx, to, name) {
+	if name := fmt.Sprint(whole); types.IsEnum(to) && HasMembers(ctx, to, name) {
 		return name, nil
 	}
 	if types.IsEnum(to) && whole == int64(0) || types.IsEnum(to) && whole == uint64(0) {

@@ -1,0 +1,83 @@
+package compat_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+// TestAValueIsFittedAlikeOnEveryRoute gives what is stored, or the error and then what IGNORE stores.
+func TestAValueIsFittedAlikeOnEveryRoute(t *testing.T) {
+	var cases []compattest.Case
+	for _, c := range []struct{ typ, value, refusal, stored string }{
+		{"INT", "2.5e0", "", "2"},
+		{"INT", "'2.5'", "", "3"},
+		{"INT", "bytes", "", "12"},
+		{"INT", "''", "1366", "0"},
+		{"INT", "'-'", "1366", "0"},
+		{"DOUBLE", "'.'", "error", "0"},
+		{"DECIMAL(4,1)", "'0x10'", "error", "0.0"},
+		{"INT UNSIGNED", "-1", "1264", "0"},
+		{"BIGINT UNSIGNED", "-0.4", "1264", "0"},
+		{"DECIMAL(4,1)", "1000", "1264", "999.9"},
+		{"TIME", "'900:00:00'", "1292", "838:59:59"},
+		{"YEAR", "'0000'", "", "0000"},
+		{"YEAR", "'00'", "", "2000"},
+		{"SET('a','b')", "'a,z'", "1265", "a"},
+		{"ENUM('track','footway')", "kind", "", "footway"},
+		{"VARCHAR(9)", "kind", "", "footway"},
+		{"VARCHAR(3)", "'abc   '", "", "abc"},
+		{"VARCHAR(3)", "'éééé'", "1406", "ééé"},
+	} {
+		create := fmt.Sprintf("CREATE TABLE t (id INT PRIMARY KEY, c %s)", c.typ)
+		for _, route := range []string{
+			"REPLACE INTO t VALUES (1, (SELECT %s FROM s))", "INSERT INTO t VALUES (2, (SELECT %s FROM s))",
+			"INSERT INTO t SELECT 2, %s FROM s", "UPDATE t, s SET c = %s", "UPDATE t SET c = (SELECT %s FROM s)",
+			"INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE c = (SELECT %s FROM s)",
+		} {
+			setup, write := []string{create, "INSERT INTO t (id) VALUES (1)"}, fmt.Sprintf(route, c.value)
+			if c.refusal != "" {
+				cases = append(cases, failingWrite(write, c.refusal, setup...))
+				write = strings.Replace(strings.Replace(write, "REPLACE", "INSERT", 1), " ", " IGNORE ", 1)
+				write = strings.Replace(write, "(1, (", "(2, (", 1)
+			}
+			cases = append(cases,
+				afterWrites("SELECT CONCAT(c) FROM t WHERE c IS NOT NULL", c.stored, append(setup, write)...))
+		}
+	}
+	compattest.Corrects(t, []string{
+		"CREATE TABLE s (kind ENUM('footway','track'), bytes LONGBLOB)", "INSERT INTO s VALUES ('footway', '12')",
+	}, cases...)
+}
+
+func TestRulesSeeTheValuesThatAreStored(t *testing.T) {
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (v DECIMAL(8,2) CHECK (v > 0), n INT NOT NULL DEFAULT 0, twice INT DEFAULT (n * 2), " +
+			"total DECIMAL(12,2) AS (v * 1000) STORED, label VARCHAR(9) AS (CONCAT('A', n)) STORED)",
+	},
+		afterWrites("SELECT * FROM t", "16.80,7,14,16800.00,A7", "INSERT INTO t (v, n) VALUES (19.99 / 1.19, '007')"),
+		afterWrites("SELECT * FROM t", "1.00,2,4,1000.00,A2", "REPLACE INTO t (v, n) SELECT 1.001, 1.6"),
+		afterWrites("SELECT * FROM t", "1.00,0,0,1000.00,A0", "INSERT IGNORE INTO t (v, n) VALUES (1, NULL)"),
+		afterWrites("SELECT label FROM t", "A0", "INSERT INTO t (n) VALUES (1)", "UPDATE IGNORE t SET n = NULL"),
+		failingWrite("INSERT INTO t (v) VALUES (0.001)", "3819"),
+		failingWrite("INSERT INTO t (v, total) VALUES (1, DEFAULT), (1, 5)", "3105"),
+	)
+}
+
+func TestAFormulaMeansWhatItDoesInAQuery(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (n INT, at TIMESTAMP NULL, leaves TIME CHECK (leaves >= '06:00:00'), " +
+			"mode ENUM('bus','rail'), " +
+			"half CHAR(2) AS (IF(leaves < '12:00:00', 'am', 'pm')) STORED, day DATE AS (DATE(at)) STORED, " +
+			"a CHAR(10) AS (DATE(at)), b INT AS (DATE(at)), c VARCHAR(9) AS (mode), d VARCHAR(9) AS (mode) STORED, " +
+			"e INT AS ((leaves < '12:00:00')))",
+		"SET time_zone = '+00:00'",
+		"INSERT INTO t (at, leaves, mode) VALUES ('2024-01-31 23:00:00', '08:00:00', 'rail')",
+	},
+		afterWrites("SELECT half, a, b, c, d, e FROM t", "am,2024-01-31,20240131,rail,rail,1"),
+		failingWrite("INSERT INTO t (leaves) VALUES ('01:00:00')", "3819"),
+		afterWrites("SELECT day FROM t", "2024-01-31", "SET time_zone = '+05:00'", "UPDATE t SET n = 1"),
+	)
+}

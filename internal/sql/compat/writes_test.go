@@ -1,0 +1,176 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+// afterWrites is a query's answer after some statements.
+func afterWrites(query, want string, writes ...string) compattest.Case {
+	return compattest.Case{Setup: writes, Query: query, Want: want}
+}
+
+// failingWrite is a statement that gets an error, after some that do not.
+func failingWrite(write, number string, setup ...string) compattest.Case {
+	return compattest.Case{Setup: setup, Query: write, Want: "error: " + number}
+}
+
+func refusedWrite(write string, setup ...string) compattest.Case {
+	return compattest.Case{Setup: setup, Query: write, Want: "error: 1235", Refused: true}
+}
+
+func TestAJoinedUpdateAppliesEachTablesOwnRules(t *testing.T) {
+	const roads = "SELECT id, name, lanes, km, YEAR(at) = 2000 FROM roads ORDER BY id"
+	compattest.Corrects(t, []string{
+		"CREATE TABLE fixes (id INT PRIMARY KEY, name TEXT, lanes INT, metres INT, km INT, width INT AS (lanes * 3), " +
+			"at DATETIME DEFAULT '2000-01-01' ON UPDATE CURRENT_TIMESTAMP)",
+		"CREATE TABLE roads (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, width INT, " +
+			"lanes INT DEFAULT 2 CHECK (lanes > 0), metres INT, km INT AS (metres DIV 1000) STORED, " +
+			"at DATETIME DEFAULT '2000-01-01' ON UPDATE CURRENT_TIMESTAMP)",
+		"INSERT INTO fixes (id, name, lanes, metres) VALUES (1, 'É', 9, 5000)",
+		"INSERT INTO roads (id, name, lanes, metres) VALUES (1, 'e', 4, 1000), (2, 'b', 4, 2000), (3, 'c', 4, 0)",
+		"CREATE TABLE visits (place INT, n INT)", "INSERT INTO visits VALUES (1, 0), (1, 0), (1, 0), (2, 0)",
+	},
+		afterWrites(roads, "1,É,4,1,0; 2,b,4,2,1; 3,c,4,0,1",
+			"UPDATE roads JOIN fixes ON fixes.id = roads.id SET roads.name = fixes.name"),
+		afterWrites(roads, "1,E,4,1,0; 2,b,4,2,1; 3,c,4,0,1",
+			"UPDATE roads SET name = UPPER(name) WHERE id IN (SELECT id FROM fixes)"),
+		afterWrites(roads, "1,e,2,1,0; 2,b,4,2,1; 3,c,4,0,1",
+			"UPDATE fixes f JOIN roads r ON r.id = f.id SET r.lanes = DEFAULT"),
+		afterWrites(roads, "1,e,4,5,0; 2,b,4,2,1; 3,c,4,7,0",
+			"UPDATE fixes f RIGHT JOIN roads r ON r.id = f.id "+
+				"SET r.metres = COALESCE(f.metres, IF(r.id = 2, 2000, 7000))"),
+		afterWrites("SELECT f.km, YEAR(f.at) = 2000, r.width FROM fixes f JOIN roads r USING (id)", "1,0,NULL",
+			"UPDATE roads r JOIN fixes f USING (id) SET f.km = r.km"),
+		afterWrites("SELECT YEAR(f.at), r.width FROM fixes f JOIN roads r USING (id)", "2000,27",
+			"UPDATE fixes f JOIN roads r ON r.id = f.id SET r.width = f.width"),
+		failingWrite("UPDATE roads r JOIN fixes f ON f.id = r.id SET r.lanes = r.lanes - f.lanes", "3819"),
+		failingWrite("UPDATE fixes f JOIN roads r ON f.id = r.id SET r.km = 1", "3105"),
+		afterWrites("SELECT SUM(n) FROM visits", "3",
+			"UPDATE visits SET n = n + 1 WHERE place IN (SELECT id FROM fixes)"),
+		afterWrites("SELECT ROW_COUNT(), SUM(n) FROM visits", "4,4",
+			"UPDATE roads JOIN visits ON id >= place SET n = n + 1"),
+	)
+}
+
+func TestATableIsUpdatedUnderTwoNames(t *testing.T) {
+	const all = "SELECT * FROM t ORDER BY id"
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c INT AS (a + b) STORED)",
+		"INSERT INTO t (id, a, b) VALUES (1, 100, 0), (2, 200, 0)",
+	},
+		afterWrites(all, "1,10,20,30; 2,10,20,30", "UPDATE t x JOIN t y ON x.id = y.id SET x.a = 10, y.b = 20"),
+		afterWrites(all, "1,200,0,200; 2,100,0,100",
+			"UPDATE t x JOIN t y ON x.id = 1 AND y.id = 2 SET x.a = y.a, y.a = x.a"),
+		afterWrites(all, "1,2,0,2; 2,200,1,201", "UPDATE t x JOIN t y ON x.id + 1 = y.id SET x.a = y.id, y.b = x.id"),
+		failingWrite("UPDATE t x JOIN t y ON x.id = y.id SET x.id = x.id + 5, y.b = 20", "1706"),
+	)
+}
+
+func TestAJoinedDeleteTakesEachRowOnce(t *testing.T) {
+	compattest.Corrects(t, []string{
+		"CREATE TABLE users (id INT PRIMARY KEY)", "INSERT INTO users VALUES (1), (2)",
+		"CREATE TABLE reports (user INT)", "INSERT INTO reports VALUES (1), (1), (1), (7)",
+	},
+		afterWrites("SELECT ROW_COUNT()", "1", "DELETE users FROM users JOIN reports ON user = id"),
+		afterWrites("SELECT ROW_COUNT(), SUM(user) FROM reports", "3,7",
+			"DELETE reports FROM users JOIN reports ON user <= id"),
+		afterWrites("SELECT ROW_COUNT()", "5", "DELETE users, reports FROM users LEFT JOIN reports ON user = id"),
+		refusedWrite("DELETE reports FROM users LEFT JOIN reports ON user = id", "INSERT INTO reports VALUES (NULL)"),
+		afterWrites("SELECT ROW_COUNT()", "2",
+			"INSERT INTO reports VALUES (NULL)",
+			"DELETE reports FROM reports LEFT JOIN users ON user = id WHERE id IS NULL"),
+	)
+}
+
+func TestAnUnchangedRowWithoutAKeyMayHaveALargeValue(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (body TEXT, n INT)", "INSERT INTO t VALUES (REPEAT('a', 5000), 1)",
+	}, afterWrites("SELECT ROW_COUNT()", "0", "UPDATE t SET n = 1"))
+}
+
+func TestTheClientIsToldTheKeyOfItsOwnRow(t *testing.T) {
+	for _, server := range []*compattest.Server{compattest.Ours(t), compattest.MySQL(t)} {
+		for write, want := range map[string]string{
+			"REPLACE INTO t (name) VALUES ('c')":                                   "1 rows, key 3; 3",
+			"REPLACE INTO t (name) VALUES ('a')":                                   "2 rows, key 3; 3",
+			"REPLACE INTO t VALUES (1, 'b', 0)":                                    "3 rows, key 1; 2",
+			"INSERT INTO t SELECT NULL, 'c', 0":                                    "1 rows, key 3; 3",
+			"INSERT INTO t VALUES ('0', 'c', 0)":                                   "1 rows, key 3; 3",
+			"INSERT INTO t VALUES (7, 'c', 0), (5, 'd', 0)":                        "2 rows, key 5; 2",
+			"INSERT INTO t VALUES (100, 'c', 0), (DEFAULT, 'd', 0)":                "2 rows, key 101; 101",
+			"INSERT IGNORE INTO t (name) VALUES ('a')":                             "0 rows, key 0; 2",
+			"INSERT IGNORE INTO t (name) VALUES ('a'), ('c')":                      "1 rows, key 3; 3",
+			"INSERT INTO t (name) VALUES ('a') ON DUPLICATE KEY UPDATE n = 5":      "2 rows, key 1; 2",
+			"INSERT INTO t (name) VALUES ('a') ON DUPLICATE KEY UPDATE n = n":      "0 rows, key 0; 2",
+			"UPDATE t SET n = LAST_INSERT_ID(42) WHERE id = 1":                     "1 rows, key 42; 42",
+			"INSERT INTO t (id) VALUES (1), (DEFAULT) ON DUPLICATE KEY UPDATE n=5": "3 rows, key 3; 3",
+
+			"INSERT INTO t (name) VALUES ('a') ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)": "0 rows, key 1; 1",
+		} {
+			if server == nil {
+				continue
+			}
+			conn := server.Fresh(t)
+			conn.Must(t, "CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9) UNIQUE, n INT)",
+				"INSERT INTO t (name) VALUES ('a')", "INSERT INTO t (name) VALUES ('b')")
+			assert.Equal(t, want, conn.Write(write)+"; "+conn.Ask("SELECT LAST_INSERT_ID()"), write)
+			conn.Close()
+		}
+	}
+}
+
+func TestGeneratedKeysFollowTheFirst(t *testing.T) {
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, name VARCHAR(9) UNIQUE, n INT)",
+		"INSERT INTO t (name) VALUES ('a')",
+	},
+		afterWrites("SELECT id, name FROM t ORDER BY id", "1,a; 2,b; 3,c",
+			"INSERT INTO t (name) VALUES ('b'), ('a'), ('c') ON DUPLICATE KEY UPDATE n = 1"),
+		afterWrites("SELECT SUM(n) FROM t", "3",
+			"INSERT INTO t (n) SELECT LAST_INSERT_ID() FROM (SELECT 1 UNION SELECT 2 UNION SELECT 3) three"),
+	)
+}
+
+func TestAnUpsertReadsTheRowsThatItNames(t *testing.T) {
+	const all = "SELECT name, stock, width FROM t ORDER BY id"
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, name CHAR(9) UNIQUE, stock INT DEFAULT 7, width DECIMAL(4,2) UNIQUE)",
+		"INSERT INTO t VALUES (1, 'Mill', 100, 1)",
+		"CREATE TABLE s (id INT, width DECIMAL(4,2))", "INSERT INTO s VALUES (1, 3.45)",
+	},
+		afterWrites(all, "Weir,105,1.00", "INSERT INTO t VALUES (1, 'Weir', 5, 2) "+
+			"ON DUPLICATE KEY UPDATE name = VALUES(t.name), stock = stock + VALUES(db.t.stock)"),
+		afterWrites(all, "Mill,7,1.00", "INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE stock = VALUES(stock)"),
+		afterWrites(all, "Mill,7,1.00",
+			"INSERT INTO t (id) SELECT id FROM s ON DUPLICATE KEY UPDATE stock = VALUES(t.stock)"),
+		afterWrites(all, "Mill,105,1.00",
+			"INSERT INTO t (stock, id) VALUES (5, 1) AS n (a, b) ON DUPLICATE KEY UPDATE stock = t.stock + a"),
+		afterWrites(all, "Mill,3,3.45", "INSERT INTO t (id, stock) SELECT id, width FROM s "+
+			"ON DUPLICATE KEY UPDATE t.width = s.width, stock = VALUES(stock)"),
+		refusedWrite("INSERT INTO t VALUES (3, 'Mill', 0, 2) ON DUPLICATE KEY UPDATE stock = 0",
+			"INSERT INTO t VALUES (2, 'Weir', 0, 2)"),
+		afterWrites(all, "Mill,0,1.00", "INSERT INTO t VALUES (3, 'Mill', 0, 1) ON DUPLICATE KEY UPDATE stock = 0"),
+		refusedWrite("UPDATE t SET width = DEFAULT(stock)"),
+	)
+}
+
+func TestIgnoreDoesNotExcuseTheQuery(t *testing.T) {
+	compattest.Corrects(t, []string{"CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1), (2), (2), (3)"},
+		failingWrite("INSERT IGNORE INTO t SELECT n FROM t a WHERE (SELECT n FROM t b WHERE b.n = a.n) > 0 ORDER BY n",
+			"1242"))
+}
+
+func TestAListThatWasCutIsNotStored(t *testing.T) {
+	const list = "SELECT GROUP_CONCAT(n) AS n FROM (SELECT 'abc' AS n UNION SELECT 'def') two"
+	compattest.Corrects(t, []string{
+		"SET group_concat_max_len = 4", "CREATE TABLE t (n TEXT)", "INSERT INTO t VALUES ('')",
+	},
+		failingWrite("INSERT INTO t "+list, "1260"), failingWrite("UPDATE t SET n = ("+list+")", "1260"),
+		failingWrite("CREATE TABLE u AS "+list, "1260"),
+		afterWrites("SELECT MAX(n) FROM t", "abc,", "INSERT IGNORE INTO t "+list),
+	)
+}

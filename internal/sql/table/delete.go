@@ -1,0 +1,50 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
+	if plan.IsEmptyTable(node.Child) {
+		return nil
+	}
+	targets, err := s.deleteTargets(ctx, node)
+	if err != nil {
+		return err
+	}
+	return s.eachRow(ctx, node.Child, func(found sql.Row) error {
+		for _, t := range targets {
+			copies, err := t.meet(ctx, t.own(found))
+			for ; copies > 0 && err == nil; copies-- {
+				err = t.editor.Delete(ctx, t.own(found))
+				s.result.RowsAffected++
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return s.give(ctx, found)
+	})
+}
+
+func (s *statement) deleteTargets(ctx *sql.Context, node *plan.DeleteFrom) (targets []*target, _ error) {
+	for _, named := range node.GetDeleteTargets() {
+		reads := tablesIn(named, false)
+		if len(reads) != 1 || reads[0].table == nil {
+			return nil, plan.ErrDeleteFromNotSupported.New()
+		}
+		t, err := s.openTarget(ctx, node.Child, reads[0].alias, node.HasExplicitTargets(), false)
+		if err != nil {
+			return nil, err
+		}
+		isSameTable := func(other *target) bool { return other.editor.table.isSameAs(t.editor.table) }
+		if i := slices.IndexFunc(targets, isSameTable); i >= 0 {
+			t.met = targets[i].met
+		}
+		targets = append(targets, t)
+	}
+	return targets, nil
+}

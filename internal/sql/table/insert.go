@@ -1,0 +1,286 @@
+package table
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// insertion runs an INSERT, a REPLACE, an upsert or a LOAD DATA.
+type insertion struct {
+	*statement
+	editor   *editor
+	coder    *coder
+	replaces bool
+	// onDuplicate is evaluated on the stored row, followed by the new one and by that of the statement's query.
+	onDuplicate []assignment
+	// keepsZeroKey is NO_AUTO_VALUE_ON_ZERO.
+	keepsZeroKey bool
+	// spareKey was generated for a row that has not been stored, or is 0. It serves the next, since drivers work out
+	// the other keys from the first.
+	spareKey uint64
+	// lastKey is the AUTO_INCREMENT value of the last row.
+	lastKey uint64
+	// wrote is set once a row has been stored or changed.
+	wrote bool
+}
+
+// newRow is a row in the making.
+type newRow struct {
+	values sql.Row
+	given  []bool
+}
+
+func (s *statement) insert(ctx *sql.Context, node *plan.InsertInto) (err error) {
+	destination, err := plan.GetInsertable(node.Destination)
+	if err != nil {
+		return err
+	}
+	t, ours := sql.GetUnderlyingTable(destination).(*Table)
+	if !ours {
+		return plan.ErrInsertIntoNotSupported.New()
+	}
+	in := &insertion{statement: s, replaces: node.IsReplace}
+	if in.editor, in.coder, err = s.open(ctx, t, node.Ignore); err != nil {
+		return err
+	}
+	s.skips = node.Ignore
+	in.keepsZeroKey = in.coder.layout.AutoIncrement >= 0 && sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero)
+	source, columns := node.Source, allColumns(in.coder.layout)
+	if _, analyzed := node.Destination.(*plan.InsertDestination); analyzed { // unlike that of a CREATE TABLE ... SELECT
+		source = source.Children()[0] // from under the projection in which the engine would make whole rows
+	}
+	if len(node.ColumnNames) > 0 {
+		columns = columns[:0]
+		for _, name := range node.ColumnNames {
+			columns = append(columns, in.coder.layout.ColumnByName(name))
+		}
+	}
+	if err := in.bindOnDuplicate(ctx, node, source); err != nil {
+		return err
+	}
+	switch source := source.(type) {
+	case *plan.Values:
+		err = in.fromValues(ctx, source, columns)
+	case *plan.LoadData:
+		err = in.fromFile(ctx, source)
+	default:
+		err = in.fromQuery(ctx, source, columns)
+	}
+	if in.wrote {
+		s.result.InsertID = in.lastKey
+	}
+	return err
+}
+
+func (in *insertion) begin() newRow {
+	in.coder.rowNumber++
+	width := len(in.coder.layout.Columns)
+	return newRow{make(sql.Row, width), make([]bool, width)}
+}
+
+// set gives a column the value that the statement has for it.
+func (in *insertion) set(ctx *sql.Context, row newRow, column int, value any, from sql.Type) (err error) {
+	if value != nil || column != in.coder.layout.AutoIncrement {
+		row.values[column], err = in.coder.Fit(ctx, column, value, from)
+		row.given[column] = true
+	}
+	return err
+}
+
+func (in *insertion) fromValues(ctx *sql.Context, source *plan.Values, columns []int) error {
+	in.editor.table.expectRows(len(source.ExpressionTuples))
+	for _, tuple := range source.ExpressionTuples {
+		row := in.begin()
+		for i, e := range tuple {
+			a, err := newAssignment(ctx, in.coder, columns[i], e)
+			if err != nil {
+				return err
+			} else if a.value == nil {
+				continue
+			}
+			in.setsInsertID = in.setsInsertID || a.setsInsertID
+			value, err := a.value.Eval(ctx, in.outer)
+			if err != nil {
+				return err
+			}
+			if err := in.set(ctx, row, a.column, value, compat.SourceType(ctx, a.value)); err != nil {
+				return err
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := in.add(ctx, row, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *insertion) fromQuery(ctx *sql.Context, query sql.Node, columns []int) error {
+	schema := query.Schema(ctx)
+	if len(schema) != len(columns) {
+		return sql.ErrInsertIntoMismatchValueCount.New()
+	}
+	return in.eachRow(ctx, query, func(found sql.Row) error {
+		found = found[len(found)-len(columns):]
+		row := in.begin()
+		for i, column := range columns {
+			if in.coder.layout.Columns[column].Generated {
+				continue
+			}
+			if err := in.set(ctx, row, column, found[i], compat.SourceTypeOf(schema[i])); err != nil {
+				return err
+			}
+		}
+		return in.add(ctx, row, found)
+	})
+}
+
+// add completes a row and stores it. found is the row of the statement's query, if it has one.
+func (in *insertion) add(ctx *sql.Context, row newRow, found sql.Row) error {
+	if err := in.fill(ctx, row); err != nil {
+		return err
+	}
+	err := in.coder.testChecks(ctx, row.values)
+	if err == nil {
+		err = in.store(ctx, row, found)
+	}
+	return in.skipped(ctx, err)
+}
+
+// fill gives values to the columns that have none yet. A default may read those before it, and any that is given.
+func (in *insertion) fill(ctx *sql.Context, row newRow) (err error) {
+	l := in.coder.layout
+	var computed []int
+	for i := range l.Columns {
+		switch column := &l.Columns[i]; {
+		case row.given[i] || column.AutoIncrement:
+		case column.Generated || strings.HasPrefix(column.Default, "("):
+			computed = append(computed, i)
+		default:
+			if row.values[i], err = in.coder.statedDefault(ctx, i, row.values); err != nil {
+				return err
+			}
+		}
+	}
+	if l.AutoIncrement >= 0 {
+		if err := in.number(ctx, row); err != nil {
+			return err
+		}
+	}
+	return in.coder.Compute(ctx, row.values, computed)
+}
+
+// number generates the AUTO_INCREMENT value, or takes note of one that is given. It leaves given false if it generates.
+func (in *insertion) number(ctx *sql.Context, row newRow) (err error) {
+	t, column := in.editor.table, in.coder.layout.AutoIncrement
+	if row.given[column] {
+		key, isNegative := keyOf(row.values[column])
+		if isNegative || key == 0 && in.keepsZeroKey {
+			return nil
+		} else if key != 0 {
+			if key >= in.spareKey {
+				in.spareKey = 0
+			}
+			_, err := t.GetNextAutoIncrementValue(ctx, key)
+			return err
+		}
+		row.given[column] = false
+	}
+	if in.spareKey == 0 {
+		if in.spareKey, err = t.GetNextAutoIncrementValue(ctx, nil); err != nil {
+			return err
+		}
+	}
+	row.values[column], err = in.coder.Fit(ctx, column, in.spareKey, types.Uint64)
+	return err
+}
+
+// keyOf gives the bits of an AUTO_INCREMENT value.
+func keyOf(value any) (key uint64, isNegative bool) {
+	switch v := value.(type) {
+	case uint64:
+		return v, false
+	case float32:
+		value = int64(math.Round(float64(v)))
+	case float64:
+		value = int64(math.Round(v))
+	}
+	n, _ := coerce.Int64(value)
+	return uint64(n), n < 0 //nolint:gosec // the bits are wanted
+}
+
+// noteKey keeps what the client is told if no key is generated.
+func (in *insertion) noteKey(values sql.Row) {
+	if column := in.coder.layout.AutoIncrement; column >= 0 {
+		in.lastKey, _ = keyOf(values[column])
+	}
+}
+
+func (in *insertion) store(ctx *sql.Context, row newRow, found sql.Row) error {
+	in.noteKey(row.values)
+	for {
+		err := in.editor.Insert(ctx, row.values)
+		if err == nil {
+			break
+		}
+		rival, isDuplicate := rivalOf(err)
+		switch {
+		case isDuplicate && in.onDuplicate != nil:
+			return in.upsert(ctx, rival, row.values, found)
+		case !isDuplicate || !in.replaces:
+			return err
+		}
+		if err := in.displace(ctx, rival.Existing, row.values); err != nil {
+			return err
+		}
+	}
+	in.wrote = true
+	in.result.RowsAffected++
+	if column := in.coder.layout.AutoIncrement; column >= 0 && !row.given[column] {
+		if in.generatedKey == 0 {
+			in.generatedKey = in.spareKey
+		}
+		in.spareKey = 0
+	}
+	return in.give(ctx, row.values)
+}
+
+func rivalOf(err error) (rival sql.UniqueKeyError, found bool) {
+	if caused, ok := err.(interface{ Cause() error }); ok && isDuplicate(err) {
+		return errors.AsType[sql.UniqueKeyError](caused.Cause())
+	}
+	return rival, false
+}
+
+// displace deletes a row that is in a REPLACE's way. MySQL does not count one that it could leave as it was.
+func (in *insertion) displace(ctx *sql.Context, rival, values sql.Row) error {
+	if err := in.editor.Delete(ctx, rival); err != nil {
+		return err
+	}
+	l, t := in.coder.layout, in.editor.table
+	uniqueKeys := len(slices.DeleteFunc(slices.Clone(l.Indexes), func(ix *layout.Index) bool { return !ix.Unique }))
+	if !l.Keyless {
+		uniqueKeys++
+	}
+	isReferredTo := in.editor.enforcer != nil &&
+		slices.ContainsFunc(in.editor.enforcer.cascade.keys,
+			func(key serial.ForeignKey) bool { return isParent(key, t.name) })
+	if uniqueKeys > 1 || isReferredTo ||
+		!slices.EqualFunc(rival, values, func(a, b any) bool { return isSameValue(ctx, a, b) }) {
+		in.result.RowsAffected++
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package table
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+)
+
+// runWrite runs an INSERT, an UPDATE or a DELETE in the engine's place. The engine's plan only finds the rows and the
+// values that the statement names. Each table's coder then makes the whole row, and its editor stores it.
+func runWrite(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, outer sql.Row) (sql.RowIter, error) {
+	var run func(*statement, *sql.Context) error
+	var returning []sql.Expression
+	switch n := node.(type) {
+	case *plan.InsertInto:
+		run, returning = func(s *statement, ctx *sql.Context) error { return s.insert(ctx, n) }, n.Returning
+	case *plan.Update:
+		run, returning = func(s *statement, ctx *sql.Context) error { return s.update(ctx, n) }, n.Returning
+	case *plan.DeleteFrom:
+		run, returning = func(s *statement, ctx *sql.Context) error { return s.delete(ctx, n) }, n.Returning
+	default:
+		return nil, nil
+	}
+	s := &statement{executor: executor, outer: outer}
+	for _, e := range returning {
+		e, err := compat.AsItRuns(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		s.returning = append(s.returning, e)
+	}
+	return &lazyRows{compute: func(ctx *sql.Context) ([]sql.Row, error) { return s.complete(ctx, run) }}, nil
+}
+
+// lazyRows does all of a statement's work when its first row is asked for.
+type lazyRows struct {
+	compute func(*sql.Context) ([]sql.Row, error)
+	rows    []sql.Row
+}
+
+func (l *lazyRows) Next(ctx *sql.Context) (row sql.Row, err error) {
+	if compute := l.compute; compute != nil {
+		l.compute = nil
+		if l.rows, err = compute(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if len(l.rows) == 0 {
+		return nil, io.EOF
+	}
+	row, l.rows = l.rows[0], l.rows[1:]
+	return row, nil
+}
+
+func (*lazyRows) Close(*sql.Context) error { return nil }
+
+// statement is one run of a write.
+type statement struct {
+	executor sql.NodeExecBuilder
+	outer    sql.Row
+	editors  []*editor
+	// skips is set if a row that breaks a constraint is left out with a warning.
+	skips bool
+
+	returning []sql.Expression
+	returned  []sql.Row
+	result    types.OkResult
+	// generatedKey is the first AUTO_INCREMENT value that was generated for a row which is now stored, or 0.
+	generatedKey uint64
+	// setsInsertID is set once LAST_INSERT_ID has been called with an argument.
+	setsInsertID bool
+}
+
+// complete keeps all of the statement's changes, or none.
+func (s *statement) complete(ctx *sql.Context, run func(*statement, *sql.Context) error) ([]sql.Row, error) {
+	defer func() {
+		for _, e := range s.editors {
+			e.discard()
+		}
+	}()
+	if err := run(s, ctx); err != nil {
+		return nil, err
+	}
+	for _, e := range s.editors {
+		if err := e.Close(ctx); err != nil {
+			return nil, err
+		}
+	}
+	session := ctx.GetLastQueryInfo()
+	session.RowCount.Store(int64(s.result.RowsAffected)) //nolint:gosec // a count of rows
+	if s.generatedKey != 0 {
+		s.result.InsertID = s.generatedKey
+		session.LastInsertId.Store(int64(s.generatedKey)) //nolint:gosec // the bits are wanted
+	} else if s.setsInsertID {
+		s.result.InsertID = uint64(session.LastInsertId.Load()) //nolint:gosec // the bits are wanted
+	}
+	if len(s.returning) > 0 {
+		return s.returned, nil
+	}
+	return []sql.Row{{s.result}}, nil
+}
+
+// open gives the editor of a table, and a coder for its rows.
+func (s *statement) open(ctx *sql.Context, t *Table, ignores bool) (*editor, *coder, error) {
+	table, err := t.current(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	e, c := &editor{table: t}, newCoder(table.layout, t.name, &t.root.storage)
+	s.editors, c.ignores = append(s.editors, e), ignores
+	return e, c, nil
+}
+
+// eachRow runs a part of the plan. Its errors are never excused, since it could not go on rightly after one.
+func (s *statement) eachRow(ctx *sql.Context, source sql.Node, visit func(sql.Row) error) error {
+	rows, err := s.executor.Build(ctx, source, s.outer)
+	if err != nil {
+		return err
+	}
+	return drain(ctx, rows, visit)
+}
+
+func drain(ctx *sql.Context, rows sql.RowIter, visit func(sql.Row) error) (err error) {
+	defer func() { err = cmp.Or(err, rows.Close(ctx)) }()
+	for {
+		row, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+}
+
+// skipped turns a broken constraint into a warning, if the statement leaves such rows out.
+func (s *statement) skipped(ctx *sql.Context, err error) error {
+	if err == nil || !s.skips {
+		return err
+	}
+	switch {
+	case sql.ErrCheckConstraintViolated.Is(err):
+		const erCheckViolated = 3819
+		ctx.Warn(erCheckViolated, "%s", err.Error())
+	case isDuplicate(err), sql.ErrForeignKeyChildViolation.Is(err), sql.ErrForeignKeyParentViolation.Is(err):
+		warn(ctx, err)
+	default:
+		return err
+	}
+	return nil
+}
+
+func isDuplicate(err error) bool {
+	return err != nil && (sql.ErrPrimaryKeyViolation.Is(err) || sql.ErrUniqueKeyViolation.Is(err))
+}
+
+// give evaluates the RETURNING clause, if there is one.
+func (s *statement) give(ctx *sql.Context, row sql.Row) (err error) {
+	if len(s.returning) == 0 {
+		return nil
+	}
+	values := make(sql.Row, len(s.returning))
+	for i, e := range s.returning {
+		if values[i], err = e.Eval(ctx, row); err != nil {
+			return err
+		}
+	}
+	s.returned = append(s.returned, values)
+	return nil
+}
+
+func countsFoundRows(ctx *sql.Context) bool {
+	return ctx.Client().Capabilities&mysql.CapabilityClientFoundRows != 0
+}
+
+// assignment gives a column of a table a value.
+type assignment struct {
+	column int
+	// value is nil for DEFAULT.
+	value sql.Expression
+	// setsInsertID marks a value that calls LAST_INSERT_ID with an argument.
+	setsInsertID bool
+}
+
+func newAssignment(ctx *sql.Context, c *coder, column int, value sql.Expression) (a assignment, err error) {
+	a.column = column
+	if _, isDefault := value.(*expression.Wrapper); isDefault {
+		return a, nil
+	}
+	if generated := &c.layout.Columns[column]; generated.Generated {
+		return a, sql.ErrGeneratedColumnValue.New(generated.Name, c.table)
+	}
+	if _, isLiteral := value.(*expression.Literal); isLiteral {
+		a.value = value
+		return a, nil
+	}
+	a.setsInsertID = transform.InspectExpr(ctx, value, func(_ *sql.Context, e sql.Expression) bool {
+		call, ok := e.(*function.LastInsertId)
+		return ok && call.Child != nil
+	})
+	a.value, err = compat.AsItRuns(ctx, value)
+	return a, err
+}
+
+// assigned evaluates an assignment to a stored row. own is the part of row that belongs to the table.
+func (s *statement) assigned(ctx *sql.Context, c *coder, a assignment, row, own sql.Row) (any, error) {
+	s.setsInsertID = s.setsInsertID || a.setsInsertID
+	switch column := &c.layout.Columns[a.column]; {
+	case a.value == nil && column.Generated:
+		return own[a.column], nil // Revise computes it, if its inputs change
+	case a.value == nil && column.AutoIncrement:
+		return column.Codec.Type.Zero(), nil
+	case a.value == nil:
+		return c.statedDefault(ctx, a.column, own)
+	}
+	value, err := a.value.Eval(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	// A text that is there already stays, since Dolt stores any character in any column.
+	if text, isText := value.(string); isText && own[a.column] == text {
+		return text, nil
+	}
+	return c.Fit(ctx, a.column, value, compat.SourceType(ctx, a.value))
+}
+
+func columnsOf(assignments []assignment) (columns []int) {
+	for _, a := range assignments {
+		if !slices.Contains(columns, a.column) {
+			columns = append(columns, a.column)
+		}
+	}
+	return columns
+}

@@ -1,0 +1,144 @@
+package table
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+)
+
+// updateTarget is a table that an UPDATE assigns to.
+type updateTarget struct {
+	*target
+	assignments []assignment
+	columns     []int
+	// immediate is set if later assignments see its new values. As in MySQL, that holds only for the first table of a
+	// join, and only if it is not there twice.
+	immediate bool
+}
+
+func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
+	source, ok := node.Child.(*plan.UpdateSource)
+	if plan.IsEmptyTable(node.Child) || ok && plan.IsEmptyTable(source.Child) {
+		s.result.Info = plan.UpdateInfo{}
+		return nil
+	} else if !ok {
+		return plan.ErrUpdateNotSupported.New()
+	}
+	targets, err := s.updateTargets(ctx, node, source)
+	if err != nil {
+		return err
+	}
+	s.skips = node.Ignore
+	var info plan.UpdateInfo
+	err = s.eachRow(ctx, source.Child, func(found sql.Row) error {
+		row := found.Copy()
+		for _, t := range targets {
+			if err := s.updateRow(ctx, t, t.own(found), row, &info); err != nil {
+				return err
+			}
+		}
+		return s.give(ctx, row)
+	})
+	s.result.Info, s.result.RowsAffected = info, uint64(info.Updated) //nolint:gosec // a count of rows
+	if countsFoundRows(ctx) {
+		s.result.RowsAffected = uint64(info.Matched) //nolint:gosec // a count of rows
+	}
+	ctx.GetLastQueryInfo().FoundRows.Store(int64(info.Matched))
+	return err
+}
+
+func (s *statement) updateTargets(
+	ctx *sql.Context, node *plan.Update, source *plan.UpdateSource,
+) (targets []*updateTarget, _ error) {
+	for _, e := range source.UpdateExprs.ExplicitUpdateExprs() {
+		set := e.(*expression.SetField)
+		field, ok := set.LeftChild.(*expression.GetField)
+		if !ok {
+			return nil, plan.ErrUpdateNotSupported.New()
+		}
+		i := slices.IndexFunc(targets, func(t *updateTarget) bool { return strings.EqualFold(t.alias, field.Table()) })
+		if i < 0 {
+			t, err := s.openTarget(ctx, source.Child, field.Table(), node.IsJoin, node.Ignore)
+			if err != nil {
+				return nil, err
+			}
+			i = len(targets)
+			targets = append(targets, &updateTarget{target: t, immediate: !node.IsJoin || t.first == 0 && !t.shared})
+		}
+		t := targets[i]
+		a, err := newAssignment(ctx, t.coder, t.coder.layout.ColumnByName(field.Name()), set.RightChild)
+		if err != nil {
+			return nil, err
+		}
+		t.assignments = append(t.assignments, a)
+		t.columns = columnsOf(t.assignments)
+	}
+	slices.SortStableFunc(targets, func(a, b *updateTarget) int { return a.first - b.first })
+	return targets, refuseMovingTwice(targets)
+}
+
+// refuseMovingTwice is for a table that is changed under two names, whose rows must stay where the other finds them.
+func refuseMovingTwice(targets []*updateTarget) error {
+	for _, t := range targets {
+		l := t.coder.layout
+		other := slices.IndexFunc(targets, func(other *updateTarget) bool {
+			return other != t && other.editor.table.isSameAs(t.editor.table)
+		})
+		switch {
+		case other < 0:
+		case l.Keyless:
+			return compat.Unsupported("%s has no primary key, so an UPDATE can change it under one name only",
+				t.coder.table)
+		case slices.ContainsFunc(t.columns, func(i int) bool { return l.Columns[i].Place.InKey }):
+			const erMultiUpdateKeyConflict = 1706
+			return mysql.NewSQLError(erMultiUpdateKeyConflict, mysql.SSUnknownSQLState,
+				"the primary key of %s cannot be changed while the table is updated both as %s and as %s",
+				t.coder.table, t.alias, targets[other].alias)
+		}
+	}
+	return nil
+}
+
+// updateRow applies a target's assignments to the row before, which the statement has found as a part of row.
+func (s *statement) updateRow(ctx *sql.Context, t *updateTarget, before, row sql.Row, info *plan.UpdateInfo) error {
+	copies, err := t.meet(ctx, before)
+	if copies == 0 {
+		return err
+	}
+	if t.shared && !t.coder.layout.Keyless { // the row may have been changed under its other name
+		if before, err = t.editor.reread(ctx, before); before == nil {
+			return err
+		}
+	}
+	after := before.Copy()
+	if t.immediate {
+		after = t.own(row)
+	}
+	for range copies {
+		info.Matched++
+		t.coder.rowNumber++
+		copy(after, before)
+		for _, a := range t.assignments {
+			if after[a.column], err = s.assigned(ctx, t.coder, a, row, after); err != nil {
+				return err
+			}
+		}
+		changed, err := t.coder.Revise(ctx, before, after, t.columns)
+		if err != nil {
+			return err
+		}
+		if err = t.editor.Revise(ctx, t.coder, before, after, changed); err == nil && changed {
+			info.Updated++
+		}
+		if err := s.skipped(ctx, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
