@@ -16,7 +16,7 @@ Only the last was built. The others fail on what they mean, and not on a number.
 | Keep the empty commit, and have blame, revert and cherry-pick look behind it | Each reader of history needs the rule, and a clone in Dolt has none of it |
 | **Two parents: the commit before the writes, and the last of them** | Taken. It is a fast-forward, and whatever goes by the first parent finds the writes in it |
 
-The price is that `dolt_log` still lists the unnamed commits, that `dolt_diff_T` shows their rows twice, as after any merge, and that Dolt will not cherry-pick it.
+The price is that `dolt_log` still lists the unnamed commits, and that Dolt will not cherry-pick or show it, and drops it in a rebase.
 In a clone, Dolt 2.3.0 reverts it whole, but its blame still names the unnamed commits. `TestDoltOnACommitThatOwnsEarlierWrites` checks all three.
 
 ## Where the run begins
@@ -27,6 +27,26 @@ and at what it shares with the default branch, which still works once the log ha
 
 `BEGIN`, an edit and `dolt_commit('-m', ...)` was the documented way to name one transaction, and it must not start to own other writers' work. So a transaction
 with edits adopts earlier ones only with `-a` or `-A`, which is also what Dolt needs before it takes anything that was not added.
+
+## Whose writes
+
+At first a bare `dolt_commit` took the whole run, as Dolt's working set is shared too. But Dolt takes nothing that was not added. An editor who committed after a bot's
+autocommit was blamed for the bot's row, and her revert removed it. Now only `-a` takes other sessions' writes. A session remembers its latest unbroken run on each
+branch, in three hashes. The commits could not say it: two sessions of one user sign alike.
+
+When another session's commit lies among or after her own, no first parent gives her writes alone. These were weighed, and only the last was built:
+
+| | Why not |
+|---|---|
+| Own the last unbroken run | A revert would undo a part of her work, and report success |
+| Make up a first parent: the head without her writes | It is a state that the branch never had, which may break a key, and it lists each change two more times |
+| **Refuse, and say that the writes are committed** | Taken |
+
+## Each change once
+
+`dolt_diff_T` listed an adopted write under the unnamed commit and again under its owner. Dropping the owner's first-parent step would need no walk, but
+`WHERE to_commit = ` the named commit is the usual question, and would find nothing. So the adopted commits are left out. Whether one is adopted shows only in a later
+commit, so asking for an unnamed commit by hash walks down from the head. Answering it directly was cheaper, but a `WHERE` would then have added rows.
 
 ## Among other writers
 

@@ -30,6 +30,9 @@ type Sequencer interface {
 	Serve(Answerer)
 	// TermOver reports whether this voter has applied everything that the leader of a term will ever have committed.
 	TermOver(term uint64) bool
+	// Fence returns once each write that this voter has submitted before is applied here, or never will be. That includes
+	// those that ended with ErrUnknownOutcome. It costs a write.
+	Fence(ctx context.Context) error
 }
 
 // EarlyView is a view that a writer may work on while the voter hears from a majority.

@@ -18,7 +18,7 @@ func (d database) openAsOf(ctx *sql.Context, asOf any) (*vcs.Checkout, error) {
 	case string:
 		revision, err := s.tx.Resolve(ctx, s.locate(d.name).Relative(asOf))
 		if err == nil {
-			return s.tx.OpenCommit(ctx, revision.Database, revision.Commit)
+			return s.tx.OpenAsOf(ctx, revision)
 		} else if !vcs.IsNotFound(err) {
 			return nil, err
 		}

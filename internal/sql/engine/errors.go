@@ -57,7 +57,8 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, errAfterWrite):
 		return as(erDuringCommit, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, repo.ErrUnknownOutcome):
-		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again")
+		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again, "+
+			"on this connection, or on this node with @@relaychain_consistency = 'latest'")
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):
 		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):

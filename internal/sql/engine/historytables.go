@@ -85,11 +85,37 @@ func (p past) commits(ctx *sql.Context, hashes []string) iter.Seq2[*commit.Commi
 	}
 }
 
-// eachCommit visits what commits yields. peek makes the first reads of a visit, so that they can be prefetched.
+// owners is commits for the tables that list changes, where a write counts only for the commit that owns it.
+func (p past) owners(ctx *sql.Context, hashes []string) iter.Seq2[*commit.Commit, error] {
+	all := p.tx.AsOwned(ctx, p.commits(ctx, nil))
+	if hashes == nil {
+		return all
+	}
+	return func(yield func(*commit.Commit, error) bool) {
+		// Only the commits after an unnamed one can tell whether it was adopted.
+		unnamed, lowest := make(map[chunk.Addr]bool), p.head.Commit.Height
+		for c, err := range p.tx.AsOwned(ctx, p.commits(ctx, hashes)) {
+			if err == nil && vcs.IsUnnamed(c) {
+				unnamed[c.Addr], lowest = true, min(lowest, c.Height)
+			} else if !yield(c, err) || err != nil {
+				return
+			}
+		}
+		if len(unnamed) == 0 {
+			return
+		}
+		for c, err := range all {
+			if err == nil && c.Height < lowest || (err != nil || unnamed[c.Addr]) && !yield(c, err) {
+				return
+			}
+		}
+	}
+}
+
+// eachCommit visits commits. peek makes the first reads of a visit, so that they can be prefetched.
 func (p past) eachCommit(
-	ctx *sql.Context, hashes []string, peek, visit func(*sql.Context, *commit.Commit) error,
+	ctx *sql.Context, commits iter.Seq2[*commit.Commit, error], peek, visit func(*sql.Context, *commit.Commit) error,
 ) error {
-	commits := p.commits(ctx, hashes)
 	for c, err := range chunk.Prefetching(ctx, p.tx.History().Chunks, commits, table.InContext(ctx, peek)) {
 		if err == nil {
 			err = visit(ctx, c)
@@ -117,7 +143,7 @@ func (p past) eachStep(ctx *sql.Context, hashes []string, peek, visit func(*sql.
 			return nil
 		}
 	}
-	return p.eachCommit(ctx, hashes, fromParents(peek), fromParents(visit))
+	return p.eachCommit(ctx, p.owners(ctx, hashes), fromParents(peek), fromParents(visit))
 }
 
 // peek reads the first rows of the table that differ between two root values.
@@ -259,7 +285,8 @@ func (p past) history() (*computedTable, error) {
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		limits := keyLimits(ctx, where, p.columns, "")
 		peek := func(ctx *sql.Context, c *commit.Commit) error { return p.peek(ctx, chunk.Addr{}, c.Root, limits) }
-		return p.eachCommit(ctx, where.texts(ctx, "commit_hash"), peek, func(ctx *sql.Context, c *commit.Commit) error {
+		commits := p.commits(ctx, where.texts(ctx, "commit_hash"))
+		return p.eachCommit(ctx, commits, peek, func(ctx *sql.Context, c *commit.Commit) error {
 			hash := c.Addr.String()
 			return p.eachRow(ctx, c, limits, p.presentColumns, func(row sql.Row) error {
 				return emit(append(row, hash, c.Committer.Name, c.Committer.Time.UTC()))

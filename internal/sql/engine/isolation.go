@@ -19,6 +19,9 @@ const (
 	serializable    isolation = "SERIALIZABLE"
 )
 
+// followsCommits picks the levels at which each statement takes a new position.
+func (i isolation) followsCommits() bool { return i == readCommitted || i == readUncommitted }
+
 // traits are what SET TRANSACTION sets.
 type traits struct {
 	isolation isolation
@@ -46,8 +49,7 @@ func (s *Session) isolate(ctx *sql.Context) error {
 
 // followsCommits reports whether the next statement takes a new position.
 func (s *Session) followsCommits() bool {
-	level := s.traits.isolation
-	return s.locks == nil && (level == readCommitted || level == readUncommitted || s.tx.behind)
+	return s.locks == nil && (s.traits.isolation.followsCommits() || s.tx.behind)
 }
 
 // noteRead follows a statement after which the transaction goes on.

@@ -4,19 +4,48 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// protectReads has the transaction note what the statement reads, if a locking clause asks for that.
-// A clause covers all the tables of its statement. A query that is a whole transaction needs no protection.
+// readMode says how the transaction must protect what the statement reads.
+// A locking clause covers all the tables of its statement. A query that is a whole transaction needs no protection.
 // Under SERIALIZABLE an UPDATE or a DELETE locks what it scans, even if it matches no row.
-func (s executor) protectReads() (end func()) {
+func (s executor) readMode() table.ReadMode {
 	ast := s.current.meant.AST
 	if _, query := ast.(sqlparser.SelectStatement); ast == nil || query && !s.spansStatements() {
-		return func() {}
+		return table.SnapshotReads
 	}
 	_, _, isEdit := editClauses(ast)
-	if compat.HasLockingRead(ast) || isEdit && s.traits.isolation == serializable && s.spansStatements() {
-		return s.tx.LockReads()
+	_, isInsert := ast.(*sqlparser.Insert)
+	writes := isRepeatable(ast)
+	selects := writes && selectsOrJoins(ast)
+	switch {
+	case isEdit && s.traits.isolation == serializable && s.spansStatements(),
+		(selects || !writes) && compat.HasLockingRead(ast): // which spares a long INSERT a second walk
+		return table.LockingReads
+	case s.endsWithStatement() && (selects || isEdit || isInsert):
+		// It runs again after a clash, so the client never sees one.
+		return table.WritersReads
+	case selects && !s.traits.isolation.followsCommits():
+		// A clash fails the transaction where MySQL would wait, so a mere scan for the rows to change is left out.
+		return table.WritersReads
 	}
-	return func() {}
+	return table.SnapshotReads
+}
+
+// selectsOrJoins reports whether a write depends on other rows than those that it changes.
+func selectsOrJoins(ast sqlparser.Statement) (found bool) {
+	switch ast := ast.(type) {
+	case *sqlparser.Update:
+		found = len(ast.TableExprs) > 1
+	case *sqlparser.Delete:
+		found = len(ast.TableExprs) > 1
+	}
+	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+		switch node.(type) {
+		case *sqlparser.Select, *sqlparser.JoinTableExpr:
+			found = true
+		}
+	})
+	return found
 }

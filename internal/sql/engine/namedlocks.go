@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
 const (
@@ -122,8 +123,12 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 			return nil, err
 		}
 		if freed == nil {
-			// What follows must see the work of the last holder.
+			// What follows must see the work of the last holder, whose last write may still be on its way.
 			s := sessionOf(ctx)
+			if err := s.engine.repo.Settle(ctx, vcs.AllDoubts); err != nil {
+				l.all.Release(name)
+				return nil, err
+			}
 			l.watchUser(s.client)
 			s.tx.behind = s.tx.unread
 			return int8(1), nil

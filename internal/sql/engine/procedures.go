@@ -308,10 +308,18 @@ func (c *call) commit() (sql.Row, error) {
 		options.Message = options.Branch.Commit.Message
 	}
 	// The writes that the message is meant for may be committed already.
-	options.Adopt = *all || *allAndNew || s.tx.Edited() == nil && !*allowEmpty
+	if *all || *allAndNew {
+		options.Adopt = vcs.AdoptAll
+	} else if s.tx.Edited() == nil && !*allowEmpty {
+		options.Adopt = vcs.AdoptOwn
+	}
 	outcome, err := s.tx.Commit(c.ctx, options)
 	if err == nil && !outcome.Moved {
-		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit")
+		advice := ""
+		if options.Adopt == vcs.AdoptOwn && vcs.IsUnnamed(options.Branch.Commit) {
+			advice = " from this session; '-a' also takes what other sessions wrote without a message"
+		}
+		c.ctx.Warn(mysql.ERUnknownError, "nothing to commit%s", advice)
 	}
 	return sql.Row{outcome.Head.String()}, err
 }

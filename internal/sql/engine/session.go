@@ -49,6 +49,9 @@ type Session struct {
 	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
 	branches  map[string]string
 	lastWrite reflog.Position
+	ownWrites vcs.OwnWrites
+	// doubt includes the session's writes of unknown outcome.
+	doubt vcs.Doubt
 	// tx is nil between transactions. lost is nil unless one was dropped without its client knowing.
 	tx      *transaction
 	lost    *lostTransaction
@@ -109,6 +112,7 @@ func (s *Session) start() {
 		}
 	}
 	s.settings = settings{}
+	s.ownWrites = vcs.OwnWrites{}
 	s.readSettings(ctx)
 	s.traits = s.settings.traits
 }

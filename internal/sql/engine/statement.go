@@ -95,7 +95,7 @@ func (s executor) execute(
 		return nil, nil, s.showGrants(ctx, grants, consume)
 	}
 	s.lookups.count(ctx)
-	defer s.protectReads()()
+	defer s.tx.ProtectReads(s.readMode())()
 	if len(bindings) > 0 {
 		s.PrepareQuery(statement.Text, statement.AST)
 		defer s.UnprepareQuery(statement.Text)
@@ -193,6 +193,9 @@ func (s *Session) settle(ctx *sql.Context, body func(*sql.Context) error) error 
 		s.BaseSession.Warn(&sql.Warning{Level: "Warning", Code: erTemporary, Message: message})
 	}
 	s.current.text = ""
+	if errors.Is(err, repo.ErrUnknownOutcome) {
+		s.doubt = s.engine.repo.LastDoubt()
+	}
 	err = s.explain(ctx, err)
 	if s.tx.active() && !s.current.incidental && !s.lost.looksOpen() {
 		s.lost = nil

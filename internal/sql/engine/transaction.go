@@ -73,6 +73,13 @@ func (r rules) Need() repo.Need {
 	return need
 }
 
+func (r rules) Doubt() vcs.Doubt {
+	if r.s.settings.latest {
+		return vcs.AllDoubts
+	}
+	return r.s.doubt
+}
+
 func (r rules) MayWrite() error {
 	if failure := r.s.current.failure; failure != nil { // the client will be told that nothing happened
 		return failure
@@ -93,6 +100,8 @@ func (r rules) Wrote(position reflog.Position) {
 	r.s.lastWrite, r.s.current.wrote = position, "the write happened"
 	r.s.locks.noteCommit()
 }
+
+func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }
 
 // InTransaction reports whether the next statement continues a transaction.
 func (s *Session) InTransaction() bool {
@@ -120,6 +129,8 @@ func (s *Session) endTransaction() {
 	if s.tx.active() && !s.current.incidental {
 		s.traits = s.settings.traits
 	}
+	// A client that repeats a write must be able to wait for the first try, which may be all that the second found.
+	s.lastWrite = max(s.lastWrite, s.tx.ReadForWriting())
 	s.locks.leaveTransaction()
 	s.tx.Close()
 	s.tx = nil
@@ -196,17 +207,20 @@ func (s *Session) CreateSavepoint(_ *sql.Context, _ sql.Transaction, name string
 	if len(s.tx.savepoints) == maxSavepoints {
 		return fmt.Errorf("a transaction may have %d savepoints; RELEASE some", maxSavepoints)
 	}
+	s.tx.MayUndo()
 	s.tx.savepoints = append(s.tx.savepoints, savepoint{name, s.tx.Savepoint()})
 	return nil
 }
 
 // RollbackToSavepoint implements sql.TransactionSession.
-func (s *Session) RollbackToSavepoint(_ *sql.Context, _ sql.Transaction, name string) error {
+func (s *Session) RollbackToSavepoint(ctx *sql.Context, _ sql.Transaction, name string) error {
 	i := s.tx.findSavepoint(name)
 	if i < 0 {
 		return noSavepoint(name)
 	}
-	s.tx.Rollback(s.tx.savepoints[i].state)
+	if err := s.tx.RollbackTo(ctx, s.tx.savepoints[i].state); err != nil {
+		return err
+	}
 	s.tx.savepoints = s.tx.savepoints[:i+1]
 	return nil
 }

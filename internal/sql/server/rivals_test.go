@@ -2,9 +2,15 @@ package server
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 // Which rows are met first depends on their hashes, so many sets of days are tried.
@@ -34,5 +40,46 @@ func TestARenameOrADropSeesWhatLandedBeforeIt(t *testing.T) {
 		onSubmit(node, func() { assert.Empty(t, theirs.ask(race.theirs)) })
 		assert.Regexp(t, race.answer, ours.ask(race.ours), race.ours)
 		assert.Equal(t, race.want, ours.ask(race.check), race.ours)
+	}
+}
+
+// turnWatcher notes that the turn of main has been taken.
+type turnWatcher struct {
+	repo.Sequencer
+	mainHeld *atomic.Bool
+}
+
+func (w turnWatcher) Contest(ref reflog.Ref) {
+	if ref.Name == refname.Branch("main") {
+		w.mainHeld.Store(true)
+	}
+}
+
+type sequencedNode struct {
+	repo.Node
+	sequencer repo.Sequencer
+}
+
+func (n sequencedNode) Sequencer() repo.Sequencer { return n.sequencer }
+
+// A rival moves main before each proposal of the other branch is judged, until it would have to wait for its turn.
+func TestAWriterThatDependsOnABusyBranchTakesItsTurn(t *testing.T) {
+	for _, statements := range [][]string{
+		{"SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE", "REPLACE INTO t SELECT * FROM `db/main`.t"},
+		{"BEGIN", "SELECT * FROM `db/main`.t WHERE id = 2 FOR SHARE", "INSERT INTO t VALUES (3, 30)", "COMMIT"},
+	} {
+		node, mainHeld := newNode(t), new(atomic.Bool)
+		server := serve(t, Options{Node: sequencedNode{node, turnWatcher{node.Sequencer(), mainHeld}}})
+		rival := server.withTable()
+		rival.must("CALL dolt_branch('side')", "UPDATE t SET v = v + 1")
+		var overtaken atomic.Int64
+		node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+			if len(p.Updates) > 1 && !mainHeld.Load() && overtaken.Add(1) < 10 {
+				assert.Empty(t, rival.ask("UPDATE t SET v = v + 1 WHERE id = 1"))
+			}
+			return nil
+		}})
+		server.connect("db/side").must(statements...)
+		assert.EqualValues(t, 1, overtaken.Load(), statements)
 	}
 }

@@ -26,7 +26,7 @@ type indexBuilder struct {
 func (t *Table) buildIndex(ctx *sql.Context, table *contents, index *layout.Index) (_ edits.Map, err error) {
 	const worthAShare = 4096
 	storage := &t.root.storage
-	t.root.protectRead(t.name, table.layout.Primary, []span{newSpan(nil)})
+	t.root.protectRead(t.name, table.layout, table.layout.Primary, []span{newSpan(nil)})
 	if table.maps[0], err = table.maps[0].Settle(ctx, storage, table.layout.Primary); err != nil {
 		return edits.Map{}, err
 	}

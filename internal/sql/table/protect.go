@@ -14,79 +14,102 @@ type ReadMode uint8
 const (
 	// SnapshotReads are left out, until the Root holds a lock.
 	SnapshotReads ReadMode = iota
+	// WritersReads, by which a statement decides what to write, go in unless the statement's edits show them.
+	WritersReads
 	// SerializableReads go in.
 	SerializableReads
 	// LockingReads go in, and count as locks.
 	LockingReads
 )
 
-// maxRanges bounds a footprint. Past it neighbours are joined, which may cause a clash but cannot hide one.
-const maxRanges = 16384
-
 // protection gathers a Root's footprint. Like a lock, an entry outlasts a rollback to a savepoint.
 type protection struct {
-	ranges Footprint
-	// count is the number of ranges, and kept what it was after they were last thinned.
-	count, kept int
+	rangeSet
+	// undoable has the rows that were written since the first savepoint.
+	undoable rangeSet
+	// undone is set once a written row is no longer in the edits. It must be checked even if no edit is left.
+	undone bool
 	// locked is set by a locking read, and by a write that leaves a row as it was. Neither leaves a mark that would
 	// stop a rival with the same lock. So all later reads are protected, and the rival's effects are met there.
 	locked  bool
 	written map[string]*writtenKeys
+	// lastRead is the row that a writer has just read by a unique key. It joins ranges unless that row is written next, so
+	// the commonest writes have no footprint to check.
+	lastRead rowKey
 }
 
-func (p *protection) add(table, index string, keys KeyRange) {
-	if p.ranges == nil {
-		p.ranges = Footprint{}
-	}
-	if p.ranges[table] == nil {
-		p.ranges[table] = map[string]KeyRanges{}
-	}
-	p.ranges[table][index] = append(p.ranges[table][index], keys)
-	if p.count++; p.count > max(maxRanges, 2*p.kept) {
-		p.thin()
-	}
+// rowKey picks at most one row, by the declared columns of a unique index.
+type rowKey struct {
+	table string
+	index *layout.Index
+	key   tuple.Tuple
 }
 
-// thin makes room for as many ranges again, as far as it can: each index keeps at least one.
-func (p *protection) thin() {
-	p.replaceAll(KeyRanges.tidied)
-	for p.kept = 0; p.count > maxRanges/2 && p.count != p.kept; {
-		p.kept = p.count
-		p.replaceAll(KeyRanges.halved)
+// picks reports whether the key is that of a row, which may be the zero Row.
+func (k rowKey) picks(table string, l *layout.Layout, row layout.Row) bool {
+	if k.index == nil || k.table != table || !row.Exists() {
+		return false
 	}
-	p.kept = p.count
-}
-
-func (p *protection) replaceAll(replace func(KeyRanges) KeyRanges) {
-	p.count = 0
-	for _, indexes := range p.ranges {
-		for name, ranges := range indexes {
-			indexes[name] = replace(ranges)
-			p.count += len(indexes[name])
+	for i, column := range k.index.Declared {
+		field := row.At(l.Columns[column].Place)
+		if field == nil || k.index.Order[i].Compare(k.key.Field(i), field) != 0 {
+			return false
 		}
 	}
+	return true
 }
 
-func (p *protection) addTable(table string) { p.add(table, layout.PrimaryName, KeyRange{}) }
+func (p *protection) readRow(table string, index *layout.Index, key tuple.Tuple) {
+	p.keepLastRead()
+	p.lastRead = rowKey{table, index, append(p.lastRead.key[:0], key...)}
+}
+
+func (p *protection) keepLastRead() {
+	last := p.lastRead
+	if last.index == nil {
+		return
+	}
+	p.lastRead.index = nil
+	var sortKey []byte
+	for i := range last.index.Declared {
+		sortKey = last.index.Order[i].AppendSortKey(sortKey, last.key.Field(i))
+	}
+	p.add(last.table, last.index.Name, keysBetween(sortKey, sortKey))
+}
 
 func (p *protection) lockRow(table string, primary *layout.Index, key tuple.Tuple) {
 	p.locked = true
-	if primary.HasLargeField {
-		p.addTable(table)
-		return
-	}
-	sortKey := primary.Order.AppendSortKey(nil, key)
-	p.add(table, layout.PrimaryName, keysBetween(sortKey, sortKey))
+	p.addRow(table, primary, key)
 }
 
 // Footprint returns what has been gathered so far. It is valid until the Root is used again.
 func (r *Root) Footprint() Footprint {
+	r.protection.keepLastRead()
 	r.protection.replaceAll(KeyRanges.tidied)
 	return r.protection.ranges
 }
 
 // HoldsLocks reports whether the footprint must be checked even if nothing has changed.
-func (r *Root) HoldsLocks() bool { return r.protection.locked }
+func (r *Root) HoldsLocks() bool { return r.protection.locked || r.protection.undone }
+
+// Guards reports whether a lock has been taken that protects all later reads.
+func (r *Root) Guards() bool { return r.protection.locked }
+
+// ProtectUndoable puts the rows that a rollback to a savepoint may undo into the footprint.
+func (r *Root) ProtectUndoable() {
+	p := &r.protection
+	for table, indexes := range p.undoable.ranges {
+		for _, keys := range indexes[layout.PrimaryName] {
+			p.add(table, layout.PrimaryName, keys)
+			p.undone = true
+		}
+	}
+	p.undoable = rangeSet{}
+}
+
+// StandInFor has locks and SERIALIZABLE put what is read of this Root into the footprint of another, which began with
+// the same tables.
+func (r *Root) StandInFor(branch *Root) { r.standsInFor = branch }
 
 // LockTable puts every row that a table has or may get into the footprint. The name must be spelled as it is stored.
 func (r *Root) LockTable(name string) {
@@ -108,15 +131,28 @@ func (r *Root) readMode() ReadMode {
 }
 
 // protectRead notes the spans of a read that is about to start, whether or not it will reach their ends.
-func (r *Root) protectRead(table string, index *layout.Index, spans []span) {
+func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, spans []span) {
+	if branch := r.standsInFor; branch != nil {
+		if branch.readMode() >= SerializableReads {
+			branch.protectRead(table, l, index, spans)
+		}
+		return
+	}
 	mode := r.readMode()
-	if mode == SnapshotReads {
+	// Every statement looks for views. One that redefines a view read no rows, and so can count as the later of the two.
+	if mode == SnapshotReads || mode == WritersReads && (table == fragmentTable || table == procedureTable) {
 		return
 	}
 	r.protection.locked = mode == LockingReads
 	if index.HasPrefix || index.HasLargeField || index.Spatial { // their spans are not ranges of sort keys
 		r.protection.addTable(table)
 		return
+	}
+	if mode == WritersReads && (index.Primary || index.Unique && !l.HasVirtual) && len(spans) == 1 {
+		if key := spans[0].onlyKey(len(index.Declared)); key != nil {
+			r.protection.readRow(table, index, key)
+			return
+		}
 	}
 	for i := range spans {
 		r.protection.add(table, index.Name, spans[i].keys())
@@ -152,6 +188,13 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 	if !after.Exists() {
 		key = before.Key
 	}
+	if r.readMode() == WritersReads && r.protection.lastRead.picks(name, l, before) {
+		r.protection.lastRead.index = nil
+	}
+	// Copies that two transactions add to a table without a key do not clash.
+	if mayUndo := r.store.MayUndo; mayUndo != nil && *mayUndo && (!l.Keyless || copiesOf(after) < copiesOf(before)) {
+		r.protection.undoable.addRow(name, l.Primary, key)
+	}
 	written := r.protection.written[name]
 	if written == nil || written.layout.Addr != l.Addr {
 		if r.protection.written == nil {
@@ -177,7 +220,11 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 	}
 	// Without a key, a removed copy is hidden among those that the transaction has added.
 	hidden := l.Keyless && original.Exists() && copiesOf(original) < copiesOf(after) && copiesOf(after) < copiesOf(before)
-	if sameRow(original, after) || hidden {
+	switch {
+	case hidden, !original.Exists() && !after.Exists(): // neither is a way to lock a row
+		r.protection.addRow(name, l.Primary, key)
+		r.protection.undone = true
+	case sameRow(original, after):
 		r.protection.lockRow(name, l.Primary, key)
 	}
 	return nil

@@ -35,6 +35,8 @@ type Store struct {
 	Counters Counters
 	// ReadMode may change between statements. If it is nil, all reads are SnapshotReads.
 	ReadMode *ReadMode
+	// MayUndo, unless it is nil, says whether a client may roll back to a savepoint.
+	MayUndo *bool
 	// EditMemory is how many bytes of edits to one index wait in memory before they go into its tree or to Files.
 	EditMemory int
 	// Files must stay open for as long as the Root is used. It may be nil if Writable is.
@@ -52,6 +54,8 @@ type Root struct {
 	cascade    *cascade
 	drawn      drawn
 	protection protection
+	// standsInFor, unless it is nil, has the footprint that takes this Root's reads.
+	standsInFor *Root
 }
 
 // version is immutable.

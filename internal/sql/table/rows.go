@@ -62,7 +62,7 @@ type output struct {
 // start completes rows, whose spans are set, for a read of the map at position.
 func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position int, columns []int) error {
 	index := table.index(position)
-	t.root.protectRead(t.name, index, rows.spans)
+	t.root.protectRead(t.name, table.layout, index, rows.spans)
 	// Only a lookup by primary key sees pending edits. Any other read has them put into its tree first.
 	if table.maps[position].Pending() > 0 && (position > 0 || slices.ContainsFunc(rows.spans, func(s span) bool {
 		return s.onlyKey(len(index.Fields)) == nil

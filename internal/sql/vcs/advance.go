@@ -106,22 +106,42 @@ func (t *Tx) Savepoint() Savepoint {
 	return Savepoint{}
 }
 
-// Rollback undoes the edits since a savepoint. If Advance has since replaced the savepoint's checkout, that comes back,
-// and the next Advance or Commit carries it forward again.
+// Rollback undoes the edits since a savepoint that no Advance has followed.
 func (t *Tx) Rollback(to Savepoint) {
 	for _, c := range t.checkouts {
 		c.Root.Rollback(c.opened)
 	}
-	if to.edited == nil {
-		return
+	if to.edited != nil {
+		to.edited.Root.Rollback(to.state)
 	}
-	to.edited.Root.Rollback(to.state)
-	t.checkouts = slices.DeleteFunc(t.checkouts, func(c *Checkout) bool {
-		replaced := c.Branch != "" && c.Source.Ref == to.edited.Source.Ref
-		if replaced {
-			to.edited.Root.Succeed(c.Root)
+}
+
+// MayUndo is called before the first savepoint that a client can roll back to.
+func (t *Tx) MayUndo() { t.mayUndo = true }
+
+// RollbackTo is Rollback for any savepoint of a client's. The rows that it undoes stay protected. If Advance has since
+// replaced the savepoint's checkout, its edits are carried to the present position. If that fails, nothing is undone.
+func (t *Tx) RollbackTo(ctx *sql.Context, to Savepoint) error {
+	if old := to.edited; old != nil && !slices.Contains(t.checkouts, old) {
+		old.Root.Rollback(to.state)
+		old.Root.Succeed(new(table.Root)) // its successor has its footprint, which holds up to the present position
+		next, err := t.carry(ctx, old)
+		if err != nil {
+			t.finished = isClash(err)
+			return err
 		}
-		return replaced
-	})
-	t.checkouts = append(t.checkouts, to.edited)
+		t.checkouts = slices.DeleteFunc(t.checkouts, func(c *Checkout) bool {
+			replaced := c.Branch != "" && c.Source.Ref == next.Source.Ref
+			if replaced {
+				next.Root.Succeed(c.Root)
+			}
+			return replaced
+		})
+		t.checkouts, to = append(t.checkouts, next), Savepoint{next, next.Root.Savepoint()}
+	}
+	t.Rollback(to)
+	for _, c := range t.checkouts {
+		c.Root.ProtectUndoable()
+	}
+	return nil
 }

@@ -22,8 +22,8 @@ type CommitOptions struct {
 	AllowEmpty bool
 	// Amend replaces the head that the transaction read, which must not have moved.
 	Amend bool
-	// Adopt makes the changes of the unnamed commits at the branch's head those of this commit too.
-	Adopt bool
+	// Adopt makes the changes of unnamed commits at the branch's head those of this commit too.
+	Adopt Adopting
 }
 
 // Outcome is the end of a commit or a merge.
@@ -55,8 +55,11 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 			return Outcome{}, err
 		}
 	}
-	adopts := options.Adopt && !options.Amend && IsUnnamed(c.Commit)
-	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend && !adopts {
+	adopted, err := t.findAdoption(ctx, c, options)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend && adopted == nil {
 		return Outcome{Head: c.Commit.Addr}, t.checkLocks(ctx)
 	}
 	if err := t.StartWriting(); err != nil {
@@ -67,16 +70,12 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	}
 	d := t.draft(c, root)
 	d.Meta, d.amend = options.Meta, options.Amend
-	if adopts {
-		var err error
-		if d.Adoption, err = t.adoptionOf(ctx, c); err != nil {
-			return Outcome{}, err
-		}
-	}
+	d.Adoption = adopted
 	if err := t.confirmEarly(ctx); err != nil {
 		return Outcome{}, err
 	}
 	landed, err := t.land(ctx, c, d)
+	t.repo.doubts.note(err)
 	if _, clash := errors.AsType[*table.ClashError](err); !clash {
 		t.releaseTurns()
 	}
@@ -84,6 +83,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		return Outcome{}, err
 	}
 	t.owner.Wrote(landed.Position)
+	t.owner.OwnWrites().note(&d, landed)
 	return Outcome{Head: landed.Head, Moved: true}, nil
 }
 
@@ -98,17 +98,22 @@ func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, e
 	}
 	p.Author = rights.Author
 	position, err := t.repo.node.Submit(ctx, p, t.stage.Stage)
+	t.repo.doubts.note(err)
 	if err == nil {
 		t.owner.Wrote(position)
+	} else if applied, unknown := t.repo.sequencer.Applied(ctx, 0); unknown == nil {
+		t.refusedAt = applied.Head().Position
+		applied.Release()
 	}
 	return position, err
 }
 
-// Reopen starts the transaction afresh after a clash. It holds the branch's turn, so that no writer on any voter
-// can cause another, and fails if the branch is no longer the same incarnation.
+// Reopen starts the transaction afresh after a clash. It holds the turns of the branches that it wrote or depended on,
+// so that no writer on any voter can cause another, and fails if the written one is no longer the same incarnation.
 func (t *Tx) Reopen(ctx context.Context) error {
+	read := refsOf(t.protected())
 	t.forget()
-	if _, err := t.holdTurn(ctx, t.clashed.Ref); err != nil {
+	if _, err := t.holdTurn(ctx, t.clashed.Ref, read...); err != nil {
 		return err
 	}
 	if _, err := t.View(ctx); err != nil {

@@ -42,8 +42,9 @@ type draft struct {
 
 // landing is where a draft ended up.
 type landing struct {
-	Head     chunk.Addr
-	Position reflog.Position
+	// The branch moved from Before to Head. A leader of an earlier release leaves Before zero.
+	Before, Head chunk.Addr
+	Position     reflog.Position
 }
 
 type branchHead struct {

@@ -14,7 +14,7 @@ var errBehind = fmt.Errorf("%w: a change was confirmed just before the statement
 // likewise tell the client nothing. If the view was behind, the caller uses ForgetEarly and starts again.
 func (t *Tx) ReadEarly() repo.EarlyView {
 	need := t.owner.Need()
-	if t.view != nil || t.repo.sequencer == nil || need.MaxStaleness != 0 {
+	if t.view != nil || t.repo.sequencer == nil || need.MaxStaleness != 0 || t.repo.doubts.open(t.owner.Doubt()) {
 		return nil
 	}
 	view := t.repo.sequencer.Early()

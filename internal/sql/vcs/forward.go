@@ -27,11 +27,14 @@ const (
 	outcomePoll     = 10 * time.Millisecond
 )
 
-// request has one of its fields set.
+// request has one of its pointers set.
 type request struct {
-	Land *draft       `cbor:",omitempty"`
-	Hold *reflog.Ref  `cbor:",omitempty"`
-	Draw *drawRequest `cbor:",omitempty"`
+	// Ticket goes with Land. Void asks that the requests up to one be settled.
+	Ticket ticket       `cbor:",omitzero"`
+	Void   *ticket      `cbor:",omitempty"`
+	Land   *draft       `cbor:",omitempty"`
+	Hold   *reflog.Ref  `cbor:",omitempty"`
+	Draw   *drawRequest `cbor:",omitempty"`
 }
 
 // response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself,
@@ -52,14 +55,15 @@ var (
 
 // forward tries once to land a draft through the leader's queue. It may fail as enqueue does, or with repo.ErrNotAsked.
 func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
-	body, err := encoding.Marshal(request{Land: &d})
+	own := r.doubts.newTicket()
+	body, err := encoding.Marshal(request{Land: &d, Ticket: own})
 	if err != nil {
 		return landing{}, err
 	}
 	edits := reflog.Update{Expect: reflog.State{Target: d.Base}, Target: d.Root}
 	answer, err := r.sequencer.AskLeader(ctx, repo.Question{Position: d.Position, Body: body}, d.stage.Stage, edits)
 	if unanswered, ok := errors.AsType[*repo.UnansweredError](err); ok {
-		return r.findOutcome(ctx, d, unanswered)
+		return r.findOutcome(ctx, d, own, unanswered)
 	} else if err != nil {
 		return landing{}, err
 	}
@@ -67,7 +71,8 @@ func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
 	var said response
 	switch err := decoding.Unmarshal(answer.Body, &said); {
 	case err != nil || said.Unknown:
-		return r.findOutcome(ctx, d, &repo.UnansweredError{Term: answer.Term, Cause: errors.New("it could not tell")})
+		unsure := &repo.UnansweredError{Term: answer.Term, Cause: errors.New("it could not tell")}
+		return r.findOutcome(ctx, d, own, unsure)
 	case said.Landed != nil:
 		return *said.Landed, nil
 	case said.Clash != nil:
@@ -77,7 +82,14 @@ func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
 }
 
 // findOutcome looks for a draft's entry in the log. If the leader's term ends without one, there will be none.
-func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.UnansweredError) (landing, error) {
+func (r *Repo) findOutcome(
+	ctx context.Context, d draft, own ticket, unanswered *repo.UnansweredError,
+) (_ landing, err error) {
+	defer func() {
+		if errors.Is(err, repo.ErrUnknownOutcome) {
+			r.doubts.noteForwarded(own, unanswered.Term)
+		}
+	}()
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < outcomePatience; time.Sleep(outcomePoll) {
 		over := r.sequencer.TermOver(unanswered.Term)
 		landed, searched, whole := r.searchLog(ctx, d)
@@ -106,7 +118,8 @@ func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, searched refl
 			return landing{}, 0, false
 		}
 		if event.Request == d.Request {
-			return landing{Head: event.Changes[0].New, Position: event.Position}, event.Position, true
+			move := event.Changes[0]
+			return landing{Before: move.Old, Head: move.New, Position: event.Position}, event.Position, true
 		}
 	}
 	return landing{}, view.Head().Position, true
@@ -163,7 +176,12 @@ func (r *Repo) answer(ctx context.Context, q repo.Question, stage repo.Stage) (b
 	switch err := decoding.Unmarshal(q.Body, &asked); {
 	case err != nil:
 	case asked.Land != nil:
-		said = r.landForwarded(ctx, *asked.Land, stage)
+		if done := r.guests.admit(asked.Ticket); done != nil {
+			defer done()
+			said = r.landForwarded(ctx, *asked.Land, stage)
+		}
+	case asked.Void != nil:
+		said.Unknown = r.guests.shutOut(ctx, *asked.Void) != nil || r.sequencer.Fence(ctx) != nil
 	case asked.Draw != nil:
 		said = r.drawForwarded(ctx, *asked.Draw)
 	case asked.Hold != nil:

@@ -2,6 +2,7 @@ package vcs
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -24,7 +25,7 @@ const (
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
 	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes &&
-		len(t.othersProtected(c)) == 0
+		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
 		if errors.Is(err, errMustHold) {
@@ -70,10 +71,13 @@ func (t *Tx) catchUp(ctx *sql.Context, d *draft) error {
 	return nil
 }
 
-// landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded.
+// landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded, so after
+// one it also holds the turns of all the branches that it depends on. It holds those of other databases from the start,
+// as its entry cannot expect anything of them.
 func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
-	for {
-		position, err := t.holdTurn(ctx, d.Ref)
+	foreign := slices.DeleteFunc(t.protected(), func(other *Checkout) bool { return other.Database == c.Database })
+	for others := foreign; ; others = t.protected() {
+		position, err := t.holdTurn(ctx, d.Ref, refsOf(others)...)
 		if err != nil {
 			return landing{}, err
 		}
@@ -81,7 +85,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		if err != nil {
 			return landing{}, err
 		}
-		head := p.Updates[0].Target
+		move := p.Updates[0]
 		expectations, err := t.checkOthers(ctx, c)
 		if err != nil {
 			return landing{}, err
@@ -89,7 +93,7 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 		p.Updates = append(expectations, p.Updates...)
 		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
 		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
-			return landing{Head: head, Position: position}, err
+			return landing{Before: move.Expect.Target, Head: move.Target, Position: position}, err
 		}
 	}
 }

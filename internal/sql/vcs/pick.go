@@ -107,8 +107,8 @@ func (c *change) findSpan(ctx *sql.Context, at Name, spec string) (span, error) 
 		if err != nil {
 			return span{}, err
 		}
-		isMerge, err := c.isMerge(ctx, to.Commit, parent)
-		return span{from: parent, to: to.Commit, isMerge: isMerge}, err
+		adopts, err := c.adopts(ctx, to.Commit)
+		return span{from: parent, to: to.Commit, isMerge: len(to.Commit.Parents) > 1 && !adopts}, err
 	}
 	from, err := c.Resolve(ctx, at.Relative(start))
 	if err != nil {

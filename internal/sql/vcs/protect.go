@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,7 @@ import (
 // Nothing here waits for a lock. A transaction gathers a table.Footprint for each branch, and its commit fails if
 // another has changed what lies in one.
 
-// errTwoDatabases refuses a commit that no single entry could make safe.
+// errTwoDatabases refuses locks, and serializable transactions, that span databases: no entry could make them safe.
 func errTwoDatabases(written, read string) error {
 	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
 		written, read)
@@ -27,11 +28,35 @@ func errTwoDatabases(written, read string) error {
 // its commit, since all that it read was true at one position.
 func (t *Tx) Serializable() { t.readMode = max(t.readMode, table.SerializableReads) }
 
-// LockReads makes reads count as locks, as FOR UPDATE asks, until stop is called.
-func (t *Tx) LockReads() (stop func()) {
+// ProtectReads protects what is read at least as mode does, until stop is called.
+func (t *Tx) ProtectReads(mode table.ReadMode) (stop func()) {
 	before := t.readMode
-	t.readMode = table.LockingReads
+	t.readMode = max(before, mode)
 	return func() { t.readMode = before }
+}
+
+// OpenAsOf returns a read-only Checkout of a revision, without the transaction's edits. If that is the head of a
+// branch, locks and SERIALIZABLE protect what is read of it, also when it is then opened by its hash.
+func (t *Tx) OpenAsOf(ctx context.Context, revision Revision) (*Checkout, error) {
+	if revision.Branch != "" && (t.readMode >= table.SerializableReads || t.HoldsLocks()) {
+		branch, err := t.Open(ctx, Name{Database: revision.Database, Revision: revision.Source.Name})
+		if err != nil {
+			return nil, err
+		}
+		branch.readAsOf = true
+	}
+	c, err := t.OpenCommit(ctx, revision.Database, revision.Commit)
+	return t.standingIn(c), err
+}
+
+// standingIn makes a bare commit, which may be nil, stand in for the branch that was read AS OF it.
+func (t *Tx) standingIn(c *Checkout) *Checkout {
+	for _, branch := range t.checkouts {
+		if c != nil && c.Branch == "" && branch.readAsOf && branch.Commit.Addr == c.Commit.Addr {
+			c.Root.StandInFor(branch.Root)
+		}
+	}
+	return c
 }
 
 // HoldsLocks reports whether Commit may fail even if the transaction has no edits.
@@ -64,20 +89,34 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 	return err
 }
 
+func refsOf(branches []*Checkout) (refs []reflog.Ref) {
+	for _, c := range branches {
+		refs = append(refs, c.Source.Ref)
+	}
+	return refs
+}
+
 // checkOthers checks the footprints on the branches that are not written. It returns updates that make the commit fail
-// if one of those branches moves first.
+// if one of those branches in its own database moves first.
 func (t *Tx) checkOthers(ctx *sql.Context, written *Checkout) ([]reflog.Update, error) {
 	others := t.othersProtected(written)
 	for _, c := range others {
-		if c.Database != written.Database {
+		if c.Database != written.Database && (c.Root.Guards() || t.readMode >= table.SerializableReads) {
 			return nil, errTwoDatabases(written.Database, c.Database)
 		}
 	}
-	return t.checkBranches(ctx, others)
+	heads, err := t.checkBranches(ctx, others)
+	var expectations []reflog.Update
+	for _, head := range heads {
+		if head.Database == written.Database {
+			expectations = append(expectations, reflog.Update{Name: head.Name, Expect: head.State, Target: head.Target})
+		}
+	}
+	return expectations, err
 }
 
-// checkBranches checks footprints against the latest heads, and returns updates that expect those and move nothing.
-func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations []reflog.Update, _ error) {
+// checkBranches checks footprints against the latest heads, and returns those.
+func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (heads []reflog.LiveRef, _ error) {
 	if len(branches) == 0 {
 		return nil, nil
 	}
@@ -102,7 +141,7 @@ func (t *Tx) checkBranches(ctx *sql.Context, branches []*Checkout) (expectations
 		if err := c.Root.Footprint().Check(ctx, store, c.Commit.Root, head.Root); err != nil {
 			return nil, fmt.Errorf("branch %s changed since the transaction began: %w", c.Branch, err)
 		}
-		expectations = append(expectations, reflog.Update{Name: c.Source.Name, Expect: state, Target: state.Target})
+		heads = append(heads, reflog.LiveRef{Ref: c.Source.Ref, State: state})
 	}
-	return expectations, nil
+	return heads, nil
 }

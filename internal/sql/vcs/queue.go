@@ -126,7 +126,7 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	}
 	defer close(made.ended)
 	if made.position, err = made.link.Submit(ctx); err == nil {
-		return landing{Head: made.Addr, Position: made.position}, nil
+		return landing{Before: made.Parents[len(made.Parents)-1], Head: made.Addr, Position: made.position}, nil
 	}
 	first := !made.broken.Swap(true)
 	_, moved := errors.AsType[*reflog.ConflictError](err)

@@ -22,30 +22,35 @@ type heldTurn struct {
 	lost <-chan struct{}
 }
 
-// holdTurn waits until the transaction has its turn on ref, besides those it had, and returns the turn's position.
-// Turns are taken in the order of their refs, so no two transactions wait for each other.
-func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref) (reflog.Position, error) {
-	refs := []reflog.Ref{ref}
+// holdTurn waits until the transaction has its turn on ref and on others, besides those it had, and returns the
+// position of the first. Turns are taken in the order of their refs, so no two transactions wait for each other.
+func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref) (reflog.Position, error) {
+	refs, lost := append([]reflog.Ref{ref}, others...), false
 	for _, turn := range t.turns {
-		if turn.ref != ref {
-			refs = append(refs, turn.ref)
-		} else if !parallel.IsClosed(turn.lost) {
-			return turn.position, nil
+		refs, lost = append(refs, turn.ref), lost || parallel.IsClosed(turn.lost)
+	}
+	slices.SortFunc(refs, reflog.Ref.Compare)
+	if refs = slices.Compact(refs); lost || len(refs) > len(t.turns) {
+		if err := t.takeTurns(ctx, refs); err != nil {
+			return 0, err
 		}
 	}
+	return t.turns[slices.Index(refs, ref)].position, nil
+}
+
+func (t *Tx) takeTurns(ctx context.Context, refs []reflog.Ref) error {
 	t.releaseTurns()
-	slices.SortFunc(refs, reflog.Ref.Compare)
 	for _, ref := range refs {
 		turn, given := t.repo.holdAtLeader(ctx, ref)
 		if !given {
 			var err error
 			if turn, err = t.repo.holdHere(ctx, ref); err != nil {
-				return 0, err
+				return err
 			}
 		}
 		t.turns = append(t.turns, turn)
 	}
-	return t.turns[slices.Index(refs, ref)].position, nil
+	return nil
 }
 
 func (t *Tx) releaseTurns() {

@@ -51,6 +51,8 @@ type Repo struct {
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
 	supplies  supplies
+	doubts    *doubts
+	guests    guests
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
@@ -64,7 +66,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	r := &Repo{
 		node: node, caching: caching,
 		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
-		sequencer: node.Sequencer(), tempDir: tempDir,
+		sequencer: node.Sequencer(), tempDir: tempDir, doubts: newDoubts(),
 	}
 	if r.sequencer != nil {
 		r.sequencer.Serve(r.answer)
@@ -76,12 +78,16 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 type Owner interface {
 	// Need is asked when a view is opened.
 	Need() repo.Need
+	// Doubt is asked then too. The writes up to it are settled first.
+	Doubt() Doubt
 	// Rights is asked once a view is open, so that a user whom the view shows as removed reads nothing of it.
 	Rights() (*access.Rights, error)
 	// MayWrite is asked before anything is staged or submitted.
 	MayWrite() error
 	// Wrote is told the position of each confirmed write.
 	Wrote(reflog.Position)
+	// OwnWrites is kept up to date by the session's transactions.
+	OwnWrites() *OwnWrites
 }
 
 // Tx is a transaction, for one goroutine. Its position is fixed by the first read.
@@ -94,6 +100,7 @@ type Tx struct {
 	stage     *meteredStage
 	checkouts []*Checkout
 	readMode  table.ReadMode
+	mayUndo   bool
 	files     *edits.Files
 	// earlier are views at other positions, which a checkout, a savepoint or a draft still reads.
 	earlier []repo.View
@@ -102,6 +109,8 @@ type Tx struct {
 	// clashed is the branch on which Commit met a clash.
 	clashed  reflog.LiveRef
 	finished bool
+	// refusedAt is a position that shows why the primaries refused the transaction's proposal.
+	refusedAt reflog.Position
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
 }
@@ -115,6 +124,8 @@ type Checkout struct {
 	names  []Name
 	view   repo.View
 	opened table.Savepoint
+	// readAsOf marks a branch whose head was read, under protection, as a bare commit.
+	readAsOf bool
 }
 
 // Begin starts a transaction, which must be closed.
@@ -150,6 +161,14 @@ func (t *Tx) forget() {
 // Started reports whether the transaction has a position.
 func (t *Tx) Started() bool { return t.view != nil }
 
+// ReadForWriting is the position by which a transaction that set out to write has decided what to do, or zero.
+func (t *Tx) ReadForWriting() reflog.Position {
+	if t.stage == nil || t.view == nil {
+		return t.refusedAt
+	}
+	return max(t.refusedAt, t.view.Head().Position)
+}
+
 // Unproven reports whether the node served the transaction's position without proof.
 func (t *Tx) Unproven() bool { return t.view != nil && t.view.Unproven() }
 
@@ -173,6 +192,9 @@ func (t *Tx) View(ctx context.Context) (repo.View, error) {
 
 // read opens a view, and then takes up the rights that the user has at its position or later.
 func (t *Tx) read(ctx context.Context) (repo.View, error) {
+	if err := t.repo.Settle(ctx, t.owner.Doubt()); err != nil {
+		return nil, err
+	}
 	view, err := t.repo.node.Read(ctx, t.owner.Need())
 	if err != nil {
 		return nil, err
@@ -211,7 +233,7 @@ func (t *Tx) Open(ctx context.Context, name Name) (*Checkout, error) {
 	for _, c := range t.checkouts {
 		for _, known := range c.names {
 			if known == name {
-				return c, nil
+				return t.standingIn(c), nil
 			}
 		}
 	}
@@ -231,7 +253,7 @@ func (t *Tx) Open(ctx context.Context, name Name) (*Checkout, error) {
 	}
 	c.names = []Name{name}
 	t.checkouts = append(t.checkouts, c)
-	return c, nil
+	return t.standingIn(c), nil
 }
 
 // OpenCommit returns a read-only Checkout.
@@ -263,7 +285,7 @@ func (t *Tx) openRevision(ctx context.Context, revision Revision) (*Checkout, er
 func (t *Tx) store(database string) table.Store {
 	return table.Store{
 		Cache: t.repo.tables, Chunks: t.chunks(), Writable: t.writable, ReadMode: &t.readMode,
-		Counters: counters{t, database}, Files: t.files,
+		Counters: counters{t, database}, Files: t.files, MayUndo: &t.mayUndo,
 	}
 }
 

@@ -2,6 +2,7 @@ package vcs
 
 import (
 	"context"
+	"iter"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -22,6 +23,16 @@ const DefaultMessage = "Transaction commit"
 // IsUnnamed reports whether a commit is that of a transaction which gave no message.
 func IsUnnamed(c *commit.Commit) bool { return c.Message == DefaultMessage && len(c.Parents) == 1 }
 
+// Adopting says which unnamed commits a commit adopts. With the zero value it adopts none.
+type Adopting int
+
+const (
+	// AdoptOwn takes those of the transaction's own session.
+	AdoptOwn Adopting = iota + 1
+	// AdoptAll takes them whoever made them.
+	AdoptAll
+)
+
 // adoption is a run of unnamed commits that a draft is to adopt. It goes back no further than its branch does: what the
 // branch was created with, or shares with the default branch, is not its own work.
 type adoption struct {
@@ -29,6 +40,19 @@ type adoption struct {
 	Created, Default chunk.Addr
 	// Start is the commit before the run that ended at Head, when that was last looked for.
 	Start, Head chunk.Addr
+	// onlyOwn marks a run that must not grow. Its draft is landed by its own voter.
+	onlyOwn bool
+}
+
+// findAdoption returns nil if a commit on a checkout adopts nothing.
+func (t *Tx) findAdoption(ctx context.Context, c *Checkout, options CommitOptions) (*adoption, error) {
+	switch {
+	case options.Adopt == 0 || options.Amend || !IsUnnamed(c.Commit):
+		return nil, nil
+	case options.Adopt == AdoptOwn:
+		return t.ownAdoption(ctx, c)
+	}
+	return t.adoptionOf(ctx, c)
 }
 
 // adoptionOf finds the run at the head of a checkout. That may take long, so it is done before the branch's turn.
@@ -82,6 +106,9 @@ func (a *adoption) extendTo(ctx context.Context, source tree.Source, head *commi
 func (r *Repo) commitOn(ctx context.Context, d *draft, head *commit.Commit) (*commit.Commit, error) {
 	parents := []*commit.Commit{head}
 	if a := d.Adoption; a != nil {
+		if a.onlyOwn && a.Head != head.Addr {
+			return nil, errInterleaved
+		}
 		if err := a.extendTo(ctx, tree.Source{Chunks: d.chunks, Cache: r.nodes}, head); err != nil {
 			return nil, err
 		}
@@ -109,15 +136,60 @@ func createdAt(view repo.View, branch reflog.Ref, incarnation reflog.Position) (
 	return chunk.Addr{}, nil
 }
 
-// isMerge reports whether a commit joins two lines of work. One that adopts unnamed commits does not.
-func (t *Tx) isMerge(ctx context.Context, c, firstParent *commit.Commit) (bool, error) {
+// adopts reports whether a commit has two parents only because it adopts unnamed commits, and so is no merge.
+func (t *Tx) adopts(ctx context.Context, c *commit.Commit) (bool, error) {
 	if len(c.Parents) != 2 {
-		return len(c.Parents) > 2, nil
+		return false, nil
 	}
-	second, err := commit.Load(ctx, t.view, c.Parents[1])
-	if err != nil || !IsUnnamed(second) {
-		return true, err
+	last, err := commit.Load(ctx, t.chunks(), c.Parents[1])
+	if err != nil || !IsUnnamed(last) {
+		return false, err
 	}
-	adopts, err := commit.IsAncestor(ctx, t.History(), firstParent, second)
-	return !adopts, err
+	start, err := commit.Load(ctx, t.chunks(), c.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	if leads, err := commit.IsAncestor(ctx, t.History(), start, last); !leads {
+		return false, err
+	}
+	for at, err := range commit.FirstParents(ctx, t.History(), last) {
+		if err != nil {
+			return false, err
+		} else if at.Addr == start.Addr || !IsUnnamed(at) {
+			return at.Addr == start.Addr, nil
+		}
+	}
+	return false, nil
+}
+
+// AsOwned gives the commits as Dolt would have made them, so that each write is in one. It leaves out those that an
+// earlier one in the sequence has adopted, and gives that one only its first parent.
+func (t *Tx) AsOwned(ctx context.Context, commits iter.Seq2[*commit.Commit, error]) iter.Seq2[*commit.Commit, error] {
+	return func(yield func(*commit.Commit, error) bool) {
+		// startOf has the next commit of each adopted run that is under way, with the commit before that run.
+		startOf := make(map[chunk.Addr]chunk.Addr)
+		for c, err := range commits {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if start, adopted := startOf[c.Addr]; adopted {
+				delete(startOf, c.Addr)
+				if c.Parents[0] != start {
+					startOf[c.Parents[0]] = start
+				}
+				continue
+			}
+			adopts, err := t.adopts(ctx, c)
+			if adopts {
+				startOf[c.Parents[1]] = c.Parents[0]
+				owner := *c
+				owner.Parents = c.Parents[:1]
+				c = &owner
+			}
+			if !yield(c, err) || err != nil {
+				return
+			}
+		}
+	}
 }

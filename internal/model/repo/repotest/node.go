@@ -42,6 +42,8 @@ type Faults struct {
 	BeforeSubmit func(*reflog.Proposal) error
 	// AfterSubmit is returned by each Submit that made an entry.
 	AfterSubmit error
+	// Fence stands for the landing of the writes whose outcome was unknown.
+	Fence func() error
 }
 
 // New returns an empty node.

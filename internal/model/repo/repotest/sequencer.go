@@ -35,6 +35,13 @@ func (sequencer) Contested(reflog.Ref) bool { return false }
 func (sequencer) Serve(repo.Answerer)       {}
 func (sequencer) TermOver(uint64) bool      { return false }
 
+func (s sequencer) Fence(context.Context) error {
+	if fence := s.node.faults.Load().Fence; fence != nil {
+		return fence()
+	}
+	return nil
+}
+
 func (sequencer) AskLeader(context.Context, repo.Question, repo.Stage, ...reflog.Update) (repo.Answer, error) {
 	return repo.Answer{}, repo.ErrNotAsked
 }

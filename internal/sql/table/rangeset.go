@@ -1,0 +1,60 @@
+package table
+
+import (
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// maxRanges bounds a footprint. Past it neighbours are joined, which may cause a clash but cannot hide one.
+const maxRanges = 16384
+
+// rangeSet is a Footprint that is being gathered, in bounded memory.
+type rangeSet struct {
+	ranges Footprint
+	// count is the number of ranges, and kept what it was after they were last thinned.
+	count, kept int
+}
+
+func (p *rangeSet) add(table, index string, keys KeyRange) {
+	if p.ranges == nil {
+		p.ranges = Footprint{}
+	}
+	if p.ranges[table] == nil {
+		p.ranges[table] = map[string]KeyRanges{}
+	}
+	p.ranges[table][index] = append(p.ranges[table][index], keys)
+	if p.count++; p.count > max(maxRanges, 2*p.kept) {
+		p.thin()
+	}
+}
+
+// thin makes room for as many ranges again, as far as it can: each index keeps at least one.
+func (p *rangeSet) thin() {
+	p.replaceAll(KeyRanges.tidied)
+	for p.kept = 0; p.count > maxRanges/2 && p.count != p.kept; {
+		p.kept = p.count
+		p.replaceAll(KeyRanges.halved)
+	}
+	p.kept = p.count
+}
+
+func (p *rangeSet) replaceAll(replace func(KeyRanges) KeyRanges) {
+	p.count = 0
+	for _, indexes := range p.ranges {
+		for name, ranges := range indexes {
+			indexes[name] = replace(ranges)
+			p.count += len(indexes[name])
+		}
+	}
+}
+
+func (p *rangeSet) addTable(table string) { p.add(table, layout.PrimaryName, KeyRange{}) }
+
+func (p *rangeSet) addRow(table string, primary *layout.Index, key tuple.Tuple) {
+	if primary.HasLargeField {
+		p.addTable(table)
+		return
+	}
+	sortKey := primary.Order.AppendSortKey(nil, key)
+	p.add(table, layout.PrimaryName, keysBetween(sortKey, sortKey))
+}
