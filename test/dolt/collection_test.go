@@ -71,6 +71,8 @@ func TestWhatDoltCollectedDuringAnOutageIsAGap(t *testing.T) {
 			fmt.Sprintf("CALL `atlas/b`.dolt_commit('--allow-empty', '-m', 'Work %d')", i))
 		f.awaitSame(t)
 		gaps := f.gapCount()
+		// Dolt dates a branch by the second. Within that of its last commit, going back looks just like a restore.
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 		for _, n := range primaries {
 			require.NoError(t, n.Stop())
 		}

@@ -41,6 +41,8 @@ var (
 type Move struct {
 	Ref      string
 	From, To chunk.Addr
+	// Renew is as in reflog.Update.
+	Renew bool
 }
 
 // Write is a set of moves that take effect together.
@@ -187,7 +189,7 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 				return nil, fmt.Errorf("%w: %w", reflog.ErrInvalid, err)
 			}
 		}
-		p.Updates = append(p.Updates, reflog.Update{Name: move.Ref, Expect: state, Target: move.To})
+		p.Updates = append(p.Updates, reflog.Update{Name: move.Ref, Expect: state, Target: move.To, Renew: move.Renew})
 	}
 	if err := keepDefault(ctx, view, stage, p); err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +109,7 @@ func (c *copier) resume(ctx context.Context) error {
 		return err
 	}
 	server, isServer := c.store.(*client)
-	if !isServer || at.Last.Offset == 0 {
+	if !isServer || !at.hasPlace() {
 		return errLostTrack
 	}
 	tail := journal.NewTail(&journalFile{client: server}, at.Last.Place)
@@ -182,66 +181,4 @@ func breaksCapture(err error) bool {
 		}
 	}
 	return false
-}
-
-// landing picks the source's state that the database is to be made equal to, and the cursor for that state. It prefers
-// a root in the journal, from which replay can go on. If there is no journal, it picks the present state. That must
-// have been read before the call, so that any journal which begins later follows from it.
-func (c *copier) landing(ctx context.Context, was cursor, present *synced) (*synced, cursor, error) {
-	server, isServer := c.store.(*client)
-	if !isServer || present.stamp.Version != 0 || time.Now().Before(c.shunJournalUntil) {
-		return present, cursor{}, nil
-	}
-	file := &journalFile{client: server}
-	if err := file.find(ctx); errors.Is(err, journal.ErrReplaced) {
-		return present, cursor{First: was.First, Last: journal.Root{Addr: present.root, Time: was.Last.Time}}, nil
-	} else if err != nil {
-		return nil, cursor{}, err
-	}
-	at, err := c.search(ctx, file, was)
-	if errors.Is(err, journal.ErrDamaged) {
-		c.shunJournalUntil = time.Now().Add(damagedJournalPause)
-		return present, cursor{}, nil
-	} else if err != nil {
-		return nil, cursor{}, err
-	}
-	next, err := c.load(ctx, c.store, at.Last.Addr)
-	return next, at, err
-}
-
-// damagedJournalPause is how long states are compared before a journal that could not be read is tried again.
-const damagedJournalPause = time.Minute
-
-// search finds the first root of a journal that began after the cursor, so that the gap is as short as can be.
-// Of any other journal it finds the latest root, since the database may have had the earlier ones.
-func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at cursor, _ error) {
-	_, size, err := file.ReadRange(ctx, 0, 1)
-	if err != nil {
-		return at, err
-	}
-	collected, err := file.hasCollected(ctx)
-	if err != nil {
-		return at, err
-	}
-	for tail := journal.NewTail(file, journal.Place{}); ; {
-		roots, err := tail.Next(ctx, func(journal.Record) {})
-		if err != nil {
-			return at, err
-		}
-		if len(roots) > 0 && at.First.Offset == 0 {
-			at.First = roots[0]
-			if c.caution == refuseRestores && was.precedes(at.First, collected) {
-				return cursor{First: at.First, Last: at.First}, nil
-			}
-		}
-		if len(roots) > 0 {
-			at.Last = roots[len(roots)-1]
-		}
-		if at.Last.Offset == 0 && !tail.More() {
-			return at, fmt.Errorf("%w: it has no root", journal.ErrDamaged)
-		}
-		if at.Last.Offset >= size || !tail.More() {
-			return at, nil
-		}
-	}
 }

@@ -201,20 +201,24 @@ func TestADamagedJournalFallsBackToStates(t *testing.T) {
 	require.False(t, v.Statuses()[0].Exact)
 }
 
-func TestARootThatTheLogRefusesIsPassedWithAGap(t *testing.T) {
-	d, v := followFakeDolt(t)
-	v.during(d, func() {
-		d.set(targets{"refs/heads/no good": d.main})
-		d.set(targets{"refs/heads/no good": {}, topic: d.main})
-	})
-	v.awaitLog("create topic, gap")
+func TestANameThatTheLogRefusesHoldsUpNothingElse(t *testing.T) {
+	for _, name := range []string{"no good", "HEAD", strings.Repeat("d4", 16), strings.Repeat("x", 1025)} {
+		d, v := followFakeDolt(t)
+		d.set(targets{refname.Branch(name): d.main})
+		d.flicker()
+		v.awaitLog("gap", "create topic", "delete topic")
+		v.await(mirror.Failing, "is not a valid name")
+		d.set(targets{refname.Branch(name): {}, topic: d.main})
+		v.awaitLog("gap", "create topic", "delete topic", "create topic, gap")
+		v.await(mirror.Following, "")
+	}
 }
 
 func TestTheCursorIsVoidAfterWritesOfTheClustersOwn(t *testing.T) {
 	d, v := followFakeDolt(t)
 	require.NoError(t, v.Stop(t.Context(), atlas))
 	remotetest.Point(t, v, atlas, topic, d.main)
-	v.start(t.TempDir(), map[string]string{atlas: d.url()})
+	v.insist(d.url(), true)
 	v.awaitLog("create topic", "delete topic, gap")
 }
 
@@ -235,6 +239,7 @@ func TestAWithheldChangeIsAGap(t *testing.T) {
 	v.awaitLog("create topic", "gap", "gap")
 
 	d.set(targets{mainRef: {}})
+	v.awaitLog("create topic", "gap", "gap", "gap") // until then the status may be that of the first delete
 	v.await(mirror.Failing, "stays here as the default")
 	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
 		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, topic)

@@ -45,8 +45,9 @@ type client struct {
 	conn *grpc.ClientConn
 	rpc  remotesapi.ChunkStoreServiceClient
 	http *http.Client
-	path string
-	// authorization goes with gRPC calls only. Data URLs may lead to another host.
+	// origin is the URL's scheme and host, and path the database.
+	origin, path string
+	// authorization goes only to origin. Data URLs may lead to another host.
 	authorization string
 
 	formatChecked bool
@@ -71,7 +72,7 @@ func dial(u url.URL) (*client, error) {
 	}
 	c := &client{
 		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
-		idle: make(chan locator, concurrentCalls),
+		origin: u.Scheme + "://" + u.Host, idle: make(chan locator, concurrentCalls),
 		http: &http.Client{
 			Transport: &http.Transport{
 				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentCalls * concurrentDownloads,

@@ -43,15 +43,20 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	database, started := request.Database, time.Now()
 	before := r.opts.Mirrors.Mirrors()[database]
 	owner, _ := parseOwnership(before)
-	if before != "" && (owner.source.String() != source.String() || owner.follow && !request.Follow) {
+	if before != "" && (owner.source.String() != source.String() || owner.lasts() && !request.Follow) {
 		return Result{}, fmt.Errorf("%s is a mirror of %s already: stop that first, "+
 			"with `relaychain mirror --stop %[1]s`", database, owner.source)
 	}
-	if err := r.refuseConfigured(database); err != nil && owner.pause == "" {
+	if err := r.refuseConfigured(database); err != nil && owner.phase != paused {
 		return Result{}, err
 	}
-	once := ownership{source: source}
-	running, j, err := r.takeOver(ctx, database, once)
+	// A mirror that lasts keeps its record until the command has succeeded, so that it outlives this node. The leader
+	// may go on copying meanwhile: the cursor lets only one of the two make each entry.
+	held := before
+	if !owner.lasts() {
+		before, held = "", ownership{source: source, phase: once}.record()
+	}
+	running, j, err := r.takeOver(ctx, database, source, held)
 	if err != nil {
 		return Result{}, err
 	}
@@ -59,14 +64,17 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	j.lasting = request.Follow
 	if request.Yes {
 		j.caution = refuseNothing
-	} else if !owner.follow || owner.pause != "" {
+	} else if owner.phase != following {
 		j.caution = refuseLosses
 	}
 	report := j.progress
 	j.progress = func(done, known uint64) { report(done, known); progress(done, known) }
 
 	var round Round
-	if err = r.opts.Mirrors.SetMirror(running, database, once.record()); err == nil {
+	if held != before {
+		err = r.opts.Mirrors.SetMirror(running, database, held)
+	}
+	if err == nil {
 		round, err = j.round(running)
 	}
 	for err == nil && j.behind() {
@@ -74,13 +82,13 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 		round, err = j.round(running)
 		round.Changes, round.Chunks = round.Changes+earlier.Changes, round.Chunks+earlier.Chunks
 	}
-	after := ""
+	after := before
 	if err == nil && request.Follow {
-		after = ownership{source: source, follow: true}.record()
-	} else if owner.follow {
-		after = before
+		after = ownership{source: source, phase: following}.record()
+	} else if errors.Is(err, ErrWouldLose) {
+		err = fmt.Errorf("%w\nTo go ahead, run the command again with --yes", err)
 	}
-	if err = errors.Join(err, r.release(ctx, database, once, after)); err != nil {
+	if err = errors.Join(err, r.release(ctx, j, after)); err != nil {
 		return Result{}, err
 	}
 	return Result{
@@ -90,12 +98,14 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 }
 
 // takeOver begins a command's job. It first stops any job that is following the database's source.
-func (r *Runner) takeOver(ctx context.Context, database string, c ownership) (context.Context, *job, error) {
+func (r *Runner) takeOver(
+	ctx context.Context, database string, source Source, record string,
+) (context.Context, *job, error) {
 	for {
-		if running, j := r.begin(ctx, database, c); j != nil {
+		if running, j := r.begin(ctx, database, source, record, false); j != nil {
 			return running, j, nil
 		}
-		if other := r.job(database); other != nil && !other.ownership.follow {
+		if other := r.job(database); other != nil && !other.byLeader {
 			return nil, nil, fmt.Errorf("%s is being copied already", database)
 		} else if err := other.stop(ctx); err != nil {
 			return nil, nil, err
@@ -103,9 +113,10 @@ func (r *Runner) takeOver(ctx context.Context, database string, c ownership) (co
 	}
 }
 
-// release replaces an ownership with another record, unless someone has stopped the mirror meanwhile.
-func (r *Runner) release(ctx context.Context, database string, held ownership, record string) error {
-	if r.opts.Mirrors.Mirrors()[database] != held.record() {
+// release replaces a job's record with another, unless someone has stopped or changed the mirror meanwhile.
+func (r *Runner) release(ctx context.Context, j *job, record string) error {
+	database := j.database
+	if record == j.record || r.opts.Mirrors.Mirrors()[database] != j.record {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)

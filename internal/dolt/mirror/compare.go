@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,13 +34,23 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if err != nil {
 		return Round{}, err
 	}
+	if c.lasting && c.caution == refuseRestores && at.isBehind(was) {
+		return Round{}, fmt.Errorf("%w: at position %d, not %d", errBehind, at.Mark.Position, was.Mark.Position)
+	}
 	write, err := c.plan(ctx, view, next, was, at)
 	if err != nil {
 		return Round{}, err
 	}
 	var gap Gap
 	if c.lasting {
-		if gap, err = c.mark(view, &write, was, at, cause); err != nil {
+		skipped, err := c.skipped(ctx, was, at)
+		if err == nil {
+			err = c.renew(ctx, view, &write, next, skipped.deleted)
+		}
+		if err == nil {
+			gap, err = c.mark(view, &write, was, at, skipped, cause)
+		}
+		if err != nil {
 			return Round{}, err
 		}
 	}
@@ -50,7 +59,7 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 		gap, err = readJSON[Gap](ctx, view, c.database, property.Gap)
 	}
 	if err == nil {
-		c.gap, round.Exact = gap, at.Last.Offset != 0
+		c.gap, round.Exact = gap, at.hasPlace()
 	}
 	return round, err
 }
@@ -89,16 +98,7 @@ func (c *copier) plan(
 	}
 	switch c.caution {
 	case refuseRestores:
-		write.Approve = func(updates []reflog.Update) error {
-			suspicion := c.checkRestored(ctx, view, next, updates)
-			if !errors.Is(suspicion, ErrRestored) {
-				return suspicion
-			}
-			if collected, err := c.wasCollected(ctx, was, at); collected || err != nil {
-				return err
-			}
-			return suspicion
-		}
+		write.Approve = func(updates []reflog.Update) error { return c.checkRestored(ctx, view, next, was, at, updates) }
 	case refuseLosses:
 		write.Approve = func(updates []reflog.Update) error { return checkLosses(view, c.database, updates) }
 	}
@@ -118,16 +118,7 @@ func (c *copier) look(ctx context.Context) (*synced, error) {
 	if _, local := c.store.(fileStore); !local { // a backup may have a node's root, but it is no node
 		next.stamp, _ = ingest.StampOf(c.refMaps[root])
 	}
-	if c.synced != nil && isBehind(next.stamp, c.synced.stamp) {
-		return nil, fmt.Errorf("%w: at position %d, not %d", errBehind, next.stamp.Position, c.synced.stamp.Position)
-	}
 	return next, nil
-}
-
-func isBehind(now, was ingest.Stamp) bool {
-	sameCluster := now.Cluster != "" && now.Cluster == was.Cluster
-	return sameCluster && cmp.Or(cmp.Compare(now.Epoch.Number, was.Epoch.Number),
-		cmp.Compare(now.Position, was.Position)) < 0
 }
 
 // moves compares just the refs that changed on either side since the last round, or all if that is not known.

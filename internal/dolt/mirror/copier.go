@@ -32,7 +32,7 @@ type caution int
 
 const (
 	refuseRestores caution = iota // while following: only what a restored source would do
-	refuseLosses                  // a command: anything but moving forwards
+	refuseLosses                  // a first copy: anything but moving forwards
 	refuseNothing                 // a command with the operator's consent
 )
 
@@ -43,9 +43,11 @@ type copier struct {
 	cluster  string
 	database string
 	// lasting says that the database is to follow the source, and is not just copied once.
-	lasting     bool
-	caution     caution
-	ownership   ownership
+	lasting bool
+	caution caution
+	source  Source
+	// record is the database's ownership, without which the group takes no entry from this copier.
+	record      string
 	secret      []byte
 	downloadDir string
 	progress    func(done, known uint64)
@@ -106,7 +108,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 		}
 		if err != nil {
 			c.close()
-			err = fmt.Errorf("mirror %s: %w", c.ownership.source, err)
+			err = fmt.Errorf("mirror %s: %w", c.source, err)
 		}
 		return round, err
 	}
@@ -114,7 +116,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 
 func (c *copier) try(ctx context.Context) (Round, error) {
 	if c.store == nil {
-		opened, err := c.ownership.source.open(c.secret)
+		opened, err := c.source.open(c.secret)
 		if err != nil {
 			return Round{}, err
 		}
@@ -163,7 +165,7 @@ func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr
 func (c *copier) submit(
 	ctx context.Context, view repo.View, write ingest.Write,
 ) (position reflog.Position, chunks uint64, err error) {
-	write.Database, write.Mirror, write.Since = c.database, c.ownership.record(), view.Head().Position
+	write.Database, write.Mirror, write.Since = c.database, c.record, view.Head().Position
 	write.Progress = func(done, known uint64) {
 		chunks = done
 		c.progress(done, known)

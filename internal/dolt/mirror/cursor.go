@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,35 +11,65 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // errOvertaken means that another leader has moved the cursor.
-var errOvertaken = fmt.Errorf("%w: the place in the source's journal", ingest.ErrChanged)
+var errOvertaken = fmt.Errorf("%w: the place in the source's history", ingest.ErrChanged)
 
-// cursor is a database's place in its source's journal.
+// cursor is the state of its source that a database was last made equal to.
 type cursor struct {
-	// First is the journal's first root, which tells it from others.
+	// First is the first root of the source's journal, which tells it from others.
 	First journal.Root `json:"first,omitzero"`
-	// Last is the root that the database is equal to. While the source has no journal it has no place, and its time is
-	// that of the last root that had one.
+	// Last is the root that the database is equal to. While a Dolt server lists no journal it has no place, and its
+	// time is that of the last root that had one.
 	Last journal.Root `json:"last,omitzero"`
+	// Root stands for Last if the source keeps no journal, or one that cannot be read.
+	Root chunk.Addr `json:"state,omitzero"`
+	// Cluster and Mark are those of Root's stamp, if the source is a node of a cluster.
+	Cluster string      `json:"cluster,omitempty"`
+	Mark    reflog.Mark `json:"mark,omitzero"`
 }
+
+// stateCursor is the cursor for a state that no journal leads on from.
+func stateCursor(state *synced) cursor {
+	return cursor{Root: state.root, Cluster: state.stamp.Cluster, Mark: state.stamp.Mark}
+}
+
+func (c cursor) root() chunk.Addr { return cmp.Or(c.Last.Addr, c.Root) }
+
+func (c cursor) hasPlace() bool { return c.Last.Offset != 0 }
 
 func sameRoot(a, b journal.Root) bool {
 	return a.Addr == b.Addr && a.Time == b.Time && a.Offset == b.Offset
 }
 
 func (c cursor) equal(other cursor) bool {
-	return sameRoot(c.First, other.First) && sameRoot(c.Last, other.Last)
+	return sameRoot(c.First, other.First) && sameRoot(c.Last, other.Last) && c.Root == other.Root
+}
+
+// isBehind reports whether c is an earlier state of the same cluster as was.
+func (c cursor) isBehind(was cursor) bool {
+	return c.Cluster != "" && c.Cluster == was.Cluster && cmp.Or(
+		cmp.Compare(c.Mark.Epoch.Number, was.Mark.Epoch.Number), cmp.Compare(c.Mark.Position, was.Mark.Position)) < 0
+}
+
+// continues reports whether c is a state of the same cluster as was, and in the same history.
+func (c cursor) continues(was cursor) bool {
+	return c.Cluster != "" && c.Cluster == was.Cluster && c.Mark.Epoch.Includes(was.Mark.Epoch.Number, was.Mark.Position)
+}
+
+// mayPrecede is false for the first root of the cursor's own journal, and of an older one.
+func (c cursor) mayPrecede(first journal.Root) bool {
+	return !sameRoot(first, c.First) && first.Time >= c.Last.Time
 }
 
 // precedes reports whether the journal with this first root began at or after the cursor, as one does after dolt_gc. A
-// restored backup also begins a journal late, so the time counts only if the store shows that it was collected.
+// restored backup also begins a journal late, so the time alone counts only if the store shows that it was collected.
 func (c cursor) precedes(first journal.Root, collected bool) bool {
-	began := first.Addr == c.Last.Addr || collected && c.Last.Time != 0 && first.Time >= c.Last.Time
-	return began && !sameRoot(first, c.First)
+	return c.mayPrecede(first) && (first.Addr == c.Last.Addr || collected && c.Last.Time != 0)
 }
 
 // Gap is a point of the log at which changes of the source may be missing, because states were compared.
@@ -55,12 +86,17 @@ func (g Gap) String() string {
 }
 
 // mark completes a write that came from comparing states: it moves the cursor from was to at, and records a gap.
-func (c *copier) mark(view repo.View, write *ingest.Write, was, at cursor, cause error) (Gap, error) {
-	if len(write.Moves) == 0 && was.Last.Offset == 0 && at.Last.Offset == 0 {
-		return Gap{}, nil
-	}
-	if !at.equal(was) {
+func (c *copier) mark(
+	view repo.View, write *ingest.Write, was, at cursor, skipped interval, cause error,
+) (Gap, error) {
+	unchanged := len(write.Moves) == 0 && !skipped.changed && !was.hasPlace() && !at.hasPlace()
+	// A cluster has a new root for each entry of any database, so a root alone does not move a cursor that holds.
+	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero()
+	if !holds && !at.equal(was) {
 		write.Properties[property.Cursor] = asJSON(at)
+	}
+	if unchanged {
+		return Gap{}, nil
 	}
 	// A first copy misses nothing that the log should have.
 	if exists, err := ingest.Exists(view, c.database); err != nil || !exists {
@@ -68,9 +104,9 @@ func (c *copier) mark(view repo.View, write *ingest.Write, was, at cursor, cause
 	}
 	reason := fmt.Sprintf("%.500s", cause)
 	switch {
-	case at.Last.Offset == 0:
+	case !at.hasPlace():
 		reason = "the source had no journal that could be read"
-	case was.Last.Offset == 0 && errors.Is(cause, errLostTrack):
+	case !was.hasPlace() && errors.Is(cause, errLostTrack):
 		reason = "the mirror had no place in the source's journal"
 	}
 	return noteGap(view, write, reason), nil

@@ -106,22 +106,37 @@ type httpStatus int
 
 func (s httpStatus) Error() string { return fmt.Sprintf("HTTP status %d", int(s)) }
 
-func (c *client) read(request *http.Request, size uint64) ([]byte, http.Header, error) {
-	failed := func(cause error) error { return fmt.Errorf("download from %s: %w", request.URL.Host, cause) }
+func downloadFailed(request *http.Request, cause error) error {
+	return fmt.Errorf("download from %s: %w", request.URL.Host, cause)
+}
+
+// send returns a response only if it is a success.
+func (c *client) send(request *http.Request) (*http.Response, error) {
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, nil, transient{failed(errors.Unwrap(err))}
+		return nil, transient{downloadFailed(request, errors.Unwrap(err))}
+	}
+	code := response.StatusCode
+	if code == http.StatusPartialContent || code == http.StatusOK {
+		return response, nil
+	}
+	_ = response.Body.Close() // the status is the failure
+	err = downloadFailed(request, httpStatus(code))
+	if code >= http.StatusInternalServerError || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout {
+		err = transient{err}
+	}
+	return nil, err
+}
+
+func (c *client) read(request *http.Request, size uint64) ([]byte, http.Header, error) {
+	response, err := c.send(request)
+	if err != nil {
+		return nil, nil, err
 	}
 	defer response.Body.Close()
-	switch code := response.StatusCode; {
-	case code >= http.StatusInternalServerError, code == http.StatusTooManyRequests, code == http.StatusRequestTimeout:
-		return nil, nil, transient{failed(httpStatus(code))}
-	case code != http.StatusPartialContent && code != http.StatusOK:
-		return nil, nil, failed(httpStatus(code))
-	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(response.Body, data); err != nil {
-		return nil, nil, transient{failed(err)}
+		return nil, nil, transient{downloadFailed(request, err)}
 	}
 	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request
 	return data, response.Header, nil

@@ -38,6 +38,8 @@ type fakeDolt struct {
 	starts atomic.Int64
 	// restartAfterList makes the next URL of the journal worthless before it is used.
 	restartAfterList atomic.Bool
+	// largestRange is the size of the largest download so far.
+	largestRange atomic.Int64
 
 	mu    sync.Mutex
 	disk  disk
@@ -52,6 +54,8 @@ type disk struct {
 	stored map[chunk.Addr]bool
 	// collected gives the server an old generation.
 	collected bool
+	// listed says that the journal has a chunk. Dolt does not list one that has only roots.
+	listed bool
 }
 
 func newFakeDolt(t *testing.T) *fakeDolt {
@@ -94,8 +98,13 @@ func (d *fakeDolt) commit(content string) chunk.Addr {
 	return dolttest.Commit(d.t, d.chunks, content, d.main)
 }
 
-// set makes one root.
-func (d *fakeDolt) set(changes targets) {
+// set makes one root, as SQL does.
+func (d *fakeDolt) set(changes targets) { d.write(changes, false) }
+
+// push makes one root, whose chunks come in a file of their own. It begins no journal.
+func (d *fakeDolt) push(changes targets) { d.write(changes, true) }
+
+func (d *fakeDolt) write(changes targets, pushed bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	ctx := d.t.Context()
@@ -106,16 +115,20 @@ func (d *fakeDolt) set(changes targets) {
 	root, err := d.chunks.Put(ctx, serial.EncodeStoreRoot(refs.Root.Bytes()))
 	require.NoError(d.t, err)
 	d.clock++
-	if d.disk.journal == nil && !d.disk.root.IsZero() {
+	if !pushed && d.disk.journal == nil && !d.disk.root.IsZero() {
 		d.disk.journal = journal.Record{Addr: d.disk.root, Time: d.clock}.Append(nil)
 	}
 	for _, c := range dolttest.Reach(d.t, d.chunks, root) {
-		if !d.disk.stored[c.Addr] {
-			d.disk.stored[c.Addr] = true
+		if !d.disk.stored[c.Addr] && !pushed {
 			d.disk.journal = journal.Record{Addr: c.Addr, Payload: d.record(c.Addr)}.Append(d.disk.journal)
+			d.disk.listed = true
 		}
+		d.disk.stored[c.Addr] = true
 	}
-	d.disk.root, d.disk.journal = root, journal.Record{Addr: root, Time: d.clock}.Append(d.disk.journal)
+	d.disk.root = root
+	if d.disk.journal != nil {
+		d.disk.journal = journal.Record{Addr: root, Time: d.clock}.Append(d.disk.journal)
+	}
 }
 
 func (d *fakeDolt) edit(change func(*disk)) {
@@ -127,7 +140,8 @@ func (d *fakeDolt) edit(change func(*disk)) {
 // collect drops the journal, and the chunks that the root does not reach.
 func (d *fakeDolt) collect() {
 	d.edit(func(k *disk) {
-		k.journal, k.stored, k.collected = nil, make(map[chunk.Addr]bool), true
+		k.journal, k.stored = nil, make(map[chunk.Addr]bool)
+		k.collected, k.listed = true, false
 		for _, c := range dolttest.Reach(d.t, d.chunks, k.root) {
 			k.stored[c.Addr] = true
 		}
@@ -135,9 +149,14 @@ func (d *fakeDolt) collect() {
 }
 
 func (d *fakeDolt) backup() (copied disk) {
-	d.edit(func(k *disk) { copied = disk{k.root, slices.Clone(k.journal), maps.Clone(k.stored), k.collected} })
+	d.edit(func(k *disk) {
+		copied = disk{k.root, slices.Clone(k.journal), maps.Clone(k.stored), k.collected, k.listed}
+	})
 	return copied
 }
+
+// restore puts a copy of the server's directory back.
+func (d *fakeDolt) restore(copied disk) { d.edit(func(k *disk) { *k = copied }) }
 
 func (d *fakeDolt) serveFile(w http.ResponseWriter, r *http.Request) {
 	var file []byte
@@ -152,6 +171,7 @@ func (d *fakeDolt) serveFile(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
+	d.edit(func(*disk) { d.largestRange.Store(max(d.largestRange.Load(), int64(last-first+1))) })
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
 }
 
@@ -166,7 +186,7 @@ func (d *fakeDolt) Root(context.Context, *remotesapi.RootRequest) (*remotesapi.R
 
 func (d *fakeDolt) ListTableFiles(context.Context, *remotesapi.ListRequest) (*remotesapi.ListReply, error) {
 	reply := new(remotesapi.ListReply)
-	if d.backup().journal != nil {
+	if d.backup().listed {
 		reply.Files = []*remotesapi.WholeFile{{Id: journal.FileID, Url: d.fileURL(journal.FileID)}}
 	}
 	if d.backup().collected {

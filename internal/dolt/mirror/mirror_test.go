@@ -42,6 +42,8 @@ type group struct {
 	t      *testing.T
 	id     string
 	leader atomic.Pointer[voter]
+	// recorded, if set, is told of each ownership.
+	recorded atomic.Pointer[func(string)]
 
 	mu      sync.Mutex
 	records map[string]string
@@ -86,6 +88,9 @@ func (g *group) SetMirror(_ context.Context, database, source string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.records[database] = source
+	if note := g.recorded.Load(); note != nil {
+		(*note)(source)
+	}
 	if source == "" {
 		delete(g.records, database)
 	}

@@ -8,38 +8,43 @@ import (
 // ownership is the primary group's record that a source owns a database, which nobody else may then write.
 type ownership struct {
 	source Source
-	// follow is false while a command copies, and true once the leader is to go on by itself.
-	follow bool
-	// pause is why a mirror that follows waits for an operator, or empty.
+	phase  phase
+	// pause is why a mirror waits for an operator.
 	pause string
 }
 
+// phase says who copies. It is the first word of the record.
+type phase string
+
 const (
-	oncePrefix   = "once "
-	followPrefix = "follow "
-	pausedPrefix = "paused "
+	// once lasts while a command copies a database that was no mirror.
+	once phase = "once"
+	// adopting lasts until the leader's first copy for the mirrors setting. The database may have writes of its own.
+	adopting  phase = "adopt"
+	following phase = "follow"
+	paused    phase = "paused"
 )
+
+// lasts reports whether the ownership holds until the mirror is stopped.
+func (c ownership) lasts() bool { return c.phase == paused || c.leaderCopies() }
+
+func (c ownership) leaderCopies() bool { return c.phase == adopting || c.phase == following }
 
 // record is the ownership as text. It includes the encrypted password, which a new leader needs.
 func (c ownership) record() string {
-	if c.pause != "" {
-		return pausedPrefix + c.source.url.String() + " " + c.pause
-	}
-	if c.follow {
-		return followPrefix + c.source.url.String()
-	}
-	return oncePrefix + c.source.url.String()
+	return strings.TrimSuffix(fmt.Sprintf("%s %s %s", c.phase, c.source.url.String(), c.pause), " ")
 }
 
 func parseOwnership(record string) (ownership, error) {
-	text, follow := strings.CutPrefix(record, followPrefix)
-	pause := ""
-	if rest, paused := strings.CutPrefix(record, pausedPrefix); paused {
-		text, pause, follow = strings.Cut(rest, " ")
+	word, rest, _ := strings.Cut(record, " ")
+	text, pause, _ := strings.Cut(rest, " ")
+	source, err := ParseSource(text)
+	c := ownership{source: source, phase: phase(word), pause: pause}
+	if err == nil && c.phase != once && !c.lasts() {
+		err = fmt.Errorf("%.20q is no known state", word)
 	}
-	source, err := ParseSource(strings.TrimPrefix(text, oncePrefix))
 	if err != nil {
-		err = fmt.Errorf("another release recorded this mirror: %w", err)
+		return ownership{}, fmt.Errorf("another release recorded this mirror: %w", err)
 	}
-	return ownership{source, follow, pause}, err
+	return c, nil
 }

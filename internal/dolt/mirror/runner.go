@@ -54,9 +54,11 @@ type Runner struct {
 // job is a copier at work, with what others need to watch it and to stop it.
 type job struct {
 	copier
-	cancel context.CancelFunc
-	began  time.Time
-	ended  chan struct{}
+	// byLeader is false for the job of a command.
+	byLeader bool
+	cancel   context.CancelFunc
+	began    time.Time
+	ended    chan struct{}
 
 	mu     sync.Mutex
 	status Status
@@ -72,9 +74,9 @@ func NewRunner(opts Options) *Runner {
 
 // Run follows the recorded sources whenever this node leads, until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
-	var following sync.WaitGroup
-	defer following.Wait()
-	following.Go(func() {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	jobs.Go(func() {
 		for ; ctx.Err() == nil; parallel.Sleep(ctx, time.Hour) {
 			r.removeAbandonedDownloads()
 		}
@@ -87,15 +89,18 @@ func (r *Runner) Run(ctx context.Context) {
 		records := r.opts.Mirrors.Mirrors()
 		r.mu.Lock()
 		for database, j := range r.jobs {
-			if j.ownership.follow && (!leading || records[database] != j.ownership.record()) {
+			if j.byLeader && (!leading || records[database] != j.record) {
 				j.cancel()
 			}
 		}
 		r.mu.Unlock()
 		for database, record := range records {
-			if c, err := parseOwnership(record); leading && err == nil && c.follow && c.pause == "" {
-				if running, j := r.begin(ctx, database, c); j != nil {
-					following.Go(func() { r.follow(running, j) })
+			if c, err := parseOwnership(record); leading && err == nil && c.leaderCopies() {
+				if running, j := r.begin(ctx, database, c.source, record, true); j != nil {
+					if c.phase == adopting {
+						j.caution = refuseLosses
+					}
+					jobs.Go(func() { r.follow(running, j) })
 				}
 			}
 		}
@@ -108,12 +113,15 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		// The setting neither ends a pause, nor takes the database from the command that is to end one.
 		owner, _ := parseOwnership(r.opts.Mirrors.Mirrors()[database])
-		if owner.source.url.String() == source.url.String() && (owner.follow || r.job(database) != nil) {
+		if owner.source.url.String() == source.url.String() && (owner.lasts() || r.job(database) != nil) {
 			continue
 		}
-		owner = ownership{source: source, follow: true}
+		// The setting is nobody's consent to a loss. So it ends no pause, and a first copy must only move forwards.
+		if !owner.lasts() {
+			owner.phase = adopting
+		}
+		owner.source = source
 		if err := r.opts.Mirrors.SetMirror(ctx, database, owner.record()); err != nil {
 			r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
 		}
@@ -121,16 +129,18 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 }
 
 // begin registers a job, and returns it with its context. The job is nil if the database has one already.
-func (r *Runner) begin(ctx context.Context, database string, c ownership) (context.Context, *job) {
+func (r *Runner) begin(
+	ctx context.Context, database string, source Source, record string, byLeader bool,
+) (context.Context, *job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.jobs[database] != nil {
 		return ctx, nil
 	}
-	j := &job{began: time.Now(), ended: make(chan struct{})}
-	j.status = Status{Database: database, Source: c.source.String(), State: Copying}
+	j := &job{byLeader: byLeader, began: time.Now(), ended: make(chan struct{})}
+	j.status = Status{Database: database, Source: source.String(), State: Copying}
 	j.copier = copier{
-		node: r.opts.Node, cluster: r.opts.Cluster, database: database, ownership: c, lasting: c.follow,
+		node: r.opts.Node, cluster: r.opts.Cluster, database: database, source: source, record: record, lasting: byLeader,
 		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps),
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
@@ -181,9 +191,8 @@ func (j *job) update(change func(*Status)) Status {
 
 // pause records why a mirror must not go on, so that it stays paused through restarts and changes of leader.
 func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
-	paused := j.ownership
-	paused.pause = fmt.Sprintf("%.2000s", reason)
-	return r.release(ctx, j.database, j.ownership, paused.record())
+	waiting := ownership{source: j.source, phase: paused, pause: fmt.Sprintf("%.2000s", reason)}
+	return r.release(ctx, j, waiting.record())
 }
 
 // follow runs round after round, until ctx ends or the mirror has to pause.
@@ -199,7 +208,12 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		if ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, ErrRestored) && r.pause(ctx, j, err) == nil {
+		if err == nil && j.caution == refuseLosses {
+			if err = r.release(ctx, j, ownership{source: j.source, phase: following}.record()); err == nil {
+				return // the new record has a job of its own
+			}
+		}
+		if (errors.Is(err, ErrRestored) || errors.Is(err, ErrWouldLose)) && r.pause(ctx, j, err) == nil {
 			logger.Warn("a mirror has paused, and waits for an operator", "reason", err)
 			return
 		}

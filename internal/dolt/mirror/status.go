@@ -57,18 +57,18 @@ func (r *Runner) Statuses() []Status {
 		switch j := r.jobs[database]; {
 		case err != nil:
 			status.State, status.Error = Failing, err.Error()
-		case c.pause != "":
+		case c.phase == paused:
 			status.State = Paused
 			status.Error = fmt.Sprintf("%s. Mend the source and run `relaychain mirror --follow` again, add --yes to "+
 				"take the source as it is, or keep what is here with `relaychain mirror --stop %s`", c.pause, database)
 		case j != nil:
 			status = j.update(func(*Status) {})
-			if c.follow {
+			if c.leaderCopies() {
 				status.Lag = time.Since(cmp.Or(status.Synced, j.began))
 			}
-		case c.follow && r.opts.Mirrors.Leading():
+		case c.leaderCopies() && r.opts.Mirrors.Leading():
 			status.State = Copying
-		case c.follow:
+		case c.leaderCopies():
 			status.State = OnLeader
 		}
 		statuses[database] = status

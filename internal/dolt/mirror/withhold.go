@@ -41,6 +41,10 @@ func withhold(
 			continue
 		}
 		if move.From.IsZero() {
+			if err := refname.Check(name); err != nil {
+				held = append(held, withheld{move.Ref, fmt.Sprintf("a ref of the source is left out, since %v", err)})
+				continue
+			}
 			err := spellings.Add(move.Ref)
 			if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
 				held = append(held, withheld{move.Ref,

@@ -70,15 +70,15 @@ func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListReq
 	if err != nil {
 		return nil, err
 	}
-	root := s.sessions.rootOf(c.on(request.Path))
-	if root.IsZero() { // the client has reconnected; the present root does unless a ref was deleted or rewritten
-		if root, err = s.serveRoot(ctx, c, request.Path); err != nil {
-			return nil, err
-		}
+	// Dolt takes the refs from the root that it read and the tables from this one, so no other root will do. Only the
+	// token tells it after a reconnection, or among the clients that a proxy has put on one connection.
+	root, err := chunk.ParseAddr(request.Token)
+	if err != nil {
+		root = s.sessions.rootOf(c.on(request.Path))
 	}
 	session, done := s.sessions.use(root, cloneIdle)
 	defer done()
-	if session == nil {
+	if session == nil || session.database != request.Path {
 		return nil, errCloneExpired()
 	}
 	finder, leave := s.newFinder(request.Path, root)

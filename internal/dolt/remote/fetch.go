@@ -3,12 +3,16 @@ package remote
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
@@ -17,8 +21,11 @@ import (
 )
 
 // A fetch downloads ranges of files. Here a file is the records of some chunks back to back, and its URL lists their
-// addresses, so the server remembers nothing between locating and sending them. These bound a URL, and a file.
+// addresses and lengths, so the server remembers nothing between locating and sending them.
 const (
+	// listedSize is what a chunk takes in a URL.
+	listedSize = chunk.AddrSize + 4
+	// These bound a URL, and a file.
 	maxChunksPerURL = 128
 	maxBytesPerURL  = 2 << 20
 )
@@ -60,7 +67,7 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 	}
 	// An upload is dropped only after its chunks have reached the store, so look at them in that order.
 	if record, _, err := f.server.uploads.added(f.database).find(addr); !chunk.IsMissing(err) {
-		return record.Packed, err
+		return chunk.Pack(record.Data), err // and not as Dolt packed it, which is lost with the upload
 	}
 	if f.current != nil {
 		if packed, err := packedIn(ctx, f.current, addr); !chunk.IsMissing(err) {
@@ -149,7 +156,8 @@ func (s *Server) locate(ctx context.Context, request *remotesapi.AddrsRequest) (
 			length := tablefile.RecordSize(packed)
 			file.Ranges = append(file.Ranges,
 				&remotesapi.Range{Addr: addrs[0][:], Offset: uint64(size), Length: uint32(length)})
-			listed, size = append(listed, addrs[0][:]...), size+length
+			listed = binary.BigEndian.AppendUint32(append(listed, addrs[0][:]...), uint32(length))
+			size += length
 		}
 		file.Url = s.signer.url(c, http.MethodGet, "chunks", request.Path, string(root[:]), string(listed))
 		reply.Downloads = append(reply.Downloads, &remotesapi.Download{File: file})
@@ -161,13 +169,18 @@ func (s *Server) serveChunks(t *transfer, r *http.Request) error {
 	finder, done := s.newFinder(pathPart(r, "database"), pathAddr(r, "root"))
 	defer done()
 	var addrs []chunk.Addr
-	for addr := range slices.Chunk([]byte(pathPart(r, "addrs")), chunk.AddrSize) {
-		addrs = append(addrs, chunk.Addr(addr))
+	var lengths []int
+	for listed := range slices.Chunk([]byte(pathPart(r, "addrs")), listedSize) {
+		addrs = append(addrs, chunk.Addr(listed))
+		lengths = append(lengths, int(binary.BigEndian.Uint32(listed[chunk.AddrSize:])))
 	}
 	finder.prefetch(addrs)
 	var file []byte
-	for _, addr := range addrs {
+	for i, addr := range addrs {
 		packed, err := finder.find(r.Context(), addr)
+		if err == nil && tablefile.RecordSize(packed) != lengths[i] {
+			packed, err = repack(packed, lengths[i])
+		}
 		if err != nil {
 			return err
 		}
@@ -175,4 +188,14 @@ func (s *Server) serveChunks(t *transfer, r *http.Request) error {
 	}
 	http.ServeContent(t, r, "", time.Time{}, bytes.NewReader(file))
 	return nil
+}
+
+// repack packs a chunk as this node does. It was located so, and has since been stored as a push had packed it.
+func repack(stored chunk.Packed, length int) (chunk.Packed, error) {
+	data, err := stored.Unpack(nil)
+	packed := chunk.Pack(data)
+	if err == nil && tablefile.RecordSize(packed) != length {
+		err = status.Error(codes.Unavailable, "a chunk was stored anew since it was located; run the command again")
+	}
+	return packed, err
 }

@@ -124,6 +124,7 @@ type client struct {
 	path string
 	root chunk.Addr
 	made map[chunk.Addr][]byte
+	pack func([]byte) chunk.Packed
 }
 
 func (w *world) dial(user, password string) *client {
@@ -133,7 +134,7 @@ func (w *world) dial(user, password string) *client {
 	login := "Basic " + base64.StdEncoding.EncodeToString([]byte(user+":"+password))
 	ctx := metadata.AppendToOutgoingContext(w.t.Context(), "authorization", login)
 	return &client{ChunkStoreServiceClient: remotesapi.NewChunkStoreServiceClient(conn), t: w.t, ctx: ctx, path: atlas,
-		made: map[chunk.Addr][]byte{}}
+		made: map[chunk.Addr][]byte{}, pack: chunk.Pack}
 }
 
 // open returns a client that has read the root.
@@ -163,14 +164,19 @@ func (c *client) send(method, url string, body []byte) (int, []byte) {
 }
 
 func (c *client) locate(addr chunk.Addr) (url string, err error) {
+	file, err := c.locateFile(addr)
+	return file.GetUrl(), err
+}
+
+func (c *client) locateFile(addr chunk.Addr) (*remotesapi.RangedFile, error) {
 	stream, err := c.StreamDownloadLocations(c.ctx)
 	require.NoError(c.t, err)
 	_, _ = stream.Send(&remotesapi.AddrsRequest{Path: c.path, Addrs: [][]byte{addr[:]}}), stream.CloseSend()
 	reply, err := stream.Recv()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	return reply.Downloads[0].File.Url, nil
+	return reply.Downloads[0].File, nil
 }
 
 func (c *client) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
@@ -204,7 +210,7 @@ func (c *client) upload() (files []*remotesapi.UploadedFile, err error) {
 	var file bytes.Buffer
 	writer, addrs := tablefile.NewWriter(&file), slices.Collect(maps.Keys(c.made))
 	for _, addr := range addrs {
-		require.NoError(c.t, writer.Add(addr, chunk.Pack(c.made[addr])))
+		require.NoError(c.t, writer.Add(addr, c.pack(c.made[addr])))
 	}
 	require.NoError(c.t, writer.Finish())
 	id := tablefile.ID(addrs)

@@ -18,12 +18,15 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 	if err != nil {
 		return nil, err
 	}
-	files := s.uploads.added(request.Path)
 	view, err := s.opts.Node.Read(ctx, repo.Need{})
 	if err != nil {
 		return nil, err
 	}
 	defer view.Release()
+	files, err := s.wholeUploads(ctx, view, request.Path, addrs)
+	if err != nil {
+		return nil, err
+	}
 	// collected has the heads that only the root store still has, without anything under them.
 	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
 	prefetch(view, addrs)

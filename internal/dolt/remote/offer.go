@@ -96,6 +96,34 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 	return &remotesapi.Outcome{Success: true}, nil
 }
 
+// wholeUploads returns the added files of a database, to answer for some chunks. If one of those lies in a file that is
+// in doubt, it first drops the files that are no longer whole, since Dolt would not send what they have lost.
+func (s *Server) wholeUploads(
+	ctx context.Context, view repo.View, database string, asked []chunk.Addr,
+) (fileSet, error) {
+	files := s.uploads.added(database)
+	doubted := slices.DeleteFunc(slices.Clone(files), func(file *upload) bool { return !file.doubted.Load() })
+	if !slices.ContainsFunc(asked, func(addr chunk.Addr) bool {
+		file, _ := doubted.holder(addr) // the caller meets the same error
+		return file != nil
+	}) {
+		return files, nil
+	}
+	for i := 0; i < len(doubted); {
+		switch err := checkWhole(ctx, view, files, doubted[i]); {
+		case err == nil:
+			i++
+		case !chunk.IsMissing(err):
+			return nil, err
+		default: // those that have passed may have built on this one
+			s.uploads.drop(doubted[i])
+			files, doubted, i = s.uploads.added(database), slices.Delete(doubted, i, i+1), 0
+		}
+	}
+	s.uploads.add(doubted)
+	return files, nil
+}
+
 // checkWhole reads each chunk of a file, and looks for its children.
 func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload) error {
 	const share = 64

@@ -21,8 +21,9 @@ const (
 // session keeps all that a served root reaches readable, through any collection, while clients work from it.
 // Calls do not say which root they work from, so it is taken to be the last one served on their connection.
 type session struct {
-	root root
-	view repo.View
+	database string
+	root     root
+	view     repo.View
 
 	// sessions.mu guards these. The table of sessions counts as a user.
 	users   int
@@ -55,7 +56,7 @@ func (ss *sessions) begin(from connection, r root, view repo.View) {
 		view.Release()
 	} else {
 		ss.makeRoom()
-		s = &session{root: r, view: view, users: 1}
+		s = &session{database: from.database, root: r, view: view, users: 1}
 		ss.byRoot[r.addr] = s
 	}
 	s.extend(sessionIdle)

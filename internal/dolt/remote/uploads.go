@@ -41,9 +41,12 @@ type upload struct {
 	*tablefile.File
 	key  uploadKey
 	size int64
-	// uploads.mu guards these. An added file is whole: each child of its chunks is in an added file or in the store.
-	added bool
-	used  time.Time
+	// uploads.mu guards these. An added file was whole when it was checked: each child of its chunks was in an added
+	// file or in the store.
+	added         bool
+	used, checked time.Time
+	// doubted says that a collection may have taken such a child since.
+	doubted atomic.Bool
 	// tried is set once a Commit that names the file may have made an entry.
 	tried atomic.Bool
 }
@@ -172,7 +175,10 @@ func (u *uploads) add(files fileSet) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, file := range files {
-		file.added, file.used, u.files[file.key] = true, time.Now(), file
+		u.files[file.key] = file
+		file.added = true
+		file.used, file.checked = time.Now(), time.Now()
+		file.doubted.Store(false)
 	}
 }
 
@@ -190,6 +196,10 @@ func (u *uploads) expire(now time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	maps.DeleteFunc(u.files, func(_ uploadKey, file *upload) bool { return now.Sub(file.used) > uploadIdle })
+	for _, file := range u.files {
+		// Until then its push's session keeps what the file builds on.
+		file.doubted.Store(file.added && now.Sub(file.checked) > sessionIdle)
+	}
 }
 
 // fileSet is some uploads, searched in turn.

@@ -288,8 +288,10 @@ func (x *RootRequest) GetPath() string {
 }
 
 type RootReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// Dolt sends the token with its later calls, until it asks for the root again.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *RootReply) GetRoot() []byte {
 		return x.Root
 	}
 	return nil
+}
+
+func (x *RootReply) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 type AddrsRequest struct {
@@ -647,6 +656,7 @@ func (x *Range) GetDictionaryLength() uint32 {
 
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -680,6 +690,13 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
 	return file_remotesapi_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1271,9 +1288,10 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12H\n" +
 	"\tpush_mode\x18\x05 \x01(\x0e2+.dolt.services.remotesapi.v1alpha1.PushModeR\bpushMode\"!\n" +
 	"\vRootRequest\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"\x1f\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"5\n" +
 	"\tRootReply\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\fR\x04root\"8\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"8\n" +
 	"\fAddrsRequest\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"\"\n" +
@@ -1292,8 +1310,9 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12+\n" +
 	"\x11dictionary_offset\x18\x04 \x01(\x04R\x10dictionaryOffset\x12+\n" +
-	"\x11dictionary_length\x18\x05 \x01(\rR\x10dictionaryLength\"!\n" +
-	"\vListRequest\x12\x12\n" +
+	"\x11dictionary_length\x18\x05 \x01(\rR\x10dictionaryLength\"7\n" +
+	"\vListRequest\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"c\n" +
 	"\tListReply\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12B\n" +

@@ -43,6 +43,9 @@ type Root struct {
 	Place
 }
 
+// Follows reports whether the root's record begins at a place.
+func (r Root) Follows(p Place) bool { return r.Offset == p.Offset+witnessSize }
+
 // Tail reads a journal from a place on, and gives only the roots that Dolt has synced.
 //
 // Dolt serves the file as it lies, so the last root in it may yet be lost with the machine's power. But Dolt writes

@@ -122,6 +122,13 @@ func (t *Tag) Encode() []byte {
 	return b.finish(KindTag)
 }
 
+// WorkingSetTime is when Dolt wrote a WRST message. Dolt's schema says milliseconds, but it writes seconds.
+func WorkingSetTime(data []byte) (time.Time, error) {
+	var r reader
+	seconds := r.uint64(r.openAs(KindWorkingSet, data), 5)
+	return time.Unix(int64(seconds), 0), r.err
+}
+
 func (r *reader) time(o object, slot int) time.Time {
 	return time.UnixMilli(int64(r.uint64(o, slot))).UTC()
 }

@@ -52,8 +52,15 @@ func OpenDir(path string) (*Dir, error) {
 	return d, nil
 }
 
-// Reload reads the manifest again, and opens the files that are new.
+// Reload reads the manifest again, and opens the files that are new. The path may lead to another directory by now.
+// A file is named by its content, so those that are open stay valid.
 func (d *Dir) Reload() error {
+	dir, err := os.OpenRoot(d.dir.Name())
+	if err != nil {
+		return err
+	}
+	_ = d.dir.Close() // it was only read
+	d.dir = dir
 	root, ids, err := d.readManifest()
 	if err != nil {
 		return err

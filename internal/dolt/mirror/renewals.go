@@ -1,0 +1,120 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// A root has no incarnations, so two states of another cluster do not show that a ref was deleted and created again
+// between them. That cluster's change feed does.
+
+// feedPage is the part of an answer of /v1/log that a mirror reads.
+type feedPage struct {
+	Next   reflog.Position `json:"next"`
+	Events []struct {
+		Position reflog.Position `json:"position"`
+		Changes  []struct {
+			Ref  string `json:"ref"`
+			Kind string `json:"kind"`
+		} `json:"changes"`
+	} `json:"events"`
+}
+
+// interval is what the feed says of the source's database between two positions.
+type interval struct {
+	// changed is also true if the feed no longer tells.
+	changed bool
+	deleted map[string]bool
+}
+
+// skipped reads the source's feed from the cursor was to the cursor at, if both are of one cluster's history.
+func (c *copier) skipped(ctx context.Context, was, at cursor) (seen interval, _ error) {
+	node, isServer := c.store.(*client)
+	if !isServer || c.caution != refuseRestores || !at.continues(was) {
+		return seen, nil
+	}
+	after := was.Mark.Position
+	// The cursor stays while the database is quiet, and the last round has read the feed up to its own state.
+	if c.synced != nil && at.continues(stateCursor(c.synced)) {
+		after = max(after, c.synced.stamp.Position)
+	}
+	seen.deleted = make(map[string]bool)
+	for after < at.Mark.Position {
+		page, err := withRetries(ctx, func() (feedPage, error) { return node.readFeed(ctx, after) })
+		switch code, _ := errors.AsType[httpStatus](err); {
+		case code == http.StatusNotFound: // a proxy may pass only Dolt's protocol
+			return seen, nil
+		case code == http.StatusGone:
+			seen.changed = true
+			return seen, nil
+		case err != nil:
+			return seen, err
+		case page.Next <= after:
+			return seen, fmt.Errorf("%w: its feed ends at position %d", errBehind, page.Next)
+		}
+		for _, event := range page.Events {
+			if event.Position > at.Mark.Position {
+				break
+			}
+			seen.changed = true
+			for _, change := range event.Changes {
+				if change.Kind == reflog.Delete.String() {
+					seen.deleted[change.Ref] = true
+				}
+			}
+		}
+		after = page.Next
+	}
+	return seen, nil
+}
+
+func (c *client) readFeed(ctx context.Context, after reflog.Position) (page feedPage, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	query := url.Values{"database": {c.path}, "after": {fmt.Sprint(uint64(after))}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.origin+"/v1/log?"+query.Encode(), nil)
+	if err != nil {
+		return page, err
+	}
+	if c.authorization != "" {
+		request.Header.Set("Authorization", c.authorization)
+	}
+	response, err := c.send(request)
+	if err != nil {
+		return page, err
+	}
+	defer response.Body.Close()
+	return page, json.NewDecoder(response.Body).Decode(&page)
+}
+
+// renew has a write give a new incarnation to each ref that exists here and in next, but was deleted in between.
+func (c *copier) renew(
+	ctx context.Context, view repo.View, write *ingest.Write, next *synced, deleted map[string]bool,
+) error {
+	write.Moves = slices.DeleteFunc(write.Moves, func(m ingest.Move) bool {
+		return deleted[m.Ref] && !m.From.IsZero() && !m.To.IsZero()
+	})
+	for name := range deleted {
+		ours, ourErr := view.Ref(reflog.Ref{Database: c.database, Name: name})
+		target, err := next.refs.Addr(ctx, name)
+		if err = cmp.Or(ourErr, err); err != nil {
+			return err
+		}
+		if ours.Exists() && !target.IsZero() {
+			write.Moves = append(write.Moves, ingest.Move{Ref: name, From: ours.Target, To: target, Renew: true})
+		}
+	}
+	slices.SortFunc(write.Moves, func(a, b ingest.Move) int { return strings.Compare(a.Ref, b.Ref) })
+	return nil
+}

@@ -1,0 +1,66 @@
+package mirror_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+// serveFeed has the source answer /v1/log, an event at a time.
+func (s *source) serveFeed() {
+	intercept := func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/v1/log" {
+			return true
+		}
+		after, _ := strconv.Atoi(r.URL.Query().Get("after"))
+		view, _ := s.Read(r.Context(), repo.Need{})
+		defer view.Release()
+		page := httpapi.LogPage{Next: reflog.Position(after)}
+		for event := range view.Events(page.Next) {
+			shown := httpapi.Event{Position: event.Position}
+			for _, c := range event.Changes {
+				shown.Changes = append(shown.Changes, httpapi.Change{Ref: c.Ref.Name, Kind: c.Kind.String()})
+			}
+			page.Events, page.Next = []httpapi.Event{shown}, event.Position
+			break
+		}
+		assert.NoError(s.t, json.NewEncoder(w).Encode(page))
+		return false
+	}
+	s.Intercept.Store(&intercept)
+}
+
+func TestARefThatAnotherClusterCreatedAgainIsANewIncarnation(t *testing.T) {
+	s, g := clusterNode(t), newGroup(t)
+	s.serveFeed()
+	v := g.start(t.TempDir(), nil)
+	v.insist(s.URL(atlas), true)
+	var log []string
+	for _, unseen := range []struct {
+		changes func()
+		entry   string
+	}{
+		{func() { remotetest.Point(t, s, atlas, topic, s.main) }, "delete topic, create topic, gap"},
+		{func() { s.commit(topic, "other") }, "delete topic, create topic, gap"},
+		{func() {}, "delete topic, gap"},
+	} {
+		v.await(mirror.Following, "")
+		g.leader.Store(nil)
+		v.await(mirror.OnLeader, "")
+		remotetest.Point(t, s, atlas, topic, chunk.Addr{})
+		unseen.changes()
+		g.leader.Store(v)
+		log = append(log, unseen.entry)
+		g.awaitLog(log...)
+	}
+}

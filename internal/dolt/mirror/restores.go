@@ -1,0 +1,210 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// Users can delete, force and create their way to any earlier state, so the refs do not tell them from a restore. A
+// mirror asks first what the source shows of having passed through the cursor, and then judges each change by that.
+// All the evidence is in the log or at the source, so every leader judges alike.
+
+// ErrRestored pauses a mirror, before anything is changed.
+var ErrRestored = errors.New("the source seems to have been restored from an older backup")
+
+// lineage is what a source shows of having come from the state at the cursor.
+type lineage int
+
+const (
+	// later is proven by the source's journal or log.
+	later lineage = iota
+	// hasRoot means that the source has the cursor's root. So has a copy from before it, if that root had recurred.
+	hasRoot
+	// unknown means that a collection may have removed the evidence.
+	unknown
+	// broken means that the source has lost the cursor's state, and not by a collection.
+	broken
+)
+
+func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (lineage, error) {
+	if was.Cluster != "" && was.Cluster == at.Cluster {
+		if at.continues(was) {
+			return later, nil
+		}
+		return broken, nil
+	}
+	if was.root().IsZero() {
+		return unknown, nil
+	}
+	server, isServer := c.store.(*client)
+	if isServer && was.hasPlace() {
+		err := journal.NewTail(&journalFile{client: server}, was.Last.Place).Check(ctx)
+		if !errors.Is(err, journal.ErrReplaced) {
+			return later, err
+		}
+	}
+	if at.hasPlace() && !was.mayPrecede(at.First) {
+		return broken, nil
+	}
+	if !was.hasPlace() {
+		switch lacks, err := c.lacks(ctx, was.root()); {
+		case err != nil:
+			return unknown, err
+		case !lacks && next.stamp.Version != 0: // a stamped root never recurs
+			return later, nil
+		case !lacks:
+			return hasRoot, nil
+		}
+	}
+	if isServer {
+		if collected, err := server.hasCollected(ctx); collected || err != nil {
+			return unknown, err
+		}
+	}
+	return broken, nil
+}
+
+func (c *copier) lacks(ctx context.Context, addr chunk.Addr) (bool, error) {
+	absent, err := c.store.Lacks(ctx, []chunk.Addr{addr})
+	return absent[addr], err
+}
+
+// checkRestored refuses the updates that lead to next, if a restore of the source would explain any loss among them.
+func (c *copier) checkRestored(
+	ctx context.Context, view repo.View, next *synced, was, at cursor, updates []reflog.Update,
+) (err error) {
+	if !slices.ContainsFunc(updates, func(u reflog.Update) bool { return drops(u) || !u.Expect.Exists() }) {
+		return nil
+	}
+	e := evidence{copier: c, view: view, next: next, was: was}
+	if e.lineage, err = c.lineageOf(ctx, next, was, at); e.lineage == later || err != nil {
+		return err
+	}
+	if e.past, err = readPast(view, c.database); err != nil {
+		return err
+	}
+	e.kept = e.past.latestKept(updates)
+	var undone []reflog.Update
+	for _, u := range updates {
+		if undoes, err := e.undoes(ctx, u); err != nil {
+			return err
+		} else if undoes {
+			undone = append(undone, u)
+		}
+	}
+	if len(undone) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: nothing shows that it went on from what it last gave, and following it would %s",
+		ErrRestored, listSome(describe(undone, e.past), ", "))
+}
+
+// evidence is what one state of the source is judged by.
+type evidence struct {
+	*copier
+	view    repo.View
+	next    *synced
+	was     cursor
+	lineage lineage
+	past    past
+	// kept is past.latestKept.
+	kept reflog.Position
+}
+
+// undoes reports whether an update is a loss that a restore would explain.
+func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
+	// A restore undoes the latest changes, and so none from before one that still stands.
+	if !drops(u) && !e.past.mayRevive(u) || e.past.changedAt(u.Name) < e.kept {
+		return false, nil
+	}
+	switch {
+	case e.lineage == broken:
+		return true, nil
+	case u.Target.IsZero():
+		return false, nil // bots delete what they last wrote, and a delete brings nothing back
+	case e.lineage == hasRoot:
+		if precedes, err := e.mayPrecedeDelete(ctx, u); !precedes || err != nil {
+			return false, err
+		}
+	}
+	if back, err := e.goesBack(ctx, u); !back || err != nil {
+		return false, err
+	}
+	rewritten, err := e.writtenSinceCursor(ctx, u.Name)
+	return !rewritten, err
+}
+
+// mayPrecedeDelete reports whether a source that has the cursor's root can still be a copy from before the delete of a
+// ref that it brings back. The delete must have led back to the root from before that ref, and the source must lack
+// whatever the ref had gained by then.
+func (e evidence) mayPrecedeDelete(ctx context.Context, u reflog.Update) (bool, error) {
+	if !e.past.revives(u) {
+		return false, nil
+	}
+	deleted := e.past.refs[u.Name].last
+	if deleted.Incarnation < e.kept {
+		return false, nil
+	}
+	if deleted.Old == u.Target {
+		return true, nil
+	}
+	return e.lacks(ctx, deleted.Old)
+}
+
+// goesBack reports whether an update's target may be one that its name has had before.
+func (e evidence) goesBack(ctx context.Context, u reflog.Update) (bool, error) {
+	ref := e.past.refs[u.Name]
+	switch {
+	case ref == nil || ref.targets[u.Target]:
+		return true, nil
+	case ref.exact || refname.IsTag(u.Name):
+		return false, nil
+	}
+	var commits [2]*commit.Commit
+	for i, addr := range []chunk.Addr{u.Target, cmp.Or(ref.last.New, ref.last.Old)} {
+		if has, err := e.view.Has(addr); !has || err != nil {
+			return false, err
+		}
+		var err error
+		if commits[i], err = commit.Load(ctx, e.view, addr); err != nil {
+			return false, err
+		}
+	}
+	return commit.IsAncestor(ctx, tree.Source{Chunks: e.view}, commits[0], commits[1])
+}
+
+// writtenSinceCursor reports whether Dolt has written a branch's working set since the root at the cursor. It does
+// that when a user creates or forces the branch, while a backup keeps the earlier time. Both times are whole
+// seconds of the source's clock.
+func (e evidence) writtenSinceCursor(ctx context.Context, ref string) (bool, error) {
+	name, isBranch := strings.CutPrefix(ref, refname.BranchPrefix)
+	if !isBranch || !e.was.hasPlace() {
+		return false, nil
+	}
+	addr, err := e.next.refs.Addr(ctx, workingSetPrefix+name)
+	if addr.IsZero() || err != nil {
+		return false, err
+	}
+	data, err := oneByOne{e.store}.Get(ctx, addr)
+	if err != nil {
+		return false, err
+	}
+	written, err := serial.WorkingSetTime(data)
+	return written.After(time.Unix(int64(e.was.Last.Time), 0)), err
+}
+
+const workingSetPrefix = "workingSets/heads/"

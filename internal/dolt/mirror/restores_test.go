@@ -1,0 +1,283 @@
+package mirror_test
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+const draft = "refs/heads/draft"
+
+// story is a followed Dolt server, each of whose changes reaches the cluster before the next.
+type story struct {
+	*testing.T
+	dolt  *fakeDolt
+	voter *voter
+	// pushes makes it a server that was collected once and only takes pushes, and so has no journal.
+	pushes bool
+	refs   targets
+}
+
+func newStory(t *testing.T, pushes bool) *story {
+	d := newFakeDolt(t)
+	if pushes {
+		d.collect()
+	}
+	s := &story{T: t, dolt: d, voter: newGroup(t).start(t.TempDir(), nil), pushes: pushes, refs: targets{mainRef: d.main}}
+	s.voter.insist(d.url(), true)
+	return s
+}
+
+func (s *story) change(ref string, target chunk.Addr) {
+	s.Helper()
+	s.dolt.write(targets{ref: target}, s.pushes)
+	if s.refs[ref] = target; target.IsZero() {
+		delete(s.refs, ref)
+	}
+	require.Eventually(s, func() bool { return maps.Equal(s.refs, refsOf(s.T, s.voter)) }, 30*time.Second,
+		time.Millisecond)
+}
+
+// pauses lets a new leader meet the source as an outage has left it, and reports whether it paused or followed.
+func (s *story) pauses(outage func()) bool {
+	s.Helper()
+	s.voter.during(s.dolt, func() {
+		s.voter = s.voter.start(s.TempDir(), nil)
+		outage()
+	})
+	return s.voter.pausesOrLeaves(s.refs)
+}
+
+func (v *voter) pausesOrLeaves(refs targets) bool {
+	v.t.Helper()
+	require.Eventually(v.t, func() bool {
+		all := v.Statuses()
+		return len(all) == 1 && all[0].State == mirror.Paused || !maps.Equal(refs, refsOf(v.t, v))
+	}, 30*time.Second, time.Millisecond)
+	return maps.Equal(refs, refsOf(v.t, v))
+}
+
+func TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards(t *testing.T) {
+	undone := map[string]func(s *story) disk{
+		"a commit": func(s *story) disk {
+			backup := s.dolt.backup()
+			s.change(mainRef, s.dolt.commit("lost"))
+			return backup
+		},
+		"a fast-forward": func(s *story) disk {
+			work := s.dolt.commit("work")
+			s.change(draft, work)
+			backup := s.dolt.backup()
+			s.change(mainRef, work)
+			s.change(topic, work)
+			return backup
+		},
+		"a delete": func(s *story) disk {
+			s.change(topic, s.dolt.main)
+			s.change(mainRef, s.dolt.commit("other work"))
+			backup := s.dolt.backup()
+			s.change(topic, chunk.Addr{})
+			return backup
+		},
+		"a delete that led back to an earlier root": func(s *story) disk {
+			wrong := s.dolt.commit("wrong")
+			s.change(topic, wrong)
+			backup := s.dolt.backup()
+			s.change(topic, dolttest.Commit(s, s.dolt.chunks, "worse", wrong))
+			s.change(topic, chunk.Addr{})
+			return backup
+		},
+		"a delete that the log has pruned": func(s *story) disk {
+			s.change(topic, s.dolt.main)
+			s.change(mainRef, s.dolt.commit("other work"))
+			backup := s.dolt.backup()
+			s.change(topic, chunk.Addr{})
+			s.voter.Prune()
+			return backup
+		},
+	}
+	for what, lose := range undone {
+		for _, how := range []string{"with its journal", "of pushes alone", "collected at once"} {
+			t.Run(what+"/"+how, func(t *testing.T) {
+				t.Parallel()
+				s := newStory(t, how == "of pushes alone")
+				backup := lose(s)
+				require.True(t, s.pauses(func() {
+					s.dolt.restore(backup)
+					if how == "collected at once" {
+						s.dolt.collect()
+					}
+				}))
+			})
+		}
+	}
+}
+
+func TestARestoreThatLeavesNoEvidenceIsNotFollowed(t *testing.T) {
+	s := newStory(t, true)
+	s.change(topic, s.dolt.main)
+	backup := s.dolt.backup()
+	s.change(topic, chunk.Addr{})
+	s.voter.Prune()
+	paused := s.pauses(func() { s.dolt.restore(backup) })
+	knownbug.Open(t, "copy-revives-branch-after-pruning", func(t require.TestingT) { require.True(t, paused) })
+}
+
+func TestRewritesByPushAreFollowed(t *testing.T) {
+	s := newStory(t, true)
+	work := s.dolt.commit("work")
+	for _, target := range []chunk.Addr{s.dolt.main, work, s.dolt.main, work, {}, s.dolt.main, {}, s.dolt.commit("new")} {
+		s.change(topic, target)
+	}
+	s.change(topic, chunk.Addr{})
+	s.change(mainRef, work)
+	s.change(topic, s.dolt.main)
+	s.voter.Prune()
+	s.change(draft, work)
+	require.False(t, s.pauses(func() {
+		s.dolt.push(targets{draft: s.dolt.commit("rebased")})
+		s.dolt.collect()
+	}))
+}
+
+func TestRootsFromBeforeAJournalWasListedAreNotTakenAgain(t *testing.T) {
+	s := newStory(t, true)
+	s.change(draft, s.dolt.main)
+	s.pushes = false
+	s.change(draft, chunk.Addr{}) // begins a journal, and needs no new chunk
+	s.pushes = true
+	s.change(topic, s.dolt.main)
+	s.change(mainRef, s.dolt.commit("work"))
+	s.change(topic, chunk.Addr{})
+	s.dolt.set(targets{"refs/heads/later": s.dolt.main})
+	s.voter.awaitLog("create draft, gap", "delete draft, gap", "create topic, gap", "move main, gap",
+		"delete topic, gap", "gap", "create later")
+}
+
+// clusterNode is a node of another cluster, with the same history as its twins up to its own position.
+func clusterNode(t *testing.T) *source {
+	s := newSource(t, "origin", 0)
+	s.Remote = remotetest.StartIn(t, s.Node, "another cluster")
+	remotetest.Point(t, s, atlas, topic, s.main)
+	return s
+}
+
+func TestANewLeaderWaitsForALaggingNodeOfAnotherCluster(t *testing.T) {
+	quick, slow, g := clusterNode(t), clusterNode(t), newGroup(t)
+	g.start(t.TempDir(), nil).insist(quick.URL(atlas), true)
+	remotetest.Point(t, quick, atlas, topic, chunk.Addr{})
+	quick.awaitCopy(g)
+	g.leader.Load().await(mirror.Following, "")
+
+	quick.answerFrom(slow)
+	next := g.start(t.TempDir(), nil)
+	next.await(mirror.Failing, "is behind what it gave before")
+	remotetest.Point(t, slow, atlas, topic, chunk.Addr{})
+	next.await(mirror.Following, "")
+	g.awaitLog("delete topic, gap")
+}
+
+func TestANewLeaderCatchesUpWithAClusterThatHasCollected(t *testing.T) {
+	s, collected, g := clusterNode(t), clusterNode(t), newGroup(t)
+	g.start(t.TempDir(), nil).insist(s.URL(atlas), true)
+	s.commit(topic, "withdrawn")
+	s.awaitCopy(g)
+	g.leader.Load().await(mirror.Following, "")
+
+	remotetest.Point(t, collected, atlas, topic, chunk.Addr{})
+	collected.commit(mainRef, "later")
+	next := g.start(t.TempDir(), nil)
+	s.answerFrom(collected)
+	collected.awaitCopy(g)
+	next.await(mirror.Following, "")
+}
+
+func TestTheSettingIsNoConsentToLoseTheClustersOwnWrites(t *testing.T) {
+	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
+	d.collect()
+	v.insist(d.url(), false)
+	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
+		return targets{topic: dolttest.Commit(t, stage, "ours", d.main)}
+	})
+	ours := refsOf(t, v)
+	v = v.start(t.TempDir(), map[string]string{atlas: d.url()})
+	require.True(t, v.pausesOrLeaves(ours))
+	v.await(mirror.Paused, "delete branch 'topic'")
+}
+
+// noteRecords notes every ownership that is recorded from now on.
+func (g *group) noteRecords() func() []string {
+	var mu sync.Mutex
+	var seen []string
+	note := func(record string) {
+		mu.Lock()
+		defer mu.Unlock()
+		seen = append(seen, record)
+	}
+	g.recorded.Store(&note)
+	return func() []string {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(seen)
+	}
+}
+
+func TestOnlyACommandThatSucceedsEndsAPause(t *testing.T) {
+	s := newStory(t, false)
+	backup := s.dolt.backup()
+	s.change(topic, s.dolt.commit("lost"))
+	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+
+	recorded := s.voter.noteRecords()
+	_, err := s.voter.copy(s.dolt.url(), true)
+	require.ErrorIs(t, err, mirror.ErrWouldLose)
+	require.Empty(t, recorded())
+
+	s.voter.start(s.TempDir(), map[string]string{atlas: "http://another:login@" + s.dolt.host + "/" + atlas})
+	require.Eventually(t, func() bool { return len(recorded()) > 0 }, 30*time.Second, time.Millisecond)
+	require.Regexp(t, "^paused http://another:", recorded()[0])
+}
+
+func TestAMirrorOutlivesANodeThatDiesWhileFollowIsRepeated(t *testing.T) {
+	s, g := newSource(t, "origin", 0), newGroup(t)
+	other, leader := g.start(t.TempDir(), nil), g.start(t.TempDir(), nil)
+	leader.insist(s.URL(atlas), true)
+	recorded := g.noteRecords()
+	_, err := other.copy("http://reader:"+remotetest.Password+"@"+s.Address+"/atlas", true)
+	require.NoError(t, err)
+	require.Len(t, recorded(), 1, "any other record would have stayed, had the command's node died")
+	require.Regexp(t, "^follow http://reader:", recorded()[0])
+}
+
+func TestACopyAsksBeforeItCreatesWhatTheLogCannotVouchFor(t *testing.T) {
+	s, v := newSource(t, "origin", 1), newGroup(t).start(t.TempDir(), nil)
+	v.insist(s.URL(atlas), false)
+	remotetest.Point(t, v, atlas, "refs/heads/b00000", chunk.Addr{})
+	v.Prune()
+	_, err := v.copy(s.URL(atlas), false)
+	require.ErrorIs(t, err, mirror.ErrWouldLose)
+	require.ErrorContains(t, err, "'b00000', which may have been deleted")
+}
+
+func TestAFileMirrorReadsWhatItsPathNamesNow(t *testing.T) {
+	link, g := filepath.Join(t.TempDir(), "published"), newGroup(t)
+	require.NoError(t, os.Symlink(dolttest.SampleDir(t), link))
+	v := g.start(t.TempDir(), nil)
+	v.insist("file://"+link, true)
+	v.await(mirror.Following, "")
+	require.NoError(t, os.Symlink(t.TempDir(), link+".next"))
+	require.NoError(t, os.Rename(link+".next", link))
+	v.await(mirror.Failing, "is not a Dolt remote")
+}

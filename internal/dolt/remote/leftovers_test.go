@@ -1,0 +1,73 @@
+package remote_test
+
+import (
+	"encoding/binary"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+func TestACloneKeepsItsRootThroughAReconnection(t *testing.T) {
+	w := newWorld(t, 0)
+	first := w.open("reader")
+	read, err := first.Root(first.ctx, &remotesapi.RootRequest{Path: atlas})
+	require.NoError(t, err)
+	w.commit(mainRef, "of another editor")
+
+	for _, c := range []*client{w.dial("reader", remotetest.Password), w.open("reader")} {
+		listing, err := c.ListTableFiles(c.ctx, &remotesapi.ListRequest{Path: atlas, Token: read.Token})
+		require.NoError(t, err)
+		require.Equal(t, read.Root, listing.Root)
+	}
+	_, err = w.dial("reader", remotetest.Password).ListTableFiles(first.ctx, &remotesapi.ListRequest{Path: atlas})
+	requireRefusal(t, err, codes.FailedPrecondition, "start it again")
+}
+
+func TestALeftoverUploadStopsCountingOnceItsParentsAreCollected(t *testing.T) {
+	w := newWorld(t, 0)
+	draft, c := w.commit(topic, "draft"), w.open("writer")
+	onDraft := dolttest.Commit(t, c, "lost its race", draft)
+	require.NoError(t, c.add())
+	onUpload := dolttest.Commit(t, c, "builds on that", onDraft)
+	require.NoError(t, c.add())
+	onMain := dolttest.Commit(t, c, "is still whole", w.main)
+	require.NoError(t, c.add())
+
+	w.deleteAndCollect(topic)
+	require.NoError(t, w.Server().TidyAfter(2*time.Minute))
+	c = w.open("writer")
+	require.False(t, c.has(onUpload))
+	require.False(t, c.has(onDraft))
+	require.True(t, c.has(onMain))
+}
+
+func TestALocatedChunkKeepsItsLengthWhenATwinPushStoresIt(t *testing.T) {
+	w := newWorld(t, 0)
+	c := w.open("writer")
+	c.pack = func(data []byte) chunk.Packed { // without compression, which is lawful and longer
+		const longLiteral = 63 << 2
+		block := append(binary.AppendUvarint(nil, uint64(len(data))), longLiteral)
+		return append(binary.LittleEndian.AppendUint32(block, uint32(len(data)-1)), data...)
+	}
+	head := dolttest.Commit(t, c, strings.Repeat("twin", 100), w.main)
+	require.NoError(t, c.add())
+	located, err := c.locateFile(head)
+	require.NoError(t, err)
+
+	twin := w.open("writer")
+	twin.expect(true, twin.prepare(targets{topic: head}))
+	_, raw := c.send(http.MethodGet, located.Url, nil)
+	require.Len(t, raw, int(located.Ranges[0].Length))
+	_, err = tablefile.DecodeRecord(head, raw)
+	require.NoError(t, err)
+}
