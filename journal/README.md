@@ -43,6 +43,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-leader-that-cannot-supply](a-leader-that-cannot-supply.md): a wedge that only a starved machine showed
 - [one-queue-for-a-branch](one-queue-for-a-branch.md): many writers on one branch, through all voters
 - [seals](seals.md): telling a restored primary from a false report
+- [a-milestone-outside-the-data](a-milestone-outside-the-data.md): telling a voter's old disk from its present one
+- [decisions-in-the-log](decisions-in-the-log.md): retention, forgotten names, tokens and mirrors that outlast a promotion
 
 ## Storage
 
@@ -91,6 +93,10 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [mirroring-a-dolt-server](mirroring-a-dolt-server.md): following a Dolt server by comparing states
 - [following-dolts-journal](following-dolts-journal.md): every change of a Dolt server, or a marked gap
 - [when-a-mirror-stops](when-a-mirror-stops.md): loops, and sources that went back in time
+- [evidence-of-a-restore](evidence-of-a-restore.md): telling a restored source from its users' rewrites, under any leader
+- [one-state-for-a-transaction](one-state-for-a-transaction.md): no error ends a transaction unseen
+- [settling-a-write-in-doubt](settling-a-write-in-doubt.md): an abandoned write, before its session reads again
+- [our-own-join-planner](our-own-join-planner.md): allowing only the joins that can be shown to be right
 
 ## Running it
 

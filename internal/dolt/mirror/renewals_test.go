@@ -26,7 +26,8 @@ func (s *source) serveFeed() {
 		view, _ := s.Read(r.Context(), repo.Need{})
 		defer view.Release()
 		page := httpapi.LogPage{Next: reflog.Position(after)}
-		for event := range view.Events(page.Next) {
+		for event, err := range view.Events(page.Next) {
+			assert.NoError(s.t, err)
 			shown := httpapi.Event{Position: event.Position}
 			for _, c := range event.Changes {
 				shown.Changes = append(shown.Changes, httpapi.Change{Ref: c.Ref.Name, Kind: c.Kind.String()})

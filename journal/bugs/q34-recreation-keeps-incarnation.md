@@ -1,0 +1,25 @@
+# A mirror merges a delete and a re-creation, and may not even mark a gap
+
+- **Root:** 4
+- **Grade:** 2
+- **State:** partly fixed
+
+**Found by** a reading of the manual, and then an independent, model-run test of the Dolt connector and the change feed, at
+9cc68fa.
+
+**How it showed.** A branch that another cluster deleted and at once created again kept its incarnation. At the same commit
+nothing showed at all.
+
+**Cause.** The mirror compared roots, which have no incarnations.
+
+**Fix.** Between two positions of another cluster it reads that cluster's change feed. A ref that was deleted there is renewed in
+the same entry, and changes that cancel out mark a gap. A `file://` remote and a collected journal keep no record of such a
+delete, so no fix is possible for them.
+
+**Test.** `TestARefThatAnotherClusterCreatedAgainIsANewIncarnation` in `internal/dolt/mirror/renewals_test.go`. Seen to fail
+without the fix. `TestWhatACollectionTookIsAGapAndNoRestore` shows the merge after a collection.
+
+**Cost.** One more request for each new root of another cluster.
+
+**Known issue.** A mirror of a `file://` remote, or of a Dolt server that collects during an outage, can merge a delete and a
+re-creation into one move. Follow a Dolt server or another cluster.
