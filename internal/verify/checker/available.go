@@ -27,6 +27,13 @@ type period struct{ from, until Time }
 
 // checkAvailable counts only the reads that no outage excuses.
 func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
+	if j.header.HasOutages && !j.outageExcuses(e) {
+		j.check(Available, !refused, e, "neither the node nor a majority was struck")
+		j.Verdicts[Available].Checks += reads - 1
+	}
+}
+
+func (j *judge) outageExcuses(e *Event) bool {
 	if _, known := j.excuses[e.Node]; !known {
 		excuses := slices.Concat(j.outages[e.Node], j.outages[Clients], j.withoutMajority(j.header.Voters))
 		for i := range excuses {
@@ -34,10 +41,7 @@ func (j *judge) checkAvailable(e *Event, refused bool, reads int) {
 		}
 		j.excuses[e.Node] = excuses
 	}
-	if j.header.HasOutages && !(period{e.Call, e.Return}).meets(j.excuses[e.Node]) {
-		j.check(Available, !refused, e, "neither the node nor a majority was struck")
-		j.Verdicts[Available].Checks += reads - 1
-	}
+	return period{e.Call, e.Return}.meets(j.excuses[e.Node])
 }
 
 func (p period) meets(others []period) bool {

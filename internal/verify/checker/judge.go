@@ -2,7 +2,6 @@ package checker
 
 import (
 	"iter"
-	"math"
 	"sort"
 )
 
@@ -25,8 +24,8 @@ type judge struct {
 	tokens map[Token]*Write
 	// registers has the linearizable operations on each branch name.
 	registers map[string][]registerOp
-	// damagedUntil has the time before which a read must have been sent for its node to be allowed to fail it.
-	damagedUntil map[string]Time
+	// damaged has what each node's disk has suffered so far.
+	damaged map[string]damage
 	// outages has the times at which each node was struck, and excuses those at which it may refuse reads.
 	outages, excuses map[string][]period
 	// damage has the faults that damaged a disk, and the findings of damage.
@@ -41,7 +40,7 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 	j := &judge{
 		Report: newReport(), header: header,
 		shown: map[string]*staircase{}, delivered: map[Position]*Event{}, rows: map[string]*rows{header.Root: {}},
-		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damagedUntil: map[string]Time{},
+		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damaged: map[string]damage{},
 		outages: map[string][]period{}, excuses: map[string][]period{},
 	}
 	for e := range events {
@@ -108,12 +107,7 @@ func (j *judge) learn(e *Event) {
 
 func (j *judge) noteFault(e *Event) {
 	j.Faults[e.Fault.Kind]++
-	switch {
-	case e.Fault.DamagesDisk:
-		j.damagedUntil[e.Node] = math.MaxInt64
-	case e.Fault.EmptiesDisk:
-		j.damagedUntil[e.Node] = min(j.damagedUntil[e.Node], e.Return)
-	}
+	j.damaged[e.Node] = j.damaged[e.Node].after(e)
 }
 
 func (j *judge) show(e *Event, p Position) {

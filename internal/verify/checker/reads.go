@@ -31,7 +31,7 @@ func (j *judge) checkRead(e *Event) {
 	case r.Outcome == Refused:
 		return
 	case r.Outcome == Broken:
-		j.check(WholeData, e.Call < j.damagedUntil[e.Node], e, "the node could not read what it shows")
+		j.check(WholeData, j.damageExcuses(e), e, "the node could not read what it shows")
 		return
 	case r.Outcome == OK && (r.Garbled != "" || len(r.Tokens) != r.Count):
 		j.check(WholeData, false, e, "rows are missing, surplus or garbled")
