@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
@@ -20,6 +22,7 @@ import (
 
 type joinCmd struct {
 	Token    string           `arg:"" optional:"" env:"RELAYCHAIN_TOKEN" help:"What relaychain token printed."`
+	Primary  []string         `placeholder:"HOST:PORT" help:"The HTTP address of a primary to ask, in place of those in the token. May be repeated."`
 	Dir      string           `default:"relaychain-replica" help:"Where the replica keeps its files."`
 	Name     string           `help:"The start of its name, to which a random suffix is added. The default is the machine's."`
 	Host     string           `help:"The name or address by which others reach it. The default is the one from which it reaches the primary."`
@@ -34,7 +37,8 @@ type joinCmd struct {
 
 func (*joinCmd) Help() string {
 	return `Gets a certificate and a configuration from a primary, and then serves as a replica. It leaves the cluster
-when it stops, or after 10 s of silence. If DIR has a replica already, that one serves again, with no need of the token.
+when it stops, or after 10 s of silence. If DIR has a replica already, that one serves again, with no need of the token,
+and takes up a new host or port.
 
 Examples:
 
@@ -48,12 +52,59 @@ func (c *joinCmd) Run(ctx context.Context) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = atomicfile.KeepOwner(c.Dir, func() error { return c.join(ctx, path) })
 	} else {
-		err = c.checkExisting(path)
+		err = atomicfile.KeepOwner(c.Dir, func() error { return c.rejoin(path) })
 	}
 	if err != nil {
 		return err
 	}
 	return (&serveCmd{Config: configFile(path), Check: c.NoServe, JSON: c.JSON}).Run(ctx)
+}
+
+// rejoin prepares a replica that exists to serve again, at the address that this machine has now.
+func (c *joinCmd) rejoin(path string) error {
+	if err := c.checkExisting(path); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "%s exists, so the token, --name and --set are not used.\n", path)
+	n, err := config.Read(path)
+	if err != nil {
+		return err
+	}
+	old := n.Address
+	n.Address = config.Address{
+		Host: cmp.Or(c.Host, old.Host), Bind: cmp.Or(c.Bind, old.Bind), SQLPort: cmp.Or(c.SQLPort, old.SQLPort),
+		HTTPPort: cmp.Or(c.HTTPPort, old.HTTPPort), PeerPort: cmp.Or(c.PeerPort, old.PeerPort),
+	}
+	// A bind that is only in the file may go with a host that was never this machine's, as behind a NAT.
+	if c.Host == "" && (c.Bind != "" || old.Bind == "") && isAnotherMachines(old.Host) {
+		if n.Host, err = provision.HostTowards(n.Upstreams); err != nil {
+			return err
+		}
+	}
+	if n.Address == old {
+		return nil
+	}
+	if err := n.Write(path); err != nil {
+		return err
+	}
+	fmt.Printf("%s now has SQL at %s and HTTP at %s.\n", n.Name, n.SQL(), n.HTTP())
+	if n.Host != old.Host {
+		fmt.Fprintf(os.Stderr, "Its certificate was not made for %s. Clients that check the name need a "+
+			"client_facing_cert, or a replica that has joined afresh.\n", n.Host)
+	}
+	return nil
+}
+
+// isAnotherMachines reports whether host is an IP address on which this machine cannot listen.
+func isAnotherMachines(host string) bool {
+	if net.ParseIP(host) == nil {
+		return false
+	}
+	probe, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err == nil {
+		_ = probe.Close()
+	}
+	return errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 // checkExisting keeps a machine that was told to join one cluster from serving the data of another.
@@ -67,7 +118,6 @@ func (c *joinCmd) checkExisting(path string) error {
 	if err == nil && authority.Subject.CommonName != n.ClusterID() {
 		return fmt.Errorf("%s holds a node of another cluster than the token's; choose another --dir", c.Dir)
 	}
-	fmt.Fprintf(os.Stderr, "%s exists, so the token and the options are not used.\n", path)
 	return nil
 }
 
@@ -79,14 +129,23 @@ func (c *joinCmd) join(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	address, err := c.address(token)
+	primaries := token.Primaries
+	if len(c.Primary) > 0 {
+		primaries = c.Primary
+	}
+	for _, primary := range c.Primary {
+		if err := config.CheckHostPort("--primary", primary); err != nil {
+			return err
+		}
+	}
+	address, err := c.address(primaries)
 	if err != nil {
 		return err
 	}
 	machine, _ := os.Hostname()
 	machine, _, _ = strings.Cut(machine, ".")
 	joiner := provision.Joiner{
-		Token: token, Name: cmp.Or(c.Name, machine, "replica"), Address: address, Settings: c.Set,
+		Token: token, Primaries: primaries, Name: cmp.Or(c.Name, machine, "replica"), Address: address, Settings: c.Set,
 	}
 	admission, err := joiner.Join(ctx, path)
 	if err != nil {
@@ -100,10 +159,10 @@ func (c *joinCmd) join(ctx context.Context, path string) error {
 	return nil
 }
 
-func (c *joinCmd) address(token httpapi.Token) (a config.Address, err error) {
+func (c *joinCmd) address(primaries []string) (a config.Address, err error) {
 	a.Host, a.Bind = c.Host, c.Bind
 	if a.Host == "" {
-		if a.Host, err = provision.HostTowards(token); err != nil {
+		if a.Host, err = provision.HostTowards(primaries); err != nil {
 			return a, err
 		}
 	}

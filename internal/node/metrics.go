@@ -68,7 +68,15 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	out.countByKind("problems", "The node's own problems.", node.Problems)
 	if s.group != nil && s.group.Leading() {
 		s.collectCluster(out, node)
+	} else if s.group != nil {
+		// The series must exist before an election. Otherwise replicas that were lost with the last leader are in its
+		// first sample, and show as no increase.
+		countLost(out, 0)
 	}
+}
+
+func countLost(out samples, lost int) {
+	out.counter("cluster_replicas_lost_total", "Joined replicas that left by falling silent.", uint64(lost))
 }
 
 // collectCluster lets one scrape of the primaries stand for the whole cluster.
@@ -93,7 +101,7 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 		"Members of the cluster. Only the leader has the cluster_ metrics.", float64(len(cluster.Nodes)))
 	out.gauge("cluster_hold_used_ratio",
 		"The largest share of its hold that a member has used.", held.Seconds()/s.Config().Hold.Seconds())
-	out.counter("cluster_replicas_lost_total", "Joined replicas that left by falling silent.", uint64(cluster.Lost))
+	countLost(out, cluster.Lost)
 	out.countByKind("cluster_faults", "Faults of all members.", faults)
 	collectRegions(out, cluster.Nodes)
 }

@@ -116,3 +116,16 @@ func TestARunningRelaysNameIsNoVoters(t *testing.T) {
 	assert.Contains(t, exits(t, 1, "voter", "add", relay.Name, relay.Peer, "--node", c.Node("primary-1").HTTP),
 		"is a relay")
 }
+
+func TestAUserWhoMayNotReadADefaultBranchCanListRoutines(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	govern(t, primary, "user add customer")
+	govern(t, primary, "user grant customer atlas/release/* --role read-only")
+	customer := connectAs(t, "customer", primary, "")
+	assert.Equal(t, "0", valueOf(t, customer, "SELECT COUNT(*) FROM information_schema.routines"))
+	_, err := customer.Exec("SHOW FUNCTION STATUS")
+	assert.NoError(t, err)
+	refusesAll(t, customer, "", "SELECT name FROM information_schema.schemata JOIN atlas.places")
+}

@@ -34,17 +34,19 @@ const (
 // Joiner is a machine that is to become a replica.
 type Joiner struct {
 	Token httpapi.Token
+	// Primaries are the HTTP addresses to ask. There is at least one.
+	Primaries []string
 	// Name gets a suffix from the primary.
 	Name     string
 	Address  config.Address
 	Settings config.Overrides
 }
 
-// HostTowards returns the address of this machine from which it reaches a primary. It sends nothing.
-func HostTowards(token httpapi.Token) (host string, err error) {
-	for _, primary := range token.Primaries {
+// HostTowards returns the address of this machine from which it reaches one of some nodes. It sends nothing.
+func HostTowards(addresses []string) (host string, err error) {
+	for _, address := range addresses {
 		var route net.Conn
-		if route, err = net.Dial("udp", primary); err == nil {
+		if route, err = net.Dial("udp", address); err == nil {
 			host, _, _ = net.SplitHostPort(route.LocalAddr().String())
 			return host, route.Close()
 		}
@@ -56,7 +58,7 @@ func HostTowards(token httpapi.Token) (host string, err error) {
 func (j Joiner) Join(ctx context.Context, path string) (a httpapi.Admission, err error) {
 	n := config.DefaultNode()
 	n.Name, n.Role, n.Address, n.Users = j.Name, status.Replica, j.Address, "users.toml"
-	n.Upstreams = j.Token.Primaries[:1] // a stand-in, so that the rest can be checked before anyone is asked
+	n.Upstreams = j.Primaries[:1] // a stand-in, so that the rest can be checked before anyone is asked
 	if err := cmp.Or(config.CheckListedName("name", j.Name), n.Apply(j.Settings), n.Check()); err != nil {
 		return a, err
 	}
@@ -112,15 +114,15 @@ func (j Joiner) ask(ctx context.Context, request httpapi.JoinRequest) (httpapi.A
 		httpapi.Admission
 		err error
 	}
-	answers := make(chan answer, len(j.Token.Primaries))
-	for i, primary := range j.Token.Primaries {
+	answers := make(chan answer, len(j.Primaries))
+	for i, primary := range j.Primaries {
 		defer time.AfterFunc(time.Duration(i)*askNextAfter, func() {
 			a, err := j.Token.Join(ctx, primary, request)
 			answers <- answer{a, err}
 		}).Stop()
 	}
 	var failures []error
-	for range j.Token.Primaries {
+	for range j.Primaries {
 		a := <-answers
 		refusal, refused := errors.AsType[*httpapi.Error](a.err)
 		final := refused && (refusal.Status == http.StatusForbidden || refusal.Status == http.StatusBadRequest)
@@ -129,7 +131,8 @@ func (j Joiner) ask(ctx context.Context, request httpapi.JoinRequest) (httpapi.A
 		}
 		failures = append(failures, a.err)
 	}
-	return httpapi.Admission{}, fmt.Errorf("no primary admitted this machine: %w", errors.Join(failures...))
+	return httpapi.Admission{}, fmt.Errorf("no primary admitted this machine (if they have moved, name one with "+
+		"--primary): %w", errors.Join(failures...))
 }
 
 // nearest picks the addresses that accept a connection first. The shuffle spreads replicas over those that are as near.

@@ -17,14 +17,26 @@ type census struct {
 	names   map[string]string
 	// silent has the nodes that the leader reports as silent. A node that a new leader has yet to hear is not one.
 	silent map[string]bool
+	// detours has, for each upstream whose followers still report by other ways, the upstreams that those have taken.
+	detours map[string]map[detour]bool
+}
+
+// detour is an upstream that a follower has taken in place of the first that it lists. All borrowed ones count as one.
+type detour struct {
+	borrowed bool
+	name     string
 }
 
 // traceCauses points each finding at the node to mend, since one lost relay gives a finding for every node below it.
 func traceCauses(s *Status, silent map[string]bool) {
 	c := census{members: map[string]status.Member{}, names: map[string]string{}, silent: silent}
+	c.detours = map[string]map[detour]bool{}
 	if s.Cluster != nil {
 		for _, m := range s.Cluster.Nodes {
 			c.members[m.Name], c.names[m.Peer] = m, m.Name
+		}
+		for _, m := range s.Cluster.Nodes {
+			c.noteDetour(m)
 		}
 	}
 	for i := range s.Findings {
@@ -87,9 +99,34 @@ func (c census) failedAbove(member status.Member) (cause string) {
 	return cause
 }
 
-// explains does not blame an upstream for a silence that began well before its own.
+func (c census) noteDetour(m status.Member) {
+	followed := slices.IndexFunc(m.Upstreams, func(u status.Upstream) bool { return u.Following })
+	if Silent(m) || followed <= 0 {
+		return
+	}
+	home, taken := c.nameOf(m.Upstreams[0]), detour{borrowed: m.Upstreams[followed].Borrowed}
+	if !taken.borrowed {
+		taken.name = c.nameOf(m.Upstreams[followed])
+	}
+	if c.detours[home] == nil {
+		c.detours[home] = map[detour]bool{}
+	}
+	c.detours[home][taken] = true
+}
+
+// hadWayRound reports whether another follower of a lost upstream still reports, by a way that was open to below too.
+func (c census) hadWayRound(above, below status.Member) bool {
+	taken := c.detours[above.Name]
+	return taken[detour{borrowed: true}] ||
+		slices.ContainsFunc(below.Upstreams, func(u status.Upstream) bool { return taken[detour{name: c.nameOf(u)}] })
+}
+
+// explains does not blame an upstream for a silence that began well before its own, or that its other followers have
+// escaped.
 func (c census) explains(above, below status.Member) bool {
 	switch {
+	case Silent(above) && Silent(below) && c.hadWayRound(above, below):
+		return false
 	case Silent(above):
 		return c.silent[above.Name] && (above.Age < 0 || below.Age < above.Age+protocol.Silence)
 	case Silent(below):

@@ -32,7 +32,7 @@ type (
 	clusterCall = upward[struct{}]
 )
 
-const maxHops = 32
+const maxHops = protocol.MaxHops
 
 var (
 	joinMethod = peer.Method[joinCall, uint64]{

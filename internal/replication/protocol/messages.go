@@ -21,6 +21,13 @@ const ReportInterval = time.Second
 // Silence is how long after its last report a process still counts as live.
 const Silence = 3 * ReportInterval
 
+// MaxHops is how far below a primary a node may be. A call that is handed up ends after so many hops, since it may
+// circle while routes are changing.
+const MaxHops = 32
+
+// TooDeep is the problem of a node that is further down than MaxHops, and so cannot join.
+const TooDeep status.ProblemKind = "too_deep"
+
 // Route is what flows down from the primary besides entries. Each relay adds its name to Path and passes it on.
 type Route struct {
 	// Path runs from a primary down to the sender. It is empty while the sender has no way to a leader.

@@ -98,6 +98,10 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 	case u.listedCycle:
 		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf(
 			"%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
+	case u == f.parent.upstream && len(u.offer.Route.Path) > MaxHops:
+		return status.Problem{Kind: TooDeep, Detail: fmt.Sprintf(
+			"%s is %d hops below a primary, and the limit is %d; give it an upstream that is nearer to the primaries",
+			self, len(u.offer.Route.Path), MaxHops)}, true
 	case f.rules.Forgets(u.name):
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf(
 			"%s lists %s, which was forgotten, as an upstream", self, u.name)}, true

@@ -57,16 +57,25 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 // already dropped.
 func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
 	for _, m := range r.Members {
-		if t.gone(m.Name, now) {
-			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+		if !t.gone(m.Name, now) {
+			delete(t.missed, m.Name)
+			continue
 		}
+		// One that has only joined may never have run. One that this leader has not heard at all was lost with the last.
+		_, reported := t.lastReport(m.Name)
+		if _, admitted := t.admissions[m.Name]; (reported || !admitted) && !t.saidGoodbye(m.Name) && !t.missed[m.Name] {
+			t.missed[m.Name] = true
+			t.lost++
+		}
+		departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
 	}
+	maps.DeleteFunc(t.missed, func(name string, _ bool) bool {
+		_, member := r.index(name)
+		return !member
+	})
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(t.latest)), maps.Keys(t.admissions)) {
 		if _, member := r.Member(name); member || !t.gone(name, now) {
 			continue
-		}
-		if last, reported := t.latest[name]; reported && !last.Leaving {
-			t.lost++
 		}
 		t.Drop(name)
 	}

@@ -20,8 +20,9 @@ type Tracker struct {
 	counted time.Duration
 	// listening is the time since which this leader has run without a pause, and so could have heard reports.
 	listening time.Duration
-	// lost counts the transient members that went without a last report.
-	lost int
+	// lost counts the transient members that went without a goodbye. missed has those of them that are still known.
+	lost   int
+	missed map[string]bool
 	// inherited is what the previous leader had last heard of the members that were silent then.
 	inherited  map[string]heard
 	latest     map[string]heard
@@ -67,7 +68,7 @@ type admission struct {
 // NewTracker starts a term.
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
-		since: now, counted: now, listening: now,
+		since: now, counted: now, listening: now, missed: map[string]bool{},
 		inherited: map[string]heard{}, latest: map[string]heard{}, admissions: map[string]admission{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 	}
@@ -162,6 +163,7 @@ func (t *Tracker) Drop(name string) {
 	delete(t.latest, name)
 	delete(t.admissions, name)
 	delete(t.inherited, name)
+	delete(t.missed, name)
 }
 
 // Resume restarts the count of time. Call it once a Progress command is applied: the command samples the log at that

@@ -31,6 +31,10 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	// branch.
 	if name != s.GetCurrentDatabase() {
 		if _, err := s.open(ctx, name); s.unlessOutdated(err) != nil {
+			// The table of routines opens each listed database by name, even one whose default branch is out of reach.
+			if listed := (described{database{name}, true}); s.current.mayList && listed.unlessBranchless(ctx, err) == nil {
+				return listed, nil
+			}
 			return nil, err
 		}
 	}

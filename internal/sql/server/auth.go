@@ -11,7 +11,10 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
 
-const erSecureTransportRequired = 3159
+const (
+	erNotSupportedAuthMode    = 1251
+	erSecureTransportRequired = 3159
+)
 
 // logIn gives the connection a new session, at its start or for COM_CHANGE_USER. After an error it must be closed.
 func (c *client) logIn(login wire.Login) error {
@@ -54,7 +57,10 @@ func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, e
 	}
 	password, err := c.conn.AskPassword(login)
 	switch {
-	case err != nil && !errors.Is(err, wire.ErrPasswordWithoutTLS):
+	case errors.Is(err, wire.ErrNoPlugins) && options.Users != nil:
+		c.server.refused.Add(1)
+		return nil, mysql.NewSQLError(erNotSupportedAuthMode, "08004", "%v", err)
+	case err != nil && !errors.Is(err, wire.ErrPasswordWithoutTLS) && !errors.Is(err, wire.ErrNoPlugins):
 		return nil, err
 	case options.Users == nil:
 		return access.Fixed(login.User, access.Admin), nil

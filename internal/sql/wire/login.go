@@ -36,6 +36,10 @@ const (
 // ErrPasswordWithoutTLS is for a client that has a password, and no safe way to send it.
 var ErrPasswordWithoutTLS = errors.New("a password is accepted only over TLS")
 
+// ErrNoPlugins is for a client that has a password, and knows only MySQL's old challenge.
+var ErrNoPlugins = errors.New("the client does not support the authentication protocol caching_sha2_password; " +
+	"consider upgrading it")
+
 // Login is who a client says that it is.
 type Login struct {
 	User, Database string
@@ -138,6 +142,9 @@ func (c *Conn) AskPassword(login Login) (string, error) {
 	}
 	if !login.scrambled {
 		return "", nil
+	}
+	if !c.Has(mysql.CapabilityClientPluginAuth) {
+		return "", ErrNoPlugins
 	}
 	if !secure {
 		return "", ErrPasswordWithoutTLS

@@ -35,30 +35,39 @@ export const countFaults = (groups) =>
     .filter((group) => group.fault && group.findings[0].kind !== "unheard")
     .reduce((sum, group) => sum + (group.cause ? 1 : group.findings.length), 0);
 
+function listNames(findings) {
+  const names = namesOf(findings),
+    more = names.length > MOST_NAMES ? ` and ${count(names.length - MOST_NAMES)} more` : "";
+  return names.slice(0, MOST_NAMES).join(", ") + more;
+}
+
+// headline leads with the cause only if that has a fault itself. Otherwise it may be healthy, as just after a pause.
 function headline({ cause, findings }) {
-  if (!cause) {
-    const names = namesOf(findings),
-      more = names.length > MOST_NAMES ? ` and ${count(names.length - MOST_NAMES)} more` : "";
-    return [html("b", {}, findings[0].kind), ` ${names.slice(0, MOST_NAMES).join(", ") || findings[0].detail}${more}`];
-  }
-  const own = findings.find((f) => f.node === cause),
+  if (!cause) return [html("b", {}, findings[0].kind), ` ${listNames(findings) || findings[0].detail}`];
+  const own = findings.find((f) => f.node === cause && f.fault),
     below = findings.filter((f) => f.node !== cause);
-  const effects = [...Map.groupBy(below, (f) => f.kind)]
-    .sort(([a], [b]) => compareNames(a, b))
-    .map(([kind, alike]) => `${plural(namesOf(alike).length, "node")} ${EFFECTS[kind] ?? kind}`);
-  return [
-    html("b", {}, cause),
-    own ? ` is ${EFFECTS[own.kind] ?? `in trouble (${own.kind})`}. Because of it` : "",
-    `: ${effects.join(", ")}.`,
-  ];
+  const kinds = [...Map.groupBy(below, (f) => f.kind)].sort(([a], [b]) => compareNames(a, b));
+  if (!own) {
+    const effect = (kind) =>
+      kind === "unreachable" ? `unable to reach ${cause}` : `${EFFECTS[kind] ?? kind}, below ${cause}`;
+    return kinds.flatMap(([kind, alike]) => [html("b", {}, listNames(alike)), `: ${effect(kind)}. `]);
+  }
+  const effects = kinds.map(([kind, alike]) => `${plural(namesOf(alike).length, "node")} ${EFFECTS[kind] ?? kind}`);
+  const state = EFFECTS[own.kind] ?? `in trouble (${own.kind})`;
+  return [html("b", {}, cause), ` is ${state}. Because of it: ${effects.join(", ")}.`];
+}
+
+// sentence makes a link of the node's name, with which most details begin.
+function sentence({ node, detail }) {
+  if (!node) return [detail];
+  return [nodeLink(node), detail.startsWith(`${node} `) ? detail.slice(node.length) : `: ${detail}`];
 }
 
 function entry(group) {
   const { key, cause, findings, fault } = group,
     attributes = { "data-key": key, class: fault && findings[0].kind !== "unheard" ? "failing" : "silent" };
   if (findings.length === 1 && !cause) {
-    const [{ kind, detail, node }] = findings;
-    return html("li", attributes, html("b", {}, kind), ` ${detail} `, node ? nodeLink(node) : "");
+    return html("li", attributes, html("b", {}, findings[0].kind), " ", ...sentence(findings[0]));
   }
   const details = findings.toSorted((a, b) => (b.node === cause) - (a.node === cause)).slice(0, MOST_DETAILS);
   const more = findings.length - details.length;

@@ -33,12 +33,14 @@ export function findNodes(nodes) {
     .map(({ name }) => name);
 }
 
-export function drawMatches(names, { cluster }) {
+export function drawMatches(names, { cluster, nodes }) {
   const text = byId("search").value.trim(),
     among = cluster ? "" : " among those last known";
+  const unplaced = names.length > 0 ? 0 : nodes.filter((node) => node.overdue && !node.sql).length,
+    caveat = unplaced > 0 ? `; the leader knows no address for ${plural(unplaced, "node")}` : "";
   show(
     byId("matches"),
-    text ? `${plural(names.length, "node")}${among} ` : "",
+    text ? `${plural(names.length, "node")}${among}${caveat} ` : "",
     nodeLinks(names.slice(0, MOST_MATCHES)),
   );
 }

@@ -25,6 +25,7 @@ export const GRADES = {
 const openedAt = Date.now();
 let answer = null,
   answeredAt = openedAt,
+  aliveAt = 0,
   failure = null;
 // These outlast an answer without a cluster, so that an election does not empty the page.
 let members = [],
@@ -57,17 +58,31 @@ function assess(member, cluster, calledSilent) {
   return { ...node, ...(filling ? share(member, cluster) : {}), grade: gradeOf(node) };
 }
 
+// A status is late if the node has stopped, and also while it waits for a leader that has. /healthz tells which.
+async function getStatus() {
+  const probe = () => get("/healthz").then(() => (aliveAt = Date.now()));
+  const probing = setInterval(() => probe().catch(() => {}), POLL_MS);
+  return get("/v1/status").finally(() => clearInterval(probing));
+}
+
+// A new leader has no address for a node that fell silent just before the election.
+function withAddresses(member, earlier) {
+  const { sql, http, peer } = member.sql ? member : (earlier.get(member.name) ?? member);
+  return { ...member, sql, http, peer };
+}
+
 async function poll() {
   const askedAt = Date.now(),
-    status = await get("/v1/status"),
+    status = await getStatus(),
     { cluster } = status;
   if (cluster) {
     if (history && history !== `${cluster.id} ${cluster.epoch}`) forgetTimes();
     history = `${cluster.id} ${cluster.epoch}`;
     await lookUpTimes(status);
     const calledSilent = new Set(cluster.problems?.map((problem) => problem.about));
+    const earlier = new Map(members.map((member) => [member.name, member]));
     members = cluster.nodes
-      .map((member) => assess(member, cluster, calledSilent))
+      .map((member) => assess(withAddresses(member, earlier), cluster, calledSilent))
       .sort((a, b) => compareNames(a.name, b.name));
   }
   [answer, answeredAt, failure] = [status, cluster ? askedAt : Date.now(), null];
@@ -84,10 +99,10 @@ export async function followStatus(redraw) {
 
 // trust is "live", "partial" if the node answers but reaches no leader, "old" if it does not answer, or "none" yet.
 export function trust() {
-  const limit = answer?.cluster === null ? FRESH_MS + LEADER_PATIENCE_MS : FRESH_MS;
-  if (failure || !isFresh(answeredAt, limit)) return "old";
+  const mayWait = answer?.cluster === null || isFresh(aliveAt);
+  if (failure || !isFresh(answeredAt, mayWait ? FRESH_MS + LEADER_PATIENCE_MS : FRESH_MS)) return "old";
   if (!answer) return "none";
-  return answer.cluster ? "live" : "partial";
+  return answer.cluster && isFresh(answeredAt) ? "live" : "partial";
 }
 
 // picture has `cluster` only while it is live. Otherwise every node is of unknown grade.
@@ -97,7 +112,7 @@ export function picture() {
   const lastKnown = members.length > 0 || !answer ? members : [{ ...answer.node, age_ns: 0 }];
   return {
     trust: now,
-    answer,
+    answer: now === "partial" && answer.cluster ? { ...answer, cluster: null, findings: [] } : answer,
     answeredAt,
     failure,
     history,

@@ -5,11 +5,17 @@ import { byId, show, terms } from "./dom.js";
 import { lagText, LATE_MS } from "./lag.js";
 import { count, duration, plural, utc } from "./words.js";
 
+// A node that is starting lacks the whole log. It answers no reads, so the age of that log is nobody's lag.
+const isStarting = ({ state, position, staleness_ns: staleness, overdue, unheard }) =>
+  !["ready", "unproven"].includes(state) && !unheard && (position === 0 || (!overdue && staleness < 0));
+
 // lagsOf gives the worst and the median lag of relays and replicas, silent ones included, or null without any.
 export function lagsOf(nodes) {
   const followers = nodes.filter((node) => node.role !== "primary"),
-    lags = followers.map((node) => node.lag).sort((a, b) => a.ms - b.ms);
-  if (lags.length === 0) return null;
+    started = followers.filter((node) => !isStarting(node));
+  if (followers.length === 0) return null;
+  const lags = started.length > 0 ? started.map((node) => node.lag) : [{ ms: 0, exact: false }];
+  lags.sort((a, b) => a.ms - b.ms);
   // A small lower bound would read as good news, while a node that has not been heard may lag by any time.
   const known = lags.at(-1).ms >= LATE_MS || !followers.some((node) => node.unheard);
   const worst = { ms: known ? lags.at(-1).ms : 0, exact: lags.every((lag) => lag.exact) };

@@ -1,0 +1,60 @@
+package httpapi_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+func TestTheDashboardFindsAnAddressThatANewLeaderLacks(t *testing.T) {
+	d := openDashboard(t, "node=replica-9")
+	d.alterNodes("replica-9", func(m *status.Member) { m.SQL, m.HTTP = "10.0.0.9:3306", "10.0.0.9:7400" })
+	d.awaitText("#detail", "10.0.0.9")
+	d.alterNodes("replica-9", func(m *status.Member) { m.SQL, m.HTTP, m.Age = "", "", -1 })
+	d.awaitText("#detail", "has not heard from it")
+	d.page.MustElement("#search").MustInput("10.0.0.9")
+	d.awaitText("#matches", "^1 node replica-9")
+
+	d.page.MustReload().MustElement("#search").MustSelectAllText().MustInput("10.0.0.9")
+	d.awaitText("#matches", "^0 nodes; the leader knows no address for 2 nodes")
+}
+
+func TestTheDashboardDoesNotBlameItsNodeForAPausedLeader(t *testing.T) {
+	d := openDashboard(t, "")
+	// The page's clock is moved on by hand, so that a busy machine cannot stretch the wait.
+	d.page.MustEval(`() => {
+		const real = fetch, start = Date.now();
+		Date.now = () => start + (window.ahead ?? 0);
+		fetch = async (url, options) => {
+			if (url.includes("/v1/status")) return new Promise(() => {});
+			const response = await real(url, options);
+			if (url.includes("/healthz")) setTimeout(() => { window.ahead ??= 1000 }, 100);
+			if (url.includes("/healthz") && window.ahead) setTimeout(() => { window.ahead = 2600 }, 100);
+			return response;
+		};
+	}`)
+	d.awaitText("#health", "^partial view$")
+	d.awaitText("#warning", "^primary-1 cannot reach the leader")
+}
+
+func TestAHeadlineLeadsWithTheNodesInTrouble(t *testing.T) {
+	d := openDashboard(t, "")
+	d.alterNodes("replica-2", func(m *status.Member) { m.Age = 0 })
+	d.alter(func() { d.cluster.Problems = nil })
+	d.alterNodes("relay-3", func(m *status.Member) {
+		m.Problems = []status.Problem{{Kind: status.Unreachable, About: "primary-2"}}
+	})
+	d.awaitText("#findings summary", `^relay-3: unable to reach primary-2\. $`)
+
+	d.alterNodes("relay-3", func(m *status.Member) { m.Problems = nil })
+	d.alterNodes("replica-2", func(m *status.Member) { m.State = status.Stale })
+	d.awaitText("#findings li", "^not_ready replica-2 is stale: .* from the primary$")
+	d.awaitText("#findings a", "^replica-2$")
+}
+
+func TestAJoiningReplicaIsNotTheWorstLag(t *testing.T) {
+	d := openDashboard(t, "")
+	d.alterNodes("replica-1", func(m *status.Member) { m.State, m.Position, m.Staleness = status.Joining, 0, -1 })
+	d.awaitText("#findings", "replica-1 is joining")
+	d.awaitText("#figures", "Worst lag0 ms")
+}
