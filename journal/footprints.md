@@ -30,7 +30,8 @@ Ranges are kept as sort keys, so a footprint is plain bytes, and any voter can c
 Checking only what was locked is not enough. If two transactions lock one row, read other rows plainly and write different
 ones, nothing that either locked has changed. MySQL is right there because the second waits, and takes its snapshot afterwards.
 A mark for each lock would need a place in the log. Instead a transaction that holds a lock protects all its later reads.
-That leaves one case open: a rival that really changes the guard row, without locking it, and commits second.
+That leaves a rival that really changes the guard row, without locking it, and commits second. For that one, a commit
+does leave a small mark: see [the guard row that is updated](bugs/q11-guard-row-updated.md).
 
 ## Result
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -82,4 +83,31 @@ func TestAWriterThatDependsOnABusyBranchTakesItsTurn(t *testing.T) {
 		server.connect("db/side").must(statements...)
 		assert.EqualValues(t, 1, overtaken.Load(), statements)
 	}
+}
+
+// Half of the bookers lock the guard row and half update it, on two voters, whose queues hold commits under way.
+func TestAGuardRowKeepsLockersAndUpdatersApart(t *testing.T) {
+	const tours = 40
+	node := newNode(t)
+	voters := []testServer{serve(t, Options{Node: node}), serve(t, Options{Node: node})}
+	c := voters[0].withTable()
+	c.must("CREATE TABLE seats (tour INT, who INT, PRIMARY KEY (tour, who))")
+	guards := []string{"SELECT v FROM t WHERE id = 1 FOR UPDATE", "UPDATE t SET v = v + 1 WHERE id = 1"}
+	var bookers []testClient
+	for who := range 4 {
+		bookers = append(bookers, voters[who/2].connect("db"))
+	}
+	for tour := range tours {
+		var commits sync.WaitGroup
+		for who, booker := range bookers {
+			booker.must("BEGIN", guards[who%2])
+			booker.expect(fmt.Sprint("SELECT COUNT(*) FROM seats WHERE tour = ", tour), "0")
+			booker.must(fmt.Sprintf("INSERT INTO seats VALUES (%d, %d)", tour, who))
+		}
+		for i := range bookers {
+			commits.Go(func() { assert.Regexp(t, "^$|^error 1213", bookers[(tour+i)%len(bookers)].ask("COMMIT")) })
+		}
+		commits.Wait()
+	}
+	c.expect("SELECT COUNT(*) FROM seats", fmt.Sprint(tours))
 }

@@ -63,17 +63,22 @@ func TestATransactionDependsOnWhatItsWritesSelected(t *testing.T) {
 	}
 }
 
-// Each server stands for a voter. A bot writes one place, and looks in all.
+// Each server stands for a voter. A bot writes one place, and looks in all. Between databases only turns keep the bots
+// apart, which voters get from one leader. So there they share a server.
 func TestBotsClaimEachTileOnce(t *testing.T) {
 	for _, places := range [][2]string{{"db", "db"}, {"db", "`db/side`"}, {"db", "far"}} {
 		var node repo.Node = newNode(t)
-		c := serve(t, Options{Node: node}).withTable()
+		voter := serve(t, Options{Node: node})
+		c := voter.withTable()
 		c.must("CREATE TABLE claims (id INT PRIMARY KEY, tile INT)", "CALL dolt_branch('side')",
 			"CREATE DATABASE far", "CREATE TABLE far.claims LIKE claims")
 		claims := fmt.Sprintf("(SELECT * FROM %s.claims UNION SELECT * FROM %s.claims) c", places[0], places[1])
 		var bots sync.WaitGroup
 		for i := range 4 {
-			bot := serve(t, Options{Node: node}).connect("db")
+			if places[1] != "far" {
+				voter = serve(t, Options{Node: node})
+			}
+			bot := voter.connect("db")
 			bots.Go(func() {
 				for tile := range 30 {
 					assert.Empty(t, bot.ask(fmt.Sprintf("INSERT INTO %s.claims SELECT %d, %d WHERE NOT EXISTS "+

@@ -14,6 +14,8 @@ type ReadMode uint8
 const (
 	// SnapshotReads are left out, until the Root holds a lock.
 	SnapshotReads ReadMode = iota
+	// exposedReads are SnapshotReads that follow a write, and go into the Exposure.
+	exposedReads
 	// WritersReads, by which a statement decides what to write, go in unless the statement's edits show them.
 	WritersReads
 	// SerializableReads go in.
@@ -36,6 +38,7 @@ type protection struct {
 	// lastRead is the row that a writer has just read by a unique key. It joins ranges unless that row is written next, so
 	// the commonest writes have no footprint to check.
 	lastRead rowKey
+	marks    lockMarks
 }
 
 // rowKey picks at most one row, by the declared columns of a unique index.
@@ -79,6 +82,7 @@ func (p *protection) keepLastRead() {
 
 func (p *protection) lockRow(table string, primary *layout.Index, key tuple.Tuple) {
 	p.locked = true
+	p.marks.noteLock(table, primary, key)
 	p.addRow(table, primary, key)
 }
 
@@ -114,6 +118,7 @@ func (r *Root) StandInFor(branch *Root) { r.standsInFor = branch }
 // LockTable puts every row that a table has or may get into the footprint. The name must be spelled as it is stored.
 func (r *Root) LockTable(name string) {
 	r.protection.locked = true
+	r.protection.marks.noteLock(name, nil, nil)
 	r.protection.addTable(name)
 }
 
@@ -121,13 +126,18 @@ func (r *Root) LockTable(name string) {
 func (r *Root) Succeed(old *Root) { r.protection = old.protection }
 
 func (r *Root) readMode() ReadMode {
-	if r.protection.locked {
+	asked := r.store.ReadMode
+	switch {
+	case r.standsInFor != nil:
+		return r.standsInFor.readMode()
+	case r.protection.locked:
 		return LockingReads
+	case asked != nil && *asked != SnapshotReads:
+		return *asked
+	case len(r.protection.marks.written) > 0:
+		return exposedReads
 	}
-	if r.store.ReadMode == nil {
-		return SnapshotReads
-	}
-	return *r.store.ReadMode
+	return SnapshotReads
 }
 
 // protectRead notes the spans of a read that is about to start, whether or not it will reach their ends.
@@ -138,25 +148,32 @@ func (r *Root) protectRead(table string, l *layout.Layout, index *layout.Index, 
 		}
 		return
 	}
-	mode := r.readMode()
+	mode, p := r.readMode(), &r.protection
 	// Every statement looks for views. One that redefines a view read no rows, and so can count as the later of the two.
-	if mode == SnapshotReads || mode == WritersReads && (table == fragmentTable || table == procedureTable) {
+	if mode == SnapshotReads || mode <= WritersReads && (table == fragmentTable || table == procedureTable) {
 		return
 	}
-	r.protection.locked = mode == LockingReads
-	if index.HasPrefix || index.HasLargeField || index.Spatial { // their spans are not ranges of sort keys
-		r.protection.addTable(table)
+	if mode == exposedReads {
+		p.marks.readsAfter.addSpans(table, index, spans)
 		return
 	}
-	if mode == WritersReads && (index.Primary || index.Unique && !l.HasVirtual) && len(spans) == 1 {
+	p.locked = mode == LockingReads
+	if asked := r.store.ReadMode; asked != nil && *asked == LockingReads && table != fragmentTable {
+		for i := range spans {
+			var key tuple.Tuple
+			if index.Primary && spansSortKeys(index) {
+				key = spans[i].onlyKey(len(index.Declared))
+			}
+			p.marks.noteLock(table, index, key)
+		}
+	}
+	if mode == WritersReads && spansSortKeys(index) && (index.Primary || index.Unique && !l.HasVirtual) && len(spans) == 1 {
 		if key := spans[0].onlyKey(len(index.Declared)); key != nil {
-			r.protection.readRow(table, index, key)
+			p.readRow(table, index, key)
 			return
 		}
 	}
-	for i := range spans {
-		r.protection.add(table, index.Name, spans[i].keys())
-	}
+	p.addSpans(table, index, spans)
 }
 
 // keys gives a range that holds the span. It includes both ends.
@@ -191,6 +208,7 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 	if r.readMode() == WritersReads && r.protection.lastRead.picks(name, l, before) {
 		r.protection.lastRead.index = nil
 	}
+	r.protection.marks.noteWrite(name, l.Primary, key)
 	// Copies that two transactions add to a table without a key do not clash.
 	if mayUndo := r.store.MayUndo; mayUndo != nil && *mayUndo && (!l.Keyless || copiesOf(after) < copiesOf(before)) {
 		r.protection.undoable.addRow(name, l.Primary, key)

@@ -58,3 +58,18 @@ func (p *rangeSet) addRow(table string, primary *layout.Index, key tuple.Tuple) 
 	sortKey := primary.Order.AppendSortKey(nil, key)
 	p.add(table, layout.PrimaryName, keysBetween(sortKey, sortKey))
 }
+
+// spansSortKeys reports whether the spans of an index are ranges of its sort keys.
+func spansSortKeys(index *layout.Index) bool {
+	return !index.HasPrefix && !index.HasLargeField && !index.Spatial
+}
+
+func (p *rangeSet) addSpans(table string, index *layout.Index, spans []span) {
+	if !spansSortKeys(index) {
+		p.addTable(table)
+		return
+	}
+	for i := range spans {
+		p.add(table, index.Name, spans[i].keys())
+	}
+}

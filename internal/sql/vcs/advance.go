@@ -86,6 +86,7 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 		return nil, err
 	}
 	d := t.draft(c, root)
+	d.meetLocks(t.view)
 	if err := t.repo.replay(ctx, &d, next.Commit); err != nil {
 		return nil, err
 	}

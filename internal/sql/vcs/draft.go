@@ -2,7 +2,6 @@ package vcs
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -28,6 +27,9 @@ type draft struct {
 	Base, Root chunk.Addr
 	Footprint  table.Footprint
 	Meta       commit.Meta
+	// Exposure may be nil. The entries up to ExposedAfter hold no lock that it meets.
+	Exposure     *table.Exposure `cbor:",omitempty"`
+	ExposedAfter reflog.Position
 	// Adoption is nil unless the commit is to adopt the unnamed commits before it.
 	Adoption *adoption `cbor:",omitempty"`
 
@@ -53,13 +55,12 @@ type branchHead struct {
 }
 
 func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
-	d := draft{
+	return draft{
+		Request: newRequestID(c.Root.Locks()), Exposure: c.Root.Exposure(), ExposedAfter: c.view.Head().Position,
 		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State,
 		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
 		stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
 	}
-	_, _ = rand.Read(d.Request[:])
-	return d
 }
 
 func (d *draft) staged() chunk.ReadWriter { return readWriter{d.chunks, d.stage} }

@@ -112,6 +112,7 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	if err != nil {
 		return nil, err
 	}
+	d.meetLocks(view)
 	var made *commit.Commit
 	if d.amend {
 		made, err = t.repo.commitInPlaceOf(ctx, d, head)

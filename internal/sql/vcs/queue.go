@@ -44,8 +44,9 @@ type queue struct {
 	ref     reflog.Ref
 	members atomic.Int32 // changed only under queues.mu
 	turn    chan struct{}
-	// last belongs to whoever has the turn.
-	last *queuedCommit
+	// last and lockers belong to whoever has the turn. lockers are the recent commits that held locks.
+	last    *queuedCommit
+	lockers []*queuedCommit
 }
 
 // queuedCommit is on its way to the log.
@@ -53,6 +54,7 @@ type queuedCommit struct {
 	*commit.Commit
 	state reflog.State
 	link  repo.Link
+	locks table.LockMark
 	// broken is shared by the commits that build on each other, and is set when one of them fails.
 	broken *atomic.Bool
 	// position may be read once ended is closed.
@@ -177,6 +179,7 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 	if err != nil {
 		return nil, err
 	}
+	q.meetLocks(view, &d)
 	if err := r.replayBriefly(ctx, &d, head.Commit); err != nil {
 		return nil, err
 	}
@@ -186,6 +189,9 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 	made.state = reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
 	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
 	q.last = made
+	if made.locks = locksOf(d.Request); made.locks != 0 {
+		q.lockers = append(q.lockers, made)
+	}
 	return made, nil
 }
 

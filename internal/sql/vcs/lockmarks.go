@@ -1,0 +1,69 @@
+package vcs
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// A commit's table.LockMark travels in its entry's request ID, which every release passes on unread:
+//
+//	without locks: random(16)
+//	with locks:    "LK" mark(6) random(8)
+//
+// A random ID that begins so is no more than a false match of the filter.
+const lockedRequest = 'L'<<8 | 'K'
+
+func newRequestID(locks table.LockMark) (id reflog.RequestID) {
+	_, _ = rand.Read(id[:])
+	if locks != 0 {
+		binary.BigEndian.PutUint64(id[:], lockedRequest<<table.LockMarkBits|uint64(locks))
+	} else if locksOf(id) != 0 {
+		id[0] = 0
+	}
+	return id
+}
+
+func locksOf(id reflog.RequestID) table.LockMark {
+	if head := binary.BigEndian.Uint64(id[:]); head>>table.LockMarkBits == lockedRequest {
+		return table.LockMark(head % (1 << table.LockMarkBits))
+	}
+	return 0
+}
+
+// meetLocks precedes a replay on the head in view. If a commit since the last one had locked a row that the draft
+// writes, or the log no longer says, the draft's exposed reads join its footprint.
+func (d *draft) meetLocks(view repo.View) {
+	if d.Exposure == nil {
+		return
+	}
+	onBranch := func(c reflog.Change) bool { return c.Ref == d.Ref }
+	for event, err := range view.Events(d.ExposedAfter) {
+		if err != nil || event.Resync ||
+			d.Exposure.Meets(locksOf(event.Request)) && slices.ContainsFunc(event.Changes, onBranch) {
+			d.protectExposed()
+			return
+		}
+	}
+	d.ExposedAfter = view.Head().Position
+}
+
+func (d *draft) protectExposed() { d.Footprint, d.Exposure = d.Footprint.With(d.Exposure.Reads), nil }
+
+// meetLocks is the draft's, and also looks at the commits that the view lacks because they are under way.
+// It is for whoever has the turn.
+func (q *queue) meetLocks(view repo.View, d *draft) {
+	q.lockers = slices.DeleteFunc(q.lockers, func(c *queuedCommit) bool {
+		return parallel.IsClosed(c.ended) && c.position <= view.Head().Position
+	})
+	d.meetLocks(view)
+	meets := func(c *queuedCommit) bool { return d.Exposure.Meets(c.locks) }
+	if d.Exposure != nil && slices.ContainsFunc(q.lockers, meets) {
+		d.protectExposed()
+	}
+}
