@@ -19,8 +19,8 @@ import (
 type logCmd struct {
 	remote
 	After    *reflog.Position `placeholder:"POSITION" xor:"start" help:"Start after this position. The default is the oldest that the node has."`
-	Last     *reflog.Position `placeholder:"N" xor:"start" help:"Start N positions before the head."`
-	Epoch    *uint64          `placeholder:"N" help:"The epoch that status showed when --after was read. Fail if a promotion has undone that position."`
+	Last     *uint64          `placeholder:"N" xor:"start" help:"Start N entries before the head."`
+	Epoch    *uint64          `placeholder:"N" help:"The epoch in which --after was read. Needed only across a promotion by an earlier release."`
 	Database string           `help:"Show only this database."`
 	Ref      []string         `sep:"none" help:"Show only this branch, or refs/tags/NAME. May be repeated."`
 	Rows     bool             `help:"Show the rows that each move of a branch inserted, updated and deleted."`
@@ -30,8 +30,8 @@ type logCmd struct {
 }
 
 func (*logCmd) Help() string {
-	return `Positions are the same on every node, so you can resume anywhere with --after. A position that was pruned is
-an error. With --json each entry is one line, or several if it has many rows.
+	return `Positions are the same on every node, so you can resume anywhere with --after. A position that was pruned, or
+lost in a promotion, is an error. With --json each entry is one line, or several if it has many rows.
 
 Example:
 
@@ -80,5 +80,5 @@ func (c *logCmd) start(ctx context.Context, client *httpapi.Client) (reflog.Posi
 	if c.Last == nil {
 		return extent.Oldest, err
 	}
-	return max(extent.Oldest, extent.Position-min(*c.Last, extent.Position)), err
+	return max(extent.Oldest, extent.Holes.Back(extent.Position, *c.Last)), err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/primary"
 )
 
 type promoteCmd struct {
@@ -19,7 +21,7 @@ type promoteCmd struct {
 	Dir      string     `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
 	Survivor []string   `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
 	Yes      bool       `help:"Act. Without it, the plan is shown and nothing changes."`
-	Force    bool       `help:"Act even if the primary group still works, or another node has more of the log or refuses to say."`
+	Force    bool       `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
 }
 
 func (*promoteCmd) Help() string {
@@ -58,14 +60,15 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 	}
 	if c.Yes {
 		if err = plan.Objection(); err == nil || c.Force {
-			plan.Epoch, err = candidate.Promote(ctx, plan.Epoch-1)
+			err = plan.CarryOut(ctx, candidate)
 		}
-		plan.Done = err == nil
 	}
 	return cmp.Or(err, report(c.output, plan, func(w io.Writer) {
 		if plan.Done {
 			fmt.Fprintf(w, "Done: the epoch is %d. Start %s if it is stopped, list it among the upstreams of "+
 				"its followers, and add voters: see docs/guides/runbook.md.\n", plan.Epoch, plan.Name)
+		} else if errors.Is(err, primary.ErrHalfPromoted) {
+			fmt.Fprintln(w, "The promotion is half done.")
 		} else if c.Yes {
 			fmt.Fprintln(w, "The promotion was not carried out.")
 		} else {
@@ -80,5 +83,9 @@ func (c *promoteCmd) candidate() (operate.Candidate, error) {
 		return operate.Running{Client: client}, err
 	}
 	n, err := openStopped(c.Config)
+	// A promotion that was interrupted may have left a key, a certificate and a role that do not fit each other.
+	if err != nil && c.Yes && c.Dir != "" && provision.Dir(c.Dir).Recertify(string(c.Config)) == nil {
+		n, err = openStopped(c.Config)
+	}
 	return operate.Stopped{Node: n, Path: string(c.Config), Dir: provision.Dir(c.Dir)}, err
 }

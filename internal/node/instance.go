@@ -56,6 +56,9 @@ func (n *Node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := primary.CheckPromotion(ctx, st, cfg.Role); err != nil {
+		return errors.Join(err, st.Close())
+	}
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
 	defer context.AfterFunc(ctx, func() { stop(errStopped) })()
@@ -113,7 +116,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		return err
 	}
 	web := httpapi.Options{
-		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(),
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(), Head: i.store.Head,
 		MaxConnections: cfg.MaxConnections, Logger: i.logger,
 	}
 	if i.group != nil {

@@ -101,6 +101,10 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
 	}
 	head, err := i.store.Seed(ctx, dir)
+	if errors.Is(err, store.ErrNotWhole) && i.Status().State == status.Stopped {
+		err = fmt.Errorf("%w, and will get no more since it has stopped. To save what it has, stop it and copy its "+
+			"data directory", store.ErrNotWhole)
+	}
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
 }
 

@@ -4,62 +4,124 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
 
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
-// PlanPromotion says what Promote would do to a node that is not running. First it fetches what the node lacks from the
-// survivors, which are peer addresses, the most likely first.
-func (n *Node) PlanPromotion(ctx context.Context, survivors []string) (primary.Promotion, error) {
-	options, err := n.openForPromotion()
-	if err != nil {
-		return primary.Promotion{}, err
-	}
-	exchange := transfer.New(transfer.Options{
-		Credentials: n.credentials, Store: options.Store, Format: options.Format,
+// Promotion is what promoting a node would keep and lose.
+type Promotion struct {
+	primary.Promotion
+	// SetAside is the path of data that the node had before it found damage, and has not copied afresh since.
+	SetAside string `json:"set_aside,omitempty"`
+}
+
+// PlanPromotion says what Promote would do to a node that is not running. First it fetches what the node lacks.
+func (n *Node) PlanPromotion(ctx context.Context, request httpapi.PromoteRequest) (plan Promotion, err error) {
+	err = n.whileStopped(func(st *store.Store) (err error) {
+		plan, err = n.planWith(ctx, st, request, primary.PlanPromotion)
+		return err
 	})
+	return plan, err
+}
+
+type planner func(context.Context, primary.PromoteOptions) (primary.Promotion, error)
+
+func (n *Node) planWith(
+	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, plan planner,
+) (result Promotion, _ error) {
+	err := n.withOptions(ctx, st, request, func(options primary.PromoteOptions) (err error) {
+		result.Promotion, err = plan(ctx, options)
+		return err
+	})
+	result.Others = result.Others || n.Config().Role != status.Primary
+	if kept := filepath.Join(n.Config().Data, keptName); store.Exists(kept) {
+		result.SetAside = kept
+	}
+	return result, err
+}
+
+// Promote makes a voter that is not running the only one of a new epoch.
+func (n *Node) Promote(ctx context.Context, request httpapi.PromoteRequest) (reflog.Mark, error) {
+	return n.PromoteWith(ctx, request, n.credentials.GroupSecret)
+}
+
+// PromoteWith is Promote for a follower, which does not know the group's secret. It then needs a primary's certificate.
+func (n *Node) PromoteWith(
+	ctx context.Context, request httpapi.PromoteRequest, groupSecret []byte,
+) (mark reflog.Mark, err error) {
+	err = n.whileStopped(func(st *store.Store) error {
+		return n.withOptions(ctx, st, request, func(options primary.PromoteOptions) (err error) {
+			options.AboveEpoch, options.GroupSecret = *request.AboveEpoch, groupSecret
+			mark, err = primary.Promote(ctx, options)
+			return err
+		})
+	})
+	return mark, err
+}
+
+func (n *Node) whileStopped(use func(*store.Store) error) error {
+	options := n.storeOptions()
+	options.HistoryAsFound = true
+	st, err := openExisting(options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(st), st.Close())
+}
+
+// withOptions calls use with options that can fetch from the request's sources until it returns.
+func (n *Node) withOptions(
+	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, use func(primary.PromoteOptions) error,
+) error {
+	cfg := n.Config()
+	options := primary.PromoteOptions{
+		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
+		Peers: slices.Collect(maps.Keys(cfg.Voters)), Shown: request.Shown,
+		Milestone: n.milestonePath(), Cluster: n.ClusterID(), Amend: keepDefaultBranches,
+	}
+	for name, role := range request.Roles {
+		if role == status.Primary {
+			options.Peers = append(options.Peers, name)
+		} else {
+			options.Followers = append(options.Followers, primary.Follower{Name: name, Role: role})
+		}
+	}
+	if st.HasGap() { // so that no user and no decision is lost for the lack of their one commit
+		if err := primary.Filler(filler).PutIn(ctx, st); err != nil {
+			return err
+		}
+	}
+	if len(request.Sources) == 0 && !st.HasGap() {
+		return use(options)
+	}
+	exchange := transfer.New(transfer.Options{Credentials: n.credentials, Store: st, Format: options.Format})
+	defer exchange.Close()
 	options.Fetch = func(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) error {
-		lease, err := exchange.Salvage(ctx, survivors, roots, atHand)
+		lease, err := exchange.Salvage(ctx, request.Sources, roots, atHand)
 		lease.Release()
 		if transfer.IsOwnFault(err) {
 			return err
 		}
 		return ctx.Err()
 	}
-	plan, err := primary.PlanPromotion(ctx, options)
-	exchange.Close()
-	return plan, errors.Join(err, options.Store.Close())
+	return use(options)
 }
 
-// Promote makes a voter that is not running the only one of a new epoch.
-func (n *Node) Promote(ctx context.Context, aboveEpoch uint64) (reflog.Mark, error) {
-	return n.PromoteWith(ctx, aboveEpoch, n.credentials.GroupSecret)
-}
-
-// PromoteWith is Promote for a follower, which does not know the group's secret. It then needs a primary's certificate.
-func (n *Node) PromoteWith(ctx context.Context, aboveEpoch uint64, groupSecret []byte) (reflog.Mark, error) {
-	options, err := n.openForPromotion()
-	if err != nil {
-		return reflog.Mark{}, err
-	}
-	options.AboveEpoch, options.GroupSecret = aboveEpoch, groupSecret
-	mark, err := primary.Promote(ctx, options)
-	return mark, errors.Join(err, options.Store.Close())
-}
-
-func (n *Node) openForPromotion() (primary.PromoteOptions, error) {
-	cfg, options := n.Config(), n.storeOptions()
-	options.HistoryAsFound = true
-	st, err := openExisting(options)
-	return primary.PromoteOptions{
-		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
-		Peers: votersOf(cfg),
-	}, err
+func keepDefaultBranches(
+	ctx context.Context, view *store.View, stage *store.Stage, lost []reflog.Change,
+) ([]reflog.Change, error) {
+	return defaultbranch.Outlast(ctx, view, stage, lost)
 }
 
 // promotionOrder ends a voter's instance, since a promotion needs the data directory to itself.
@@ -67,21 +129,24 @@ type promotionOrder struct{ httpapi.PromoteRequest }
 
 func (*promotionOrder) Error() string { return "the node is being promoted" }
 
-func (i *instance) orderPromotion(_ context.Context, request httpapi.PromoteRequest) (httpapi.PromoteRequest, error) {
-	if i.group == nil {
-		return request, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")
-	}
-	if epoch := i.store.Head().Epoch.Number; request.AboveEpoch == nil || *request.AboveEpoch < epoch {
-		return request, fmt.Errorf("above_epoch must be at least the node's own epoch, %d", epoch)
-	} else if *request.AboveEpoch >= 1<<52 {
-		return request, fmt.Errorf("above_epoch is %d, which no epoch can have been", *request.AboveEpoch)
+// orderPromotion returns a plan only if that is what was asked for.
+func (i *instance) orderPromotion(ctx context.Context, request httpapi.PromoteRequest) (Promotion, error) {
+	switch epoch := i.store.Head().Epoch.Number; {
+	case i.group == nil:
+		return Promotion{}, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")
+	case request.Plan:
+		return i.planWith(ctx, i.store, request, i.group.PlanPromotion)
+	case request.AboveEpoch == nil || *request.AboveEpoch < epoch:
+		return Promotion{}, fmt.Errorf("above_epoch must be at least the node's own epoch, %d", epoch)
+	case *request.AboveEpoch >= reflog.MaxEpoch:
+		return Promotion{}, fmt.Errorf("above_epoch is %d, which no epoch can have been", *request.AboveEpoch)
 	}
 	i.stop(&promotionOrder{request})
-	return request, nil
+	return Promotion{}, nil
 }
 
 func (o *promotionOrder) carryOut(ctx context.Context, n *Node) error {
-	mark, err := n.Promote(ctx, *o.AboveEpoch)
+	mark, err := n.Promote(ctx, o.PromoteRequest)
 	if err != nil {
 		return fmt.Errorf("promote: %w", err)
 	}

@@ -61,18 +61,19 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 func (n *node) promote(wantRecovered bool) reflog.Mark {
 	r, st := n.rig, n.openStore()
 	opts := PromoteOptions{
-		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter, Peers: r.voters(),
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter,
+		Peers: namesOf(r.voters()),
 	}
 	opts.GroupSecret = n.credentials.GroupSecret
 	before := st.Head()
 	plan, err := PlanPromotion(r.Context(), opts)
 	require.NoError(r, err)
 	require.Equal(r, before, st.Head())
-	require.Equal(r, wantRecovered, plan.Recovered > 0)
+	require.Equal(r, wantRecovered, plan.Head.Position > before.Position)
 	require.Len(r, plan.Dropped, len(r.nodes)-1)
 	mark, err := Promote(r.Context(), opts)
 	require.NoError(r, err)
-	require.Equal(r, plan.Head.Position+reflog.Position(plan.Recovered)+1, mark.Epoch.Start)
+	require.Equal(r, uint64(plan.Head.Position)+1, st.Head().Holes().Count(0, mark.Position))
 	require.True(r, mark.Epoch.Follows(plan.Head.Epoch.Number))
 	require.Equal(r, reflog.NewSigner(opts.GroupSecret).Of(mark), st.Head().MAC)
 	require.NoError(r, st.Close())
@@ -105,7 +106,7 @@ func TestPromoteGoesOnFromOneSurvivor(t *testing.T) {
 
 	others[1].start()
 	r.await("the old voter to stop", func() bool { return others[1].Status().State == status.Stopped })
-	require.Contains(t, others[1].Status().Problems[0].Detail, "empty its data directory")
+	require.Contains(t, others[1].Status().Problems[0].Detail, "move its data directory aside")
 	others[1].refuses()
 	others[1].restartFrom(emptyDisk())
 	others[0].start()

@@ -123,8 +123,8 @@ func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Po
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)
 		case protocol.Diverged(g.store, head.Mark) || head.Position < before:
-			return fmt.Errorf("this node has entries up to %d that are not in its history: stop this node, save what "+
-				"you need, empty its data directory and start it again", before)
+			return fmt.Errorf("this node has entries up to %d that are not in its history: %s", before,
+				protocol.SetDataAside)
 		}
 		return nil
 	})

@@ -109,6 +109,8 @@ type Group struct {
 	contests   contests
 	troubles   troubles
 
+	// planning is held while a promotion is planned, since there is one place for its rehearsal.
+	planning sync.Mutex
 	// pulls maps each commit that is being pulled to a channel, which is closed when its latest pull ends.
 	pulls sync.Map
 	// These space out three kinds of download while the disk is too small: a write's chunks, a snapshot that skips a
@@ -157,6 +159,9 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}
 	if opts.FS == nil {
 		opts.FS = disk.System
+	}
+	if err := opts.FS.RemoveAll(rehearsalDir(opts.Dir)); err != nil {
+		opts.Logger.Warn("cannot remove what the plan of a promotion left", "error", err)
 	}
 	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
 	g := &Group{

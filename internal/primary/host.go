@@ -48,11 +48,13 @@ func (h host) ownAddress() string {
 	return self.Address
 }
 
+func (h host) epoch() (uint64, bool) { return h.g.Epoch() }
+
 func (h host) lost(name string) { h.g.tell(func() { h.g.core.Lost(name) }) }
 
 func (h host) outlived(by string) {
-	h.g.halt(by + " is in a later epoch, so this group has been replaced: stop this voter, save what you need, " +
-		"empty its data directory, start it again and add it to the new group")
+	h.g.halt(by + " is in a later epoch, so this group has been replaced. For each old voter: " +
+		protocol.SetDataAside + ", then add it to the new group")
 }
 
 func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
@@ -111,7 +113,7 @@ func (h host) receiveMessage(ctx context.Context, from string, m consensus.Messa
 	case m.Group.Epoch < ours.Epoch:
 		return errLaterEpoch
 	case m.Group.Epoch > ours.Epoch:
-		h.outlived(from)
+		return errEarlierEpoch
 	}
 	return nil
 }

@@ -42,10 +42,15 @@ const (
 // errLaterEpoch tells a voter that it was left behind by a promotion.
 var errLaterEpoch = errors.New("this voter is in a later epoch")
 
+// errEarlierEpoch turns away a voter of a later epoch that has dialled. It may be a backup that is being tried out
+// beside the living group. One that has replaced a member is found when this voter dials that member.
+var errEarlierEpoch = errors.New("this voter still has the data of an earlier epoch")
+
 type hello struct {
 	// Address is where the group has the sender, for a voter that has yet to learn of it.
 	Address string
 	Bulky   bool
+	Epoch   uint64 `cbor:",omitempty"`
 }
 
 type linkKey struct {
@@ -71,6 +76,8 @@ type linkOwner interface {
 	recordedAddress(name string) string
 	// ownAddress is where the group has this voter, or empty.
 	ownAddress() string
+	// epoch is that of the voter's group, if it has one.
+	epoch() (_ uint64, known bool)
 	// receive does not keep body.
 	receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error
 	// lost says that the connection which brings a voter's heartbeats has ended.
@@ -202,7 +209,8 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 	}
 	conn.Patience = linkPatience
 	ls.tasks.running.Go(func() { cancel(ls.hearPings(l, conn)) })
-	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky})
+	epoch, _ := ls.owner.epoch()
+	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky, Epoch: epoch})
 	var buffer []byte
 	for err == nil {
 		if f.kind == kindMessage {
@@ -248,6 +256,9 @@ func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 	case <-ls.tasks.started:
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if epoch, known := ls.owner.epoch(); known && h.Epoch > epoch {
+		return errEarlierEpoch
 	}
 	from := conn.Peer.Name
 	ls.mu.Lock()

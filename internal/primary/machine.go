@@ -27,6 +27,8 @@ type machine struct {
 	progress
 	state    atomic.Pointer[shared]
 	policies access.Policies
+	// mayLack lets a write make its entry without its chunks, as on a follower. Only a promotion sets it.
+	mayLack bool
 }
 
 // outcome is the result of a command. A write has a position. start is a follower's start number for a join, and the
@@ -124,7 +126,11 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	if err != nil {
 		return err
 	}
-	if err := m.store.Apply(ctx, s.batch); err != nil {
+	err = m.store.Apply(ctx, s.batch)
+	if m.mayLack && chunk.IsMissing(err) {
+		err = m.store.Apply(ctx, store.Batch{Record: s.batch.Record, Notes: s.batch.Notes, MayLack: true})
+	}
+	if err != nil {
 		return err
 	}
 	m.progress = s.progress
@@ -164,7 +170,9 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	}
 	if contents == nil {
 		contents = new(bundle.Contents)
-		*contents, err = bundle.Unpack(ctx, m.format, view, p.bundle)
+		if *contents, err = bundle.Unpack(ctx, m.format, view, p.bundle); m.mayLack && chunk.IsMissing(err) {
+			*contents, err = bundle.Contents{}, nil
+		}
 	}
 	s.batch = store.Batch{
 		Record: store.Record{Entry: entry, Bundle: p.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,

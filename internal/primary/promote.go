@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,136 +8,197 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/disk"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// Promotion is a plan for starting a new epoch from one stopped node.
-type Promotion struct {
-	// Head is the node's last entry.
-	Head reflog.Mark
-	// Recovered counts writes that are in this voter's Raft log and not yet in its store. They may have been confirmed,
-	// so they are applied after Head, as far as their chunks are here.
-	Recovered int
-	// Floor is the position after which the new primary has the log. Followers below it are resynced.
-	Floor reflog.Position
-	// Dropped names the voters that lose their place.
-	Dropped []string
-	// Lost lists the refs that the epoch's first entry moves back or deletes.
-	Lost []LostRef
-
-	loss    reflog.Loss
-	machine *machine
-	log     tail
+// Follower is a relay or a replica.
+type Follower struct {
+	Name string      `json:"name"`
+	Role status.Role `json:"role"`
 }
 
-// PromoteOptions describe the node to promote.
-type PromoteOptions struct {
-	// Store was opened with HistoryAsFound.
-	Store  *store.Store
-	Format chunk.Format
-	Dir    string
-	// FS is nil for the real disk.
-	FS   disk.FS
-	Self Voter
-	// Peers are the voters that the node's configuration lists. It will not wait for them.
-	Peers []Voter
-	// Fetch, unless it is nil, is asked for what the node shows and lacks.
-	Fetch Fetch
-	// AboveEpoch is the highest epoch that any other node is known to have seen.
-	AboveEpoch uint64
-	// GroupSecret is needed for Promote.
-	GroupSecret []byte
+// notePromotion exists from the first change that a promotion makes until the node has started as a primary. Meanwhile
+// it belongs neither to its old group nor to a new one, and must not speak to either.
+const notePromotion = "primary.promotion"
+
+// The values of notePromotion.
+const (
+	promotionBegun = "begun"
+	// promotionFounded lets the node start as a primary. A follower's certificate and configuration may still be old.
+	promotionFounded = "founded"
+)
+
+// ErrHalfPromoted is the state of a node whose promotion began to change its data, and did not end.
+var ErrHalfPromoted = errors.New("the promotion is half done, and the node does not start until it is finished: " +
+	"run `relaychain promote --config` again")
+
+// CheckPromotion must pass before a node of that role uses its store.
+func CheckPromotion(ctx context.Context, st *store.Store, role status.Role) error {
+	switch note := st.Note(notePromotion); {
+	case note == nil:
+		return nil
+	case string(note) == promotionFounded && role == status.Primary:
+		return notePromotionStep(ctx, st, "")
+	}
+	return ErrHalfPromoted
 }
 
-// PlanPromotion changes nothing that the node shows. It keeps the chunks that it fetches.
-func PlanPromotion(ctx context.Context, opts PromoteOptions) (plan Promotion, err error) {
-	st := opts.Store
-	if st.Keeps().Partial {
-		return plan, fmt.Errorf("%s cannot be promoted: %w", opts.Self.Name, st.RequireAll())
-	}
-	if plan.machine, err = loadMachine(st, opts.Format, opts.GroupSecret); err != nil {
-		return plan, err
-	}
-	if plan.log, err = readTail(cmp.Or(opts.FS, disk.System), opts.Dir, plan.machine.checkpoint); err != nil {
-		return plan, err
-	}
-	plan.Head, plan.Floor = st.Head().Mark, st.Oldest()
-	if !st.KeepsHistory() {
-		plan.Floor = plan.Head.Position
-	}
-	plan.Dropped = namesOf(opts.Peers)
-	for _, member := range plan.machine.checkpoint.Members {
-		plan.Dropped = append(plan.Dropped, member.Name)
-	}
-	slices.Sort(plan.Dropped)
-	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool {
-		return name == opts.Self.Name
-	})
-	for _, e := range plan.log.entries {
-		if isWrite(e.Data) {
-			plan.Recovered++
-		}
-	}
-	if err := opts.Self.check(); err != nil || !st.HasGap() {
-		return plan, err
-	}
-	s := &salvage{store: st, format: opts.Format}
-	if opts.Fetch != nil {
-		if err := s.fill(ctx, opts.Fetch); err != nil {
-			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
-		}
-	}
-	plan.loss, plan.Lost, err = s.loss()
-	return plan, err
+func notePromotionStep(ctx context.Context, st *store.Store, step string) error {
+	return st.Apply(ctx, store.Batch{Notes: map[string][]byte{notePromotion: []byte(step)}})
 }
 
-// Promote begins a new epoch and makes the node the only voter. It returns the epoch's first entry.
-// If it is interrupted, the node stays out of every group until it is run again.
+// Promote begins a new epoch and makes a stopped node the only voter. It returns the node's last entry. If it fails
+// with ErrHalfPromoted it must be run again, and then begins one more epoch. After any other error the node is as it was.
 func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 	if len(opts.GroupSecret) == 0 {
 		return reflog.Mark{}, errNoSecret
 	}
 	plan, err := PlanPromotion(ctx, opts)
-	if err != nil {
-		return reflog.Mark{}, err
-	}
-	st, m := opts.Store, plan.machine
-	plan.log.commit = math.MaxUint64
-	if err := m.replay(ctx, plan.log); err != nil && !chunk.IsMissing(err) {
-		return reflog.Mark{}, err
-	}
-	epoch := reflog.NextEpoch(max(plan.Head.Epoch.Number, opts.AboveEpoch), time.Now())
-	s := &step{progress: m.progress, shared: *m.state.Load()}
-	s.batch.Entry = reflog.BeginEpoch(st.Head(), epoch, plan.loss, time.Now())
-	if size := len(s.batch.Entry.Bytes()); size > reflog.MaxEntrySize {
-		return reflog.Mark{}, fmt.Errorf("%s lacks the commits of %d refs, which is too many for one entry: "+
-			"promote another node", opts.Self.Name, len(plan.Lost))
-	}
-	s.halted, s.roster = "", s.roster.Clone()
-	s.roster.Drop(opts.Self.Name)
-	s.roster.BeginEpoch(epoch, max(plan.Floor, s.roster.Rules.Floor))
-	first, err := m.found(ctx, s, consensus.Membership{
-		Members: []consensus.Member{{Name: opts.Self.Name, Address: opts.Self.Address}},
-		Former:  append(plan.Dropped, m.checkpoint.Former...),
-	})
-	if err == nil && st.HasGap() {
-		err = closeGap(st)
+	if err == nil {
+		err = plan.checkFits(opts)
 	}
 	if err != nil {
 		return reflog.Mark{}, err
 	}
-	return s.batch.Entry.Mark, createLog(ctx, st, cmp.Or(opts.FS, disk.System), opts.Dir, first)
+	if err := plan.carryOut(ctx, opts); err != nil {
+		return reflog.Mark{}, fmt.Errorf("%w; %w", err, ErrHalfPromoted)
+	}
+	return opts.Store.Head().Mark, nil
 }
 
-// closeGap records that the store is whole, now that the log says which of its targets are lost.
-func closeGap(st *store.Store) error {
+// checkFits finds the failures that can be foreseen.
+func (plan Promotion) checkFits(opts PromoteOptions) error {
+	const (
+		neededRoom = 2 * wal.SegmentSize
+		// bytesPerLoss is what an entry has for a lost ref, besides its names.
+		bytesPerLoss = 80
+	)
+	if free, _, err := opts.filesystem().Space(opts.Dir); err == nil && free < neededRoom {
+		return fmt.Errorf("the disk of %s needs %d MiB free for a new Raft log", opts.Self.Name, neededRoom>>20)
+	}
+	var size int
+	for _, lost := range plan.Lost {
+		size += len(lost.Database) + len(lost.Ref) + bytesPerLoss
+	}
+	if size > reflog.MaxEntrySize {
+		return tooManyLost(opts, len(plan.Lost))
+	}
+	return nil
+}
+
+func tooManyLost(opts PromoteOptions, refs int) error {
+	return fmt.Errorf("%s lacks the commits of %d refs, which is too many for one entry: promote another node",
+		opts.Self.Name, refs)
+}
+
+// carryOut applies the Raft log as a follower would have its entries, whether or not their chunks are here. Writes that
+// may not have been committed go into the new epoch, since the old group may have given their positions to others.
+func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
+	st := opts.Store
+	floor := st.Oldest()
+	if !st.KeepsHistory() {
+		floor = st.Head().Position
+	}
+	m, err := loadMachine(st, opts.Format, opts.GroupSecret)
+	if err != nil {
+		return err
+	}
+	m.mayLack = true
+	if err := errors.Join(notePromotionStep(ctx, st, promotionBegun), m.replay(ctx, plan.tail)); err != nil {
+		return err
+	}
+	inDoubt := tail{commit: math.MaxUint64, entries: slices.DeleteFunc(slices.Clone(plan.tail.entries),
+		func(e consensus.Committed) bool { return e.Index <= plan.tail.commit })}
+	hasWrites := inDoubt.hasWrites()
+	if hasWrites {
+		if err := m.beginEpoch(ctx, opts, reflog.Loss{}); err != nil {
+			return err
+		}
+	}
+	if err := m.replay(ctx, inDoubt); err != nil {
+		return err
+	}
+	// Only the first entry of an epoch can give up commits, so that may take a second one.
+	if !hasWrites || st.HasGap() {
+		if err := m.giveUpLost(ctx, opts); err != nil {
+			return err
+		}
+	}
+	return m.foundAlone(ctx, opts, plan.Dropped, floor)
+}
+
+// giveUpLost begins an epoch with the changes that make the store whole.
+func (m *machine) giveUpLost(ctx context.Context, opts PromoteOptions) error {
+	st := m.store
+	if !st.HasGap() {
+		return m.beginEpoch(ctx, opts, reflog.Loss{})
+	}
+	loss, _, err := (&salvage{store: st, format: m.format}).loss()
+	if err != nil {
+		return err
+	}
+	if opts.Amend != nil {
+		view, stage := st.View(), st.NewStage()
+		defer view.Release()
+		defer stage.Close()
+		added, err := opts.Amend(ctx, view, stage, loss.Changes)
+		if err != nil {
+			return err
+		}
+		lease, err := stage.Admit(ctx, (&reflog.Entry{Changes: added}).Targets())
+		if err != nil {
+			return err
+		}
+		defer lease.Release()
+		loss.Changes = append(loss.Changes, added...)
+	}
+	if err := m.beginEpoch(ctx, opts, loss); err != nil {
+		return err
+	}
 	gap, err := st.Gap(st.Oldest())
 	if err != nil {
 		return err
 	}
 	return errors.Join(st.CloseGap(gap), st.RequireAll())
+}
+
+func (m *machine) beginEpoch(ctx context.Context, opts PromoteOptions, loss reflog.Loss) error {
+	head := m.store.Head()
+	furthest, _ := readMilestone(opts.Milestone, opts.Cluster) // it is only a further bound
+	above := max(head.Epoch.Number, uint64(head.Position), opts.AboveEpoch, furthest.Group.Epoch)
+	s := &step{progress: m.progress, shared: *m.state.Load(), groupChanged: true}
+	s.batch.Entry = reflog.BeginEpoch(head, reflog.NextEpoch(above, time.Now()), loss, time.Now())
+	if len(s.batch.Entry.Bytes()) > reflog.MaxEntrySize {
+		return tooManyLost(opts, len(loss.Changes))
+	}
+	return m.commit(ctx, s, false)
+}
+
+// foundAlone makes the node the only voter of the epoch that its store is in.
+func (m *machine) foundAlone(ctx context.Context, opts PromoteOptions, dropped []string, floor reflog.Position) error {
+	s := &step{progress: m.progress, shared: *m.state.Load()}
+	s.halted, s.roster, s.counters = "", s.roster.Clone(), s.counters.Lapsed()
+	for _, follower := range opts.Followers {
+		s.roster.Expect(follower.Name, follower.Role)
+	}
+	s.roster.Drop(opts.Self.Name)
+	s.roster.BeginEpoch(m.store.Head().Epoch.Number, max(floor, s.roster.Rules.Floor))
+	first, err := m.found(ctx, s, consensus.Membership{
+		Members: []consensus.Member{{Name: opts.Self.Name, Address: opts.Self.Address}},
+		Former:  slices.Concat(dropped, m.checkpoint.Former),
+	})
+	if err == nil {
+		err = createLog(ctx, m.store, opts.filesystem(), opts.Dir, first)
+	}
+	if err == nil {
+		err = notePromotionStep(ctx, m.store, promotionFounded)
+	}
+	if err != nil {
+		return err
+	}
+	return m.store.Sync(ctx)
 }

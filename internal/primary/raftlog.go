@@ -56,6 +56,10 @@ type tail struct {
 	damage error
 }
 
+func (t tail) hasWrites() bool {
+	return slices.ContainsFunc(t.entries, func(e consensus.Committed) bool { return isWrite(e.Data) })
+}
+
 // readTail reads the Raft log of a voter that is not running. A blank one may have set its real log aside.
 func readTail(filesystem disk.FS, dir string, checkpoint consensus.Checkpoint) (t tail, _ error) {
 	if checkpoint.Group.IsZero() {
@@ -111,7 +115,7 @@ func SpareForRaftLog(st *store.Store, filesystem disk.FS, dir string) error {
 		return err
 	}
 	t, err := readTail(filesystem, dir, progress.checkpoint)
-	if t.damage != nil || slices.ContainsFunc(t.entries, func(e consensus.Committed) bool { return isWrite(e.Data) }) {
+	if t.damage != nil || t.hasWrites() {
 		st.Spare(errors.New("the Raft log has writes that may need any chunk: start the node, and verify it then"))
 	}
 	return err

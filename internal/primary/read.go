@@ -12,6 +12,10 @@ import (
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	return need.Checked(g.read(ctx, need))
+}
+
+func (g *Group) read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if need.MaxStaleness > 0 && !g.standing().current && g.meets(need, need.MaxStaleness) {
 		return g.store.View(), nil
 	}

@@ -106,7 +106,7 @@ func TestAVoterRecoversByItself(t *testing.T) {
 				leader.edit(main, 20)
 				r.agree(main)
 				if configure != nil {
-					r.await("compaction", func() bool { return leader.store.Durable() == leader.store.Head() })
+					r.await("compaction", func() bool { return leader.store.Durable().Mark == leader.store.Head().Mark })
 				}
 				n.stop()
 				n.restartFrom(disk(t, n, old))
@@ -192,7 +192,7 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 			}
 			late.start()
 			r.await("the voter to catch up", func() bool {
-				level := late.store.Head() == leader.store.Head()
+				level := late.store.Head().Mark == leader.store.Head().Mark
 				leader.edit(main, 2)
 				return level && !late.standing().Copying
 			})

@@ -62,7 +62,7 @@ func (s *salvage) records() iter.Seq[store.Record] {
 				if !yield(record) {
 					return
 				}
-				after++
+				after = record.Entry.Position
 			}
 		}
 	}

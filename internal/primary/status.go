@@ -108,6 +108,9 @@ func (g *Group) Status() status.Node {
 		node.State = status.Copying
 	case !s.current:
 		node.State, node.Problems = status.Stale, []status.Problem{{Kind: status.NoQuorum, Detail: s.whyNotCurrent()}}
+		if s.Leader != "" && s.Leader != g.name && !s.Doubting {
+			node.Problems[0].Kind = status.Behind
+		}
 		if s.Doubting {
 			node.State = status.Joining
 		}
@@ -147,6 +150,7 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 	self := g.Status()
 	cluster := status.Cluster{
 		ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name,
+		Holes: g.store.Head().Holes(),
 	}
 	err := g.leading(func(t *term) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}

@@ -188,8 +188,9 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 	defer s.logStart.Unlock()
 	view := s.View()
 	defer view.Release()
-	saved, floor := view.state.saved, result.Floor
-	result.EntriesPruned = uint64(max(floor, saved.oldest()) - saved.oldest())
+	holes := view.Head().Holes()
+	saved, floor := view.state.saved, holes.Back(result.Floor, 0)
+	result.EntriesPruned = holes.Count(saved.oldest(), floor)
 	pruned := saved.clone()
 	pruned.prune(floor)
 	if result.DryRun || result.EntriesPruned == 0 && pruned.oldestEvent() == saved.oldestEvent() {

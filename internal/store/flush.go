@@ -277,7 +277,7 @@ func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, 
 		logged := p.Step
 		logged.Chunks, stored = stored[:len(p.fresh)], stored[len(p.fresh):]
 		if p.Entry != nil {
-			position++
+			position = p.Entry.Position
 			if !f.store.opts.KeepHistory {
 				saved.Orphans += countOrphans(p.Entry.Changes)
 			}
@@ -349,7 +349,7 @@ func (f *flusher) writeCatalog(saved *catalog, edit func(*catalog)) (*state, err
 // adopt publishes next, the durable form of cut, after adding the steps that were applied during the flush.
 func (f *flusher) adopt(next, cut *state, started time.Time) {
 	s := f.store
-	if next.head == cut.head {
+	if next.head.Mark == cut.head.Mark {
 		next.recent = latestRecords(cut.recent)
 	}
 	s.mu.Lock()

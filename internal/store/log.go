@@ -67,7 +67,7 @@ func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 	return records, nil
 }
 
-// HashAt returns the hash of the entry at a position from Oldest to the head, inclusive.
+// HashAt returns the hash of the entry at a position from Oldest to the head, inclusive, and in no hole.
 func (s *Store) HashAt(position reflog.Position) (reflog.Hash, bool) {
 	if head := s.Head(); position == head.Position {
 		return head.Hash, true
@@ -75,7 +75,7 @@ func (s *Store) HashAt(position reflog.Position) (reflog.Hash, bool) {
 		return reflog.Hash{}, false
 	}
 	next, err := s.Records(position, 0)
-	if err != nil {
+	if err != nil || next[0].Entry.After() != position {
 		return reflog.Hash{}, false
 	}
 	return next[0].Entry.Prev, true
@@ -88,16 +88,24 @@ func (st *state) entries(after reflog.Position) iter.Seq2[segment.Item, error] {
 			yield(segment.Item{}, &reflog.PrunedError{After: after, Oldest: oldest})
 			return
 		}
-		inMemory := st.head.Position - reflog.Position(len(st.recent))
+		inMemory := st.head.Position
+		if len(st.recent) > 0 {
+			inMemory = st.recent[0].Entry.After()
+		}
 		if after < inMemory && !yieldSegments(st.saved.Log, after, inMemory, yield) {
 			return
 		}
-		for _, r := range st.recent[min(max(after, inMemory), st.head.Position)-inMemory:] {
+		for _, r := range st.recentAfter(after) {
 			if !yield(segment.Item{Entry: r.Entry, Bundle: r.Bundle}, nil) {
 				return
 			}
 		}
 	}
+}
+
+// recentAfter returns the records in memory that follow a position.
+func (st *state) recentAfter(after reflog.Position) []Record {
+	return st.recent[sort.Search(len(st.recent), func(i int) bool { return st.recent[i].Entry.Position > after }):]
 }
 
 // segmentAt finds the first segment that goes beyond a position.
@@ -162,7 +170,7 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 			return err
 		}
 	}
-	earlier.After, earlier.Last = records[0].Entry.Position-1, records[len(records)-1].Entry.Position
+	earlier.After, earlier.Last = records[0].Entry.After(), records[len(records)-1].Entry.Position
 	return s.flusher.commit(ctx, func(next *catalog) { next.Log = slices.Insert(next.Log, 0, earlier) })
 }
 
@@ -181,7 +189,7 @@ func (s *Store) checkLeadsToOldest(records []Record) error {
 			return fmt.Errorf("%w: entry %d is %s, and this log follows %s", reflog.ErrFork, position, r.Entry.Hash,
 				hash)
 		}
-		position, hash = position-1, r.Entry.Prev
+		position, hash = r.Entry.After(), r.Entry.Prev
 	}
 	return nil
 }

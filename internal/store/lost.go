@@ -21,10 +21,10 @@ func (v *View) lostTargets() (map[chunk.Addr]bool, error) {
 		for _, target := range first.Lost {
 			lost[target] = true
 		}
-		if epoch.Start-1 == oldest {
+		if first.After() <= oldest {
 			break
 		}
-		last, err := v.entryAt(epoch.Start - 1)
+		last, err := v.entryAt(first.After())
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 )
 
 // The manifest is three lines: a title with the format version, the catalog as JSON, and the checksum of that JSON.
+// A later version must not have that same checksum, since it is how a damaged digit is told from a later version.
 const (
 	manifestName  = "MANIFEST"
 	manifestTitle = "relaychain store "
@@ -62,13 +63,13 @@ func parseManifest(content []byte) (*catalog, error) {
 	lines := bytes.Split(content, []byte("\n"))
 	if text, titled := bytes.CutPrefix(lines[0], []byte(manifestTitle)); titled {
 		version, err := strconv.ParseUint(string(text), 10, 32)
-		if err == nil && version != files.Version {
+		isSound := len(lines) == 4 && string(lines[2]) == checksumLine(lines[1])
+		if err == nil && version != files.Version && !isSound {
 			return nil, fmt.Errorf("it has format version %d, and this release reads version %d", version,
 				files.Version)
 		}
 		c := &catalog{}
-		if err == nil && len(lines) == 4 && string(lines[2]) == checksumLine(lines[1]) &&
-			json.Unmarshal(lines[1], c) == nil {
+		if err == nil && version == files.Version && isSound && json.Unmarshal(lines[1], c) == nil {
 			return c, nil
 		}
 	}

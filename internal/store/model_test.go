@@ -187,7 +187,7 @@ func positionNote(position reflog.Position) map[string][]byte {
 
 // applyNext brings only the chunks that the store says it misses, as a follower does.
 func (m *model) applyNext() {
-	if m.Head() == m.origin.head() {
+	if m.Head().Mark == m.origin.head().Mark {
 		m.extendOrigin()
 	}
 	record := m.origin.records[m.Head().Position]

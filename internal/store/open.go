@@ -76,7 +76,7 @@ func (s *Store) recover() error {
 		// it is pruned. The first entry of an epoch stays, since it needs no chunks.
 		floor := now.head.Position
 		if floor > 0 && floor == now.head.Epoch.Start {
-			floor--
+			floor = now.head.After()
 		}
 		return s.flusher.commit(s.life, func(next *catalog) {
 			next.prune(floor)

@@ -80,7 +80,7 @@ func (s *Store) Replace(
 		}
 	}
 	return s.flusher.commit(ctx, func(next *catalog) {
-		next.resync(jump)
+		next.resync(jump, head.Holes())
 		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
 		next.Notes = withNotes(next.Notes, cloneNotes(notes))
 		if firstCopy {
@@ -90,13 +90,13 @@ func (s *Store) Replace(
 }
 
 // resync moves the log, and then the jump if there is one, to the history that only the change feed reads.
-func (c *catalog) resync(jump segment.Segment) {
+func (c *catalog) resync(jump segment.Segment, holes reflog.Holes) {
 	if jump.File != nil {
 		if n := len(c.Resynced); n > 0 {
 			c.Log = segmentsAfter(c.Log, c.Resynced[n-1].Last)
 		}
 		c.Resynced = append(append(c.Resynced, c.Log...), jump)
-		c.Orphans += uint64(jump.Last - c.oldest())
+		c.Orphans += holes.Count(c.oldest(), jump.Last)
 	}
 	c.Log = nil
 }

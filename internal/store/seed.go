@@ -18,9 +18,14 @@ func (s *Store) Seed(ctx context.Context, dir string) (reflog.Head, error) {
 	return s.cloneIf(ctx, dir, requireAll)
 }
 
-// Clone is Seed for a store that need not be whole.
-func (s *Store) Clone(ctx context.Context, dir string) (reflog.Head, error) {
-	return s.cloneIf(ctx, dir, func(map[string][]byte) error { return nil })
+// Clone is Seed for a store that need not be whole, and opens the result.
+func (s *Store) Clone(ctx context.Context, dir string) (*Store, error) {
+	if _, err := s.cloneIf(ctx, dir, func(map[string][]byte) error { return nil }); err != nil {
+		return nil, err
+	}
+	opts := s.opts
+	opts.Dir = dir
+	return open(opts, s.limits)
 }
 
 func (s *Store) cloneIf(

@@ -156,7 +156,7 @@ func (s *Store) publish(next *state) {
 	if !before.hasGap() && next.hasGap() {
 		parallel.Wake(s.gaps.opened)
 	}
-	if before.head != next.head || before.saved.oldest() != next.saved.oldest() {
+	if before.head.Mark != next.head.Mark || before.saved.oldest() != next.saved.oldest() {
 		s.changed.Raise()
 	}
 }

@@ -46,6 +46,9 @@ func TestOpenRefusesByName(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, bytes.Replace(manifest, []byte("store 1"), []byte("store 7"), 1), 0o600))
 	_, err = Open(opts)
+	require.ErrorIs(t, err, ErrCorrupt, "only the digit differs")
+	require.NoError(t, os.WriteFile(path, []byte("relaychain store 7\nwhatever that has\n"), 0o600))
+	_, err = Open(opts)
 	require.ErrorContains(t, err, "format version 7")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
@@ -232,7 +235,7 @@ func TestFullDiskBlocksApplyAndRecoversByItself(t *testing.T) {
 	f.requireSound()
 
 	full.Store(false)
-	hasRecovered := func() bool { return f.Durable() == f.Head() && f.Stats().Failure == nil }
+	hasRecovered := func() bool { return f.Durable().Mark == f.Head().Mark && f.Stats().Failure == nil }
 	require.Eventually(t, hasRecovered, patience, time.Millisecond)
 	f.push("a", f.origin.Tree(smallTree))
 	f.reopen()

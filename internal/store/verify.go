@@ -120,7 +120,7 @@ func (v *verifier) checkLog(ctx context.Context) {
 	}
 	// The log is read from the disk even where memory has it.
 	onDisk := *now
-	onDisk.recent = now.recent[len(now.recent)-int(now.head.Position-now.saved.Head.Position):]
+	onDisk.recent = now.recentAfter(now.saved.Head.Position)
 	last := now.head.Hash
 	lost, err := v.view.lostTargets()
 	v.report(err)

@@ -85,7 +85,7 @@ func (r *rig) promoteInStorm(heir *localcluster.Node, log story) story {
 	}
 	require.NoError(r.t, heir.Stop())
 	output, err := r.relaychain("promote", "--config", heir.Config, "--dir", string(r.Dir()), "--yes", "--force")
-	r.t.Logf("%s at position %d:\n%s", heir.Name, len(before), output)
+	r.t.Logf("%s at position %d:\n%s", heir.Name, before.end(), output)
 	require.NoError(r.t, err)
 	heir.Role = status.Primary
 	r.up(heir)
@@ -114,16 +114,26 @@ func (r *rig) promoteInStorm(heir *localcluster.Node, log story) story {
 	return after
 }
 
-// story is the change feed from the start, one event for each position.
+// story is the change feed from the start, one event for each entry.
 type story []httpapi.Event
+
+func (s story) end() reflog.Position {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].Position
+}
 
 // goesOnAt returns the story as far as a node has it.
 func (s story) goesOnAt(r *rig, n *localcluster.Node) story {
-	s = slices.Clone(s[:min(len(s), int(r.status(n).Position))])
+	node := r.status(n)
+	s = slices.DeleteFunc(slices.Clone(s), func(e httpapi.Event) bool { return e.Position > node.Position })
 	require.NoError(r.t,
-		n.Client.ReadLog(r.ctx, httpapi.LogQuery{After: reflog.Position(len(s))}, func(e httpapi.Event) error {
+		n.Client.ReadLog(r.ctx, httpapi.LogQuery{After: s.end()}, func(e httpapi.Event) error {
+			end := s.end()
 			s = append(s, e)
-			return unless(int(e.Position) == len(s), "entry %d is followed by %d", len(s)-1, e.Position)
+			isNext := e.Position == end+1 || uint64(e.Position) == node.Epoch // an epoch begins at its own number
+			return unless(e.After == end && !e.Resync && isNext, "entry %d is followed by %d", end, e.Position)
 		}), n.Name)
 	return s
 }
@@ -147,7 +157,7 @@ func (s story) lives() map[[2]string][]chunk.Addr {
 func (s story) shownBy(ctx context.Context, r *rig, n *localcluster.Node) error {
 	db := r.sql(n, "")
 	defer db.Close()
-	if _, err := db.ExecContext(ctx, "SET @@relaychain_min_position = ?", len(s)); err != nil {
+	if _, err := db.ExecContext(ctx, "SET @@relaychain_min_position = ?", uint64(s.end())); err != nil {
 		return err
 	}
 	tables := map[string]string{"freight": "goods", "bank": "accounts", "guarded": "notes"}

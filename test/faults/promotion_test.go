@@ -184,7 +184,8 @@ func TestTwoPromotionsNeverShareAnIdentity(t *testing.T) {
 	other := r.promote(second)
 	require.NotEqual(t, one.Epoch, other.Epoch)
 	a := r.awaitWritable(second, "new")
-	require.Equal(t, lost, a.exec("CALL dolt_branch('usurper')"))
+	usurper := a.exec("CALL dolt_branch('usurper')")
+	require.Greater(t, usurper, lost)
 	r.awaitBranch("usurper", loyal)
 	for _, n := range []*localcluster.Node{second, loyal} {
 		_, err := n.Client.Log(r.ctx, httpapi.LogQuery{After: reflog.Position(lost), Epoch: &one.Epoch})
@@ -198,10 +199,11 @@ func TestTwoPromotionsNeverShareAnIdentity(t *testing.T) {
 			require.NoError(t, err)
 			return db.QueryRowContext(r.ctx, "SELECT COUNT(*) FROM atlas.places").Scan(new(int))
 		}
-		require.ErrorContains(t, readFrom(one.Epoch, lost), "a promotion may have undone")
-		require.ErrorContains(t, readFrom(0, lost), "a promotion may have undone")
+		require.ErrorContains(t, readFrom(one.Epoch, lost), "lost in a promotion")
+		require.ErrorContains(t, readFrom(other.Epoch, lost), "lost in a promotion")
+		require.ErrorContains(t, readFrom(0, lost), "lost in a promotion")
 		require.NoError(t, readFrom(0, common))
-		require.NoError(t, readFrom(other.Epoch, lost))
+		require.NoError(t, readFrom(other.Epoch, usurper))
 		var epoch uint64
 		require.NoError(t, db.QueryRowContext(r.ctx, "SELECT relaychain_epoch()").Scan(&epoch))
 		require.Equal(t, other.Epoch, epoch)
@@ -210,7 +212,7 @@ func TestTwoPromotionsNeverShareAnIdentity(t *testing.T) {
 	require.NoError(t, misled.Follow("second"))
 	require.NoError(t, misled.Start())
 	r.awaitStatus(misled, "has stopped", func(s status.Node) bool { return s.State == status.Stopped })
-	r.awaitFinding(misled, status.Fork, "empty its data directory")
+	r.awaitFinding(misled, status.Fork, "move its data directory aside")
 	a.exec("CALL dolt_branch('newer')")
 	r.awaitBranch("newer", loyal)
 	require.False(t, hasProblem(r.status(second), status.Contradicted))

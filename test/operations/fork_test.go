@@ -32,7 +32,7 @@ func TestAReplicaBelowAForkSaysSo(t *testing.T) {
 	exits(t, 0, "promote", "--config", primary.Config, "--yes")
 	start(t, c, primary)
 	addPlaces(t, primary, 3, 3)
-	awaitFinding(t, upper, status.Fork, "empty its data directory")
+	awaitFinding(t, upper, status.Fork, "move its data directory aside")
 	require.NoError(t, c.Node("relay-2").Start())
 	awaitFinding(t, replica, status.Fork, "replica-1 is below relay-1")
 

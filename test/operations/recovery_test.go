@@ -129,7 +129,7 @@ func TestRestoreTheWholeClusterFromABackup(t *testing.T) {
 	addPlaces(t, first, 5, 7)
 
 	require.NoError(t, ahead.Start())
-	awaitFinding(t, ahead, status.Fork, "empty its data directory")
+	awaitFinding(t, ahead, status.Fork, "move its data directory aside")
 	assert.Error(t, ahead.Client.Ready(t.Context()))
 	require.NoError(t, ahead.Wipe())
 	start(t, c)

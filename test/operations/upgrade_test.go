@@ -29,7 +29,7 @@ type release struct {
 	voters, replicas int
 }
 
-var releases = []release{{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"1252a5d-lone-voter", 1, 1}}
+var releases = []release{{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"9cc68fa", 3, 2}, {"1252a5d-lone-voter", 1, 1}}
 
 func (r release) file(name string) string { return filepath.Join("testdata", r.folder, name) }
 
@@ -105,7 +105,7 @@ func (r release) testDataOpensWhole(t *testing.T) {
 // open gives the old data directories new certificates and ports.
 func (r release) open(t *testing.T) *localcluster.Cluster {
 	topology := config.Standard(r.voters, 1, r.replicas)
-	if r.folder == "5677a85" {
+	if r.folder == "5677a85" || r.folder == "9cc68fa" {
 		topology.Nodes[len(topology.Nodes)-1].Settings = config.Overrides{"keep": `["*/main"]`}
 	}
 	c := localtest.Open(t, localcluster.Options{Topology: topology})

@@ -79,6 +79,12 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		fmt.Fprintf(w, "LOST: no node that answered could give commit %s, so %s/%s %s.\n",
 			lost.Lost, plain(lost.Database), plain(lost.Ref), fate)
 	}
+	if p.Damage != "" {
+		fmt.Fprintf(w, "LOST: maybe confirmed writes, since %s.\n", plain(p.Damage))
+	}
+	if p.SetAside != "" {
+		fmt.Fprintf(w, "The node set damaged data aside in %s. That is not used, and is kept.\n", plain(p.SetAside))
+	}
 	var silent []string
 	for _, s := range p.Survivors {
 		if s.Error != "" {
@@ -87,8 +93,9 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	}
 	switch answered := len(p.Survivors) - len(silent); {
 	case len(p.Ahead) > 0:
-		fmt.Fprintf(w, "LOST: at least %d confirmed entries; "+
-			"`relaychain log --after %d` on a node that has them lists them.\n", p.Lost, p.Position)
+		fmt.Fprintf(w, "LOST: at least %d confirmed entries. To list them before you act, set serve_without_proof = "+
+			"true in the file of a follower that has them, and run there: relaychain log --after %d\n",
+			p.Lost, p.Position)
 		fmt.Fprintf(w, "Nodes that have them, and would stop until they are wiped: %s\n", Names(p.Ahead))
 	case answered == 0:
 		fmt.Fprintln(w, "No other node answered, so what would be lost is unknown. Name some with --dir or --survivor.")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
 )
 
 func answering[Body any](t *testing.T, code int, body Body) *httptest.Server {
@@ -39,8 +40,10 @@ func TestWaitCountsAWriteThatTheLeaderHasYetToApply(t *testing.T) {
 
 type laggingRelay struct{ Candidate }
 
-func (laggingRelay) Describe(context.Context, []string) (Description, error) {
-	return Description{Survivor: Survivor{Name: "relay-1", Position: 5}}, nil
+func (laggingRelay) Describe(context.Context, httpapi.PromoteRequest) (Description, error) {
+	self := Description{Name: "relay-1"}
+	self.Head.Position, self.Others = 5, true
+	return self, nil
 }
 
 func TestOnlyANodeThatIsDownIsLeftOutOfAPromotion(t *testing.T) {
@@ -58,4 +61,25 @@ func TestOnlyANodeThatIsDownIsLeftOutOfAPromotion(t *testing.T) {
 	assert.ErrorContains(t, objection("no port"), "not an address")
 	node.Close()
 	assert.NoError(t, objection(node.URL))
+}
+
+func TestALaggingVoterDoesNotHideAWorkingLeader(t *testing.T) {
+	leaderAfter := func(troubled string) string {
+		return survivorOf(httpapi.Status{
+			Cluster:  &status.Cluster{Leader: "primary-1"},
+			Findings: []httpapi.Finding{{Node: troubled, Problem: status.Problem{Kind: status.NoQuorum}}},
+		}).Leader
+	}
+	assert.Equal(t, "primary-1", leaderAfter("primary-3"))
+	assert.Empty(t, leaderAfter("primary-1"))
+}
+
+func TestASurvivorThatIsBehindMayStillHaveALostCommit(t *testing.T) {
+	plan := Promotion{
+		Position: 9, LostRefs: []primary.LostRef{{Database: "atlas", Ref: "import", Since: 8}},
+		Survivors: []Survivor{{Name: "replica-1", Position: 8, Whole: 8}},
+	}
+	assert.ErrorContains(t, plan.Objection(), "replica-1 has the commit")
+	plan.Survivors[0].Whole = 7
+	assert.NoError(t, plan.Objection())
 }

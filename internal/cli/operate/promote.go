@@ -6,33 +6,28 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node"
-	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
 )
 
-const promotionPatience = 2 * time.Minute
-
 // Candidate is a node that may be promoted.
 type Candidate interface {
-	// Describe says what the node has, once it has fetched what it lacks from the peer addresses of the survivors.
-	Describe(ctx context.Context, survivors []string) (Description, error)
+	// Describe says what the node has, once it has fetched what it lacks from the request's sources.
+	Describe(ctx context.Context, request httpapi.PromoteRequest) (Description, error)
 	// Promote returns the number of the new epoch.
-	Promote(ctx context.Context, aboveEpoch uint64) (epoch uint64, err error)
+	Promote(ctx context.Context, request httpapi.PromoteRequest) (epoch uint64, err error)
 }
 
 // Description is what a Candidate says of itself.
 type Description struct {
-	Survivor
-	// Dropped names the voters that would lose their place.
-	Dropped []string
-	Lost    []primary.LostRef
+	Name string
+	// Leader names a leader that it still reaches.
+	Leader string
+	node.Promotion
 }
 
 // Promotion says what promoting a node keeps and loses.
@@ -40,51 +35,95 @@ type Promotion struct {
 	Name string `json:"name"`
 	// Epoch is the number of the new epoch. Until Done it is the lowest that this can be.
 	Epoch uint64 `json:"epoch"`
-	// Position is the last that is sure to be kept. A voter also keeps what only its Raft log has so far.
+	// Position is the last that is kept, counting what only a voter's Raft log has so far.
 	Position reflog.Position `json:"position"`
 	// Lost counts the entries after Position that a survivor has. Nodes that did not answer may have more.
 	Lost uint64 `json:"lost"`
-	// Ahead names the survivors that have such entries. They stop, until they are wiped.
+	// Ahead names the survivors that have entries which are not kept. They stop, until they are wiped.
 	Ahead   []string `json:"ahead"`
 	Dropped []string `json:"dropped"`
 	// LostRefs are moved back or deleted, because no node that answered could give their commits.
 	LostRefs []primary.LostRef `json:"lost_refs"`
+	// Damage says why writes may be missing from the node's Raft log.
+	Damage string `json:"damage,omitempty"`
+	// SetAside is the path of the data that the node had before it found damage.
+	SetAside string `json:"set_aside,omitempty"`
 	// Leader names a leader that still works.
 	Leader    string     `json:"leader,omitempty"`
 	Survivors []Survivor `json:"survivors"`
 	Done      bool       `json:"done"`
+
+	// hasOthers says that the node knows of other nodes, which may have more.
+	hasOthers bool
+	// unfinished says that its first copy or a resync never ended.
+	unfinished bool
+	self       Survivor
+	request    httpapi.PromoteRequest
 }
 
 // PlanPromotion changes nothing that any node shows.
 func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivor) (Promotion, error) {
-	self, err := candidate.Describe(ctx, sourcesAmong(survivors))
+	request := requestAmong(survivors)
+	self, err := candidate.Describe(ctx, request)
 	if err != nil {
 		return Promotion{}, err
 	}
 	plan := Promotion{
-		Name: self.Name, Epoch: self.Epoch + 1, Position: self.Position, Leader: self.Leader,
-		Ahead: []string{}, Dropped: self.Dropped, LostRefs: append([]primary.LostRef{}, self.Lost...),
+		Name: self.Name, Position: self.Head.Position, Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped,
+		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
+		hasOthers: self.Others, self: Survivor{Epoch: self.Head.Epoch.Number, Position: self.Head.Position},
+		unfinished: self.Unfinished, request: request,
 	}
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
+	above := max(plan.self.Epoch, uint64(plan.Position))
 	for _, s := range plan.Survivors {
-		plan.Epoch, plan.Leader = max(plan.Epoch, s.Epoch+1), cmp.Or(plan.Leader, s.Leader)
-		if s.compare(self.Survivor) > 0 {
+		above, plan.Leader = max(above, s.Epoch, uint64(s.Position)), cmp.Or(plan.Leader, s.Leader)
+		if s.compare(plan.self) > 0 || slices.Contains(self.Foreign, s.head) {
 			plan.Ahead = append(plan.Ahead, s.Name)
-			plan.Lost = max(plan.Lost, uint64(s.Position-min(s.Position, self.Position)))
+			plan.Lost = max(plan.Lost, s.entriesBeyond(plan.self), 1)
 		}
 	}
+	plan.Epoch, plan.request.AboveEpoch = above+1, &above
 	return plan, nil
 }
 
-// sourcesAmong lists the peer addresses of the survivors that answered, those that hold the most first.
-func sourcesAmong(survivors []Survivor) (addresses []string) {
+// CarryOut promotes the candidate of which the plan was made.
+func (p *Promotion) CarryOut(ctx context.Context, candidate Candidate) error {
+	epoch, err := candidate.Promote(ctx, p.request)
+	if err == nil {
+		p.Epoch, p.Done = epoch, true
+	}
+	return err
+}
+
+// requestAmong says what the survivors have. Of the sources, those that hold the most come first.
+func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
+	// A node takes a request of 64 kB. A follower that is left out counts again when it joins.
+	const maxSources, maxShown, maxRoles = 64, 64, 1000
+	request := httpapi.PromoteRequest{Roles: map[string]status.Role{}}
 	byHolding := func(a, b Survivor) int { return cmp.Compare(b.Whole, a.Whole) }
 	for _, s := range slices.SortedStableFunc(slices.Values(survivors), byHolding) {
-		if s.peer != "" {
-			addresses = append(addresses, s.peer)
+		if s.peer != "" && len(request.Sources) < maxSources {
+			request.Sources = append(request.Sources, s.peer)
+		}
+		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) && len(request.Shown) < maxShown {
+			request.Shown = append(request.Shown, s.head)
+		}
+		// A follower that is down may be gone for good, and would hold the log.
+		if s.role == status.Primary || s.role != "" && s.Error == "" && len(request.Roles) < maxRoles {
+			request.Roles[s.Name] = s.role
 		}
 	}
-	return addresses
+	return request
+}
+
+// entriesBeyond is at least how many entries s has that a node which is behind it lacks.
+func (s Survivor) entriesBeyond(behind Survivor) uint64 {
+	after := behind.Position
+	if start := reflog.Position(s.Epoch); after < start && start <= s.Position { // a hole lies between the two
+		after = start - 1
+	}
+	return uint64(s.Position - min(s.Position, after))
 }
 
 // Unasked returns the first of the survivors that could not be asked.
@@ -103,23 +142,28 @@ func (p Promotion) Objection() error {
 	case p.Leader != "":
 		return fmt.Errorf("the primary group still works, led by %s; stop it first, or use --force", p.Leader)
 	case len(p.Ahead) > 0:
-		for _, s := range p.Survivors {
-			if !s.Lacking && slices.Contains(p.Ahead, s.Name) {
-				return fmt.Errorf("%s has more of the log; promote it instead, or use --force", s.Name)
-			}
-		}
-		return fmt.Errorf("%s has more of the log, but keeps only some refs, and cannot be promoted; "+
-			"bring back a node that has it, or use --force to give it up", p.Ahead[0])
+		return p.objectToAhead()
+	case p.SetAside != "":
+		return fmt.Errorf("%s found damage, and has not copied its data afresh; what it had is in %s. Promote another "+
+			"node, or stop this one, move those files back and promote it with --config, or use --force",
+			p.Name, p.SetAside)
+	case p.Position == 0:
+		return fmt.Errorf("%s has no data, so the cluster would be empty; promote another node, or use --force", p.Name)
+	case p.Damage != "":
+		return fmt.Errorf("confirmed writes may be missing, since %s; promote another node, or use --force", p.Damage)
+	case len(p.Survivors) == 0 && p.hasOthers:
+		return errors.New("no other node was asked, and one may have more; name the others with --dir or --survivor, " +
+			"or use --force")
 	}
 	for _, lost := range p.LostRefs {
-		if lost.Since == 0 {
-			return fmt.Errorf("%s had not finished copying %s/%s, which would be deleted; "+
+		if lost.Since == 0 || p.unfinished {
+			return fmt.Errorf("%s had not finished copying %s/%s, which would be lost; "+
 				"promote another node, or use --force", p.Name, lost.Database, lost.Ref)
 		}
 		for _, s := range p.Survivors {
-			if !s.Lacking && s.Whole >= p.Position {
+			if !s.Lacking && s.Whole >= lost.Since {
 				return fmt.Errorf("%s has the commit of %s/%s, but could not give it; "+
-					"promote it instead, or use --force", s.Name, lost.Database, lost.Ref)
+					"open its peer_port, or promote it instead, or use --force", s.Name, lost.Database, lost.Ref)
 			}
 		}
 	}
@@ -130,95 +174,18 @@ func (p Promotion) Objection() error {
 	return nil
 }
 
-// Running is a primary that is up.
-type Running struct{ Client *httpapi.Client }
-
-// Describe implements Candidate.
-func (r Running) Describe(ctx context.Context, _ []string) (self Description, err error) {
-	answer, err := r.Client.Status(ctx)
-	if err != nil {
-		return self, err
-	}
-	if n := answer.Node; n.Role != status.Primary {
-		return self, fmt.Errorf("%s is a %s at position %d, and needs a primary's certificate: "+
-			"stop it, and promote it with --config and --dir", n.Name, n.Role, n.Position)
-	}
-	voters, err := httpapi.Get[[]primary.Voter](ctx, r.Client, "/v1/voters")
-	for _, voter := range voters {
-		if voter.Name != answer.Node.Name {
-			self.Dropped = append(self.Dropped, voter.Name)
+func (p Promotion) objectToAhead() error {
+	for _, s := range p.Survivors {
+		if !s.Lacking && s.compare(p.self) > 0 {
+			return fmt.Errorf("%s has more of the log; promote it instead, or use --force", s.Name)
 		}
 	}
-	self.Survivor = survivorOf(answer)
-	return self, err
-}
-
-// Promote returns once the node serves in its new epoch.
-func (r Running) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, promotionPatience)
-	defer cancel()
-	request := httpapi.PromoteRequest{AboveEpoch: &aboveEpoch}
-	if _, err := httpapi.Operate[httpapi.PromoteRequest](ctx, r.Client, "/v1/promote", request, nil); err != nil {
-		return 0, err
-	}
-	for ticks := time.Tick(pollInterval); ; {
-		if self, err := r.Client.Node(ctx); err == nil && self.Epoch > aboveEpoch && self.State == status.Ready {
-			return self.Epoch, nil
-		}
-		select {
-		case <-ctx.Done():
-			return 0, fmt.Errorf("the node took the order, but is not ready in a new epoch; see its log: %w", ctx.Err())
-		case <-ticks:
+	for _, s := range p.Survivors {
+		if !s.Lacking && slices.Contains(p.Ahead, s.Name) {
+			return fmt.Errorf("%s shows confirmed entries that %s lacks, though its log is no longer; "+
+				"promote it instead, or use --force", s.Name, p.Name)
 		}
 	}
-}
-
-// Stopped is a node of any role that is not running.
-type Stopped struct {
-	Node *node.Node
-	// Path is that of its configuration.
-	Path string
-	// Dir has the authority, which only a follower needs.
-	Dir provision.Dir
-}
-
-// Describe implements Candidate.
-func (s Stopped) Describe(ctx context.Context, survivors []string) (Description, error) {
-	plan, err := s.Node.PlanPromotion(ctx, survivors)
-	self := Survivor{Name: s.Node.Config().Name, Epoch: plan.Head.Epoch.Number, Position: plan.Head.Position}
-	return Description{Survivor: self, Dropped: plan.Dropped, Lost: plan.Lost}, err
-}
-
-// Promote also rewrites a follower's configuration and certificate.
-func (s Stopped) Promote(ctx context.Context, aboveEpoch uint64) (uint64, error) {
-	cfg, err := config.Read(s.Path)
-	if err != nil {
-		return 0, err
-	}
-	if cfg.Role == status.Primary {
-		mark, err := s.Node.Promote(ctx, aboveEpoch)
-		return mark.Epoch.Number, err
-	}
-	if s.Dir == "" {
-		return 0, errors.New("a follower needs a primary's certificate: name the directory with the cluster's " +
-			"authority in --dir")
-	}
-	authority, err := s.Dir.Authority()
-	if err != nil {
-		return 0, err
-	}
-	if authority.Cluster != s.Node.ClusterID() {
-		return 0, fmt.Errorf("%s holds the authority of cluster %s, but the node is of %s",
-			s.Dir, authority.Cluster, s.Node.ClusterID())
-	}
-	secret, err := authority.GroupSecret()
-	if err != nil {
-		return 0, err
-	}
-	mark, err := s.Node.PromoteWith(ctx, aboveEpoch, secret)
-	if err != nil {
-		return 0, err
-	}
-	cfg.Role, cfg.Upstreams, cfg.Voters = status.Primary, nil, map[string]string{cfg.Name: cfg.Peer()}
-	return mark.Epoch.Number, provision.Install(authority, cfg, s.Path)
+	return fmt.Errorf("%s has more of the log, but keeps only some refs, and cannot be promoted; "+
+		"bring back a node that has it, or use --force to give it up", p.Ahead[0])
 }

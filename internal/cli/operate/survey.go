@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -32,6 +33,9 @@ type Survivor struct {
 	Unasked bool `json:"unasked,omitempty"`
 
 	peer string
+	role status.Role
+	// head is the last entry that it shows. A voter's Position also counts the writes that only its Raft log has.
+	head reflog.Mark
 }
 
 // Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
@@ -46,7 +50,9 @@ func Survey(ctx context.Context, dir provision.Dir, addresses []string, login ht
 			return nil, err
 		}
 		for _, name := range names {
-			survivors, targets = append(survivors, Survivor{Name: name}), append(targets, dir.Config(name))
+			cfg, _ := config.Read(dir.Config(name)) // asking the node fails in the same way
+			survivors = append(survivors, Survivor{Name: name, role: cfg.Role})
+			targets = append(targets, dir.Config(name))
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
@@ -71,18 +77,33 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 		return
 	}
 	defer client.Close()
-	if answer, err := client.Status(ctx); err != nil {
+	answer, err := client.Status(ctx)
+	if err != nil {
 		s.Error, s.Unasked = err.Error(), !httpapi.Temporary(err)
-	} else {
-		*s = survivorOf(answer)
+		return
+	}
+	*s = survivorOf(answer)
+	if s.role == status.Primary && s.Leader == "" {
+		if plan, err := askPlan(ctx, client, httpapi.PromoteRequest{}); err == nil {
+			s.Position = max(s.Position, plan.Head.Position)
+		}
 	}
 }
 
 func survivorOf(answer httpapi.Status) Survivor {
 	n := answer.Node
-	s := Survivor{Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial, peer: n.Peer}
-	broken := func(f httpapi.Finding) bool { return f.Kind == status.Contradicted || f.Kind == status.NoQuorum }
-	if answer.Cluster != nil && !slices.ContainsFunc(answer.Findings, broken) {
+	s := Survivor{
+		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
+		peer: n.Peer, role: n.Role, head: answer.Head,
+	}
+	if answer.Cluster == nil {
+		return s
+	}
+	// Only the leader's own word counts. Other voters may lag, or be cut off from it.
+	isBroken := func(f httpapi.Finding) bool {
+		return f.Node == answer.Cluster.Leader && (f.Kind == status.Contradicted || f.Kind == status.NoQuorum)
+	}
+	if !slices.ContainsFunc(answer.Findings, isBroken) {
 		s.Leader = answer.Cluster.Leader
 	}
 	return s

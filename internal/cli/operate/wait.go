@@ -43,6 +43,9 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 			if goal.Position == nil {
 				goal.Position = new(latestIn(s))
 			}
+			if lost := s.Cluster.Holes.Check(*goal.Position); lost != nil {
+				return Spread{}, lost
+			}
 			spread, unseen = goal.spreadIn(s.Cluster, time.Since(began)), nil
 			if spread.Done {
 				return spread, nil

@@ -170,11 +170,36 @@ func (d Dir) Renew(nodes []config.Node) error {
 		if !exists(path) {
 			return fmt.Errorf("%s has no directory in %s; run init without --renew to make one", n.Name, d)
 		}
+		// A promotion changes a node's own file and not the topology.
+		if own, err := config.Read(path); err == nil && own.Role == status.Primary {
+			n.Role = own.Role
+		}
 		if err := certify(authority, n, path); err != nil {
 			return err
 		}
 	}
 	return atomicfile.Write(d.AuthorityCert(), authority.Cert, 0o644)
+}
+
+// Recertify gives the node whose configuration is at path a certificate and a key that fit it. The node may live
+// outside d, but must be of its cluster.
+func (d Dir) Recertify(path string) error {
+	authority, err := d.Authority()
+	if err != nil {
+		return err
+	}
+	n, err := config.Read(path)
+	if err != nil {
+		return err
+	}
+	trusted, err := os.ReadFile(n.From(filepath.Dir(path)).Authority)
+	if err != nil {
+		return err
+	}
+	if _, err := peer.LoadAuthority(peer.KeyPair{Cert: trusted, Key: authority.Key}); err != nil {
+		return fmt.Errorf("%s holds another authority than the node of %s trusts: %w", d, path, err)
+	}
+	return certify(authority, n, path)
 }
 
 // Install writes a node's configuration at path, and a new certificate for its name and role where that says.

@@ -58,7 +58,8 @@ func (c cursor) isBehind(was cursor) bool {
 
 // continues reports whether c is a state of the same cluster as was, and in the same history.
 func (c cursor) continues(was cursor) bool {
-	return c.Cluster != "" && c.Cluster == was.Cluster && c.Mark.Epoch.Includes(was.Mark.Epoch.Number, was.Mark.Position)
+	return c.Cluster != "" && c.Cluster == was.Cluster &&
+		reflog.Head{Mark: c.Mark}.Includes(was.Mark.Epoch.Number, was.Mark.Position)
 }
 
 // mayPrecede is false for the first root of the cursor's own journal, and of an older one.

@@ -76,7 +76,7 @@ func (r *roots) serve(
 		}
 	}
 	out, now := r.rootStore.newBatch(), time.Now()
-	if !known || next.head != view.Head() {
+	if !known || next.head.Mark != view.Head().Mark {
 		next, err = r.build(ctx, of, view, primary, out)
 	}
 	var pins []pin

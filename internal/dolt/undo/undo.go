@@ -135,6 +135,9 @@ func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 		return fmt.Errorf("position %d is in the future: the log ends at %d", u.Position, head)
 	}
 	_, refs := u.Pattern.Split()
+	if err := view.Head().CheckKept(u.Position); err != nil {
+		return err
+	}
 	for event, err := range view.Events(max(u.read, u.Position)) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("an undo can go back as far as min_history keeps the log: %w", err)
@@ -225,6 +228,9 @@ func (u *undoing) checkExists(view repo.View) error {
 
 // complete makes sure that the proposal leaves a default branch, and tries it as the primary will.
 func (u *undoing) complete(ctx context.Context, view repo.View, stage repo.Stage, p *reflog.Proposal) error {
+	if err := checkPresent(view, p); err != nil {
+		return err
+	}
 	current, err := defaultbranch.Find(ctx, view, p.Database)
 	if err != nil {
 		return err
@@ -245,6 +251,22 @@ func (u *undoing) complete(ctx context.Context, view repo.View, stage repo.Stage
 		_, err = policy.Next(view.Head(), view, p, time.Now())
 	}
 	return err
+}
+
+// checkPresent refuses to go back to a commit that the log names and the primaries do not have.
+func checkPresent(view repo.View, p *reflog.Proposal) error {
+	for _, update := range p.Updates {
+		if update.Target.IsZero() {
+			continue
+		}
+		if present, err := view.Has(update.Target); err != nil {
+			return err
+		} else if !present {
+			return fmt.Errorf("%s was then at commit %s, which a promotion has lost; choose another position, or a "+
+				"pattern without that ref", update.Name, update.Target)
+		}
+	}
+	return nil
 }
 
 // checkBranchStays refuses to go back to before the database was created.

@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
@@ -91,4 +93,36 @@ func TestAnUndoRefusesWhatTheLogCannotTell(t *testing.T) {
 	node.Prune()
 	refused(Request{Time: early}, "does not go back")
 	refused(Request{Position: 1}, "min_history")
+}
+
+// without is a node that lacks one commit of its log, as after a promotion.
+type without struct {
+	*repotest.Node
+	lost chunk.Addr
+}
+
+type viewWithout struct {
+	repo.View
+	lost chunk.Addr
+}
+
+func (n without) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := n.Node.Read(ctx, need)
+	return viewWithout{view, n.lost}, err
+}
+
+func (v viewWithout) Has(addr chunk.Addr) (bool, error) {
+	present, err := v.View.Has(addr)
+	return present && addr != v.lost, err
+}
+
+func TestThePlanObjectsToACommitThatAPromotionLost(t *testing.T) {
+	node := newNode(t)
+	point(t, node, "import")
+	refs, imported := remotetest.Refs(t, node, "atlas")
+	point(t, node, "import")
+	plan, err := Run(t.Context(), without{node, refs["refs/heads/import"]}, reflog.Author{},
+		Request{Pattern: "atlas", Position: imported})
+	require.NoError(t, err)
+	assert.Contains(t, plan.Objection, "refs/heads/import")
 }

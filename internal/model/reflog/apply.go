@@ -18,13 +18,16 @@ var (
 // Extend returns the head after e, if e is the next entry and agrees with refs, which are the refs at h. It never tests
 // the ancestry of commits, so no rewriting of a branch can stop a node.
 func (h Head) Extend(e *Entry, refs Refs) (Head, error) {
-	if e.Position != h.Position+1 {
+	if e.After() != h.Position {
 		return h, fmt.Errorf("%w: entry %d at position %d", ErrNotNext, e.Position, h.Position)
 	}
 	if e.Prev != h.Hash {
 		return h, fmt.Errorf("%w: entry %d follows %s, and this node has %s", ErrFork, e.Position, e.Prev, h.Hash)
 	}
-	next := Head{Mark: e.Mark, Digest: h.Digest, LastTombstone: h.LastTombstone, MAC: e.MAC}
+	next := Head{Mark: e.Mark, Digest: h.Digest, LastTombstone: h.LastTombstone, MAC: e.MAC, Earlier: h.Earlier}
+	if e.Epoch.leaps() && e.Position == e.Epoch.Start {
+		next.Earlier = h.epochs()
+	}
 	for i, c := range e.Changes {
 		found, err := refs.Ref(c.Ref)
 		if err != nil {

@@ -17,10 +17,12 @@ import (
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
-// An entry has a user if its version is 2.
+// An entry has a user if its version is 2 or 3. Version 3 is for an epoch that starts at its own number, and has the
+// position of the entry before that in the place of epoch-start.
 const (
 	versionPlain  = 1
 	versionOfUser = 2
+	versionOfLeap = 3
 	minChangeSize = 6 + chunk.AddrSize
 )
 
@@ -29,14 +31,20 @@ func (e *Entry) Bytes() []byte { return e.encoded }
 
 // finish places e after head, and encodes it. The caller has set its epoch and its contents.
 func (e *Entry) finish(head Head, now time.Time) *Entry {
-	e.Position, e.Prev, e.Digest = head.Position+1, head.Hash, head.Digest
+	e.Position, e.Prev, e.Digest = max(head.Position+1, e.Epoch.Start), head.Hash, head.Digest
 	e.Time = time.UnixMicro(now.UnixMicro()).UTC()
 	for _, c := range e.Changes {
 		e.Digest = e.Digest.Apply(c)
 	}
-	b := append(make([]byte, 0, 144+96*len(e.Changes)+macSize), versionPlain)
+	version, start := byte(versionPlain), e.Epoch.Start
+	if e.Epoch.leaps() {
+		version, start = versionOfLeap, e.Epoch.After
+	} else if e.User != "" {
+		version = versionOfUser
+	}
+	b := append(make([]byte, 0, 144+96*len(e.Changes)+macSize), version)
 	b = binary.AppendUvarint(b, e.Epoch.Number)
-	b = binary.AppendUvarint(b, uint64(e.Epoch.Start))
+	b = binary.AppendUvarint(b, uint64(start))
 	if e.Epoch.isDated() {
 		b = binary.AppendUvarint(b, e.Epoch.Parent)
 	}
@@ -46,8 +54,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	b = binary.LittleEndian.AppendUint64(b, e.Digest[1])
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time.UnixMicro()))
 	b = append(b, e.Request[:]...)
-	if e.User != "" {
-		b[0] = versionOfUser
+	if version != versionPlain {
 		b = codec.AppendBytes(b, e.User)
 	}
 	b = binary.AppendUvarint(b, uint64(len(e.Changes)))
@@ -68,9 +75,9 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 func Decode(data []byte) (*Entry, error) {
 	r := codec.NewReader(data)
 	version := r.Byte()
-	if version != versionPlain && version != versionOfUser {
+	if version < versionPlain || version > versionOfLeap {
 		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d",
-			version, versionOfUser)
+			version, versionOfLeap)
 	}
 	e := &Entry{encoded: data}
 	e.Epoch = Epoch{Number: r.Uvarint(), Start: Position(r.Uvarint())}
@@ -78,11 +85,17 @@ func Decode(data []byte) (*Entry, error) {
 		e.Epoch.Parent = r.Uvarint()
 	}
 	e.Position = Position(r.Uvarint())
+	if version == versionOfLeap {
+		e.Epoch.After, e.Epoch.Start = e.Epoch.Start, Position(e.Epoch.Number)
+		if !e.Epoch.leaps() || e.Epoch.After >= e.Epoch.Start || e.Position < e.Epoch.Start {
+			return nil, fmt.Errorf("decode entry %d: its epoch is impossible", e.Position)
+		}
+	}
 	r.Fill(e.Prev[:])
 	e.Digest = Digest{r.Uint64(), r.Uint64()}
 	e.Time = time.UnixMicro(int64(r.Uint64())).UTC()
 	r.Fill(e.Request[:])
-	if version == versionOfUser {
+	if version != versionPlain {
 		e.User = string(r.Bytes())
 	}
 	e.Changes = make([]Change, r.Count(minChangeSize))

@@ -28,6 +28,9 @@ func NewSigner(secret []byte) *Signer {
 // Of returns the MAC of a mark, which is never zero.
 func (s *Signer) Of(m Mark) MAC {
 	b := binary.AppendUvarint(binary.AppendUvarint(s.buffer[:0], m.Epoch.Number), uint64(m.Epoch.Start))
+	if m.Epoch.leaps() {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, m.Epoch.Parent), uint64(m.Epoch.After))
+	}
 	b = append(binary.AppendUvarint(b, uint64(m.Position)), m.Hash[:]...)
 	s.mac.Reset()
 	s.mac.Write(b)

@@ -11,7 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
-// Position numbers entries densely from 1. Position 0 is the empty log.
+// Position numbers entries from 1, and position 0 is the empty log. Within an epoch each is one above the last, and a
+// promotion leaves a Hole.
 type Position uint64
 
 // Hash is the SHA-256 of an encoded entry without its MAC. The encoding includes the hash of the entry before it.
@@ -47,6 +48,9 @@ type Head struct {
 	LastTombstone Position
 	// MAC is the MAC of the entry at Mark. The tag is its name on disk and on the wire.
 	MAC MAC `json:"Seal"`
+	// Earlier lists the epochs before the present one, oldest first, from the last that an earlier release began or
+	// else from epoch 0. It is never changed in place.
+	Earlier []Epoch `json:",omitempty" cbor:",omitempty"`
 }
 
 // Ref names a branch or a tag. Dolt's names are "refs/heads/B" and "refs/tags/T". See also PropertyPrefix.
@@ -174,7 +178,7 @@ type Event struct {
 // Event returns e as the change feed shows it.
 func (e *Entry) Event() Event {
 	return Event{
-		After: e.Position - 1, Position: e.Position, Time: e.Time, Request: e.Request, User: e.User, Changes: e.Changes,
+		After: e.After(), Position: e.Position, Time: e.Time, Request: e.Request, User: e.User, Changes: e.Changes,
 	}
 }
 

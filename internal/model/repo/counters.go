@@ -25,7 +25,7 @@ type CounterName struct{ Database, Table string }
 type Counter struct {
 	CounterName
 	Next uint64
-	// Era tells the counter from any earlier one of its name, whose reservations have lapsed. It is not zero.
+	// Era tells the counter from any earlier one of its name, whose reservations have lapsed. It is zero after a promotion.
 	Era uint64
 	// Seen is a position at which Next was also above the values of every branch.
 	Seen reflog.Position
@@ -76,6 +76,16 @@ func (l CounterList) Reserve(r Reservation, newEra uint64) (_ CounterList, first
 	first = max(c.Next, r.AtLeast, 1)
 	c.Next = first + min(r.Count, math.MaxUint64-first)
 	return append(l[max(len(l)+1-maxCounters, 0):], c), first
+}
+
+// Lapsed is the list for a new epoch. The part of the log that was lost may have reserved more, so each counter counts
+// as lost, and yet goes on no lower than it was.
+func (l CounterList) Lapsed() CounterList {
+	l = slices.Clone(l)
+	for i := range l {
+		l[i].Era, l[i].Seen = 0, 0
+	}
+	return l
 }
 
 // Without returns a copy that lacks c, if the list has exactly that.

@@ -37,6 +37,8 @@ type Node interface {
 // Need is how current a view must be, beyond the node's bound on staleness.
 type Need struct {
 	MinPosition reflog.Position
+	// Kept is a position that a client has named, and at most MinPosition. No promotion may have undone it.
+	Kept reflog.Position
 	// Latest asks for every change that was confirmed before the read began.
 	Latest bool
 	// MaxStaleness, unless it is zero, takes the place of the node's bound.
@@ -46,6 +48,26 @@ type Need struct {
 	// History asks that the view also read the old and new targets of its Events, from HistoryAfter on.
 	History      bool
 	HistoryAfter reflog.Position
+}
+
+// Check fails with ErrStale if a promotion has undone the position that must be kept.
+func (n Need) Check(head reflog.Head) error {
+	if err := head.CheckKept(n.Kept); err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	return nil
+}
+
+// Checked passes on the result of a read, unless Check fails for its view.
+func (n Need) Checked(view View, err error) (View, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Check(view.Head()); err != nil {
+		view.Release()
+		return nil, err
+	}
+	return view, nil
 }
 
 // View is the refs at one position. Every chunk that they reach stays readable until Release. On a follower that lacks

@@ -57,6 +57,7 @@ const (
 	HoldExpired  ProblemKind = "hold_expired"
 	Contradicted ProblemKind = "contradicted"
 	NoQuorum     ProblemKind = "no_quorum"
+	Behind       ProblemKind = "behind"
 	Retention    ProblemKind = "retention"
 )
 
@@ -145,6 +146,8 @@ type Cluster struct {
 	Epoch    uint64          `json:"epoch"`
 	Position reflog.Position `json:"position"`
 	Floor    reflog.Position `json:"floor"`
+	// Holes are the positions that promotions have skipped.
+	Holes reflog.Holes `json:"holes,omitempty" cbor:",omitempty"`
 	// FloorHeldBy names the member that keeps the floor down, and is empty if only min_history does.
 	FloorHeldBy string    `json:"floor_held_by"`
 	Leader      string    `json:"leader"`

@@ -106,13 +106,13 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	head := view.Head()
 	page := LogPage{
 		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position,
-		Oldest: view.OldestEvent(), Unproven: view.Unproven(),
+		Oldest: view.OldestEvent(), Holes: head.Holes(), Unproven: view.Unproven(),
 	}
 	page.Resume = q.Resume
 	if fromOldest {
 		page.Next = page.Oldest
 	}
-	if err := checkEpoch(q, head.Epoch); err != nil || page.Next >= head.Position {
+	if err := checkHistory(q, head); err != nil || page.Next >= head.Position {
 		return page, err
 	}
 	events := view.Events(page.Next)
@@ -152,10 +152,13 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	return page, nil
 }
 
-// checkEpoch refuses to continue from a position that may belong to another history than the node's.
-func checkEpoch(q LogQuery, now reflog.Epoch) error {
-	switch {
-	case q.Epoch == nil || now.Includes(*q.Epoch, q.After):
+// checkHistory refuses to continue from a position that may belong to another history than the node's.
+func checkHistory(q LogQuery, head reflog.Head) error {
+	now := head.Epoch
+	switch lost := head.CheckKept(q.After); {
+	case lost != nil && (q.Epoch == nil || *q.Epoch <= now.Number):
+		return refusal(http.StatusConflict, "%v; read the branches afresh", lost)
+	case q.Epoch == nil || head.Includes(*q.Epoch, q.After):
 		return nil
 	case *q.Epoch > now.Number:
 		return refusal(http.StatusServiceUnavailable, "this node is still in epoch %d, not %d", now.Number, *q.Epoch)

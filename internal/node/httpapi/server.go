@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -48,6 +49,8 @@ type Options struct {
 	TLS            *tls.Config
 	MaxConnections int
 	Logger         *slog.Logger
+	// Head, if not nil, gives the node's last entry whether or not it is stale.
+	Head func() reflog.Head
 	// CatchUp returns once Users has all that was confirmed before the call. It is nil on a follower.
 	CatchUp func(context.Context) error
 }

@@ -28,7 +28,11 @@ func (s *Server) status(r *http.Request) (Status, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), leaderPatience)
 	defer cancel()
 	cluster, err := s.opts.Node.Cluster(ctx)
-	return Diagnose(s.opts.Node.Status(), cluster, err), nil
+	answer := Diagnose(s.opts.Node.Status(), cluster, err)
+	if s.opts.Head != nil {
+		answer.Head = s.opts.Head().Mark
+	}
+	return answer, nil
 }
 
 // Diagnose puts together a node's own account and the leader's picture, or the error that came in its place.

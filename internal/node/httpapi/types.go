@@ -17,6 +17,8 @@ type Status struct {
 	Findings []Finding `json:"findings"`
 	// Node is the node that answered.
 	Node status.Node `json:"node"`
+	// Head is the last entry of the node that answered.
+	Head reflog.Mark `json:"head,omitzero"`
 	// Cluster is nil if the node cannot reach the leader; a finding then says why.
 	Cluster *status.Cluster `json:"cluster"`
 }
@@ -38,6 +40,7 @@ type RefState struct {
 	Position reflog.Position `json:"position"`
 	// Oldest is the position after which the node has the log.
 	Oldest         reflog.Position `json:"oldest"`
+	Holes          reflog.Holes    `json:"holes,omitempty"`
 	DatabaseExists bool            `json:"database_exists"`
 	// Incarnation is zero if the ref does not exist.
 	Incarnation reflog.Position `json:"incarnation"`
@@ -74,6 +77,8 @@ type LogPage struct {
 	// Position is the node's head, and Oldest the lowest position that it can continue from.
 	Position reflog.Position `json:"position"`
 	Oldest   reflog.Position `json:"oldest"`
+	// Holes are the positions that promotions have skipped.
+	Holes reflog.Holes `json:"holes,omitempty"`
 	// Unproven says that the node is stale, and was told to serve anyway.
 	Unproven bool `json:"unproven,omitempty"`
 }
@@ -158,6 +163,13 @@ type VoterRequest struct {
 type PromoteRequest struct {
 	// AboveEpoch is the highest epoch that any node has seen. It is required, so a repeated order is refused.
 	AboveEpoch *uint64 `json:"above_epoch"`
+	// Plan asks only what the order would keep and lose.
+	Plan bool `json:"plan,omitempty"`
+	// Sources are the peer addresses of the other nodes that answer, the most likely first. Shown has their last entries.
+	Sources []string      `json:"sources,omitempty"`
+	Shown   []reflog.Mark `json:"shown,omitempty"`
+	// Roles has the other nodes that the operator knows of, by name.
+	Roles map[string]status.Role `json:"roles,omitempty"`
 }
 
 // Error is the body of every refusal.

@@ -145,6 +145,9 @@ func (c *Core) Receive(from string, m Message) {
 	c.learn(from)
 	switch {
 	case m.Probe != 0:
+		if c.reign != nil { // it may have started again since it was last heard
+			c.reign.fit[from] = m.Fit
+		}
 		c.answer(from, m.Probe)
 	case m.Answer != nil:
 		c.hear(from, m.Group, m.Answer)

@@ -177,6 +177,11 @@ func (c *Core) Compact(index uint64) {
 	l.entries, l.ends = slices.Clone(l.entries[drop:]), slices.Clone(l.ends[drop:])
 }
 
+// Unapplied returns the voter's state, and the part of its log that the state machine has yet to apply.
+func (c *Core) Unapplied() Record {
+	return Record{State: c.state, Entries: slices.Clone(c.log.after(c.checkpoint.Applied.Index))}
+}
+
 // Excerpt returns the applied entries after an index, as few as make up size bytes. If there are not that many yet, the
 // message has no Raft part. It is for a host to apply after a snapshot, and not for Receive.
 func (c *Core) Excerpt(after uint64, size int64) (Message, error) {

@@ -158,8 +158,8 @@ func (c *Core) proposeChange(id ID, change Change) (done bool, refusal string) {
 	if !exists && len(c.checkpoint.Members) >= MaxMembers {
 		return true, fmt.Sprintf("the primary group has %d members, which is the limit", MaxMembers)
 	}
-	member = Member{Name: change.Name, Address: change.Address, Learner: member.Learner || !exists}
-	if change.Remove != change.Name {
+	member.Name, member.Address, member.Learner = change.Name, change.Address, member.Learner || !exists
+	if change.Remove != change.Name && change.Remove != "" {
 		member.Replaces = change.Remove
 	}
 	return c.proposeMembership(id, member.addition(), c.checkpoint.with(member)), ""
@@ -193,9 +193,10 @@ type handover struct {
 }
 
 // lackData names the voters that are behind, unless a majority of them has applied all that was committed when the
-// change of a member was first considered. A voter acknowledges committed entries without their data, so Raft's own
-// count does not say who has it. What is committed meanwhile is on a majority from before this one change, and every
-// majority from after it has one of those.
+// change of a member was first considered. So must that member have, if it is among them.
+//
+// A voter acknowledges committed entries without their data, so Raft's own count does not say who has it. What is
+// committed meanwhile is on a majority from before this one change, and every majority from after it has one of those.
 func (c *Core) lackData(member string, voters []string) (behind []string) {
 	h := c.reign.handovers[member]
 	if h == nil {
@@ -204,7 +205,7 @@ func (c *Core) lackData(member string, voters []string) (behind []string) {
 	}
 	h.applied[c.name] = c.checkpoint.Applied.Index >= h.index
 	behind = slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return h.applied[name] })
-	if len(voters)-len(behind) > len(voters)/2 {
+	if len(voters)-len(behind) > len(voters)/2 && !slices.Contains(behind, member) {
 		return nil
 	}
 	if c.now >= h.askAt {
@@ -218,10 +219,10 @@ func (c *Core) lackData(member string, voters []string) (behind []string) {
 	return behind
 }
 
-// noteApplied takes a voter's word on how far it has applied.
-func (r *reign) noteApplied(name string, index uint64) {
+// noteApplied takes a voter's word on how far it has applied. One that has no log could not vote, and does not count.
+func (r *reign) noteApplied(name string, a *Answer) {
 	for _, h := range r.handovers {
-		h.applied[name] = index >= h.index
+		h.applied[name] = a.Applied >= h.index && a.Last != Point{}
 	}
 }
 

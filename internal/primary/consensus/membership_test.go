@@ -43,3 +43,28 @@ func TestARemovalWaitsUntilTheRestHaveTheData(t *testing.T) {
 	w.run(time.Second)
 	require.Len(t, w.membership().Members, 4)
 }
+
+func TestAFormerVoterGetsItsVoteBackOnlyWithTheData(t *testing.T) {
+	w := calmWorld(5, 0)
+	leader := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *simNode) bool { return n == leader })
+	former := others[0]
+	leader.core.SubmitChange(Change{Remove: former.name})
+	w.run(time.Second)
+	big := leader.swap(true)
+	require.True(t, w.runUntil(time.Second, func() bool { return big.done }))
+	w.run(time.Second)
+	for _, n := range w.nodes {
+		n.rottenUntil = w.now + 10*time.Second
+	}
+	leader.core.SubmitChange(Change{Name: former.name, Remove: others[1].name})
+	w.run(time.Second)
+	leader.core.SubmitChange(Change{Name: former.name}) // which only records its address again
+	w.run(4 * time.Second)
+	require.False(t, former.disk.has(big.value))
+	require.NotContains(t, w.membership().Voters(), former.name)
+
+	w.run(10 * time.Second)
+	require.Contains(t, w.membership().Voters(), former.name)
+	require.NotContains(t, w.membership().Voters(), others[1].name)
+}

@@ -113,7 +113,7 @@ type voucher struct{ run, index uint64 }
 
 func (c *Core) hear(from string, group Group, a *Answer) {
 	if c.reign != nil && a.Run == c.run {
-		c.reign.noteApplied(from, a.Applied)
+		c.reign.noteApplied(from, a)
 	}
 	if c.recovery.answers == nil || a.Run != c.run {
 		return

@@ -93,7 +93,7 @@ func TestCommitsBehindAnImportNeedNoSecondFetch(t *testing.T) {
 		o.ship(notice, commit)
 		o.set("b", commit.Root, nil, notice.Reference)
 	}
-	eventually(t, func() bool { return leaf.store.Head() == o.store.Head() }, "the leaf shows it all")
+	eventually(t, func() bool { return leaf.store.Head().Mark == o.store.Head().Mark }, "the leaf shows it all")
 
 	// Nothing can be had by hash any more.
 	require.NoError(t, o.store.Keep(t.Context(), keeping()))

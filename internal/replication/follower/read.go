@@ -19,6 +19,10 @@ const maxReadWait = 10 * time.Second
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	return need.Checked(f.read(ctx, need))
+}
+
+func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
 		if err := f.await(ctx, need); err != nil {
 			return nil, err

@@ -45,7 +45,7 @@ func (f *Follower) admit(a arrival) bool {
 	defer f.mu.Unlock()
 	verdict := f.core.Admit(f.opts.Clock(), a.address, a.Entry)
 	if verdict == protocol.Early && recordSize(a.Record) <= protocol.MaxSmallRecord {
-		f.early[a.Entry.Position%protocol.MaxEarly] = a
+		f.early[a.Entry.After()%protocol.MaxEarly] = a
 	}
 	return verdict == protocol.Apply
 }
@@ -58,8 +58,8 @@ func (f *Follower) applied(position reflog.Position) (next arrival) {
 	if f.core.Applied(f.opts.Clock()) {
 		f.publishFreshness()
 	}
-	slot := &f.early[(position+1)%protocol.MaxEarly]
-	if slot.Entry != nil && slot.Entry.Position == position+1 {
+	slot := &f.early[position%protocol.MaxEarly]
+	if slot.Entry != nil && slot.Entry.After() == position {
 		next = *slot
 	}
 	*slot = arrival{}

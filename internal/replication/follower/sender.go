@@ -173,14 +173,15 @@ func (s *sender) sendRecords() (wants protocol.Entries, more bool, err error) {
 	if err != nil {
 		return wants, false, err
 	}
+	last := after
 	for _, record := range records {
+		last = record.Entry.Position
 		if wants == protocol.SmallEntries && !s.races(record) {
 			s.unsent = record.Entry.Position
 		} else if err := transfer.QueueRecord(s.conn, kindRecord, record); err != nil {
 			return wants, false, err
 		}
 	}
-	last := after + reflog.Position(len(records))
 	s.mu.Lock()
 	s.downstream.Sent(after, last)
 	s.mu.Unlock()

@@ -46,6 +46,8 @@ func (f *Follower) useOf(u *upstream) use {
 	position := f.position()
 	hasLog := u.offer.Oldest <= position
 	switch {
+	case !u.routed(f.now) && u.offer.Route.Forked != "":
+		return useless // its last entries may be ones that a promotion gave up
 	case !u.routed(f.now):
 		return forEntries
 	case u.offer.Head.Position <= position && (position == 0 || position < f.rules.Floor):

@@ -112,8 +112,10 @@ func (d *Downstream) Offer(now time.Duration, log Log, route Route) Offer {
 	} else {
 		d.distributors = route.Distributors
 	}
+	head := log.Head()
 	return Offer{
 		Sequence: d.offers, At: now, Echo: d.echo, EchoHeld: now - d.echoAt,
-		Oldest: log.Oldest(), Head: log.Head().Mark, Subscription: d.subscription, Sent: d.sent, Route: route,
+		Oldest: log.Oldest(), Head: head.Mark, Earlier: head.Earlier,
+		Subscription: d.subscription, Sent: d.sent, Route: route,
 	}
 }

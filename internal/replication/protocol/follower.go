@@ -173,7 +173,7 @@ func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
 	}
 	defer f.step(now)()
 	u.hear(now, offer, f.config.Self.Name, f.position())
-	f.checkHistory(u, offer.Head)
+	f.checkHistory(u, offer.Head, offer.Earlier...)
 	if u.fork != "" {
 		return
 	}
@@ -207,16 +207,16 @@ func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Ver
 	f.now, u.heardAt = now, now
 	head := f.host.Head()
 	f.checkHistory(u, e.Mark)
-	if e.Position == head.Position+1 && e.Prev != head.Hash {
+	if e.After() == head.Position && e.Prev != head.Hash {
 		f.forked(u, e.Epoch, head.Position)
 	}
 	switch {
 	case u.fork != "":
 		f.decide()
 		return Drop
-	case e.Position <= head.Position || e.Position > head.Position+MaxEarly || !f.mayCopy() || f.jobs[Snapshot].running:
+	case e.Position <= head.Position || e.After() >= head.Position+MaxEarly || !f.mayCopy() || f.jobs[Snapshot].running:
 		return Drop
-	case e.Position > head.Position+1:
+	case e.After() > head.Position:
 		return Early
 	case u == f.parent.upstream:
 		f.parent.busyUntil = now + busyFor

@@ -7,26 +7,26 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// Diverged reports whether mark is known to belong to a different history from that of log.
-func Diverged(log Log, mark reflog.Mark) bool {
-	head := log.Head().Mark
+// SetDataAside is the cure for a node that has another history, and perhaps the only copy of it.
+const SetDataAside = "stop it, move its data directory aside, since it may hold the only copy, and start it again"
+
+// Diverged reports whether mark is known to belong to a different history from that of log. earlier has the epochs
+// before the mark's, if the caller knows them.
+func Diverged(log Log, mark reflog.Mark, earlier ...reflog.Epoch) bool {
+	head := log.Head()
 	if mark.Position <= head.Position {
 		if hash, known := log.HashAt(mark.Position); known {
 			return hash != mark.Hash
 		}
 	}
-	older, newer := head, mark
-	if older.Epoch.Number > newer.Epoch.Number {
-		older, newer = newer, older
+	if mark.Epoch.Number > head.Epoch.Number {
+		return reflog.Head{Mark: mark, Earlier: earlier}.Excludes(head.Mark)
 	}
-	if older.Epoch.Number == newer.Epoch.Number {
-		return older.Epoch != newer.Epoch
-	}
-	return older.Position >= newer.Epoch.Start || newer.Epoch.Skips(older.Epoch.Number)
+	return head.Excludes(mark)
 }
 
-func (f *Follower) checkHistory(u *upstream, mark reflog.Mark) {
-	if u.fork == "" && Diverged(f.host, mark) {
+func (f *Follower) checkHistory(u *upstream, mark reflog.Mark, earlier ...reflog.Epoch) {
+	if u.fork == "" && Diverged(f.host, mark, earlier...) {
 		f.forked(u, mark.Epoch, min(mark.Position, f.position()))
 	}
 }
@@ -39,10 +39,18 @@ func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 		u.name, epoch.Number, f.config.Self.Name, head.Epoch.Number, at)
 	if epoch.Number > head.Epoch.Number && f.outlived == nil {
 		f.outlived = &status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
-			"%s has entries up to %d that epoch %d, begun at %d, does not have: stop it, save what you need, empty "+
-				"its data directory and start it again",
-			f.config.Self.Name, head.Position, epoch.Number, epoch.Start)}
+			"%s has entries up to %d that epoch %d does not have: %s",
+			f.config.Self.Name, head.Position, epoch.Number, SetDataAside)}
 	}
+}
+
+func (f *Follower) forkedUpstream() *upstream {
+	for _, u := range f.upstreams {
+		if u.fork != "" && u.routed(f.now) {
+			return u
+		}
+	}
+	return nil
 }
 
 // forkedRelay names the relay that has stopped at a fork: this one, or one that an upstream names.

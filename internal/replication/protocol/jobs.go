@@ -86,10 +86,13 @@ func (f *Follower) startJob(kind JobKind, u *upstream) {
 
 // AcceptSnapshot refuses a snapshot that would not move log forward in its own history.
 func AcceptSnapshot(log Log, snapshot reflog.Head) error {
-	if head := log.Head(); snapshot.Position <= head.Position {
+	head := log.Head()
+	if snapshot.Position <= head.Position {
 		return fmt.Errorf("a snapshot at position %d is not ahead of %d", snapshot.Position, head.Position)
 	}
-	if Diverged(log, snapshot.Mark) {
+	// After two promotions by an earlier release the epochs cannot tell, and then the node may have had more.
+	continues := head.Position == 0 || snapshot.Includes(head.Epoch.Number, head.Position)
+	if !continues || Diverged(log, snapshot.Mark, snapshot.Earlier...) {
 		return fmt.Errorf("a snapshot of epoch %d: %w", snapshot.Epoch.Number, reflog.ErrFork)
 	}
 	return nil
@@ -110,6 +113,10 @@ func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error)
 	switch {
 	case errors.Is(err, ErrDuplicate), errors.Is(err, ErrForgotten):
 		f.refuse(err)
+	case job.Kind == Snapshot && errors.Is(err, reflog.ErrFork):
+		if u := f.parent.upstream; u != nil && u.address == job.Address {
+			f.forked(u, u.offer.Head.Epoch, f.position())
+		}
 	case err != nil:
 	case job.Kind == JoinCluster:
 		f.start, f.refusal, f.reports.due = start, nil, now

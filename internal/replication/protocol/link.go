@@ -56,6 +56,8 @@ type Offer struct {
 	Echo, EchoHeld time.Duration `cbor:",omitempty"`
 	Head           reflog.Mark
 	Oldest         reflog.Position
+	// Earlier is that of the sender's head. It shows a fork that lies behind any number of promotions.
+	Earlier []reflog.Epoch `cbor:",omitempty"`
 	// Subscription is the number of the subscription in force, and Sent is the last position sent under it.
 	Subscription uint64          `cbor:",omitempty"`
 	Sent         reflog.Position `cbor:",omitempty"`

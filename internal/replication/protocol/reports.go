@@ -68,33 +68,29 @@ func (f *Follower) report() {
 	if state.flush {
 		batch, state.waiting, state.flush = state.waiting, nil, false
 	}
-	u := f.wayUp()
-	if u == nil {
-		// The fork may come from a primary that was restored from a backup. This node's report then stops it.
-		u, batch = f.forkedUpstream(), nil
+	up, isDue := f.wayUp(), f.start != 0 && f.now >= state.due
+	for _, u := range f.upstreams {
+		// Its primaries may have been restored from a backup, or replaced. This node's report then stops them.
+		isAstray := u.fork != "" || u.offer.Route.Rules.Epoch < f.host.Head().Epoch.Number
+		if isDue && (u == up || isAstray && u.routed(f.now)) {
+			own := []Report{f.ownReport(u)}
+			if u == up {
+				batch = append(batch, own...)
+			} else {
+				f.sendReports(u, own)
+			}
+			state.due = f.now + ReportInterval - TickInterval
+		}
 	}
-	if u == nil {
-		return
+	if up != nil {
+		f.sendReports(up, batch)
 	}
-	if f.start != 0 && f.now >= state.due {
-		batch, state.due = append(batch, f.ownReport(u)), f.now+ReportInterval-TickInterval
-	}
-	f.sendReports(u, batch)
 }
 
 func (f *Follower) sendReports(u *upstream, batch []Report) {
 	for part := range slices.Chunk(batch, MaxReports) {
 		f.host.Send(u.address, Up{Reports: part})
 	}
-}
-
-func (f *Follower) forkedUpstream() *upstream {
-	for _, u := range f.upstreams {
-		if u.fork != "" && u.routed(f.now) {
-			return u
-		}
-	}
-	return nil
 }
 
 func (f *Follower) ownReport(via *upstream) Report {

@@ -146,6 +146,13 @@ func (r *Roster) ShutOut(forgotten decision.Forgotten) {
 	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return forgotten.Has(m.Name) })
 }
 
+// Expect makes a member of a follower that has yet to join, unless it may not.
+func (r *Roster) Expect(name string, role status.Role) {
+	if m, err := r.enrol(name); err == nil {
+		m.Role = role
+	}
+}
+
 // Drop ends a member's hold without shutting it out. It is for a follower that becomes a voter.
 func (r *Roster) Drop(name string) {
 	if i, member := r.index(name); member {
@@ -161,6 +168,7 @@ func (r *Roster) BeginEpoch(epoch uint64, floor reflog.Position) {
 	r.Samples, r.Head, r.HeldBy = nil, floor, ""
 	for i := range r.Members {
 		m := &r.Members[i]
-		m.Durable, m.Reached, m.Copied, m.Held = floor, floor, 0, 0
+		m.Durable, m.Copied, m.Held = floor, 0, 0
+		m.Reached = min(m.Reached, floor) // what it gains below the floor is still progress
 	}
 }

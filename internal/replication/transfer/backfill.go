@@ -36,8 +36,9 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 		return err
 	}
 	conn.Patience = idlePatience
+	holes := x.store.Head().Holes()
 	for last := request.Last; last > max(request.Floor, x.store.Oldest()); {
-		after := max(request.Floor, x.store.Oldest(), last-min(last, readWindow))
+		after := max(request.Floor, x.store.Oldest(), holes.Back(last, readWindow))
 		records, err := x.recordsIn(after, last)
 		if err != nil {
 			return err
@@ -65,8 +66,9 @@ func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Recor
 		if len(more) == 0 {
 			return nil, errors.New("the log does not reach that far yet")
 		}
-		more = more[:min(reflog.Position(len(more)), last-after)]
-		records, after = append(records, more...), after+reflog.Position(len(more))
+		after = more[len(more)-1].Entry.Position
+		isBeyond := func(r store.Record) bool { return r.Entry.Position > last }
+		records = append(records, slices.DeleteFunc(more, isBeyond)...)
 	}
 	return records, nil
 }

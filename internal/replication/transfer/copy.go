@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -196,7 +197,7 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 		}
 	}
 	wholeAt := c.store.WholeAt()
-	isFar := c.addresses != nil || wholeAt == 0 || c.store.Head().Position-wholeAt > shortGap
+	isFar := c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap
 	for more := isFar && !c.store.HasSavedStage(); more; {
 		var err error
 		if more, err = c.takeCopy(ctx, roots); err != nil {
@@ -216,6 +217,11 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 
 func (c *copier) note(ctx context.Context, commit []byte) error {
 	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: commit}})
+}
+
+func (c *copier) entriesAfter(position reflog.Position) uint64 {
+	head := c.store.Head()
+	return head.Holes().Count(position, head.Position)
 }
 
 // takeCopy requests and stores one copy, and reports whether another would help. It is no error if the source gives

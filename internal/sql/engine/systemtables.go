@@ -186,12 +186,17 @@ func logRow(c *commit.Commit) sql.Row {
 	}
 }
 
-// changes fails if the range names a first position that was pruned, so that a reader who follows the log cannot miss
-// a change. A range from the beginning gets what the node has.
+// changes fails if the range names a first position that was pruned or lost, so that a reader who follows the log
+// cannot miss a change. A range from the beginning gets what the node has.
 func (s scan) changes() rows {
 	after, last := s.view.OldestEvent(), s.view.Head().Position
+	holes := s.view.Head().Holes()
 	if low, _ := s.low.(uint64); low > 1 {
 		after = reflog.Position(low - 1)
+		// A range may begin at the first position of an epoch, or just after the last that its promotion kept.
+		if err := holes.Check(after); err != nil && holes.Check(after+1) != nil {
+			return func(yield func(sql.Row, error) bool) { yield(nil, err) }
+		}
 	} else if after > 0 {
 		s.ctx.Warn(erTemporary, "%s", (&reflog.PrunedError{Oldest: after}).Error())
 	}
@@ -203,7 +208,7 @@ func (s scan) changes() rows {
 	}
 	return func(yield func(sql.Row, error) bool) {
 		for last > after {
-			start := last - min(last-after, logWindow)
+			start := max(after, holes.Back(last, logWindow))
 			if oldest := s.view.OldestEvent(); last > oldest {
 				start = max(start, oldest)
 			}

@@ -64,7 +64,7 @@ type rules struct{ s *Session }
 func (r rules) Need() repo.Need {
 	settings := &r.s.settings
 	need := repo.Need{
-		MinPosition: max(settings.minPosition, r.s.lastWrite), Latest: settings.latest,
+		MinPosition: max(settings.minPosition, r.s.lastWrite), Kept: settings.minPosition, Latest: settings.latest,
 		MaxStaleness: settings.maxStaleness,
 	}
 	if r.s.mayReadOutdated() {
@@ -255,9 +255,13 @@ func (s admission) checkPosition(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if now := view.Head().Epoch; epoch != nil && !now.Includes(*epoch, s.settings.minPosition) {
+	head := view.Head()
+	if err := (repo.Need{Kept: s.settings.minPosition}).Check(head); err != nil {
+		return err
+	}
+	if epoch != nil && !head.Includes(*epoch, s.settings.minPosition) {
 		return fmt.Errorf("%w: it is in epoch %d, so a promotion may have undone position %d of epoch %d",
-			repo.ErrStale, now.Number, s.settings.minPosition, *epoch)
+			repo.ErrStale, head.Epoch.Number, s.settings.minPosition, *epoch)
 	}
 	if position := view.Head().Position; position < s.settings.minPosition {
 		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale,

@@ -22,7 +22,7 @@ func (t *Tx) ReadEarly() repo.EarlyView {
 		return nil
 	}
 	rights, err := t.owner.Rights()
-	if err != nil || view.Head().Position < need.MinPosition {
+	if err != nil || view.Head().Position < need.MinPosition || need.Check(view.Head()) != nil {
 		view.Release()
 		return nil
 	}

@@ -130,7 +130,7 @@ func (s search) run(ctx context.Context) (reflog.Position, error) {
 	if position, err := s.under(ctx, chunk.Each([]sighting{{main.Target, head}})); position != 0 || err != nil {
 		return position, err
 	}
-	recent := s.inLog(ctx, max(oldest, head-min(head, recentEntries)), true)
+	recent := s.inLog(ctx, max(oldest, s.view.Head().Holes().Back(head, recentEntries)), true)
 	if position, err := s.among(recent); position != 0 || unlessPruned(err) != nil {
 		return position, err
 	}

@@ -71,6 +71,8 @@ func (i Item) Event() reflog.Event {
 	return i.Entry.Event()
 }
 
+func (i Item) beginsEpoch() bool { return i.Entry != nil && i.Entry.Position == i.Entry.Epoch.Start }
+
 // Items yields what follows after, which must not be below s.After.
 func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
@@ -92,7 +94,8 @@ func (s Segment) Items(after reflog.Position) iter.Seq2[Item, error] {
 			if item.Entry == nil && item.Resync == nil {
 				continue
 			}
-			if item.Event().After != position {
+			// A reader may begin in the hole before an epoch's first entry.
+			if follows := item.Event().After; follows > position || follows < position && !item.beginsEpoch() {
 				yield(Item{}, s.File.Damaged("the frame at %d does not follow position %d", start, position))
 				return
 			}

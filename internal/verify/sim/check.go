@@ -19,7 +19,11 @@ const checkInterval = 250 * time.Millisecond
 func (p *process) check() {
 	w, head := p.w, p.store.Head()
 	t := &w.primary.truth
-	if head.Position > t.head() || t.prefixes[head.Position].hash != head.Hash {
+	if t.isAbandoned(p.last.head) {
+		p.checkAbandoned()
+		return
+	}
+	if head.Position > t.head() || t.at(head.Position).hash != head.Hash {
 		w.fail("%s has an entry at %d that the primary never made", p.Name, head.Position)
 	}
 	p.noteProgress()
@@ -45,7 +49,7 @@ func (p *process) checkAnswer(position reflog.Position) {
 	}
 	p.shown = position
 	if position < t.head() {
-		if age := w.now - t.prefixes[position+1].at; age > w.MaxStaleness {
+		if age := w.now - t.after(position).at; age > w.MaxStaleness {
 			w.fail("%s answers at position %d, which has been out of date for %s", p.Name, position, age)
 		}
 	}
@@ -106,7 +110,7 @@ func (w *world) checkRefs(name string, view repo.View, selected reflog.Selection
 		refs = append(refs, live)
 	}
 	position := view.Head().Position
-	if want := w.primary.truth.prefixes[position].refs; !slices.Equal(refs, want) {
+	if want := w.primary.truth.at(position).refs; !slices.Equal(refs, want) {
 		w.fail("%s shows %v at position %d, and the primary had %v", name, refs, position, want)
 	}
 	return targetsOf(refs, selected)
@@ -126,9 +130,12 @@ func targetsOf(refs []reflog.LiveRef, selected reflog.Selection) (targets []chun
 func (w *world) checkStore(name string, st *store.Store, role status.Role) {
 	view := st.View()
 	defer view.Release()
+	if w.primary.truth.isAbandoned(view.Head().Position) {
+		return
+	}
 	targets := w.checkRefs(name, view, st.Keeps())
 	// An entry that is applied twice in a row leaves the head and the refs as they were, but not their count.
-	if count, want := st.Stats().Refs, len(w.primary.truth.prefixes[view.Head().Position].refs); count != uint64(want) {
+	if count, want := st.Stats().Refs, len(w.primary.truth.at(view.Head().Position).refs); count != uint64(want) {
 		w.fail("%s counts %d refs at position %d, and has %d", name, count, view.Head().Position, want)
 	}
 	if st.HasGap() {
@@ -136,7 +143,7 @@ func (w *world) checkStore(name string, st *store.Store, role status.Role) {
 	}
 	earliest := max(st.Oldest(), w.primary.roster.Rules.Floor)
 	if role != status.Replica && earliest < view.Head().Position {
-		targets = append(targets, targetsOf(w.primary.truth.prefixes[earliest].refs, st.Keeps())...)
+		targets = append(targets, targetsOf(w.primary.truth.at(earliest).refs, st.Keeps())...)
 	}
 	_, err := chunktest.Walk(ctx, view, targets...)
 	w.must(err, name, "read all that it keeps")

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (w *world) checkSurvivors() {
 		return n.process.store.HasGap() && slices.ContainsFunc(w.nodes, func(upstream *node) bool {
 			has := upstream.process.store
 			return slices.Contains(n.Upstreams, upstream.Name) && !has.HasGap() && !has.Keeps().Partial &&
-				has.Head() == n.process.store.Head()
+				reflect.DeepEqual(has.Head(), n.process.store.Head())
 		})
 	}
 	w.runFor(min(w.LongestFault, 90*time.Second))
@@ -123,7 +124,7 @@ func (w *world) runSteadily(d time.Duration) {
 // isCurrent reports whether the node answers at the primary's head, and has all that it keeps.
 func (n *node) isCurrent() bool {
 	p := n.process
-	return p != nil && p.store.Head() == n.w.primary.store.Head() && !p.store.HasGap() &&
+	return p != nil && reflect.DeepEqual(p.store.Head(), n.w.primary.store.Head()) && !p.store.HasGap() &&
 		p.follower.Status().State == status.Ready
 }
 

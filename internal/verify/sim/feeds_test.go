@@ -55,7 +55,7 @@ func (w *world) requireRecords(want map[string]int) {
 // requireShownWithin makes a small change, which n must show in time.
 func (w *world) requireShownWithin(n *node, limit time.Duration) {
 	w.primary.set("main", w.graph.Tree(shape))
-	if w.runFor(limit); n.process.store.Head() != w.primary.store.Head() {
+	if w.runFor(limit); n.process.store.Head().Mark != w.primary.store.Head().Mark {
 		w.fail("%s does not show a change after %s: %+v", n.Name, limit, n.process.follower.Status())
 	}
 }

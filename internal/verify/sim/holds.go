@@ -43,7 +43,7 @@ func (p *primary) stuckSince(m *watched) time.Duration {
 	case m.durable >= p.truth.head():
 		return p.w.now
 	}
-	return max(m.since, p.truth.prefixes[m.durable+1].at)
+	return max(m.since, p.truth.after(m.durable).at)
 }
 
 func (h holdWatch) heard(report protocol.Report) {
@@ -80,7 +80,7 @@ func (p *primary) checkFloor(before reflog.Position) {
 	// The roster counts time in steps, and a jump of the leader's clock makes one step count in full.
 	step, jumps := w.Limits.Interval(), w.result.Seen["leader's clock jump"]
 	slack := 2*max(step, time.Second)*time.Duration(jumps) + step
-	if age := w.now - p.truth.prefixes[floor].at; age < w.Limits.MinHistory-slack {
+	if age := w.now - p.truth.at(floor).at; age < w.Limits.MinHistory-slack {
 		w.fail("the floor is at entry %d, which is only %s old", floor, age)
 	}
 	for _, n := range w.nodes {

@@ -18,6 +18,7 @@ import (
 // primary is the group as its followers see it.
 type primary struct {
 	w      *world
+	disk   *vfs.MemFS
 	store  *store.Store
 	voters []*voter
 	roster roster.Roster
@@ -35,13 +36,17 @@ type primary struct {
 }
 
 func newPrimary(w *world) *primary {
-	p := &primary{w: w, store: w.openStore("the primary", vfs.NewMem(), true), truth: newTruth(), holds: holdWatch{}}
+	p := &primary{w: w, disk: vfs.NewCrashableMem(), truth: newTruth(), holds: holdWatch{}}
+	p.store = w.openStore("the primary", p.disk, true)
 	for i := range w.Voters {
 		v := &voter{primary: p, name: fmt.Sprint("voter", i)}
 		p.voters = append(p.voters, v)
 		v.start()
 	}
 	p.elect()
+	for moments, i := newDice(w.Seed, promotionStream), 0; i < w.Promotions; i++ {
+		w.after(moments.upTo(w.Duration), p.promote)
+	}
 	p.every(w.Limits.Interval(), p.progress)
 	p.every(w.CollectGap, func() { p.collect(w.chance(0.3)) })
 	return p

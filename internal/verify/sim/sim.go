@@ -44,6 +44,8 @@ type Scenario struct {
 	Shipping, Bare float64
 	// LosesVoters ends the faults with the loss of all voters, whatever is on its way from them.
 	LosesVoters bool
+	// Promotions is how many new epochs begin, at random moments. None of them loses an entry.
+	Promotions int
 	// Discover lets followers borrow upstreams.
 	Discover bool
 	// Feeds is every follower's setting.
@@ -70,8 +72,9 @@ func Random(seed uint64) Scenario {
 		CollectGap: seconds(3, 30), LongestFault: seconds(10, 150),
 		Loss: share(), Duplication: share(), Reordering: share(),
 		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, LosesVoters: seed%3 == 0,
-		Discover: r.IntN(2) == 0,
-		Feeds:    []int{0, 0, 1, 4}[r.IntN(4)],
+		Promotions: int(seed % 4),
+		Discover:   r.IntN(2) == 0,
+		Feeds:      []int{0, 0, 1, 4}[r.IntN(4)],
 	}
 }
 

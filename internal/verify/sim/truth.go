@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sort"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -10,15 +11,16 @@ import (
 // truth is all that the primary ever confirmed, which no node has.
 type truth struct {
 	refs reflogtest.Refs
-	// prefixes[p] is the state at position p.
-	prefixes []prefix
-	buried   map[incarnation]bool
+	// prefixes has the state at each position, in order, and abandoned those that a promotion gave up.
+	prefixes, abandoned []prefix
+	buried              map[incarnation]bool
 }
 
 type prefix struct {
-	hash reflog.Hash
-	at   time.Duration
-	refs []reflog.LiveRef
+	position reflog.Position
+	hash     reflog.Hash
+	at       time.Duration
+	refs     []reflog.LiveRef
 }
 
 type incarnation struct {
@@ -30,7 +32,17 @@ func newTruth() truth {
 	return truth{refs: reflogtest.Refs{}, prefixes: []prefix{{}}, buried: map[incarnation]bool{}}
 }
 
-func (t *truth) head() reflog.Position { return reflog.Position(len(t.prefixes) - 1) }
+func (t *truth) head() reflog.Position { return t.prefixes[len(t.prefixes)-1].position }
+
+func (t *truth) indexAfter(position reflog.Position) int {
+	return sort.Search(len(t.prefixes), func(i int) bool { return t.prefixes[i].position > position })
+}
+
+// at returns the last state up to a position.
+func (t *truth) at(position reflog.Position) prefix { return t.prefixes[t.indexAfter(position)-1] }
+
+// after returns the state that follows a position below the head.
+func (t *truth) after(position reflog.Position) prefix { return t.prefixes[t.indexAfter(position)] }
 
 func (p *primary) record(e *reflog.Entry) {
 	t := &p.truth
@@ -44,6 +56,6 @@ func (p *primary) record(e *reflog.Entry) {
 		}
 	}
 	t.refs.Apply(e.Changes)
-	t.prefixes = append(t.prefixes, prefix{hash: e.Hash, at: p.w.now, refs: t.refs.Sorted()})
+	t.prefixes = append(t.prefixes, prefix{position: e.Position, hash: e.Hash, at: p.w.now, refs: t.refs.Sorted()})
 	p.w.see("entry")
 }

@@ -20,4 +20,13 @@ export async function get(path, query = {}, signal = undefined) {
   return body;
 }
 
+// back returns the position that leaves n entries up to that of an answer. It steps over what promotions have skipped.
+export function back({ position, holes = [] }, n) {
+  for (const { after, next } of holes.toReversed()) {
+    if (position - n >= next) break;
+    [position, n] = [after, n - (position - next + 1)];
+  }
+  return Math.max(0, position - n);
+}
+
 export const refusesLogin = (error) => [401, 403].includes(error?.status);

@@ -19,9 +19,10 @@ class Timeline {
     return { before: this.points[i], after: this.points[i + 1], index: i + 1 };
   }
 
-  note(position, time) {
+  // note is also given the position of the entry before, if that is known.
+  note(position, time, follows) {
     const { before, index } = this.around(position);
-    if (before?.position !== position) this.points.splice(index, 0, { position, time });
+    if (before?.position !== position) this.points.splice(index, 0, { position, time, follows });
     if (this.points.length > 2 * KEPT_TIMES) this.points.splice(1, KEPT_TIMES);
   }
 }
@@ -36,7 +37,7 @@ export function forgetTimes() {
 }
 
 export function noteEvents(events) {
-  for (const event of events) if (!event.resync) made.note(event.position, Date.parse(event.time));
+  for (const event of events) if (!event.resync) made.note(event.position, Date.parse(event.time), event.after);
 }
 
 // headAt is a position that the leader already had at a time.
@@ -45,7 +46,7 @@ export const headAt = (time) => seen.points.findLast((point) => point.time <= ti
 // nextMade tells when the entry after a position was made or, unless `exact`, a time by which it had been.
 function nextMade(position) {
   const { before, after } = made.around(position);
-  const exact = after && (after.position === position + 1 || (before && after.time - before.time < CLOSE_ENOUGH_MS));
+  const exact = after && (after.follows === position || (before && after.time - before.time < CLOSE_ENOUGH_MS));
   const sighted = seen.around(position).after?.time ?? Infinity;
   return { exact: Boolean(exact), time: Math.min(after?.time ?? Infinity, sighted) };
 }

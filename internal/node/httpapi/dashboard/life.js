@@ -1,6 +1,6 @@
 // The life of one branch: every creation and deletion that the log has, and its latest updates.
 
-import { get, sleep } from "./api.js";
+import { back, get, sleep } from "./api.js";
 import { ChangeTable, rowsOf } from "./changes.js";
 import { byId, show } from "./dom.js";
 import { doubtOf } from "./picture.js";
@@ -91,7 +91,7 @@ class Reader {
     const { signal } = this.#stop;
     if (!this.life?.last) this.ref = await get("/v1/ref", this.#query, signal);
     if (!this.life) {
-      this.life = new Life(Math.max(this.ref.oldest, this.ref.position - MOST_POSITIONS));
+      this.life = new Life(Math.max(this.ref.oldest, back(this.ref, MOST_POSITIONS)));
       [this.#epoch, this.#after] = [this.ref.epoch, this.life.since];
     }
     const wait = this.caughtUp ? "1s" : "0s";

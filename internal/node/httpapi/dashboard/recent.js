@@ -1,6 +1,6 @@
 // The latest changes to all branches.
 
-import { get, sleep } from "./api.js";
+import { back, get, sleep } from "./api.js";
 import { ChangeTable, rowsOf } from "./changes.js";
 import { byId, show } from "./dom.js";
 import { noteEvents } from "./lag.js";
@@ -13,8 +13,9 @@ const table = new ChangeTable(byId("changes"), true);
 const reader = { answeredAt: Date.now(), rows: [] };
 
 async function read(redraw) {
-  const { oldest, position, epoch } = await get("/v1/log", { after: Number.MAX_SAFE_INTEGER });
-  for (let after = Math.max(oldest, position - ROWS), rows = [], wait = "0s"; ; wait = "1s") {
+  const extent = await get("/v1/log", { after: Number.MAX_SAFE_INTEGER }),
+    { oldest, epoch } = extent;
+  for (let after = Math.max(oldest, back(extent, ROWS)), rows = [], wait = "0s"; ; wait = "1s") {
     const page = await get("/v1/log", { after, epoch, wait });
     noteEvents(page.events);
     rows = [...rows, ...rowsOf(page.events.slice(-ROWS), ROWS_OF_ONE_ENTRY)].slice(-ROWS);
@@ -22,7 +23,7 @@ async function read(redraw) {
     Object.assign(reader, { epoch, rows, position: Math.min(page.next, page.position) });
     Object.assign(reader, { answeredAt: Date.now(), failure: "" });
     redraw();
-    after = Math.max(page.next, page.position - ROWS);
+    after = Math.max(page.next, back(page, ROWS));
     if (after > page.next) rows = []; // the table must not join two stretches of the log as if they were one
     await sleep(100);
   }

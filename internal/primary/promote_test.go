@@ -1,0 +1,215 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/wal"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// inDoubt stops a group whose leader has one write in its Raft log that it never saw committed.
+func inDoubt(t *testing.T) (leader *node, main *branch, committed reflog.Position) {
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main = leader.create("main", small)
+	leader.edit(main, 2)
+	r.agree(main)
+	committed = leader.store.Head().Position
+	for _, n := range others {
+		n.full.Store(true) // they answer heartbeats, and save nothing
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	commit := r.graph.Edit(main.state.Target)
+	_, err := leader.submit(ctx, reflog.Update{Name: main.name, Expect: main.state, Target: commit.Root}, commit.Chunks)
+	require.Error(t, err)
+	r.await("the write to be on the leader's disk", func() bool {
+		logged, err := readLog(disktest.Over(leader.copyDisk()), raftDir(leader.dir), 0)
+		return err == nil && tailOf(logged, leader.standing().Checkpoint).hasWrites()
+	})
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	main.state.Target = commit.Root
+	return leader, main, committed
+}
+
+func (n *node) promoteOptions(st *store.Store) PromoteOptions {
+	return PromoteOptions{
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter,
+		Peers: namesOf(n.rig.voters()), GroupSecret: n.credentials.GroupSecret,
+	}
+}
+
+func (n *node) plan(shown ...reflog.Mark) Promotion {
+	opts := n.promoteOptions(n.openStore())
+	before := opts.Store.Head()
+	opts.Shown = shown
+	plan, err := PlanPromotion(n.rig.Context(), opts)
+	require.Equal(n.rig, before, opts.Store.Head())
+	require.NoError(n.rig, errors.Join(err, opts.Store.Close()))
+	return plan
+}
+
+func (n *node) promoteAndStart(shown ...reflog.Mark) {
+	opts := n.promoteOptions(n.openStore())
+	opts.Shown = shown
+	_, err := Promote(n.rig.Context(), opts)
+	require.NoError(n.rig, errors.Join(err, opts.Store.Close()))
+	n.start()
+}
+
+func TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt(t *testing.T) {
+	t.Parallel()
+	leader, main, committed := inDoubt(t)
+	before := leader.copyDisk()
+	landed := leader.plan().Head
+	require.Equal(t, committed+1, landed.Position, "the plan counts the Raft log")
+	other := landed
+	other.Hash[0]++
+	require.Equal(t, []reflog.Mark{other}, leader.plan(landed, other).Foreign)
+
+	for shown, wantKept := range map[reflog.Mark]reflog.Position{other: committed, landed: landed.Position} {
+		leader.disk = before.CrashClone(vfs.CrashCloneCfg{})
+		leader.promoteAndStart(shown)
+		leader.shows(main)
+		require.Equal(t, wantKept, leader.store.Head().Holes()[0].After)
+		leader.stop()
+	}
+}
+
+func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {
+	for _, isKnownCommitted := range []bool{true, false} {
+		r := newRig(t, 3, nil)
+		leader, others := r.roles()
+		slow := others[0]
+		main, imported, old := leader.create("main", small), leader.create("import", small), leader.create("old", small)
+		r.agree(main, imported, old)
+		slow.stop()
+		whole := *imported
+		require.NoError(t, leader.set(imported, r.graph.Tree(big)))
+		leader.edit(main, 2)
+		require.NoError(t, leader.set(old, chunktest.Commit{}))
+		leader.stop()
+		others[1].stop()
+
+		// It has been sent the entries, and not the chunks of the big commit.
+		logged, err := readLog(disktest.Over(leader.fs()), raftDir(leader.dir), 0)
+		require.NoError(t, err)
+		if isKnownCommitted {
+			logged.Commit = logged.Entries[len(logged.Entries)-1].GetIndex()
+		}
+		record := consensus.Record{State: logged.State, Entries: logged.Entries, Reset: true}
+		require.NoError(t, wal.Create(disktest.Over(slow.fs()), raftDir(slow.dir), record))
+
+		plan := slow.plan()
+		require.Len(t, plan.Lost, 1)
+		require.Equal(t, whole.state.Target, plan.Lost[0].BackTo)
+		slow.promoteAndStart()
+		slow.shows(main, &whole)
+		view := slow.store.View()
+		state, err := view.Ref(reflog.Ref{Database: database, Name: old.name})
+		view.Release()
+		require.NoError(t, err)
+		require.False(t, state.Exists())
+	}
+}
+
+func TestAPromotionUsesWhatDamageHasLeftOfTheRaftLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	before := n.create("before", small)
+	n.create("damaged", small)
+	after := n.create("after", small)
+	n.stop()
+	n.damageRecord("damaged")
+	require.Contains(t, n.plan().Damage, "damaged")
+	n.promoteAndStart()
+	n.shows(before)
+	view := n.store.View()
+	defer view.Release()
+	state, err := view.Ref(reflog.Ref{Database: database, Name: after.name})
+	require.NoError(t, err)
+	require.Equal(t, after.state.Target, state.Target)
+}
+
+func TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite(t *testing.T) {
+	t.Parallel()
+	leader, main, committed := inDoubt(t)
+	var mu sync.Mutex
+	var crashes []*vfs.MemFS
+	disk := leader.disk
+	watched := disktest.Over(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpRename {
+			mu.Lock()
+			defer mu.Unlock()
+			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})))
+	st, err := store.Open(store.Options{
+		Dir: leader.dir, FS: watched, Cluster: leader.credentials.Cluster, Format: chunktest.Format{},
+		KeepHistory: true, Logger: leader.logger(),
+	})
+	require.NoError(t, err)
+	opts := leader.promoteOptions(st)
+	opts.FS = watched
+	_, err = Promote(t.Context(), opts)
+	require.NoError(t, errors.Join(err, st.Close()))
+
+	for _, leader.disk = range crashes {
+		st := leader.openStore()
+		if st.Head().Epoch.Number != 0 {
+			require.ErrorIs(t, CheckPromotion(t.Context(), st, status.Relay), ErrHalfPromoted)
+		}
+		require.NoError(t, st.Close())
+		leader.promoteAndStart()
+		leader.shows(main)
+		require.Equal(t, committed, leader.store.Head().Holes()[0].After)
+		leader.stop()
+	}
+}
+
+func TestAVoterThatOnlyLagsDoesNotSayThatThereIsNoQuorum(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	others[0].full.Store(true)
+	main := leader.create("main", small)
+	r.await("the voter to fall behind", func() bool {
+		leader.edit(main, 1)
+		return others[0].Status().State == status.Stale
+	})
+	r.await("it to say why", func() bool { return kinds(others[0].Status().Problems)[0] == status.Behind })
+	others[0].full.Store(false)
+}
+
+func TestThePlanSaysThatAFirstCopyIsUnfinished(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	lost, heir := r.nodes[0], r.addNode()
+	lost.create("main", small)
+	records, err := lost.store.Records(0, 1<<20)
+	require.NoError(t, err)
+	view, st := lost.store.View(), heir.openStore()
+	defer view.Release()
+	require.NoError(t, st.Replace(t.Context(), view.Head(), view.All(), nil, nil))
+	require.NoError(t, errors.Join(st.Prepend(t.Context(), records, nil), st.Close()))
+	plan := heir.plan()
+	require.NotZero(t, plan.Lost[0].Since, "its log reaches back to where the ref was made")
+	require.True(t, plan.Unfinished)
+}

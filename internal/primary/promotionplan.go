@@ -1,0 +1,220 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Promotion is a plan for starting a new epoch from one node.
+type Promotion struct {
+	// Head is the last entry that is kept, counting all writes in the node's Raft log.
+	Head reflog.Mark `json:"head"`
+	// Dropped names the voters that lose their place.
+	Dropped []string `json:"dropped"`
+	// Lost lists the refs that are moved back or deleted.
+	Lost []LostRef `json:"lost"`
+	// Foreign has those of PromoteOptions.Shown that are no part of what is kept.
+	Foreign []reflog.Mark `json:"foreign"`
+	// Unfinished is set if refs are lost because the node never finished its first copy, or a resync.
+	Unfinished bool `json:"unfinished,omitempty"`
+	// Damage says why writes may be missing from the Raft log.
+	Damage string `json:"damage,omitempty"`
+	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
+	Others bool `json:"others"`
+
+	// tail's commit also covers the writes that another node shows.
+	tail tail
+}
+
+// PromoteOptions describe the node to promote.
+type PromoteOptions struct {
+	// Store was opened with HistoryAsFound.
+	Store  *store.Store
+	Format chunk.Format
+	Dir    string
+	// FS is nil for the real disk.
+	FS   disk.FS
+	Self Voter
+	// Peers names the voters that are known from outside the node's data. It will not wait for them.
+	Peers []string
+	// Followers are known from outside the node's data too. They count as members until they are forgotten.
+	Followers []Follower
+	// Fetch, unless it is nil, is asked for what the node shows and lacks.
+	Fetch Fetch
+	// Shown has the last entries of other nodes.
+	Shown []reflog.Mark
+	// AboveEpoch is the highest epoch or position that any other node is known to have seen.
+	AboveEpoch uint64
+	// Milestone and Cluster are those of Options.
+	Milestone, Cluster string
+	// Amend, unless it is nil, may add to the changes that give up lost commits, which view does not have yet.
+	Amend func(ctx context.Context, view *store.View, stage *store.Stage, lost []reflog.Change) ([]reflog.Change, error)
+	// GroupSecret is needed for Promote.
+	GroupSecret []byte
+}
+
+func (opts PromoteOptions) filesystem() disk.FS { return cmp.Or(opts.FS, disk.System) }
+
+// PlanPromotion changes nothing that a stopped node shows. It keeps the chunks that it fetches.
+func PlanPromotion(ctx context.Context, opts PromoteOptions) (Promotion, error) {
+	return planPromotion(ctx, opts, func(applied consensus.Checkpoint) (tail, error) {
+		return readTail(opts.filesystem(), opts.Dir, applied)
+	})
+}
+
+// PlanPromotion is that function for a voter that is running.
+func (g *Group) PlanPromotion(ctx context.Context, opts PromoteOptions) (Promotion, error) {
+	g.planning.Lock()
+	defer g.planning.Unlock()
+	var log consensus.Record
+	g.tell(func() { log = g.core.Unapplied() })
+	if !log.Sound {
+		return PlanPromotion(ctx, opts)
+	}
+	return planPromotion(ctx, opts, func(applied consensus.Checkpoint) (tail, error) {
+		return tailOf(log, applied), nil
+	})
+}
+
+// tailReader gives what a node's Raft log has after a checkpoint.
+type tailReader func(consensus.Checkpoint) (tail, error)
+
+func planPromotion(ctx context.Context, opts PromoteOptions, read tailReader) (plan Promotion, err error) {
+	st := opts.Store
+	if st.Keeps().Partial {
+		return plan, fmt.Errorf("%s cannot be promoted: %w", opts.Self.Name, st.RequireAll())
+	}
+	m, err := loadMachine(st, opts.Format, opts.GroupSecret)
+	if err == nil {
+		plan.tail, err = read(m.checkpoint)
+	}
+	if err = errors.Join(err, opts.Self.check()); err != nil {
+		return plan, err
+	}
+	if plan.tail.damage != nil {
+		plan.Damage = plan.tail.damage.Error()
+	}
+	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.checkpoint.Members))
+	if opts.Fetch != nil {
+		if err := gather(ctx, opts, plan.tail); err != nil {
+			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
+		}
+	}
+	if plan.tail.hasWrites() {
+		err = plan.rehearse(ctx, opts, read)
+	} else {
+		err = plan.judge(opts, m)
+	}
+	slices.Sort(plan.Dropped)
+	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool {
+		return name == opts.Self.Name
+	})
+	return plan, err
+}
+
+// gather fetches the chunks that the store's entries lack, and those of the writes that are still in the Raft log.
+func gather(ctx context.Context, opts PromoteOptions, t tail) error {
+	s := &salvage{store: opts.Store, format: opts.Format}
+	if opts.Store.HasGap() {
+		if err := s.fill(ctx, opts.Fetch); err != nil {
+			return err
+		}
+	}
+	for _, e := range t.entries {
+		if !isWrite(e.Data) {
+			continue
+		}
+		w, err := decodeWrite(e.Data)
+		if err != nil {
+			return err
+		}
+		buildsOnLost := func(u reflog.Update) bool { return !u.Force && s.lacks(u.Expect.Target) }
+		if !slices.ContainsFunc(w.Targets(), s.lacks) || len(w.Updates) == 1 && buildsOnLost(w.Updates[0]) {
+			continue // whoever had its commit would have given the ancestor
+		}
+		view := opts.Store.View()
+		contents, _ := bundle.Unpack(ctx, opts.Format, view, w.bundle) // it fails if its bases are lost too
+		view.Release()
+		if err := opts.Fetch(ctx, w.Targets(), contents.Chunks); err != nil {
+			return err
+		}
+	}
+	return s.failure
+}
+
+// rehearsalDir has a store that shares its files with the node's, while a promotion is being planned.
+func rehearsalDir(dir string) string { return filepath.Join(dir, "rehearsal") }
+
+// rehearse applies the whole Raft log to a clone of the store, as the old group would have, and judges that. The store
+// itself must not change: the node may yet go on in its group, which may not have committed all of those writes.
+func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read tailReader) (err error) {
+	dir := rehearsalDir(opts.Dir)
+	if err := opts.filesystem().RemoveAll(dir); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opts.filesystem().RemoveAll(dir)) }()
+	clone, err := opts.Store.Clone(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, clone.Close()) }()
+	m, err := loadMachine(clone, opts.Format, opts.GroupSecret)
+	if err == nil {
+		plan.tail, err = read(m.checkpoint) // a running voter may have gone on
+	}
+	if err != nil {
+		return err
+	}
+	m.mayLack = true
+	for _, e := range plan.tail.entries {
+		isAlone := m.isAlone(opts.Self.Name)
+		o, err := m.apply(ctx, e, nil)
+		if err != nil {
+			return err
+		}
+		if isAlone || o.position != 0 && slices.Contains(opts.Shown, clone.Head().Mark) {
+			plan.tail.commit = max(plan.tail.commit, e.Index)
+		}
+	}
+	return plan.judge(opts, m)
+}
+
+// judge fills in the plan from a machine that has all that is kept.
+func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
+	st := m.store
+	plan.Head, plan.Dropped = st.Head().Mark, append(plan.Dropped, namesOfMembers(m.checkpoint.Members)...)
+	isResumed := st.Note(notePromotion) != nil
+	for _, mark := range opts.Shown {
+		// A node of an earlier epoch was given up by an earlier promotion, unless that is the one which was interrupted.
+		counts := mark.Epoch.Number >= plan.Head.Epoch.Number || isResumed
+		if counts && (mark.Position > plan.Head.Position || protocol.Diverged(st, mark)) {
+			plan.Foreign = append(plan.Foreign, mark)
+		}
+	}
+	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
+	plan.Others = noLog == nil && (len(m.checkpoint.Members) > 1 || len(m.state.Load().roster.Members) > 0)
+	if st.HasGap() {
+		_, plan.Lost, err = (&salvage{store: st, format: opts.Format}).loss()
+		plan.Unfinished = len(plan.Lost) > 0 && st.WholeAt() == 0
+	}
+	return err
+}
+
+func namesOfMembers(members []consensus.Member) (names []string) {
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	return names
+}

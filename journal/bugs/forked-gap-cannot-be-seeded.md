@@ -1,0 +1,19 @@
+# A follower that has stopped at a fork and lacks a commit cannot be seeded
+
+- **Root:** 1
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of the operator's tools, at 9cc68fa.
+
+**How it showed.** `seed` said to wait until it was whole, which it never would be. The runbook's next step emptied it.
+
+**Cause.** A seed must be whole.
+
+**Fix.** The runbook and the status say to move the directory aside, which saves all of it. The refusal says so too, and
+leaves nothing in the target.
+
+**Test.** `TestAStoppedNodeThatCannotBeSeededSaysHowToSaveIt` in `test/operations`. The script that first showed it
+fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+
+**Cost.** None.
