@@ -89,8 +89,9 @@ func (f *Follower) fillGaps(ctx context.Context) {
 // another node, in which case it never fails with an error.
 func (f *Follower) watchFill(ctx context.Context) {
 	const patience = 5 * time.Second
-	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " shows a commit that no upstream " +
-		"gives it. Bring back a node that has it, or promote a node if the primaries are lost"}
+	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " lacks data of a commit that " +
+		"it shows, and has got none of it lately. It keeps asking each upstream. If that lasts, check their disks " +
+		"and links, or bring back a node that has the data"}
 	for ctx.Err() == nil {
 		hadGap, whole, copied := f.store.HasGap(), f.store.WholeAt(), f.transfer.Copied()
 		parallel.Sleep(ctx, patience)

@@ -184,6 +184,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	now := f.opts.Clock()
 	event(now)
 	f.dialUpstreams()
+	f.transfer.SetSharing(f.opts.Discover)
 	f.transfer.SetSources(f.core.Sources())
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)

@@ -76,17 +76,22 @@ func (x *Exchange) Prefetch(addrs []chunk.Addr) { x.prefetch(addrs, true) }
 func (x *Exchange) Warm(addrs []chunk.Addr) { x.prefetch(addrs, false) }
 
 func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
+	sources := x.stalls.putLast(x.querySources(), bulkService)
+	if len(sources) == 0 {
+		return
+	}
 	// Chunks in the disk cache are loaded into memory too, since the scan itself may evict them before it needs them.
-	arrivals := &x.nearby.arrivals
+	arrivals, first := &x.nearby.arrivals, lane{source: sources[0]}
 	unrequested := slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
-		return arrivals.get(addr).packed != nil || x.flights.carries(addr)
+		return arrivals.get(addr).packed != nil || x.flights.carries(first, addr)
 	})
 	for batch := range slices.Chunk(x.lacking(unrequested), aheadBatch) {
 		if arrivals.batches.Add(1) > maxAheadBatches {
 			arrivals.batches.Add(-1)
 			return
 		}
-		l := &load{Exchange: x, urgency: ahead, from: x.querySources(), patience: sessionPatience, cached: true}
+		l := &load{Exchange: x, urgency: ahead, patience: sessionPatience, cached: true}
+		l.from = func() []string { return sources[1:] }
 		var remote bool
 		l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 			arrivals.add(c.Addr, arrival{slices.Clone(packed), remote})
@@ -95,28 +100,29 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 		// The chunks are registered before the goroutine starts, so that a query which goes on at once does not ask for
 		// them again one by one.
 		l.want(batch)
-		own, _, unregister := x.flights.join(ahead, batch, l.lacking())
+		own, _, unregister := x.flights.join(first, batch, l.lacking())
+		unregister = sync.OnceFunc(unregister)
 		finish := func() {
 			unregister()
 			arrivals.batches.Add(-1)
 		}
 		if !x.begin(func() {
 			defer finish()
-			if l.takeNearby() == nil {
-				remote = forQuery
-				_ = l.fetch(x.life, slices.DeleteFunc(own, func(i int) bool { return l.taken[i] }))
+			if l.takeNearby() != nil {
+				return
+			}
+			remote = forQuery
+			isTaken := func(i int) bool { return l.taken[i] }
+			own = slices.DeleteFunc(own, isTaken)
+			_ = l.fetchFrom(x.life, first.source, own)
+			unregister()
+			if len(slices.DeleteFunc(own, isTaken)) > 0 {
+				_ = l.run(x.life)
 			}
 		}) {
 			finish()
 		}
 	}
-}
-
-// carries reports whether a chunk is on its way for a query.
-func (f *flights) carries(addr chunk.Addr) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.forQueries[addr] != nil
 }
 
 // begin runs a task unless the Exchange is closed.

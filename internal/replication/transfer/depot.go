@@ -39,7 +39,9 @@ const (
 // depot holds the shipments that are on this node. Shipments only save time: whatever one does not bring is loaded by
 // hash.
 type depot struct {
-	unloading, packing *semaphore.Weighted
+	// arriving and arrived have a token for each shipment that is being unpacked. See maxUnloading.
+	arriving, arrived chan struct{}
+	packing           *semaphore.Weighted
 	// beginning is held while a first copy is looked up or begun, so that only one is made.
 	beginning *semaphore.Weighted
 

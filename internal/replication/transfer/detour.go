@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -54,6 +55,9 @@ func (d *detour) follow(to referral) {
 // takeFrom takes the shipment from a sibling, and returns nil when the spool has ended. The upstream is told to stop
 // sending only once the sibling has answered, so a sibling that cannot be reached costs little.
 func (d *detour) takeFrom(ctx context.Context, to referral) error {
+	if d.x.aloof.Load() {
+		return errors.New("this node dials only its upstreams")
+	}
 	sibling := d.x.session(to.Address, siblingService)
 	trip, err := sibling.roundTrip(ctx)
 	if err != nil {
@@ -101,7 +105,7 @@ func (s *session) roundTrip(ctx context.Context) (trip time.Duration, err error)
 	defer cancel()
 	for i := 0; i < 2 && err == nil; i++ {
 		began := time.Now()
-		err = s.get(ctx, get{}, siblingPatience, func(int, chunk.Packed) error { return nil })
+		err = s.get(ctx, get{}, patienceOf(siblingPatience), func(int, chunk.Packed) error { return nil })
 		trip = time.Since(began)
 	}
 	return trip, err

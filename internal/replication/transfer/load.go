@@ -1,11 +1,11 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/drain"
@@ -37,20 +37,19 @@ func (u urgency) service() peer.Service {
 const (
 	// ReadPatience is how long a query waits for a source.
 	ReadPatience = 10 * time.Second
-	// firstPatience is the silence after which a query first tries the next source. It doubles with each round.
+	// firstPatience is the wait after which a query first tries the next source. It doubles with each round.
 	firstPatience = time.Second
-	// sharePatience bounds the wait for a chunk that another load is fetching. While routes form a ring, that load
-	// could be waiting for this one.
-	sharePatience = 30 * time.Second
 	retryInterval = 100 * time.Millisecond
 )
 
 // load is one attempt to get some chunks, from this node if it has them, and else from each source in turn.
 type load struct {
 	*Exchange
-	urgency  urgency
-	from     []string
-	hops     byte
+	urgency urgency
+	// from lists the sources as they are now, the best first.
+	from func() []string
+	hops byte
+	// patience is how long a source may be silent, or give nothing while there is another to ask.
 	patience time.Duration
 	// cached puts what comes from other nodes in the cache.
 	cached bool
@@ -65,33 +64,88 @@ type load struct {
 // want sets the chunks to load.
 func (l *load) want(addrs []chunk.Addr) { l.addrs, l.taken = addrs, make([]bool, len(addrs)) }
 
-// run loads the chunks that have yet to be taken. It fails with a *chunk.MissingError if a source has answered that a
-// chunk cannot be had, and with errOutage if no source has answered.
+// run loads the chunks that have yet to be taken, asking each source for what those before it did not give. It fails
+// with a *chunk.MissingError if a source has answered that a chunk cannot be had, and with errOutage if no source has
+// answered, or if one that has stalled may still have the chunk.
 func (l *load) run(ctx context.Context) error {
 	if err := l.takeNearby(); err != nil {
 		return err
 	}
-	own, others, unregister := l.flights.join(l.urgency, l.addrs, l.lacking())
-	err := l.fetch(ctx, own)
+	failure, answered := errOutage, false
+	var stalled error
+	for _, address := range l.stalls.putLast(l.from(), l.urgency.service()) {
+		if !slices.Contains(l.taken, false) {
+			break
+		}
+		switch err := l.share(ctx, address); {
+		case err == nil:
+			answered = true
+		case errors.Is(err, errStalled):
+			stalled = err
+		case errors.Is(err, errOutage):
+			failure = err
+		default:
+			return err
+		}
+	}
+	switch first := slices.Index(l.taken, false); {
+	case first < 0:
+		return nil
+	case stalled == nil && answered:
+		return chunk.Missing(l.addrs[first])
+	}
+	return cmp.Or(stalled, failure)
+}
+
+// share gets the lacking chunks from one source, and leaves to other loads those that they have already asked it for.
+func (l *load) share(ctx context.Context, address string) error {
+	own, others, unregister := l.flights.join(l.laneTo(address), l.addrs, l.lacking())
+	err := l.fetchFrom(ctx, address, own)
 	unregister()
 	if err != nil || len(others) == 0 {
 		return err
 	}
-	patience := sharePatience
-	if l.urgency == urgent {
-		patience = firstPatience // the other load may be a prefetch, behind much bulk
-	}
-	limited, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for _, other := range others {
-		if parallel.Await(limited, other) != nil && ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	if err := l.takeNearby(); err != nil {
+	waited := l.awaitOthers(ctx, address, others)
+	if err := cmp.Or(l.takeNearby(), waited); err != nil {
 		return err
 	}
-	return l.fetch(ctx, l.lacking())
+	return l.fetchFrom(ctx, address, l.lacking())
+}
+
+// awaitOthers waits for other loads from a source. It fails if that source stalls, which is how a request ends that has
+// come back round a ring of relays, and waits for itself.
+func (l *load) awaitOthers(ctx context.Context, address string, others []chan struct{}) error {
+	source, began := l.session(address, l.urgency.service()), time.Now()
+	for len(others) > 0 {
+		select {
+		case <-others[0]:
+			others = others[1:]
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(aliveInterval):
+			if l.urgency == urgent && time.Since(began) >= firstPatience {
+				return nil // the other load may be a prefetch, behind much bulk
+			}
+			if l.urgency != urgent && l.givesUp(source, began) {
+				return source.stalled()
+			}
+		}
+	}
+	return nil
+}
+
+// givesUp reports whether a source that has owed a chunk since began has stalled.
+func (l *load) givesUp(source *session, began time.Time) bool {
+	idle := source.idleSince(began)
+	switch {
+	case idle < l.patience:
+		return false
+	case idle >= longestStall:
+		return true
+	case l.urgency == urgent:
+		return len(l.from()) > 1
+	}
+	return l.stalls.haveOther(l.from(), source.sessionKey)
 }
 
 // lacking lists the indexes of the chunks that have not been taken.
@@ -129,38 +183,16 @@ func (l *load) hand(i int, c chunk.Chunk, packed chunk.Packed) error {
 	return l.take(i, c, packed)
 }
 
-// fetch asks each source for what those before it did not give.
-func (l *load) fetch(ctx context.Context, indexes []int) error {
-	failure, answered := errOutage, false
-	for _, address := range l.from {
-		if len(indexes) == 0 {
-			break
-		}
-		if err := l.fetchFrom(ctx, address, indexes); err == nil {
-			answered = true
-		} else if errors.Is(err, errOutage) {
-			failure = err
-		} else {
-			return err
-		}
-		indexes = slices.DeleteFunc(indexes, func(i int) bool { return l.taken[i] })
-	}
+func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	if answered {
-		return chunk.Missing(l.addrs[indexes[0]])
-	}
-	return failure
-}
-
-func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) error {
 	request := get{hops: l.hops, addrs: make([]chunk.Addr, len(indexes))}
 	for at, i := range indexes {
 		request.addrs[at] = l.addrs[i]
 	}
 	source := l.session(address, l.urgency.service())
-	return source.get(ctx, request, l.patience, func(at int, packed chunk.Packed) error {
+	return source.get(ctx, request, patience{l.patience, l.givesUp}, func(at int, packed chunk.Packed) error {
 		i := indexes[at]
 		if l.taken[i] {
 			return nil
@@ -176,47 +208,6 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 	})
 }
 
-// flights has the chunks that are on their way here, so that each crosses the link once however many want it.
-type flights struct {
-	mu sync.Mutex
-	// The two tables are apart so that a query never waits for a copy. Each channel is closed when its load has ended.
-	forQueries, inBulk map[chunk.Addr]chan struct{}
-}
-
-// join registers the chunks of addrs at the wanted indexes. It returns the indexes that the caller must fetch itself,
-// and the channels of the other loads that are fetching the rest. The caller calls unregister when its own fetch has
-// ended.
-func (f *flights) join(
-	u urgency, addrs []chunk.Addr, wanted []int,
-) (own []int, others []chan struct{}, unregister func()) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.forQueries == nil {
-		f.forQueries, f.inBulk = map[chunk.Addr]chan struct{}{}, map[chunk.Addr]chan struct{}{}
-	}
-	table, ended := f.forQueries, make(chan struct{})
-	if u == background {
-		table = f.inBulk
-	}
-	for _, i := range wanted {
-		switch other := table[addrs[i]]; {
-		case other == nil:
-			own, table[addrs[i]] = append(own, i), ended
-		case !slices.Contains(others, other):
-			others = append(others, other)
-		}
-	}
-	taken := slices.Clone(own)
-	return own, others, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		for _, i := range taken {
-			delete(table, addrs[i])
-		}
-		close(ended)
-	}
-}
-
 // Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up
 // to ReadPatience for a source, and fails with a *chunk.MissingError if none has the chunk.
 func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remote bool, err error) {
@@ -229,14 +220,13 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	}
 	limited, cancel := drain.WithTimeout(ctx, ReadPatience)
 	defer cancel()
-	l := &load{Exchange: x, urgency: urgent, patience: firstPatience, cached: true}
+	l := &load{Exchange: x, urgency: urgent, from: x.querySources, patience: firstPatience, cached: true}
 	l.take = func(_ int, c chunk.Chunk, _ chunk.Packed) error {
 		data = c.Data // the load takes no other chunk, so its buffer is not used again
 		return nil
 	}
 	l.want([]chunk.Addr{addr})
 	for cause := errOutage; ; l.patience = min(2*l.patience, sessionPatience) {
-		l.from = x.querySources()
 		err := l.run(limited)
 		if errors.Is(err, errOutage) {
 			cause = err
@@ -262,7 +252,7 @@ func Fetch(
 	for _, address := range addresses {
 		request := get{hops: maxHops, addrs: []chunk.Addr{addr}}
 		source := x.session(address, urgentService)
-		err := source.get(ctx, request, sessionPatience, func(_ int, packed chunk.Packed) error {
+		err := source.get(ctx, request, patienceOf(sessionPatience), func(_ int, packed chunk.Packed) error {
 			found = packed
 			return nil
 		})

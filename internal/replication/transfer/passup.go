@@ -77,8 +77,8 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 		addrs[at] = request.addrs[i]
 	}
 	l.want(addrs)
-	var mayAsk bool
-	l.from, mayAsk = c.above(request.hops)
+	above, mayAsk := c.above(request.hops)
+	l.from = func() []string { return above }
 	if mayAsk {
 		return l.run(ctx)
 	}

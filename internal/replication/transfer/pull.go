@@ -59,11 +59,12 @@ type fetcher struct {
 	hops      byte
 }
 
+// from lists the nodes to ask, the best first.
 func (f fetcher) from() []string {
 	if f.addresses != nil {
 		return f.addresses
 	}
-	return f.sources.Load().addresses
+	return f.stalls.putLast(f.sources.Load().addresses, bulkService)
 }
 
 // pull fetches all that some roots reach into one stage, and then admits that to the store.
@@ -149,7 +150,7 @@ func (p *pull) took(ctx context.Context, bytes int) error {
 }
 
 func (p *pull) fetch(ctx context.Context, addrs []chunk.Addr, put func(chunk.Chunk, chunk.Packed) error) error {
-	l := &load{Exchange: p.Exchange, urgency: background, hops: p.hops, patience: sessionPatience}
+	l := &load{Exchange: p.Exchange, urgency: background, from: p.from, hops: p.hops, patience: sessionPatience}
 	l.want(addrs)
 	l.take = func(_ int, c chunk.Chunk, packed chunk.Packed) error {
 		if err := put(c, packed); err != nil {
@@ -158,7 +159,6 @@ func (p *pull) fetch(ctx context.Context, addrs []chunk.Addr, put func(chunk.Chu
 		return p.took(ctx, len(packed))
 	}
 	for {
-		l.from = p.from()
 		if err := l.run(ctx); err == nil || !p.sitOut(ctx, err) {
 			return err
 		}

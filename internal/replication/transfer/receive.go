@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
@@ -70,18 +71,25 @@ func (s *Shipment) redirect(address string) {
 }
 
 // download fills the spool. It returns nil when the spool has ended, or else the reason to give up. It asks only the
-// best source. Otherwise, once the origin had dropped the shipment, two relays that list each other would wait for each
-// other for ever.
+// best source, unless that stalls after the entry has come. Otherwise, once the origin had dropped the shipment, two
+// relays that list each other would wait for each other for ever.
 func (s *Shipment) download() error {
+	var stalled []string
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
 		sources := cmp.Or(own, s.x.sources.Load())
 		err := errOutage
-		if len(sources.addresses) > 0 {
-			err = s.downloadFrom(s.x.session(sources.addresses[0], bulkService), sources.replaced)
+		untried := slices.DeleteFunc(slices.Clone(sources.addresses), func(address string) bool {
+			return slices.Contains(stalled, address)
+		})
+		if len(untried) > 0 {
+			err = s.downloadFrom(s.x.session(untried[0], bulkService), sources.replaced)
 		}
-		if err == nil || s.life.Err() != nil {
+		if err == nil || s.life.Err() != nil || errors.Is(err, errStalled) && len(untried) == 1 {
 			return err
+		}
+		if errors.Is(err, errStalled) {
+			stalled, progressAt = append(stalled, untried[0]), time.Now()
 		}
 		if own != s.ownSource.Load() {
 			progressAt = time.Now()
@@ -124,9 +132,18 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 		return err
 	}
 	detour := &detour{Shipment: s, upstream: source, stop: func() {}}
+	checks := time.NewTicker(stallPatience / 10)
+	defer checks.Stop()
+	size, grewAt := s.spool.extent().size, time.Now()
 	for err == nil && !parallel.IsClosed(s.spool.ended) {
 		select {
 		case <-s.spool.ended:
+		case <-checks.C:
+			if now := s.spool.extent().size; now > size {
+				size, grewAt = now, time.Now()
+			} else if s.hasStalled(source, source.idleSince(grewAt)) {
+				err = source.stalled()
+			}
 		case f := <-c.frames:
 			var to referral
 			if to, err = referralIn(f); err == nil {
@@ -151,6 +168,18 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 		return nil
 	}
 	return err
+}
+
+// hasStalled reports whether a follower should leave a source that has given nothing for so long. Until its entry has
+// come, a commit may still be in the making. A copy may wait for its turn to be made.
+func (s *Shipment) hasStalled(source *session, idle time.Duration) bool {
+	switch {
+	case idle < stallPatience || s.x.role() == status.Primary || !s.IsCopy && s.landedPosition() == 0:
+		return false
+	case idle < longestStall && s.IsCopy:
+		return false
+	}
+	return s.x.stalls.haveOther(s.x.sources.Load().addresses, source.sessionKey) || idle >= longestStall && !s.IsCopy
 }
 
 func (s *Shipment) ask(ctx context.Context, source *session) error {
@@ -204,7 +233,7 @@ func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 	source := x.session(sources.addresses[0], bulkService)
 	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
 	keeps, address := x.store.Keeps(), x.opts.SiblingAddress
-	if keeps.Partial {
+	if keeps.Partial || x.aloof.Load() {
 		address = ""
 	}
 	_ = source.send(ctx, kindShare, []byte(address))
@@ -221,7 +250,7 @@ func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 	}
 }
 
-// Rewatch tells the source that the store keeps other refs now.
+// Rewatch tells the source again which refs the store keeps, and whether this node shares.
 func (x *Exchange) Rewatch() {
 	old := x.sources.Load()
 	if x.sources.CompareAndSwap(old, &sources{old.addresses, make(chan struct{})}) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
@@ -26,7 +28,10 @@ func outage(address string, err error) error {
 	return fmt.Errorf("%w: %s: %s", errOutage, address, err.Error())
 }
 
-var errSilent = errors.New("it does not answer")
+var (
+	errSilent = errors.New("it does not answer")
+	errUnused = errors.New("it is no longer used")
+)
 
 // sessions has this node's open connections for chunks, at most one for each address and service.
 type sessions struct {
@@ -38,14 +43,16 @@ type sessionKey struct{ address, service string }
 
 // session is the caller's end of a connection for chunks. It can be used at once, while it is still being dialled.
 type session struct {
-	x       *Exchange
-	address string
+	x *Exchange
+	sessionKey
 	// toSibling says that the server is a replica, whose parts are trusted only with the origin's signature.
 	toSibling bool
 	// life ends, with the cause, when the connection does.
 	life   context.Context
 	end    context.CancelCauseFunc
 	outbox chan frame
+	// usedAt is when the session was last handed out. The lock of the sessions guards it.
+	usedAt time.Time
 
 	mu sync.Mutex
 	// calls has the open requests under small numbers, and the awaited shipments under their random IDs.
@@ -54,6 +61,8 @@ type session struct {
 	// owedSince is when the server began to owe a frame. It is zero while none is owed.
 	owedSince time.Time
 	watchdog  *time.Timer
+	// aliveAt is when the latest kindAlive came, and fedAt when any other frame did.
+	aliveAt, fedAt time.Time
 }
 
 type frame struct {
@@ -79,9 +88,11 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 	x.sessions.mu.Lock()
 	defer x.sessions.mu.Unlock()
 	if s := x.sessions.open[key]; s != nil && s.life.Err() == nil {
+		s.usedAt = time.Now()
 		return s
 	}
-	s := &session{x: x, address: address, outbox: make(chan frame, outboxSize), calls: map[uint64]*call{}}
+	s := &session{x: x, sessionKey: key, outbox: make(chan frame, outboxSize), calls: map[uint64]*call{}}
+	s.usedAt = time.Now()
 	s.toSibling = service.Name == siblingService.Name
 	s.life, s.end = context.WithCancelCause(x.life)
 	s.watchdog = time.AfterFunc(idlePatience, s.checkSilence)
@@ -93,9 +104,36 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 		x.tasks.Go(func() {
 			s.end(s.run(service))
 			s.watchdog.Stop()
+			x.sessions.forget(s)
 		})
 	}
 	return s
+}
+
+func (all *sessions) forget(ended *session) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.open[ended.sessionKey] == ended {
+		delete(all.open, ended.sessionKey)
+	}
+}
+
+// closeWhenUnused ends the session once its server is no source any more, and nobody has used it for a while.
+func (s *session) closeWhenUnused(ctx context.Context) error {
+	patience := longestStall
+	if s.toSibling {
+		patience = idlePatience // the next chain is likely to use it again
+	}
+	for parallel.Sleep(ctx, patience) {
+		s.x.sessions.mu.Lock()
+		s.mu.Lock()
+		if len(s.calls) == 0 && time.Since(s.usedAt) >= patience && !slices.Contains(s.x.querySources(), s.address) {
+			s.end(errUnused)
+		}
+		s.mu.Unlock()
+		s.x.sessions.mu.Unlock()
+	}
+	return context.Cause(ctx)
 }
 
 func (s *session) run(service peer.Service) error {
@@ -107,6 +145,7 @@ func (s *session) run(service peer.Service) error {
 	defer conn.Close()
 	conversation.Go(func() error { return s.write(ctx, conn) })
 	conversation.Go(func() error { return s.read(ctx, conn) })
+	conversation.Go(func() error { return s.closeWhenUnused(ctx) })
 	return conversation.Wait()
 }
 
@@ -153,6 +192,7 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 			return err
 		}
 		s.heard()
+		s.noteFrame(kind)
 		s.x.received.Add(uint64(len(body)))
 		buffer = body
 		switch kind {
@@ -292,10 +332,8 @@ func (s *session) checkSilence() {
 }
 
 // get calls take, in any order, with the index and the unverified bytes of each chunk that the server has. It gives up
-// once the server has been silent for patience.
-func (s *session) get(
-	ctx context.Context, request get, patience time.Duration, take func(int, chunk.Packed) error,
-) error {
+// once the server has been silent, or has stalled, for too long.
+func (s *session) get(ctx context.Context, request get, patience patience, take func(int, chunk.Packed) error) error {
 	id, c, leave := s.begin(0)
 	request.id = id
 	err := s.send(ctx, kindGet, request.encode())
@@ -315,12 +353,16 @@ func (s *session) get(
 	return err
 }
 
-func (s *session) next(ctx context.Context, c *call, patience time.Duration) (frame, error) {
-	for wait := patience; wait > 0; wait = patience - s.silence() {
+func (s *session) next(ctx context.Context, c *call, patience patience) (frame, error) {
+	began := time.Now()
+	for wait := patience.silence; wait > 0; wait = patience.silence - min(s.silence(), time.Since(began)) {
 		select {
 		case f := <-c.frames:
 			return f, nil
-		case <-time.After(wait):
+		case <-time.After(min(wait, aliveInterval)):
+			if len(c.frames) == 0 && patience.givesUp(s, began) {
+				return frame{}, s.stalled()
+			}
 		case <-ctx.Done():
 			return frame{}, ctx.Err()
 		case <-s.life.Done():
@@ -330,6 +372,7 @@ func (s *session) next(ctx context.Context, c *call, patience time.Duration) (fr
 			}
 		}
 	}
+	s.x.stalls.note(s.sessionKey)
 	return frame{}, outage(s.address, errSilent)
 }
 

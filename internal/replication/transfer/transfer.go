@@ -47,11 +47,14 @@ type Exchange struct {
 	end   context.CancelFunc
 	tasks sync.WaitGroup
 
-	sources  atomic.Pointer[sources]
-	nearest  atomic.Pointer[string]
+	sources atomic.Pointer[sources]
+	nearest atomic.Pointer[string]
+	// aloof keeps a replica from using its siblings, and from offering itself to them.
+	aloof    atomic.Bool
 	sessions sessions
 	nearby   nearby
 	flights  flights
+	stalls   stalls
 	depot    depot
 	backlog  backlog
 	progress progress
@@ -71,7 +74,7 @@ type sources struct {
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
 	x.life, x.end = context.WithCancel(context.Background())
-	x.depot.unloading = semaphore.NewWeighted(maxUnloading)
+	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
 	x.sources.Store(&sources{replaced: make(chan struct{})})
@@ -110,6 +113,13 @@ func (x *Exchange) SetSources(addresses []string) {
 func (x *Exchange) SetNearest(address string) {
 	if old := x.nearest.Swap(&address); address != "" && (old == nil || *old != address) {
 		x.session(address, urgentService) // so that the first cold read need not wait for a handshake
+	}
+}
+
+// SetSharing says whether a replica may take shipments from its siblings, and pass them on. At first it may.
+func (x *Exchange) SetSharing(shares bool) {
+	if wasAloof := x.aloof.Swap(!shares); wasAloof == shares {
+		x.Rewatch()
 	}
 }
 

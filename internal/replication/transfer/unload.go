@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// maxUnloading bounds the shipments that are unpacked at once, and so their memory. The others wait on disk.
+	// maxUnloading bounds the shipments that are unpacked as they arrive, and so their memory. The others wait on disk.
+	// Those that have arrived in full have as many places of their own, so none of them waits for a slow link.
 	maxUnloading = 8
 	maxUnpackers = 8
 )
@@ -52,12 +53,16 @@ func (s *Shipment) startUnloading() *unloading {
 		defer stage.Close()
 		var lease *store.Lease
 		hide := func() {}
-		if u.err = s.awaitTurn(u.life); u.err == nil {
+		var places chan struct{}
+		if u.err = s.awaitBases(u.life); u.err == nil {
+			places, u.err = s.takePlace(u.life)
+		}
+		if u.err == nil {
 			hide = s.x.nearby.add(stage)
 			if u.roots, u.err = s.unpack(u.life, stage); u.err == nil {
 				lease, u.err = stage.Admit(u.life, u.roots)
 			}
-			s.x.depot.unloading.Release(1)
+			<-places
 		}
 		defer lease.Release()
 		defer hide()
@@ -76,9 +81,8 @@ func (s *Shipment) startUnloading() *unloading {
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
 const turnPatience = time.Minute
 
-// awaitTurn waits for the earlier commits that the shipment's deltas may be based on, and then for one of the
-// maxUnloading places.
-func (s *Shipment) awaitTurn(ctx context.Context) error {
+// awaitBases waits for the earlier commits that the shipment's deltas may be based on.
+func (s *Shipment) awaitBases(ctx context.Context) error {
 	limited, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	if err := s.x.store.Await(limited, s.After); err != nil {
@@ -90,13 +94,24 @@ func (s *Shipment) awaitTurn(ctx context.Context) error {
 	isEarlier := func(other *Shipment) bool {
 		return other.position != 0 && other.position <= s.After && other.After < s.After && s.Overlaps(other.Notice)
 	}
-	if err := s.x.depot.awaitUnloaded(ctx, isEarlier); err != nil {
-		return err
-	}
+	return s.x.depot.awaitUnloaded(ctx, isEarlier)
+}
+
+// takePlace waits for the first part, and then for a place to unpack in. It returns the channel that has its token.
+func (s *Shipment) takePlace(ctx context.Context) (chan struct{}, error) {
 	if _, err := s.spool.await(ctx, 0); err != nil {
-		return err
+		return nil, err
 	}
-	return s.x.depot.unloading.Acquire(ctx, 1)
+	for places, ended := s.x.depot.arriving, s.spool.ended; ; {
+		select {
+		case places <- struct{}{}:
+			return places, nil
+		case <-ended:
+			places, ended = s.x.depot.arrived, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // unpack puts the chunks of a commit's shipment in a stage.

@@ -40,6 +40,7 @@ func TestAFaultySiblingCostsTheOthersAMoment(t *testing.T) {
 		for _, victim := range []int{1, replicas / 2} {
 			t.Run(fmt.Sprint(name, " ", victim), func(t *testing.T) {
 				script(t, family, func(w *world) {
+					w.Discover, w.Feeds = true, 1
 					for _, from := range w.nodes {
 						for _, to := range w.nodes {
 							l := w.wire(w.dice, from.Name, to.Name)
@@ -82,4 +83,25 @@ func TestAFaultySiblingCostsTheOthersAMoment(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWithoutDiscoverAReplicaDialsNoSibling(t *testing.T) {
+	family := []Placement{relay("relay", "voter0")}
+	for i := range 4 {
+		family = append(family, replica(fmt.Sprint("replica", i), "relay"))
+	}
+	script(t, family, func(w *world) {
+		for _, n := range w.nodes {
+			n.wires[0].rate, n.wires[0].latency = 1<<20, time.Millisecond
+		}
+		w.nodes[0].wires[0].rate = 10 << 20
+		w.runFor(2 * time.Second)
+		w.create("import", chunktest.Shape{Depth: 1, Fanout: 200, LeafSize: 32 << 10})
+		w.awaitCurrent(w.nodes...)
+		for _, l := range w.network.wires {
+			if l.to != "relay" && l.to != "voter0" {
+				w.fail("%s has dialled %s", l.from, l.to)
+			}
+		}
+	})
 }
