@@ -3,6 +3,7 @@ package rowfeed
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -71,9 +72,29 @@ func (e encoder) encode(ctx *sql.Context, row sql.Row) (json.RawMessage, error) 
 	return append(object, '}'), nil
 }
 
+// nameOfNonNumber is empty except for the floats that JSON has no number for, which Dolt can store.
+func nameOfNonNumber(value any) string {
+	f, _ := value.(float64)
+	if single, ok := value.(float32); ok {
+		f = float64(single)
+	}
+	switch {
+	case math.IsNaN(f):
+		return "NaN"
+	case math.IsInf(f, 1):
+		return "Infinity"
+	case math.IsInf(f, -1):
+		return "-Infinity"
+	}
+	return ""
+}
+
 // encodeValue gives integers and floats as numbers, bytes and geometries in base64, and the rest as SQL shows it.
 // A JSON document is thus a string, which keeps its null apart from SQL's.
 func encodeValue(ctx *sql.Context, typ sql.Type, value any) ([]byte, error) {
+	if name := nameOfNonNumber(value); name != "" {
+		return json.Marshal(name)
+	}
 	if value == nil || types.IsInteger(typ) || types.IsFloat(typ) || types.IsBit(typ) {
 		return json.Marshal(value)
 	}

@@ -98,13 +98,18 @@ type Page struct {
 
 // NewPage waits for its turn. If tables are named, the page leaves out all others. It must be closed.
 func (f *Feed) NewPage(ctx context.Context, chunks chunk.Getter, tables []string) (*Page, error) {
+	// A new session takes the node's global variables, and every node must give the same text.
+	session := sql.NewContext(ctx)
+	if err := session.SetSessionVariable(session, "character_set_results", "utf8mb4"); err != nil {
+		return nil, err
+	}
 	select {
 	case f.slots <- struct{}{}:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	return &Page{
-		feed: f, ctx: sql.NewContext(ctx), store: table.Store{Cache: f.cache, Chunks: chunks}, tables: tables,
+		feed: f, ctx: session, store: table.Store{Cache: f.cache, Chunks: chunks}, tables: tables,
 		deadline: time.Now().Add(pageTime),
 	}, nil
 }

@@ -29,6 +29,7 @@ func TestWhatAStatementReadStillHoldsWhenItLands(t *testing.T) {
 		{"UPDATE t SET v = 10 WHERE id = 2", "DELETE FROM t WHERE id IN (1, 2) AND v = 10", ""},
 		{"INSERT INTO k VALUES (1, 7)", claim + "(SELECT 1 FROM k WHERE code = 7)", untouched},
 		{"INSERT INTO k VALUES (1, NULL)", claim + "(SELECT 1 FROM k WHERE code IS NULL)", untouched},
+		{"DELETE FROM t", "INSERT IGNORE INTO t VALUES (1, 0), (3, 0)", "1,0; 3,0"},
 		{"UPDATE k SET code = 6", "INSERT INTO t SELECT id, 0 FROM k WHERE code = 5", untouched},
 	} {
 		node := scriptedNode{newNode(t), make(chan func() error, 1)}

@@ -28,8 +28,13 @@ func (r *Root) checkNewName(ctx *sql.Context, name string) error {
 	_, existing, err := r.find(ctx, name)
 	if existing != nil {
 		return sql.ErrTableAlreadyExists.New(name)
+	} else if err != nil {
+		return err
 	}
-	return err
+	if _, isView, err := r.GetViewDefinition(ctx, name); !isView {
+		return err
+	}
+	return sql.ErrTableAlreadyExists.New(name)
 }
 
 // CreateTable implements sql.TableCreator.

@@ -5,6 +5,9 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
 func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
@@ -14,6 +17,9 @@ func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
 	targets, err := s.deleteTargets(ctx, node)
 	if err != nil {
 		return err
+	}
+	if t := targets[0].editor.table; deletesAll(ctx) {
+		t.root.LockTable(t.name)
 	}
 	return s.eachRow(ctx, node.Child, func(found sql.Row) error {
 		for _, t := range targets {
@@ -28,6 +34,21 @@ func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
 		}
 		return s.give(ctx, found)
 	})
+}
+
+// deletesAll reports whether the statement is a DELETE of one table without a condition. The plan cannot tell, since a
+// condition may have gone into the read of the table.
+func deletesAll(ctx *sql.Context) bool {
+	session, ours := ctx.Session.(compat.Session)
+	if !ours {
+		return false
+	}
+	ast, isDelete := session.Statement().(*sqlparser.Delete)
+	if !isDelete || ast.Where != nil || ast.Limit != nil || len(ast.TableExprs) != 1 {
+		return false
+	}
+	_, single := ast.TableExprs[0].(*sqlparser.AliasedTableExpr)
+	return single
 }
 
 func (s *statement) deleteTargets(ctx *sql.Context, node *plan.DeleteFrom) (targets []*target, _ error) {

@@ -139,9 +139,9 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 		return err
 	}
 	if e.enforcer != nil {
-		return e.enforcer.insert(ctx, row)
+		return e.protectRival(ctx, e.enforcer.insert(ctx, row))
 	}
-	return e.writer.insert(ctx, row)
+	return e.protectRival(ctx, e.writer.insert(ctx, row))
 }
 
 func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
@@ -149,9 +149,28 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 		return err
 	}
 	if e.enforcer != nil {
-		return e.enforcer.update(ctx, before, after)
+		return e.protectRival(ctx, e.enforcer.update(ctx, before, after))
 	}
-	return e.writer.update(ctx, before, after)
+	return e.protectRival(ctx, e.writer.update(ctx, before, after))
+}
+
+// protectRival takes the outcome of a write. A row that was in its way has been read, whatever becomes of the error.
+func (e *editor) protectRival(ctx *sql.Context, outcome error) error {
+	root, l := e.table.root, e.table.currentLayout()
+	rival, isDuplicate := rivalOf(outcome)
+	if !isDuplicate || root.readMode() < WritersReads {
+		return outcome
+	}
+	var key tuple.Tuple
+	if !l.Keyless && spansSortKeys(l.Primary) && len(rival.Existing) == len(l.Columns) {
+		key, _ = e.keyOf(ctx, rival.Existing)
+	}
+	if key == nil {
+		root.protection.addTable(e.table.name)
+	} else {
+		root.protection.readRow(e.table.name, l.Primary, key)
+	}
+	return outcome
 }
 
 // Revise stores the change of a row, unless it fails a check. A row that is set to the values that it had is written

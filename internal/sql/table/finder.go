@@ -128,6 +128,9 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 
 // rows lists the rows that have a reference. The table may change between two of them.
 func (f *finder) rows(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[sql.Row, error] {
+	if root := f.table.root; root.readMode() >= SerializableReads {
+		root.protection.addPrefix(f.end.name, f.end.index(), f.end.order().AppendSortKey(nil, reference))
+	}
 	return func(yield func(sql.Row, error) bool) {
 		for key, err := range f.candidates(ctx, reference) {
 			var row layout.Row

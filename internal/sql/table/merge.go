@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -119,11 +120,13 @@ func (m *merger) merge(ctx *sql.Context) error {
 		return m.clash("both sides changed the database's collation")
 	}
 	var added []string
+	var viewsChanged bool
 	for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(m.theirs)) {
 		if err != nil {
 			return err
 		}
 		name := string(difference.Key())
+		viewsChanged = viewsChanged || name == fragmentTable
 		if difference.From.Key == nil {
 			added = append(added, name)
 		}
@@ -134,7 +137,48 @@ func (m *merger) merge(ctx *sql.Context) error {
 	if err := m.refuseNamesakes(ctx, added); err != nil || len(m.clashes) > 0 {
 		return err
 	}
+	if viewsChanged || len(added) > 0 {
+		if err := m.refuseHiddenViews(ctx); err != nil || len(m.clashes) > 0 {
+			return err
+		}
+	}
 	return m.mergeForeignKeys(ctx)
+}
+
+// refuseHiddenViews catches a view and a table of one name, unless one side had both already.
+func (m *merger) refuseHiddenViews(ctx *sql.Context) error {
+	views, err := m.root.AllViews(ctx)
+	if err != nil {
+		return err
+	}
+	for _, view := range views {
+		hidden, err := m.root.hasTableAndView(ctx, view.Name)
+		for _, side := range []*rootValue{m.ours, m.theirs} {
+			if !hidden || err != nil {
+				break
+			}
+			var root *Root
+			if root, err = Open(ctx, m.root.store, side.addr); err == nil {
+				hidden, err = root.hasTableAndView(ctx, view.Name)
+				hidden = !hidden
+			}
+		}
+		if err != nil {
+			return err
+		} else if hidden {
+			return m.clash("table %s: the other side has a view of that name", view.Name)
+		}
+	}
+	return nil
+}
+
+func (r *Root) hasTableAndView(ctx *sql.Context, name string) (bool, error) {
+	stored, _, err := r.find(ctx, name)
+	if stored == "" || err != nil && !isBadDefinition(err) {
+		return false, err
+	}
+	_, isView, err := r.GetViewDefinition(ctx, name)
+	return isView, err
 }
 
 // refuseNamesakes catches tables that the two sides added under names that differ only in case.
@@ -165,6 +209,8 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	case sameContents(ours, base):
 		m.root.set(name, theirs)
 		return nil
+	case name == fragmentTable && (base == nil || ours == nil || theirs == nil):
+		return m.mergeFragments(ctx, base, ours, theirs)
 	case ours == nil && theirs == nil:
 		return m.checkGone(ctx, name, base)
 	case ours == nil || theirs == nil:
@@ -195,6 +241,26 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		return m.clash("table %s: both sides changed its schema", name)
 	}
 	return m.mergeRows(ctx, name, base, ours, theirs, swapped)
+}
+
+// mergeFragments merges the table of views, which is absent from a side where it has no rows.
+func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) error {
+	if ours == nil && theirs == nil && m.mode == MergeBranches {
+		return nil
+	}
+	empty := emptyContents(cmp.Or(ours, theirs, base).layout)
+	base, ours, theirs = cmp.Or(base, empty), cmp.Or(ours, empty), cmp.Or(theirs, empty)
+	if base.layout.Addr != ours.layout.Addr || base.layout.Addr != theirs.layout.Addr {
+		return m.clash("table %s: the sides have it in the forms of different releases of Dolt", fragmentTable)
+	}
+	if err := m.mergeRows(ctx, fragmentTable, base, ours, theirs, false); err != nil {
+		return err
+	}
+	merged, err := m.root.get(ctx, fragmentTable)
+	if merged != nil && merged.count == 0 {
+		m.root.set(fragmentTable, nil)
+	}
+	return err
 }
 
 func sameContents(a, b *contents) bool {

@@ -73,3 +73,12 @@ func (p *rangeSet) addSpans(table string, index *layout.Index, spans []span) {
 		p.add(table, index.Name, spans[i].keys())
 	}
 }
+
+// addPrefix adds the entries of an index whose sort keys begin in one way.
+func (p *rangeSet) addPrefix(table string, index *layout.Index, prefix []byte) {
+	if spansSortKeys(index) && !hasPadding(index) {
+		p.add(table, index.Name, keysBetween(prefix, prefix))
+	} else {
+		p.addTable(table)
+	}
+}

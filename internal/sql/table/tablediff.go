@@ -103,7 +103,7 @@ func (d *Diff) Likeness() tree.Likeness {
 		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField),
 		!slices.Equal(tagsOf(from, from.Primary), tagsOf(to, to.Primary)):
 		return tree.Unrelated
-	case keepsFields(from, to) || keepsFields(to, from):
+	case (keepsFields(from, to) || keepsFields(to, from)) && !computesAnew(from, to):
 		return tree.SameEntries
 	case from.Keyless:
 		return tree.Unrelated
@@ -130,6 +130,15 @@ func keepsFields(from, to *layout.Layout) bool {
 		}
 	}
 	return true
+}
+
+// computesAnew reports whether a virtual column is new, or has another expression. No stored byte shows that.
+func computesAnew(from, to *layout.Layout) bool {
+	return slices.ContainsFunc(to.Columns, func(column layout.Column) bool {
+		earlier := from.ColumnByTag(column.Tag)
+		return column.Virtual && !column.SystemHidden &&
+			(earlier < 0 || from.Columns[earlier].Default != column.Default)
+	})
 }
 
 // Rows yields the rows that differ in key order, from the zero Progress or after the row that gave one.
