@@ -30,16 +30,17 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 	// collected has the heads that only the root store still has, without anything under them.
 	present, collected := make([]bool, len(addrs)), make(map[chunk.Addr]bool)
 	prefetch(view, addrs)
+	files = files.openTo(c.rights())
+	withheld, err := s.withheld(ctx, c, view, request.Path, addrs)
+	if err != nil {
+		return nil, err
+	}
 	for i, addr := range addrs {
 		if present[i], err = has(view, files, addr); err != nil {
 			return nil, err
 		} else if present[i] {
-			withheld, err := withholds(ctx, c.rights(), view, request.Path, addr)
-			if err != nil {
-				return nil, err
-			}
 			uploaded, _ := files.holder(addr)
-			present[i] = !withheld || uploaded != nil
+			present[i] = !withheld[addr] || uploaded != nil
 			continue
 		}
 		if data, err := s.rootStore.Get(ctx, addr); err == nil {

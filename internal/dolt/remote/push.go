@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -26,6 +27,7 @@ import (
 // push is one Commit: a swap of the root that the client read for one that it made.
 type push struct {
 	server           *Server
+	caller           *caller
 	rights           *access.Rights
 	database         string
 	oldRoot, newRoot chunk.Addr
@@ -56,10 +58,11 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 	// The old root has a position in it, so the same roots can only be the same Commit again.
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %s", request.Path, c.user, roots[0], roots[1]))
 	p := &push{
-		server: s, rights: c.rights(),
+		server: s, caller: c, rights: c.rights(),
 		database: request.Path, oldRoot: roots[0], newRoot: roots[1], request: reflog.RequestID(sum[:]),
-		named: named, known: slices.Concat(named, s.uploads.added(request.Path)), used: make(map[*upload]bool),
+		named: named, used: make(map[*upload]bool),
 	}
+	p.known = slices.Concat(named, s.uploads.added(request.Path).openTo(p.rights))
 	firstTry := allHere && !slices.ContainsFunc(named, func(file *upload) bool { return file.tried.Load() })
 	err = p.apply(ctx)
 	switch {
@@ -100,7 +103,10 @@ func (p *push) apply(ctx context.Context) error {
 	}
 	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position, Source: ingest.Local(p.read)}
 	write.Author = p.rights.Author
-	write.Withheld = func(addr chunk.Addr) (bool, error) { return withholds(ctx, p.rights, view, p.database, addr) }
+	finder, done := p.server.newFinder(p.database, p.oldRoot)
+	defer done()
+	write.Withheld = func(addr chunk.Addr) (bool, error) { return p.mustBring(ctx, view, finder, addr) }
+	write.Approve = func(updates []reflog.Update) error { return p.checkLineage(ctx, view, updates) }
 	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
 	if position, err := write.Check(view); position != 0 || err != nil {
 		return err
@@ -113,11 +119,44 @@ func (p *push) apply(ctx context.Context) error {
 	if err != nil || len(write.Moves) == 0 {
 		return err
 	}
+	if err := p.checkRights(view, write.Moves); err != nil {
+		return err
+	}
 	for _, file := range p.named {
 		file.tried.Store(true)
 	}
 	_, err = write.Submit(ctx, p.server.opts.Node, view)
 	return err
+}
+
+// checkRights comes before any look at the refs. A hidden one is not in the user's root, so it would seem to have
+// changed at every try.
+func (p *push) checkRights(view repo.View, moves []ingest.Move) error {
+	hasInitial := false
+	for _, move := range moves {
+		if err := p.rights.Require(access.ReadWrite, reflog.Ref{Database: p.database, Name: move.Ref}); err != nil {
+			return err
+		}
+		hasInitial = hasInitial || move.Ref == reflog.BranchPrefix+defaultbranch.Initial
+	}
+	if exists, err := ingest.Exists(view, p.database); exists || hasInitial || err != nil {
+		return err
+	}
+	if err := p.rights.Require(access.ReadWrite, reflog.Ref{Database: p.database}); err != nil {
+		return fmt.Errorf("%w, and this push would create the database and choose its default branch", err)
+	}
+	return nil
+}
+
+// checkLineage keeps a push from passing for a move forward, or opening a commit, by a false list of ancestors.
+func (p *push) checkLineage(ctx context.Context, view repo.View, updates []reflog.Update) error {
+	chunks := ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
+		if record, _, err = p.known.find(addr); chunk.IsMissing(err) {
+			record.Data, err = view.Get(ctx, addr)
+		}
+		return record, err
+	})
+	return commit.CheckLineage(ctx, tree.Source{Chunks: chunks}, (&reflog.Proposal{Updates: updates}).Targets(), view.Has)
 }
 
 // moves are the differences in branches and tags. Working sets, remote refs and the like are not carried.

@@ -11,12 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // All databases share one store, and Dolt asks for chunks by address. So a user with limited rights may have a chunk
@@ -34,6 +31,7 @@ type reach struct {
 	opened map[chunk.Addr]bool
 	// queue has all that are not opened, and some that are.
 	queue []chunk.Addr
+	hints hints
 }
 
 type reaches struct {
@@ -51,7 +49,7 @@ func (rs *reaches) of(rights *access.Rights, database string) *reach {
 	key := scope{database, rights.Name}
 	r := rs.byScope[key]
 	if r == nil || !r.rights.Equal(rights) {
-		r = &reach{rights: rights, opened: map[chunk.Addr]bool{}}
+		r = &reach{rights: rights, opened: map[chunk.Addr]bool{}, hints: hints{unchanged: map[chunk.Addr]bool{}}}
 		rs.byScope[key] = r
 	}
 	r.used = time.Now()
@@ -70,6 +68,7 @@ func (r *reach) allow(root chunk.Addr) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.add(root)
+		clear(r.hints.unchanged) // another push begins
 	}
 }
 
@@ -95,14 +94,8 @@ func (r *reach) open(ctx context.Context, f *finder, addr chunk.Addr) error {
 			"a user without a role on everything can fetch %d chunks at a time; fetch fewer branches",
 			maxListedChunks)
 	}
-	packed, err := f.find(ctx, addr)
-	if chunk.IsMissing(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	data, err := packed.Unpack(nil)
-	if err != nil {
+	data, err := f.read(ctx, addr)
+	if data == nil || err != nil {
 		return err
 	}
 	children, err := serial.Format{}.Children(nil, data)
@@ -113,6 +106,17 @@ func (r *reach) open(ctx context.Context, f *finder, addr chunk.Addr) error {
 	return err
 }
 
+// read returns nil for a chunk that was collected.
+func (f *finder) read(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	packed, err := f.find(ctx, addr)
+	if chunk.IsMissing(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return packed.Unpack(nil)
+}
+
 // checkReach fails unless the caller may have the chunks. An absent chunk gets the same answer as a forbidden one.
 func (s *Server) checkReach(ctx context.Context, c *caller, f *finder, addrs []chunk.Addr) error {
 	r := s.reaches.of(c.rights(), f.database)
@@ -121,7 +125,7 @@ func (s *Server) checkReach(ctx context.Context, c *caller, f *finder, addrs []c
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	uploaded := s.uploads.added(f.database)
+	uploaded := s.uploads.added(f.database).openTo(r.rights)
 	for _, addr := range addrs {
 		if !r.has(addr) {
 			if file, _ := uploaded.holder(addr); file != nil {
@@ -155,71 +159,4 @@ func (s *Server) search(ctx context.Context, c *caller, f *finder, r *reach, add
 		}
 	}
 	return nil
-}
-
-// withholds reports whether a limited user's push must bring a chunk that the node has, because its address would
-// otherwise be enough to read it. That goes for all whose addresses Dolt prints: commits, tags and root values that the
-// user cannot read in the database, and every table, which costs less to send again than to search for. The addresses
-// of other chunks are known only to those who have their content or a parent's.
-func withholds(
-	ctx context.Context, rights *access.Rights, view repo.View, database string, addr chunk.Addr,
-) (bool, error) {
-	if rights.Role >= access.ReadOnly {
-		return false, nil
-	}
-	if stored, err := view.Has(addr); !stored || err != nil {
-		return false, err
-	}
-	data, err := view.Get(ctx, addr)
-	kind := serial.KindOf(data)
-	if err != nil || kind != serial.KindCommit && kind != serial.KindTag && kind != serial.KindRootValue {
-		return kind == serial.KindTable, err
-	}
-	targets := map[chunk.Addr]bool{}
-	for live, err := range rights.Filter(view).Refs(database, "refs/") {
-		if err != nil || live.Target == addr {
-			return false, err
-		}
-		targets[live.Target] = true
-	}
-	if kind == serial.KindTag {
-		return true, nil
-	}
-	if kind == serial.KindRootValue {
-		found, err := inHistory(ctx, view, targets, addr)
-		return !found, err
-	}
-	wanted, err := commit.Load(ctx, view, addr)
-	if err != nil {
-		return false, err
-	}
-	for target := range targets {
-		head, err := commit.Peel(ctx, view, target)
-		if err != nil {
-			return false, err
-		}
-		if under, err := commit.IsAncestor(ctx, tree.Source{Chunks: view}, wanted, head); under || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// inHistory reports whether any commit under the targets has a root value. When Dolt pushes a commit that the node has,
-// it sends a working set with that commit's root value, and gives up if the node then denies having it.
-func inHistory(ctx context.Context, view repo.View, targets map[chunk.Addr]bool, root chunk.Addr) (bool, error) {
-	var heads []*commit.Commit
-	for target := range targets {
-		head, err := commit.Peel(ctx, view, target)
-		if err != nil {
-			return false, err
-		}
-		heads = append(heads, head)
-	}
-	for c, err := range commit.Log(ctx, view, heads...) {
-		if err = errors.Join(err, ctx.Err()); err != nil || c.Root == root {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

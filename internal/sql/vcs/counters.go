@@ -120,12 +120,18 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	return first, err
 }
 
-func (c counters) draw(ctx context.Context, want table.Draw) (uint64, error) {
+// lockFor is lock for a draw. It forgets a very high value from elsewhere, which may have been rolled back or deleted
+// with its branch. If not, the draw finds it again.
+func (c counters) lockFor(want table.Draw) (*supply, repo.Counter) {
 	s, counter := c.lock(want.Table)
-	// A very high value from elsewhere may have been rolled back, or deleted with its branch, so look again.
 	if isLeap(counter.Next, s.skipped, want.Limit) || isUsedUp(s.skipped, want.Limit) {
 		s.empty()
 	}
+	return s, counter
+}
+
+func (c counters) draw(ctx context.Context, want table.Draw) (uint64, error) {
+	s, counter := c.lockFor(want)
 	seen := s.seen
 	// A new range starts above the counter, which may have been checked much more recently.
 	if s.end <= s.next && (seen == 0 || counter.Seen > seen+shortLog) {
@@ -181,7 +187,7 @@ type drawRequest struct {
 // drawHere takes values from this node's supply, and reserves more if it must.
 func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error) {
 	for {
-		s, _ := c.lock(want.Table)
+		s, _ := c.lockFor(want.Draw)
 		if want.AtLeast > s.next {
 			s.skipTo(want.AtLeast)
 		}
