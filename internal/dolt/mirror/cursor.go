@@ -92,7 +92,7 @@ func (c *copier) mark(
 ) (Gap, error) {
 	unchanged := len(write.Moves) == 0 && !skipped.changed && !was.hasPlace() && !at.hasPlace()
 	// A cluster has a new root for each entry of any database, so a root alone does not move a cursor that holds.
-	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero()
+	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero() && at.Mark.Epoch == was.Mark.Epoch
 	if !holds && !at.equal(was) {
 		write.Properties[property.Cursor] = asJSON(at)
 	}

@@ -83,9 +83,12 @@ func (p past) revives(u reflog.Update) bool { return !u.Expect.Exists() && p.ref
 func (p past) mayRevive(u reflog.Update) bool { return p.revives(u) || !u.Expect.Exists() && p.partial }
 
 // latestKept is the position of the latest novel change that the updates leave standing. A source that has that change
-// cannot be a copy from before it.
-func (p past) latestKept(updates []reflog.Update) (latest reflog.Position) {
+// cannot be a copy from before it. A ref whose change is withheld stands only here.
+func (p past) latestKept(updates []reflog.Update, held []withheld) (latest reflog.Position) {
 	dropped := make(map[string]bool)
+	for _, h := range held {
+		dropped[h.ref] = true
+	}
 	for _, u := range updates {
 		dropped[u.Name] = drops(u)
 	}

@@ -34,7 +34,7 @@ const (
 	later lineage = iota
 	// hasRoot means that the source has the cursor's root. So has a copy from before it, if that root had recurred.
 	hasRoot
-	// unknown means that a collection may have removed the evidence.
+	// unknown means that the evidence may be gone, as after a collection.
 	unknown
 	// broken means that the source has lost the cursor's state, and not by a collection.
 	broken
@@ -42,10 +42,13 @@ const (
 
 func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (lineage, error) {
 	if was.Cluster != "" && was.Cluster == at.Cluster {
-		if at.continues(was) {
+		switch epoch := at.Mark.Epoch; {
+		case at.continues(was):
 			return later, nil
+		case epoch.Follows(was.Mark.Epoch.Number), epoch.Skips(was.Mark.Epoch.Number):
+			return broken, nil
 		}
-		return broken, nil
+		return unknown, nil // a stamp tells only of the last promotion
 	}
 	if was.root().IsZero() {
 		return unknown, nil
@@ -97,7 +100,7 @@ func (c *copier) checkRestored(
 	if e.past, err = readPast(view, c.database); err != nil {
 		return err
 	}
-	e.kept = e.past.latestKept(updates)
+	e.kept = e.past.latestKept(updates, next.withheld)
 	var undone []reflog.Update
 	for _, u := range updates {
 		if undoes, err := e.undoes(ctx, u); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -125,6 +126,19 @@ func TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards(t *testing.T) {
 	}
 }
 
+func TestADefaultBranchThatARestoreLostIsNoLaterWork(t *testing.T) {
+	s := newStory(t, false)
+	backup := s.dolt.backup()
+	s.change(mainRef, s.dolt.commit("lost"))
+	s.change(topic, s.dolt.main)
+	remotetest.Set(t, s.voter, atlas, func(stage chunk.ReadWriter) targets {
+		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, topic)
+		require.NoError(t, err)
+		return targets{update.Name: update.Target}
+	})
+	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+}
+
 func TestARestoreThatLeavesNoEvidenceIsNotFollowed(t *testing.T) {
 	s := newStory(t, true)
 	s.change(topic, s.dolt.main)
@@ -202,6 +216,27 @@ func TestANewLeaderCatchesUpWithAClusterThatHasCollected(t *testing.T) {
 	s.answerFrom(collected)
 	collected.awaitCopy(g)
 	next.await(mirror.Following, "")
+}
+
+func TestPromotionsThatLoseNothingDoNotPauseAMirror(t *testing.T) {
+	for _, watched := range []bool{true, false} {
+		s, g := clusterNode(t), newGroup(t)
+		v := g.start(t.TempDir(), nil)
+		v.insist(s.URL(atlas), true)
+		if !watched {
+			g.leader.Store(nil)
+			v.await(mirror.OnLeader, "")
+		}
+		for range 2 {
+			_, before := remotetest.Refs(t, g, atlas)
+			require.NoError(t, s.Promote())
+			require.Eventually(t, func() bool { _, now := remotetest.Refs(t, g, atlas); return !watched || now > before },
+				30*time.Second, time.Millisecond, "the cursor must move to the new epoch")
+		}
+		remotetest.Point(t, s, atlas, topic, chunk.Addr{})
+		g.leader.Store(v)
+		require.False(t, v.pausesOrLeaves(targets{mainRef: s.main, topic: s.main}))
+	}
 }
 
 func TestTheSettingIsNoConsentToLoseTheClustersOwnWrites(t *testing.T) {

@@ -144,6 +144,21 @@ func (n *Node) Resync(pruned, after reflog.Position) {
 	n.latest.Store(&next)
 }
 
+// Promote begins a new epoch, and loses nothing.
+func (n *Node) Promote() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	next := *n.latest.Load()
+	number := reflog.NextEpoch(uint64(next.head.Position), time.Now())
+	entry := reflog.BeginEpoch(next.head, number, reflog.Loss{}, time.Now())
+	head, err := next.head.Extend(entry, &next)
+	if err == nil {
+		next.head, next.events = head, append(next.events, entry.Event())
+		n.latest.Store(&next)
+	}
+	return err
+}
+
 func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Getter) (reflog.Position, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
