@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"bytes"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,7 +14,8 @@ const tagFunction = "relaychain_tag"
 
 // The planner computes only one of the calls that print alike in lower case. That joins SUM(grade = 'a') with
 // SUM(grade = 'A'), and it prints all frames that begin at UNBOUNDED PRECEDING the same. So wherever several calls have
-// a text, a parameter or a window, each but the first gets a number into its first argument.
+// a text, a parameter or a window, each but the first gets a number into its first argument. So do the keys
+// of windows and orders that have a text.
 func init() {
 	register(Correction{Name: "alikecalls", Order: orderOfTags, Statement: tagAlikeCalls, Functions: []sql.Function{
 		sql.Function2{Name: tagFunction, Fn: func(_ *sql.Context, e, tag sql.Expression) sql.Expression {
@@ -27,36 +29,65 @@ func init() {
 
 func tagAlikeCalls(statement sqlparser.Statement) (sqlparser.Statement, error) {
 	var arguments []sqlparser.SelectExprs
-	var visit sqlparser.Visit
-	visit = func(node sqlparser.SQLNode) (bool, error) {
+	var keys []*sqlparser.Expr
+	noteKeys := func(order sqlparser.OrderBy, partition sqlparser.Exprs) {
+		for i := range partition {
+			keys = append(keys, &partition[i])
+		}
+		for _, key := range order {
+			keys = append(keys, &key.Expr)
+		}
+	}
+	walkWhole(statement, func(node sqlparser.SQLNode) bool {
 		switch n := node.(type) {
-		case *sqlparser.SetOp:
-			return true, sqlparser.Walk(visit, n.With) // which a walk passes by
+		case *sqlparser.ColumnDefinition, *sqlparser.ConstraintDefinition:
+			return false
+		case *sqlparser.Select:
+			noteKeys(n.OrderBy[min(1, len(n.OrderBy)):], nil)
+		case *sqlparser.WindowDef:
+			noteKeys(n.OrderBy, n.PartitionBy)
+		case *sqlparser.Over:
+			noteKeys(n.OrderBy, n.PartitionBy)
 		case *sqlparser.GroupConcatExpr:
 			arguments = append(arguments, n.Exprs)
 		case *sqlparser.FuncExpr:
 			aggregate, _ := planbuilder.IsMySQLAggregateFuncName(nil, n.Name.Lowered())
-			if len(n.Exprs) > 0 && (n.Over != nil || aggregate && hasText(n)) {
+			if len(n.Exprs) > 0 && (n.Over != nil || aggregate && hasText(n.Exprs)) {
 				arguments = append(arguments, n.Exprs)
 			}
 		}
-		return true, nil
+		return true
+	})
+	for i, key := range keys {
+		if _, constant := withoutParentheses(*key).(*sqlparser.SQLVal); !constant && hasText(*key) {
+			*key = apply(tagFunction, *key, integer(i+1))
+		}
 	}
-	err := sqlparser.Walk(visit, statement)
-	for i := 1; i < len(arguments); i++ {
-		tagFirst(arguments[i], i)
+	for i, list := range arguments {
+		if i > 0 || hasValue(list, isDouble) {
+			tagFirst(list, i+1)
+		}
 	}
-	return statement, err
+	return statement, nil
 }
 
-func hasText(call *sqlparser.FuncExpr) (found bool) {
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		if value, ok := node.(*sqlparser.SQLVal); ok &&
-			(value.Type == sqlparser.StrVal || value.Type == sqlparser.ValArg) {
-			found = true
-		}
-		return !found, nil
-	}, call.Exprs)
+func hasText(root sqlparser.SQLNode) bool {
+	return hasValue(root, func(value *sqlparser.SQLVal) bool {
+		return value.Type == sqlparser.StrVal || value.Type == sqlparser.ValArg || isDouble(value)
+	})
+}
+
+// isDouble picks a number such as 3e0, which prints as 3 does.
+func isDouble(value *sqlparser.SQLVal) bool {
+	return value.Type == sqlparser.FloatVal && bytes.ContainsAny(value.Val, "eE")
+}
+
+func hasValue(root sqlparser.SQLNode, is func(*sqlparser.SQLVal) bool) (found bool) {
+	walkSyntax(root, func(node sqlparser.SQLNode) bool {
+		value, ok := node.(*sqlparser.SQLVal)
+		found = found || ok && is(value)
+		return !found
+	})
 	return found
 }
 

@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -109,6 +108,9 @@ func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 		return results
 	}
 	typ := typeOfChoice(ctx, results)
+	if i := slices.IndexFunc(results, func(e sql.Expression) bool { return isMoment(e.Type(ctx)) }); typ == nil && i >= 0 {
+		typ = results[i].Type(ctx) // beside a NULL, of which the engine would make a text
+	}
 	results = slices.Clone(results)
 	for i, e := range results {
 		if own := e.Type(ctx); typ != nil && !own.Equals(typ) && !(types.IsTextOnly(own) && types.IsTextOnly(typ)) {
@@ -136,7 +138,7 @@ func typeOfChoice(ctx *sql.Context, results []sql.Expression) sql.Type {
 	case all(isMoment):
 		typ := results[0].Type(ctx)
 		for _, e := range results {
-			typ = cmp.Or(common(operandColumn{typ: typ}, operandColumn{typ: e.Type(ctx)}), typ)
+			typ = commonType(operandColumn{typ: typ}, operandColumn{typ: e.Type(ctx)})
 		}
 		return typ
 	case all(types.IsGeometry), all(types.IsTextOnly):

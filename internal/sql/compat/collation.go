@@ -3,6 +3,8 @@ package compat
 import (
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -17,6 +19,7 @@ func init() {
 
 // Coercibility is MySQL's: of two texts, the one with the lower number decides the collation.
 const (
+	ofClause = 0
 	ofColumn = 2
 	ofNull   = 6
 )
@@ -45,6 +48,11 @@ func mendText(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tre
 	case sql.FunctionExpression:
 		switch args := e.Children(); e.FunctionName() {
 		case "coalesce", "ifnull":
+			if !slices.ContainsFunc(args, func(arg sql.Expression) bool { return !isMoment(arg.Type(ctx)) }) &&
+				!isMoment(e.Type(ctx)) { // since a correction has changed the type of one
+				mended, err := e.WithChildren(ctx, ofOneType(ctx, args...)...)
+				return mended, transform.NewTree, err
+			}
 			return inherit(ctx, e, args...)
 		case "if":
 			return inherit(ctx, e, args[1:]...)
@@ -83,11 +91,64 @@ func resolve(ctx *sql.Context, exprs ...sql.Expression) (collation sql.Collation
 	collation, coercibility = sql.Collation_binary, ofNull
 	for _, e := range exprs {
 		if isText(ctx, e) {
-			next, strength := sql.GetCoercibility(ctx, e)
+			next, strength := coercibilityOf(ctx, e)
 			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, strength)
 		}
 	}
 	return collation, coercibility
+}
+
+// ComparesUnderOtherCollation reports whether a condition compares a text column in an order that its index lacks.
+func ComparesUnderOtherCollation(condition sql.Expression) bool {
+	var operands []sql.Expression
+	switch e := condition.(type) {
+	case *expression.Not:
+		return ComparesUnderOtherCollation(e.Child)
+	case *expression.Between, expression.Comparer:
+		for _, operand := range e.Children() {
+			operands = append(operands, columnsOfRow(operand)...)
+		}
+	}
+	return slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		if !isOfType[*expression.GetField](operand) || !hasCollation(operand.Type(nil)) {
+			return false
+		}
+		return slices.ContainsFunc(operands, func(other sql.Expression) bool {
+			return hasPart(nil, other, isOfType[*expression.CollatedExpression]) &&
+				(!hasCollation(other.Type(nil)) || textCollation(other.Type(nil)) != textCollation(operand.Type(nil)))
+		})
+	})
+}
+
+// underListedCollation lets a COLLATE on one item of an IN, or on one end of a BETWEEN, hold for the others too. It
+// returns nil if there is nothing to change.
+func underListedCollation(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if !isOfType[*expression.InTuple](e) && !isOfType[*expression.Between](e) || !e.Resolved() {
+		return nil
+	}
+	operands := slices.Clone(e.Children())
+	own := operands[0].Type(ctx)
+	collation, coercibility := resolve(ctx, slices.Concat(columnsOfRow(operands[1]), operands[2:])...)
+	if coercibility != ofClause || !hasCollation(own) || textCollation(own) == collation {
+		return nil
+	}
+	operands[0] = converted{operands[0], types.CreateLongText(collation)}
+	collated, _ := e.WithChildren(ctx, operands...) // which fails only for another count of them
+	return collated
+}
+
+// coercibilityOf also takes an expression that the engine has rebuilt only to print it. The stand-ins for its
+// subqueries panic at this question.
+func coercibilityOf(ctx *sql.Context, e sql.Expression) (sql.CollationID, byte) {
+	if transform.InspectExpr(ctx, e, func(_ *sql.Context, part sql.Expression) (standsIn bool) {
+		if query, ok := part.(*plan.Subquery); ok {
+			_, standsIn = query.Query.(*plan.StrExpr)
+		}
+		return standsIn
+	}) {
+		return e.Type(ctx).CollationCoercibility(ctx)
+	}
+	return sql.GetCoercibility(ctx, e)
 }
 
 func withCollation(typ sql.StringType, collation sql.CollationID) sql.Type {

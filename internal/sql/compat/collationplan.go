@@ -3,27 +3,28 @@ package compat
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 func init() {
 	register(Correction{Name: "collationplan", Order: orderOfPlannedCollations, Plan: OverPlan(carryCollations)})
 }
 
-// carryCollations mends a plan's expressions, and carries their collations on to whatever refers to them
+// carryCollations mends a plan's expressions, and carries their types and collations on to whatever refers to them
 // through an alias, a derived table or a set operation. The simple statements that skip it have none of these.
 func carryCollations(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root, computed{}.mendNode)
 }
 
-// computed has each text column that the nodes visited so far compute, and each decimal of a derived table.
-type computed map[sql.ColumnId]computedText
+// computed has each column that the nodes visited so far compute.
+type computed map[sql.ColumnId]computedColumn
 
-type computedText struct {
+type computedColumn struct {
 	typ          sql.Type
 	coercibility byte
+	nullable     bool
 }
 
 func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -35,21 +36,29 @@ func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform
 		}
 		node, sameKinds, err := transform.OneNodeExpressions(ctx, node, mendKinds)
 		return node, same && sameKinds, err
-	case *plan.Project, *plan.GroupBy, *plan.Window, *plan.Having, *plan.Sort:
+	case *plan.Project, *plan.GroupBy, *plan.Window, *plan.Having, *plan.Sort, *plan.UpdateSource:
 		return c.mendExpressions(ctx, n)
 	case *plan.SubqueryAlias:
-		if schema := n.Schema(ctx); len(schema) == n.Columns().Len() {
-			n.Columns().ForEach(func(id sql.ColumnId) {
-				if typ := schema[0].Type; types.IsTextOnly(typ) || types.IsDecimal(typ) {
-					c[id] = computedText{typ, ofColumn}
-				}
-				schema = schema[1:]
-			})
+		c.noteTable(ctx, n)
+	case *plan.ValueDerivedTable:
+		mended, same, err := c.mendValues(ctx, n)
+		if err == nil {
+			c.noteTable(ctx, mended.(plan.TableIdNode))
 		}
+		return mended, same, err
 	case *plan.SetOp:
 		return c.mendSetOp(ctx, n)
+	case *plan.RecursiveCte:
+		return c.mendRecursion(ctx, n)
 	}
 	return node, transform.SameTree, nil
+}
+
+func (c computed) noteTable(ctx *sql.Context, table plan.TableIdNode) {
+	schema := table.Schema(ctx)
+	for i, field := range fieldsOf(ctx, table) {
+		c.note(columnID(field), computedColumn{schema[i].Type, ofColumn, schema[i].Nullable})
+	}
 }
 
 func (c computed) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -59,7 +68,12 @@ func (c computed) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node, tr
 	}
 	for _, e := range node.(sql.Expressioner).Expressions() {
 		if named, ok := e.(sql.IdExpression); ok {
-			c.note(named.Id(), computedText{e.Type(ctx), c.coercibility(ctx, e)})
+			column := computedColumn{e.Type(ctx), c.coercibility(ctx, e), e.IsNullable(ctx)}
+			if list, ok := e.(*aggregation.GroupConcat); ok { // whose type has the default collation
+				collation, coercibility := sharedCollation(ctx, concatenated(list))
+				column = computedColumn{longStringOf(collation), coercibility, true}
+			}
+			c.note(named.Id(), column)
 		}
 	}
 	return node, same, nil
@@ -85,8 +99,8 @@ func keepingIDs(ctx *sql.Context, node sql.Node, rewrite transform.ExprFunc) (sq
 	return node, same, err
 }
 
-func (c computed) note(id sql.ColumnId, column computedText) {
-	if id != 0 && types.IsTextOnly(column.typ) {
+func (c computed) note(id sql.ColumnId, column computedColumn) {
+	if id != 0 {
 		c[id] = column
 	}
 }
@@ -109,8 +123,9 @@ func (c computed) coercibility(ctx *sql.Context, e sql.Expression) byte {
 func (c computed) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.GetField:
-		if typ := c[e.Id()].typ; typ != nil && isSameKind(typ, e.Type(ctx)) && !typ.Equals(e.Type(ctx)) {
-			return withType(ctx, e, typ), transform.NewTree, nil
+		if column := c[e.Id()]; column.typ != nil &&
+			(!column.typ.Equals(e.Type(ctx)) || column.nullable && !e.IsNullable(ctx)) {
+			return withType(e, column.typ, column.nullable || e.IsNullable(ctx)), transform.NewTree, nil
 		}
 	case *plan.Subquery:
 		query, same, err := transform.NodeWithOpaque(ctx, e.Query, c.mendNode)
@@ -122,12 +137,8 @@ func (c computed) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expres
 	return mendText(ctx, e)
 }
 
-func isSameKind(a, b sql.Type) bool {
-	return types.IsTextOnly(a) && types.IsTextOnly(b) || types.IsDecimal(a) && types.IsDecimal(b)
-}
-
-func withType(ctx *sql.Context, field *expression.GetField, typ sql.Type) sql.Expression {
+func withType(field *expression.GetField, typ sql.Type, nullable bool) sql.Expression {
 	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), typ, field.Database(),
-		field.Table(), field.Name(), field.IsNullable(ctx))
+		field.Table(), field.Name(), nullable)
 	return retyped.WithId(field.Id())
 }

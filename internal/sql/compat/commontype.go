@@ -10,41 +10,68 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-// common returns nil where the engine's choice stands.
-func common(a, b operandColumn) sql.Type {
+// commonType is that of a column which takes the values of two others, as in a UNION.
+func commonType(a, b operandColumn) sql.Type {
 	if types.IsNullType(a.typ) {
 		a = b
 	} else if types.IsNullType(b.typ) {
 		b = a
 	}
+	both := func(is func(sql.Type) bool) bool { return is(a.typ) && is(b.typ) }
+	either := func(is func(sql.Type) bool) bool { return is(a.typ) || is(b.typ) }
 	switch {
-	case a.typ.Equals(b.typ) && (types.IsTextOnly(a.typ) || types.IsTime(a.typ) || types.IsFloat(a.typ)):
+	case a.typ.Equals(b.typ) && !coerce.IsMember(a.typ):
 		return a.typ
-	case types.IsTextOnly(a.typ) && types.IsTextOnly(b.typ):
+	case both(func(typ sql.Type) bool { return types.IsNumber(typ) || types.IsYear(typ) || types.IsBit(typ) }):
+		return commonNumber(a.typ, b.typ)
+	case both(coerce.IsTimespan):
+		return types.Time
+	case both(isMoment):
+		return datetimeType(max(digitsOfMoment(a.typ), digitsOfMoment(b.typ)))
+	case both(types.IsGeometry):
+		return types.GeometryType{}
+	case either(types.IsGeometry), either(types.IsBit), either(isBytes):
+		return types.LongBlob
+	case both(hasCollation):
 		collation, _ := sql.ResolveCoercibility(textCollation(a.typ), a.coercibility, textCollation(b.typ),
 			b.coercibility)
 		return types.CreateLongText(collation)
-	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (types.IsFloat(a.typ) || types.IsFloat(b.typ)):
+	case hasCollation(a.typ):
+		return types.CreateLongText(textCollation(a.typ))
+	case hasCollation(b.typ):
+		return types.CreateLongText(textCollation(b.typ))
+	}
+	return types.LongText
+}
+
+func isBytes(typ sql.Type) bool      { return types.IsText(typ) && !types.IsTextOnly(typ) }
+func hasCollation(typ sql.Type) bool { return types.IsTextOnly(typ) || coerce.IsMember(typ) }
+
+func commonNumber(a, b sql.Type) sql.Type {
+	switch {
+	case types.IsFloat(a) || types.IsFloat(b):
 		return types.Float64
-	case a.typ.Equals(b.typ):
-	case types.IsNumber(a.typ) && types.IsNumber(b.typ) && (needsDecimal(a.typ, b.typ) || needsDecimal(b.typ, a.typ)):
+	case needsDecimal(a, b) || needsDecimal(b, a):
 		scale := uint8(0)
-		for _, typ := range []sql.Type{a.typ, b.typ} {
+		for _, typ := range []sql.Type{a, b} {
 			if decimal, ok := typ.(sql.DecimalType); ok {
 				scale = max(scale, decimal.Scale())
 			}
 		}
 		return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
-	case coerce.IsTimespan(a.typ) && coerce.IsTimespan(b.typ):
-		return types.Time
-	case isMoment(a.typ) && isMoment(b.typ):
-		return datetimeType(max(digitsOfMoment(a.typ), digitsOfMoment(b.typ)))
+	case isLarge(a) || isLarge(b):
+		return types.Uint64
 	}
-	return nil
+	return types.Int64
+}
+
+func isLarge(typ sql.Type) bool {
+	bits, ok := typ.(types.BitType)
+	return typ.Equals(types.Uint64) || ok && bits.NumberOfBits() == 64
 }
 
 func needsDecimal(a, b sql.Type) bool {
-	return types.IsDecimal(a) || a.Equals(types.Uint64) && types.IsSigned(b)
+	return types.IsDecimal(a) || isLarge(a) && types.IsSigned(b)
 }
 
 // cast converts a value to a type that can hold it. It prints as the value does.

@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -23,6 +25,23 @@ func byParts(
 		return whole, allSame, nil
 	}
 	return join(parts...), allSame, nil
+}
+
+// byBranches is byParts for a CASE that compares one value.
+func byBranches(
+	ctx *sql.Context, c *expression.Case, correct transform.ExprFunc,
+) (sql.Expression, transform.TreeIdentity, error) {
+	values := make([]sql.Expression, len(c.Branches))
+	for i, branch := range c.Branches {
+		values[i] = branch.Cond
+	}
+	return byParts(ctx, c, correct, func(conditions ...sql.Expression) sql.Expression {
+		branches := slices.Clone(c.Branches)
+		for i := range branches {
+			branches[i].Cond = conditions[i]
+		}
+		return expression.NewCase(nil, branches, c.Else)
+	}, equalities(c.Expr, values))
 }
 
 func equalities(left sql.Expression, list []sql.Expression) []sql.Expression {

@@ -69,6 +69,7 @@ const (
 	orderOfTargets = iota - 3
 	orderOfPlannedCollations
 	_
+	_
 	orderOfInLists
 	orderOfKinds
 	orderOfDigits

@@ -35,9 +35,21 @@ func planFittedConstants(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 }
 
 func fitConstants(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if collated := underListedCollation(ctx, e); collated != nil {
+		return collated, transform.NewTree, nil
+	}
 	switch e := e.(type) {
 	case *expression.Between:
+		if numeric := betweenAsNumbers(ctx, e); numeric != e {
+			return numeric, transform.NewTree, nil
+		}
 		return byParts(ctx, e, fitConstants, allOf, boundsOf(e))
+	case *expression.Case:
+		if e.Expr != nil && e.Resolved() && types.IsJSON(e.Expr.Type(ctx)) { // which MySQL compares as a text
+			return expression.NewCase(castTo(e.Expr, types.LongText), e.Branches, e.Else), transform.NewTree, nil
+		} else if e.Expr != nil {
+			return byBranches(ctx, e, fitConstants)
+		}
 	case *expression.InTuple:
 		list, _ := e.Right().(expression.Tuple)
 		if row, _ := e.Left().(expression.Tuple); fitsConstants(ctx, e.Left()) ||
@@ -50,6 +62,7 @@ func fitConstants(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 			}
 			return byParts(ctx, e, fitConstants, anyOf, parts)
 		}
+		return fitListedNumbers(ctx, e)
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
 		*expression.GreaterThan, *expression.GreaterThanOrEqual:
 		sides := e.Children()
@@ -73,7 +86,7 @@ func fitPair(ctx *sql.Context) pairChange {
 			right, left, same = fitConstant(ctx, right, left)
 			return left, right, same
 		}
-		return left, right, transform.SameTree
+		return fitNumberPair(ctx, left, right)
 	}
 }
 

@@ -385,7 +385,7 @@ func sharedCollation(ctx *sql.Context, parts []sql.Expression) (collation sql.Co
 	collation, coercibility = ctx.GetCollation(), ofNumber
 	for _, part := range parts {
 		typ := part.Type(ctx)
-		next, strength := sql.GetCoercibility(ctx, part)
+		next, strength := coercibilityOf(ctx, part)
 		switch {
 		case coerce.IsBinary(typ):
 			return sql.Collation_binary, min(strength, ofLiteral)

@@ -166,3 +166,8 @@ func (c *concat) Eval(ctx *sql.Context) (any, error) {
 }
 
 const erCutByGroupConcat = 1260
+
+// concatenated lists the expressions whose values a call puts together.
+func concatenated(call *aggregation.GroupConcat) []sql.Expression {
+	return slices.DeleteFunc(slices.Clone(call.OutputExpressions()), isOfType[concatClauses])
+}

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -9,9 +10,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// In HAVING, the planner finds the columns of an aggregate by their names alone, and so misses b.x in SUM(b.x + 1) if
-// an earlier table has an x too. It finds none for an aggregate that stands in a subquery, and forgets to compute a
-// GROUP_CONCAT. In ORDER BY it does all this, so such a condition passes the planner as the order's first key.
+// In HAVING, the planner finds columns by their names alone. It takes a column for the alias that hides it, misses b.x
+// in SUM(b.x + 1) if an earlier table has an x too, gives a subquery no column, and forgets to compute a GROUP_CONCAT.
+// In ORDER BY it does all this. So an alias is replaced by its expression, and the condition passes the planner as the
+// order's first key. GROUP BY has the first of these faults too.
 func init() {
 	register(Correction{
 		Name:   "havingcolumns",
@@ -29,29 +31,38 @@ const havingFunction = "relaychain_having"
 
 func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	query, ok := node.(*sqlparser.Select)
-	if !ok || query.Having == nil || len(query.From) == 0 {
+	if !ok {
 		return node, nil
 	}
-	_, oneTable := query.From[0].(*sqlparser.AliasedTableExpr)
+	for i, key := range query.GroupBy {
+		if column, ok := resultCalled(query, key).(*sqlparser.ColName); ok && column.Name.Equal(bareName(key).Name) {
+			query.GroupBy[i] = new(*column)
+		}
+	}
+	if query.Having == nil || len(query.From) == 0 {
+		return node, nil
+	}
 	var moved, kept sqlparser.Expr
-	var sortOut func(condition sqlparser.Expr)
-	sortOut = func(condition sqlparser.Expr) {
-		switch both, ok := condition.(*sqlparser.AndExpr); {
-		case ok:
-			sortOut(both.Left)
-			sortOut(both.Right)
-		case mayMissColumns(condition, oneTable && len(query.From) == 1) && !hasBareName(condition):
-			moved = bothConditions(moved, condition)
-		default:
+	for _, condition := range splitConditions(query.Having.Expr) {
+		if restated := withResultsSpeltOut(query, condition); restated != nil {
+			moved = bothConditions(moved, restated)
+		} else {
 			kept = bothConditions(kept, condition)
 		}
 	}
-	if sortOut(query.Having.Expr); moved != nil {
+	if moved != nil {
 		key := &sqlparser.Order{Expr: apply(havingFunction, moved), Direction: sqlparser.AscScr}
 		query.Having, query.OrderBy = sqlparser.NewWhere(sqlparser.HavingStr, kept),
 			slices.Insert(query.OrderBy, 0, key)
 	}
 	return node, nil
+}
+
+func splitConditions(condition sqlparser.Expr) []sqlparser.Expr {
+	if both, ok := condition.(*sqlparser.AndExpr); ok {
+		return append(splitConditions(both.Left), splitConditions(both.Right)...)
+	}
+	return []sqlparser.Expr{condition}
 }
 
 func bothConditions(first, second sqlparser.Expr) sqlparser.Expr {
@@ -61,40 +72,97 @@ func bothConditions(first, second sqlparser.Expr) sqlparser.Expr {
 	return &sqlparser.AndExpr{Left: first, Right: second}
 }
 
-func mayMissColumns(condition sqlparser.Expr, oneTable bool) bool {
-	atRisk, aggregates := !oneTable, false
-	eachSyntaxNode(condition, func(node sqlparser.Expr) {
-		switch n := node.(type) {
-		case *sqlparser.Subquery:
-			atRisk = true
-		case *sqlparser.GroupConcatExpr:
-			atRisk, aggregates = true, true
-		case *sqlparser.FuncExpr:
-			aggregates = aggregates || isAggregateCall(n) && !isStar(n.Exprs)
-		}
-	})
-	return atRisk && aggregates
+func bareName(e sqlparser.SQLNode) *sqlparser.ColName {
+	if column, ok := e.(*sqlparser.ColName); ok && column.Qualifier.IsEmpty() &&
+		!strings.HasPrefix(column.Name.String(), "@") {
+		return column
+	}
+	return nil
 }
 
-// hasBareName looks for a name that may be an alias, which the two clauses resolve differently.
-func hasBareName(condition sqlparser.Expr) (found bool) {
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		switch n := node.(type) {
-		case *sqlparser.ColName:
-			found = found || n.Qualifier.IsEmpty()
-		case *sqlparser.FuncExpr:
-			return !isAggregateCall(n), nil
-		case *sqlparser.Subquery, *sqlparser.GroupConcatExpr:
-			return false, nil
+// resultCalled returns the expression of the first result that a bare name stands for, or nil.
+func resultCalled(query *sqlparser.Select, name sqlparser.SQLNode) sqlparser.Expr {
+	for _, result := range query.SelectExprs {
+		if e, ok := result.(*sqlparser.AliasedExpr); ok && bareName(name) != nil &&
+			bareName(name).Name.EqualString(nameOfResult(e)) {
+			return e.Expr
 		}
-		return true, nil
-	}, condition) // it fails only if the visit does
-	return found
+	}
+	return nil
+}
+
+// withResultsSpeltOut replaces the names of results in a condition of HAVING. It returns nil, and changes nothing, if
+// the engine must resolve the condition.
+func withResultsSpeltOut(query *sqlparser.Select, condition sqlparser.Expr) sqlparser.Expr {
+	meanings, possible := make(map[sqlparser.SQLNode]sqlparser.Expr), true
+	walkSyntax(sqlparser.Exprs{condition}, func(node sqlparser.SQLNode) bool {
+		switch n := node.(type) {
+		case *sqlparser.Subquery, *sqlparser.GroupConcatExpr:
+			return false
+		case *sqlparser.FuncExpr:
+			possible = possible && n.Over == nil
+			return !isAggregateCall(n)
+		case *sqlparser.ColName:
+			if bareName(n) != nil {
+				meanings[n] = meaningInHaving(query, n)
+				possible = possible && meanings[n] != nil
+			}
+		}
+		return true
+	})
+	if !possible {
+		return nil
+	}
+	_ = rewriteSyntax(&condition, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) { // which cannot fail
+		if column, ok := node.(*sqlparser.ColName); ok && meanings[column] != nil {
+			return &sqlparser.ParenExpr{Expr: copySyntax(meanings[column])}, nil
+		}
+		return node, nil
+	})
+	return condition
+}
+
+// meaningInHaving is nil for a name that is unknown here, or whose expression must not be evaluated again. As in MySQL,
+// a grouped column comes before a result.
+func meaningInHaving(query *sqlparser.Select, name *sqlparser.ColName) sqlparser.Expr {
+	result := resultCalled(query, name)
+	for _, key := range query.GroupBy {
+		if column, ok := key.(*sqlparser.ColName); ok && column.Name.Equal(name.Name) {
+			selected, _ := result.(*sqlparser.ColName)
+			if result != nil && bareName(column) != nil && (selected == nil || !selected.Name.Equal(name.Name)) {
+				return nil // it is a column if the tables have one of that name, and otherwise the result
+			}
+			return column
+		}
+	}
+	if result == nil || !isRepeatable(sqlparser.Exprs{result}) {
+		return nil
+	}
+	return result
+}
+
+// isRepeatable reports whether a copy of some expressions gives the same values. It is false for a subquery that has
+// copies of its own, since those would double with each level.
+func isRepeatable(exprs sqlparser.SQLNode) bool {
+	repeatable := true
+	walkSyntax(exprs, func(node sqlparser.SQLNode) bool {
+		if call, ok := node.(*sqlparser.FuncExpr); ok {
+			name := call.Name.Lowered()
+			repeatable = repeatable && call.Over == nil && !slices.Contains(volatileFunctions, name) &&
+				name != havingFunction
+		}
+		return repeatable
+	})
+	return repeatable
 }
 
 func orderAsHaving(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	return transform.NodeWithOpaque(ctx, root,
-		func(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+			if having, ok := node.(*plan.Having); ok && windowsUnder(having.Child) != nil {
+				moved, err := beforeWindows(ctx, having.Cond, having.Child)
+				return moved, transform.NewTree, err
+			}
 			sort, ok := node.(*plan.Sort)
 			if !ok {
 				return node, transform.SameTree, nil
@@ -103,10 +171,40 @@ func orderAsHaving(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIde
 			if !ok || condition.tag != havingFunction {
 				return node, transform.SameTree, nil
 			}
-			node = plan.NewHaving(condition.Expression, sort.Child)
+			node, err := beforeWindows(ctx, condition.Expression, sort.Child)
+			if err != nil {
+				return nil, transform.SameTree, err
+			}
 			if len(sort.SortConditions) > 1 {
 				node = plan.NewSort(sort.SortConditions[1:], node)
 			}
 			return node, transform.NewTree, nil
 		})
+}
+
+// beforeWindows applies a HAVING. The engine would do so only after the window functions have seen all rows.
+func beforeWindows(ctx *sql.Context, condition sql.Expression, rows sql.Node) (sql.Node, error) {
+	windows := windowsUnder(rows)
+	switch {
+	case windows == nil:
+		return plan.NewHaving(condition, rows), nil
+	case !columnsUsedBy(ctx, condition).SubsetOf(columnsGivenBy(windows.Child)):
+		return nil, Unsupported("beside a window function, HAVING can use only columns; use a derived table")
+	}
+	return mapChildren(ctx, rows, func(ctx *sql.Context, child sql.Node) (sql.Node, error) {
+		if rows == sql.Node(windows) {
+			return filteredBy(ctx, child, []sql.Expression{condition}), nil
+		}
+		return beforeWindows(ctx, condition, child)
+	})
+}
+
+func windowsUnder(node sql.Node) *plan.Window {
+	switch n := node.(type) {
+	case *plan.Window:
+		return n
+	case *plan.Project:
+		return windowsUnder(n.Child)
+	}
+	return nil
 }

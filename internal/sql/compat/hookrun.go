@@ -34,7 +34,7 @@ func Build(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sq
 func rewriteNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch node.(type) {
 	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort, *plan.TopN,
-		*plan.UpdateSource, *plan.Values, *plan.Set, *plan.IndexedTableAccess, *keptTable:
+		*plan.UpdateSource, *plan.Values, *plan.Set, *plan.ValueDerivedTable, *plan.IndexedTableAccess, *keptTable:
 		rewritten, same, err := transform.OneNodeExpressions(ctx, node, rewriteExpression)
 		if same == transform.NewTree || err != nil {
 			return rewritten, same, err

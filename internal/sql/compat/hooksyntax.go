@@ -17,6 +17,72 @@ func rewriteSyntax[T sqlparser.SQLNode](root *T, rewrite syntaxRewrite) error {
 	return rewrite.place(reflect.ValueOf(root).Elem())
 }
 
+// walkSyntax visits each node inside root that is held by a pointer or an interface, before its children. It goes on
+// to those only if visit returns true.
+func walkSyntax(root sqlparser.SQLNode, visit func(sqlparser.SQLNode) bool) {
+	var inside func(reflect.Value)
+	place := func(v reflect.Value) {
+		if kind := v.Kind(); kind == reflect.Interface || kind == reflect.Pointer {
+			if v.IsNil() || v.Elem().Kind() == reflect.Pointer && v.Elem().IsNil() {
+				return
+			}
+			if node, ok := v.Interface().(sqlparser.SQLNode); ok && !visit(node) {
+				return
+			}
+			v = reflect.Indirect(v.Elem())
+		}
+		inside(v)
+	}
+	inside = func(v reflect.Value) {
+		switch v.Kind() {
+		case reflect.Struct:
+			for _, i := range fieldsWithNodes(v.Type()) {
+				place(v.Field(i))
+			}
+		case reflect.Slice:
+			for i := range v.Len() {
+				place(v.Index(i))
+			}
+		}
+	}
+	inside(reflect.Indirect(reflect.ValueOf(root))) // which is nothing for a nil pointer
+}
+
+// walkWhole is walkSyntax that begins with the root itself.
+func walkWhole(root sqlparser.SQLNode, visit func(sqlparser.SQLNode) bool) {
+	if root != nil && visit(root) {
+		walkSyntax(root, visit)
+	}
+}
+
+// copySyntax returns a tree that shares no node with the given one.
+func copySyntax[T sqlparser.SQLNode](root T) T {
+	var detach func(reflect.Value)
+	detach = func(v reflect.Value) {
+		switch kind := v.Kind(); {
+		case kind == reflect.Struct:
+			for _, i := range fieldsWithNodes(v.Type()) {
+				detach(v.Field(i))
+			}
+		case kind != reflect.Slice && kind != reflect.Pointer && kind != reflect.Interface || v.IsNil():
+		case kind == reflect.Slice:
+			v.Set(reflect.AppendSlice(reflect.MakeSlice(v.Type(), 0, v.Len()), v))
+			for i := range v.Len() {
+				detach(v.Index(i))
+			}
+		default:
+			copied := reflect.New(v.Elem().Type())
+			copied.Elem().Set(v.Elem())
+			if detach(copied.Elem()); kind == reflect.Interface {
+				copied = copied.Elem()
+			}
+			v.Set(copied)
+		}
+	}
+	detach(reflect.ValueOf(&root).Elem())
+	return root
+}
+
 var syntaxNodeType = reflect.TypeFor[sqlparser.SQLNode]()
 
 // place handles a variable, a field or an element.

@@ -230,7 +230,7 @@ func hashingAlike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 	return eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 		a, b := left.Type(ctx), right.Type(ctx)
 		if isMoment(a) && isMoment(b) && (a == coerce.WholeTime) != (b == coerce.WholeTime) {
-			typ := common(operandColumn{typ: a}, operandColumn{typ: b})
+			typ := commonType(operandColumn{typ: a}, operandColumn{typ: b})
 			return castTo(left, typ), castTo(right, typ), transform.NewTree
 		}
 		if !types.IsNumber(a) || !types.IsNumber(b) || a.Equals(b) || types.IsInteger(a) && types.IsInteger(b) {

@@ -13,13 +13,15 @@ import (
 
 // restateMisread mends the first statement of text where the parser would take it without an error, but lose something
 // that no later hook could restore:
+//   - It runs a comment that is meant for a later version.
 //   - It takes any two dashes or slashes for the start of a comment, so 5--3 is 5.
 //   - It drops the backslash of '\_' and '\%', which makes wildcards of them in a LIKE.
 //   - It drops the keyword of DATE '2024-04-03', and so leaves a text, which as a number is 2024.
+//   - It takes N'text' for a column n with an alias.
 //   - It drops the COLLATE clause of SET NAMES, which decides how the connection's own texts compare.
 func restateMisread(text string, options sqlparser.ParserOptions) (string, error) {
 	text, failure := splitFalseComments(text, options)
-	if failure != nil || !mayBeMisread(text) {
+	if text = settleVersionComments(text, options); failure != nil || !mayBeMisread(text) {
 		return text, failure
 	}
 	var restated strings.Builder
@@ -36,6 +38,8 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 			typ, err := typeOfDateLiteral(last, token.Value)
 			failure = cmp.Or(failure, err)
 			last.source, token.source = "", fmt.Sprintf(" CAST(%s AS %s)", strings.TrimSpace(token.source), typ)
+		case token.Kind == sqlparser.STRING && token.source[0] == '\'' && last.Is("n") && before.Kind != '.':
+			last.source = strings.TrimSuffix(last.source, last.Value) + " "
 		case isSet && earlier.Is("names") && last.Kind == sqlparser.COLLATE && token.Kind != sqlparser.DEFAULT:
 			last.source = ", @@SESSION.collation_connection = "
 		}
@@ -48,7 +52,7 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 // mayBeMisread spares most statements a second scan. Only their tokens decide what is changed.
 func mayBeMisread(text string) bool {
 	const longestSet = 4096
-	return hasWildcardEscape(text) || mayHaveDateLiteral(text) ||
+	return hasWildcardEscape(text) || mayHavePrefixedText(text) ||
 		len(text) <= longestSet && strings.Contains(strings.ToLower(text), "names")
 }
 
@@ -64,11 +68,15 @@ func beginsDateLiteral(before, word Token) bool {
 		!slices.Contains([]int{0, '.', sqlparser.DEFAULT}, before.Kind)
 }
 
-func mayHaveDateLiteral(text string) bool {
+func mayHavePrefixedText(text string) bool {
 	for {
 		before, after, found := strings.Cut(text, "'")
 		if !found {
 			return false
+		}
+		if stem := strings.TrimRight(before, "nN"); len(stem) == len(before)-1 && stem != "" &&
+			strings.ContainsRune(" \t\r\n(,=<>", rune(stem[len(stem)-1])) {
+			return true
 		}
 		before, text = strings.TrimRight(before, " \t\r\n"), after
 		for _, word := range [...]string{"date", "time", "timestamp"} {

@@ -79,7 +79,7 @@ func comparePadded(ctx *sql.Context, e sql.Expression) (sql.Expression, transfor
 		}
 	case *expression.Case:
 		if e.Expr != nil {
-			return padCase(ctx, e)
+			return byBranches(ctx, e, comparePadded)
 		}
 	}
 	return e, transform.SameTree, nil
@@ -88,20 +88,6 @@ func comparePadded(ctx *sql.Context, e sql.Expression) (sql.Expression, transfor
 func mayHoldText(ctx *sql.Context, e sql.Expression) bool {
 	typ := e.Type(ctx)
 	return types.IsTextOnly(typ) || types.IsTuple(typ) || coerce.IsMember(typ)
-}
-
-func padCase(ctx *sql.Context, c *expression.Case) (sql.Expression, transform.TreeIdentity, error) {
-	values := make([]sql.Expression, len(c.Branches))
-	for i, branch := range c.Branches {
-		values[i] = branch.Cond
-	}
-	return byParts(ctx, c, comparePadded, func(conditions ...sql.Expression) sql.Expression {
-		branches := slices.Clone(c.Branches)
-		for i := range branches {
-			branches[i].Cond = conditions[i]
-		}
-		return expression.NewCase(nil, branches, c.Else)
-	}, equalities(c.Expr, values))
 }
 
 // paddedPairs is byWeights for just those texts that are compared under a collation that pads.

@@ -18,11 +18,12 @@ func keepInnerLimit(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 // keepLimit makes a derived table of (a UNION b LIMIT n). The planner would move its LIMIT to a set operation around
 // it.
 func keepLimit(query sqlparser.SelectStatement) sqlparser.SelectStatement {
-	inner := query
-	for parenthesis, ok := inner.(*sqlparser.ParenSelect); ok; parenthesis, ok = inner.(*sqlparser.ParenSelect) {
-		inner = parenthesis.Select
-	}
-	if op, ok := inner.(*sqlparser.SetOp); !ok || op.Limit == nil {
+	inner := withoutSelectParentheses(query)
+	op, ok := inner.(*sqlparser.SetOp)
+	if !ok {
+		return query
+	} else if op.Limit == nil {
+		op.OrderBy = nil // which has no effect, but would conflict with the outer one
 		return query
 	}
 	return &sqlparser.Select{

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -10,73 +11,93 @@ import (
 )
 
 // mendSetOp gives the columns of a UNION, INTERSECT or EXCEPT the types that MySQL does. Where the sides differ, the
-// engine casts to text of the default collation: texts, times, and numbers of which one is a float.
+// engine casts most to text of the default collation, and finds each column by its name, which two may share. Here
+// they are known by their places alone.
 func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
 	left, right := c.sideOf(ctx, op.Left()), c.sideOf(ctx, op.Right())
-	same := transform.SameTree
-	for i := range min(len(left.outputs), len(right.outputs)) {
-		typ := common(left.sources[i], right.sources[i])
-		if typ != nil && !(typ.Equals(left.outputs[i].Type(ctx)) && typ.Equals(right.outputs[i].Type(ctx))) {
-			left.outputs[i], right.outputs[i], same = left.sources[i].as(ctx, typ), right.sources[i].as(ctx, typ),
-				transform.NewTree
-		}
+	common := make([]sql.Type, len(left.columns))
+	for i := range common {
+		common[i] = commonType(left.columns[i], right.columns[i])
 	}
-	if same == transform.NewTree {
-		mended, err := op.WithChildren(ctx, plan.NewProject(ctx, left.outputs, left.query),
-			plan.NewProject(ctx, right.outputs, right.query))
+	same := transform.SameTree
+	if !left.gives(ctx, common) || !right.gives(ctx, common) {
+		mended, err := op.WithChildren(ctx, left.castTo(ctx, common), right.castTo(ctx, common))
 		if err != nil {
 			return nil, same, err
 		}
-		op = mended.(*plan.SetOp)
+		op, same = mended.(*plan.SetOp), transform.NewTree
 	}
 	sorted, sameOrder, err := transform.OneNodeExpressions(ctx, op,
 		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if field, ok := e.(*expression.GetField); ok {
-				schema := op.Schema(ctx)
-				if i := schema.IndexOfColName(field.Name()); i >= 0 && !schema[i].Type.Equals(field.Type(ctx)) {
-					return withType(ctx, field, schema[i].Type), transform.NewTree, nil
+			place := -1
+			switch e := e.(type) {
+			case *expression.GetField:
+				place = op.Schema(ctx).IndexOfColName(e.Name())
+			case columnAt:
+				if place = e.place; place < 0 || place >= len(common) {
+					return nil, transform.SameTree, sql.ErrUnknownColumn.New(strconv.Itoa(place+1), "order clause")
+				} else if e.column.Type.Equals(common[place]) {
+					return e, transform.SameTree, nil
 				}
+			}
+			if place >= 0 {
+				return columnAt{place, op.Schema(ctx)[place]}, transform.NewTree, nil
 			}
 			return mendText(ctx, e)
 		})
 	return sorted, same && sameOrder, err
 }
 
-// side is a query as it was written, and what a set operation makes of each of its columns.
+// side is one query of a set operation.
 type side struct {
-	query   sql.Node
-	sources []operandColumn
-	outputs []sql.Expression
+	// query is as it was written, and given as the set operation has it now.
+	query, given sql.Node
+	columns      []operandColumn
 }
 
 type operandColumn struct {
-	field        *expression.GetField
 	typ          sql.Type
 	coercibility byte
 }
 
 func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
-	s := side{query: node}
+	s := side{query: node, given: node}
 	if project, ok := node.(*plan.Project); ok && onlyCasts(ctx, project) {
-		s.query, s.outputs = project.Child, slices.Clone(project.Projections)
+		s.query = project.Child
 	}
 	selected := selectList(s.query)
 	for i, column := range s.query.Schema(ctx) {
-		id, typ, coercibility := sql.ColumnId(0), column.Type, byte(ofColumn)
+		own := operandColumn{column.Type, ofColumn}
 		if i < len(selected) {
-			typ, coercibility = storedType(ctx, selected[i], typ), c.coercibility(ctx, selected[i])
-			if named, ok := selected[i].(sql.IdExpression); ok {
-				id = named.Id()
-			}
+			own = operandColumn{storedType(ctx, selected[i], column.Type), c.coercibility(ctx, selected[i])}
 		}
-		field := expression.NewGetFieldWithTable(int(id), 0, column.Type, column.DatabaseSource, column.Source,
-			column.Name, column.Nullable)
-		s.sources = append(s.sources, operandColumn{field, typ, coercibility})
-		if s.query == node {
-			s.outputs = append(s.outputs, field)
-		}
+		s.columns = append(s.columns, own)
 	}
 	return s
+}
+
+// gives reports whether the side has these types already, and none of the engine's casts.
+func (s side) gives(ctx *sql.Context, types []sql.Type) bool {
+	if project, ok := s.given.(*plan.Project); ok && project.Child == s.query {
+		for i, column := range s.query.Schema(ctx) {
+			if at, ours := uncast(project.Projections[i]).(columnAt); !ours || !at.column.Type.Equals(column.Type) {
+				return false
+			}
+		}
+	}
+	return slices.EqualFunc(s.given.Schema(ctx), types, func(c *sql.Column, t sql.Type) bool { return c.Type.Equals(t) })
+}
+
+func (s side) castTo(ctx *sql.Context, types []sql.Type) sql.Node {
+	var results []sql.Expression
+	for i, column := range s.query.Schema(ctx) {
+		result := sql.Expression(columnAt{i, column})
+		if !column.Type.Equals(types[i]) {
+			result = castTo(result, types[i])
+		}
+		results = append(results, expression.NewAlias(ctx, column.Name, result))
+	}
+	return plan.NewProject(ctx, results, s.query)
 }
 
 // onlyCasts recognises the projection that a set operation has added to a query. Its references are to no table, and
@@ -85,20 +106,23 @@ func onlyCasts(ctx *sql.Context, project *plan.Project) bool {
 	casts := 0
 	for _, e := range project.Projections {
 		if alias, ok := e.(*expression.Alias); ok && alias.Id() == 0 && !alias.Unreferencable() {
-			e, casts = alias.Child, casts+1
+			casts++
+		} else if ok {
+			return false
 		}
-		switch e.(type) {
-		case *expression.Convert, *cast:
-			e = e.Children()[0]
-		}
-		if _, ok := e.(*expression.EnumToString); ok {
-			e = e.Children()[0]
-		}
-		if field, ok := e.(*expression.GetField); !ok || field.TableId() != 0 {
+		if field, ok := uncast(e).(*expression.GetField); (!ok || field.TableId() != 0) && !isOfType[columnAt](uncast(e)) {
 			return false
 		}
 	}
 	return casts > 0 && len(project.Projections) == len(project.Child.Schema(ctx))
+}
+
+func uncast(e sql.Expression) sql.Expression {
+	switch e.(type) {
+	case *expression.Alias, *expression.Convert, *cast, *expression.EnumToString:
+		return uncast(e.Children()[0])
+	}
+	return e
 }
 
 // selectList finds the expressions that a query's columns come from, if it has them.
@@ -110,8 +134,4 @@ func selectList(node sql.Node) []sql.Expression {
 		return selectList(n.Children()[0])
 	}
 	return nil
-}
-
-func (s operandColumn) as(ctx *sql.Context, typ sql.Type) sql.Expression {
-	return expression.NewAlias(ctx, s.field.Name(), castTo(s.field, typ))
 }

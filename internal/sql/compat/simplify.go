@@ -31,6 +31,9 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 					return node, transform.SameTree, nil
 				}
 				condition, err := rewriteLikes(ctx, expressionsOf(node)[0], spellOutEscape)
+				if err == nil {
+					condition, _, err = hideCollate.in(ctx, condition)
+				}
 				if err != nil {
 					return nil, transform.SameTree, err
 				}
@@ -39,7 +42,9 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 				switch alone := alone.(type) {
 				case nil:
 				case *plan.Filter:
-					condition, err = rewriteLikes(ctx, alone.Expression, withinPrefix)
+					if condition, _, err = showCollate.in(ctx, alone.Expression); err == nil {
+						condition, err = rewriteLikes(ctx, condition, withinPrefix)
+					}
 				case *plan.EmptyTable:
 					condition = expression.NewFalse()
 				default:
@@ -52,6 +57,30 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 			})
 	}
 }
+
+// unfolded keeps a COLLATE from becoming part of a literal, which would give way to a column's collation.
+type unfolded struct{ *expression.CollatedExpression }
+
+func (unfolded) Children() []sql.Expression { return []sql.Expression{unknown} }
+
+func (u unfolded) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return u, nil
+}
+
+var (
+	hideCollate replacer = func(e sql.Expression) (sql.Expression, error) {
+		if collate, ok := e.(*expression.CollatedExpression); ok {
+			return unfolded{collate}, nil
+		}
+		return nil, nil
+	}
+	showCollate replacer = func(e sql.Expression) (sql.Expression, error) {
+		if hidden, ok := e.(unfolded); ok {
+			return hidden.CollatedExpression, nil
+		}
+		return nil, nil
+	}
+)
 
 func skipFalseFilter(_ *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row) (sql.RowIter, error) {
 	if filter, ok := node.(*plan.Filter); ok && isNeverTrue(filter.Expression) {

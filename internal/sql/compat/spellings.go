@@ -2,15 +2,16 @@ package compat
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// The parser lacks a query that stands in parentheses as a whole, N'text', CONVERT TO CHARSET, and DESCRIBE with a
+// The parser lacks a query that stands in parentheses as a whole, CONVERT TO CHARSET, and DESCRIBE with a
 // column. In some places it refuses a name that is a keyword, although not a reserved one.
 func init() {
 	register(Correction{Name: "spellings", Tokens: func(tokens []Token) ([]Token, error) {
-		tokens = dropNationalPrefixes(dropOuterParentheses(tokens))
+		tokens = quoteColumnNames(dropOuterParentheses(tokens))
 		return restateDescribe(quoteKeywordNames(restateConvertTo(tokens))), nil
 	}})
 }
@@ -35,10 +36,18 @@ func dropOuterParentheses(tokens []Token) []Token {
 	return tokens
 }
 
-func dropNationalPrefixes(tokens []Token) []Token {
-	for i := len(tokens) - 1; i > 0; i-- {
-		if tokens[i].Kind == sqlparser.STRING && tokens[i].source[0] == '\'' && tokens[i-1].Is("n") {
-			tokens = slices.Replace(tokens, i-1, i, Tokens("")...)
+// needlesslyReserved are words that MySQL takes for names, and the parser never does.
+var needlesslyReserved = strings.Fields(`copy encrypted exclusive inplace now plan shared std stddev substr substring
+	system_time transactional variance yes`)
+
+func quoteColumnNames(tokens []Token) []Token {
+	for i := 2; i <= len(tokens); i++ {
+		token, isCall := tokens[i-1], i < len(tokens) && tokens[i].Kind == '('
+		hasMeaning := slices.ContainsFunc(tokens[max(0, i-3):i-1], func(before Token) bool {
+			return slices.ContainsFunc([]string{"algorithm", "lock", "explain", "for"}, before.Is)
+		})
+		if !isCall && !hasMeaning && slices.ContainsFunc(needlesslyReserved, token.Is) {
+			tokens[i-1] = Token{Kind: sqlparser.ID, Value: token.Value, source: " `" + token.Value + "`"}
 		}
 	}
 	return tokens

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -24,7 +23,7 @@ func init() {
 		Order: 100, // after the corrections that carry types from an outer query into its subqueries
 		Plan:  isolateSubqueries, PlansSimpleWrites: true,
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
-			"validateGroupBy": withoutUnknowns, "assignExecIndexes": sparingInsertSource,
+			"assignExecIndexes": sparingInsertSource,
 		},
 	})
 }
@@ -206,12 +205,14 @@ func isVolatile(ctx *sql.Context, node sql.Node) bool {
 	return hasExpression(ctx, node, isVolatileExpression)
 }
 
+var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "sleep"}
+
 func isVolatileExpression(e sql.Expression) bool {
 	switch e := e.(type) {
 	case subqueryRunner:
 		return e.query().volatile
 	case sql.FunctionExpression:
-		return slices.Contains([]string{"rand", "uuid", "uuid_short", "random_bytes", "sleep"}, e.FunctionName())
+		return slices.Contains(volatileFunctions, e.FunctionName())
 	}
 	return false
 }
@@ -399,59 +400,6 @@ func (c existsCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		})
 		return found, err
 	})
-}
-
-// withoutUnknowns shows the check of ONLY_FULL_GROUP_BY a copy of the plan in which markers and the references to
-// aggregates are constants. The check takes any leaf of an expression that it does not know by name for a column.
-func withoutUnknowns(validate analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
-		flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		if !flags.SubqueryIsSet() || !flags.IsSet(sql.QFlagAggregation) {
-			return validate(ctx, a, root, scope, selector, flags)
-		}
-		var aggregates sql.ColSet
-		constants := replacer(func(e sql.Expression) (sql.Expression, error) {
-			if e == unknown || isOfType[*expression.GetField](e) && aggregates.Contains(columnID(e)) {
-				return expression.NewLiteral(nil, types.Null), nil
-			}
-			return nil, nil
-		})
-		var show func(*sql.Context, sql.Node) (sql.Node, error)
-		show = func(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
-			if node, err = mapChildren(ctx, node, show); err != nil {
-				return nil, err
-			}
-			if project, ok := node.(*plan.Project); ok {
-				// The check would take the columns that the lower one passes on for the select list.
-				if lower, ok := project.Child.(*plan.Project); ok && !onlyCasts(ctx, project) {
-					node = plan.NewProject(ctx, project.Projections, lower.Child)
-				}
-			}
-			if group, ok := node.(*plan.GroupBy); ok {
-				folded, _ := partition(group.SelectDeps, foldsRows)
-				if len(folded) == 0 && len(group.GroupByExprs) == 0 {
-					return plan.NewProject(ctx, group.SelectDeps, group.Child), nil
-				}
-				for _, aggregate := range folded {
-					aggregates.Add(columnID(aggregate))
-				}
-			}
-			for _, e := range expressionsOf(node) {
-				if alias, ok := e.(*expression.Alias); ok && alias.Id() != 0 &&
-					aggregates.Contains(columnID(alias.Child)) {
-					aggregates.Add(alias.Id())
-				}
-			}
-			return constants.inNode(ctx, node)
-		}
-		shown, err := show(ctx, root)
-		if err == nil {
-			_, _, err = validate(ctx, a, shown, scope, selector, flags)
-		}
-		return root, transform.SameTree, err
-	}
 }
 
 // sparingInsertSource keeps the query of an INSERT as it was until it is planned by itself. Finding its columns'

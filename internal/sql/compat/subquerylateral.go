@@ -43,10 +43,11 @@ func refuseLateralUpdate(join *plan.JoinNode) error {
 		"an UPDATE cannot join a LATERAL table, or left join a JSON_TABLE; use a subquery in SET or WHERE")
 }
 
-// identifyWorkingColumns gives the references to a recursion's own table the ids of its columns. The planner gives
-// them others, and finds them by name, so a loop would not know which side they come from.
+// identifyWorkingColumns gives the references to a recursion's own table the ids and types of its columns. The
+// planner gives them others, and finds them by name, so a join would not know which side they come from.
 func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, error) {
-	ids := make(map[string]sql.ColumnId)
+	ids, columns := make(map[string]sql.ColumnId), recursion.Schema(ctx)
+	typeOf := make(map[sql.ColumnId]sql.Type)
 	hasNode(recursion.Union().Right(), func(node sql.Node) bool {
 		working := node
 		if alias, ok := node.(*plan.TableAlias); ok {
@@ -56,6 +57,7 @@ func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql
 			first, _ := table.Columns().Next(1)
 			for i, column := range table.Schema(ctx) {
 				ids[strings.ToLower(node.(sql.Nameable).Name()+"."+column.Name)] = first + sql.ColumnId(i)
+				typeOf[first+sql.ColumnId(i)] = columns[i].Type
 			}
 			return true
 		}
@@ -63,7 +65,8 @@ func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql
 	})
 	identify := replacer(func(e sql.Expression) (sql.Expression, error) {
 		if field, ok := e.(*expression.GetField); ok && ids[strings.ToLower(field.String())] != 0 {
-			return field.WithId(ids[strings.ToLower(field.String())]), nil
+			id := ids[strings.ToLower(field.String())]
+			return withType(field, typeOf[id], true).(sql.IdExpression).WithId(id), nil
 		}
 		return nil, nil
 	})
@@ -82,7 +85,11 @@ func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql
 	if err != nil {
 		return nil, err
 	}
-	return recursion.WithChildren(ctx, recursion.Union().Left(), step)
+	identified, err := recursion.WithChildren(ctx, recursion.Union().Left(), step)
+	if err != nil {
+		return nil, err
+	}
+	return withOwnWorkingTable(ctx, identified.(*plan.RecursiveCte))
 }
 
 // loopJoin runs its right side for each row of its left side, with that row's values as parameters.

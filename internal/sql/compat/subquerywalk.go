@@ -61,15 +61,6 @@ func (r replacer) inNode(ctx *sql.Context, node sql.Node) (sql.Node, error) {
 	return node.(sql.Expressioner).WithExpressions(ctx, exprs...)
 }
 
-// inPlan enters derived tables, but not subqueries.
-func (r replacer) inPlan(ctx *sql.Context, node sql.Node) (sql.Node, error) {
-	node, err := r.inNode(ctx, node)
-	if err != nil {
-		return nil, err
-	}
-	return mapChildren(ctx, node, r.inPlan)
-}
-
 func mapChildren(
 	ctx *sql.Context, node sql.Node, change func(*sql.Context, sql.Node) (sql.Node, error),
 ) (_ sql.Node, err error) {

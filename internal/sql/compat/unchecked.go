@@ -17,8 +17,8 @@ func init() {
 var checkedFunctions = strings.Fields(`
 	any_value bin_to_uuid bit_and bit_or bit_xor char charset coercibility collation compress connection_id
 	current_timestamp current_user database dense_rank extract first_value found_rows get_format group_concat
-	inet6_ntoa is_ipv4_compat is_ipv4_mapped is_ipv6 is_uuid isnull json_arrayagg json_objectagg json_table lag
-	last_insert_id last_value lead localtime localtimestamp now percent_rank pi random_bytes rank row_count
+	inet6_ntoa is_ipv4_compat is_ipv4_mapped is_ipv6 is_uuid isnull json_arrayagg json_objectagg json_table
+	last_insert_id last_value localtime localtimestamp now percent_rank pi random_bytes rank row_count
 	row_number schema sleep timestampdiff user uuid uuid_short uuid_to_bin values
 	string_to_vector to_vector
 `)

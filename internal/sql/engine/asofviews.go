@@ -17,7 +17,7 @@ import (
 
 // query has the engine plan a statement, and start it.
 func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
-	restore, err := s.pinRevisions(ctx, statement, bindings)
+	restore, err := s.restate(ctx, statement, bindings)
 	defer restore()
 	if err != nil {
 		return nil, nil, err

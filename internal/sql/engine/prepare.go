@@ -138,7 +138,7 @@ func (s executor) describe(ctx *sql.Context, statement Statement) ([]*querypb.Fi
 	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
 		return nil, err
 	}
-	restore, err := s.pinRevisions(ctx, statement, nil)
+	restore, err := s.restate(ctx, statement, nil)
 	defer restore()
 	if err != nil {
 		return nil, err

@@ -52,10 +52,6 @@ func (s *Session) Parse(text string, multi bool) (statement Statement, rest stri
 	if err := share.Claim(int64(len(text))); err != nil {
 		return Statement{}, "", err
 	}
-	// mariadb-dump writes statements for MariaDB alone in such comments, which the parser would try to run.
-	if comment, found := strings.CutPrefix(text, "/*M!"); found {
-		text = "/*M " + comment
-	}
 	mode := s.settings.mode
 	var unread string
 	if mode.noBackslashEscapes {

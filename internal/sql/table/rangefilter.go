@@ -35,7 +35,7 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
-	if missesMembers(e) {
+	if missesMembers(e) || compat.ComparesUnderOtherCollation(e) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
 	switch e := e.(type) {

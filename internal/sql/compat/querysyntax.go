@@ -1,0 +1,102 @@
+package compat
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// The parser lacks DELETE FROM with an alias, and a query in parentheses after CREATE TABLE or before ORDER BY or LIMIT.
+// The engine lacks a list of tables in parentheses, misses the target of a DELETE that has a capital, and keeps the
+// parentheses in the name of a result such as (id).
+func init() {
+	register(Correction{Name: "querysyntax", Syntax: mendQuerySyntax, Tokens: func(tokens []Token) ([]Token, error) {
+		return restateAliasedDelete(unwrapCreatedQuery(deriveFirstQuery(tokens)))
+	}})
+}
+
+func mendQuerySyntax(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	switch n := node.(type) {
+	case *sqlparser.ParenTableExpr:
+		for len(n.Exprs) > 1 {
+			n.Exprs = slices.Replace(n.Exprs, 0, 2, sqlparser.TableExpr(
+				&sqlparser.JoinTableExpr{LeftExpr: n.Exprs[0], Join: sqlparser.JoinStr, RightExpr: n.Exprs[1]}))
+		}
+	case *sqlparser.Delete:
+		for i, target := range n.Targets {
+			n.Targets[i].Name = sqlparser.NewTableIdent(strings.ToLower(target.Name.String()))
+		}
+	case *sqlparser.AliasedExpr:
+		if column, ok := withoutParentheses(n.Expr).(*sqlparser.ColName); ok && n.Expr != sqlparser.Expr(column) &&
+			n.As.IsEmpty() && n.InputExpression != "" && !strings.HasPrefix(column.Name.String(), "@") {
+			n.As = column.Name
+		}
+	}
+	return node, nil
+}
+
+// deriveFirstQuery makes a derived table of the query in `(SELECT ...) ORDER BY ...`.
+func deriveFirstQuery(tokens []Token) []Token {
+	end, opens := closingParentheses(tokens)[0]
+	if !opens || end+1 == len(tokens) || tokens[end+1].Kind != sqlparser.ORDER && tokens[end+1].Kind != sqlparser.LIMIT {
+		return tokens
+	}
+	return slices.Concat(Tokens("SELECT * FROM"), tokens[:end+1], Tokens("AS parenthesized"), tokens[end+1:])
+}
+
+// unwrapCreatedQuery drops the parentheses of `CREATE TABLE t AS (SELECT ...)`.
+func unwrapCreatedQuery(tokens []Token) []Token {
+	if len(tokens) < 3 || tokens[0].Kind != sqlparser.CREATE || tokens[1].Kind != sqlparser.TABLE {
+		return tokens
+	}
+	closing := closingParentheses(tokens)
+	for i := 0; i < len(tokens) && tokens[i].Kind != sqlparser.SELECT; i = max(i, closing[i]) + 1 {
+		if closing[i] == len(tokens)-1 && (tokens[i+1].Kind == sqlparser.SELECT || tokens[i+1].Kind == sqlparser.WITH) {
+			return slices.Concat(tokens[:i], Tokens(""), tokens[i+1:len(tokens)-1])
+		}
+	}
+	return tokens
+}
+
+// restateAliasedDelete names the target of `DELETE FROM t alias`. That form takes no ORDER BY or LIMIT, so beside those
+// the table's name takes the place of the alias.
+func restateAliasedDelete(tokens []Token) ([]Token, error) {
+	if len(tokens) < 4 || tokens[0].Kind != sqlparser.DELETE || tokens[1].Kind != sqlparser.FROM {
+		return tokens, nil
+	}
+	end := slices.IndexFunc(tokens, func(token Token) bool {
+		return slices.Contains([]int{sqlparser.WHERE, sqlparser.ORDER, sqlparser.LIMIT}, token.Kind)
+	})
+	if end < 0 {
+		end = len(tokens)
+	}
+	table, alias := tokens[2:max(2, end-1)], tokens[end-1]
+	if len(table) > 0 && table[len(table)-1].Kind == sqlparser.AS {
+		table = table[:len(table)-1]
+	}
+	if len(table) != 1 && (len(table) != 3 || table[1].Kind != '.') || alias.Value == "" {
+		return tokens, nil
+	}
+	closing, limited := closingParentheses(tokens), false
+	for i := end; i < len(tokens); i = max(i, closing[i]) + 1 {
+		limited = limited || tokens[i].Kind == sqlparser.ORDER || tokens[i].Kind == sqlparser.LIMIT
+	}
+	if !limited {
+		return slices.Concat(tokens[:1], Tokens(""), []Token{alias}, tokens[1:]), nil
+	}
+	name := table[len(table)-1]
+	restated := slices.Concat(tokens[:2], table)
+	for i := end; i < len(tokens); i++ {
+		switch isAlias := strings.EqualFold(tokens[i].Value, alias.Value); {
+		case isAlias && i+1 < len(tokens) && tokens[i+1].Kind == '.':
+			restated = slices.Concat(restated, Tokens(""), []Token{name})
+		case tokens[i].Kind != sqlparser.STRING && (isAlias || strings.EqualFold(tokens[i].Value, name.Value)):
+			return nil, Unsupported("a DELETE with an alias and ORDER BY or LIMIT cannot use the name %s again",
+				tokens[i].Value)
+		default:
+			restated = append(restated, tokens[i])
+		}
+	}
+	return restated, nil
+}

@@ -1,0 +1,474 @@
+package compat
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// After a join with USING or NATURAL, the engine reorders the columns of `t.*`, and knows the shared columns only by
+// their names and only until the next join. So it never sees such a join. The statement is restated with ON, its `*`
+// is spelt out, and each bare name of a shared column is given its table. That needs the columns of the tables, so it
+// is done before each run, and undone afterwards.
+//
+// Two more faults need those columns. Once a query has an aggregate, the engine takes an ambiguous name for the first
+// table's. And in an expression of ORDER BY, it misses an alias that has a capital.
+
+// ColumnNames lists the columns of a stored table, a view or a table function.
+type ColumnNames func(sqlparser.TableExpr) ([]string, error)
+
+// ResolveNames changes a statement until restore is called, which must be done even after an error.
+func ResolveNames(statement sqlparser.Statement, namesOf ColumnNames) (restore func(), _ error) {
+	r, needed := &columnResolver{namesOf: namesOf}, false
+	walkWhole(statement, func(node sqlparser.SQLNode) bool {
+		query, selects := node.(*sqlparser.Select)
+		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || ordersByCapitals(query))
+		return !needed
+	})
+	if needed {
+		r.statement(statement)
+	}
+	return r.restore, r.err
+}
+
+func sharesColumns(node sqlparser.SQLNode) bool {
+	join, joins := node.(*sqlparser.JoinTableExpr)
+	return joins && (len(join.Condition.Using) > 0 || strings.HasPrefix(join.Join, "natural"))
+}
+
+func groupsJoinByBareNames(query *sqlparser.Select) bool {
+	if len(query.From) == 0 {
+		return false
+	}
+	if _, single := query.From[0].(*sqlparser.AliasedTableExpr); single && len(query.From) == 1 {
+		return false
+	}
+	groups, bare := len(query.GroupBy) > 0, false
+	for _, clause := range []sqlparser.SQLNode{query.SelectExprs, query.GroupBy, query.OrderBy} {
+		walkSyntax(clause, func(node sqlparser.SQLNode) bool {
+			call, calls := node.(*sqlparser.FuncExpr)
+			_, lists := node.(*sqlparser.GroupConcatExpr)
+			groups, bare = groups || lists || calls && isAggregateCall(call), bare || bareName(node) != nil
+			return true
+		})
+	}
+	return groups && bare
+}
+
+func ordersByCapitals(query *sqlparser.Select) (found bool) {
+	for _, key := range query.OrderBy {
+		walkSyntax(key.Expr, func(node sqlparser.SQLNode) bool {
+			found = found || capitalAlias(query, node) != nil
+			return true
+		})
+	}
+	return found
+}
+
+// capitalAlias returns the expression of the alias with a capital that a bare name may stand for, or nil.
+func capitalAlias(query *sqlparser.Select, name sqlparser.SQLNode) sqlparser.Expr {
+	for _, result := range query.SelectExprs {
+		if e, ok := result.(*sqlparser.AliasedExpr); ok && bareName(name) != nil && e.As.Equal(bareName(name).Name) &&
+			e.As.String() != e.As.Lowered() {
+			return e.Expr
+		}
+	}
+	return nil
+}
+
+type columnResolver struct {
+	namesOf ColumnNames
+	undo    []func()
+	// stars, unless it is nil, is given the columns of each star.
+	stars map[*sqlparser.StarExpr][]fromColumn
+	err   error
+}
+
+func change[T any](r *columnResolver, place *T, value T) {
+	old := *place
+	*place, r.undo = value, append(r.undo, func() { *place = old })
+}
+
+func (r *columnResolver) restore() {
+	for _, undo := range slices.Backward(r.undo) {
+		undo()
+	}
+}
+
+// nameScope has what the names in one query may mean.
+type nameScope struct {
+	outer *nameScope
+	// withs has the columns of each table of a WITH, by its name in lower case.
+	withs map[string][]string
+	from  fromColumns
+}
+
+// fromColumns are those of a FROM, or of a part of it.
+type fromColumns struct {
+	// shown are those of `*`, and all those of each table in turn.
+	shown, all []fromColumn
+	shares     bool
+}
+
+type fromColumn struct {
+	table sqlparser.TableName
+	name  string
+	// shared is set if the name also stands for a column of another table.
+	shared bool
+}
+
+func (c fromColumn) reference() *sqlparser.ColName {
+	return &sqlparser.ColName{Qualifier: c.table, Name: sqlparser.NewColIdent(c.name)}
+}
+
+func called(columns []fromColumn, name string) []fromColumn {
+	return slices.DeleteFunc(slices.Clone(columns), func(c fromColumn) bool { return !strings.EqualFold(c.name, name) })
+}
+
+func (r *columnResolver) statement(statement sqlparser.Statement) {
+	scope := r.withs(withOf(statement), nil)
+	switch s := statement.(type) {
+	case sqlparser.SelectStatement:
+		r.query(s, nil)
+	case *sqlparser.Update:
+		scope.from = r.tables(s.TableExprs, scope)
+		r.qualify(scope, nil, s.Exprs, s.Where, s.OrderBy)
+	case *sqlparser.Delete:
+		scope.from = r.tables(s.TableExprs, scope)
+		r.qualify(scope, nil, s.Where, s.OrderBy)
+	default:
+		walkSyntax(statement, func(node sqlparser.SQLNode) bool {
+			switch n := node.(type) {
+			case *sqlparser.With:
+			case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+				if query, ok := n.(sqlparser.SelectStatement); ok {
+					r.query(query, scope)
+				} else {
+					r.statement(n.(sqlparser.Statement))
+				}
+			default:
+				return true
+			}
+			return false
+		})
+	}
+}
+
+// withs returns a new scope, even if there is no WITH.
+func (r *columnResolver) withs(with *sqlparser.With, outer *nameScope) *nameScope {
+	scope := &nameScope{outer: outer, withs: make(map[string][]string)}
+	if with == nil {
+		return scope
+	}
+	for _, table := range with.Ctes {
+		query, ok := table.Expr.(*sqlparser.Subquery)
+		if !ok {
+			continue
+		}
+		name := strings.ToLower(table.As.String())
+		known := func(names []string) { scope.withs[name] = renamed(names, table.Columns) }
+		if with.Recursive {
+			r.queryThen(query.Select, scope, known)
+		} else {
+			known(r.query(query.Select, scope))
+		}
+	}
+	return scope
+}
+
+func renamed(names []string, given sqlparser.Columns) []string {
+	if len(given) > 0 {
+		names = nil
+	}
+	for _, name := range given {
+		names = append(names, name.String())
+	}
+	return names
+}
+
+// query returns the names of the results.
+func (r *columnResolver) query(query sqlparser.SelectStatement, outer *nameScope) (names []string) {
+	r.queryThen(query, outer, func(results []string) { names = results })
+	return names
+}
+
+// queryThen tells the names of the results as soon as the first SELECT has given them.
+func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameScope, known func([]string)) {
+	scope := r.withs(withOf(query), outer)
+	switch q := query.(type) {
+	case *sqlparser.ParenSelect:
+		r.queryThen(q.Select, scope, known)
+	case *sqlparser.SetOp:
+		r.queryThen(q.Left, scope, known)
+		r.query(q.Right, scope)
+	case *sqlparser.Select:
+		scope.from = r.tables(q.From, scope)
+		names, aliases := r.results(q, scope.from)
+		r.qualify(scope, nil, q.SelectExprs, q.Where, q.Window)
+		for i, key := range q.GroupBy { // where a result settles an ambiguous name
+			if result := resultCalled(q, key); result != nil && len(scope.find(bareName(key).Name.String())) > 1 {
+				change(r, &q.GroupBy[i], copySyntax(result))
+			}
+		}
+		r.qualify(scope, nil, q.GroupBy)
+		r.qualify(scope, aliases, q.Having)
+		for _, key := range q.OrderBy {
+			if _, bare := key.Expr.(*sqlparser.ColName); bare {
+				r.qualify(scope, names, key)
+			} else {
+				r.qualify(scope, nil, key)
+				r.spellOutAliases(q, scope, key)
+			}
+		}
+		known(names)
+	}
+}
+
+func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameScope, key *sqlparser.Order) {
+	spelt := copySyntax(key.Expr)
+	var own []sqlparser.SQLNode
+	walkSyntax(spelt, func(node sqlparser.SQLNode) bool {
+		if capitalAlias(query, node) != nil && len(called(scope.from.shown, bareName(node).Name.String())) == 0 {
+			own = append(own, node)
+		}
+		_, nested := node.(*sqlparser.Subquery)
+		return !nested
+	})
+	_ = rewriteSyntax(&spelt, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) { // which cannot fail
+		if bareName(node) != nil && slices.Contains(own, node) {
+			return copySyntax(capitalAlias(query, node)), nil
+		}
+		return node, nil
+	})
+	change(r, &key.Expr, spelt)
+}
+
+// results spells out a `*` over shared columns.
+func (r *columnResolver) results(query *sqlparser.Select, from fromColumns) (names, aliases []string) {
+	var spelt sqlparser.SelectExprs
+	for _, result := range query.SelectExprs {
+		switch e := result.(type) {
+		case *sqlparser.AliasedExpr:
+			if names = append(names, nameOfResult(e)); !e.As.IsEmpty() {
+				aliases = append(aliases, e.As.String())
+			}
+		case *sqlparser.StarExpr:
+			columns := from.ofStar(e.TableName)
+			if r.stars != nil {
+				r.stars[e] = columns
+			}
+			for _, column := range columns {
+				names = append(names, column.name)
+			}
+			if from.shares && e.TableName.IsEmpty() {
+				for _, column := range columns {
+					spelt = append(spelt, &sqlparser.AliasedExpr{Expr: column.reference()})
+				}
+				continue
+			}
+		}
+		spelt = append(spelt, result)
+	}
+	change(r, &query.SelectExprs, spelt)
+	return names, aliases
+}
+
+func (f fromColumns) ofStar(table sqlparser.TableName) []fromColumn {
+	if table.IsEmpty() {
+		return f.shown
+	}
+	return slices.DeleteFunc(slices.Clone(f.all), func(c fromColumn) bool {
+		return !strings.EqualFold(c.table.Name.String(), table.Name.String())
+	})
+}
+
+func nameOfResult(e *sqlparser.AliasedExpr) string {
+	column, isColumn := withoutParentheses(e.Expr).(*sqlparser.ColName)
+	switch {
+	case !e.As.IsEmpty():
+		return e.As.String()
+	case isColumn:
+		return column.Name.String()
+	case e.InputExpression != "":
+		return e.InputExpression
+	}
+	return sqlparser.String(e.Expr)
+}
+
+// qualify gives its table to each bare name of a shared column in some clauses, except to the names that it spares.
+func (r *columnResolver) qualify(scope *nameScope, spared []string, clauses ...sqlparser.SQLNode) {
+	for _, clause := range clauses {
+		walkSyntax(clause, func(node sqlparser.SQLNode) bool {
+			switch n := node.(type) {
+			case *sqlparser.Subquery:
+				r.query(n.Select, scope)
+				return false
+			case *sqlparser.FuncExpr:
+				if spared != nil && isAggregateCall(n) {
+					r.qualify(scope, nil, n)
+					return false
+				}
+			case *sqlparser.ColName:
+				if bareName(n) == nil || n.StoredProcVal != nil || slices.ContainsFunc(spared, n.Name.EqualString) {
+					break
+				}
+				if columns := scope.find(n.Name.String()); len(columns) > 1 {
+					r.err = cmp.Or(r.err, ambiguous(columns))
+				} else if len(columns) == 1 && columns[0].shared {
+					change(r, &n.Qualifier, columns[0].table)
+				}
+			}
+			return true
+		})
+	}
+}
+
+// find returns the columns of that name in the nearest query that has any.
+func (s *nameScope) find(name string) (columns []fromColumn) {
+	for ; s != nil && len(columns) == 0; s = s.outer {
+		columns = called(s.from.shown, name)
+	}
+	return columns
+}
+
+func (s *nameScope) with(name string) (columns []string, found bool) {
+	for ; s != nil && !found; s = s.outer {
+		columns, found = s.withs[strings.ToLower(name)]
+	}
+	return columns, found
+}
+
+func (f fromColumns) and(other fromColumns) fromColumns {
+	return fromColumns{slices.Concat(f.shown, other.shown), slices.Concat(f.all, other.all), f.shares || other.shares}
+}
+
+func (r *columnResolver) tables(tables sqlparser.TableExprs, scope *nameScope) (from fromColumns) {
+	for _, table := range tables {
+		from = from.and(r.table(table, scope, from))
+	}
+	return from
+}
+
+// table takes the columns before it, to which a lateral table may refer.
+func (r *columnResolver) table(table sqlparser.TableExpr, scope *nameScope, before fromColumns) (from fromColumns) {
+	var name sqlparser.TableName
+	var names []string
+	lateral := &nameScope{outer: scope, from: before}
+	switch t := table.(type) {
+	case *sqlparser.ParenTableExpr:
+		return r.tables(t.Exprs, scope)
+	case *sqlparser.JoinTableExpr:
+		left := r.table(t.LeftExpr, scope, before)
+		return r.join(t, left, r.table(t.RightExpr, scope, left), scope)
+	case *sqlparser.JSONTableExpr:
+		r.qualify(lateral, nil, sqlparser.Exprs{t.Data})
+		name.Name, names = t.Alias, namesOfJSONTable(t.Spec)
+	case *sqlparser.TableFuncExpr:
+		name.Name, names = cmp.Or(t.Alias, sqlparser.NewTableIdent(t.Name)), r.stored(t)
+	case *sqlparser.AliasedTableExpr:
+		switch source := t.Expr.(type) {
+		case sqlparser.TableName:
+			var isWith bool
+			if names, isWith = scope.with(source.Name.String()); !isWith {
+				names = r.stored(t)
+			}
+			name = source
+		case *sqlparser.Subquery:
+			if t.Lateral {
+				scope = lateral
+			}
+			names = renamed(r.query(source.Select, scope), source.Columns)
+		case *sqlparser.ValuesStatement:
+			for i := range source.Rows[0] {
+				names = append(names, fmt.Sprintf("column_%d", i))
+			}
+			names = renamed(names, source.Columns)
+		}
+		if !t.As.IsEmpty() {
+			name = sqlparser.TableName{Name: t.As}
+		}
+	}
+	for _, column := range names {
+		from.all = append(from.all, fromColumn{table: name, name: column})
+	}
+	from.shown = from.all
+	return from
+}
+
+func (r *columnResolver) stored(table sqlparser.TableExpr) (names []string) {
+	if r.err == nil {
+		names, r.err = r.namesOf(table)
+	}
+	return names
+}
+
+func namesOfJSONTable(spec *sqlparser.JSONTableSpec) (names []string) {
+	for _, column := range spec.Columns {
+		if column.Spec != nil {
+			names = append(names, namesOfJSONTable(column.Spec)...)
+		} else {
+			names = append(names, column.Name.String())
+		}
+	}
+	return names
+}
+
+// join shows the shared columns first, as the side has them that is never optional.
+func (r *columnResolver) join(join *sqlparser.JoinTableExpr, left, right fromColumns, scope *nameScope) fromColumns {
+	both := left.and(right)
+	if !sharesColumns(join) || strings.Contains(join.Join, "full") { // which the engine refuses
+		r.qualify(&nameScope{outer: scope, from: both}, nil, sqlparser.Exprs{join.Condition.On})
+		return both
+	}
+	kind, natural := strings.CutPrefix(join.Join, "natural ")
+	if kind == sqlparser.RightJoinStr {
+		left, right = right, left
+	}
+	names := renamed(nil, join.Condition.Using)
+	for _, column := range left.shown {
+		if natural && len(called(right.shown, column.name)) > 0 {
+			names = append(names, column.name)
+		}
+	}
+	var on sqlparser.Expr
+	for _, name := range names {
+		on = bothConditions(on, &sqlparser.ComparisonExpr{
+			Left: r.only(left, name), Operator: sqlparser.EqualStr, Right: r.only(right, name),
+		})
+	}
+	change(r, &join.Join, kind)
+	change(r, &join.Condition, sqlparser.JoinCondition{On: cmp.Or[sqlparser.Expr](on, sqlparser.BoolVal(true))})
+	var shared, others []fromColumn
+	for i, column := range slices.Concat(left.shown, right.shown) {
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, column.name) }) {
+			others = append(others, column)
+		} else if column.shared = true; i < len(left.shown) {
+			shared = append(shared, column)
+		}
+	}
+	return fromColumns{append(shared, others...), both.all, true}
+}
+
+func ambiguous(columns []fromColumn) error {
+	var tables []string
+	for _, column := range columns {
+		tables = append(tables, column.table.Name.String())
+	}
+	return sql.ErrAmbiguousColumnName.New(columns[0].name, tables)
+}
+
+func (r *columnResolver) only(side fromColumns, name string) sqlparser.Expr {
+	switch columns := called(side.shown, name); len(columns) {
+	case 1:
+		return columns[0].reference()
+	case 0:
+		r.err = cmp.Or(r.err, error(sql.ErrUnknownColumn.New(name, "from clause")))
+	default:
+		r.err = cmp.Or(r.err, ambiguous(columns))
+	}
+	return &sqlparser.NullVal{}
+}

@@ -1,0 +1,25 @@
+# After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns
+
+- **Root:** 6
+- **Grade:** 1
+- **State:** fixed
+
+**Found by** a test of outside test suites beside MySQL, model-run, at 9cc68fa.
+
+**How it showed.** `roads` has (id, lanes, area) = (1, 2, 30), and `closed` is made `LIKE` it. Run `INSERT INTO closed
+SELECT r.* FROM roads r JOIN floods f USING (area)`. Also try `SELECT *` over two joins with `USING`, and over one that
+is followed by a table that has an `area` too. `closed` holds id 30, lanes 1 and area 2, with no error. With two joins,
+`*` gives the first shared column twice. In the third, the later table's `area` is missing. `NATURAL JOIN` does the
+same.
+
+**Cause.** At 9cc68fa: go-mysql-server, sql/planbuilder/from.go:234, moves the shared columns to the front of the join's
+scope, and project.go:105 expands `t.*` from that scope. The second copy is hidden by its name alone (project.go:107),
+and only for the last join. internal/sql/compat does not correct it.
+
+**Fix.** The engine never sees USING or NATURAL. Before each run the statement or view is restated with ON, a spelt-out
+star and qualified names (`resolvenames.go`).
+
+**Test.** `TestAJoinWithUsingShowsEachColumnInItsPlace` in `internal/sql/compat/names_test.go`. Its cases were seen to
+fail against the program of 9cc68fa.
+
+**Cost.** The tables of such a statement are looked up twice.
