@@ -5,22 +5,20 @@ import (
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // The engine plans all clauses of an ALTER TABLE at once, and does not foresee where the earlier ones leave the
 // columns, or under which names. A later clause then copies values into the wrong column.
 func init() {
-	register(Correction{Name: "altersteps", Statement: refuseTangledClauses, Node: keepColumnOrder})
+	register(Correction{Name: "altersteps", Statement: refuseTangledClauses})
 }
 
 // AlterSteps cuts an ALTER TABLE into statements that the engine gets right, to be run in turn.
 func AlterSteps(alter *sqlparser.AlterTable) []*sqlparser.AlterTable {
 	var steps []*sqlparser.AlterTable
 	rest := *alter
-	rest.Statements = withUniqueClauses(alter)
+	rest.Statements = withColumnsDroppedLast(withConstraintClauses(withUniqueClauses(alter)))
 	for i := 1; i < len(rest.Statements); i++ {
 		if earlier := rest.Statements[:i]; needsNewPlan(earlier, rest.Statements[i]) {
 			step := rest
@@ -31,20 +29,42 @@ func AlterSteps(alter *sqlparser.AlterTable) []*sqlparser.AlterTable {
 	return append(steps, &rest)
 }
 
-// needsNewPlan leaves most clauses about keys with the ones before, since an AUTO_INCREMENT column is valid only with
-// its key, and an index may be dropped together with its column.
+// needsNewPlan plans each clause for the columns as they then are. Only a key stays with the AUTO_INCREMENT column
+// before it, which is not valid without one.
 func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
-	if clause.IndexSpec == nil {
-		return slices.ContainsFunc(earlier, rearrangesColumns)
-	}
 	counts := func(c *sqlparser.DDL) bool {
 		return c.TableSpec != nil && len(c.TableSpec.Columns) > 0 && bool(c.TableSpec.Columns[0].Type.Autoincrement)
 	}
-	renames := func(c *sqlparser.DDL) bool {
-		return c.ColumnAction == sqlparser.ChangeStr || c.ColumnAction == sqlparser.RenameStr
+	changesColumn := func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil }
+	adds := func(c *sqlparser.DDL) bool {
+		return c.ColumnAction == sqlparser.AddStr && c.TableSpec.Columns[0].Name.Equal(clause.Column)
 	}
-	return clause.IndexSpec.Action == sqlparser.CreateStr && slices.ContainsFunc(earlier, renames) &&
-		!slices.ContainsFunc(earlier, counts)
+	if clause.ColumnAction != sqlparser.AddStr && slices.ContainsFunc(earlier, adds) {
+		return false // for the engine to refuse, since the clause means a column that was there before
+	}
+	if slices.ContainsFunc(earlier, counts) {
+		return clause.IndexSpec == nil && slices.ContainsFunc(earlier, rearrangesColumns)
+	}
+	return slices.ContainsFunc(earlier, changesColumn) || changesColumn(clause) && !counts(clause)
+}
+
+func rearrangesColumns(clause *sqlparser.DDL) bool {
+	return clause.ColumnOrder != nil ||
+		slices.Contains([]string{sqlparser.RenameStr, sqlparser.ChangeStr, sqlparser.DropStr}, clause.ColumnAction)
+}
+
+// withColumnsDroppedLast lets a statement drop an index or a constraint after the column that it is on.
+func withColumnsDroppedLast(clauses []*sqlparser.DDL) []*sqlparser.DDL {
+	first := slices.IndexFunc(clauses, func(c *sqlparser.DDL) bool { return c.ColumnAction == sqlparser.DropStr })
+	for i := first + 1; first >= 0 && i < len(clauses); i++ {
+		clause := clauses[i]
+		if index := clause.IndexSpec; clause.ConstraintAction == sqlparser.DropStr ||
+			index != nil && index.Action == sqlparser.DropStr {
+			clauses = slices.Insert(slices.Delete(clauses, i, i+1), first, clause)
+			first++
+		}
+	}
+	return clauses
 }
 
 // withUniqueClauses moves the word UNIQUE from a column's definition to a clause of its own. The engine would give the
@@ -68,33 +88,36 @@ func withUniqueClauses(alter *sqlparser.AlterTable) (clauses []*sqlparser.DDL) {
 	return clauses
 }
 
+// withConstraintClauses gives a clause of its own to a CHECK or a REFERENCES in a column's definition, where the parser
+// has not done so.
+func withConstraintClauses(given []*sqlparser.DDL) (clauses []*sqlparser.DDL) {
+	for _, clause := range given {
+		clauses = append(clauses, clause)
+		if clause.ColumnAction == "" || clause.TableSpec == nil || len(clause.TableSpec.Columns) != 1 {
+			continue
+		}
+		add := func(constraint *sqlparser.ConstraintDefinition) {
+			clauses = append(clauses, &sqlparser.DDL{
+				Action: sqlparser.AlterStr, ConstraintAction: sqlparser.AddStr, Table: clause.Table,
+				TableSpec: &sqlparser.TableSpec{Constraints: []*sqlparser.ConstraintDefinition{constraint}},
+			})
+		}
+		column := clause.TableSpec.Columns[0]
+		if column.Type.Constraint != nil && clause.ConstraintAction == "" {
+			add(column.Type.Constraint)
+		}
+		if reference := column.Type.ForeignKeyDef; reference != nil {
+			key := *reference
+			key.Source = sqlparser.Columns{column.Name}
+			add(&sqlparser.ConstraintDefinition{Details: &key})
+		}
+	}
+	return clauses
+}
+
 var uniqueOptions = sync.OnceValue(func() []sqlparser.ColumnKeyOption {
 	return []sqlparser.ColumnKeyOption{keyOption("UNIQUE"), keyOption("UNIQUE KEY")}
 })
-
-// keepColumnOrder shows a change of the primary key the columns in the order that the clause before has left them in.
-func keepColumnOrder(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	key, ok := node.(*plan.AlterPK)
-	if !ok {
-		return node, transform.SameTree, nil
-	}
-	table, found, err := key.Database().GetTableInsensitive(ctx, key.Table.(sql.Nameable).Name())
-	if !found || err != nil {
-		return node, transform.SameTree, err
-	}
-	present := table.Schema(ctx)
-	byPlace := func(a, b *sql.Column) int { return present.IndexOfColName(a.Name) - present.IndexOfColName(b.Name) }
-	if slices.IsSortedFunc(key.TargetSchema(), byPlace) {
-		return node, transform.SameTree, nil
-	}
-	ordered, err := key.WithTargetSchema(slices.SortedStableFunc(slices.Values(key.TargetSchema()), byPlace))
-	return ordered, transform.NewTree, err
-}
-
-func rearrangesColumns(clause *sqlparser.DDL) bool {
-	return clause.ColumnOrder != nil ||
-		slices.Contains([]string{sqlparser.RenameStr, sqlparser.ChangeStr, sqlparser.DropStr}, clause.ColumnAction)
-}
 
 // refuseTangledClauses keeps the steps from acting on a column under its new name. In MySQL a clause means the column
 // that had the name before the statement.
@@ -118,4 +141,15 @@ func refuseTangledClauses(statement sqlparser.Statement) (sqlparser.Statement, e
 		}
 	}
 	return statement, nil
+}
+
+// AddsColumn reports whether the session's statement is an ALTER TABLE that adds a column.
+func AddsColumn(ctx *sql.Context) bool {
+	session, ours := ctx.Session.(Session)
+	if !ours {
+		return false
+	}
+	alter, ok := session.Statement().(*sqlparser.AlterTable)
+	return ok && slices.ContainsFunc(alter.Statements,
+		func(c *sqlparser.DDL) bool { return c.ColumnAction == sqlparser.AddStr })
 }

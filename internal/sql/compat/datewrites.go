@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -14,12 +12,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
-
-// The engine converts a value to its column's type itself, and there it misreads dates (see operand.go) and rounds the
-// numbers in a JSON text. It gets values that are converted already.
-func init() {
-	register(Correction{Name: "datewrites", Order: -1, Node: fitAddedDefault})
-}
 
 // ForColumn converts a value that is written to a column, if either of them is a date, a TIME or a document. Any other
 // value stays as it is. from is the type of the expression that gave the value.
@@ -107,20 +99,6 @@ func (f *fitted) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	return Destination{Type: f.column}.Fit(ctx, value, SourceType(ctx, f.Expression))
-}
-
-func fitAddedDefault(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if _, adds := node.(*plan.AddColumn); !adds {
-		return node, transform.SameTree, nil
-	}
-	return transform.OneNodeExpressions(ctx, node,
-		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if d, ok := e.(*sql.ColumnDefaultValue); ok {
-				converted := FittedDefault(d)
-				return converted, converted == d, nil
-			}
-			return e, transform.SameTree, nil
-		})
 }
 
 // StrictFailure gives the error of a write that has met a date or a number which is wrong, and got another value for

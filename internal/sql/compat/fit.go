@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"strings"
@@ -16,8 +17,9 @@ import (
 
 // Destination is the column that a value is written to.
 type Destination struct {
-	Name string
-	Type sql.Type
+	Name   string
+	Type   sql.Type
+	Bounds coerce.Bounds
 	// Row counts the statement's rows from 1, for messages.
 	Row int64
 }
@@ -49,7 +51,12 @@ func (d Destination) Fit(ctx *sql.Context, value any, from sql.Type) (any, error
 	case types.IsYear(to):
 		return coerce.FitYear(ctx, value, from)
 	case types.IsNumber(to):
-		return coerce.FitNumber(ctx, value, from, to)
+		if d.Bounds == "" {
+			return coerce.FitNumber(ctx, value, from, to)
+		}
+		stored, err := coerce.FitNumber(ctx, value, from, to)
+		stored, outOfBounds := d.Bounds.Fit(stored, to)
+		return stored, cmp.Or(outOfBounds, err)
 	case types.IsText(to):
 		return d.fitText(ctx, value, from)
 	}

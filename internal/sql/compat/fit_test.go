@@ -81,3 +81,41 @@ func TestAFormulaMeansWhatItDoesInAQuery(t *testing.T) {
 		afterWrites("SELECT day FROM t", "2024-01-31", "SET time_zone = '+05:00'", "UPDATE t SET n = 1"),
 	)
 }
+
+func TestANumberKeepsToWhatItsColumnDeclares(t *testing.T) {
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (d DECIMAL(8,2) UNSIGNED, f DOUBLE UNSIGNED, price DOUBLE(8,2), plain DOUBLE)",
+		"INSERT INTO t VALUES (1, 1, 1.239, -1.239)",
+	},
+		failingWrite("UPDATE t SET d = -15", "1264"), failingWrite("INSERT INTO t (f) VALUES (-15)", "1264"),
+		failingWrite("UPDATE t SET price = 1e6", "1264"),
+		failingWrite("ALTER TABLE t MODIFY plain DOUBLE UNSIGNED", "1264"),
+		afterWrites("SELECT d, f, price FROM t", "0.00,0,999999.99", "UPDATE IGNORE t SET d = -1, f = -1, price = 1e6"),
+		afterWrites("SELECT COUNT(*) FROM t WHERE price IN (0.3, 1.24)", "2",
+			"INSERT INTO t (price) VALUES (0.1e0 + 0.2e0)"),
+		afterWrites("SELECT plain FROM t", "-1.2", "ALTER TABLE t MODIFY plain DOUBLE(3,1)"),
+		failingWrite("INSERT INTO u (e) VALUES (-1)", "1264", "CREATE TABLE u LIKE t",
+			"ALTER TABLE u RENAME COLUMN d TO e"),
+		afterWrites("SELECT f FROM t", "-1", "ALTER TABLE t MODIFY f DOUBLE", "UPDATE t SET f = -1"),
+		afterWrites("SELECT column_type FROM information_schema.columns WHERE table_schema = 'db' "+
+			"ORDER BY ordinal_position",
+			"decimal(8,2) unsigned; double unsigned; double(8,2); double"),
+		refusedWrite("ALTER TABLE t ADD n INT ZEROFILL"),
+	)
+}
+
+func TestAnAmountThatIsSentAsATextIsExact(t *testing.T) {
+	amount := func(query, want string, args ...any) compattest.Case {
+		return compattest.Case{Query: query, Args: args, Want: want}
+	}
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (tokens DECIMAL(36,18), cash DECIMAL(10,2), nanos BIGINT, name TEXT)",
+		"INSERT INTO t VALUES (1000.123456789012345678, 0.30, 1700000000123456789, '10')",
+	},
+		amount("SELECT tokens + ? = 1001.123456789012345678, ? + nanos FROM t", "1,1700000000123456790", "1", "1"),
+		amount("SELECT COUNT(*) FROM t WHERE cash - ? >= 0.20", "1", "0.10"),
+		amount("SELECT COUNT(*) FROM t WHERE cash + -? >= 0.20", "1", "0.10"),
+		amount("SELECT nanos + COALESCE(?, 0) - nanos FROM t", "1", "1"),
+		amount("SELECT GREATEST(nanos, ?), GREATEST(name, ?) FROM t", "1700000000123456789,9", "9", "9"),
+	)
+}

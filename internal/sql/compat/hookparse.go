@@ -68,6 +68,9 @@ func parseCorrected(
 			return nil, err
 		}
 	}
+	if err := refuseDroppedClauses(statement, text, options); err != nil {
+		return nil, err
+	}
 	if err := rewriteSyntax(&statement, applySyntaxHooks); err != nil {
 		return nil, err
 	}

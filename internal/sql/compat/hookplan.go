@@ -17,6 +17,7 @@ const firstRuleID analyzer.RuleId = 1000
 // The executor's priority builder must call Build.
 func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *analyzer.Analyzer {
 	overrides.Builder.Parser = NewParser(sql.GetParser(overrides))
+	overrides.SchemaFormatter = tableFormatter{sql.GetSchemaFormatter(overrides)}
 	for i, c := range corrections {
 		if c.Plan != nil {
 			builder.AddPreAnalyzeRule(firstRuleID+1+analyzer.RuleId(i), c.Plan)

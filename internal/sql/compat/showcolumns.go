@@ -43,7 +43,7 @@ func showColumns(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.R
 		if column.HiddenSystem && !show.Extended {
 			continue
 		}
-		typ, collation := column.Type.String(), any(nil)
+		typ, collation := column.Type.String()+string(coerce.BoundsOf(column)), any(nil)
 		if text, ok := column.Type.(sql.TypeWithCollation); ok && text.Collation() != sql.Collation_binary {
 			typ, collation = text.StringWithTableCollation(text.Collation()), text.Collation().Name()
 		}
@@ -78,6 +78,12 @@ func mendListedColumns(catalog sql.Catalog, listing, columns sql.Schema, rows sq
 		column := schemas[name][i]
 		row[at("column_default")], row[at("extra")] = shownDefault(ctx, column), shownExtra(column)
 		row[at("generation_expression")] = withoutOuterPair(column.Generated.String())
+		if bounds := coerce.BoundsOf(column); bounds != "" {
+			row[at("column_type")] = column.Type.String() + string(bounds)
+			if digits, places, declared := bounds.Places(); declared {
+				row[at("numeric_precision")], row[at("numeric_scale")] = digits, places
+			}
+		}
 		if column.Type == coerce.WholeTime {
 			row[at("datetime_precision")] = 0
 		}

@@ -12,7 +12,7 @@ import (
 // The engine measures the default of a new latin1 column in bytes of UTF-8, and not in characters.
 func init() {
 	register(Correction{
-		Name: "textlength", Order: orderOfOperators + 1, Plan: OverPlan(measureDefaults), Node: measureWrites,
+		Name: "textlength", Order: orderOfOperators + 1, Plan: OverPlan(measureDefaults),
 	})
 }
 
@@ -29,11 +29,4 @@ func measureDefaults(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeI
 		})
 	}
 	return root, transform.SameTree, nil
-}
-
-func measureWrites(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if add, ok := node.(*plan.AddColumn); ok { // which fills the rows with the default
-		add.Column().Type = coerce.CountingCharacters(add.Column().Type)
-	}
-	return node, transform.SameTree, nil
 }

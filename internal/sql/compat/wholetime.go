@@ -25,29 +25,15 @@ func dropZeroPrecision(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	return node, nil
 }
 
-// declareWholeTimes goes back to the statement, since the plan has lost what was declared.
 func declareWholeTimes(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	var columns sql.Schema
-	switch n := node.(type) {
-	case *plan.CreateTable:
-		columns = n.PkSchema().Schema
-	case *plan.ShowCreateTable:
-		for _, column := range n.TargetSchema() {
+	if show, ok := node.(*plan.ShowCreateTable); ok {
+		for _, column := range show.TargetSchema() {
 			column.Default = coerce.QuotedDefault(column.Default)
 		}
-	case *plan.AddColumn:
-		columns = sql.Schema{n.Column()}
-	case *plan.ModifyColumn:
-		columns = sql.Schema{n.NewColumn()}
 	}
-	session, known := ctx.Session.(Session)
-	if columns == nil || !known {
-		return node, transform.SameTree, nil
-	}
-	eachSyntaxNode(session.Statement(), func(declared *sqlparser.ColumnDefinition) {
-		i := columns.IndexOfColName(declared.Name.String())
-		if i >= 0 && strings.EqualFold(declared.Type.Type, "time") && declared.Type.Length == nil {
-			columns[i].Type = coerce.WholeTime
+	eachDeclaredColumn(ctx, node, func(column *sql.Column, declared *sqlparser.ColumnType) {
+		if strings.EqualFold(declared.Type, "time") && declared.Length == nil {
+			column.Type = coerce.WholeTime
 		}
 	})
 	return node, transform.SameTree, nil

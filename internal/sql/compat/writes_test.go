@@ -174,3 +174,36 @@ func TestAListThatWasCutIsNotStored(t *testing.T) {
 		afterWrites("SELECT MAX(n) FROM t", "abc,", "INSERT IGNORE INTO t "+list),
 	)
 }
+
+func TestRowsAreCounted(t *testing.T) {
+	const found = "SELECT FOUND_ROWS()"
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t VALUES (1, 5), (2, 4), (3, 3), (4, 2), (5, 1)",
+	},
+		afterWrites(found, "5", "SELECT SQL_CALC_FOUND_ROWS * FROM t ORDER BY id LIMIT 2 OFFSET 2"),
+		afterWrites(found, "5", "SELECT SQL_CALC_FOUND_ROWS * FROM t ORDER BY n LIMIT 1 OFFSET 2"),
+		afterWrites(found, "5", "SELECT SQL_CALC_FOUND_ROWS id FROM t ORDER BY n LIMIT 2 OFFSET 9"),
+		afterWrites(found, "2", "SELECT SQL_CALC_FOUND_ROWS DISTINCT id % 2 FROM t LIMIT 1, 1"),
+		afterWrites(found, "5", "SELECT SQL_CALC_FOUND_ROWS id FROM t UNION SELECT n FROM t ORDER BY id LIMIT 1, 2"),
+		afterWrites("SELECT SQL_CALC_FOUND_ROWS id FROM t UNION SELECT n FROM t ORDER BY id DESC LIMIT 1, 2", "4; 3"),
+		afterWrites("SELECT ROW_COUNT()", "5", "DELETE FROM t"),
+		afterWrites("SELECT ROW_COUNT()", "0", "TRUNCATE t"),
+		afterWrites("SELECT ROW_COUNT()", "5", "CREATE TABLE u AS SELECT * FROM t"),
+	)
+}
+
+func TestErrorsAboutKeysHaveTheWordsThatDriversParse(t *testing.T) {
+	const key = " row: a foreign key constraint fails (`db`.`posts`, CONSTRAINT `author` FOREIGN KEY (`user`) " +
+		"REFERENCES `users` (`id`))"
+	compattest.Corrects(t, []string{
+		"CREATE TABLE users (id INT PRIMARY KEY, a INT, b CHAR(1), UNIQUE KEY by_both (a, b))",
+		"CREATE TABLE posts (user INT, CONSTRAINT author FOREIGN KEY (user) REFERENCES users (id))",
+		"INSERT INTO users VALUES (1, 1, 'x'), (2, 1, 'y')", "INSERT INTO posts VALUES (1)",
+	},
+		failingWrite("INSERT INTO users (id) VALUES (1)", "1062: Duplicate entry '1' for key 'users.PRIMARY'"),
+		failingWrite("UPDATE users SET b = 'x'", "1062: Duplicate entry '1-x' for key 'users.by_both'"),
+		failingWrite("ALTER TABLE users ADD UNIQUE k (a)", "1062: Duplicate entry '1' for key 'users.k'"),
+		failingWrite("INSERT INTO posts VALUES (9)", "1452: Cannot add or update a child"+key),
+		failingWrite("DELETE FROM users", "1451: Cannot delete or update a parent"+key),
+	)
+}

@@ -1,29 +1,30 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// run plans a statement and begins to run it. An ALTER TABLE may take several plans, and the rows are the last one's.
+// run plans a statement and begins to run it. A CREATE TABLE or an ALTER TABLE may take several plans.
 func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
+	if ddl, ok := s.current.meant.AST.(*sqlparser.DDL); ok {
+		if rows, err := s.createTable(ctx, ddl, bindings); rows != nil || err != nil {
+			return types.OkResultSchema, rows, err
+		}
+	}
 	if alter, ok := s.current.meant.AST.(*sqlparser.AlterTable); ok {
 		if err := s.convertColumns(ctx, alter); err != nil {
 			return nil, nil, err
 		}
 		steps := compat.AlterSteps(alter)
 		for _, step := range steps[:len(steps)-1] {
-			_, rows, _, err := s.engine.gms.QueryWithBindings(ctx, s.current.meant.Text, step, nil, nil)
-			if err != nil {
-				return nil, nil, err
-			}
-			if _, err := sql.RowIterToRows(ctx, rows); err != nil {
+			if err := s.runStep(ctx, step); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -31,6 +32,14 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 	}
 	schema, rows, err := s.query(ctx, statement, bindings)
 	return schema, rows, asDropError(s.current.meant.AST, err)
+}
+
+func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {
+	_, rows, _, err := s.engine.gms.QueryWithBindings(ctx, s.current.meant.Text, step, nil, nil)
+	if err == nil {
+		_, err = sql.RowIterToRows(ctx, rows)
+	}
+	return err
 }
 
 // convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default.
@@ -45,8 +54,7 @@ func (s executor) convertColumns(ctx *sql.Context, alter *sqlparser.AlterTable) 
 	if err != nil {
 		return err
 	}
-	db := database{cmp.Or(alter.Table.DbQualifier.String(), s.GetCurrentDatabase())}
-	t, _, err := db.GetTableInsensitive(ctx, alter.Table.Name.String())
+	t, err := s.tableNamed(ctx, alter.Table)
 	if stored, ok := t.(*table.Table); ok {
 		return stored.ModifyStoredCollation(ctx, collation)
 	}

@@ -144,7 +144,8 @@ func (c Recoder) RecodeRows(batch *sqltypes.Result) {
 	}
 	for _, row := range batch.Rows {
 		for i, value := range row {
-			if isTextField(batch.Fields[i]) && !isASCII(value.Raw()) {
+			// A document is described as binary, and is recoded all the same.
+			if (isTextField(batch.Fields[i]) || batch.Fields[i].Type == sqltypes.TypeJSON) && !isASCII(value.Raw()) {
 				row[i] = sqltypes.MakeTrusted(value.Type(), []byte(Latin1(value.ToString())))
 			}
 		}

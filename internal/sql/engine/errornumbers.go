@@ -11,6 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // errorKind is a kind of go-mysql-server's errors.
@@ -132,6 +134,9 @@ func numbered(err error) *mysql.SQLError {
 		if slices.Contains(numbers, number) {
 			state = candidate
 		}
+	}
+	if message, found := table.DriverMessage(err); found {
+		return mysql.NewSQLError(number, state, "%s", message)
 	}
 	return mysql.NewSQLError(number, state, "%s", sql.CastSQLError(err).Message)
 }

@@ -86,7 +86,7 @@ func (st *statementState) encode(
 		case err != nil:
 			return nil, err
 		case types.IsOkResult(row):
-			return okResult(row[0].(types.OkResult)), nil
+			return st.okResult(ctx, row[0].(types.OkResult)), nil
 		case batch.Fields == nil:
 			continue
 		}
@@ -114,7 +114,14 @@ func (st *statementState) encode(
 	}
 }
 
-func okResult(ok types.OkResult) *sqltypes.Result {
+// okResult also tells ROW_COUNT, which the engine leaves at 0 after a DELETE of all rows or a CREATE TABLE ... SELECT.
+func (st *statementState) okResult(ctx *sql.Context, ok types.OkResult) *sqltypes.Result {
+	if ddl, isDDL := st.meant.AST.(*sqlparser.DDL); isDDL && ddl.Action == sqlparser.TruncateStr {
+		ok.RowsAffected = 0
+	}
+	if ok.RowsAffected > 0 {
+		ctx.GetLastQueryInfo().RowCount.Store(int64(ok.RowsAffected)) //nolint:gosec // a count of rows
+	}
 	result := &sqltypes.Result{RowsAffected: ok.RowsAffected, InsertID: ok.InsertID}
 	if ok.Info != nil {
 		result.Info = ok.Info.String()

@@ -25,10 +25,21 @@ func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
 // checkBesideVirtual finds a check that Dolt leaves out of SHOW CREATE TABLE, since the table has a virtual column.
 var checkBesideVirtual = regexp.MustCompile(`(\* 2\)\),.*),\\n  CONSTRAINT \S+ CHECK \(\(.n. < 1000\)\)`)
 
-// asDoltShows gives an answer without such a check. TestChecksHoldBesideVirtualColumns covers those.
+// misshownDefault finds a default that Dolt shows in a form which cannot be loaded again.
+var misshownDefault = regexp.MustCompile(`(enum|set|varbinary)\([^)]*\) DEFAULT '[^']*'`)
+
+var doltsDefaults = strings.NewReplacer(
+	"DEFAULT 'poi'", "DEFAULT '1'", "DEFAULT 'road'", "DEFAULT '2'", "DEFAULT 'area'", "DEFAULT '3'",
+	"DEFAULT 'foot'", "DEFAULT '1'", "DEFAULT 'bike'", "DEFAULT '2'", "DEFAULT 'foot,car'", "DEFAULT '5'",
+	"DEFAULT 'foot,bike,car'", "DEFAULT '7'", "varbinary(20) DEFAULT ''", "varbinary(20) DEFAULT 0x",
+)
+
+// asDoltShows gives an answer without such a check, and with such defaults. TestChecksHoldBesideVirtualColumns and
+// TestWhatShowCreateTablePrintsMakesTheSameTable cover those.
 func asDoltShows(lines []string) []string {
 	for i := range lines {
 		lines[i] = checkBesideVirtual.ReplaceAllString(lines[i], "$1")
+		lines[i] = misshownDefault.ReplaceAllStringFunc(lines[i], doltsDefaults.Replace)
 	}
 	return lines
 }
@@ -80,6 +91,11 @@ func (s scenario) unpadded(text string) string {
 	return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)
 }
 
+// isOverPrefix picks the refusal of a row that Dolt would take for a duplicate, and MySQL would not.
+func isOverPrefix(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "keeps its prefix in bytes")
+}
+
 // replay runs statements on Dolt and on ours, which must accept and refuse the same ones.
 // It gives up if Dolt panics, as that does on a duplicate key in some tables with virtual columns.
 func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...asker) (finished bool) {
@@ -88,14 +104,21 @@ func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...
 		if len(ours) > 0 {
 			statement = s.unpadded(statement)
 		}
+		answers := make([]error, len(ours))
+		for i, db := range ours {
+			_, answers[i] = db.ask(statement)
+		}
+		if len(ours) > 0 && !slices.ContainsFunc(answers, func(err error) bool { return !isOverPrefix(err) }) {
+			continue
+		}
 		_, want := dolt.ask(statement)
 		if errors.Is(want, mysql.ErrInvalidConn) {
 			t.Logf("leaving out %s: Dolt dropped the connection", s.table)
 			must(t, dolt, "USE atlas")
 			return false
 		}
-		for _, db := range ours {
-			if _, got := db.ask(statement); (want == nil) != (got == nil) {
+		for _, got := range answers {
+			if (want == nil) != (got == nil) {
 				require.Failf(t, "only one refused", "%s\n%s\nDolt: %v\nours: %v", answer(dolt, s.show(), true),
 					statement, want, got)
 			}

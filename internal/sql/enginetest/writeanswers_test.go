@@ -68,6 +68,12 @@ func init() {
 			queries.DeleteJoinTests[i].ExpectedWriteResult = counted(2*pairs, 0)
 		}
 	}
+	for _, test := range queries.CreateTableQueries {
+		if test.SelectQuery == "SHOW CREATE TABLE floattypedefs" { // whose places are kept
+			test.ExpectedSelect[0][1] = strings.NewReplacer("`b` float", "`b` float(10,2)", "double", "double(10,2)").
+				Replace(test.ExpectedSelect[0][1].(string))
+		}
+	}
 	// This works here: see TestAJoinedUpdateAppliesEachTablesOwnRules.
 	queries.UpdateErrorTests = slices.DeleteFunc(queries.UpdateErrorTests, func(test queries.QueryErrorTest) bool {
 		return strings.HasPrefix(test.Query, "UPDATE keyless INNER JOIN one_pk")

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // Rows are the lines of a file, in the order of the table's columns. Those in Columns have values that fit them.
@@ -284,7 +285,8 @@ func convert(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (an
 	if value == nil && !column.Nullable && !column.AutoIncrement {
 		return nil, fmt.Errorf("column %s has no value, and cannot be NULL", column.Name)
 	}
-	stored, err := compat.Destination{Name: column.Name, Type: column.Type, Row: 1}.Fit(ctx, value, from)
+	destination := compat.Destination{Name: column.Name, Type: column.Type, Bounds: coerce.BoundsOf(column), Row: 1}
+	stored, err := destination.Fit(ctx, value, from)
 	if sql.ErrInvalidValue.Is(err) {
 		return nil, mysql.NewSQLError(mysql.ERTruncatedWrongValueForField, mysql.SSUnknownSQLState,
 			"column %s: %.40q is not a number", column.Name, fmt.Sprint(value))

@@ -29,6 +29,8 @@ func TestLoadData(t *testing.T) {
 			"prefix", "junk\n>1;a;2|>2;b;3|", "FIELDS TERMINATED BY ';' LINES STARTING BY '>' TERMINATED BY '|'",
 			"1,a,2; 2,b,3",
 		},
+		{"open quote in the header", "\"id\",\"name\" \n1,\"a\",2\n2,b,3\n", csv + " IGNORE 1 LINES", "1,a,2; 2,b,3"},
+		{"no prefix in the header", "id\n>1,a,2\n", csv + " LINES STARTING BY '>' IGNORE 1 LINES", "1,a,2"},
 		{"duplicates", strings.Repeat("1,a,2\n", 20_000), csv, "1,a,2"},
 		{"wrong separator", "1;a;2\n", csv, "error: line 1 of the file has 1 fields, not 3"},
 		{"wrong encoding", "1,a,2\n2,Z\xfcrich,2\n", csv, "error: line 2 of the file: column name"},
@@ -82,6 +84,9 @@ func TestLoadDataJudgesWholeRows(t *testing.T) {
 		{"id INT PRIMARY KEY, n INT NOT NULL", "1\n", "(id)", "error: n"},
 		{"id INT PRIMARY KEY, g TINYINT AS (id * 2) STORED", "1\n100\n", "(id)", "error: line 2 of the file"},
 		{"id INT PRIMARY KEY, g INT AS (id * 2) STORED, d INT DEFAULT (id + 1)", "4\n", "(@a) SET id = @a", "4,8,5"},
+		{"id INT PRIMARY KEY, g INT AS (id * 2) STORED", "4,1\n5,\n", "", "4,8; 5,10"},
+		{"kind ENUM('b', 'a'), label TEXT", "a\n", "(kind) SET label = kind", "a,a"},
+		{"y YEAR, d DOUBLE(3,1)", "0000,1.26\n", "", "0,1.3"},
 		{"id INT PRIMARY KEY AUTO_INCREMENT, n INT", "4\n5\n", "(@a) SET n = @a", "1,4; 2,5"},
 		{
 			"id INT PRIMARY KEY, p POINT SRID 4326", "1\n", "(id) SET p = POINT(1, 2)",

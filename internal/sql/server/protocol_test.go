@@ -267,6 +267,8 @@ func TestCharacterSets(t *testing.T) {
 	assert.Equal(t, "\x02\xe9?\x02é", byLogin.query(lookup))
 	judge.expect(lookup, "é東,é")
 	assert.Equal(t, before+2, server.Stats().Direct)
+	judge.must("CREATE TABLE documents (j JSON)", `INSERT INTO documents VALUES ('"é"')`)
+	assert.Equal(t, "\x03\"\xe9\"", byLogin.query("SELECT j FROM documents"))
 
 	_, answer := server.dialRaw(t, sjisCollation)
 	assert.Equal(t, "error 1115 42000", answer)

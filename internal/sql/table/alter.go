@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,12 +8,9 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
-	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -34,6 +30,7 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 		return err
 	}
 	next.maps = next.maps[:1]
+	var prefixed []int
 	for _, index := range next.layout.Indexes {
 		same := slices.IndexFunc(table.layout.Indexes, func(old *layout.Index) bool {
 			return sameEntries(table.layout, old, next.layout, index)
@@ -45,6 +42,12 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 			return err
 		}
 		next.maps = append(next.maps, entries)
+		if same < 0 && index.Unique && index.HasPrefix {
+			prefixed = append(prefixed, len(next.maps)-2)
+		}
+	}
+	if err := t.checkPrefixes(ctx, next, prefixed); err != nil {
+		return err
 	}
 	if err := t.root.redefine(ctx, t.name, next); err != nil {
 		return err
@@ -145,12 +148,8 @@ func (t *Table) RenameIndex(ctx *sql.Context, from, to string) error {
 func (t *Table) CreateCheck(ctx *sql.Context, check *sql.CheckDefinition) error {
 	return t.alter(ctx, func(d *layout.Definition) error {
 		name := check.Name
-		if name == "" { // named as in Dolt
-			stem := fmt.Sprintf("%s_chk_%.8s", t.name, serial.Format{}.Hash([]byte(check.CheckExpression)))
-			name = stem
-			for i := 0; checkNamed(d, name) >= 0; i++ {
-				name = fmt.Sprintf("%s_%d", stem, i)
-			}
+		if name == "" {
+			name = unusedCheckName(d, t.name, check.CheckExpression)
 		} else if checkNamed(d, name) >= 0 {
 			return fmt.Errorf("duplicate check constraint name '%s'", name)
 		}
@@ -159,6 +158,16 @@ func (t *Table) CreateCheck(ctx *sql.Context, check *sql.CheckDefinition) error 
 		})
 		return nil
 	})
+}
+
+// unusedCheckName names a check as Dolt does.
+func unusedCheckName(d *layout.Definition, table, expression string) string {
+	stem := fmt.Sprintf("%s_chk_%.8s", table, serial.Format{}.Hash([]byte(expression)))
+	name := stem
+	for i := 0; checkNamed(d, name) >= 0; i++ {
+		name = fmt.Sprintf("%s_%d", stem, i)
+	}
+	return name
 }
 
 func checkNamed(d *layout.Definition, name string) int {
@@ -191,47 +200,6 @@ func (t *Table) ModifyDefaultCollation(ctx *sql.Context, collation sql.Collation
 		d.Collation = collation
 		return nil
 	})
-}
-
-// ModifyStoredCollation is CONVERT TO CHARACTER SET. It gives the collation to the table and to all its texts.
-func (t *Table) ModifyStoredCollation(ctx *sql.Context, collation sql.CollationID) (err error) {
-	if collation == sql.Collation_binary {
-		return compat.Unsupported("a table cannot be converted to binary; MODIFY each column instead")
-	}
-	before, after := t.PrimaryKeySchema(ctx), t.PrimaryKeySchema(ctx)
-	for _, column := range after.Schema {
-		if column.Type, err = coerce.WithCollation(column.Type, collation); err != nil {
-			return fmt.Errorf("column %s: %w", column.Name, err)
-		}
-	}
-	inserter, err := t.RewriteInserter(ctx, before, after, nil, nil, nil)
-	if err != nil {
-		return err
-	}
-	old := newCoder(t.currentLayout(), t.name, &t.root.storage)
-	err = t.eachRow(ctx, func(row layout.Row) error {
-		values, err := old.DecodeStored(ctx, row)
-		for i := 0; i < len(values) && err == nil; i++ {
-			if from := before.Schema[i].Type; types.IsTextOnly(from) {
-				values[i], err = coerce.ForColumn(ctx, values[i], from, after.Schema[i].Type)
-			}
-		}
-		copies := uint64(1)
-		if old.layout.Keyless {
-			copies = tuple.Copies(row.Value)
-		}
-		for ; copies > 0 && err == nil; copies-- {
-			err = inserter.Insert(ctx, values)
-		}
-		return err
-	})
-	if err != nil {
-		return cmp.Or(inserter.DiscardChanges(ctx, err), err)
-	}
-	if err := inserter.Close(ctx); err != nil {
-		return err
-	}
-	return t.ModifyDefaultCollation(ctx, collation)
 }
 
 // HasTargetRowSize implements sql.TargetRowSizeTable.

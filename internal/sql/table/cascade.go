@@ -350,7 +350,7 @@ func (e *enforcer) admitCascaded(ctx *sql.Context, before, row sql.Row) error {
 				"cannot update a parent row: its new key does not fit column %s of %s", column.Name, e.table.name)
 		}
 	}
-	if err := e.writer.coder.Regenerate(ctx, before, row); err != nil {
+	if err := e.writer.coder.Regenerate(ctx, row, before); err != nil {
 		return err
 	}
 	return e.writer.coder.Check(ctx, row)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -21,17 +20,8 @@ func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error
 		return nil
 	}
 	for _, check := range l.Message.Checks {
-		statement, err := sqlparser.Parse("SELECT " + check.Expression)
-		if err != nil {
-			return err
-		}
-		if err := sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-			if column, ok := node.(*sqlparser.ColName); ok && column.Name.EqualString(name) {
-				return false, fmt.Errorf("check %s uses column %s; drop the check first", check.Name, name)
-			}
-			return true, nil
-		}, statement); err != nil {
-			return err
+		if layout.Mentions(check.Expression, name) {
+			return fmt.Errorf("check %s uses column %s; drop the check first", check.Name, name)
 		}
 	}
 	return nil

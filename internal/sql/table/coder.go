@@ -46,9 +46,14 @@ func (c *coder) Fit(ctx *sql.Context, position int, value any, from sql.Type) (a
 		}
 		return c.excuse(ctx, emptyValue(column), sql.ErrInsertIntoNonNullableProvidedNull.New(column.Name))
 	}
-	destination := compat.Destination{Name: column.Name, Type: column.Codec.Type, Row: max(c.rowNumber, 1)}
-	stored, err := destination.Fit(ctx, value, from)
+	stored, err := c.destination(position).Fit(ctx, value, from)
 	return c.excuse(ctx, stored, err)
+}
+
+func (c *coder) destination(position int) compat.Destination {
+	column := &c.layout.Columns[position]
+	return compat.Destination{Name: column.Name, Type: column.Codec.Type, Bounds: column.Bounds,
+		Row: max(c.rowNumber, 1)}
 }
 
 // emptyValue is what IGNORE stores for a NULL. There is no empty shape.
@@ -117,23 +122,16 @@ func (c *coder) Virtual(ctx *sql.Context, position int, values sql.Row) (any, er
 	if err != nil {
 		return nil, err
 	}
-	column := &c.layout.Columns[position]
-	destination := compat.Destination{Name: column.Name, Type: column.Codec.Type}
+	destination := c.destination(position)
 	if value, err = destination.Fit(ctx, value, compat.SourceType(ctx, r.values[position])); value == nil {
 		return nil, err
 	}
 	return value, nil
 }
 
-// Generate computes all of a row's generated columns.
-func (c *coder) Generate(ctx *sql.Context, values sql.Row) error {
-	return c.Regenerate(ctx, nil, values)
-}
-
-// Regenerate computes the generated columns whose inputs differ between two versions of a row. The others stay, since a
-// formula may depend on the session, as DATE does of a TIMESTAMP. before is nil for a new row.
-func (c *coder) Regenerate(ctx *sql.Context, before, after sql.Row) error {
-	differs := func(input int) bool { return !isSameValue(ctx, before[input], after[input]) }
+// Regenerate brings a row's generated columns up to date. Each keeps the value that it has in an earlier version with
+// the same inputs, since a formula may depend on the session, as DATE does of a TIMESTAMP.
+func (c *coder) Regenerate(ctx *sql.Context, values sql.Row, earlier ...sql.Row) error {
 	for i := range c.layout.Columns {
 		if !c.layout.Columns[i].Generated {
 			continue
@@ -142,13 +140,38 @@ func (c *coder) Regenerate(ctx *sql.Context, before, after sql.Row) error {
 		if err != nil {
 			return err
 		}
-		if before == nil || slices.ContainsFunc(r.inputs[i], differs) {
-			if after[i], err = c.evaluate(ctx, i, r.values[i], after); err != nil {
-				return err
-			}
+		same := slices.IndexFunc(earlier, func(version sql.Row) bool {
+			differs := func(input int) bool { return !isSameValue(ctx, version[input], values[input]) }
+			return !slices.ContainsFunc(r.inputs[i], differs)
+		})
+		if same >= 0 {
+			values[i] = earlier[same][i]
+		} else if values[i], err = c.evaluate(ctx, i, r.values[i], values); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// Outdated lists what Compute must fill in when a row comes from another schema: the fresh columns, the virtual ones,
+// and the formulas that read a fresh column or one whose values change.
+func (c *coder) Outdated(ctx *sql.Context, fresh, changed []int) (outdated []int, _ error) {
+	outdated, changed = slices.Clone(fresh), slices.Concat(fresh, changed)
+	for i := range c.layout.Columns {
+		if !c.layout.Columns[i].Generated || slices.Contains(fresh, i) {
+			continue
+		}
+		r, err := c.loadRules(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(r.inputs[i], func(input int) bool { return slices.Contains(changed, input) }) {
+			outdated, changed = append(outdated, i), append(changed, i)
+		} else if c.layout.Columns[i].Virtual {
+			outdated = append(outdated, i)
+		}
+	}
+	return outdated, nil
 }
 
 // Default is the value that ADD COLUMN gives a column in a row that was there before.
@@ -211,7 +234,7 @@ func (c *coder) Revise(ctx *sql.Context, before, after sql.Row, assigned []int) 
 			return false, err
 		}
 	}
-	return true, c.Regenerate(ctx, before, after)
+	return true, c.Regenerate(ctx, after, before)
 }
 
 // Check refuses a row that fails an enforced check, or has a NULL where none may be.

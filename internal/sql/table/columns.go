@@ -1,12 +1,16 @@
 package table
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -37,16 +41,13 @@ func (t *Table) ShouldRewriteTable(
 
 func keepsValues(old layout.Column, column *sql.Column) bool {
 	return layout.Widens(old.Codec.Type, column.Type) && old.Virtual == column.Virtual &&
+		old.Bounds == coerce.BoundsOf(column) &&
 		(old.AutoIncrement || !column.AutoIncrement)
 }
 
 // AddColumn implements sql.AlterableTable, for a column that is NULL in every row and comes last.
 func (t *Table) AddColumn(ctx *sql.Context, column *sql.Column, _ *sql.ColumnOrder) error {
-	return t.alter(ctx, func(d *layout.Definition) error {
-		added, err := layout.NewColumn(ctx, column, d.NewTag(t.name, column))
-		d.Columns = append(d.Columns, added)
-		return err
-	})
+	return t.alter(ctx, func(d *layout.Definition) error { return t.changeColumn(ctx, d, nil, column) })
 }
 
 // ModifyColumn implements sql.AlterableTable, for a column that keeps its place and its values.
@@ -78,115 +79,55 @@ func (t *Table) CreatePrimaryKey(*sql.Context, []sql.IndexColumn) error { return
 // DropPrimaryKey is never called, since the table can be rewritten.
 func (t *Table) DropPrimaryKey(*sql.Context) error { return errNeedsRewrite }
 
-// RewriteInserter implements sql.RewritableTable. The old rows stay readable until the inserter is closed.
-func (t *Table) RewriteInserter(
-	ctx *sql.Context, before, after sql.PrimaryKeySchema, oldColumn, newColumn *sql.Column, key []sql.IndexColumn,
-) (sql.RowInserter, error) {
-	table, err := t.writable(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := refusePrefixes(key); err != nil {
-		return nil, err
-	}
-	if len(before.PkOrdinals) > 0 && len(after.PkOrdinals) == 0 && oldColumn == nil {
-		if err := sql.ValidatePrimaryKeyDrop(ctx, t, before); err != nil {
-			return nil, err
+// changeColumn adds, drops or redefines one column. With neither an old nor a new one, it does nothing.
+func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, newColumn *sql.Column) error {
+	if oldColumn == nil {
+		if newColumn == nil {
+			return nil
 		}
-	}
-	definition := table.layout.Definition()
-	if oldColumn != nil {
-		position := definition.ColumnByName(oldColumn.Name)
-		if position < 0 {
-			return nil, sql.ErrTableColumnNotFound.New(t.name, oldColumn.Name)
-		} else if err := keepCheckedColumn(table.layout, oldColumn.Name, newColumn); err != nil {
-			return nil, err
-		} else if err := t.keepLinkedValues(ctx, position, newColumn); err != nil {
-			return nil, err
-		} else if newColumn == nil {
-			definition.DropColumn(position)
-		} else if types.IsGeometry(newColumn.Type) && geometry.MayBeBytes(oldColumn.Type) {
-			return nil, geometry.ErrNotShape
-		} else {
-			definition.Columns[position].Name = newColumn.Name
-			definition.FitPrefixes(definition.Columns[position].Tag, newColumn.Type)
-		}
-	}
-	if err := t.redefineColumns(ctx, definition, after); err != nil {
-		return nil, err
-	}
-	l, err := definition.Build()
-	if err != nil {
-		return nil, err
-	}
-	empty := emptyContents(l)
-	if l.AutoIncrement >= 0 {
-		empty.autoIncrement = table.autoIncrement
-	}
-	return &rewriter{table: t, writer: t.root.newWriter(t.name, empty)}, nil
-}
-
-// redefineColumns takes the columns and the primary key from schema. Columns that keep their names keep their tags.
-func (t *Table) redefineColumns(ctx *sql.Context, d *layout.Definition, schema sql.PrimaryKeySchema) (err error) {
-	columns := make([]serial.Column, len(schema.Schema))
-	for i, column := range schema.Schema {
-		tag := d.NewTag(t.name, column)
-		if old := d.ColumnByName(column.Name); old >= 0 {
-			tag = d.Columns[old].Tag
-		}
-		if columns[i], err = layout.NewColumn(ctx, column, tag); err != nil {
-			return err
-		}
-	}
-	d.Columns, d.PrimaryKey = columns, nil
-	for _, position := range schema.PkOrdinals {
-		if position < 0 {
-			return errors.New("a column of the primary key cannot be dropped; drop the key first")
-		}
-		d.PrimaryKey = append(d.PrimaryKey, columns[position].Tag)
-	}
-	return nil
-}
-
-// rewriter fills a table's replacement.
-type rewriter struct {
-	table *Table
-	// writer is nil once the rewrite has failed.
-	writer *writer
-}
-
-// Insert computes the generated columns itself, since their expressions or their inputs may be what changed.
-func (r *rewriter) Insert(ctx *sql.Context, row sql.Row) error {
-	for i, column := range r.writer.coder.layout.Columns {
-		row[i] = coerce.WithDeclaredDigits(row[i], column.Codec.Type)
-	}
-	if err := r.writer.coder.Generate(ctx, row); err != nil {
+		added, err := layout.NewColumn(ctx, newColumn, d.NewTag(t.name, newColumn))
+		d.Columns = append(d.Columns, added)
 		return err
 	}
-	return r.writer.insert(ctx, row)
-}
-
-func (r *rewriter) StatementBegin(*sql.Context) {}
-
-func (r *rewriter) StatementComplete(*sql.Context) error { return nil }
-
-func (r *rewriter) DiscardChanges(*sql.Context, error) error {
-	r.writer.abandon()
-	r.writer = nil
-	return nil
-}
-
-func (r *rewriter) Close(ctx *sql.Context) error {
-	if r.writer == nil {
+	position := d.ColumnByName(oldColumn.Name)
+	if position < 0 {
+		return sql.ErrTableColumnNotFound.New(t.name, oldColumn.Name)
+	}
+	err := cmp.Or(keepCheckedColumn(t.currentLayout(), oldColumn.Name, newColumn),
+		t.keepLinkedValues(ctx, position, newColumn))
+	switch {
+	case err != nil:
+		return err
+	case newColumn == nil:
+		d.DropColumn(position)
+		if !slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return !c.SystemHidden }) &&
+			!compat.AddsColumn(ctx) {
+			return mysql.NewSQLError(mysql.ERCantRemoveAllFields, "42000",
+				"the only column of %s cannot be dropped; use DROP TABLE", t.name)
+		}
 		return nil
+	case types.IsGeometry(newColumn.Type) && geometry.MayBeBytes(oldColumn.Type):
+		return geometry.ErrNotShape
+	case d.Columns[position].Virtual != newColumn.Virtual:
+		const erUnsupportedOnGeneratedColumn = 3106
+		return mysql.NewSQLError(erUnsupportedOnGeneratedColumn, mysql.SSUnknownSQLState,
+			"column %s cannot change between virtual and stored; add another column, and drop this one", oldColumn.Name)
 	}
-	table, err := r.writer.finish()
-	if err != nil {
-		return err
+	d.FitPrefixes(d.Columns[position].Tag, newColumn.Type)
+	d.Columns[position], err = layout.NewColumn(ctx, newColumn, d.Columns[position].Tag)
+	return err
+}
+
+// followRename takes from the engine's schema the expressions that read a column under its former name.
+func followRename(ctx *sql.Context, d *layout.Definition, schema sql.Schema, former string) error {
+	for i, column := range d.Columns {
+		if at := schema.IndexOfColName(column.Name); at >= 0 && layout.Mentions(column.Default, former) {
+			renamed, err := layout.NewColumn(ctx, schema[at], column.Tag)
+			if err != nil {
+				return err
+			}
+			d.Columns[i].Default = renamed.Default
+		}
 	}
-	if err := r.table.root.redefine(ctx, r.table.name, table); err != nil {
-		return err
-	}
-	r.table.layout = table.layout
-	return r.table.root.limitPending(ctx)
+	return nil
 }

@@ -88,7 +88,7 @@ func (t *Table) deleteEachRow(ctx *sql.Context) (removed int, err error) {
 		}
 		if err != nil {
 			e.discard()
-			return 0, err
+			return 0, t.wordForeignKey(ctx, err)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func convertible(from, to *layout.Layout) bool {
 		}
 		is := to.Columns[position]
 		recomputed := is.Generated && (!was.Generated || was.Place.InKey && is.Default != was.Default)
-		if recomputed || !layout.Widens(was.Codec.Type, is.Codec.Type) {
+		if recomputed || was.Bounds != is.Bounds && is.Bounds != "" || !layout.Widens(was.Codec.Type, is.Codec.Type) {
 			return false
 		}
 	}

@@ -297,13 +297,27 @@ func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row) 
 			}
 		}
 	}
-	if err := coder.Generate(ctx, values); err != nil {
+	if err := r.regenerate(ctx, values, ours, theirs); err != nil {
 		return layout.Row{}, err
 	}
 	if err := coder.Check(ctx, values); err != nil {
 		return layout.Row{}, err
 	}
 	return coder.Encode(ctx, values, layout.Row{})
+}
+
+// regenerate computes only the generated columns whose inputs are those of neither side.
+func (r *rowMerger) regenerate(ctx *sql.Context, values sql.Row, sides ...layout.Row) (err error) {
+	if !slices.ContainsFunc(r.ours.layout.Columns, func(c layout.Column) bool { return c.Generated }) {
+		return nil
+	}
+	versions := make([]sql.Row, len(sides))
+	for i, side := range sides {
+		if versions[i], err = r.writer.coder.Decode(ctx, side); err != nil {
+			return err
+		}
+	}
+	return r.writer.coder.Regenerate(ctx, values, versions...)
 }
 
 // convertChange restates a change in the layout of ours.
@@ -345,19 +359,18 @@ func (r *rowMerger) convert(
 	values := make(sql.Row, len(to.Columns))
 	copy(values, added)
 	var missing []int
-	for i := range to.Columns {
-		if position := sameColumn(to, i, from); position >= 0 {
+	for i, column := range to.Columns {
+		position := sameColumn(to, i, from)
+		if position >= 0 && (!column.Generated || hasSameFormula(column, from.Columns[position])) {
 			values[i] = old[position]
-		} else if added == nil {
+		} else if added == nil || column.Generated {
 			missing = append(missing, i)
 		}
 	}
-	for _, i := range missing {
-		if values[i], err = coder.Default(ctx, i, values); err != nil {
-			return row, nil, err
-		}
+	if missing, err = coder.Outdated(ctx, missing, nil); err != nil {
+		return row, nil, err
 	}
-	if err := coder.Generate(ctx, values); err != nil {
+	if err := coder.Compute(ctx, values, missing); err != nil {
 		return row, nil, err
 	}
 	converted, err := coder.EncodeUnchecked(ctx, values, layout.Row{})

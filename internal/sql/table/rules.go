@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
-	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -74,8 +73,7 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 			updates[i] = addExpression(column.OnUpdate)
 		}
 	}
-	overrides := sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: compat.NewParser(limits.NewParser())}}
-	resolved, err := c.resolve(ctx, planbuilder.NewBuilderForColumnDefaultResolution(ctx, overrides), schema)
+	resolved, err := c.resolve(ctx, compat.NewDefinitionBuilder(ctx), schema)
 	if err != nil {
 		return nil, err
 	}

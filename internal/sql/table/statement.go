@@ -90,6 +90,9 @@ func (s *statement) complete(ctx *sql.Context, run func(*statement, *sql.Context
 		}
 	}()
 	if err := run(s, ctx); err != nil {
+		if len(s.editors) > 0 {
+			err = s.editors[0].table.wordForeignKey(ctx, err)
+		}
 		return nil, err
 	}
 	for _, e := range s.editors {

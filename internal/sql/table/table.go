@@ -27,6 +27,8 @@ type Table struct {
 	unread []int
 	// hidesForeignKeys keeps them from the planner: see HideForeignKeys.
 	hidesForeignKeys bool
+	// rewritten makes the table seem empty: see RewriteInserter.
+	rewritten bool
 
 	schema   sql.Schema
 	schemaOf *layout.Layout
@@ -186,6 +188,9 @@ func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error
 
 // Partitions implements sql.Table.
 func (t *Table) Partitions(ctx *sql.Context) (sql.PartitionIter, error) {
+	if t.rewritten {
+		return sql.PartitionsToPartitionIter(), nil
+	}
 	return t.LookupPartitions(ctx, sql.IndexLookup{})
 }
 

@@ -227,10 +227,11 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 	if w.table.layout.Keyless && tuple.Copies(after.Value) > 1 {
 		return w.duplicate(ctx, ix.index, after)
 	}
-	if before.Exists() && ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0 {
+	if !ix.index.HasPrefix && before.Exists() &&
+		ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0 {
 		return nil
 	}
-	rival, err := w.holderOf(ctx, ix, ix.after, ix.before)
+	rival, err := w.duplicateOf(ctx, ix, after, before)
 	if err != nil || !rival.Exists() {
 		return err
 	}
@@ -238,22 +239,51 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 }
 
 // rivalIn finds the row that a unique index has in the place of a new one, if any.
-func (w *writer) rivalIn(ctx *sql.Context, ix *indexWriter, row layout.Row) (layout.Row, error) {
+func (w *writer) rivalIn(ctx *sql.Context, ix *indexWriter, row layout.Row) (_ layout.Row, err error) {
 	if !ix.index.Unique {
 		return layout.Row{}, nil
 	}
-	entry, err := w.coder.IndexKey(ctx, ix.index, row, nil)
-	if err != nil || ix.index.HasNull(entry) {
+	ix.before = ix.before[:0]
+	if ix.after, err = w.coder.IndexKey(ctx, ix.index, row, ix.after); err != nil || ix.index.HasNull(ix.after) {
 		return layout.Row{}, err
 	}
-	return w.holderOf(ctx, ix, entry, nil)
+	return w.duplicateOf(ctx, ix, row, layout.Row{})
 }
 
-// holderOf finds the row that has a unique key, other than the one with the entry own.
-func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted, own tuple.Tuple) (layout.Row, error) {
+// duplicateOf finds a duplicate of the row whose entry is ix.after, other than the row that is leaving.
+func (w *writer) duplicateOf(ctx *sql.Context, ix *indexWriter, row, leaving layout.Row) (layout.Row, error) {
+	entry := ix.after
+	if !ix.index.HasPrefix {
+		return w.holderOf(ctx, ix, entry)
+	}
+	others, err := w.coder.otherCuts(ctx, ix.index, row, entry)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	isTaken := false
+	for i, candidate := range append([]tuple.Tuple{entry}, others...) {
+		rival, err := w.holderOf(ctx, ix, candidate)
+		if err != nil {
+			return layout.Row{}, err
+		} else if !rival.Exists() || bytes.Equal(rival.Key, leaving.Key) {
+			continue
+		}
+		if same, err := w.coder.haveSamePrefixes(ctx, ix.index, row, rival); same || err != nil {
+			return rival, err
+		}
+		isTaken = isTaken || i == 0
+	}
+	if isTaken {
+		return layout.Row{}, errSameEntry(w.name, ix.index)
+	}
+	return layout.Row{}, nil
+}
+
+// holderOf finds the row that has a unique key. It passes over a twin that is the entry before.
+func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted tuple.Tuple) (layout.Row, error) {
 	entry, err := ix.Find(ctx, wanted)
 	if err == nil && !entry.Exists() {
-		entry, err = ix.FindTwin(ctx, wanted, own)
+		entry, err = ix.FindTwin(ctx, wanted, ix.before)
 	}
 	if err != nil || !entry.Exists() {
 		return layout.Row{}, err
@@ -294,21 +324,16 @@ func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.R
 	return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
 }
 
-// errDuplicate is the error that REPLACE and upserts act on, which carries the row that is in the way.
-func errDuplicate(ctx *sql.Context, coder *coder, l *layout.Layout, index *layout.Index, rival layout.Row) error {
-	values, err := coder.Decode(ctx, rival)
-	if err != nil {
-		return err
-	}
-	return sql.NewUniqueKeyErr(describeKey(ctx, l, index.Declared, values), index.Primary, values)
+func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {
+	return "[" + strings.Join(describeValues(ctx, l, columns, values), ",") + "]"
 }
 
-func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {
+func describeValues(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) []string {
 	parts := make([]string, len(columns))
 	for i, column := range columns {
 		parts[i] = describeValue(ctx, l.Columns[column].Codec.Type, values[column])
 	}
-	return "[" + strings.Join(parts, ",") + "]"
+	return parts
 }
 
 // describeValue is for a message, so it is short and has no raw bytes.

@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -101,8 +102,8 @@ func NewColumn(ctx context.Context, column *sql.Column, tag uint64) (serial.Colu
 		return serial.Column{}, fmt.Errorf("column %s: %w", column.Name, geometry.ErrNotShape)
 	}
 	return serial.Column{
-		Name: column.Name, SQLType: typeString(column.Type), Tag: tag, Encoding: uint8(encoding),
-		Comment: column.Comment,
+		Name: column.Name, SQLType: typeString(column.Type) + string(coerce.BoundsOf(column)), Tag: tag,
+		Encoding: uint8(encoding), Comment: column.Comment,
 		Default: storedDefault(ctx, column), Generated: column.Generated != nil, OnUpdate: textOf(column.OnUpdate),
 		Nullable: column.Nullable, AutoIncrement: column.AutoIncrement,
 		Virtual: column.Virtual, Hidden: column.Hidden, SystemHidden: column.HiddenSystem,
@@ -238,6 +239,20 @@ func (d *Definition) FitPrefixes(tag uint64, typ sql.Type) {
 		}
 		if !isString || !types.IsTextBlob(typ) && text.MaxCharacterLength() < int64(index.PrefixLengths[i]) {
 			index.PrefixLengths[i] = 0
+		}
+	}
+}
+
+// SetType changes a column's type to another of the same encoding.
+func (d *Definition) SetType(position int, typ sql.Type) {
+	d.Columns[position].SQLType = typeString(typ)
+}
+
+// UseTodaysEncodings is for a table whose rows are all written anew.
+func (d *Definition) UseTodaysEncodings() {
+	for i, column := range d.Columns {
+		if typ, err := parseType(column.SQLType); err == nil { // Build refuses any other
+			d.Columns[i].Encoding = uint8(encodings[typ.Type()])
 		}
 	}
 }

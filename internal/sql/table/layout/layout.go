@@ -47,9 +47,10 @@ type Layout struct {
 // Column is one of the user's columns.
 type Column struct {
 	*serial.Column
-	Codec Codec
-	Order tuple.FieldOrder
-	Place Place
+	Codec  Codec
+	Bounds coerce.Bounds
+	Order  tuple.FieldOrder
+	Place  Place
 }
 
 // Place is where a row keeps a column.
@@ -106,7 +107,10 @@ func Parse(data []byte) (*Layout, error) {
 		if err != nil {
 			return nil, fmt.Errorf("column %s: %w", column.Name, err)
 		}
-		l.Columns = append(l.Columns, Column{Column: column, Codec: codec, Order: order, Place: Place{Field: -1}})
+		l.Columns = append(l.Columns, Column{
+			Column: column, Codec: codec, Bounds: coerce.BoundsIn(column.SQLType, codec.Type), Order: order,
+			Place: Place{Field: -1},
+		})
 		if column.AutoIncrement {
 			l.AutoIncrement, l.MaxAutoIncrement = i, codec.maxInteger()
 		}
@@ -220,6 +224,7 @@ func (l *Layout) Schema(database, table string) sql.Schema {
 			Name: c.Name, Type: c.Codec.Type, Source: table, DatabaseSource: database, Comment: c.Comment,
 			PrimaryKey: c.Place.InKey, Nullable: c.Nullable && !c.Place.InKey, AutoIncrement: c.AutoIncrement,
 			Virtual: c.Virtual, Hidden: c.Hidden, HiddenSystem: c.SystemHidden, OnUpdate: unresolved(c.OnUpdate),
+			Extra: string(c.Bounds),
 		}
 		if c.Generated {
 			columns[i].Generated = unresolved(c.Default)

@@ -34,16 +34,6 @@ func storedDefault(ctx context.Context, column *sql.Column) string {
 	return shiftDefault(column.Type, textOf(coerce.QuotedDefault(column.Default)), calendar.ViewOf(ctx).Instant)
 }
 
-// textOf gives an expression that was never resolved exactly as it was stored.
-func textOf(value *sql.ColumnDefaultValue) string {
-	if value != nil {
-		if stored, ok := value.Expr.(*sql.UnresolvedColumnDefault); ok {
-			return stored.ExprString
-		}
-	}
-	return value.String()
-}
-
 // InSessionZone gives a schema whose defaults are as the session sees them. The engine may pass no context.
 func InSessionZone(ctx *sql.Context, schema sql.Schema) sql.Schema {
 	for i, column := range schema {

@@ -1,0 +1,85 @@
+package compat
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// The engine cannot read some expressions that it prints in a table's definition. Its parser takes a condition as a
+// default, a generated column or a part of an index only in a second pair of parentheses. And it plans an index on an
+// expression only for a table that exists.
+func init() { register(Correction{Name: "tableexpressions", Tokens: doubleParentheses}) }
+
+func doubleParentheses(tokens []Token) (restated []Token, _ error) {
+	if len(tokens) < 2 || tokens[0].Kind != sqlparser.CREATE && tokens[0].Kind != sqlparser.ALTER ||
+		!slices.Contains([]int{sqlparser.TABLE, sqlparser.INDEX, sqlparser.UNIQUE}, tokens[1].Kind) {
+		return tokens, nil
+	}
+	type pair struct{ isDoubled, listsParts bool }
+	var open []pair
+	awaitsParts := false
+	for i, token := range tokens {
+		restated = append(restated, token)
+		switch token.Kind {
+		case sqlparser.KEY, sqlparser.INDEX, sqlparser.UNIQUE:
+			awaitsParts = true
+		case ',':
+			awaitsParts = false
+		case '(':
+			before := tokens[i-1].Kind
+			isPart := len(open) > 0 && open[len(open)-1].listsParts && (before == '(' || before == ',')
+			ofColumn := (before == sqlparser.AS || before == sqlparser.DEFAULT) &&
+				(len(open) == 1 || tokens[0].Kind == sqlparser.ALTER) &&
+				i+1 < len(tokens) && tokens[i+1].Kind != sqlparser.SELECT
+			open, awaitsParts = append(open, pair{isPart || ofColumn, awaitsParts && !ofColumn}), false
+			if isPart || ofColumn {
+				restated = append(restated, Tokens("(")...)
+			}
+		case ')':
+			if len(open) == 0 {
+				return tokens, nil
+			}
+			if open[len(open)-1].isDoubled {
+				restated = append(restated, Tokens(")")...)
+			}
+			open = open[:len(open)-1]
+		}
+	}
+	return restated, nil
+}
+
+// CreateSteps cuts a CREATE TABLE into one without its indexes on expressions, and the statements that add those.
+func CreateSteps(create *sqlparser.DDL) (bare *sqlparser.DDL, additions []sqlparser.Statement) {
+	if create.Action != sqlparser.CreateStr || create.TableSpec == nil {
+		return create, nil
+	}
+	stripped, spec := *create, *create.TableSpec
+	stripped.TableSpec, spec.Indexes = &spec, nil
+	unnamed := 0
+	for _, index := range create.TableSpec.Indexes {
+		isComputed := slices.ContainsFunc(index.Fields,
+			func(f *sqlparser.IndexField) bool { return f.Expression != nil })
+		if info := index.Info; !isComputed || info.Primary || info.Spatial || info.Fulltext || info.Vector {
+			spec.Indexes = append(spec.Indexes, index)
+			continue
+		}
+		added := &sqlparser.IndexSpec{
+			Action: sqlparser.CreateStr, ToName: index.Info.Name, Fields: index.Fields, Options: index.Options,
+		}
+		if added.ToName.IsEmpty() {
+			name := "functional_index"
+			if unnamed++; unnamed > 1 {
+				name += "_" + strconv.Itoa(unnamed)
+			}
+			added.ToName = sqlparser.NewColIdent(name)
+		}
+		if index.Info.Unique {
+			added.Type = sqlparser.UniqueStr
+		}
+		clause := &sqlparser.DDL{Action: sqlparser.AlterStr, Table: create.Table, IndexSpec: added}
+		additions = append(additions, &sqlparser.AlterTable{Table: create.Table, Statements: []*sqlparser.DDL{clause}})
+	}
+	return &stripped, additions
+}

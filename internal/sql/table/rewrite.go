@@ -1,0 +1,239 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// RewriteInserter implements sql.RewritableTable. It does all the work, and the table then shows the engine no row to
+// copy. Of the engine's schema it takes only the changed column, the order and the key: the rest may be out of date,
+// and its expressions are reprinted.
+func (t *Table) RewriteInserter(
+	ctx *sql.Context, before, after sql.PrimaryKeySchema, oldColumn, newColumn *sql.Column, key []sql.IndexColumn,
+) (sql.RowInserter, error) {
+	table, err := t.writable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := refusePrefixes(key); err != nil {
+		return nil, err
+	}
+	if len(before.PkOrdinals) > 0 && len(after.PkOrdinals) == 0 && oldColumn == nil {
+		if err := sql.ValidatePrimaryKeyDrop(ctx, t, before); err != nil {
+			return nil, err
+		}
+	}
+	definition := table.layout.Definition()
+	if err := t.changeColumn(ctx, definition, oldColumn, newColumn); err != nil {
+		return nil, err
+	}
+	if oldColumn != nil && newColumn != nil && oldColumn.Name != newColumn.Name {
+		if err := followRename(ctx, definition, after.Schema, oldColumn.Name); err != nil {
+			return nil, err
+		}
+	}
+	if err := arrange(definition, after, newColumn != nil); err != nil {
+		return nil, err
+	}
+	if err := t.rewrite(ctx, table, definition); err != nil {
+		return nil, err
+	}
+	t.rewritten = true
+	return ignoreRows{&editor{table: t}}, nil
+}
+
+// arrange takes the primary key from the engine's schema, and the order of the columns if that may have changed.
+func arrange(d *layout.Definition, schema sql.PrimaryKeySchema, reorders bool) error {
+	if reorders {
+		place := func(c serial.Column) int { return schema.IndexOfColName(c.Name) }
+		if slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return place(c) < 0 }) {
+			return compat.Unsupported("these clauses cannot be in one ALTER TABLE; use several statements")
+		}
+		slices.SortFunc(d.Columns, func(a, b serial.Column) int { return place(a) - place(b) })
+	}
+	d.PrimaryKey = nil
+	for _, ordinal := range schema.PkOrdinals {
+		if ordinal < 0 {
+			return errors.New("a column of the primary key cannot be dropped; drop the key first")
+		}
+		position := d.ColumnByName(schema.Schema[ordinal].Name)
+		if position < 0 {
+			return sql.ErrKeyColumnDoesNotExist.New(schema.Schema[ordinal].Name)
+		}
+		d.PrimaryKey = append(d.PrimaryKey, d.Columns[position].Tag)
+	}
+	return nil
+}
+
+// rewrite gives the table another definition, and makes each row anew. Columns are matched by their tags.
+func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.Definition) error {
+	definition.UseTodaysEncodings()
+	l, err := definition.Build()
+	if err != nil {
+		return err
+	}
+	empty := emptyContents(l)
+	if l.AutoIncrement >= 0 {
+		empty.autoIncrement = table.autoIncrement
+	}
+	r := &rewriter{table: t, old: newCoder(table.layout, t.name, &t.root.storage),
+		writer: t.root.newWriter(t.name, empty)}
+	defer r.writer.abandon()
+	defer t.root.giveBack()
+	if err := r.plan(ctx); err != nil {
+		return err
+	}
+	if err := t.eachRow(ctx, func(row layout.Row) error { return r.copyRow(ctx, row) }); err != nil {
+		return err
+	}
+	if table, err = r.writer.finish(); err != nil {
+		return err
+	}
+	if err := t.root.redefine(ctx, t.name, table); err != nil {
+		return err
+	}
+	t.layout = table.layout
+	return t.root.limitPending(ctx)
+}
+
+// rewriter fills a table's replacement.
+type rewriter struct {
+	table  *Table
+	old    *coder
+	writer *writer
+	// sources has each column's position in an old row, or -1 for a new column.
+	sources []int
+	// computed are the columns whose values come from their defaults or formulas.
+	computed []int
+	// changesValues is set if a row that has passed the checks may fail them now.
+	changesValues bool
+	// numbers is set if a column becomes AUTO_INCREMENT.
+	numbers bool
+	copied  uint64
+}
+
+func (r *rewriter) plan(ctx *sql.Context) (err error) {
+	var fresh, retyped []int
+	for i, column := range r.writer.coder.layout.Columns {
+		source := r.old.layout.ColumnByTag(column.Tag)
+		r.sources = append(r.sources, source)
+		switch {
+		case column.AutoIncrement && (source < 0 || !r.old.layout.Columns[source].AutoIncrement):
+			r.numbers, retyped = true, append(retyped, i)
+		case source < 0:
+			fresh = append(fresh, i)
+		case column.Generated && !hasSameFormula(column, r.old.layout.Columns[source]):
+			r.changesValues, fresh = true, append(fresh, i)
+		case column.SQLType != r.old.layout.Columns[source].SQLType:
+			r.changesValues, retyped = true, append(retyped, i)
+		}
+	}
+	r.computed, err = r.writer.coder.Outdated(ctx, fresh, retyped)
+	return err
+}
+
+func hasSameFormula(a, b layout.Column) bool {
+	return a.Generated == b.Generated && a.Default == b.Default && a.SQLType == b.SQLType
+}
+
+func (r *rewriter) copyRow(ctx *sql.Context, row layout.Row) error {
+	old, err := r.old.DecodeStored(ctx, row)
+	if err != nil {
+		return err
+	}
+	copies := uint64(1)
+	if r.old.layout.Keyless {
+		copies = tuple.Copies(row.Value)
+	}
+	for ; copies > 0 && err == nil; copies-- {
+		err = r.insert(ctx, old)
+	}
+	return err
+}
+
+func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
+	c, values := r.writer.coder, make(sql.Row, len(r.sources))
+	r.copied++
+	for i, source := range r.sources {
+		if source < 0 || slices.Contains(r.computed, i) {
+			continue
+		}
+		from, to := &r.old.layout.Columns[source], &c.layout.Columns[i]
+		if values[i] = old[source]; from.SQLType == to.SQLType {
+			continue
+		}
+		if values[i], err = compat.Modified(ctx, values[i], from.Codec.Type, to.Name, to.Codec.Type); err != nil {
+			return err
+		}
+		if values[i], err = to.Bounds.Fit(values[i], to.Codec.Type); err != nil {
+			return err
+		}
+	}
+	if r.numbers {
+		if err := r.number(ctx, values); err != nil {
+			return err
+		}
+	}
+	if err := c.Compute(ctx, values, r.computed); err != nil {
+		return err
+	}
+	if r.changesValues {
+		if err := c.testChecks(ctx, values); err != nil {
+			return err
+		}
+	}
+	return r.writer.insert(ctx, values)
+}
+
+// number gives a value to a column that becomes AUTO_INCREMENT, unless it has one. A new column counts from 1.
+func (r *rewriter) number(ctx *sql.Context, values sql.Row) (err error) {
+	t, column := r.table, r.writer.coder.layout.AutoIncrement
+	key, isNegative := keyOf(values[column])
+	switch {
+	case r.sources[column] < 0:
+		key = r.copied
+	case isNegative:
+		return nil
+	case values[column] == nil || key == 0 && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):
+		if key, err = t.nextValue(ctx, r.writer.table); err != nil {
+			return err
+		}
+	}
+	t.root.store.Counters.Skip(t.name, successor(key))
+	values[column], err = r.writer.coder.Fit(ctx, column, key, types.Uint64)
+	return err
+}
+
+// ModifyStoredCollation is CONVERT TO CHARACTER SET. It gives the collation to the table and to all its texts.
+func (t *Table) ModifyStoredCollation(ctx *sql.Context, collation sql.CollationID) error {
+	if collation == sql.Collation_binary {
+		return compat.Unsupported("a table cannot be converted to binary; MODIFY each column instead")
+	}
+	table, err := t.writable(ctx)
+	if err != nil {
+		return err
+	}
+	definition := table.layout.Definition()
+	definition.Collation = collation
+	for i, column := range table.layout.Columns {
+		if !types.IsTextOnly(column.Codec.Type) && !coerce.IsMember(column.Codec.Type) {
+			continue
+		}
+		typ, err := coerce.WithCollation(column.Codec.Type, collation)
+		if err != nil {
+			return fmt.Errorf("column %s: %w", column.Name, err)
+		}
+		definition.SetType(i, typ)
+	}
+	return t.rewrite(ctx, table, definition)
+}
