@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // maxRestatedBytes bounds the text whose tokens are kept in memory after a syntax error.
@@ -79,7 +81,11 @@ func restate(text string, options sqlparser.ParserOptions) (_ string, err error)
 	return restated.String() + rest, nil
 }
 
+// newScanner finds no token in a text that is not safe to scan, which the parser then refuses.
 func newScanner(text string, options sqlparser.ParserOptions) *sqlparser.Tokenizer {
+	if limits.CheckRuns(text, options.AnsiQuotes) != nil {
+		text = ""
+	}
 	if options.AnsiQuotes {
 		return sqlparser.NewStringTokenizerForAnsiQuotes(text)
 	}

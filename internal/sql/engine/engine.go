@@ -82,8 +82,9 @@ func New(config Config) *Engine {
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
 	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: limits.NewParser()},
-		CostedIndexScanExpressionFilter: table.RangeFilter{},
+		CostedIndexScanExpressionFilter: table.BoundedRangeFilter{},
 	})
+	limits.LimitPlanning(a)
 	// The default looks for a database "mysql" in every statement, which would fix the transaction's position.
 	a.Catalog.AuthHandler = sql.NoopAuthorizationHandler{}
 	a.Catalog.InfoSchema = informationSchema{a.Catalog.InfoSchema}

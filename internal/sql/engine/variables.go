@@ -25,6 +25,9 @@ func (s *Session) MaxValue() int64 { return s.engine.config.MaxValueBytes }
 // Share implements limits.Session.
 func (s *Session) Share() *limits.Share { return s.current.share }
 
+// Text implements limits.Session.
+func (s *Session) Text() string { return s.current.meant.Text }
+
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
 	size, err := limits.Admit(ctx, value)

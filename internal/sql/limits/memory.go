@@ -45,6 +45,7 @@ type Share struct {
 	memory *Memory
 	stop   context.CancelCauseFunc
 	greedy atomic.Bool
+	views  openViews
 
 	// The rest is guarded by memory.mu. The statement has a part only in the collections after firstCycle.
 	seen, stopped bool

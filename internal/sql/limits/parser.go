@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -37,11 +38,21 @@ func (p parser) ParseWithOptions(
 	if err := checkTokens(text, options); err != nil {
 		return nil, "", "", err
 	}
+	planner, nested := ctx.(*sql.Context)
+	if nested {
+		if err := cmp.Or(ctx.Err(), claim(planner, int64(len(text)))); err != nil {
+			return nil, "", "", err
+		}
+	}
 	statement, first, rest, err := p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options)
-	if _, nested := ctx.(*sql.Context); nested {
-		switch statement.(type) {
+	if nested {
+		switch statement := statement.(type) {
 		case *sqlparser.Prepare, *sqlparser.Execute:
 			return nil, "", "", sql.ErrUnsupportedPreparedStatement.New()
+		case *sqlparser.DDL:
+			if statement.ViewSpec != nil {
+				err = cmp.Or(err, enterView(planner, statement.ViewSpec, text, options))
+			}
 		}
 	}
 	return statement, first, rest, err
@@ -56,13 +67,31 @@ type list struct {
 
 // checkTokens looks at the first statement of text.
 func checkTokens(text string, options sqlparser.ParserOptions) error {
-	if len(text) <= maxChain && !strings.Contains(strings.ToLower(text), "binary") {
+	lower := strings.ToLower(text)
+	if len(text) > maxChain || strings.Contains(lower, "binary") {
+		if _, err := longestChain(text, options); err != nil {
+			return err
+		}
+	}
+	if !strings.Contains(lower, "with") {
 		return nil
 	}
-	tokens := sqlparser.NewStringTokenizer(text)
+	_, err := usesIn(text, options)
+	return err
+}
+
+func newTokenizer(text string, options sqlparser.ParserOptions) *sqlparser.Tokenizer {
 	if options.AnsiQuotes {
-		tokens = sqlparser.NewStringTokenizerForAnsiQuotes(text)
+		return sqlparser.NewStringTokenizerForAnsiQuotes(text)
 	}
+	return sqlparser.NewStringTokenizer(text)
+}
+
+func longestChain(text string, options sqlparser.ParserOptions) (longest int, _ error) {
+	if err := CheckRuns(text, options.AnsiQuotes); err != nil {
+		return 0, err
+	}
+	tokens := newTokenizer(text, options)
 	open, unions, compound := []list{{}}, 0, false
 	var previous, beforeThat int
 	for {
@@ -70,7 +99,7 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 		inner := &open[len(open)-1]
 		switch {
 		case token == 0 || token == sqlparser.LEX_ERROR || token == ';' && !compound:
-			return nil
+			return longest, nil
 		case token == ',' && !inner.chained || token == ';':
 			inner.item = 0
 		case token == '(':
@@ -88,13 +117,14 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 			inner.item++
 			inner.chained = listsTables(token, previous, inner.chained)
 		}
-		if inner.longest = max(inner.longest, inner.item); inner.longest+unions+len(open) > maxChain {
-			return errTooDeep
+		inner.longest = max(inner.longest, inner.item)
+		if longest = max(longest, inner.longest+unions+len(open)); longest > maxChain {
+			return 0, errTooDeep
 		}
 		// The planner evaluates a constant cast, padding included, before anything else could look at it.
 		if token == sqlparser.INTEGRAL && previous == '(' && beforeThat == sqlparser.BINARY {
 			if length, _ := strconv.ParseFloat(string(value), 64); length > defaultMaxValue {
-				return fmt.Errorf("BINARY(%s) is longer than %d bytes", value, defaultMaxValue)
+				return 0, fmt.Errorf("BINARY(%s) is longer than %d bytes", value, defaultMaxValue)
 			}
 		}
 		if token != sqlparser.COMMENT {

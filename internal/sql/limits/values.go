@@ -29,6 +29,8 @@ type Session interface {
 	MaxValue() int64
 	// Share is that of the running statement.
 	Share() *Share
+	// Text is that of the running statement, or for EXECUTE of the prepared one.
+	Text() string
 }
 
 func maxValue(ctx *sql.Context) int64 {

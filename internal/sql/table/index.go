@@ -60,7 +60,7 @@ func (t *Table) PreciseMatch() bool { return true }
 func (t *Table) SkipIndexCosting() bool { return false }
 
 // LookupForExpressions implements sql.IndexSearchable. It spares the planner its costing when the filters fix the
-// whole primary key, and it alone chooses a spatial index.
+// whole primary key or have long lists, and it alone chooses a spatial index.
 func (t *Table) LookupForExpressions(
 	ctx *sql.Context, filters ...sql.Expression,
 ) (_ sql.IndexLookup, _ *sql.FuncDepSet, rest sql.Expression, ok bool, _ error) {
@@ -69,9 +69,6 @@ func (t *Table) LookupForExpressions(
 		return lookup, nil, expression.JoinAnd(filters...), true, nil
 	}
 	key := l.Primary.Declared
-	if l.Keyless || len(filters) < len(key) {
-		return sql.IndexLookup{}, nil, nil, false, nil
-	}
 	point := make(sql.MySQLRange, len(key))
 	var fixed sql.ColSet
 	var others []sql.Expression
@@ -84,8 +81,9 @@ func (t *Table) LookupForExpressions(
 			others = append(others, filter)
 		}
 	}
-	if fixed.Len() < len(key) {
-		return sql.IndexLookup{}, nil, nil, false, nil
+	if l.Keyless || fixed.Len() < len(key) {
+		lookup, rest, found := t.listLookup(ctx, l, filters)
+		return lookup, nil, expression.JoinAnd(rest...), found, nil
 	}
 	lookup := sql.IndexLookup{Index: t.newIndex(l, l.Primary), Ranges: sql.MySQLRangeCollection{point}}
 	return lookup, sql.NewLookupFDs(&sql.FuncDepSet{}, fixed, fixed, fixed, nil),
