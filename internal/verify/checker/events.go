@@ -102,7 +102,8 @@ type Write struct {
 	Base Position `json:"base,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
-	// Position is where a confirmed write landed. It is 0 if the client could not ask, or if nothing changed.
+	// Position is where a confirmed write landed, or what it read if it changed nothing. It is 0 if the client could
+	// not ask, or if it is that of the session's write before.
 	Position Position `json:"position,omitempty"`
 	Error    string   `json:"error,omitempty"`
 }

@@ -16,7 +16,6 @@ const searchLimit = 2 * time.Minute
 const (
 	absent    = ""
 	present   = "(any commit)"
-	anything  = "(anything)"
 	unchanged = "(unchanged)"
 )
 
@@ -28,7 +27,7 @@ type registerOp struct {
 }
 
 func (op registerOp) step(hash string) (ok bool, next string) {
-	ok = op.needs == anything || op.needs == hash || op.needs == present && hash != absent
+	ok = op.needs == hash || op.needs == present && hash != absent
 	if op.leaves == unchanged {
 		return ok, hash
 	}
@@ -49,15 +48,8 @@ func (j *judge) addAnswer(e *Event) {
 	case w.Outcome == Missing && (w.Op == Delete || w.Op == Rename || w.Op == Commit && w.Base == 0):
 		add(w.Branch, absent, unchanged)
 	case w.Outcome != OK:
-	case w.Op == Force || w.Op == Reset:
-		switch {
-		case w.Position == 0: // it changed nothing, or its entry is added as unclaimed
-			add(w.Branch, w.Target, unchanged)
-		case w.Op == Force:
-			add(w.Branch, anything, w.Target)
-		default:
-			add(w.Branch, present, w.Target)
-		}
+	case w.mayChangeNothing(): // its entry, if it made one, is added as unclaimed
+		add(w.Branch, w.Target, unchanged)
 	case w.Position == 0:
 	case w.Op == Create:
 		add(w.Branch, absent, w.Target)

@@ -13,8 +13,12 @@ const unsure Token = math.MaxUint32
 
 // mayHaveLanded reports whether the write can be the cause of an entry that no client knows as its own.
 func (w *Write) mayHaveLanded() bool {
-	return w.Outcome == Unknown || w.Outcome == OK && w.Position == 0
+	return w.Outcome == Unknown || w.Outcome == OK && (w.Position == 0 || w.mayChangeNothing())
 }
+
+// mayChangeNothing reports whether the write succeeds on a branch that is at its target already. It then gives the
+// position that it read, which may be another write's.
+func (w *Write) mayChangeNothing() bool { return w.Op == Force || w.Op == Reset }
 
 // explains reports whether an entry with these changes is what the write asked for.
 func (j *judge) explains(w *Write, changes []Change) bool {
@@ -54,6 +58,9 @@ func (j *judge) checkWrites() {
 		switch w := e.Write; {
 		case w.mayHaveLanded():
 			open[w.Branch] = append(open[w.Branch], e)
+			if w.Position != 0 {
+				j.checkAtTarget(e)
+			}
 		case w.Outcome == OK && !j.log.covers(w.Position):
 			j.check(ConfirmedIsSaved, !j.log.complete, e, "the log ends at %d", j.log.end)
 		case w.Outcome == OK && confirmed[w.Position] != nil:
@@ -88,10 +95,22 @@ func (j *judge) checkWrites() {
 	// If a pairing covers all entries and another covers all confirmed writes, then some pairing covers both.
 	writes := newMatching(effects)
 	for _, e := range j.writes {
-		if w := e.Write; j.log.complete && w.Outcome == OK && w.Position == 0 && w.Op != Force && w.Op != Reset {
+		if w := e.Write; j.log.complete && w.Outcome == OK && w.Position == 0 && !w.mayChangeNothing() {
 			j.check(ConfirmedIsSaved, writes.add(e), e, "no entry has this write")
 		}
 	}
+}
+
+// checkAtTarget checks the position of a write that may have changed nothing.
+func (j *judge) checkAtTarget(e *Event) {
+	w := e.Write
+	if !j.log.covers(w.Position) {
+		j.check(ConfirmedIsSaved, !j.log.complete, e, "the log ends at %d", j.log.end)
+		return
+	}
+	hash := j.log.at(w.Branch, w.Position).hash
+	j.check(ConfirmedIsSaved, hash == w.Target, e, "at that position the branch is at %q", hash)
+	j.check(Latest, w.Position >= j.known.before(e.Call), e, "a later position was seen before the write was sent")
 }
 
 // checkConfirmed reports whether a write is the entry at the position that its client was told.
@@ -129,7 +148,7 @@ func (j *judge) possibleCauses(p Position, open map[string][]*Event) []*Event {
 	changes, seen := j.log.changes(p), j.known.reached(p)
 	for _, c := range changes {
 		for _, e := range open[c.Branch] {
-			if e.Call <= seen && j.explains(e.Write, changes) {
+			if w := e.Write; e.Call <= seen && (w.Position == 0 || w.Position == p) && j.explains(w, changes) {
 				causes = append(causes, e)
 			}
 		}
