@@ -76,7 +76,7 @@ func TestARestoredPrimaryIsCaught(t *testing.T) {
 			defer r.insist(leaf, "usurper", "lost")()
 			heal := r.isolate("upper", "p1")
 			restore()
-			require.NoError(t, os.Remove(primary.Config+".reached")) // the whole machine is rolled back
+			require.NoError(t, os.RemoveAll(primary.Config+".reached")) // the whole machine is rolled back
 			r.up(primary)
 			if forks { // out of earshot of its followers, it writes another history that is longer than theirs
 				a := r.awaitWritable(primary, "usurper")
