@@ -1,0 +1,22 @@
+# After an INSERT of rows with and without keys, the driver is told another row's key, so GORM links and overwrites the wrong rows
+
+- **Root:** 7
+- **Grade:** 1
+- **State:** fixed
+
+**Found by** a test of outside test suites beside MySQL, model-run, at 9cc68fa.
+
+**How it showed.** GORM linked new children to the wrong keys.
+
+**Cause.** The engine sets the session's value row by row, not at all for `REPLACE`, and by a count that an updated or
+skipped row puts out of step.
+
+**Fix.** [One write path](../one-write-path.md): the client is told the first key that was generated for a stored row,
+or else the argument of `LAST_INSERT_ID`, or else the last row's key. The session's value changes when the statement
+ends. A key that a skipped row did not use serves the next.
+
+**Test.** `TestTheClientIsToldTheKeyOfItsOwnRow` in `internal/sql/compat/writes_test.go`, and
+`TestGeneratedKeysFollowTheFirst` in `internal/sql/compat/writes_test.go`. The test as a whole was seen to fail on the
+code of 9cc68fa.
+
+**Cost.** None.
