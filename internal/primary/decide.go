@@ -115,6 +115,9 @@ func (m *machine) decide(view *store.View, s *step, w *write) (*reflog.Entry, er
 		return nil, err
 	}
 	p, err := next.Propose(view, *w.Proposal)
+	if errors.Is(err, reflog.ErrNoChange) && s.decided.AwaitsLog() {
+		p, err = w.Proposal, nil // the edit ends the last fact of the notes, and only an entry can say so
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +131,7 @@ func (m *machine) decide(view *store.View, s *step, w *write) (*reflog.Entry, er
 
 func (s *step) edited(edit decision.Edit) (decision.Record, error) {
 	_, _, isSweep := decision.ParseSweep(edit.Forget)
-	if edit.Forget != "" && !isSweep && !s.decided.Forgotten.Has(edit.Forget) {
+	if edit.Forget != "" && !isSweep && !slices.Contains(s.decided.Forgotten, edit.Forget) {
 		if err := s.checkForget(edit.Forget); err != nil {
 			return decision.Record{}, err
 		}
@@ -151,10 +154,10 @@ func (s *step) checkForget(name string) error {
 // shutOut has the roster refuse the forgotten names, and reports whether they have changed. A voter is spared: it can
 // have such a name only if an operator has promoted it since.
 func (s *step) shutOut() bool {
-	names := slices.DeleteFunc(slices.Clone(s.decided.Forgotten), func(name string) bool {
-		_, voter := s.checkpoint.Find(name)
-		return voter
-	})
+	names := s.decided.Forgotten
+	for _, voter := range s.checkpoint.Members {
+		names = names.Sparing(voter.Name)
+	}
 	if slices.Equal(names, s.roster.Rules.Forgotten) {
 		return false
 	}

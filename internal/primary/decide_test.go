@@ -15,7 +15,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -127,4 +129,33 @@ func TestNotesOlderThanTheHeadGiveNoMirror(t *testing.T) {
 	require.NoError(t, st.Apply(t.Context(), store.Batch{Notes: notes}))
 	require.NoError(t, m.reload())
 	require.Empty(t, m.state.Load().decided.Mirrors)
+}
+
+func TestTheFirstDecisionCanEndTheLastFactOfTheNotes(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, func(opts *Options) {
+		opts.Filler = func(ctx context.Context, stage chunk.ReadWriter) (chunk.Addr, error) {
+			if ctx.Value(operator{}) == nil {
+				return chunk.Addr{}, errors.New("the leader has yet to move the notes")
+			}
+			return filler(ctx, stage)
+		}
+	}).nodes[0]
+	mirror := &decision.MirrorEdit{Database: []byte(database), Source: []byte("follow http://source/atlas")}
+	require.NoError(t, n.order(t.Context(), order{Mirror: mirror}).err)
+	require.NoError(t, n.SetMirror(context.WithValue(t.Context(), operator{}, true), database, ""))
+	require.Empty(t, n.Mirrors())
+}
+
+// operator marks the context of a decision that the leader did not make by itself.
+type operator struct{}
+
+func TestAPatternSparesAVoter(t *testing.T) {
+	t.Parallel()
+	s := &step{shared: shared{roster: &roster.Roster{}}}
+	s.checkpoint.Members = []consensus.Member{{Name: "web.promoted"}}
+	s.decided.Forgotten = decision.Forgotten{decision.Sweep("web.*", 9), "web.promoted"}
+	require.True(t, s.shutOut())
+	require.False(t, s.roster.Rules.Forgets("web.promoted"))
+	require.True(t, s.roster.Rules.Forgets("web.another1"))
 }

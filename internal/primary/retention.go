@@ -88,7 +88,7 @@ func (g *Group) keepDecisions(ctx context.Context) {
 			if !decided.Knows(files) && (decided.HasRetention() || g.someNodeWouldKeepLess(t, c)) {
 				edit.Retention = files
 			}
-			due = edit.Retention != nil || !decided.InLog && len(decided.Forgotten)+len(decided.Mirrors) > 0
+			due = edit.Retention != nil || decided.AwaitsLog()
 		})
 		if !due {
 			continue

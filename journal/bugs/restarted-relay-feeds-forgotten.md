@@ -14,6 +14,9 @@
 the `forget` has that too. Names that 9cc68fa forgot reach the log only once the primaries are upgraded. See [the
 design](../decisions-in-the-log.md).
 
+A relay that is killed within `sync_interval` of the `forget` can lose that entry. Until it hears an upstream again it
+then serves the forgotten key, but only with data from before the `forget`.
+
 **Test.** `TestARelayThatRestartsAloneStillRefusesAForgottenName` in `test/operations/decisions_test.go`. It fails on
 the program of 9cc68fa.
 

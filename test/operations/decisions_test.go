@@ -187,7 +187,8 @@ func TestARelayThatRestartsAloneStillRefusesAForgottenName(t *testing.T) {
 	exits(t, 0, "forget", "--node", primary.HTTP, out.Name)
 	exits(t, 0, "wait", "--node", primary.HTTP)
 	require.NoError(t, primary.Stop())
-	require.NoError(t, relay.Restart())
+	require.NoError(t, relay.Stop()) // a kill could lose the entry, and with it all that came later
+	require.NoError(t, relay.Start())
 	require.NoError(t, out.Start())
 	awaitFinding(t, out, status.Forgotten, out.Name)
 }

@@ -12,7 +12,7 @@ const tagPrefix = "refs/tags/"
 
 // CheckAhead applies, where a proposal is made, the rules that keep names from being confused. They are not in Next,
 // since a Raft log of an earlier release must replay to the same entries. The proposal that it returns conflicts with
-// a tag that comes first.
+// a namesake that comes first.
 func (c *Policies) CheckAhead(refs reflog.Catalog, proposal *reflog.Proposal) (*reflog.Proposal, error) {
 	if proposal.Scope == reflog.CreateDatabase || proposal.Scope == reflog.AnyDatabase {
 		if err := reflog.CheckFoldedTwin(refs, proposal.Database); err != nil {
@@ -36,17 +36,20 @@ func (c *Policies) CheckAhead(refs reflog.Catalog, proposal *reflog.Proposal) (*
 			}
 		}
 	}
-	guarded := *proposal
+	guarded, created := *proposal, map[string]bool{}
 	guarded.Guards = slices.Clip(guarded.Guards)
 	for _, u := range proposal.Updates {
-		if err := policy.checkUpdate(refs, &guarded, u); err != nil {
+		if err := policy.checkUpdate(refs, &guarded, u, created); err != nil {
 			return nil, err
 		}
 	}
 	return &guarded, nil
 }
 
-func (p *Policy) checkUpdate(refs reflog.Refs, proposal *reflog.Proposal, u reflog.Update) error {
+// checkUpdate notes in created the protected names that the proposal creates.
+func (p *Policy) checkUpdate(
+	refs reflog.Refs, proposal *reflog.Proposal, u reflog.Update, created map[string]bool,
+) error {
 	ref := reflog.Ref{Database: proposal.Database, Name: u.Name}
 	if u.Expect.Exists() {
 		if u.Renew || u.Target.IsZero() || u.Force && u.Target != u.Expect.Target {
@@ -54,21 +57,27 @@ func (p *Policy) checkUpdate(refs reflog.Refs, proposal *reflog.Proposal, u refl
 		}
 		return nil
 	}
-	name, isBranch := strings.CutPrefix(u.Name, reflog.BranchPrefix)
-	if !isBranch || u.Target.IsZero() {
+	// A bare name means the branch if there are both, so whichever comes second is refused.
+	var tag, rival string
+	if name, isBranch := strings.CutPrefix(u.Name, reflog.BranchPrefix); isBranch {
+		tag, rival = tagPrefix+name, tagPrefix+name
+	} else if name, isTag := strings.CutPrefix(u.Name, tagPrefix); isTag {
+		tag, rival = u.Name, reflog.BranchPrefix+name
+	}
+	if tag == "" || u.Target.IsZero() {
 		return nil
 	}
-	// A bare name means the branch if there are both.
-	tag := reflog.Ref{Database: ref.Database, Name: tagPrefix + name}
-	refusal := p.RequireUnprotected(tag, "and a branch of its name would hide it")
+	ref.Name = tag
+	refusal := p.RequireUnprotected(ref, "and a branch of its name would hide it")
 	if refusal == nil {
 		return nil
 	}
-	state, err := refs.Ref(tag)
-	if state.Exists() {
+	state, err := refs.Ref(reflog.Ref{Database: ref.Database, Name: rival})
+	if state.Exists() || created[rival] {
 		return refusal
 	}
-	proposal.Guards = append(proposal.Guards, reflog.Guard{Name: tag.Name})
+	created[u.Name] = true
+	proposal.Guards = append(proposal.Guards, reflog.Guard{Name: rival})
 	return err
 }
 

@@ -29,6 +29,10 @@ func TestNoBranchHidesAProtectedTag(t *testing.T) {
 		require.NoError(t, g.submitChecked(g.creation("atlas", name)))
 	}
 	assert.ErrorIs(t, g.submitChecked(g.creation("atlas", "refs/heads/release/1")), ErrDenied)
+	assert.ErrorIs(t, g.submitChecked(g.creation("atlas", "refs/tags/release/2")), ErrDenied)
+	both := g.creation("atlas", "refs/heads/release/4")
+	both.Updates = append(both.Updates, g.creation("atlas", "refs/tags/release/4").Updates...)
+	assert.ErrorIs(t, g.submitChecked(both), ErrDenied)
 
 	overtaken, err := g.policies.CheckAhead(g.refs, new(g.creation("atlas", "refs/heads/release/3")))
 	require.NoError(t, err)

@@ -65,6 +65,9 @@ type Edit struct {
 // MirrorEdit gives a database to a source, or takes it back if Source is empty.
 type MirrorEdit struct{ Database, Source []byte }
 
+// AwaitsLog reports whether r has facts that an earlier release kept outside the log.
+func (r Record) AwaitsLog() bool { return !r.InLog && len(r.Forgotten)+len(r.Mirrors) > 0 }
+
 // With returns the record that an edit makes of r. Its errors wrap ErrRefused.
 func (r Record) With(e Edit) (Record, error) {
 	r.Mirrors, r.Tokens, r.asked = clone(r.Mirrors), clone(r.Tokens), clone(r.asked)

@@ -21,6 +21,8 @@ type Forgotten []string
 
 const (
 	sweepPrefix = "*"
+	// sparedPrefix begins a name that no sweep covers. Such an entry is never in the log.
+	sparedPrefix = "!"
 	// maxSweeps bounds the work of Has.
 	maxSweeps = 1024
 	// randomLength is the part of a name's suffix that comes before the position.
@@ -51,14 +53,29 @@ func (f Forgotten) sweeps() []string {
 }
 
 // Has reports whether a name is shut out.
-func (f Forgotten) Has(name string) bool {
-	_, listed := slices.BinarySearch(f, name)
-	return listed || f.sweptBy(name) != ""
+func (f Forgotten) Has(name string) bool { return f.lists(name) || f.sweptBy(name) != "" }
+
+func (f Forgotten) lists(entry string) bool {
+	_, listed := slices.BinarySearch(f, entry)
+	return listed
+}
+
+// Sparing returns a list that does not shut a name out.
+func (f Forgotten) Sparing(name string) Forgotten {
+	if !f.Has(name) {
+		return f
+	}
+	f = slices.DeleteFunc(slices.Clone(f), func(entry string) bool { return entry == name })
+	if f.Has(name) {
+		f = append(f, sparedPrefix+name)
+		slices.Sort(f)
+	}
+	return f
 }
 
 // sweptBy returns the pattern of a sweep that covers a name, or "".
 func (f Forgotten) sweptBy(name string) string {
-	if !strings.Contains(name, ".") {
+	if !strings.Contains(name, ".") || f.lists(sparedPrefix+name) {
 		return ""
 	}
 	for _, sweep := range f.sweeps() {

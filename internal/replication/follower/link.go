@@ -115,7 +115,8 @@ func (l *link) problem(err error) status.Problem {
 		return status.Problem{Kind: status.Foreign, Detail: detail}
 	}
 	if forgotten, ok := errors.AsType[forgottenUpstreamError](err); ok {
-		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream", self, forgotten)}
+		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream; "+
+			"if that was undone and it has no other way to hear so, restart it", self, forgotten)}
 	}
 	if errors.Is(err, protocol.ErrForgotten) {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}

@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+func TestARelaySpeaksOnlyForTheNodesBelowIt(t *testing.T) {
+	knownbug.Open(t, "q10-relay-reports-for-anyone", func(t require.TestingT) {
+		require.Error(t, MaySpeakFor("relay-east", status.Relay, "replica-west"))
+	})
+}
+
+func TestAReplicaThatCannotDiscoverHearsOfAReadmission(t *testing.T) {
+	f := NewFollower(0, Config{
+		Self:     status.Self{Name: "replica", Role: status.Replica},
+		Settings: Settings{Upstreams: []string{"first", "second"}, MaxStaleness: time.Minute},
+	}, &idleHost{})
+	f.Connected(0, "second", "second")
+	f.Offered(0, "second", Offer{Sequence: 1, Route: Route{Rules: Rules{Version: 1, Forgotten: []string{"first"}}}})
+	f.Disconnected(0, "second", status.Problem{})
+	f.Tick(time.Hour)
+	// The host makes no link to a name that the rules forget.
+	knownbug.Open(t, "readmitted-relay-stays-shunned", func(t require.TestingT) {
+		require.False(t, f.Route().Rules.Forgets("first"))
+	})
+}
