@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 // AnyAge is a bound on staleness that every node meets once it has had its first proof.
@@ -62,6 +63,17 @@ func (o Outdated) Release() { o.Old.Release() }
 
 // CapStaleness returns a node on which no read may ask for a bound looser than limit gives. Zero is no limit.
 func CapStaleness(node Node, limit func() time.Duration) Node { return capped{node, limit} }
+
+// Described is a node that can give an account of itself.
+type Described interface{ Status() status.Node }
+
+// Status implements Described. A node that is not so itself passes for a sound primary.
+func (c capped) Status() status.Node {
+	if described, ok := c.Node.(Described); ok {
+		return described.Status()
+	}
+	return status.Node{Self: status.Self{Role: status.Primary}, State: status.Ready}
+}
 
 type capped struct {
 	Node

@@ -3,6 +3,8 @@ package httpapi_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -57,4 +59,18 @@ func TestAJoiningReplicaIsNotTheWorstLag(t *testing.T) {
 	d.alterNodes("replica-1", func(m *status.Member) { m.State, m.Position, m.Staleness = status.Joining, 0, -1 })
 	d.awaitText("#findings", "replica-1 is joining")
 	d.awaitText("#figures", "Worst lag0 ms")
+}
+
+func TestAPhoneSaysHowManyRowsOfALifeAreOutOfSight(t *testing.T) {
+	d := openDashboard(t, "database=atlas&branch=bot")
+	d.page.MustSetViewport(390, 844, 1, true)
+	for range 6 {
+		d.create("bot")
+		d.remove("bot")
+	}
+	d.awaitText("#story", "12 changes")
+	d.awaitText("#life-rest", `^Scroll the list for \d+ earlier rows`)
+	assert.True(t, d.page.MustEval(`() => life.scrollWidth <= life.parentElement.clientWidth`).Bool())
+	d.page.MustEval(`() => { life.parentElement.scrollTop = 1e6 }`)
+	d.awaitText("#life-rest", "^$")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/loaddata"
@@ -132,6 +133,10 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		return executor{s}.lockTables(ctx, node)
 	case *plan.ShowDatabases:
 		s.current.mayList = true
+	case *plan.ShowReplicaStatus:
+		if described, ok := s.engine.config.Node.(repo.Described); ok {
+			return replicaStatus(described.Status(), node.Schema(ctx)), nil
+		}
 	case *plan.Kill:
 		return nil, processList{session: s}.checkKill(node.ConnID)
 	case *plan.DropDB, *plan.DropSchema:

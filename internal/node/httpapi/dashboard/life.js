@@ -139,6 +139,15 @@ export function chooseBranch({ history }, redraw) {
   reader?.follow(redraw);
 }
 
+// drawRest counts the rows that are out of sight, since a phone draws no scroll bar.
+function drawRest() {
+  const { bottom } = byId("life").parentElement.getBoundingClientRect();
+  const hidden = [...byId("life").rows].filter((row) => row.getBoundingClientRect().bottom > bottom + 1).length;
+  show(byId("life-rest"), hidden > 0 ? `Scroll the list for ${plural(hidden, "earlier row")}.` : "");
+}
+
+byId("life").parentElement.addEventListener("scroll", drawRest);
+
 // drawLife returns the branch's last change, if that is known for sure.
 export function drawLife(picture) {
   const life = reader?.caughtUp ? reader.life : null;
@@ -151,5 +160,6 @@ export function drawLife(picture) {
   byId("life").classList.toggle("doubted", doubt !== "");
   show(byId("life-state"), doubt || held);
   show(byId("story"), life ? asOf + describe(reader, route()) : waiting);
+  drawRest();
   return doubt ? null : life?.last;
 }
