@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 1
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** a reading of the journal, and then an independent, model-run test of the Dolt connector and the change feed, at
 9cc68fa.
@@ -21,3 +21,9 @@ the fix.
 
 **Tries that failed.** Taking a working set of the cursor's own second for a later one. The script then failed, since all its
 steps took less than a second.
+
+**What is left.** A restore that lost only new branches or tags, from a store that was collected, leaves the bytes of a user's deletes
+and a collection. Pausing there was the first design, and stopped mirrors whenever a bot cleaned up. `TestARestoreThatLostOnlyNewBranchesIsNotFollowed`
+is its expected failure.
+
+**Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. Stop the mirror before a restore; `relaychain undo` brings them back.

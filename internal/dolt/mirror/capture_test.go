@@ -201,6 +201,22 @@ func TestADamagedJournalFallsBackToStates(t *testing.T) {
 	require.False(t, v.Statuses()[0].Exact)
 }
 
+func TestARootThatTheLogRefusesIsPassedWithAGap(t *testing.T) {
+	const refused = "refs/heads/refused"
+	d, v := followFakeDolt(t)
+	v.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+		if p.Updates[0].Name == refused {
+			return reflog.ErrInvalid
+		}
+		return nil
+	}})
+	v.during(d, func() {
+		d.set(targets{refused: d.main})
+		d.set(targets{refused: {}, topic: d.main})
+	})
+	v.awaitLog("create topic, gap")
+}
+
 func TestANameThatTheLogRefusesHoldsUpNothingElse(t *testing.T) {
 	for _, name := range []string{"no good", "HEAD", strings.Repeat("d4", 16), strings.Repeat("x", 1025)} {
 		d, v := followFakeDolt(t)

@@ -21,6 +21,17 @@ func TestALoopThroughDoltBringsNoBranchBack(t *testing.T) {
 	knownbug.Open(t, "q33-loop-through-dolt", func(t require.TestingT) { require.True(t, paused) })
 }
 
+func TestARestoreThatLostOnlyNewBranchesIsNotFollowed(t *testing.T) {
+	s := newStory(t, false)
+	backup := s.dolt.backup()
+	s.change(topic, s.dolt.commit("lost"))
+	paused := s.pauses(func() {
+		s.dolt.restore(backup)
+		s.dolt.collect()
+	})
+	knownbug.Open(t, "q1-restore-looks-like-collection", func(t require.TestingT) { require.True(t, paused) })
+}
+
 // Dolt's collection waits for every answer that it is sending, and has no deadline for one.
 func TestEveryDownloadFitsTheSocketOfAFrozenLeader(t *testing.T) {
 	const socketBuffer = 64 << 10

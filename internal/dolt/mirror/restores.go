@@ -147,8 +147,9 @@ func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
 	if back, err := e.goesBack(ctx, u); !back || err != nil {
 		return false, err
 	}
-	rewritten, err := e.writtenSinceCursor(ctx, u.Name)
-	return !rewritten, err
+	// The cursor's time is that of the source's last change only while it has a place in the journal.
+	written, err := e.branchWritten(ctx, u.Name)
+	return !e.was.hasPlace() || !written.After(time.Unix(int64(e.was.Last.Time), 0)), err
 }
 
 // mayPrecedeDelete reports whether a source that has the cursor's root can still be a copy from before the delete of a
@@ -172,7 +173,9 @@ func (e evidence) mayPrecedeDelete(ctx context.Context, u reflog.Update) (bool, 
 func (e evidence) goesBack(ctx context.Context, u reflog.Update) (bool, error) {
 	ref := e.past.refs[u.Name]
 	switch {
-	case ref == nil || ref.targets[u.Target]:
+	case ref == nil:
+		return e.mayPrecedeLog(ctx, u)
+	case ref.targets[u.Target]:
 		return true, nil
 	case ref.exact || refname.IsTag(u.Name):
 		return false, nil
@@ -190,24 +193,46 @@ func (e evidence) goesBack(ctx context.Context, u reflog.Update) (bool, error) {
 	return commit.IsAncestor(ctx, tree.Source{Chunks: e.view}, commits[0], commits[1])
 }
 
-// writtenSinceCursor reports whether Dolt has written a branch's working set since the root at the cursor. It does
-// that when a user creates or forces the branch, while a backup keeps the earlier time. Both times are whole
-// seconds of the source's clock.
-func (e evidence) writtenSinceCursor(ctx context.Context, ref string) (bool, error) {
-	name, isBranch := strings.CutPrefix(ref, refname.BranchPrefix)
-	if !isBranch || !e.was.hasPlace() {
-		return false, nil
-	}
-	addr, err := e.next.refs.Addr(ctx, workingSetPrefix+name)
-	if addr.IsZero() || err != nil {
-		return false, err
-	}
-	data, err := oneByOne{e.store}.Get(ctx, addr)
+// mayPrecedeLog reports whether neither an update's target nor its branch is dated after the pruned part of the log.
+func (e evidence) mayPrecedeLog(ctx context.Context, u reflog.Update) (bool, error) {
+	written, err := e.branchWritten(ctx, u.Name)
 	if err != nil {
 		return false, err
 	}
-	written, err := serial.WorkingSetTime(data)
-	return written.After(time.Unix(int64(e.was.Last.Time), 0)), err
+	var made time.Time
+	if refname.IsTag(u.Name) {
+		tag, err := commit.LoadTag(ctx, oneByOne{e.store}, u.Target)
+		if err != nil {
+			return false, err
+		}
+		made = tag.Written
+	} else {
+		head, err := commit.Load(ctx, oneByOne{e.store}, u.Target)
+		if err != nil {
+			return false, err
+		}
+		made = head.Committer.Time
+	}
+	pruned := e.view.PrunedUntil()
+	return pruned.IsZero() || !made.After(pruned) && !written.After(pruned), nil
+}
+
+// branchWritten is when Dolt last wrote a branch's working set, in whole seconds, or zero if it has none. Dolt does
+// that when a user creates or forces the branch, while a backup keeps the earlier time.
+func (e evidence) branchWritten(ctx context.Context, ref string) (time.Time, error) {
+	name, isBranch := strings.CutPrefix(ref, refname.BranchPrefix)
+	if !isBranch {
+		return time.Time{}, nil
+	}
+	addr, err := e.next.refs.Addr(ctx, workingSetPrefix+name)
+	if addr.IsZero() || err != nil {
+		return time.Time{}, err
+	}
+	data, err := oneByOne{e.store}.Get(ctx, addr)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return serial.WorkingSetTime(data)
 }
 
 const workingSetPrefix = "workingSets/heads/"

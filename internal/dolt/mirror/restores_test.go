@@ -13,6 +13,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
@@ -162,6 +164,26 @@ func TestRewritesByPushAreFollowed(t *testing.T) {
 	s.change(draft, work)
 	require.False(t, s.pauses(func() {
 		s.dolt.push(targets{draft: s.dolt.commit("rebased")})
+		s.dolt.collect()
+	}))
+}
+
+func TestNewWorkAfterAQuietTimeIsNoReturn(t *testing.T) {
+	s := newStory(t, false)
+	s.voter.Prune()
+	later := time.Now().Add(time.Second)
+	main, err := commit.Load(t.Context(), s.dolt.chunks, s.dolt.main)
+	require.NoError(t, err)
+	work := main.Commit
+	work.Committer.Time = later
+	tag := serial.Tag{Commit: s.dolt.main, Written: later}
+	news := targets{}
+	for ref, data := range map[string][]byte{topic: work.Encode(), "refs/tags/v1": tag.Encode()} {
+		news[ref], err = s.dolt.chunks.Put(t.Context(), data)
+		require.NoError(t, err)
+	}
+	require.False(t, s.pauses(func() {
+		s.dolt.set(news)
 		s.dolt.collect()
 	}))
 }
