@@ -26,22 +26,27 @@ Example:
 
 func (r remote) changeVoters(ctx context.Context, request httpapi.VoterRequest) error {
 	client, err := r.ProvideClient()
-	if err == nil { // A voter would not hear the outcome of its own removal, so another is asked.
-		client, err = operate.Voter(ctx, client, request.Remove)
+	if err != nil {
+		return err
+	}
+	// A voter would not hear the outcome of its own removal, so another is asked. It can begin its own replacement.
+	voter, err := operate.Voter(ctx, client, request.Remove)
+	if err != nil && request.Add != "" {
+		voter, err = operate.Voter(ctx, client, "")
 	}
 	if err != nil {
 		return err
 	}
 	voters, err := withBar("changing the group", func(func(httpapi.Progress)) ([]primary.Voter, error) {
-		return client.ChangeVoters(ctx, request)
+		return voter.ChangeVoters(ctx, request)
 	})
 	if err != nil {
 		return err
 	}
 	return report(r.output, voters, func(w io.Writer) {
 		fmt.Fprintln(w, "The primary group is now as follows. A new member votes once it has caught up.")
-		for _, voter := range voters {
-			fmt.Fprintf(w, "  %s at %s\n", voter.Name, voter.Address)
+		for _, member := range voters {
+			fmt.Fprintf(w, "  %s at %s\n", member.Name, member.Address)
 		}
 	})
 }

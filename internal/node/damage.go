@@ -32,9 +32,9 @@ func (i *instance) mayCopyAfresh() bool {
 // setDataAside leaves the node with no data, so that it copies afresh.
 func (n *Node) setDataAside(damage error) error {
 	cfg := n.Config()
-	if cfg.Role == status.Primary && (len(sourcesOf(cfg)) == 0 || n.isOnlyVoter.Load()) {
-		return fmt.Errorf("%w; this is the only primary, so promote a follower or restore a backup "+
-			"(docs/guides/runbook.md)", damage)
+	if cfg.Role == status.Primary && n.isOnlyVoter() {
+		return fmt.Errorf("%w; this is the only primary, so promote a follower, or this node if only a chunk is "+
+			"damaged, or restore a backup (docs/guides/runbook.md)", damage)
 	}
 	n.logger.Error("copying the data afresh from other nodes", "error", damage)
 	if err := os.RemoveAll(filepath.Join(cfg.Data, cacheName)); err != nil {
@@ -45,6 +45,14 @@ func (n *Node) setDataAside(damage error) error {
 		return errors.Join(damage, err)
 	}
 	return finishMove(cfg.Data)
+}
+
+// isOnlyVoter goes by the group that the node was last in, and by its configuration only if it has not run yet.
+func (n *Node) isOnlyVoter() bool {
+	if members := n.members.Load(); members > 0 {
+		return members == 1
+	}
+	return len(sourcesOf(n.Config())) == 0
 }
 
 // finishMove does nothing unless a move was begun.

@@ -73,7 +73,9 @@ func (n *Node) runInstance(ctx context.Context) error {
 		"sql", cfg.SQL(), "http", cfg.HTTP())
 	i.serve(running, listeners)
 
-	n.isOnlyVoter.Store(i.group != nil && len(i.group.Voters()) == 1)
+	if i.group != nil {
+		n.members.Store(int64(len(i.group.Voters())))
+	}
 	cause, closeErr := context.Cause(running), i.close()
 	if promotion, ok := errors.AsType[*promotionOrder](cause); ok && closeErr == nil {
 		return promotion.carryOut(ctx, n)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,10 @@ type Node struct {
 	shown atomic.Pointer[tls.Certificate]
 	// misread says why a changed file was not taken up. It is nil if the node runs with what its files say.
 	misread atomic.Pointer[status.Problem]
-	// isOnlyVoter says that the last instance was alone in its group, whatever the configuration lists.
-	isOnlyVoter atomic.Bool
+	// members counts those of the last instance's group. It is zero if there was none.
+	members atomic.Int64
+	// exchange is that of the running instance, or nil.
+	exchange atomic.Pointer[transfer.Exchange]
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
 	read fileStamps
 }
@@ -119,8 +122,20 @@ func (n *Node) storeOptions() store.Options {
 	return store.Options{
 		Dir: cfg.Data, Cluster: n.credentials.Cluster, Format: serial.Format{}, Logger: n.logger,
 		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
-		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
-			return transfer.Fetch(ctx, n.credentials, sourcesOf(n.Config()), addr)
-		},
+		Repair: n.fetchToRepair,
 	}
+}
+
+// fetchToRepair asks the node's present sources, and then those that its configuration lists.
+func (n *Node) fetchToRepair(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	var addresses []string
+	if exchange := n.exchange.Load(); exchange != nil {
+		addresses = slices.Clone(exchange.Sources())
+	}
+	for _, listed := range sourcesOf(n.Config()) {
+		if !slices.Contains(addresses, listed) {
+			addresses = append(addresses, listed)
+		}
+	}
+	return transfer.Fetch(ctx, n.credentials, addresses, addr)
 }

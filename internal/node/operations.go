@@ -96,15 +96,15 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 	if holdsFiles(dir) {
 		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
 	}
-	// A copy of unfinished data would open without error, and could be mistaken for a backup.
-	if self := i.Status(); self.State == status.Copying || self.Whole == 0 && self.State != status.Ready {
+	seed := i.store.Seed
+	switch self := i.Status(); {
+	case self.State == status.Stopped: // it will get no more, and may have the only copy of the rest
+		seed = i.store.SeedAsItIs
+	case self.State == status.Copying || self.Whole == 0 && self.State != status.Ready:
+		// A copy of unfinished data would open without error, and could be mistaken for a backup.
 		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
 	}
-	head, err := i.store.Seed(ctx, dir)
-	if errors.Is(err, store.ErrNotWhole) && i.Status().State == status.Stopped {
-		err = fmt.Errorf("%w, and will get no more since it has stopped. To save what it has, stop it and copy its "+
-			"data directory", store.ErrNotWhole)
-	}
+	head, err := seed(ctx, dir)
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
 }
 

@@ -49,7 +49,9 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 		Credentials: i.credentials, Store: i.store, Format: serial.Format{}, Cache: cache,
 		SiblingAddress: siblingAddress,
 	})
+	i.exchange.Store(exchange)
 	i.closers = append(i.closers, func() error {
+		i.exchange.Store(nil)
 		exchange.Close()
 		cache.Close()
 		return nil

@@ -170,7 +170,7 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	}
 	if contents == nil {
 		contents = new(bundle.Contents)
-		if *contents, err = bundle.Unpack(ctx, m.format, view, p.bundle); m.mayLack && chunk.IsMissing(err) {
+		if *contents, err = bundle.Unpack(ctx, m.format, view, p.bundle); m.mayLack && m.isLost(err) {
 			*contents, err = bundle.Contents{}, nil
 		}
 	}
@@ -180,6 +180,11 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	s.outcome.position = entry.Position
 	s.logBytes += int64(len(entry.Bytes())+len(p.bundle)) + p.shippedBytes
 	return err
+}
+
+// isLost reports whether a bundle builds on a chunk that is absent, or damaged in a store that is otherwise sound.
+func (m *machine) isLost(err error) bool {
+	return chunk.IsMissing(err) || errors.Is(err, store.ErrCorrupt) && m.store.Stats().Damage == nil
 }
 
 // next makes the entry that w becomes at view.

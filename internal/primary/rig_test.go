@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,6 +60,8 @@ type node struct {
 	milestone string
 	disk      *vfs.MemFS
 	full      atomic.Bool
+	// storeFull spares the Raft log, whose files have their blocks.
+	storeFull atomic.Bool
 	// distance delays each new connection to the node.
 	distance atomic.Int64
 	accepted atomic.Pointer[listener]
@@ -162,7 +165,8 @@ func (n *node) fs() vfs.FS {
 		return vfs.Default
 	}
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if n.full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+		isFull := n.full.Load() || n.storeFull.Load() && !strings.Contains(op.Path, "raft")
+		if isFull && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 			return syscall.ENOSPC
 		}
 		return nil

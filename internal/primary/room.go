@@ -14,15 +14,14 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 // A voter must store whatever its group commits, and can give space back only by applying a delete. So it keeps a
 // margin above the store's reserve, and tells the others how much room it has beyond that.
 //
 //   - A write that adds data is refused if a voter has no room for it. The margin is then left for deletes.
-//   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used half its
-//     margin: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was
+//   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used up its
+//     leeway: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was
 //     deleted.
 //
 // Disks of one size fill and are collected out of step, so a bare majority with room would leave one of them behind.
@@ -155,21 +154,20 @@ func (g *Group) claimRoom(ctx context.Context, bytes int64) error {
 func (g *Group) watchRoom(ctx context.Context) {
 	// Between two snapshots there is time for a collection, which may be all that it takes.
 	const copyRounds = int(3 * time.Second / tidyInterval)
-	var atRest store.Room
+	var leeway leeway
 	// lowAt is when this voter last lacked ample room, and shortAt when any voter had next to none.
 	var lowAt, shortAt time.Time
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
-		margin := min(disk.Total/8, maxMargin)
+		margin := marginOf(disk)
 		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0, Commands: commandLevel}
+		if g.store.Stats().Failure != nil { // it may be out of inodes or over a quota, with blocks to spare
+			own.Spare = min(own.Spare, 0)
+		}
 		own.Floor = g.roster().Rules.Floor
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
-		if !disk.Collecting {
-			atRest = disk
-		}
-		// A collection takes room for its copies, which is no reason to sit out.
-		lasting := max(disk.Spare, atRest.Spare+atRest.Used-disk.Used) - margin
+		lasting := leeway.observe(disk)
 		// The voter stays out even when the others have filled up too, since it has no room for what it has missed.
 		s, goOnWithout := g.standing(), isAmple
 		if satOut > 0 {
@@ -177,14 +175,15 @@ func (g *Group) watchRoom(ctx context.Context) {
 		}
 		var problem error
 		dispensable := g.rooms.haveMajority(s.Voters(), g.name, goOnWithout)
-		if dispensable && lasting < -margin/2 {
+		if dispensable && leeway.left(lasting) < 0 {
 			satOut++
 			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or "+
-				"delete branches. If that was done, stop it, empty its data directory and start it again", g.name)
+				"delete branches. If it stays full, and only while all other voters are ready, stop it, empty its "+
+				"data directory and start it again", g.name)
 		} else {
 			satOut = 0
 		}
-		if satOut > 0 || lasting < margin/8 {
+		if satOut > 0 || lasting.Spare-margin < margin/8 {
 			g.store.AskForRoom()
 		}
 		if !own.Ample {
@@ -201,7 +200,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		g.troubles.set(troubleRoom, status.Disk, problem)
 		handsOver := dispensable && s.Leader == g.name && own.Spare < margin/8
 		// A backlog can come faster than this loop runs, so the core is told how much of it fits.
-		credit := (own.Spare + margin/2) / copiesOnDisk
+		credit := leeway.left(disk) / copiesOnDisk
 		g.tell(func() {
 			g.core.SitOut(satOut > 0 || handsOver || g.applying.isResting())
 			g.core.AllowEntries(credit, !dispensable)

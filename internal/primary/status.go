@@ -56,9 +56,10 @@ func (ts *troubles) list() (problems []status.Problem) {
 	return problems
 }
 
-// failed records how an attempt went, and reports whether it must be repeated. A damaged store ends the group.
+// failed records how an attempt went, and reports whether it must be repeated. A damaged store ends the group, so
+// that the voter copies afresh. It goes on trying while it has no leader, since only it may have its data.
 func (g *Group) failed(part trouble, kind status.ProblemKind, err error) bool {
-	if errors.Is(err, store.ErrCorrupt) {
+	if errors.Is(err, store.ErrCorrupt) && g.standing().Leader != "" {
 		g.end(err)
 	}
 	g.troubles.set(part, kind, err)

@@ -70,7 +70,10 @@ func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Pro
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
 	w := &write{Proposal: p}
 	if staged != nil {
-		if w.bundle, err = staged.bundleFor(ctx, p); err != nil {
+		if w.bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {
+			return 0, fmt.Errorf("%w: there is no room for this write on the disk of %s: %w",
+				repo.ErrUnavailable, g.name, err)
+		} else if err != nil {
 			return 0, err
 		}
 		w.shippedBytes = staged.shippedBytes

@@ -18,9 +18,14 @@ func (s *Store) Seed(ctx context.Context, dir string) (reflog.Head, error) {
 	return s.cloneIf(ctx, dir, requireAll)
 }
 
-// Clone is Seed for a store that need not be whole, and opens the result.
+// SeedAsItIs is Seed for a store that need not be whole.
+func (s *Store) SeedAsItIs(ctx context.Context, dir string) (reflog.Head, error) {
+	return s.cloneIf(ctx, dir, func(map[string][]byte) error { return nil })
+}
+
+// Clone opens the result of SeedAsItIs.
 func (s *Store) Clone(ctx context.Context, dir string) (*Store, error) {
-	if _, err := s.cloneIf(ctx, dir, func(map[string][]byte) error { return nil }); err != nil {
+	if _, err := s.SeedAsItIs(ctx, dir); err != nil {
 		return nil, err
 	}
 	opts := s.opts

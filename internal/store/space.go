@@ -61,20 +61,25 @@ type Room struct {
 	// Spare is what is free beyond the reserve, and Used what the store's own files take. Both count
 	// what waits in memory as written.
 	Spare, Used, Total int64
+	// Free counts the reserve too.
+	Free int64
 	// Collecting says that a pass may have taken some of the spare bytes, and will give them back.
 	Collecting bool
 }
 
 // Room looks at the disk.
 func (s *Store) Room() Room {
-	spare, _ := s.space.spare()
+	spare, reserve := s.space.spare()
 	_, total := s.space.onDisk()
 	idle := s.collector.turn.TryAcquire(1)
 	if idle {
 		s.collector.turn.Release(1)
 	}
 	waiting := int64(s.state.Load().waitingBytes)
-	return Room{Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Collecting: !idle}
+	return Room{
+		Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Free: spare + reserve,
+		Collecting: !idle,
+	}
 }
 
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.

@@ -65,7 +65,7 @@ type verifier struct {
 	progress func(done, total uint64)
 	mu       sync.Mutex
 	result   Verified
-	// lost has the damaged chunks that no other node has, with their errors.
+	// lost has the damaged chunks that could not be repaired, with their errors.
 	lost map[chunk.Addr]error
 }
 
@@ -203,25 +203,24 @@ func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
 	}
 }
 
-// noteLost sets a chunk that no other node has aside for checkLost, and reports whether it did.
+// noteLost sets a chunk that could not be repaired aside for checkLost, and reports whether it did.
 func (v *verifier) noteLost(addr chunk.Addr, err error) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !errors.Is(err, ErrNoCopy) || len(v.lost) == manyAddrs {
+	if !errors.Is(err, ErrCorrupt) || len(v.lost) == manyAddrs {
 		return false
 	}
 	v.lost[addr] = err
 	return true
 }
 
-// checkLost runs a full pass, and reports the lost chunks that survive it. The others were garbage, which is why no
-// other node had them.
+// checkLost runs a full pass, and reports the lost chunks that survive it. The others were garbage.
 func (v *verifier) checkLost(ctx context.Context) {
 	if len(v.lost) == 0 {
 		return
 	}
 	s := v.view.store
-	if _, err := s.Collect(ctx, CollectOptions{Full: true}); err != nil && !errors.Is(err, ErrNoCopy) {
+	if _, err := s.Collect(ctx, CollectOptions{Full: true}); err != nil && !errors.Is(err, ErrCorrupt) {
 		v.report(fmt.Errorf("cannot tell whether the damaged chunks are garbage: %w", err))
 	}
 	after := s.View()

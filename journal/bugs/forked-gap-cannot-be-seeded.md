@@ -8,12 +8,12 @@
 
 **How it showed.** `seed` said to wait until it was whole, which it never would be. The runbook's next step emptied it.
 
-**Cause.** A seed must be whole.
+**Cause.** A seed had to be whole.
 
-**Fix.** The runbook and the status say to move the directory aside, which saves all of it. The refusal says so too, and
-leaves nothing in the target.
+**Fix.** A node that has stopped is seeded as it is, and `verify --data` says that the result is no backup. The runbook
+and the status say to move the directory aside.
 
-**Test.** `TestAStoppedNodeThatCannotBeSeededSaysHowToSaveIt` in `test/operations`. The script that first showed it
-fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestANodeAtAForkIsSeededEvenIfItLacksData` in `test/operations`. The script that first showed it fails before
+the fix and passes after; the Go test was written with the fix, and not run without it.
 
 **Cost.** None.

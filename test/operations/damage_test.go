@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // spoilText changes the first byte of a text in the files that match a pattern.
@@ -98,4 +100,33 @@ func TestADirectoryWithoutAStoreIsNoBackup(t *testing.T) {
 	require.NoError(t, primary.Wipe())
 	require.NoError(t, os.CopyFS(primary.Data, os.DirFS(backups)))
 	assert.Contains(t, exits(t, 1, "promote", "--config", primary.Config, "--yes"), "has no data")
+}
+
+func TestAReplicaRepairsThroughARelayThatKeepsNothing(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 1)
+	topology.Settings = config.Overrides{"discover": "false"}
+	topology.Nodes[1].Settings = config.Overrides{"keep": "[]"}
+	c := localtest.Up(t, topology)
+	replica, relay := c.Node("replica-1"), c.Node("relay-1")
+	addPlaces(t, c.Node("primary-1"), 1, 3)
+	exits(t, 0, "wait", "--node", replica.HTTP, "--whole")
+	require.NoError(t, errors.Join(replica.Stop(), relay.Wipe()))
+	spoil(t, replica, "*.pack")
+	start(t, c, relay, replica)
+	assert.Positive(t, asJSON[store.Verified](t, 0, "verify", "--node", replica.HTTP).Repaired)
+}
+
+func TestAVoterRepairsFromMembersThatItsFileDoesNotList(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	voter := c.Node("primary-1")
+	addPlaces(t, voter, 1, 3)
+	require.NoError(t, errors.Join(voter.Stop(), voter.Edit(func(cfg *config.Node) error {
+		cfg.Voters = map[string]string{voter.Name: voter.Peer}
+		return nil
+	})))
+	spoil(t, voter, "*.pack")
+	start(t, c, voter)
+	assert.Positive(t, asJSON[store.Verified](t, 0, "verify", "--node", voter.HTTP).Repaired)
 }

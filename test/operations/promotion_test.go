@@ -194,7 +194,7 @@ func TestThePlanSaysHowToListTheLostEntries(t *testing.T) {
 	})
 }
 
-func TestAStoppedNodeThatCannotBeSeededSaysHowToSaveIt(t *testing.T) {
+func TestANodeAtAForkIsSeededEvenIfItLacksData(t *testing.T) {
 	t.Parallel()
 	topology := config.Standard(1, 0, 1)
 	topology.Nodes[1].Settings = config.Overrides{"keep": `["*/other"]`}
@@ -208,6 +208,6 @@ func TestAStoppedNodeThatCannotBeSeededSaysHowToSaveIt(t *testing.T) {
 	start(t, c, primary)
 	awaitFinding(t, ahead, status.Fork, "move its data directory aside")
 	target := filepath.Join(t.TempDir(), "saved")
-	assert.Contains(t, exits(t, 1, "seed", "--node", ahead.HTTP, target), "stop it and copy its data directory")
-	assert.NoDirExists(t, target)
+	exits(t, 0, "seed", "--node", ahead.HTTP, target)
+	assert.Contains(t, exits(t, 2, "verify", "--config", ahead.Config, "--data", target), "is no backup")
 }

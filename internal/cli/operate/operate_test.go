@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,13 @@ func TestASurvivorThatIsBehindMayStillHaveALostCommit(t *testing.T) {
 	assert.ErrorContains(t, plan.Objection(), "replica-1 has the commit")
 	plan.Survivors[0].Whole = 7
 	assert.NoError(t, plan.Objection())
+}
+
+func TestAFollowerIsWholeOnlyOnItsWordDuringTheWait(t *testing.T) {
+	relay := status.Member{Node: status.Node{Self: status.Self{Name: "relay-1", Role: status.Relay}}, Age: time.Second}
+	relay.Position, relay.Whole = 4, 4
+	cluster := &status.Cluster{Position: 4, Nodes: []status.Member{relay}}
+	goal := Goal{Position: &cluster.Position, Whole: true}
+	assert.False(t, goal.spreadIn(cluster, time.Millisecond).Done, "it may have been emptied since")
+	assert.True(t, goal.spreadIn(cluster, 2*time.Second).Done)
 }

@@ -75,15 +75,15 @@ func latestIn(s httpapi.Status) reflog.Position {
 	return max(s.Node.Position, s.Cluster.Position)
 }
 
-// spreadIn says how far the goal is met. A voter's word counts only if it was given during the wait, because the voter
-// may have been wiped since an earlier one.
+// spreadIn says how far the goal is met. A node's word that it is whole counts only if it was given during the wait,
+// because it may have been wiped since an earlier one.
 func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
 	position := *g.Position
 	spread := Spread{Position: position, Lacking: []string{}}
 	for _, member := range cluster.Nodes {
-		unheardVoter := member.Role == status.Primary && (member.Age < 0 || member.Age > waited)
+		unheard := member.Age < 0 || member.Age > waited
 		switch {
-		case g.Whole && (member.Whole < position || unheardVoter):
+		case g.Whole && (member.Whole < position || unheard):
 			spread.Lacking = append(spread.Lacking, member.Name)
 		case member.Role == status.Primary: // a read there is always of the latest position
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:

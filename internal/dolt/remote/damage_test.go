@@ -2,8 +2,10 @@ package remote_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +67,25 @@ func TestDamagedRootsAreMadeAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRootsWhosePagesLeadInACircleAreMadeAgain(t *testing.T) {
+	w := newWorld(t, 2000)
+	w.open("writer")
+	w.Restart(t)
+	path := filepath.Join(w.Dir(), "roots.v1.db")
+	file, err := os.ReadFile(path)
+	require.NoError(t, err)
+	circles := 0
+	for page := range slices.Chunk(file, os.Getpagesize()) {
+		if isBranch := binary.NativeEndian.Uint16(page[8:]) == 1; isBranch {
+			copy(page[24:32], page[:8])
+			circles++
+		}
+	}
+	require.Positive(t, circles)
+	require.NoError(t, os.WriteFile(path, file, 0o600))
+	refs, err := w.dial("writer", remotetest.Password).readAllRefs()
+	require.NoError(t, err)
+	require.Equal(t, w.refs(), refs)
 }

@@ -84,6 +84,9 @@ func (s *rootStore) open() (*bolt.DB, error) {
 		return nil, err
 	}
 	err := catchDamage(s.prepare)
+	if errors.Is(err, errRootStoreDamaged) && s.discard() == nil {
+		err = catchDamage(s.prepare)
+	}
 	if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", s.path, err), s.close())
 	} else if err != nil {
@@ -98,7 +101,15 @@ func (s *rootStore) prepare() (err error) {
 	if s.db, err = bolt.Open(s.path, 0o600, options); err != nil {
 		return err
 	}
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
 	return s.db.Update(func(tx *bolt.Tx) error {
+		if err := checkAcyclic(tx, file); err != nil {
+			return err
+		}
 		_, chunksErr := tx.CreateBucketIfNotExists([]byte(chunksBucket))
 		_, pinsErr := tx.CreateBucketIfNotExists([]byte(pinsBucket))
 		return cmp.Or(chunksErr, pinsErr)

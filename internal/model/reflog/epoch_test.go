@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
@@ -42,4 +43,12 @@ func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 	require.False(t, decoded.Epoch.Follows(3))
 	require.True(t, decoded.Epoch.Skips(3))
 	require.False(t, decoded.Epoch.Skips(1))
+}
+
+func TestTheLaterOfTwoUnrelatedPromotionsWinsWhateverTheClocks(t *testing.T) {
+	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	earlier, later := reflog.NextEpoch(0, now), reflog.NextEpoch(0, now.Add(time.Minute-time.Hour))
+	knownbug.Open(t, "q41-skewed-clocks-order-epochs", func(right require.TestingT) {
+		require.Greater(right, later, earlier)
+	})
 }

@@ -41,20 +41,35 @@ func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	}
 	f.cache(contents)
 	f.rewarm(record.Entry)
-	return f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
+	err = f.store.Apply(ctx, store.Batch{Record: record, MayLack: true})
+	if err == nil && !kept {
+		f.supersede(record.Entry)
+	}
+	return err
 }
 
-// supersede stops a replica from fetching shipments that nothing needs any more, because an entry has deleted their ref
-// or forced it elsewhere. The entry's own chunks must be present.
+// supersede stops a replica from fetching what nothing needs any more, because an entry has deleted its ref or forced it
+// elsewhere. The chunks of the entry's kept refs must be present.
 func (f *Follower) supersede(entry *reflog.Entry) {
 	if f.opts.Self.Role != status.Replica || !f.store.HasGap() {
 		return
 	}
 	for _, change := range entry.Changes {
-		if (change.Kind == reflog.Delete || change.Kind == reflog.Force) && f.transfer.Supersede(change.Ref) {
+		if change.Kind != reflog.Delete && change.Kind != reflog.Force || !f.store.Keeps().Has(change.Ref) {
+			continue
+		}
+		if f.transfer.Supersede(change.Ref) || change.Kind == reflog.Delete && f.isLoading(change.Old) {
 			f.restartFill()
 		}
 	}
+}
+
+// isLoading reports whether a fill may be loading a commit by hash. A first copy is not held up for one commit.
+func (f *Follower) isLoading(target chunk.Addr) bool {
+	view := f.store.View()
+	defer view.Release()
+	present, _ := view.Has(target)
+	return !present && f.store.WholeAt() > 0
 }
 
 // cache keeps the chunks of a bundle that the store could not take. Queries and the filling of the gap find them there.

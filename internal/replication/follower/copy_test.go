@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/store"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
@@ -97,5 +98,35 @@ func TestAnInterruptedCopyGoesOnAfterItsLastCommit(t *testing.T) {
 	n.run(o.address)
 	n.awaitWhole()
 	require.Less(t, n.Status().BytesReceived, uint64(100*20*2000*2/3))
+	n.requireCurrent()
+}
+
+func TestACopyThatIsKilledInABigCommitKeepsTheCommitsBefore(t *testing.T) {
+	o := newOrigin(t)
+	const commits = 6
+	var size uint64
+	for i := range commits {
+		commit := o.graph.Tree(big)
+		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
+		o.set(fmt.Sprint(i), commit.Root, nil)
+		size += packedSize(commit)
+	}
+	floor := o.store.Head().Position
+	o.steer(func(r *protocol.Route) { r.Rules.Floor = floor })
+	collect(t, o.store, floor)
+	link, err := faultnet.Listen(o.address)
+	require.NoError(t, err)
+	defer link.Close()
+	link.Set(faultnet.Conditions{BytesPerSecond: int64(size / commits * 2)})
+	n := o.start("fresh", status.Replica, link.Addr())
+	all := o.store.Stats().Chunks
+	eventually(t, func() bool { return n.store.Stats().Chunks > all/2 }, "over half is there")
+	link.Set(faultnet.Conditions{BytesPerSecond: 1 << 10})
+	n.stop()
+	require.NoError(t, n.store.DropSavedStage(t.Context())) // as after a kill
+
+	n.run(o.address)
+	n.awaitWhole()
+	require.Less(t, n.Status().BytesReceived, size*2/3)
 	n.requireCurrent()
 }

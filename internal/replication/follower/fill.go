@@ -113,12 +113,11 @@ func (f *Follower) awaitGap(ctx context.Context) bool {
 
 // fill fetches all the chunks that the store lacks up to its present position.
 func (f *Follower) fill(ctx context.Context) error {
-	route, _ := f.Route()
-	defer f.fillPins.hold(f.neededToFill(route.Rules.Floor))()
-	gap, err := f.store.Gap(route.Rules.Floor)
+	gap, unpin, err := f.pinGap()
 	if err != nil {
 		return err
 	}
+	defer unpin()
 	if err := f.transfer.Replay(ctx, gap.Until); err != nil {
 		return err
 	}
@@ -154,10 +153,23 @@ func (f *Follower) salvage(ctx context.Context, targets []chunk.Addr, failure er
 	}
 }
 
-// neededToFill is the position from which the upstreams must keep their chunks during a fill. A relay also fills in old
-// entries, while a replica needs only the head.
-func (f *Follower) neededToFill(floor reflog.Position) reflog.Position {
-	head := f.store.Head().Position
+// pinGap lists what the store lacks, and has the upstreams keep that until unpin is called.
+//
+// A first pin covers the listing, since a report could otherwise release the gap's position meanwhile. It cannot serve
+// for the whole fill: a snapshot opens its gap before it moves the head, so an empty node would hold the floor at zero.
+func (f *Follower) pinGap() (gap store.Gap, unpin func(), err error) {
+	route, _ := f.Route()
+	floor := route.Rules.Floor
+	defer f.fillPins.hold(f.neededToFill(floor, f.store.Head().Position))()
+	if gap, err = f.store.Gap(floor); err != nil {
+		return gap, nil, err
+	}
+	return gap, f.fillPins.hold(f.neededToFill(floor, gap.Until)), nil
+}
+
+// neededToFill is the position from which the upstreams must keep their chunks during a fill up to head. A relay also
+// fills in old entries, while a replica needs only the head.
+func (f *Follower) neededToFill(floor, head reflog.Position) reflog.Position {
 	if f.opts.Self.Role == status.Relay {
 		return min(head, max(floor, f.store.WholeAt()))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -125,4 +126,34 @@ func TestAReplicaGivesUpImportsThatWereDeleted(t *testing.T) {
 	leaf.requireCurrent()
 	require.Less(t, leaf.Status().BytesReceived, size*99/100)
 	require.Less(t, leaf.store.Stats().Chunks, uint64(100))
+}
+
+func TestAReplicaThatKeepsSomeRefsGivesUpADeletedImportToo(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	require.NoError(t, leaf.Keep(t.Context(), keeping("small", "import")))
+	o.create("small", 1)
+	leaf.requireCurrent()
+	defer o.shipHalf(1, "import", o.graph.Tree(big))()
+	eventually(t, func() bool { return leaf.store.HasGap() }, "the leaf shows the import")
+	o.set("import", chunk.Addr{}, nil)
+	leaf.requireCurrent()
+	require.Less(t, leaf.store.Stats().Chunks, uint64(100))
+}
+
+func TestAnInterruptedShipmentGoesOnWhereItWas(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	o.create("small", 1)
+	leaf.requireCurrent()
+	commit := o.graph.Tree(big)
+	finish, size := o.shipHalf(1, "import", commit), packedSize(commit)
+	eventually(t, func() bool { return leaf.Status().BytesReceived > size/4 }, "a part has come")
+	leaf.stop()
+	finish()
+	leaf.run(o.address)
+	leaf.requireCurrent()
+	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) {
+		require.Less(right, leaf.Status().BytesReceived, size*9/10)
+	})
 }

@@ -3,6 +3,7 @@ package follower
 import (
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -18,6 +19,8 @@ const historyLinger = 10 * time.Second
 type historyView struct {
 	*throughView
 	floor reflog.Position
+	// served is set once the reader has been given events. One that is refused has no next page to keep.
+	served *atomic.Bool
 }
 
 // withHistory releases view and returns a historyView in its place. While that is open, the upstreams keep the commits
@@ -29,14 +32,23 @@ func (f *Follower) withHistory(view repo.View, after reflog.Position) repo.View 
 	stored, unproven := f.store.View(), view.Unproven()
 	view.Release()
 	through := &throughView{View: stored, stored: stored, follower: f, unproven: unproven}
-	through.unpin = sync.OnceFunc(func() { time.AfterFunc(historyLinger, unpin) })
-	return historyView{through, floor}
+	served := new(atomic.Bool)
+	served.Store(after >= stored.Head().Position) // it is waiting for the next
+	through.unpin = sync.OnceFunc(func() {
+		if served.Load() {
+			time.AfterFunc(historyLinger, unpin)
+		} else {
+			unpin()
+		}
+	})
+	return historyView{through, floor, served}
 }
 
 func (v historyView) OldestEvent() reflog.Position { return max(v.floor, v.stored.OldestEvent()) }
 
 func (v historyView) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	if after >= v.OldestEvent() {
+		v.served.Store(true)
 		return v.stored.Events(after)
 	}
 	return func(yield func(reflog.Event, error) bool) {

@@ -24,6 +24,8 @@ type backfillRequest struct {
 const (
 	// readWindow is how many records a server reads at a time. It reads them forwards and sends them backwards.
 	readWindow = 64
+	// windowSize bounds the bytes of those, unless one record alone has more.
+	windowSize = 8 << 20
 	// prependSize is the bytes of records that a client adds to its log in one step.
 	prependSize = 2 << 20
 	// backfillDelay is the longest that a replica's backfill waits for its first copy to finish.
@@ -51,7 +53,7 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 				return err
 			}
 		}
-		last = after
+		last = records[0].Entry.After()
 	}
 	return conn.Send(kindEnd)
 }
@@ -69,6 +71,7 @@ func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Recor
 		after = more[len(more)-1].Entry.Position
 		isBeyond := func(r store.Record) bool { return r.Entry.Position > last }
 		records = append(records, slices.DeleteFunc(more, isBeyond)...)
+		records = latestWithin(records, windowSize)
 	}
 	return records, nil
 }
@@ -122,4 +125,14 @@ func (x *Exchange) prepend(ctx context.Context, address string, records []store.
 	return x.store.Prepend(ctx, records, func(ctx context.Context, targets []chunk.Addr) (*store.Lease, error) {
 		return x.Pull(ctx, address, targets, nil)
 	})
+}
+
+// latestWithin drops the earliest records until the rest fit in size bytes, or only one is left.
+func latestWithin(records []store.Record, size int) []store.Record {
+	for i, record := range slices.Backward(records) {
+		if size -= len(record.Entry.Bytes()) + len(record.Bundle); size < 0 {
+			return slices.Delete(records, 0, min(i+1, len(records)-1))
+		}
+	}
+	return records
 }

@@ -38,8 +38,8 @@ const (
 	shortGap = 256
 	// A store with fewer chunks than nearlyEmpty takes a first copy.
 	nearlyEmpty = 1024
-	// noteCopied names the store's note with the latest commit of an unfinished copy. After an interruption the node
-	// goes on from there.
+	// noteCopied names the store's note with the latest commit of an unfinished copy, which may not be whole yet, and
+	// then the copier's tips. After an interruption the node goes on from there.
 	noteCopied = "transfer.copied"
 )
 
@@ -191,7 +191,16 @@ type copier struct {
 func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
 	c := &copier{fetcher: f, taken: f.store.NewLease(), tips: map[chunk.Addr]bool{}}
 	defer c.taken.Release()
-	if unfinished := c.lacking(addrsIn(c.store.Note(noteCopied))); len(unfinished) > 0 && c.store.HasSavedStage() {
+	copied := addrsIn(c.store.Note(noteCopied))
+	for _, commit := range copied {
+		c.taken.Add(commit)
+		c.tips[commit] = true
+	}
+	unfinished := c.lacking(copied)
+	for _, commit := range unfinished {
+		delete(c.tips, commit)
+	}
+	if len(unfinished) > 0 && c.store.HasSavedStage() {
 		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
 			return nil, err
 		}
@@ -206,7 +215,7 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	}
 	lease, err := c.resume(ctx, roots, nil)
 	if err == nil && c.store.Note(noteCopied) != nil {
-		err = c.note(ctx, nil)
+		err = c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: nil}})
 	}
 	if err != nil {
 		lease.Release()
@@ -215,8 +224,18 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	return lease, nil
 }
 
-func (c *copier) note(ctx context.Context, commit []byte) error {
-	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: commit}})
+// notedTips bounds the tips in a note, which is written for each big commit.
+const notedTips = 256
+
+func (c *copier) note(ctx context.Context, commit chunk.Addr) error {
+	note := commit[:]
+	for tip := range c.tips {
+		if len(note) > notedTips*chunk.AddrSize {
+			break
+		}
+		note = append(note, tip[:]...)
+	}
+	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: note}})
 }
 
 func (c *copier) entriesAfter(position reflog.Position) uint64 {
@@ -232,8 +251,7 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		return false, nil
 	}
 	var s *Shipment
-	copied := addrsIn(c.store.Note(noteCopied))
-	isFirst := len(copied) == 0 && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
+	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
 	if isFirst {
 		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
 		s, _ = c.firstCopy(ctx, begin)
@@ -245,9 +263,6 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 			return false, err
 		}
 		list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
-		if len(c.lacking(copied)) == 0 {
-			haves = append(copied, haves...)
-		}
 		haves = append(slices.Collect(maps.Keys(c.tips)), haves...)
 		s, _ = c.requestCopy(ctx, from[0], copyRequest{Wants: list(wants), Haves: list(haves)})
 	}
@@ -312,12 +327,12 @@ func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (e
 	if last.IsZero() {
 		return err
 	}
-	return cmp.Or(c.note(ctx, last[:]), err)
+	return cmp.Or(c.note(ctx, last), err)
 }
 
 // takeBigCommit stores one big commit from parts, which may be nil, and loads by hash whatever they do not bring.
 func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
-	if err := c.note(ctx, root[:]); err != nil {
+	if err := c.note(ctx, root); err != nil {
 		return err
 	}
 	lease, err := c.resume(ctx, []chunk.Addr{root}, parts)

@@ -25,6 +25,8 @@ const (
 	// Followers that catch up may ask for them.
 	keptShipments = maxShipments / 2
 	keptBytes     = 1 << 30
+	// keptShare is the part of the disk's spare room that they may take.
+	keptShare = 8
 	// shipmentGrace is how long a shipment that nobody holds is kept. Its entry may be on its way, or another node may
 	// be about to ask for it.
 	shipmentGrace = 10 * time.Second
@@ -204,7 +206,7 @@ func (x *Exchange) MakeRoom() { x.sweep(true) }
 
 // sweep drops what is no longer needed.
 func (x *Exchange) sweep(diskIsFull bool) {
-	d := &x.depot
+	d, room := &x.depot, min(keptBytes, x.store.Room().Spare/keptShare)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	wholeAt, oldest := x.store.WholeAt(), x.store.Oldest()
@@ -231,7 +233,7 @@ func (x *Exchange) sweep(diskIsFull bool) {
 		if keep {
 			kept, size = kept+1, size+now.size
 		}
-		if idle && (!keep || kept > keptShipments || size > keptBytes) {
+		if idle && (!keep || kept > keptShipments || size > room) {
 			s.drop()
 			delete(d.shipments, s.ID)
 		}

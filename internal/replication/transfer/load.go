@@ -239,8 +239,8 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	}
 }
 
-// Fetch asks the nodes at addresses in turn for one chunk, which they must have themselves. It does not verify the
-// chunk. It serves as store.Options.Repair, and so works without a store.
+// Fetch asks the nodes at addresses in turn for one chunk. One that lacks it passes the request up. Fetch does not verify
+// the chunk. It serves as store.Options.Repair, and so works without a store.
 func Fetch(
 	ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr,
 ) (chunk.Packed, error) {
@@ -250,7 +250,7 @@ func Fetch(
 	var found chunk.Packed
 	var failures []error
 	for _, address := range addresses {
-		request := get{hops: maxHops, addrs: []chunk.Addr{addr}}
+		request := get{addrs: []chunk.Addr{addr}}
 		source := x.session(address, urgentService)
 		err := source.get(ctx, request, patienceOf(sessionPatience), func(_ int, packed chunk.Packed) error {
 			found = packed
@@ -266,3 +266,6 @@ func Fetch(
 	}
 	return nil, fmt.Errorf("%w: %w", store.ErrNoCopy, chunk.Missing(addr))
 }
+
+// Sources returns what SetSources was last given.
+func (x *Exchange) Sources() []string { return x.sources.Load().addresses }

@@ -127,6 +127,14 @@ func (s search) run(ctx context.Context) (reflog.Position, error) {
 	if err != nil {
 		return 0, err
 	}
+	// A node that does not keep the default branch would need an upstream to walk it, and may keep a ref that will do.
+	if present, err := s.view.Has(main.Target); err != nil {
+		return 0, err
+	} else if !present && main.Exists() {
+		if position, err := s.under(ctx, s.onDisk(s.inRefs())); position != 0 || err != nil {
+			return position, err
+		}
+	}
 	if position, err := s.under(ctx, chunk.Each([]sighting{{main.Target, head}})); position != 0 || err != nil {
 		return position, err
 	}
@@ -152,6 +160,21 @@ func (s search) inRefs() sightings {
 		head := s.view.Head().Position
 		for ref, err := range s.rights.Filter(s.view).Refs(s.database, "refs/") {
 			if !yield(sighting{ref.Target, head}, err) {
+				return
+			}
+		}
+	}
+}
+
+// onDisk leaves out the targets that the node would have to read through. It yields none unless the node has the
+// commit, since a node that has a target has all under it.
+func (s search) onDisk(targets sightings) sightings {
+	return func(yield func(sighting, error) bool) {
+		if present, _ := s.view.Has(s.wanted.Addr); !present {
+			return
+		}
+		for seen, err := range targets {
+			if present, _ := s.view.Has(seen.target); (present || err != nil) && !yield(seen, err) {
 				return
 			}
 		}

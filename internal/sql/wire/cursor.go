@@ -3,16 +3,20 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // cursorMemory is how much of a cursor's rows may stay in memory. More go to a temporary file.
@@ -37,13 +41,21 @@ var ErrCursorSpace = mysql.NewSQLError(mysql.ERRecordFileFull, mysql.SSUnknownSQ
 
 // CursorSpace is where a server's cursors keep their rows.
 type CursorSpace struct {
+	disk disk.FS
 	dir  string
 	free *semaphore.Weighted
 }
 
 // NewCursorSpace allows size bytes in files under dir. An empty dir is the system's for temporary files.
 func NewCursorSpace(dir string, size int64) *CursorSpace {
-	return &CursorSpace{dir, semaphore.NewWeighted(size)}
+	return &CursorSpace{disk.System, dir, semaphore.NewWeighted(size)}
+}
+
+// hasRoom leaves a quarter of the disk, up to a size, to the node's data. A primary that is short of that refuses writes.
+func (s *CursorSpace) hasRoom(bytes int) bool {
+	const mostLeft = 1 << 30
+	free, total, err := s.disk.Space(cmp.Or(s.dir, os.TempDir()))
+	return err != nil || free >= uint64(bytes)+min(total/4, mostLeft)
 }
 
 // Open returns an empty cursor, which must be closed.
@@ -69,7 +81,12 @@ func (k *Cursor) Add(batch *sqltypes.Result) error {
 	if k.size <= cursorMemory {
 		return nil
 	}
-	if err := k.spill(); err != nil {
+	if !k.space.hasRoom(k.memory.Len()) {
+		return ErrCursorSpace
+	}
+	if err := k.spill(); errors.Is(err, syscall.ENOSPC) {
+		return ErrCursorSpace
+	} else if err != nil {
 		return fmt.Errorf("cannot keep the cursor's rows in a temporary file: %w", err)
 	}
 	return nil

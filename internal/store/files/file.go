@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -117,8 +118,16 @@ func (f *File) Release() {
 // Sync makes the content durable. After a failure the unsynced part is lost for good, whatever a second call says.
 func (f *File) Sync() error { return f.handle.SyncData() }
 
-// ReadAt implements io.ReaderAt.
+// ReadAt implements io.ReaderAt. A sector that the disk cannot read is damage, just as wrong bytes are.
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.readAt(p, offset)
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return n, err
+}
+
+func (f *File) readAt(p []byte, offset int64) (int, error) {
 	if f.handle != nil {
 		return f.handle.ReadAt(p, offset)
 	}
@@ -143,6 +152,23 @@ func (f *File) Fill(p []byte, offset int64) error {
 		return f.Damaged("it is cut short")
 	}
 	return fmt.Errorf("read %s: %w", f, err)
+}
+
+// FillAround is Fill with zeros in place of what cannot be read, for a file whose checksums and parity take over.
+func (f *File) FillAround(p []byte, offset int64) error {
+	if err := f.Fill(p, offset); !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	const sector = 512
+	for part := range slices.Chunk(p, sector) {
+		if err := f.Fill(part, offset); errors.Is(err, syscall.EIO) {
+			clear(part)
+		} else if err != nil {
+			return err
+		}
+		offset += sector
+	}
+	return nil
 }
 
 // Size is the present length of the file.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +20,7 @@ func (f *File) Map(size int64) error {
 	}
 	if f.handle.Fd() == disk.NoDescriptor {
 		f.mapped = make([]byte, size)
-		return f.Fill(f.mapped, 0)
+		return f.FillAround(f.mapped, 0)
 	}
 	mapped, err := unix.Mmap(int(f.handle.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
@@ -49,14 +50,35 @@ func (f *File) unmap() {
 	}
 }
 
-// CatchFaults runs read, and turns a fault in mapped memory (a failing disk, a truncated file) into an error.
+// FaultError is an ErrCorrupt that says where mapped memory could not be read.
+type FaultError struct{ addr uintptr }
+
+func (e *FaultError) Error() string {
+	return fmt.Sprintf("%v: a mapped file is unreadable", ErrCorrupt)
+}
+func (e *FaultError) Unwrap() error { return ErrCorrupt }
+
+// Blank puts zeros in place of the page of a fault, and reports whether that is one of this file's. The file's own
+// checksums then find the damage, as they do wrong bytes.
+func (f *File) Blank(fault *FaultError) bool {
+	offset := fault.addr - uintptr(unsafe.Pointer(unsafe.SliceData(f.mapped)))
+	if offset >= uintptr(len(f.mapped)) {
+		return false
+	}
+	size := uintptr(os.Getpagesize())
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&f.mapped[offset-offset%size]), size, unix.PROT_READ,
+		unix.MAP_FIXED|unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	return err == nil
+}
+
+// CatchFaults runs read, and turns a fault in mapped memory (a failing disk, a truncated file) into a *FaultError.
 func CatchFaults(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case interface{ Addr() uintptr }:
-			err = fmt.Errorf("%w: a mapped file is unreadable", ErrCorrupt)
+			err = &FaultError{addr: cause.Addr()}
 		default:
 			panic(cause)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 // Trust says whether a look-up verifies the buckets that it reads.
@@ -23,7 +22,7 @@ const (
 // Find returns the entry of addr from the newest run that has it. If sweep is not nil, entries that it leaves unmarked
 // count as absent.
 func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
-	err = files.CatchFaults(func() error {
+	err = despiteFaults(runs, func() error {
 		for _, run := range slices.Backward(runs) {
 			encoded, slot, err := run.find(&addr, trust)
 			if err != nil {
@@ -43,11 +42,11 @@ func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry,
 func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error) {
 	// stride is how many look-ups are prefetched together. Their memory must still be in the cache when they run.
 	const stride = 128
-	err := files.CatchFaults(func() error {
+	var done, i, kept int
+	err := despiteFaults(runs, func() error {
 		// The oldest runs are the biggest, and leave the least to look for in the others.
-		for _, run := range runs {
-			kept := 0
-			for i := range addrs {
+		for ; done < len(runs); done, i, kept = done+1, 0, 0 {
+			for run := runs[done]; i < len(addrs); i++ {
 				if i%stride == 0 {
 					run.prefetch(addrs[i:min(i+stride, len(addrs))])
 				}

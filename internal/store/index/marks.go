@@ -44,9 +44,10 @@ func (m *Marks) Mark(addr chunk.Addr) (Entry, Outcome, error) {
 
 // MarkInRun is Mark, and also says which of the runs has the entry.
 func (m *Marks) MarkInRun(addr chunk.Addr) (entry Entry, which int, outcome Outcome, err error) {
-	err = files.CatchFaults(func() error {
-		for i, run := range m.runs {
-			encoded, slot, err := run.find(&addr, Checked)
+	var i int
+	err = despiteFaults(m.runs, func() error {
+		for ; i < len(m.runs); i++ {
+			encoded, slot, err := m.runs[i].find(&addr, Checked)
 			if err != nil {
 				return err
 			}
@@ -99,7 +100,7 @@ func (m *Marks) dropRepeats(addrs []chunk.Addr) []chunk.Addr {
 
 // Omits reports whether the runs have the chunk and it is unmarked. It is also true if the look-up fails.
 func (m *Marks) Omits(addr chunk.Addr) (omitted bool) {
-	err := files.CatchFaults(func() error {
+	err := despiteFaults(m.runs, func() error {
 		for _, run := range m.runs {
 			encoded, slot, err := run.find(&addr, Checked)
 			if err != nil || encoded != nil {

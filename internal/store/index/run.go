@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -59,7 +61,7 @@ func homeOf(addr *chunk.Addr, homes uint64) uint64 {
 	return home
 }
 
-// find returns the encoded entry of addr, or nil, and its slot in the run. It must be called under files.CatchFaults.
+// find returns the encoded entry of addr, or nil, and its slot in the run. It must be called under despiteFaults.
 func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err error) {
 	for n := homeOf(addr, r.Homes); n < r.Buckets; n++ {
 		bucket := r.File.Mapped()[offsetOf(n):][:bucketSize]
@@ -79,6 +81,21 @@ func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err 
 		}
 	}
 	return nil, 0, nil
+}
+
+// despiteFaults runs read, which touches the mappings of runs. A page that cannot be read becomes zeros, which parity
+// can restore, and read is called again. So it must be able to go on from any point.
+func despiteFaults(runs []*Run, read func() error) error {
+	for {
+		err := files.CatchFaults(read)
+		if err == nil {
+			return nil
+		}
+		fault, isFault := errors.AsType[*files.FaultError](err)
+		if !isFault || !slices.ContainsFunc(runs, func(run *Run) bool { return run.File.Blank(fault) }) {
+			return err
+		}
+	}
 }
 
 // isRuledOut reports whether the verified tags alone show that bucket n lacks addr.
@@ -121,7 +138,7 @@ func (r *Run) readGroup(group uint64, buf []byte) (content []byte, buckets uint6
 		buf = make([]byte, (buckets+stripes)*bucketSize)
 	}
 	content = buf[:(buckets+stripes)*bucketSize]
-	return content, buckets, r.File.Fill(content, offsetOf(group*groupBuckets))
+	return content, buckets, r.File.FillAround(content, offsetOf(group*groupBuckets))
 }
 
 // All yields the entries in order of address.

@@ -1,0 +1,18 @@
+# A voter never gives up its spare copies of big commits
+
+- **Root:** 1
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of what is on disk and the operator's tools, at 9cc68fa.
+
+**How it showed.** A disk that was 30% data refused imports until a restart.
+
+**Cause.** Up to 1 GB of landed shipments was kept, whatever the disk.
+
+**Fix.** They may take an eighth of the spare room.
+
+**Test.** `TestKeptShipmentsGiveWayToData` in `internal/replication/transfer`. The script that first showed it fails
+before the fix and passes after; the Go test was written with the fix, and not run without it.
+
+**Cost.** On a small disk, a follower that catches up loads more by hash.
