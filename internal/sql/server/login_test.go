@@ -11,6 +11,8 @@ import (
 	vitess "github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestAClientWithoutPluginsIsToldToUpgrade(t *testing.T) {
@@ -48,4 +50,11 @@ func TestAClientWithoutPluginsIsToldToUpgrade(t *testing.T) {
 		require.EqualValues(t, vitess.ErrPacket, answer[0], "TLS: %t", useTLS)
 		assert.EqualValues(t, 1251, binary.LittleEndian.Uint16(answer[1:]))
 	}
+}
+
+// GDAL's driver has no option for TLS.
+func TestAClientWithoutTLSCanGiveItsPasswordOnLoopback(t *testing.T) {
+	_, login := secured(t, false)
+	_, err := login("reader", "secret", false)
+	knownbug.Open(t, "n2-gdal-cannot-log-in", func(t require.TestingT) { require.NoError(t, err) })
 }
