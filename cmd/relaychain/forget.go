@@ -37,8 +37,11 @@ func (c *forgetCmd) Run(ctx context.Context, client voterClient) error {
 					fmt.Fprintln(w, name, outcome)
 				}
 				for _, pattern := range result.Patterns {
-					if status.Transient(pattern) {
-						fmt.Fprintln(w, "Every replica that has joined as", pattern, outcome)
+					if status.Transient(pattern) || c.Undo {
+						fmt.Fprintln(w, "Every node that has joined as", pattern, outcome)
+					} else {
+						fmt.Fprintln(w, "So is every other", pattern, "since a promotion loses the list of nodes. "+
+							"A new node of such a name needs: relaychain forget --undo NAME")
 					}
 				}
 			})

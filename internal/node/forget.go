@@ -30,9 +30,10 @@ func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest) (r
 		if err := change(ctx, httpapi.RightsOf(ctx).Author, entry); err != nil {
 			return result, err
 		}
-		if pattern, _, isSweep := decision.ParseSweep(entry); isSweep {
+		pattern, _, isSweep := decision.ParseSweep(entry)
+		if isSweep && (status.Transient(pattern) || decision.IsWide(entry)) {
 			result.Patterns = append(result.Patterns, pattern)
-		} else {
+		} else if !isSweep {
 			result.Names = append(result.Names, entry)
 		}
 	}
@@ -67,7 +68,7 @@ func forgottenMatches(pattern string, forgotten decision.Forgotten) (entries []s
 		if swept, _, isSweep := decision.ParseSweep(entry); isSweep {
 			name = swept
 		}
-		if matches, _ := path.Match(pattern, name); matches || name == pattern {
+		if matches, _ := path.Match(pattern, name); (matches || name == pattern) && !decision.Spares(entry) {
 			entries = append(entries, entry)
 		}
 	}
@@ -84,6 +85,9 @@ func followerMatches(pattern string, cluster status.Cluster, head reflog.Positio
 		if matches, _ := path.Match(pattern, m.Name); matches && m.Role != status.Primary {
 			entries = append(entries, m.Name)
 		}
+	}
+	if cluster.Epoch > 0 { // a promoted node knows only of the followers that have reported to it
+		return append(entries, decision.WideSweep(pattern, head)), nil
 	}
 	if len(entries) == 0 && !status.Transient(pattern) {
 		return nil, fmt.Errorf("no relay or replica matches %q; for joined ones that have stopped, write LABEL.*", pattern)

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -100,13 +101,21 @@ func (i *instance) latestDecisions(ctx context.Context) (_ decision.Record, head
 }
 
 // makerMayStill reports whether a token's maker has been an admin ever since, with the same password. Of an account in
-// another primary's file this node can only tell whether it has that account too.
+// another primary's file this node can only tell whether its own has such an admin too.
 func (i *instance) makerMayStill(token decision.Token) bool {
 	if token.Node != "" {
-		return i.users.AdminWith(token.Maker, token.Password)
+		return i.users.AdminWith(token.Maker, token.Password) || token.Node != i.Config().Name && i.namesake(token) != 0
 	}
 	since, admin := i.users.AdminSince(token.Maker)
 	return admin && since < token.Made
+}
+
+// namesake returns the digest of the password of this node's own admin with the name of a token's maker, or zero.
+func (i *instance) namesake(token decision.Token) uint32 {
+	if password := i.users.OwnPassword(token.Maker); i.users.AdminWith(token.Maker, password) {
+		return password
+	}
+	return 0
 }
 
 func forbidden(format string, args ...any) error {
@@ -170,10 +179,18 @@ func (i *instance) isVoter(name string) bool {
 // endOrphanedTokens tells the log of the tokens whose makers have lost their rights in this node's own file, which no
 // other node can see.
 func (i *instance) endOrphanedTokens(ctx context.Context) {
+	// namesakes has what this node first saw of its own account for each token of another primary's file.
+	namesakes := map[string]uint32{}
 	for parallel.Sleep(ctx, orphanInterval) {
 		var edit decision.Edit
-		for id, token := range i.group.Decided().Tokens {
-			if token.Node == i.Config().Name && !i.makerMayStill(token) {
+		tokens := i.group.Decided().Tokens
+		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
+		for id, token := range tokens {
+			own := token.Node == i.Config().Name
+			if token.Node != "" && !own && namesakes[id] == 0 {
+				namesakes[id] = i.namesake(token)
+			}
+			if own && !i.makerMayStill(token) || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
 				edit.EndTokens = append(edit.EndTokens, id)
 			}
 		}

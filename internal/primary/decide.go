@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -86,7 +87,24 @@ func (g *Group) Forget(ctx context.Context, author reflog.Author, name string) e
 	if err := roster.CheckName(name); err != nil {
 		return err
 	}
-	return g.Decide(ctx, author, decision.Edit{Forget: name})
+	if err := g.barrier(ctx); err != nil {
+		return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+	}
+	_, _, isSweep := decision.ParseSweep(name)
+	// After a promotion the roster has only those that have reported since.
+	known := isSweep || g.store.Head().Epoch.Number > 0 || g.Decided().Forgotten.Has(name) ||
+		mayHaveJoined(g.roster(), g.standing().Former, name)
+	if err := g.Decide(ctx, author, decision.Edit{Forget: name}); err != nil || known {
+		return err
+	}
+	return fmt.Errorf("%q has never joined, as far as the cluster knows. It is shut out all the same; "+
+		"if it is a typo, --undo takes it back", name)
+}
+
+// mayHaveJoined allows for a transient member, whose key still works after it has left the roster.
+func mayHaveJoined(r *roster.Roster, formerVoters []string, name string) bool {
+	_, joined := r.Member(name)
+	return joined || status.Transient(name) || slices.Contains(formerVoters, name)
 }
 
 // Readmit undoes Forget.
@@ -130,25 +148,11 @@ func (m *machine) decide(view *store.View, s *step, w *write) (*reflog.Entry, er
 }
 
 func (s *step) edited(edit decision.Edit) (decision.Record, error) {
-	_, _, isSweep := decision.ParseSweep(edit.Forget)
-	if edit.Forget != "" && !isSweep && !slices.Contains(s.decided.Forgotten, edit.Forget) {
-		if err := s.checkForget(edit.Forget); err != nil {
-			return decision.Record{}, err
-		}
+	if _, member := s.checkpoint.Find(edit.Forget); member && !s.decided.Forgotten.Lists(edit.Forget) {
+		return decision.Record{}, fmt.Errorf("%w: %s is in the primary group: remove it from there first",
+			decision.ErrRefused, edit.Forget)
 	}
 	return s.decided.With(edit)
-}
-
-// checkForget catches typos. A transient member's key still works after it has left the roster.
-func (s *step) checkForget(name string) error {
-	if _, member := s.checkpoint.Find(name); member {
-		return fmt.Errorf("%w: %s is in the primary group: remove it from there first", decision.ErrRefused, name)
-	}
-	_, joined := s.roster.Member(name)
-	if !joined && !status.Transient(name) && !slices.Contains(s.checkpoint.Former, name) {
-		return fmt.Errorf("%w: no such follower: %q has never joined", decision.ErrRefused, name)
-	}
-	return nil
 }
 
 // shutOut has the roster refuse the forgotten names, and reports whether they have changed. A voter is spared: it can

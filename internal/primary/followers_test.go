@@ -58,7 +58,7 @@ func TestTheFloorFollowsReportsThroughALeaderChange(t *testing.T) {
 	})
 	require.Error(t, n.Forget(t.Context(), reflog.Author{}, "typo"))
 	require.NoError(t, n.Forget(t.Context(), reflog.Author{}, "r1"))
-	r.await("the floor", func() bool { return n.floor() == 11 }) // the decision is an entry too
+	r.await("the floor", func() bool { return n.floor() == 12 }) // each decision is an entry too
 	_, err = n.join("r1", 2, "here")
 	require.ErrorIs(t, err, protocol.ErrForgotten)
 	require.NoError(t, n.Readmit(t.Context(), reflog.Author{}, "r1"))

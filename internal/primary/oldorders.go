@@ -20,6 +20,10 @@ func (s *step) applyOldEdit(edit decision.Edit) error {
 	if s.decided.InLog {
 		return errors.New("the voter that was asked runs an earlier release: upgrade it")
 	}
+	if name := edit.Forget; name != "" && !s.decided.Forgotten.Has(name) &&
+		!mayHaveJoined(s.roster, s.checkpoint.Former, name) {
+		return errors.New("no such follower has joined")
+	}
 	next, err := s.edited(edit)
 	if err == nil {
 		s.decided, s.groupChanged = next, true

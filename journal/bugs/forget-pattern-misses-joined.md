@@ -16,5 +16,4 @@ design](../decisions-in-the-log.md).
 **Test.** `TestAPatternForgetsJoinedReplicasThatHaveStoppedAndNoLaterOnes` in `test/operations/decisions_test.go`. It
 fails on the program of 9cc68fa.
 
-**Cost.** A name that joins later under such a pattern has a longer suffix. One name cannot be readmitted from under a
-pattern.
+**Cost.** A name that joins later under such a pattern has a longer suffix.

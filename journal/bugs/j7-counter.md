@@ -19,5 +19,7 @@ before.
 **Test.** Three cases at the end of `internal/sql/server/testdata/counters.txt`. They were not run without the fix; the
 first steps fail on 9cc68fa.
 
-**Cost.** One more property for a counter that has leapt. Values that were generated beyond the leap can come again,
-after the whole range is used.
+**Cost.** Two more properties for a counter that has leapt: the range that it passed over, and the values beyond it,
+which are spent and never generated again. Each reservation reads the second after a read barrier.
+
+**Tries that failed.** At first the counter only went back, and could then generate the values beyond the leap again.

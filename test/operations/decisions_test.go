@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -174,8 +175,7 @@ func TestAPatternForgetsJoinedReplicasThatHaveStoppedAndNoLaterOnes(t *testing.T
 		assert.Contains(c, runWith(t, "", "status", "--node", old.HTTP).stdout, "[forgotten]")
 	})
 	awaitPlaces(t, "1", join(t, t.TempDir(), "--name", "web", token).Node)
-	assert.Contains(t, exits(t, 1, "forget", "--node", primary.HTTP, "--undo", old.Name), "by the pattern")
-	exits(t, 0, "forget", "--node", primary.HTTP, "--undo", "web.*")
+	exits(t, 0, "forget", "--node", primary.HTTP, "--undo", old.Name)
 	awaitPlaces(t, "1", old.Node)
 }
 
@@ -262,4 +262,43 @@ func TestAnImportedPasswordEndsInEveryFile(t *testing.T) {
 	}
 	own("passwd", "removed") // whoever can write the file can still get in
 	eventually(t, func(c *assert.CollectT) { assert.True(c, getsIn("removed", primary)) })
+}
+
+func TestAStoppedNodeCanBeForgottenAfterAPromotion(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 2))
+	heir, named, matched := c.Node("relay-1"), c.Node("replica-1"), c.Node("replica-2")
+	addPlaces(t, c.Node("primary-1"), 1, 1)
+	exits(t, 0, "wait", "--whole", "--node", heir.HTTP)
+	require.NoError(t, errors.Join(named.Stop(), matched.Stop(), c.Node("primary-1").Wipe(), heir.Stop()))
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--force")
+	start(t, c, heir)
+	exits(t, 0, "forget", "--node", heir.HTTP, named.Name, "*-2")
+	for _, n := range []*localcluster.Node{named, matched} {
+		require.NoError(t, n.Start())
+		awaitFinding(t, n, status.Forgotten, n.Name)
+	}
+	exits(t, 0, "forget", "--node", heir.HTTP, "--undo", matched.Name)
+	awaitPlaces(t, "1", matched)
+}
+
+func TestATokenOutlastsThePrimaryInWhoseFileItsMakerIs(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	for _, n := range c.Nodes() {
+		own := filepath.Join(t.TempDir(), "users.toml")
+		cfg, err := config.Load(n.Config)
+		require.NoError(t, err)
+		text, err := os.ReadFile(cfg.Users)
+		require.NoError(t, errors.Join(err, os.WriteFile(own, text, 0o600), n.Stop()))
+		require.Zero(t, runWith(t, userPassword, "user", "add", "ops", "--role", "admin", "--users", own).code)
+		require.NoError(t, n.Edit(func(n *config.Node) error { n.Users = own; return nil }))
+	}
+	start(t, c, c.Nodes()...)
+	first := c.Node("primary-1")
+	token := tokenOf(t, first, "--user", "ops", "--password", userPassword)
+	require.NoError(t, first.Stop())
+	eventually(t, func(c *assert.CollectT) {
+		assert.Zero(c, runWith(t, "", "join", "--no-serve", "--dir", t.TempDir(), token.Token).code)
+	})
 }

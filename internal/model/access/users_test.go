@@ -172,12 +172,14 @@ func TestACrowdWithTheRightPasswordAllGetsIn(t *testing.T) {
 }
 
 func TestAFileThatListsNobodyRemovesEverybody(t *testing.T) {
-	for _, text := range []string{"", "# [users.root]", "format = 1\n[user.root]\nrole = 'admin'"} {
+	for text, want := range map[string]string{
+		"": "at least one user", "# [users.root]": "at least one user", "format = 1\n[user.root]": "unknown key",
+	} {
 		path := newFile(t, "secret")
 		users, err := Open(path, true)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		require.Error(t, users.Reload())
+		require.ErrorContains(t, users.Reload(), want)
 		_, err = users.Login(Root, "secret")
 		assert.ErrorIs(t, err, ErrWrongLogin, text)
 	}

@@ -16,13 +16,15 @@ import (
 //
 // Nobody keeps a list of the names that were given out to joining replicas, so a pattern cannot be expanded to all of
 // them. A sweep stands for those that match a pattern, and were given out up to a position. Its text is
-// "*POSITION PATTERN". A name that is given out later shows that by a position at its end.
+// "*POSITION PATTERN". A name that is given out later shows that by a position at its end. A wide sweep, which is
+// "*POSITION+ PATTERN", covers the names of a topology too. Those show no position, so a new one must be readmitted.
 type Forgotten []string
 
 const (
 	sweepPrefix = "*"
-	// sparedPrefix begins a name that no sweep covers. Such an entry is never in the log.
+	// sparedPrefix begins a name that no sweep covers.
 	sparedPrefix = "!"
+	wideMark     = "+"
 	// maxSweeps bounds the work of Has.
 	maxSweeps = 1024
 	// randomLength is the part of a name's suffix that comes before the position.
@@ -35,11 +37,22 @@ func Sweep(pattern string, upTo reflog.Position) string {
 	return fmt.Sprintf("%s%d %s", sweepPrefix, upTo, pattern)
 }
 
+// WideSweep is Sweep for a cluster that may not know all its listed nodes.
+func WideSweep(pattern string, upTo reflog.Position) string {
+	return strings.Replace(Sweep(pattern, upTo), " ", wideMark+" ", 1)
+}
+
+// IsWide reports whether a sweep is from WideSweep.
+func IsWide(sweep string) bool {
+	number, _, _ := strings.Cut(sweep, " ")
+	return strings.HasSuffix(number, wideMark)
+}
+
 // ParseSweep is the reverse of Sweep.
 func ParseSweep(entry string) (pattern string, upTo reflog.Position, isSweep bool) {
 	entry, isSweep = strings.CutPrefix(entry, sweepPrefix)
 	number, pattern, _ := strings.Cut(entry, " ")
-	position, err := strconv.ParseUint(number, 10, 64)
+	position, err := strconv.ParseUint(strings.TrimSuffix(number, wideMark), 10, 64)
 	return pattern, reflog.Position(position), isSweep && err == nil
 }
 
@@ -53,9 +66,10 @@ func (f Forgotten) sweeps() []string {
 }
 
 // Has reports whether a name is shut out.
-func (f Forgotten) Has(name string) bool { return f.lists(name) || f.sweptBy(name) != "" }
+func (f Forgotten) Has(name string) bool { return f.Lists(name) || f.sweepsAway(name) }
 
-func (f Forgotten) lists(entry string) bool {
+// Lists reports whether f has exactly this entry.
+func (f Forgotten) Lists(entry string) bool {
 	_, listed := slices.BinarySearch(f, entry)
 	return listed
 }
@@ -73,18 +87,16 @@ func (f Forgotten) Sparing(name string) Forgotten {
 	return f
 }
 
-// sweptBy returns the pattern of a sweep that covers a name, or "".
-func (f Forgotten) sweptBy(name string) string {
-	if !strings.Contains(name, ".") || f.lists(sparedPrefix+name) {
-		return ""
-	}
-	for _, sweep := range f.sweeps() {
+func (f Forgotten) sweepsAway(name string) bool {
+	joined := strings.Contains(name, ".")
+	return slices.ContainsFunc(f.sweeps(), func(sweep string) bool {
 		pattern, upTo, _ := ParseSweep(sweep)
-		if matches, _ := path.Match(pattern, name); matches && givenAt(name) <= upTo {
-			return pattern
+		if !joined && !IsWide(sweep) {
+			return false
 		}
-	}
-	return ""
+		matches, _ := path.Match(pattern, name)
+		return matches && givenAt(name) <= upTo
+	}) && !f.Lists(sparedPrefix+name)
 }
 
 // NewName adds a random suffix to a label, so that nobody can choose the name of another node. No sweep of f, which is
@@ -125,6 +137,10 @@ func (f Forgotten) with(entry string) (Forgotten, error) {
 	f = slices.Clone(f)
 	if pattern, upTo, isSweep := ParseSweep(entry); isSweep {
 		f = slices.DeleteFunc(f, func(other string) bool {
+			if name, spared := strings.CutPrefix(other, sparedPrefix); spared {
+				matches, _ := path.Match(pattern, name)
+				return matches
+			}
 			otherPattern, otherUpTo, isSweep := ParseSweep(other)
 			return isSweep && otherPattern == pattern && otherUpTo <= upTo
 		})
@@ -143,13 +159,14 @@ func (f Forgotten) with(entry string) (Forgotten, error) {
 }
 
 func (f Forgotten) without(entry string) (Forgotten, error) {
-	if pattern := f.sweptBy(entry); pattern != "" && !strings.HasPrefix(entry, sweepPrefix) {
-		return nil, fmt.Errorf("%s is forgotten by the pattern %q: join the machine again, or undo the whole pattern",
-			entry, pattern)
+	if _, _, isSweep := ParseSweep(entry); isSweep {
+		return slices.DeleteFunc(slices.Clone(f), func(other string) bool { return other == entry }), nil
 	}
-	at, listed := slices.BinarySearch(f, entry)
-	if !listed {
+	if !f.Has(entry) {
 		return nil, fmt.Errorf("%q is not forgotten", entry)
 	}
-	return slices.Delete(slices.Clone(f), at, at+1), nil
+	return f.Sparing(entry), nil
 }
+
+// Spares reports whether an entry exempts a name from the sweeps.
+func Spares(entry string) bool { return strings.HasPrefix(entry, sparedPrefix) }

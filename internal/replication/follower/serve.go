@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -53,7 +54,7 @@ func Share(server *peer.Server, exchange *transfer.Exchange, source Source) {
 func shutOutForgotten(server *peer.Server, source Source) {
 	server.Admit = func(caller peer.Identity) error {
 		route, _ := source.Route()
-		if f, follows := source.(*Follower); follows && f.logForgets(caller.Name) {
+		if f, follows := source.(*Follower); follows && f.logRefuses(caller) {
 			return fmt.Errorf("%s: %w", caller.Name, protocol.ErrForgotten)
 		}
 		return admit(route, caller)
@@ -62,11 +63,21 @@ func shutOutForgotten(server *peer.Server, source Source) {
 
 // logForgets reports whether the node's own refs shut a name out. A route says so sooner, but a node that has just
 // started has none yet.
-func (f *Follower) logForgets(name string) bool {
+func (f *Follower) logForgets(name string) bool { return f.forgottenInLog().Has(name) }
+
+// logRefuses is logForgets for a caller. No pattern is meant for a primary.
+func (f *Follower) logRefuses(caller peer.Identity) bool {
+	if caller.Role == status.Primary {
+		return f.forgottenInLog().Lists(caller.Name)
+	}
+	return f.logForgets(caller.Name)
+}
+
+func (f *Follower) forgottenInLog() decision.Forgotten {
 	view := f.store.View()
 	defer view.Release()
-	decided, err := f.decisions.At(view)
-	return err == nil && decided.Forgotten.Has(name) // damaged refs end the node
+	decided, _ := f.decisions.At(view) // damaged refs end the node
+	return decided.Forgotten
 }
 
 func admit(route protocol.Route, caller peer.Identity) error {

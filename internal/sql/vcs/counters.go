@@ -109,6 +109,9 @@ var errUsedUp = errors.New("the counter is used up")
 func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 	first, err := c.draw(ctx, want)
 	if errors.Is(err, errUsedUp) {
+		if err := c.recordSpent(ctx, want.Table); err != nil {
+			return 0, err
+		}
 		if back, err := c.goBack(ctx, want.Table, want.Limit); err != nil || !back {
 			return 0, cmp.Or[error](err, table.ErrCounterExhausted)
 		}
@@ -218,7 +221,7 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 	s.drawn = 0
 	s.mu.Unlock()
 
-	first, counter, err := c.tx.repo.node.Counters().Reserve(ctx, reservation)
+	first, counter, err := c.reserveUnspent(ctx, reservation)
 	if err != nil {
 		return 0, err
 	}
@@ -334,11 +337,13 @@ func (c counters) drop(ctx context.Context, view repo.View, name string, counter
 	if err != nil || !ceiling.State.Exists() || group.Counter(c.name(name)).Era != 0 {
 		return err
 	}
-	last, err := c.readLeap(ctx, view, name)
-	if err != nil {
+	last, leapErr := c.readLeap(ctx, view, name)
+	spent, spentErr := c.readSpent(ctx, view, name)
+	if err := errors.Join(leapErr, spentErr); err != nil {
 		return err
 	}
-	err = c.writeProperties(ctx, setting{ceilingOf(name), ceiling, ""}, setting{leapOf(name), last.recorded, ""})
+	err = c.writeProperties(ctx, setting{ceilingOf(name), ceiling, ""}, setting{leapOf(name), last.recorded, ""},
+		setting{spentOf(name), spent.recorded, ""})
 	if _, raced := errors.AsType[*reflog.ConflictError](err); raced {
 		return nil
 	}
