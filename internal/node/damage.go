@@ -22,11 +22,11 @@ const (
 	movingName = "damaged.moving"
 )
 
-// mayCopyAfresh reports whether the node has a way to a leader of its own history. Otherwise it may have the only copy
-// of its entries, and is of more use with what still works than empty.
+// mayCopyAfresh is false for a node that has stopped, and for a voter with no leader. Such a node may have the only copy
+// of its entries, and is of more use with what still works than empty. It must not wait until the node is current,
+// since the damage may be what keeps it behind.
 func (i *instance) mayCopyAfresh() bool {
-	route, _ := i.Route()
-	return len(route.Path) > 0 && i.Status().State != status.Stopped
+	return i.Status().State != status.Stopped && (i.group == nil || i.group.HasLeader())
 }
 
 // setDataAside leaves the node with no data, so that it copies afresh.

@@ -35,6 +35,9 @@ func (g *Group) standing() standing {
 	return s
 }
 
+// HasLeader reports whether this voter hears a leader, or is one, however far behind it is.
+func (g *Group) HasLeader() bool { return g.standing().Leader != "" }
+
 // others lists the rest of the group, the leader first.
 func (s standing) others() (names []string) {
 	if s.Leader != "" && s.Leader != s.name {

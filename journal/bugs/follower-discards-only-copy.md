@@ -12,7 +12,7 @@ deleted all its files and copied the new history.
 **Cause.** Any damage ended the instance, and a follower's files were then deleted, whether or not another node had its
 entries.
 
-**Fix.** A node that still runs copies afresh only once it has a way to a leader and has not stopped. Every node moves
+**Fix.** A node that still runs copies afresh only if it has not stopped, and a voter only if it has a leader. Every node moves
 its files to `data/damaged`, and none deletes them until it has the same again in the same epoch. If the epoch has
 changed, the directory is renamed and stays. That also takes `dolt/` out of the new history.
 
@@ -21,3 +21,6 @@ changed, the directory is renamed and stays. That also takes `dolt/` out of the 
 
 **Cost.** A follower holds its old files beside the new until it is whole, or until less than a tenth of the disk is
 free. If a promoted cluster's node loses its `MANIFEST`, the old files stay until an operator removes them.
+
+**Tries that failed.** At first a follower too waited for a route to a leader. Damaged refs break its link at every entry,
+so it never had one, and `TestFlippedBytesAreNeverServed` found it stale for good.

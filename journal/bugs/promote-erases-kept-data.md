@@ -11,7 +11,7 @@ became `ready`, and deleted them.
 
 **Cause.** Nothing objected to an empty node, and any `ready` counted as having caught up.
 
-**Fix.** A running node with no leader does not set its data aside. `promote` refuses a node that is empty or has
+**Fix.** A running voter with no leader does not set its data aside. `promote` refuses a node that is empty or has
 `data/damaged`, and names that. Data from before a promotion is never deleted.
 
 **Test.** `TestAVoterThatSetItsDataAsideIsNotPromotedEmpty` in `test/operations`. The script that first showed it fails
