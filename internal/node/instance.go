@@ -107,7 +107,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	i.users.Follow(i.store.Head, func() repo.View { return i.store.View() })
 	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
 	i.sql, err = server.NewServer(server.Options{
-		Node: capped, Listener: listeners.sql, TLS: i.clientTLS(), RequireTLS: cfg.Exposed(), Users: i.users,
+		Node: bounded{capped, i}, Listener: listeners.sql, TLS: i.sqlTLS(), RequireTLS: cfg.Exposed(), Users: i.users,
 		CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: server.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
@@ -118,7 +118,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		return err
 	}
 	web := httpapi.Options{
-		Node: i, Users: i.users, Address: cfg.Address, TLS: i.clientTLS(), Head: i.store.Head,
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.httpTLS(), Head: i.store.Head,
 		MaxConnections: cfg.MaxConnections, Logger: i.logger,
 	}
 	if i.group != nil {
@@ -142,7 +142,8 @@ func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 
 // describe adds the node's accounts and problems to the status that the replicator sends to the leader.
 func (i *instance) describe(node *status.Node) {
-	node.Accounts = i.users.Digests()
+	node.Accounts, node.StalenessLimit = i.users.Digests(), stalenessLimit(&i.config.Load().Live)
+	node.Problems = append(node.Problems, i.certificateProblems()...)
 	if node.Retention == nil {
 		node.Retention = new(retentionOf(i.Config().Live))
 	}

@@ -64,6 +64,10 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	for _, upstream := range node.Upstreams {
 		out.gauge("upstream_connected", "1 if the link is up.", oneIf(upstream.Connected), "address", upstream.Address)
 	}
+	if shown := s.shown.Load(); shown != nil {
+		out.gauge("certificate_expiry_timestamp_seconds",
+			"When the client_facing_cert in use expires.", float64(shown.Leaf.NotAfter.Unix()))
+	}
 	s.collectMirrors(out)
 	out.countByKind("problems", "The node's own problems.", node.Problems)
 	if s.group != nil && s.group.Leading() {

@@ -75,7 +75,9 @@ func (g *Group) leading(f func(t *term)) error {
 
 // sendBulletin tells all voters what to add to their routes.
 func (g *Group) sendBulletin() {
+	limit := g.Status().StalenessLimit
 	_ = g.leading(func(t *term) {
+		t.tracker.UsualLimit = limit // replicas take it over when they join
 		earlier, _ := g.routing.news()
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),

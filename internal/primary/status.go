@@ -159,6 +159,7 @@ func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
 		followers, problems := t.tracker.Describe(t.roster, g.limits(voters), t.now)
 		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), append(problems, g.retentionProblems(voters)...)
 		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
+		cluster.Lingering = t.tracker.Lingering(t.roster, t.now)
 		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t)
 		if err := g.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})

@@ -2,14 +2,18 @@ package operations_test
 
 import (
 	"database/sql"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func TestAProxysMonitorSeesThatAReplicaIsStale(t *testing.T) {
@@ -37,4 +41,41 @@ func TestAProxysMonitorSeesThatAReplicaIsStale(t *testing.T) {
 	awaitLag(true)
 	require.NoError(t, c.Node("primary-1").Stop())
 	awaitLag(false)
+}
+
+// joinThroughProxy returns a joined replica whose one link can be cut.
+func joinThroughProxy(t *testing.T, primary *localcluster.Node) (replica joined, cut func()) {
+	proxy, err := faultnet.Listen(primary.Peer)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = proxy.Close() })
+	dir := t.TempDir()
+	exits(t, 0, "join", "--dir", dir, "--no-serve", "--set", "discover=false", tokenOf(t, primary).Token)
+	path := filepath.Join(dir, provision.ConfigName)
+	cfg, err := config.Read(path)
+	require.NoError(t, err)
+	cfg.Upstreams = []string{proxy.Addr()}
+	require.NoError(t, cfg.Write(path))
+	return join(t, dir), func() { proxy.Set(faultnet.Conditions{Blackhole: true}) }
+}
+
+func TestAfterWaitARemovedUserReadsNothingOnAReplicaThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 0, 0)
+	topology.Settings = config.Overrides{"max_staleness": "18s"} // it leaves the status well before that
+	primary := localtest.Up(t, topology).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	govern(t, primary, "user add tiles --role read-only")
+	replica, cut := joinThroughProxy(t, primary)
+	awaitPlaces(t, "1", replica.Node)
+	db := connectAs(t, "tiles", replica.Node, "atlas")
+	byHash := "SELECT name FROM `atlas/" + valueOf(t, db, "SELECT hashof('main')") + "`.places"
+
+	cut()
+	govern(t, primary, "user remove tiles")
+	exits(t, 0, "wait", "--node", primary.HTTP)
+	refusesAll(t, db, "1297", "SELECT name FROM places", byHash)
+	_, err := db.Exec("SET @@relaychain_max_staleness = '7d'")
+	require.NoError(t, err)
+	refusesAll(t, db, "1297", "SELECT name FROM places")
+	assert.Equal(t, "place 1", valueOf(t, connect(t, replica.DSN("")), byHash), "the node knows its own accounts")
 }

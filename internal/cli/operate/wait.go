@@ -92,6 +92,7 @@ func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
 			spread.Lacking = append(spread.Lacking, member.Name)
 		}
 	}
+	spread.Lacking = append(spread.Lacking, cluster.Lingering...)
 	spread.Done = len(spread.Lacking) == 0 && cluster.Position >= position
 	return spread
 }

@@ -102,8 +102,10 @@ type Node struct {
 	Floor  reflog.Position `json:"floor"`
 	// Staleness is the time since the node was last provably current with the primary; negative if it never was.
 	Staleness time.Duration `json:"staleness_ns"`
-	Refs      uint64        `json:"refs"`
-	DiskBytes int64         `json:"disk_bytes"`
+	// StalenessLimit is the most staleness at which the node answers a user of the cluster. It is not in the JSON.
+	StalenessLimit time.Duration `json:"-" cbor:",omitempty"`
+	Refs           uint64        `json:"refs"`
+	DiskBytes      int64         `json:"disk_bytes"`
 	// BytesReceived counts from the node's start, over all its upstream links.
 	BytesReceived uint64     `json:"bytes_received"`
 	Upstreams     []Upstream `json:"upstreams,omitempty"`
@@ -157,6 +159,8 @@ type Cluster struct {
 	UnixMilli int64 `json:"unix_ms"`
 	// Lost counts the transient replicas that this leader has let go because they fell silent.
 	Lost int `json:"lost,omitempty"`
+	// Lingering names the joined replicas that have left by falling silent, but could still answer reads.
+	Lingering []string `json:"lingering,omitempty" cbor:",omitempty"`
 	// Transfers are the big commits on their way ahead of their entries, as far as the leader sends them.
 	Transfers []Transfer `json:"transfers,omitempty"`
 }

@@ -24,7 +24,7 @@ type Settings struct {
 // Live are the settings that a running node takes up when its file changes.
 type Live struct {
 	MaxStaleness      Duration   `toml:"max_staleness" comment:"Reads fail once the node cannot prove that it was current this recently."`
-	MaxStalenessCap   Duration   `toml:"max_staleness_cap" comment:"The most staleness that a connection may accept, or a read by hash. 0 is no cap."`
+	MaxStalenessCap   Duration   `toml:"max_staleness_cap" comment:"The most staleness that a connection may accept, or a read by hash. 0 is no cap for the node's own accounts, and max_staleness for the cluster's users."`
 	ServeWithoutProof bool       `toml:"serve_without_proof" comment:"For emergencies: answer reads while stale, with a warning."`
 	Discover          bool       `toml:"discover" comment:"Followers: find quicker feeds, and borrow a relay while no upstream is sound."`
 	Feeds             int        `toml:"feeds" comment:"Followers: from how many upstreams at once to take small changes. 0 is 3 on a relay, 2 on a replica."`

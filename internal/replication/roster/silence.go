@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,6 +54,24 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 	return status.Transient(name) && (t.saidGoodbye(name) || now-max(t.heardAt(name), t.listening) >= TransientSilence)
 }
 
+// lingers reports whether a member that is gone may only be cut off, with a proof that still lets it answer reads. It
+// stays in the roster meanwhile, so that the next leader knows of it. Its last proof may be later than its last report.
+func (t *Tracker) lingers(name string, now time.Duration) bool {
+	last, _ := t.lastReport(name)
+	limit := cmp.Or(last.Status.StalenessLimit, t.UsualLimit)
+	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < limit+protocol.Silence
+}
+
+// Lingering names the members that Describe leaves out, but that could still answer reads.
+func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
+	for _, m := range r.Members {
+		if t.gone(m.Name, now) && t.lingers(m.Name, now) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // departures lists the transient members that are gone. It also forgets what was heard from those that the roster has
 // already dropped.
 func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
@@ -67,7 +86,9 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 			t.missed[m.Name] = true
 			t.lost++
 		}
-		departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+		if !t.lingers(m.Name, now) {
+			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+		}
 	}
 	maps.DeleteFunc(t.missed, func(name string, _ bool) bool {
 		_, member := r.index(name)

@@ -15,6 +15,9 @@ import (
 
 // Tracker is what one leader has heard during one term. Times are readings of that leader's clock.
 type Tracker struct {
+	// UsualLimit stands in for the StalenessLimit of a member that has not told this leader its own.
+	UsualLimit time.Duration
+
 	since time.Duration
 	// counted is the time up to which Progress commands account.
 	counted time.Duration

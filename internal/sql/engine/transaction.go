@@ -70,6 +70,10 @@ func (r rules) Need() repo.Need {
 	if r.s.mayReadOutdated() {
 		need.MaxOutdated = repo.AnyAge
 	}
+	if node, bounded := r.s.engine.config.Node.(repo.Bounded); bounded && r.s.client.Rights().Account != 0 {
+		limit := node.UsersLimit()
+		need.MaxStaleness, need.MaxOutdated = min(need.MaxStaleness, limit), min(need.MaxOutdated, limit)
+	}
 	return need
 }
 

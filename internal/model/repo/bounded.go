@@ -1,0 +1,6 @@
+package repo
+
+import "time"
+
+// Bounded is a node that limits how stale it may be for a user of the cluster, who may have been removed meanwhile.
+type Bounded interface{ UsersLimit() time.Duration }

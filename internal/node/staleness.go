@@ -1,0 +1,29 @@
+package node
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+// stalenessLimit is for how long a node that is cut off goes on answering the cluster's users.
+func stalenessLimit(cfg *config.Live) time.Duration {
+	return max(cfg.MaxStaleness.Duration, cfg.MaxStalenessCap.Duration)
+}
+
+// bounded is the node as SQL sees it.
+type bounded struct {
+	repo.Node
+	instance *instance
+}
+
+var _ interface {
+	repo.Bounded
+	repo.Described
+} = bounded{}
+
+func (b bounded) UsersLimit() time.Duration { return stalenessLimit(&b.instance.config.Load().Live) }
+
+func (b bounded) Status() status.Node { return b.instance.Status() }
