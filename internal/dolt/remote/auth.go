@@ -40,15 +40,22 @@ func (s *Server) identify(r *http.Request) *caller {
 	return c
 }
 
+func (c *caller) checkLogin() error {
+	if c != nil && errors.Is(c.refusal, access.ErrBusy) {
+		return status.Error(codes.Unavailable, c.refusal.Error())
+	}
+	if c == nil || c.rights == nil || c.rights().Role == access.None {
+		return status.Error(codes.Unauthenticated,
+			"wrong user or password: give Dolt --user NAME, and the password in DOLT_REMOTE_PASSWORD")
+	}
+	return nil
+}
+
 // authorize lets in a caller who has a role on at least some refs of the database.
 func authorize(ctx context.Context, database string, need access.Role) (*caller, error) {
 	c, _ := ctx.Value(callerKey{}).(*caller)
-	if c != nil && errors.Is(c.refusal, access.ErrBusy) {
-		return nil, status.Error(codes.Unavailable, c.refusal.Error())
-	}
-	if c == nil || c.rights == nil || c.rights().Role == access.None {
-		return nil, status.Error(codes.Unauthenticated,
-			"wrong user or password: give Dolt --user NAME, and the password in DOLT_REMOTE_PASSWORD")
+	if err := c.checkLogin(); err != nil {
+		return nil, err
 	}
 	if role := c.rights().Within(database); role < access.ReadOnly {
 		return nil, status.Errorf(codes.PermissionDenied, "user %s may not read %q", c.user, database)

@@ -45,7 +45,9 @@ type Server struct {
 	remotesapi.UnimplementedChunkStoreServiceServer
 	opts Options
 	rpc  *grpc.Server
-	data *http.ServeMux
+	// refusing answers the calls of those whose login has failed.
+	refusing *grpc.Server
+	data     *http.ServeMux
 
 	signer    signer
 	rootStore *rootStore
@@ -72,7 +74,11 @@ func NewServer(opts Options) *Server {
 	}
 	s.roots = newRoots(s.rootStore, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())
+	s.refusing = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		return stream.Context().Value(callerKey{}).(*caller).checkLogin()
+	}))
 	s.rpc = grpc.NewServer(
+		grpc.StatsHandler(pacer{}), grpc.MaxRecvMsgSize(maxMessage),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo,
 			next grpc.UnaryHandler) (reply any, err error) {
 			err = s.call(func() error { reply, err = next(ctx, request); return err })
@@ -101,11 +107,21 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
-	if isRPC(r) {
-		s.rpc.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, s.identify(r))))
-	} else {
+	if !isRPC(r) {
 		s.data.ServeHTTP(w, r.WithContext(ctx))
+		return
 	}
+	c := s.identify(r)
+	r = r.WithContext(context.WithValue(ctx, callerKey{}, c))
+	if c.rights == nil {
+		_ = r.Body.Close()
+		r.Body = http.NoBody
+		s.refusing.ServeHTTP(w, r)
+		return
+	}
+	r, release := paced(w, r)
+	defer release()
+	s.rpc.ServeHTTP(w, r)
 }
 
 // call runs the work of one request, and turns its error into a gRPC status.
@@ -116,7 +132,7 @@ func (s *Server) call(work func() error) error {
 		return status.Error(codes.Unavailable, "the node is stopping")
 	}
 	s.firstCall.Do(func() { s.tidying.Go(s.keepTidy) })
-	err := work()
+	err := parallel.Contain(s.opts.Logger, work)
 	if _, isStatus := status.FromError(err); isStatus {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -121,7 +122,7 @@ func rowsError(event Event, c Change, now reflog.Epoch, err error) error {
 	case event.Position <= now.Start && chunk.IsMissing(err):
 		refused.Status = http.StatusConflict
 		refused.Message += "; the commit was lost in a promotion, so read the branches afresh"
-	case errors.Is(err, repo.ErrStale):
+	case errors.Is(err, repo.ErrStale), errors.Is(err, memory.ErrShort):
 		refused.Status = http.StatusServiceUnavailable
 	}
 	return refused

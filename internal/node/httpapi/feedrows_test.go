@@ -20,8 +20,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/server"
 )
 
-// nodeWithEdits has a table, and after position 3 some edits of one row each.
-func nodeWithEdits(t *testing.T, edits int) *repotest.Node {
+// nodeWithEdits has a table, and after position 3 some edits of one row each, and then any more statements.
+func nodeWithEdits(t *testing.T, edits int, more ...string) *repotest.Node {
 	node := repotest.New(serial.Format{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -40,7 +40,7 @@ func nodeWithEdits(t *testing.T, edits int) *repotest.Node {
 	for i := range edits {
 		statements = append(statements, fmt.Sprintf("UPDATE db.t SET body = REPEAT(MD5(id), 70) WHERE id = %d", 70*i))
 	}
-	for _, statement := range statements {
+	for _, statement := range append(statements, more...) {
 		_, err := db.Exec(statement)
 		require.NoError(t, err, statement)
 	}

@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -19,6 +22,13 @@ func (s *Server) guard() http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if r.ProtoMajor == 2 { // of which one connection may have hundreds under way, with no login
+			release, err := memory.Reserve(memory.Large)
+			if err != nil {
+				panic(http.ErrAbortHandler)
+			}
+			release()
+		}
 		host := (&url.URL{Host: r.Host}).Hostname()
 		known := s.opts.Address.Exposed() || host == "" || config.IsLoopback(host) ||
 			strings.EqualFold(host, s.opts.Address.Host)
@@ -34,9 +44,16 @@ func (s *Server) guard() http.Handler {
 			if r.ContentLength != 0 && r.ProtoMajor == 1 {
 				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(patience))
 			}
-			s.routes.ServeHTTP(w, r)
+			s.routes.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), loggerKey{}, s.opts.Logger)))
 		}
 	})
+}
+
+type loggerKey struct{}
+
+func loggerOf(r *http.Request) *slog.Logger {
+	logger, _ := r.Context().Value(loggerKey{}).(*slog.Logger)
+	return cmp.Or(logger, slog.Default())
 }
 
 // require lets in users who have at least role. A request without credentials is root's, with an empty password.

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
 // progressInterval is how often an operation says that it still runs.
@@ -36,7 +38,12 @@ func OperationWithProgress[Request, Result any](
 		latest.Store(&Progress{})
 		last := make(chan step[Result], 1)
 		go func() {
-			if result, err := run(r.Context(), request, func(p Progress) { latest.Store(&p) }); err != nil {
+			var result Result
+			err := parallel.Contain(loggerOf(r), func() (err error) {
+				result, err = run(r.Context(), request, func(p Progress) { latest.Store(&p) })
+				return err
+			})
+			if err != nil {
 				last <- step[Result]{Error: err.Error()}
 			} else {
 				last <- step[Result]{Result: &result}

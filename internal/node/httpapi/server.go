@@ -91,7 +91,7 @@ func NewServer(opts Options) *Server {
 		return opts.Node.Status(), nil
 	}))
 	s.Handle("GET /v1/status", access.ReadOnly, Document(s.status))
-	s.Handle("GET /v1/log", access.Limited, Document(s.log))
+	s.Handle("GET /v1/log", access.Limited, withLargeValues(Document(s.log)))
 	s.Handle("GET /v1/ref", access.Limited, Document(s.ref))
 	s.Handle("GET /{$}", access.ReadOnly, dashboard())
 	s.Handle("GET /dashboard/", access.ReadOnly, dashboard())

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"errors"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -8,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
@@ -47,7 +49,9 @@ func (o operand) forJSONColumn(ctx *sql.Context) (any, error) {
 		return o.value, nil
 	}
 	value, err := jsondoc.Parse(o.text(ctx))
-	if err != nil {
+	if errors.Is(err, memory.ErrShort) {
+		return nil, err
+	} else if err != nil {
 		return nil, sql.ErrInvalidJson.New(err.Error())
 	}
 	return jsondoc.Document{Value: value}, nil

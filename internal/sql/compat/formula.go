@@ -17,6 +17,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/icu"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // formula defines one of our functions. Its arguments may be of any type, and are converted as in MySQL.
@@ -238,14 +239,20 @@ func (c *formulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error
 		if err != nil || value == nil && !c.takesNull {
 			return nil, err
 		}
+		if err := limits.Hold(ctx, value); err != nil {
+			return nil, err
+		}
 		a.values = append(a.values, value)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	if c.evaluate != nil {
 		return c.overOperands(ctx, a.values)
 	}
 	result := c.compute(a)
-	if a.err != nil {
-		return nil, a.err
+	if err := cmp.Or(a.err, limits.Hold(ctx, result)); err != nil {
+		return nil, err
 	}
 	switch v := result.(type) {
 	case string:

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
@@ -192,10 +194,10 @@ func (c *evaluation) document(i int) (jsondoc.Value, error) {
 		return nil, c.errorf(erInvalidTypeForJSON, "argument %d is neither a document nor the text of one", i+1)
 	}
 	value, err := jsondoc.Parse(c.args[i].text(c.ctx))
-	if err != nil {
+	if err != nil && !errors.Is(err, memory.ErrShort) {
 		return nil, c.errorf(erInvalidJSONText, "argument %d is not JSON: %s", i+1, err)
 	}
-	return value, nil
+	return value, err
 }
 
 func (c *evaluation) path(i int) (jsondoc.Path, error) {
@@ -390,6 +392,9 @@ func jsonQuote(c *evaluation) (any, error) {
 
 func jsonValid(c *evaluation) (any, error) {
 	_, err := c.document(0)
+	if errors.Is(err, memory.ErrShort) {
+		return nil, err
+	}
 	return err == nil, nil
 }
 

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
@@ -139,6 +141,8 @@ func (s jsonSource) fallBack(ctx *sql.Context, given sql.Expression) (any, error
 	text := operand{value: value, typ: given.Type(ctx)}.text(ctx)
 	if document, err := jsondoc.Parse(text); err == nil {
 		return s.fit(ctx, document)
+	} else if errors.Is(err, memory.ErrShort) {
+		return nil, err
 	}
 	return s.fit(ctx, text)
 }

@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -27,12 +26,10 @@ func matchEachPattern(_ *sql.Context, e sql.Expression) (sql.Expression, transfo
 	return e, transform.SameTree, nil
 }
 
-// patternMatch is a LIKE that keeps its matcher for as long as the pattern stays the same.
+// patternMatch is a LIKE that checks its pattern only when that changes.
 type patternMatch struct {
 	*expression.Like
-	pattern string
-	escape  rune
-	matcher *expression.LikeMatcher
+	pattern *wildcards
 }
 
 func (m *patternMatch) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
@@ -52,18 +49,17 @@ func (m *patternMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.matcher == nil || pattern != m.pattern || escape != m.escape {
+	if m.pattern == nil || pattern != m.pattern.text || escape != m.pattern.escape {
 		collation, _ := m.CollationCoercibility(ctx)
-		matcher, err := expression.ConstructLikeMatcher(collation, closeEscape(pattern, escape), escape)
-		if sql.ErrCharSetInvalidString.Is(err) {
-			ctx.Warn(mysql.ERInvalidCharacterString, "%s", err.Error())
+		next := &wildcards{pattern, escape, collation.CharacterSet().Encoder(), collation.Sorter()}
+		if !next.isValid() {
+			invalid := sql.ErrCharSetInvalidString.New(collation.CharacterSet().Name(), pattern)
+			ctx.Warn(mysql.ERInvalidCharacterString, "%s", invalid.Error())
 			return nil, nil
-		} else if err != nil {
-			return nil, err
 		}
-		m.pattern, m.escape, m.matcher = pattern, escape, &matcher
+		m.pattern = next
 	}
-	return m.matcher.Match(text), nil
+	return m.pattern.matches(ctx, text)
 }
 
 func (m *patternMatch) escapeIn(ctx *sql.Context, row sql.Row) (rune, error) {
@@ -81,17 +77,6 @@ func (m *patternMatch) escapeIn(ctx *sql.Context, row sql.Row) (rune, error) {
 	default:
 		return escape, nil
 	}
-}
-
-// closeEscape makes an escape at the end of a pattern stand for itself.
-func closeEscape(pattern string, escape rune) string {
-	if escape == noEscape || escape == '%' || escape == '_' {
-		return pattern
-	}
-	if trailing := pattern[len(strings.TrimRight(pattern, string(escape))):]; utf8.RuneCountInString(trailing)%2 == 1 {
-		return pattern + string(escape)
-	}
-	return pattern
 }
 
 // evaluateText is not known for NULL, or after an error.

@@ -14,10 +14,26 @@ func init() {
 
 // nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts and years as =
 // does.
-type nullIf struct{ *function.NullIf }
+type nullIf struct {
+	*function.NullIf
+	// typ is nil until the value is resolved. The engine asks the value twice for its type and twice for its result,
+	// which would double the work with each NULLIF around another.
+	typ sql.Type
+}
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
-	return nullIf{function.NewNullIf(ctx, value, unwanted).(*function.NullIf)}
+	n := nullIf{NullIf: function.NewNullIf(ctx, value, unwanted).(*function.NullIf)}
+	if value.Resolved() {
+		n.typ = n.NullIf.Type(ctx)
+	}
+	return n
+}
+
+func (n nullIf) Type(ctx *sql.Context) sql.Type {
+	if n.typ == nil {
+		return n.NullIf.Type(ctx)
+	}
+	return n.typ
 }
 
 func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
@@ -25,14 +41,33 @@ func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.
 }
 
 func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	left, right, same := paddedPairs(ctx, n.LeftChild, n.RightChild)
+	value := n.LeftChild
+	if hasPart(ctx, value, isOfType[nullIf]) {
+		result, err := value.Eval(ctx, row)
+		if err != nil {
+			return nil, err
+		}
+		value = evaluated{value, result}
+	}
+	left, right, same := paddedPairs(ctx, value, n.RightChild)
 	if same == transform.SameTree {
 		left, right, same = fitPair(ctx)(left, right)
 	}
 	if same == transform.NewTree {
-		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null),
-			n.LeftChild).
+		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null), value).
 			Eval(ctx, row)
 	}
-	return function.NewNullIf(ctx, withAllDigits(ctx, n.LeftChild), withAllDigits(ctx, n.RightChild)).Eval(ctx, row)
+	return function.NewNullIf(ctx, withAllDigits(ctx, value), withAllDigits(ctx, n.RightChild)).Eval(ctx, row)
+}
+
+// evaluated stands for an expression whose result for the present row is known.
+type evaluated struct {
+	sql.Expression
+	result any
+}
+
+func (e evaluated) Eval(*sql.Context, sql.Row) (any, error) { return e.result, nil }
+
+func (e evaluated) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	return coercibilityOf(ctx, e.Expression)
 }

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"cmp"
+	"math"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -11,7 +12,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/icu"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // Without cgo, the engine's regular expressions count bytes for characters, know only ASCII's letters and digits, and
@@ -41,6 +44,7 @@ type regexpSearch struct {
 	*regexp.Regexp
 	// skipped is the text before the position at which the search starts, and text the rest.
 	skipped, text string
+	args          *formulaArgs
 }
 
 // search reads the arguments. Those at the two given places are optional. It reports false if the call has failed.
@@ -77,13 +81,32 @@ func (a *formulaArgs) search(position, options int) (_ regexpSearch, ok bool) {
 	if skipped > 0 && pattern.LooksBehind {
 		a.fail(Unsupported(`a pattern with ^, \A, \b or \B cannot start at a later position`))
 	}
-	return regexpSearch{pattern.Regexp, text[:skipped], text[skipped:]}, a.err == nil
+	return regexpSearch{pattern.Regexp, text[:skipped], text[skipped:], a}, a.err == nil
+}
+
+// matches returns the ends of the first matches and their groups. It finds as many as it has memory for at a time, and
+// fails the call if there is no more.
+func (s regexpSearch) matches(most int) [][]int {
+	const firstMatches, bytesPerGroup = 1000, 16
+	bytesPerMatch := int64(s.NumSubexp()+4) * bytesPerGroup
+	for count := min(most, firstMatches); ; count = min(most, count*8) {
+		release, err := memory.Reserve(int64(min(count, len(s.text)+1)) * bytesPerMatch)
+		if err != nil {
+			s.args.fail(err)
+			return nil
+		}
+		found := s.FindAllStringSubmatchIndex(s.text, count)
+		release()
+		if s.args.fail(s.args.ctx.Err()); len(found) < count || count == most || s.args.err != nil {
+			return found
+		}
+	}
 }
 
 // occurrence returns the ends of a match, or nil.
 func (s regexpSearch) occurrence(number int) []int {
 	number = max(number, 1)
-	if matches := s.FindAllStringIndex(s.text, number); len(matches) == number {
+	if matches := s.matches(number); len(matches) == number {
 		return matches[number-1]
 	}
 	return nil
@@ -129,7 +152,12 @@ func regexpReplace(a *formulaArgs) any {
 	}
 	result, copied := []byte(s.skipped), 0
 	template, err := icu.Template(a.text(2), s.NumSubexp())
-	for i, match := range s.FindAllStringSubmatchIndex(s.text, cmp.Or(only, -1)) {
+	for i, match := range s.matches(cmp.Or(only, math.MaxInt)) {
+		// Each group in the template may stand for the whole match.
+		most := len(result) + len(template) + strings.Count(template, "${")*(match[1]-match[0])
+		if err == nil && most > len(s.skipped)+len(s.text) {
+			err = limits.CheckSize(a.ctx, a.call.name, int64(most))
+		}
 		if err != nil {
 			return a.fail(err)
 		}

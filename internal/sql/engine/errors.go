@@ -7,9 +7,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -76,6 +78,8 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(mysql.ERDbCreateExists, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, vcs.ErrTooLarge):
 		return as(erTransactionLarge, mysql.SSUnknownSQLState, "")
+	case errors.Is(err, memory.ErrShort):
+		return limits.ErrMemory
 	case errors.Is(err, context.Canceled):
 		return mysql.NewSQLError(mysql.ERQueryInterrupted, "70100", "the statement was interrupted")
 	case errors.Is(err, errPanic):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -22,6 +23,9 @@ type lookups struct {
 	context *sql.Context
 	// questions and selects count those that SHOW STATUS does not have yet.
 	questions, selects int
+	// send takes the batches of the one that runs. killed is nil until that is listed as a process.
+	send   func(*sqltypes.Result) error
+	killed *atomic.Bool
 }
 
 // Lookup answers the first statement of text as Run would, if package fastpath can. Otherwise it returns
@@ -39,14 +43,15 @@ func (s *Session) Lookup(
 	if err := s.enter(Statement{Text: text}, toRun); err != nil {
 		return nil, "", err
 	}
-	// A lookup is over too soon to be listed or killed, unless it may wait for another node.
+	// Most lookups are over too soon to be listed or killed, unless they may wait for another node.
 	if s.engine.repo.MayWait() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
-		s.activity.begin(strings.Clone(text), s.GetCurrentDatabase(), cancel)
-		defer s.activity.begin("", s.GetCurrentDatabase(), nil)
+		s.list(cancel)
 	}
+	s.lookups.send = send
+	defer s.endLookup()
 	if s.lookups.context == nil || s.lookups.context.Context != ctx {
 		s.lookups.context = s.Context(ctx)
 	}
@@ -55,7 +60,7 @@ func (s *Session) Lookup(
 		if (admission{s}).checkPosition(ctx) != nil {
 			return fastpath.ErrDeclined
 		}
-		last, err = statement.Run(ctx, lookupSource{s}, send)
+		last, err = statement.Run(ctx, lookupSource{s}, s.sendBatch)
 		if !errors.Is(err, fastpath.ErrDeclined) {
 			s.lookups.questions++
 		}
@@ -65,6 +70,30 @@ func (s *Session) Lookup(
 		return err
 	})
 	return last, rest, err
+}
+
+// list shows the running lookup as a process. KILL ends it at its next GoesOn, and also calls cancel.
+func (s *Session) list(cancel context.CancelFunc) {
+	killed := new(atomic.Bool)
+	s.lookups.killed = killed
+	s.activity.begin(strings.Clone(s.current.text), s.GetCurrentDatabase(), func() {
+		killed.Store(true)
+		cancel()
+	})
+}
+
+func (s *Session) sendBatch(batch *sqltypes.Result) error {
+	if err := (lookupSource{s}).GoesOn(); err != nil {
+		return err
+	}
+	return s.lookups.send(batch)
+}
+
+func (s *Session) endLookup() {
+	if s.lookups.killed != nil {
+		s.activity.begin("", s.GetCurrentDatabase(), nil)
+	}
+	s.lookups.send, s.lookups.killed = nil, nil
 }
 
 func (s *Session) match(text string, multi bool, params Params) (fastpath.Statement, bool) {
@@ -101,6 +130,16 @@ type lookupSource struct{ s *Session }
 
 func (l lookupSource) SetMinPosition(position int64) {
 	l.s.settings.minPosition = reflog.Position(position)
+}
+
+func (l lookupSource) GoesOn() error {
+	if l.s.lookups.killed == nil {
+		l.s.list(func() {})
+	}
+	if l.s.lookups.killed.Load() {
+		return context.Canceled
+	}
+	return l.s.lookups.context.Err()
 }
 
 func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }

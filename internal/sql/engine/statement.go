@@ -34,6 +34,9 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 		defer s.AsPrepared(s.prepared.meant(statement))()
 	}
 	return s.inTransaction(ctx, statement, toRun, func(ctx *sql.Context) error {
+		if err := s.checkKeeping(s.current.meant); err != nil {
+			return err
+		}
 		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
 			return executor{s}.prepare(ctx, prepare, consume)
 		}
@@ -230,6 +233,8 @@ func (s *Session) explain(ctx *sql.Context, err error) error {
 	case errors.Is(cause, context.DeadlineExceeded):
 		return s.engine.tooOld()
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable): // which would invite another try
+		return context.Canceled
+	case sql.ErrUnableSort.Is(err): // which hides its cause
 		return context.Canceled
 	}
 	return err

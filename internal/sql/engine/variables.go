@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -34,6 +36,11 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sq
 	if err != nil {
 		return err
 	}
+	if size > s.variables.sizes[strings.ToLower(name)] {
+		if err := memory.CheckKeeping(s.variables.total + size); err != nil {
+			return err
+		}
+	}
 	if limit := variablePackets * s.MaxValue(); !s.variables.put(strings.ToLower(name), size, limit) {
 		return fmt.Errorf("a session's user variables may hold %d bytes together; set some to NULL", limit)
 	}
@@ -46,6 +53,19 @@ func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any,
 		return nil, nil, err
 	}
 	return s.BaseSession.GetUserVariable(ctx, name)
+}
+
+// checkKeeping comes before a statement that may add to what the session keeps in memory after it.
+func (s *Session) checkKeeping(statement Statement) error {
+	switch statement.AST.(type) {
+	case *sqlparser.Prepare:
+		return memory.CheckKeeping(s.prepared.sizes.total * limits.Expansion)
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
+		if edited := s.tx.Edited(); edited != nil && edited.Root.PendingBytes() >= memory.Large {
+			return memory.Check(memory.Large)
+		}
+	}
+	return nil
 }
 
 // holdings are the sizes of things that outlast their statement, so that stopping one would not free them.

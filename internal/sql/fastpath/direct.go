@@ -44,6 +44,8 @@ type Session interface {
 	Describe(ctx *sql.Context) ([]*querypb.Field, error)
 	Position(ctx *sql.Context) (uint64, error)
 	HashOf(ctx *sql.Context, revision string) (string, error)
+	// GoesOn is called now and then by a statement that reads many rows. An error ends it.
+	GoesOn() error
 	LastWrite() int64
 	SetMinPosition(position int64)
 }
@@ -139,6 +141,7 @@ func (s Statement) runSelect(
 		return nil, 0, ErrDeclined
 	}
 	r := runs.Get().(*run)
+	r.session = session
 	defer r.end(len(s.sources))
 	r.ctx, r.literals, r.offset, r.limit, r.send = ctx, s.scanner.literals, offset, limit, send
 	database, err := s.open(ctx, session, r)

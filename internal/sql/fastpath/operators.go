@@ -159,6 +159,11 @@ func (l *lookup) read(r *run, query *table.Query) (matched bool, err error) {
 		if r.examined++; r.examined > maxExamined && !r.plan.streams {
 			return false, errGaveUp
 		}
+		if r.examined%maxExamined == 0 {
+			if err := r.session.GoesOn(); err != nil {
+				return false, err
+			}
+		}
 		if more, err := rows.Advance(r.ctx); !more {
 			return matched, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -17,6 +18,7 @@ const restAfterGivingUp = 16
 // run is the state of one statement. The next uses its memory again.
 type run struct {
 	ctx      *sql.Context
+	session  Session
 	plan     *plan
 	literals []literal
 	inputs   [maxSources]input
@@ -54,7 +56,7 @@ func (r *run) end(sources int) {
 	}
 	clear(r.held)
 	r.held, r.places, r.searches, r.examined, r.shown = r.held[:0], r.places[:0], 0, 0, 0
-	r.ctx, r.literals, r.constants, r.reply, r.send = nil, nil, nil, nil, nil
+	r.ctx, r.session, r.literals, r.constants, r.reply, r.send = nil, nil, nil, nil, nil, nil
 	runs.Put(r)
 }
 
@@ -109,6 +111,12 @@ func (r *run) show(row [][]byte) error {
 			text, err := r.inputs[o.from.source].reader.AppendText(r.ctx, reply.text, o.from.position, field)
 			if err != nil {
 				return err
+			}
+			// A row of several large values is in one buffer, which grows by a quarter at a time.
+			if before := len(reply.text) / memory.Large; before > 0 && len(text)/memory.Large > before {
+				if err := memory.Check(int64(len(text) + len(text)/4)); err != nil {
+					return err
+				}
 			}
 			value, reply.text = sqltypes.MakeTrusted(reply.Fields[i].Type, text[len(reply.text):]), text
 		}

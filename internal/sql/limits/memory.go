@@ -4,13 +4,13 @@ package limits
 
 import (
 	"context"
-	"runtime"
-	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
 const (
@@ -18,8 +18,8 @@ const (
 	checkInterval      = 10 * time.Millisecond
 	// smallValue is the size below which a value or a statement's text needs no claim.
 	smallValue = 64 << 10
-	// expansion is about how much larger text becomes as a syntax tree, a JSON document or a pattern.
-	expansion = 32
+	// Expansion is about how much larger text becomes as a syntax tree, a JSON document or a pattern.
+	Expansion = 32
 )
 
 // ErrMemory ends a statement when the node is near its limit.
@@ -53,23 +53,6 @@ type Share struct {
 	claim         int64
 }
 
-// heap is the last collection's finding.
-type heap struct {
-	live, limit int64
-	cycle       uint64
-}
-
-func readHeap() heap {
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
-	}
-	metrics.Read(samples)
-	return heap{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), samples[2].Value.Uint64()}
-}
-
-// room leaves a third of the limit for garbage, and for what is allocated until a statement has stopped.
-func (h heap) room() int64 { return h.limit/3*2 - h.live }
-
 // Start begins a statement, which stop must end. End must follow.
 func (m *Memory) Start(stop context.CancelCauseFunc) *Share {
 	s := &Share{memory: m, stop: stop}
@@ -94,7 +77,7 @@ func (s *Share) End() {
 	delete(m.running, s)
 	m.claimed -= s.claim
 	if s.stopped {
-		m.pardon = readHeap().cycle + 1
+		m.pardon = memory.ReadHeap().Cycle + 1
 	}
 }
 
@@ -107,7 +90,7 @@ func (s *Share) Gathers() {
 
 // Claim comes before work on a value of a size, which nothing can interrupt. It fails if the node lacks the room, or
 // has promised it to other statements.
-func (s *Share) Claim(size int64) error { return s.reserve(size, expansion) }
+func (s *Share) Claim(size int64) error { return s.reserve(size, Expansion) }
 
 // Holds is Claim for a value that is only passed on, and so does not grow.
 func (s *Share) Holds(size int64) error { return s.reserve(size, 1) }
@@ -117,11 +100,10 @@ func (s *Share) reserve(size, growth int64) error {
 		return nil
 	}
 	s.Gathers()
-	h := readHeap()
-	if h.room() < size {
-		runtime.GC() // an idle node's last collection may be long past
-		h = readHeap()
+	if memory.Check(size) != nil {
+		return ErrMemory
 	}
+	limit := memory.ReadHeap().Limit
 	m := s.memory
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -129,7 +111,7 @@ func (s *Share) reserve(size, growth int64) error {
 		return nil
 	}
 	others, wanted := m.claimed-s.claim, max(s.claim, size*growth)
-	if s.stopped || h.room() < size || others > 0 && wanted > s.claim && others+wanted > h.limit {
+	if s.stopped || others > 0 && wanted > s.claim && others+wanted > limit {
 		return ErrMemory
 	}
 	m.claimed, s.claim = others+wanted, wanted
@@ -137,7 +119,7 @@ func (s *Share) reserve(size, growth int64) error {
 }
 
 func (m *Memory) check() {
-	h := readHeap()
+	h := memory.ReadHeap()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.watching = len(m.running) > 0; m.watching {
@@ -147,8 +129,8 @@ func (m *Memory) check() {
 	for s := range m.running {
 		switch {
 		case !s.seen:
-			s.seen, s.firstCycle = true, h.cycle
-		case h.room() >= 0 || h.cycle <= max(s.firstCycle, m.pardon):
+			s.seen, s.firstCycle = true, h.Cycle
+		case h.Room() >= 0 || h.Cycle <= max(s.firstCycle, m.pardon):
 		case s.greedy.Load():
 			greedy = append(greedy, s)
 		default:

@@ -9,6 +9,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
 // maxChain bounds the tokens that can end up on one path of a syntax tree, such as those of a long chain of ORs.
@@ -44,6 +46,11 @@ func (p parser) ParseWithOptions(
 			return nil, "", "", err
 		}
 	}
+	release, err := memory.Reserve(treeSize(text, options))
+	if err != nil {
+		return nil, "", "", ErrMemory
+	}
+	defer release()
 	statement, first, rest, err := p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options)
 	if nested {
 		switch statement := statement.(type) {
@@ -78,6 +85,20 @@ func checkTokens(text string, options sqlparser.ParserOptions) error {
 	}
 	_, err := usesIn(text, options)
 	return err
+}
+
+// treeSize estimates the memory of the syntax tree and first plan of the first statement of a text that has passed
+// checkTokens. Neither can be stopped while it is made.
+func treeSize(text string, options sqlparser.ParserOptions) (size int64) {
+	const bytesPerToken, shortText = 100, 1 << 20
+	if len(text) < shortText {
+		return 0
+	}
+	for tokens := newTokenizer(text, options); ; size += bytesPerToken {
+		if token, _ := tokens.Scan(); token == 0 || token == sqlparser.LEX_ERROR || token == ';' {
+			return size
+		}
+	}
 }
 
 func newTokenizer(text string, options sqlparser.ParserOptions) *sqlparser.Tokenizer {

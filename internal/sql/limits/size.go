@@ -9,3 +9,22 @@ func CheckSize(ctx *sql.Context, function string, size int64) error {
 	}
 	return nil
 }
+
+// Hold is for a text or bytes that a function takes or makes. It fails if the node has no room for one more copy, so a
+// row of many large values ends in time.
+func Hold(ctx *sql.Context, value any) error {
+	var size int
+	switch v := value.(type) {
+	case string:
+		size = len(v)
+	case []byte:
+		size = len(v)
+	}
+	if size < smallValue {
+		return nil
+	}
+	if session, ok := ctx.Session.(Session); ok {
+		return session.Share().Holds(int64(size))
+	}
+	return nil
+}

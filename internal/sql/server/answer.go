@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/wire"
@@ -138,9 +139,9 @@ func (r *results) addBatch(batch *sqltypes.Result) error {
 	if r.stalled == nil {
 		r.stalled = r.client.cutIfStalled()
 	}
-	if size := sizeOf(batch); size >= largeBytes {
+	if size := sizeOf(batch); size >= memory.Large {
 		r.client.hasLarge.Store(true)
-		r.client.server.largeValues.count(r.client.socket, size)
+		memory.Leaving.Count(&r.client.socket.pace, size)
 	}
 	return r.write(batch)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/wire"
@@ -40,7 +41,7 @@ type client struct {
 	prepared  preparedStatements
 	// leaving ends the connection after the current command's answer.
 	leaving bool
-	// hasLarge is set if the current command may hold some of the server's largeValues.
+	// hasLarge is set if the current command may hold some of memory.Leaving.
 	hasLarge atomic.Bool
 	// unwatch ends the watch on the running statement.
 	unwatch func()
@@ -50,7 +51,10 @@ func newClient(server *Server, socket *socket, id uint32) *client {
 	c := &client{server: server, id: id, socket: socket, conn: wire.NewConn(socket)}
 	c.ctx = tree.WithBlobAdmission(server.ctx, func(ctx context.Context, size int64) error {
 		c.hasLarge.Store(true)
-		return server.largeValues.await(ctx, socket, size)
+		if err := memory.Leaving.Await(ctx, &socket.pace, size); err != nil {
+			return err
+		}
+		return memory.Check(size) // since a row may have many
 	})
 	return c
 }
@@ -72,11 +76,13 @@ func (c *client) serve() {
 		if c.socket.busy.Store(false); c.socket.draining.Load() {
 			return
 		}
-		packet, err := c.conn.ReadCommand(c.server.options.Limits.MaxPacket + commandOverhead)
+		packet, err := c.conn.ReadCommand(c.ctx, c.server.options.Limits.MaxPacket+commandOverhead, &c.socket.pace)
 		c.socket.busy.Store(true)
 		switch {
 		case errors.Is(err, wire.ErrTooLarge):
-			err = c.refuseTooLarge(wire.NewParser(packet))
+			err = c.refuseUnread(wire.NewParser(packet), c.tooLarge())
+		case errors.Is(err, memory.ErrShort):
+			err = c.refuseUnread(wire.NewParser(packet), err)
 		case err != nil:
 			return
 		case c.socket.draining.Load():
@@ -111,7 +117,7 @@ func (c *client) closeSession() {
 
 func (c *client) releaseLarge() {
 	if c.hasLarge.Swap(false) {
-		c.server.largeValues.release(c.socket)
+		memory.Leaving.Release(&c.socket.pace)
 	}
 }
 

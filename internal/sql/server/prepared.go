@@ -7,7 +7,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/engine"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
 
@@ -55,6 +57,9 @@ func (ps *preparedStatements) add(statement *prepared) (id uint32, err error) {
 		return 0, mysql.NewSQLError(erMaxPreparedStmts, "",
 			"a connection may hold %d prepared statements, with %d bytes together",
 			maxPreparedStatements, engine.MaxPreparedBytes)
+	}
+	if err := memory.CheckKeeping(int64(ps.textBytes+len(statement.Text)) * limits.Expansion); err != nil {
+		return 0, err
 	}
 	if ps.byID == nil {
 		ps.byID = make(map[uint32]*prepared)
@@ -145,17 +150,20 @@ func (c *client) addPiece(p *wire.Parser) {
 	if c.prepared.pieceBytes > c.server.options.Limits.MaxPacket {
 		c.prepared.dropPieces(statement)
 		statement.failure = c.tooLarge()
+	} else if err := memory.CheckKeeping(int64(c.prepared.pieceBytes)); err != nil {
+		c.prepared.dropPieces(statement)
+		statement.failure = err
 	}
 }
 
-// refuseTooLarge takes the first bytes of a command that was too large to read. An error must not answer a command
+// refuseUnread takes the first bytes of a command that was skipped for its size. An error must not answer a command
 // that has no answer: the client would take it for that of the next, and so on for ever.
-func (c *client) refuseTooLarge(p wire.Parser) error {
+func (c *client) refuseUnread(p wire.Parser, why error) error {
 	switch p.Byte() {
 	case mysql.ComStmtSendLongData:
 		if statement, err := c.prepared.find(p.Uint32()); err == nil {
 			c.prepared.dropPieces(statement)
-			statement.failure = c.tooLarge()
+			statement.failure = why
 		}
 		return nil
 	case mysql.ComStmtClose, mysql.ComQuit:
@@ -164,7 +172,7 @@ func (c *client) refuseTooLarge(p wire.Parser) error {
 	case mysql.ComStmtExecute: // the pieces were for this execution, and must not go into the next
 		_ = c.prepared.reset(p.Uint32())
 	}
-	return c.tooLarge()
+	return why
 }
 
 func (c *client) execute(p *wire.Parser) error {

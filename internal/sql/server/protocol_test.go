@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -286,7 +287,9 @@ func TestStalledClientsGiveWayToOneThatReads(t *testing.T) {
 	// The limit is high enough to stop no statement, and other clients are made to hold all but two values' worth.
 	limit := int64(now.Sys) + 4<<30
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
-	server.largeValues.count(&socket{}, limit/largeValuesPart-size*5/2)
+	var others memory.Client
+	memory.Leaving.Count(&others, limit/memory.PoolPart-size*5/2)
+	defer memory.Leaving.Release(&others)
 	for range stalled {
 		raw, _ := server.dialRaw(t, utf8mb4Collation)
 		raw.write(0, string([]byte{mysql.ComQuery})+"SELECT b FROM big WHERE id = 1")

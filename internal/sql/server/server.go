@@ -85,10 +85,9 @@ type Stats struct {
 
 // Server is the MySQL listener of one node.
 type Server struct {
-	options     Options
-	engine      *engine.Engine
-	cursors     *wire.CursorSpace
-	largeValues largeValues
+	options Options
+	engine  *engine.Engine
+	cursors *wire.CursorSpace
 
 	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
 	ctx        context.Context
@@ -149,7 +148,7 @@ func (s *Server) Serve() error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		socket := &socket{Conn: rawio.Wrap(conn)}
+		socket := newSocket(rawio.Wrap(conn))
 		_ = socket.SetDeadline(time.Now().Add(s.options.Limits.HandshakeTimeout))
 		if s.admit(socket) {
 			go newClient(s, socket, id).serve()

@@ -7,13 +7,18 @@ package wire
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
 const (
@@ -66,44 +71,86 @@ func NewConn(socket net.Conn) *Conn {
 // Has reports whether both sides have a capability.
 func (c *Conn) Has(capability uint32) bool { return c.Capabilities&capability != 0 }
 
-// ReadCommand waits for the client's next request. The bytes are valid until the next read.
-// With ErrTooLarge come the first of them, which say what the command was.
-func (c *Conn) ReadCommand(limit int) ([]byte, error) {
+// ReadCommand waits for the client's next request. The bytes are valid until the next read. With ErrTooLarge or
+// memory.ErrShort come the first of them, which say what the command was, and the connection is still usable.
+func (c *Conn) ReadCommand(ctx context.Context, limit int, client *memory.Client) ([]byte, error) {
 	c.sequence = 0
-	return c.readPacket(limit)
+	size, err := c.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	if size < memory.Large {
+		return c.readFrames(size, limit, nil)
+	}
+	most := size
+	if size == maxFrame {
+		most = limit // since a client that holds memory must not wait for more
+	}
+	defer memory.Arriving.Release(client)
+	refusal := memory.Arriving.Await(ctx, client, int64(min(most, limit)))
+	if refusal == nil {
+		return c.readFrames(size, limit, client)
+	}
+	head, err := c.skipFrames(nil, size, 0, limit)
+	return head, cmp.Or(err, refusal)
 }
 
-// readPacket takes memory only as the bytes arrive, and none for a packet that fits the read buffer.
+// readPacket is for a packet whose limit is below memory.Large.
 func (c *Conn) readPacket(limit int) ([]byte, error) {
-	var packet bytes.Buffer
-	for total := 0; ; {
-		size, err := c.readHeader()
-		if err != nil {
-			return nil, err
+	size, err := c.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	return c.readFrames(size, limit, nil)
+}
+
+// readFrames reads a packet whose first header announced size. It takes memory only as the bytes arrive, and none for
+// a packet that fits the read buffer. client is nil if the packet holds none of memory.Arriving.
+func (c *Conn) readFrames(size, limit int, client *memory.Client) (packet []byte, err error) {
+	if size <= min(readBuffer, limit) {
+		small, err := c.in.Peek(size)
+		_, _ = c.in.Discard(len(small))
+		return small, err
+	}
+	client = cmp.Or(client, new(memory.Client))
+	for {
+		if len(packet)+size > limit {
+			memory.Arriving.Release(client)
+			head, err := c.skipFrames(bytes.Clone(packet[:min(len(packet), commandHead)]), size, len(packet), limit)
+			return head, cmp.Or(err, ErrTooLarge)
 		}
-		total += size
-		switch {
-		case total > 2*limit+readBuffer:
-			return nil, errFlood
-		case total > limit:
-			kept := min(size, max(0, commandHead-packet.Len()))
-			if _, err = io.CopyN(&packet, c.in, int64(kept)); err == nil {
-				_, err = c.in.Discard(size - kept)
+		for left := size; left > 0; {
+			more := min(left, max(len(packet), readBuffer))
+			packet = slices.Grow(packet, more)[:len(packet)+more]
+			if _, err := client.Fill(packet[len(packet)-more:], c.in); err != nil {
+				return nil, err
 			}
-		case total <= readBuffer:
-			small, err := c.in.Peek(size)
-			_, _ = c.in.Discard(len(small))
-			return small, err
-		default:
-			_, err = io.CopyN(&packet, c.in, int64(size))
+			left -= more
 		}
-		switch {
-		case err != nil:
+		if size < maxFrame {
+			return packet, nil
+		}
+		client.BeginStep()
+		size, err = c.readHeader()
+		if client.EndStep(); err != nil {
 			return nil, err
-		case size < maxFrame && total > limit:
-			return packet.Bytes(), ErrTooLarge
-		case size < maxFrame:
-			return packet.Bytes(), nil
+		}
+	}
+}
+
+// skipFrames drops the rest of a packet of which so many bytes were read, but completes its head.
+func (c *Conn) skipFrames(head []byte, size, read, limit int) (_ []byte, err error) {
+	for {
+		if read += size; read > 2*limit+readBuffer {
+			return nil, errFlood
+		}
+		first, _ := c.in.Peek(min(size, commandHead-len(head)))
+		head = append(head, first...)
+		if _, err := c.in.Discard(size); err != nil || size < maxFrame {
+			return head, err
+		}
+		if size, err = c.readHeader(); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
 // Pattern is a compiled expression.
@@ -18,6 +20,9 @@ type Pattern struct {
 	// LooksBehind marks one that depends on the text before a match.
 	LooksBehind bool
 }
+
+// maxSourceBytes bounds the work of compiling, which cannot be stopped.
+const maxSourceBytes = 256 << 10
 
 const (
 	wordMembers  = `\pL\pM\p{Nl}\p{Nd}\p{Pc}`
@@ -41,6 +46,14 @@ func Compile(source, flags string) (*Pattern, error) {
 	if source == "" {
 		return nil, errors.New("a regular expression cannot be empty")
 	}
+	if len(source) > maxSourceBytes {
+		return nil, fmt.Errorf("a regular expression may have %d bytes", maxSourceBytes)
+	}
+	release, err := memory.Reserve(compiledSize(source))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	modes, err := modesOf(flags)
 	if err != nil {
 		return nil, err
@@ -76,6 +89,16 @@ func Compile(source, flags string) (*Pattern, error) {
 		pattern.Regexp, err = regexp.Compile(modes + restated)
 	}
 	return pattern, err
+}
+
+// compiledSize is an estimate. A class has hundreds of ranges, and package regexp itself bounds what repeats make.
+func compiledSize(source string) int64 {
+	const bytesPerCharacter, bytesPerClass, mostByRepeats = 400, 32 << 10, 256 << 20
+	size := int64(len(source)) * bytesPerCharacter
+	if strings.Contains(source, "{") {
+		size = max(size, min(size*100, mostByRepeats))
+	}
+	return size + int64(strings.Count(source, `\`)+strings.Count(source, "[:"))*bytesPerClass
 }
 
 func modesOf(flags string) (modes string, _ error) {

@@ -54,6 +54,10 @@ var (
 
 // ParsePath reads a path such as $.stops[0 to 2]."name".
 func ParsePath(text string) (path Path, err error) {
+	const maxPathBytes = 1 << 20 // well above MySQL's longest key
+	if len(text) > maxPathBytes {
+		return nil, fmt.Errorf("the path has more than %d bytes", maxPathBytes)
+	}
 	rest, ok := strings.CutPrefix(strings.TrimSpace(text), "$")
 	for rest = strings.TrimSpace(rest); ok && rest != ""; {
 		match := legSyntax.FindStringSubmatch(rest)

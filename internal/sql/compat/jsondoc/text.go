@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
 // Parse reads a JSON text. A whole number that fits in 64 bits is exact, and any other number is a double.
@@ -27,6 +29,11 @@ func Parse(text string) (Value, error) {
 }
 
 func decode(text []byte, number func(string) (Value, error)) (value Value, err error) {
+	release, err := memory.Reserve(decodedSize(text))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
@@ -38,6 +45,18 @@ func decode(text []byte, number func(string) (Value, error)) (value Value, err e
 		return nil, errors.New("the text goes on after the document")
 	}
 	return readNumbers(value, number)
+}
+
+// decodedSize estimates the memory of the members of an array or an object. A scalar has none, so it is never refused.
+func decodedSize(text []byte) (size int64) {
+	const bytesPerMember = 100
+	if len(text) < memory.Large/bytesPerMember || bytes.HasPrefix(bytes.TrimSpace(text), []byte(`"`)) {
+		return 0
+	}
+	for _, sign := range []string{",", ":", "[", "{"} {
+		size += bytesPerMember * int64(bytes.Count(text, []byte(sign)))
+	}
+	return size
 }
 
 // readNumbers works in place, on a value that was just decoded.

@@ -1,0 +1,48 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+func TestAStalledConsumerOfALargeValueGivesWay(t *testing.T) {
+	const size, limit = 24 << 20, 64 << 30
+	f := newFixture(t, "127.0.0.1", false)
+	f.Node = nodeWithEdits(t, 0, "CREATE TABLE db.big (id INT PRIMARY KEY, b LONGBLOB)",
+		fmt.Sprintf("INSERT INTO db.big VALUES (1, REPEAT('x', %d))", size))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
+	var others memory.Client
+	memory.Leaving.Count(&others, limit/memory.PoolPart-4*size)
+	defer memory.Leaving.Release(&others)
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet,
+		"http://"+f.address+"/v1/log?rows=true&after=4", nil)
+	require.NoError(t, err)
+	stalled, err := new(http.Transport).RoundTrip(request)
+	require.NoError(t, err)
+	defer stalled.Body.Close()
+
+	code, page := f.send(http.MethodGet, "/v1/log?rows=true&after=4", "")
+	require.Equal(t, http.StatusOK, code)
+	require.Greater(t, len(page), size)
+	_, err = io.Copy(io.Discard, stalled.Body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestAPanicEndsOneOperation(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.server.Handle("POST /v1/bug", access.Admin,
+		httpapi.Operation(func(context.Context, struct{}) (string, error) { panic("a bug") }))
+	_, answer := f.send(http.MethodPost, "/v1/bug", "")
+	require.Contains(t, answer, "internal error: a bug")
+}

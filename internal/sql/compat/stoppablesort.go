@@ -1,0 +1,52 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/iters"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+)
+
+// Once the engine has the rows of a sort, it no longer looks whether its statement was stopped.
+func init() {
+	register(Correction{Name: "stoppablesort", Order: orderOfGathering, Iterator: sortUntilStopped})
+}
+
+func sortUntilStopped(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row) (sql.RowIter, error) {
+	switch n := node.(type) {
+	case *plan.Sort:
+		input, err := executor.Build(ctx, n.Child, row)
+		if err != nil {
+			return nil, err
+		}
+		return iters.NewSortIter(stoppableOrder(n.SortConditions), input), nil
+	case *plan.TopN:
+		limit, err := iters.GetInt64Value(ctx, n.Limit)
+		if err != nil || limit <= 1 {
+			return nil, err
+		}
+		input, err := executor.Build(ctx, n.Child, row)
+		if err != nil {
+			return nil, err
+		}
+		return iters.NewTopRowsIter(stoppableOrder(n.SortConditions), limit, n.CalcFoundRows, input), nil
+	}
+	return nil, nil
+}
+
+func stoppableOrder(order sql.SortConditions) sql.SortConditions {
+	if order = slices.Clone(order); len(order) > 0 {
+		order[0].Expr = stoppableKey{order[0].Expr}
+	}
+	return order
+}
+
+type stoppableKey struct{ sql.Expression }
+
+func (k stoppableKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return k.Expression.Eval(ctx, row)
+}

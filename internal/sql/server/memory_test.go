@@ -1,0 +1,105 @@
+package server
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/memory"
+)
+
+// leaveRoom lowers the process's limit, so that statements are stopped once the heap has grown by about so much.
+func leaveRoom(t *testing.T, bytes int64) {
+	runtime.GC()
+	before := debug.SetMemoryLimit((memory.ReadHeap().Live + bytes) / 2 * 3)
+	t.Cleanup(func() { debug.SetMemoryLimit(before) })
+}
+
+func timesOver(count int, item string) string { return item + strings.Repeat(", "+item, count-1) }
+
+func TestARowOfManyLargeValuesIsStopped(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	c.must("CREATE TABLE big (id INT PRIMARY KEY, b LONGBLOB)", "INSERT INTO big VALUES (1, REPEAT('ab', 2000000))")
+	leaveRoom(t, 100<<20)
+	direct := server.Stats().Direct
+	c.refused("SELECT "+timesOver(100, "b")+" FROM big WHERE id = 1", 3170, "memory_limit")
+	require.Equal(t, direct+1, server.Stats().Direct)
+	for _, value := range []string{"CAST('a' AS BINARY(4000000))", "UNHEX(b)", "CAST(b AS CHAR)", "SUBSTR(b, 2)"} {
+		// The last column shows whether the row was made to its end.
+		c.refused("SELECT "+timesOver(200, value)+", LAST_INSERT_ID(7) FROM big", 3170, "memory_limit")
+		c.expect("SELECT LAST_INSERT_ID()", "0")
+	}
+	assert.Len(t, c.ask("SELECT b FROM big WHERE id = 1"), 4_000_000)
+}
+
+func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE TABLE documents (j JSON)")
+	leaveRoom(t, 64<<20)
+	members := fmt.Sprintf("CONCAT('[', REPEAT('{},', %d), '0]')", memory.ReadHeap().Limit/150)
+	for _, query := range []string{
+		"SELECT JSON_LENGTH(" + members + ")", "SELECT JSON_VALID(" + members + ")",
+		"INSERT INTO documents VALUES (" + members + ")",
+		fmt.Sprintf("SELECT LENGTH(REGEXP_REPLACE(REPEAT('a', %d), '(((a)))', ''))", memory.ReadHeap().Limit/100),
+		`SELECT 'a' REGEXP REPEAT('\\w', 100000)`,
+		"INSERT INTO t VALUES " + timesOver(int(memory.ReadHeap().Limit/500), "(1,1)"),
+	} {
+		c.refused(query, 3170, "memory_limit")
+	}
+	c.refused("SELECT 'a' REGEXP REPEAT('.', 1000000)", 1105, "may have 262144 bytes")
+	c.expect("SELECT 'a' LIKE REPEAT('_', 5000000), 'a' LIKE REPEAT('%', 5000000)", "0,1")
+}
+
+func TestHalfSentCommandsGiveWay(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	const size = 4 << 20
+	leaveRoom(t, 4<<30)
+	var others memory.Client
+	memory.Arriving.Count(&others, memory.ReadHeap().Limit/memory.PoolPart-size*3/2)
+	defer memory.Arriving.Release(&others)
+	for range 2 {
+		raw, _ := server.dialRaw(t, utf8mb4Collation)
+		_, err := raw.Write(append([]byte(number(size)), mysql.ComQuery))
+		require.NoError(t, err)
+	}
+	eventually(t, func() bool { return server.Stats().Connections == 2 })
+	c.expect("SELECT LENGTH('"+strings.Repeat("x", size)+"')", fmt.Sprint(size))
+}
+
+func TestWhatConnectionsKeepIsBoundedInSum(t *testing.T) {
+	keepers := map[string]func(c testClient, n int) error{
+		"variables": func(c testClient, n int) error {
+			_, err := c.ExecContext(t.Context(), fmt.Sprintf("SET @v%d = REPEAT('x', 60000)", n))
+			return err
+		},
+		"prepared statements": func(c testClient, _ int) error {
+			_, err := c.PrepareContext(t.Context(), "SELECT LENGTH('"+strings.Repeat("x", 30_000)+"') n")
+			return err
+		},
+	}
+	for name, keep := range keepers {
+		t.Run(name, func(t *testing.T) {
+			server := serve(t, Options{Node: newNode(t)})
+			bystander := server.withTable()
+			leaveRoom(t, memory.ReadHeap().Live+32<<20)
+			var err error
+			for kept := int64(0); err == nil && kept < 2*memory.ReadHeap().Limit; {
+				c := server.connect("db")
+				for n := 0; n < 200 && err == nil; n, kept = n+1, kept+30_000 {
+					err = keep(c, n)
+				}
+			}
+			require.ErrorContains(t, err, "3170")
+			require.GreaterOrEqual(t, memory.ReadHeap().Room(), int64(0), "statements still have room")
+			bystander.expect("SELECT v FROM t ORDER BY -v", "20; 10")
+		})
+	}
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/require"
+)
+
+func nested(levels int, form, innermost string) string {
+	for range levels {
+		innermost = strings.ReplaceAll(form, "@", innermost)
+	}
+	return innermost
+}
+
+// killed runs a statement that would take hours, and returns its answer to KILL QUERY.
+func killed(server testServer, database, query string) string {
+	c, killer := server.connect(database), server.connect("")
+	id, answer := c.ask("SELECT CONNECTION_ID()"), make(chan string, 1)
+	go func() { answer <- c.ask(query) }()
+	awaitListed(killer, id)
+	killer.must("KILL QUERY " + id)
+	return <-answer
+}
+
+func awaitListed(c testClient, id string) {
+	eventually(c.t.(*testing.T), func() bool {
+		return c.ask("SELECT command FROM information_schema.processlist WHERE id = "+id) == "Query"
+	})
+}
+
+func TestLongWorkEndsWithItsStatement(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	c.must("CREATE TABLE n (i INT PRIMARY KEY)",
+		"INSERT INTO n WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 500) SELECT i FROM r",
+		"CREATE TABLE big (b LONGTEXT)", "INSERT INTO big VALUES (REPEAT('a', 20000000))",
+		"SET max_execution_time = 1000")
+	for _, query := range []string{
+		"SELECT i FROM n, big ORDER BY SHA2(b, 512), i",
+		"SELECT REPEAT('a', 2000000) LIKE CONCAT('%', REPEAT('a', 1000000), 'b')",
+	} {
+		c.refused(query, 3024, "")
+		require.Contains(t, killed(server, "db", query), "error 1317", query)
+	}
+}
+
+func TestNestingDoesNotDoubleTheWork(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.expect("SELECT "+nested(60, "NULLIF(@, 2)", "id")+" FROM t", "1; NULL")
+	c.expect("SELECT REPEAT('a', 200) LIKE '"+strings.Repeat("%a", 30)+"b'", "0")
+}
+
+func TestALongLookupIsListedAndKilled(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	c.must("CREATE TABLE wide (id INT PRIMARY KEY, v VARCHAR(1000))", "INSERT INTO wide WITH RECURSIVE r (n) AS "+
+		"(SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 49) SELECT a.n * 50 + b.n, REPEAT('x', 1000) FROM r a, r b")
+	raw, _ := server.dialRaw(t, utf8mb4Collation)
+	id, direct := raw.query("SELECT CONCAT(CONNECTION_ID())")[1:], server.Stats().Direct
+
+	// The socket's buffers take only a part of the 60 MB until the client reads.
+	raw.write(0, fmt.Sprintf("%cSELECT %s FROM wide", mysql.ComQuery, timesOver(24, "v")))
+	awaitListed(c, id)
+	c.must("KILL QUERY " + id)
+	for packet := ""; !strings.HasPrefix(packet, "error"); {
+		if packet = raw.read(); strings.HasPrefix(packet, "error") {
+			require.Equal(t, "error 1317 70100", packet)
+		}
+	}
+	require.Equal(t, direct+1, server.Stats().Direct)
+	require.Equal(t, "\x0210", raw.query("SELECT v FROM t WHERE id = 1"))
+}
