@@ -12,7 +12,7 @@ subqueries into joins are now off (`internal/sql/compat/planner.go`).
 | Keep its search, and price merge, range and OR joins out through its coster | The lost and invented conditions come before any price, and so does the endless loop |
 | Test every condition again above the join | That removes rows that are too many, and restores none that are missing. It cannot mend an outer join |
 | Run all joins as nested scans in the written order | A join on equality would take the product of its tables, which is a hang in effect |
-| **A small planner of our own** | About 900 lines in place of 750. No merge or range join |
+| **A small planner of our own** | About 1,400 lines in place of 750. No merge join |
 
 ## Why it is right
 
@@ -20,7 +20,7 @@ subqueries into joins are now off (`internal/sql/compat/planner.go`).
   comes after all that this reads. Every other condition is tested once, as soon as its columns are there.
 - A left join becomes an inner one only under a comparison of one of its optional columns, which no NULL passes.
 - No condition is inferred from others.
-- An index or a hash table only proposes pairs. The whole condition is tested on each.
+- An index, a hash table or a sorted list only proposes pairs. The whole condition is tested on each.
 - A column is known by its id, and never by its name.
 - A condition enters a derived table only for columns that it passes on unchanged, and never passes a `LIMIT`, a window or
   a set operation. A sort is left to an index only through nodes that keep the order.
@@ -32,6 +32,6 @@ seeds, and passed 700 once.
 
 ## What it costs
 
-A join without an equality tests every pair. Two large tables are joined by searches or a hash table where they were
+A join with neither an equality nor two bounds tests every pair. Two large tables are joined by searches or a hash table where they were
 merged. `EXISTS` runs for each outer row, through an index or a hash table. Hints for joins are ignored. None of this
 was measured.

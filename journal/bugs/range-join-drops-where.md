@@ -16,9 +16,10 @@ a primary key as that column do the same. Without the index all are right.
 index alone, and leaves out its child, which has the filter. internal/sql/compat neither corrects nor turns off that
 join.
 
-**Fix.** [Our own planner](../our-own-join-planner.md) has no range join, and tests each condition once.
+**Fix.** [Our own planner](../our-own-join-planner.md) replaces the range join. Sorted rows only propose
+pairs, and each condition is tested once.
 
 **Test.** `TestAJoinTestsEachConditionAndNoOther` in `internal/sql/compat/planner_test.go`. Its cases were seen to fail
 against the program of 9cc68fa.
 
-**Cost.** A join with no equality tests every pair of rows.
+**Cost.** One side of such a join is kept in memory.

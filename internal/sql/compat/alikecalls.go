@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strconv"
 
+	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
@@ -133,13 +135,15 @@ func (t tagged) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) 
 	return sql.GetCoercibility(ctx, t.Expression)
 }
 
-// ntile is the engine's, but prints its argument.
+// ntile is the engine's, but prints its argument and is an integer.
 type ntile struct {
 	sql.WindowAdaptableExpression
 	buckets string
 }
 
 func (n ntile) String() string { return n.WindowAdaptableExpression.String() + " into " + n.buckets }
+
+func (n ntile) Type(*sql.Context) sql.Type { return types.Uint64 }
 
 func (n ntile) around(e sql.Expression) ntile {
 	return ntile{e.(sql.WindowAdaptableExpression), n.buckets}

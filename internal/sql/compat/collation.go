@@ -32,7 +32,7 @@ func mendCollation(ctx *sql.Context, e sql.Expression) (sql.Expression, transfor
 	case *expression.NullSafeEquals:
 		return mendComparison(ctx, e)
 	case expression.Comparer:
-		if _, rows := e.Left().(expression.Tuple); rows {
+		if types.IsTuple(e.Left().Type(ctx)) {
 			return mendComparison(ctx, e)
 		}
 	}

@@ -46,6 +46,9 @@ func isFixed(ctx *sql.Context, e sql.Expression) bool {
 
 func fitNumber(ctx *sql.Context, number, constant sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 	own, given := number.Type(ctx), constant.Type(ctx)
+	if coerce.IsMember(own) && (types.IsDecimal(given) || types.IsFloat(given)) { // which the engine would round
+		return converted{number, types.Float64}, constant, transform.NewTree
+	}
 	if !types.IsNumber(own) || types.IsBit(own) || types.IsYear(own) ||
 		!types.IsText(given) && !(types.IsFloat(own) && types.IsDecimal(given)) &&
 			!(types.IsDecimal(own) && types.IsFloat(given)) {

@@ -74,3 +74,11 @@ func TestASimpleCaseComparesJSONAsText(t *testing.T) {
 			"none"),
 	)
 }
+
+func TestAConstantEndsARangeOnlyIfItsColumnHoldsIt(t *testing.T) {
+	compattest.Corrects(t, threePairs,
+		asked("SELECT id FROM a WHERE x <> '1.1' ORDER BY id", "1; 2; 3"),
+		asked("SELECT id FROM a WHERE d < 18446744073709551615 ORDER BY id", "1; 2; 3"),
+		asked("SELECT id FROM a WHERE s = 0x62 ORDER BY id", "2; 3"),
+	)
+}

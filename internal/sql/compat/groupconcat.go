@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -41,6 +42,15 @@ func passConcatClauses(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	}
 	directions := make([]byte, len(call.OrderBy))
 	for i, order := range call.OrderBy {
+		if value, ok := order.Expr.(*sqlparser.SQLVal); ok && value.Type == sqlparser.IntVal { // the place of an argument
+			place, _ := strconv.Atoi(string(value.Val))
+			if place < 1 || place > len(call.Exprs) {
+				return nil, sql.ErrUnknownColumn.New(string(value.Val), "order clause")
+			}
+			if argument, ok := call.Exprs[place-1].(*sqlparser.AliasedExpr); ok {
+				order.Expr = copySyntax(argument.Expr)
+			}
+		}
 		directions[i] = ascendingSign
 		if order.Direction == sqlparser.DescScr {
 			directions[i] = descendingSign

@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 )
 
-// hashedRows has rows in memory, and finds those that may meet some equalities, in the order in which they came.
+// hashedRows has rows in memory, and finds those that may meet some equalities.
 type hashedRows struct {
 	rows []sql.Row
 	ways []*rowsByKey
+	band *rowsByBand
 }
 
 // rowsByKey has the positions of rows by the own sides of equalities.
@@ -26,10 +27,12 @@ type rowsByKey struct {
 	values  sql.Row
 }
 
-// newHashedRows takes the ways of a pairing.
-func newHashedRows(ctx *sql.Context, ways [][]equality) *hashedRows {
+func newHashedRows(ctx *sql.Context, p *pairing) *hashedRows {
 	k := &hashedRows{}
-	for _, way := range ways {
+	if p.band != nil {
+		k.band = &rowsByBand{band: p.band}
+	}
+	for _, way := range p.ways {
 		by := &rowsByKey{keys: &keyer{}}
 		for _, e := range way {
 			if own, value, ok := equalityKeys(ctx, withAllDigits(ctx, e.own), withAllDigits(ctx, e.value)); ok {
@@ -77,12 +80,18 @@ func (k *hashedRows) add(ctx *sql.Context, row, whole sql.Row) error {
 		}
 		by.groups[number-1] = append(by.groups[number-1], len(k.rows))
 	}
-	k.rows = append(k.rows, row)
+	if k.rows = append(k.rows, row); k.band != nil {
+		return k.band.add(ctx, whole, len(k.rows)-1)
+	}
 	return nil
 }
 
 // find gives the candidates for the values that the equalities have in a row.
 func (k *hashedRows) find(ctx *sql.Context, row sql.Row) (sql.RowIter, error) {
+	if k.band != nil {
+		positions, err := k.band.find(ctx, row)
+		return &rowsAt{k.rows, positions}, err
+	}
 	if len(k.ways) == 0 || len(k.rows) == 0 {
 		return sql.RowsToRowIter(k.rows...), nil
 	}
@@ -140,7 +149,8 @@ func keptBetweenRuns(ctx *sql.Context, source sql.Node, conditions []sql.Express
 		!isSteady(ctx, source) {
 		return filteredBy(ctx, source, conditions)
 	}
-	by := &pairing{expression.NewTrue(), waysToPair(ctx, source, varying), &pairingState{reads: 1}}
+	by := newPairing(ctx, source, varying)
+	by.state.reads = 1
 	return filteredBy(ctx, &keptTable{filteredBy(ctx, source, fixed), by}, varying)
 }
 
@@ -170,11 +180,17 @@ func (t *keptTable) WithExpressions(_ *sql.Context, exprs ...sql.Expression) (sq
 
 // BuildRowIter implements sql.ExecBuilderNode.
 func (t *keptTable) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilder, outer sql.Row) (sql.RowIter, error) {
+	if rows, err := t.by.searchEarly(ctx, executor, nil); rows != nil || err != nil {
+		return rows, err
+	}
 	state := t.by.state
 	if state.reads--; state.reads == -1 {
 		if err := t.keep(ctx, executor, outer); err != nil {
 			return nil, err
 		}
+	}
+	if state.kept == nil && state.early != nil { // of a table too large to keep
+		state.early.budget = math.Inf(1)
 	}
 	if state.kept == nil {
 		return executor.Build(ctx, t.source, outer)
@@ -188,7 +204,7 @@ func (t *keptTable) keep(ctx *sql.Context, executor sql.NodeExecBuilder, outer s
 		return err
 	}
 	defer func() { err = cmp.Or(err, rows.Close(ctx)) }()
-	kept := newHashedRows(ctx, t.by.ways)
+	kept := newHashedRows(ctx, t.by)
 	for range maxKeptRows {
 		row, err := rows.Next(ctx)
 		if errors.Is(err, io.EOF) {

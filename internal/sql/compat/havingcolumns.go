@@ -128,9 +128,9 @@ func meaningInHaving(query *sqlparser.Select, name *sqlparser.ColName) sqlparser
 	result := resultCalled(query, name)
 	for _, key := range query.GroupBy {
 		if column, ok := key.(*sqlparser.ColName); ok && column.Name.Equal(name.Name) {
-			selected, _ := result.(*sqlparser.ColName)
-			if result != nil && bareName(column) != nil && (selected == nil || !selected.Name.Equal(name.Name)) {
-				return nil // it is a column if the tables have one of that name, and otherwise the result
+			// It is a column if the tables have one of that name, and otherwise the result. So it is in ORDER BY.
+			if result != nil && !isRepeatable(sqlparser.Exprs{result}) {
+				return nil
 			}
 			return column
 		}

@@ -3,6 +3,7 @@ package compat
 import (
 	"encoding/binary"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -123,6 +124,10 @@ func hexBeside(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 		return marked.Expression
 	}
 	bytes, _ := literal.Value().([]byte)
+	if types.IsTextOnly(other.Type(ctx)) && utf8.Valid(bytes) &&
+		textCollation(other.Type(ctx)).CharacterSet() == sql.CharacterSet_utf8mb4 { // whose collation it takes
+		return expression.NewLiteral(string(bytes), types.CreateLongText(textCollation(other.Type(ctx))))
+	}
 	if !types.IsNumber(other.Type(ctx)) || len(bytes) > 8 {
 		return literal
 	}

@@ -66,14 +66,7 @@ func (read orderedReader) inOrder(ctx *sql.Context, node sql.Node, order sql.Sor
 		}
 		order = orderBySources(order, sources)
 	case *plan.SubqueryAlias:
-		var results []sql.Expression
-		switch query := n.Child.(type) {
-		case *plan.Project:
-			results = query.Projections
-		case plan.TableIdNode:
-			results = fieldsOf(ctx, query)
-		}
-		order = orderBySources(order, passedOn(ctx, n, results))
+		order = orderBySources(order, passedOn(ctx, n, resultsOf(ctx, n.Child)))
 	default:
 		return nil, nil
 	}
@@ -84,6 +77,26 @@ func (read orderedReader) inOrder(ctx *sql.Context, node sql.Node, order sql.Sor
 	}
 	children[0] = first
 	return node.WithChildren(ctx, children...)
+}
+
+// resultsOf lists those of a planned query, whose projection is gone if its table gives just these columns.
+func resultsOf(ctx *sql.Context, query sql.Node) (results []sql.Expression) {
+	switch n := query.(type) {
+	case *plan.Project:
+		return n.Projections
+	case *plan.SubqueryAlias:
+		return fieldsOf(ctx, n)
+	case *plan.Filter, *plan.TableAlias:
+		return resultsOf(ctx, n.Children()[0])
+	}
+	if table, ok := TableOf(query).(sql.PrimaryKeyTable); ok {
+		first, _ := columnsGivenBy(query).Next(1)
+		for _, column := range query.Schema(ctx) {
+			id := int(first) + table.PrimaryKeySchema(ctx).IndexOfColName(column.Name)
+			results = append(results, expression.NewGetField(id, column.Type, column.Name, column.Nullable))
+		}
+	}
+	return results
 }
 
 func orderBySources(order sql.SortConditions, sources map[sql.ColumnId]sql.Expression) sql.SortConditions {

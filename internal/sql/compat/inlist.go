@@ -17,7 +17,28 @@ import (
 func init() {
 	register(Correction{
 		Name: "inlist", Order: orderOfInLists, Expression: exactIn,
-		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"applyHashIn": turnedOff},
+		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
+			"applyHashIn": func(analyzer.RuleFunc) analyzer.RuleFunc { return OverPlan(hashLists) },
+		},
+	})
+}
+
+// hashLists spares a plan that runs many times from hashing the lists of its conditions in each run.
+func hashLists(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	hash := func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if in, ok := e.(*expression.InTuple); ok && isOfType[*expression.GetField](in.Left()) {
+			list, _ := in.Right().(expression.Tuple)
+			if found, err := hashList(ctx, in.Left(), list); found != nil || err != nil {
+				return found, transform.NewTree, err
+			}
+		}
+		return e, transform.SameTree, nil
+	}
+	return transform.Node(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if conditionsOf(ctx, node) == nil {
+			return node, transform.SameTree, nil
+		}
+		return transform.OneNodeExpressions(ctx, node, hash)
 	})
 }
 
@@ -107,10 +128,12 @@ func columnsOfRow(e sql.Expression) []sql.Expression {
 	return []sql.Expression{e}
 }
 
-// keysOfItem is equalityKeys for two values of one kind. Between kinds, a constant is converted by other rules.
+// keysOfItem is equalityKeys for two values of one kind, or a text and a number. Between other kinds,
+// a constant is converted by other rules.
 func keysOfItem(ctx *sql.Context, own, literal sql.Expression) (_, _ sql.Expression, ok bool) {
-	if kind := kindOf(own.Type(ctx)); kind != kindOf(literal.Type(ctx)) ||
-		kind != numberKind && kind != textKind && kind != dateKind {
+	if kind := kindOf(own.Type(ctx)); kind == textKind && kindOf(literal.Type(ctx)) == numberKind {
+		return converted{own, types.Float64}, converted{literal, types.Float64}, true
+	} else if kind != kindOf(literal.Type(ctx)) || kind != numberKind && kind != textKind && kind != dateKind {
 		return nil, nil, false
 	}
 	return equalityKeys(ctx, withAllDigits(ctx, own), literal)

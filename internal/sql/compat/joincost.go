@@ -18,8 +18,6 @@ const (
 	// The shares of its rows that a table has left after an equality, and after any other condition.
 	equalShare, otherShare = 0.02, 0.3
 	searchCost, keepCost   = 2, 4
-	// fewRows may each be joined by an index that serves only some of the join's equalities.
-	fewRows = 16
 	// smallTable is read whole rather than searched for more rows than it has.
 	smallTable = 1000
 	// maxBeginnings bounds the members from which a chain is tried.
@@ -149,7 +147,9 @@ func (t *joinTree) extend(ctx *sql.Context, c chain) chain {
 // chooseMethod gives a step an index if that is better than to keep the member's rows in memory.
 func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64) (rows, cost float64, tied bool) {
 	m := step.member
-	if len(waysToPair(ctx, m.node, step.on)) == 0 {
+	if p := newPairing(ctx, m.node, step.on); p.band != nil {
+		return max(before, m.size.left), m.size.read + keepCost*m.size.left + before, true
+	} else if !p.narrows() {
 		rows = before * m.size.left
 		return rows, m.size.read + rows, m.size.left == 1
 	}
@@ -163,18 +163,14 @@ func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64
 		rows = max(rows, before)
 	}
 	kept, searched := m.size.read+keepCost*m.size.left+before, before*(searchCost+matches)
-	served := 0
-	for _, tie := range ties {
-		if slices.ContainsFunc(keys, func(key sql.Expression) bool { return isSameScalar(key, tie.value) }) {
-			served++
-		}
-	}
-	// An index that leaves out an equality may give much of the table for each row.
-	exact := unique || served == len(ties) && index != nil && len(index.PrefixLengths()) == 0
-	if served == 0 || !exact && before > fewRows || m.size.read <= smallTable && m.size.read < before {
+	served := slices.ContainsFunc(ties, func(tie equality) bool { return slices.ContainsFunc(keys, tie.isOf) })
+	if !served || m.size.read <= smallTable && m.size.read < before {
 		return rows, kept, true
 	}
-	step.index, step.keys = index, keys
+	step.index, step.keys, step.servesAll = index, keys, servesAll(index, keys, ties)
+	if !step.servesAll {
+		searched = min(searched*searchCost, kept)
+	}
 	return rows, searched, true
 }
 

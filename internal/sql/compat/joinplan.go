@@ -166,9 +166,11 @@ type joinStep struct {
 	member *joinMember
 	// on decides which rows are paired, together with the member's own conditions. After is tested on the result.
 	on, after []sql.Expression
-	// index is nil unless the member is searched for the keys of each row.
-	index sql.Index
-	keys  []sql.Expression
+	// index is nil unless the member may be searched for the keys of each row. Unless it serves all the equalities, that
+	// is only an early search.
+	servesAll bool
+	index     sql.Index
+	keys      []sql.Expression
 }
 
 // stepTo returns the step by which a member follows the columns so far, which are none for the first.
@@ -192,11 +194,12 @@ func (p planner) add(ctx *sql.Context, left sql.Node, step joinStep) (_ sql.Node
 	}
 	var right sql.Node
 	var condition sql.Expression
-	if step.index != nil {
+	if step.servesAll {
 		kind, condition = kind.AsLookup(), allOf(slices.Concat(step.on, m.own)...)
 		right, err = searchFor(ctx, m.node, step.index, step.keys)
 	} else if right, err = p.where(ctx, m.node, m.own); err == nil {
-		pairs := newPairing(ctx, right, m, step.on)
+		var pairs *pairing
+		pairs, err = pairingFor(ctx, step, right)
 		if condition, right = pairs, (&pairedRows{right}); len(pairs.ways) > 0 {
 			kind = kind.AsHash()
 		}

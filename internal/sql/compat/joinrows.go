@@ -32,7 +32,9 @@ const (
 type pairing struct {
 	condition sql.Expression
 	// A pair that meets the condition meets all the equalities of at least one way.
-	ways  [][]equality
+	ways [][]equality
+	// band is nil unless there is no way, and is as bandOn gives it.
+	band  []equality
 	state *pairingState
 }
 
@@ -43,19 +45,39 @@ type pairingState struct {
 	// reads is how often the right side is yet to be read anew, before it is kept.
 	reads int
 	kept  *hashedRows
+	// early is nil, or is tried before that.
+	early *earlySearch
 }
 
-func newPairing(ctx *sql.Context, right sql.Node, m *joinMember, on []sql.Expression) *pairing {
-	p := &pairing{expression.NewTrue(), waysToPair(ctx, m.node, on), &pairingState{steady: isSteady(ctx, right)}}
-	if len(on) > 0 {
-		p.condition = allOf(on...)
-	}
-	if storedTableOf(m.node) != nil && m.size.left > largeTable {
-		if p.state.reads = readsBeforeKeeping; len(p.ways) == 0 {
-			p.state.reads = math.MaxInt
-		}
+// newPairing takes the conditions on a table's rows. It has yet to be told what to test, and when to keep the rows.
+func newPairing(ctx *sql.Context, table sql.Node, conditions []sql.Expression) *pairing {
+	p := &pairing{condition: expression.NewTrue(), ways: waysToPair(ctx, table, conditions), state: &pairingState{}}
+	if len(p.ways) == 0 {
+		p.band = bandOn(ctx, table, conditions)
 	}
 	return p
+}
+
+// narrows is false if every row is a candidate.
+func (p *pairing) narrows() bool { return len(p.ways) > 0 || p.band != nil }
+
+// pairingFor is for a member of a join, whose planned rows are those of right.
+func pairingFor(ctx *sql.Context, step joinStep, right sql.Node) (_ *pairing, err error) {
+	m, conditions := step.member, step.on
+	p := newPairing(ctx, m.node, conditions)
+	p.state.steady = isSteady(ctx, right)
+	switch large := storedTableOf(m.node) != nil && m.size.left > largeTable; {
+	case step.index != nil && len(p.ways) == 1:
+		conditions, err = slices.Concat(conditions, m.own), p.searchFirst(ctx, m.node, step.index, step.keys)
+	case large && p.narrows():
+		p.state.reads = readsBeforeKeeping
+	case large:
+		p.state.reads = math.MaxInt
+	}
+	if len(conditions) > 0 {
+		p.condition = allOf(conditions...)
+	}
+	return p, err
 }
 
 // waysToPair is empty if every row of the table is a candidate for every other row.
@@ -99,7 +121,7 @@ func (p *pairing) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 
 func (p *pairing) Children() []sql.Expression {
 	children := []sql.Expression{p.condition}
-	for _, e := range slices.Concat(p.ways...) {
+	for _, e := range append(slices.Concat(p.ways...), p.band...) {
 		children = append(children, e.own, e.value)
 	}
 	return children
@@ -108,13 +130,17 @@ func (p *pairing) Children() []sql.Expression {
 func (p *pairing) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := &pairing{condition: children[0], state: p.state}
 	children = children[1:]
-	for _, way := range p.ways {
+	next := func(way []equality) []equality {
 		way = slices.Clone(way)
 		for i := range way {
 			way[i].own, way[i].value, children = children[0], children[1], children[2:]
 		}
-		changed.ways = append(changed.ways, way)
+		return way
 	}
+	for _, way := range p.ways {
+		changed.ways = append(changed.ways, next(way))
+	}
+	changed.band = next(p.band)
 	return changed, nil
 }
 
@@ -225,12 +251,15 @@ func (r *pairs) advance(ctx *sql.Context) error {
 }
 
 func (r *pairs) candidates(ctx *sql.Context) (sql.RowIter, error) {
+	if rights, err := r.searchEarly(ctx, r.executor, r.row); rights != nil || err != nil {
+		return rights, err
+	}
 	if r.state.kept == nil {
 		rights, err := r.executor.Build(ctx, r.join.Right(), slices.Clone(r.row[:r.rightAt]))
 		if r.state.reads--; r.state.reads >= 0 || err != nil {
 			return rights, err
 		}
-		kept := newHashedRows(ctx, r.ways)
+		kept := newHashedRows(ctx, r.pairing)
 		err = eachRow(ctx, rights, func(right sql.Row) error {
 			copyEnd(r.row[r.rightAt:], right)
 			return kept.add(ctx, slices.Clone(r.row[r.rightAt:]), r.row)

@@ -150,3 +150,20 @@ func TestATextFunctionTakesASubquery(t *testing.T) {
 			"cz,Z"),
 	)
 }
+
+func TestAnAliasComesBeforeAnOuterColumn(t *testing.T) {
+	compattest.Corrects(t, threePairs,
+		asked("SELECT (SELECT COUNT(*) FROM (SELECT v.n AS y FROM (SELECT x AS n FROM a) v GROUP BY y) "+
+			"d) FROM a WHERE id = 1",
+			"2"),
+		asked("SELECT x AS q FROM a GROUP BY q HAVING q = 1 AND a.x > 0", "1"),
+	)
+}
+
+func TestPositionsCollationsAndTypesHoldInsideCalls(t *testing.T) {
+	compattest.Corrects(t, threePairs,
+		asked("SELECT GROUP_CONCAT(id ORDER BY 1 DESC) FROM a", "3,2,1"),
+		asked("SELECT ('b', 1) = (SELECT 'B' COLLATE utf8mb4_0900_ai_ci, 1)", "1"),
+		asked("SELECT CONCAT(NTILE(2) OVER (ORDER BY id) / 3) FROM a WHERE id = 1", "0.3333"),
+	)
+}

@@ -83,4 +83,7 @@ func TestAJoinOnEqualityNeverComparesAllPairs(t *testing.T) {
 	} {
 		assert.Contains(t, conn.Ask("EXPLAIN PLAN SELECT * FROM "+from), want, from)
 	}
+	// The index of source may find most of the table, so the rows must come to be kept by both columns.
+	assert.Contains(t, conn.Ask("EXPLAIN PLAN SELECT (SELECT COUNT(*) FROM roads r WHERE r.source = s.id AND "+
+		"r.target = s.road) FROM signs s"), "Kept(by [r.source s.id r.target s.road])")
 }

@@ -12,7 +12,7 @@ import (
 // parentheses in the name of a result such as (id).
 func init() {
 	register(Correction{Name: "querysyntax", Syntax: mendQuerySyntax, Tokens: func(tokens []Token) ([]Token, error) {
-		return restateAliasedDelete(unwrapCreatedQuery(deriveFirstQuery(tokens)))
+		return restateAliasedDelete(unwrapLastQuery(deriveFirstQuery(dropDoubledParentheses(tokens))))
 	}})
 }
 
@@ -36,6 +36,24 @@ func mendQuerySyntax(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	return node, nil
 }
 
+// dropDoubledParentheses leaves one pair around a query after AS, FROM or JOIN.
+func dropDoubledParentheses(tokens []Token) []Token {
+	closing, dropped := closingParentheses(tokens), make(map[int]bool)
+	for i := 1; i+2 < len(tokens); i++ {
+		if end, opens := closing[i]; opens && closing[i+1] == end-1 && tokens[i+2].Kind == sqlparser.SELECT &&
+			slices.Contains([]int{sqlparser.AS, sqlparser.FROM, sqlparser.JOIN}, tokens[i-1].Kind) {
+			dropped[i+1], dropped[end-1] = true, true
+		}
+	}
+	var kept []Token
+	for i, token := range tokens {
+		if !dropped[i] {
+			kept = append(kept, token)
+		}
+	}
+	return kept
+}
+
 // deriveFirstQuery makes a derived table of the query in `(SELECT ...) ORDER BY ...`.
 func deriveFirstQuery(tokens []Token) []Token {
 	end, opens := closingParentheses(tokens)[0]
@@ -45,14 +63,16 @@ func deriveFirstQuery(tokens []Token) []Token {
 	return slices.Concat(Tokens("SELECT * FROM"), tokens[:end+1], Tokens("AS parenthesized"), tokens[end+1:])
 }
 
-// unwrapCreatedQuery drops the parentheses of `CREATE TABLE t AS (SELECT ...)`.
-func unwrapCreatedQuery(tokens []Token) []Token {
-	if len(tokens) < 3 || tokens[0].Kind != sqlparser.CREATE || tokens[1].Kind != sqlparser.TABLE {
+// unwrapLastQuery drops the parentheses of `CREATE TABLE t AS (SELECT ...)` and of `WITH ... (SELECT ...)`.
+func unwrapLastQuery(tokens []Token) []Token {
+	if len(tokens) < 3 || tokens[0].Kind != sqlparser.WITH &&
+		(tokens[0].Kind != sqlparser.CREATE || tokens[1].Kind != sqlparser.TABLE) {
 		return tokens
 	}
 	closing := closingParentheses(tokens)
 	for i := 0; i < len(tokens) && tokens[i].Kind != sqlparser.SELECT; i = max(i, closing[i]) + 1 {
-		if closing[i] == len(tokens)-1 && (tokens[i+1].Kind == sqlparser.SELECT || tokens[i+1].Kind == sqlparser.WITH) {
+		if closing[i] == len(tokens)-1 && (tokens[i+1].Kind == sqlparser.SELECT || tokens[i+1].Kind == sqlparser.WITH) &&
+			(tokens[0].Kind == sqlparser.CREATE || tokens[i-1].Kind == ')') {
 			return slices.Concat(tokens[:i], Tokens(""), tokens[i+1:len(tokens)-1])
 		}
 	}
@@ -62,6 +82,12 @@ func unwrapCreatedQuery(tokens []Token) []Token {
 // restateAliasedDelete names the target of `DELETE FROM t alias`. That form takes no ORDER BY or LIMIT, so beside those
 // the table's name takes the place of the alias.
 func restateAliasedDelete(tokens []Token) ([]Token, error) {
+	if len(tokens) > 0 && tokens[0].Kind == sqlparser.WITH {
+		if i := slices.IndexFunc(tokens, func(token Token) bool { return token.Kind == sqlparser.DELETE }); i > 0 {
+			restated, err := restateAliasedDelete(tokens[i:])
+			return slices.Concat(tokens[:i], restated), err
+		}
+	}
 	if len(tokens) < 4 || tokens[0].Kind != sqlparser.DELETE || tokens[1].Kind != sqlparser.FROM {
 		return tokens, nil
 	}

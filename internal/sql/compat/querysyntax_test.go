@@ -63,3 +63,11 @@ func TestAClauseThatNothingReadsIsRefused(t *testing.T) {
 		afterWrite("CREATE VIEW late AS SELECT * FROM visits WHERE y > 2020", "TRUNCATE late", "error: 1146"),
 	)
 }
+
+func TestAViewsDefinerMayBeTheCurrentUser(t *testing.T) {
+	compattest.Run(t, twoVisits,
+		afterWrite("CREATE DEFINER=CURRENT_USER SQL SECURITY INVOKER VIEW w AS SELECT id FROM visits",
+			"SELECT COUNT(*) FROM w", "2"),
+		afterWrite("CREATE DEFINER = CURRENT_USER() VIEW w AS SELECT id FROM visits", "SELECT COUNT(*) FROM w", "2"),
+	)
+}

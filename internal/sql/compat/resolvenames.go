@@ -16,7 +16,8 @@ import (
 // is done before each run, and undone afterwards.
 //
 // Two more faults need those columns. Once a query has an aggregate, the engine takes an ambiguous name for the first
-// table's. And in an expression of ORDER BY, it misses an alias that has a capital.
+// table's. And in GROUP BY or an expression of ORDER BY, it takes an outer query's column for an alias of the same
+// name, and misses an alias that has a capital.
 
 // ColumnNames lists the columns of a stored table, a view or a table function.
 type ColumnNames func(sqlparser.TableExpr) ([]string, error)
@@ -26,7 +27,7 @@ func ResolveNames(statement sqlparser.Statement, namesOf ColumnNames) (restore f
 	r, needed := &columnResolver{namesOf: namesOf}, false
 	walkWhole(statement, func(node sqlparser.SQLNode) bool {
 		query, selects := node.(*sqlparser.Select)
-		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || ordersByCapitals(query))
+		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || mayMissAliases(query, statement))
 		return !needed
 	})
 	if needed {
@@ -59,22 +60,29 @@ func groupsJoinByBareNames(query *sqlparser.Select) bool {
 	return groups && bare
 }
 
-func ordersByCapitals(query *sqlparser.Select) (found bool) {
+func mayMissAliases(query *sqlparser.Select, statement sqlparser.Statement) (found bool) {
+	nested := sqlparser.SQLNode(query) != statement
+	clauses := []sqlparser.SQLNode{query.GroupBy}
 	for _, key := range query.OrderBy {
-		walkSyntax(key.Expr, func(node sqlparser.SQLNode) bool {
-			found = found || capitalAlias(query, node) != nil
+		clauses = append(clauses, key.Expr)
+	}
+	for _, clause := range clauses {
+		walkSyntax(clause, func(node sqlparser.SQLNode) bool {
+			result := aliasCalled(query, node)
+			found = found || result != nil && (nested || hasCapital(result.As))
 			return true
 		})
 	}
 	return found
 }
 
-// capitalAlias returns the expression of the alias with a capital that a bare name may stand for, or nil.
-func capitalAlias(query *sqlparser.Select, name sqlparser.SQLNode) sqlparser.Expr {
+func hasCapital(name sqlparser.ColIdent) bool { return name.String() != name.Lowered() }
+
+// aliasCalled returns the result whose alias a bare name may stand for, or nil.
+func aliasCalled(query *sqlparser.Select, name sqlparser.SQLNode) *sqlparser.AliasedExpr {
 	for _, result := range query.SelectExprs {
-		if e, ok := result.(*sqlparser.AliasedExpr); ok && bareName(name) != nil && e.As.Equal(bareName(name).Name) &&
-			e.As.String() != e.As.Lowered() {
-			return e.Expr
+		if e, ok := result.(*sqlparser.AliasedExpr); ok && bareName(name) != nil && e.As.Equal(bareName(name).Name) {
+			return e
 		}
 	}
 	return nil
@@ -209,10 +217,17 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 		scope.from = r.tables(q.From, scope)
 		names, aliases := r.results(q, scope.from)
 		r.qualify(scope, nil, q.SelectExprs, q.Where, q.Window)
-		for i, key := range q.GroupBy { // where a result settles an ambiguous name
-			if result := resultCalled(q, key); result != nil && len(scope.find(bareName(key).Name.String())) > 1 {
-				change(r, &q.GroupBy[i], copySyntax(result))
+		for i, key := range q.GroupBy {
+			if result := resultCalled(q, key); result != nil {
+				// A result comes before the columns of outer queries, and settles an ambiguous name.
+				name := bareName(key).Name.String()
+				if len(called(scope.from.shown, name)) != 1 && len(scope.find(name)) > 0 {
+					change(r, &q.GroupBy[i], copySyntax(result))
+				} else if len(called(scope.from.shown, name)) == 0 {
+					continue
+				}
 			}
+			r.spellOutAliases(q, scope, &q.GroupBy[i])
 		}
 		r.qualify(scope, nil, q.GroupBy)
 		r.qualify(scope, aliases, q.Having)
@@ -220,19 +235,20 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 			if _, bare := key.Expr.(*sqlparser.ColName); bare {
 				r.qualify(scope, names, key)
 			} else {
+				r.spellOutAliases(q, scope, &key.Expr)
 				r.qualify(scope, nil, key)
-				r.spellOutAliases(q, scope, key)
 			}
 		}
 		known(names)
 	}
 }
 
-func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameScope, key *sqlparser.Order) {
-	spelt := copySyntax(key.Expr)
+func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameScope, key *sqlparser.Expr) {
+	spelt := copySyntax(*key)
 	var own []sqlparser.SQLNode
 	walkSyntax(spelt, func(node sqlparser.SQLNode) bool {
-		if capitalAlias(query, node) != nil && len(called(scope.from.shown, bareName(node).Name.String())) == 0 {
+		if result := aliasCalled(query, node); result != nil && len(called(scope.from.shown, result.As.String())) == 0 &&
+			(hasCapital(result.As) || len(scope.find(result.As.String())) > 0) {
 			own = append(own, node)
 		}
 		_, nested := node.(*sqlparser.Subquery)
@@ -240,11 +256,13 @@ func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameSco
 	})
 	_ = rewriteSyntax(&spelt, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) { // which cannot fail
 		if bareName(node) != nil && slices.Contains(own, node) {
-			return copySyntax(capitalAlias(query, node)), nil
+			return copySyntax(aliasCalled(query, node).Expr), nil
 		}
 		return node, nil
 	})
-	change(r, &key.Expr, spelt)
+	if len(own) > 0 {
+		change(r, key, spelt)
+	}
 }
 
 // results spells out a `*` over shared columns.

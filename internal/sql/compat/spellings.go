@@ -12,7 +12,7 @@ import (
 func init() {
 	register(Correction{Name: "spellings", Tokens: func(tokens []Token) ([]Token, error) {
 		tokens = quoteColumnNames(dropOuterParentheses(tokens))
-		return restateDescribe(quoteKeywordNames(restateConvertTo(tokens))), nil
+		return restateDescribe(quoteKeywordNames(restateConvertTo(dropCurrentDefiner(tokens)))), nil
 	}})
 }
 
@@ -49,6 +49,23 @@ func quoteColumnNames(tokens []Token) []Token {
 		if !isCall && !hasMeaning && slices.ContainsFunc(needlesslyReserved, token.Is) {
 			tokens[i-1] = Token{Kind: sqlparser.ID, Value: token.Value, source: " `" + token.Value + "`"}
 		}
+	}
+	return tokens
+}
+
+// dropCurrentDefiner leaves out DEFINER = CURRENT_USER, which is the default.
+func dropCurrentDefiner(tokens []Token) []Token {
+	i := slices.IndexFunc(tokens, func(token Token) bool { return token.Kind == sqlparser.DEFINER })
+	if i < 0 || i+4 >= len(tokens) || tokens[i+1].Kind != '=' || !tokens[i+2].Is("current_user") {
+		return tokens
+	}
+	end := i + 3
+	if tokens[end].Kind == '(' && tokens[end+1].Kind == ')' {
+		end += 2
+	}
+	for dropped := i; dropped < end; dropped++ { // whose spaces may open or close a comment that is run
+		token := &tokens[dropped]
+		token.source = token.source[:len(token.source)-max(1, len(token.Value))]
 	}
 	return tokens
 }

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -20,7 +21,9 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 		return !columnsUsedBy(ctx, e.value).Empty()
 	})
 	index, keys := bestIndex(ctx, table, known)
-	if slices.ContainsFunc(keys, func(key sql.Expression) bool { return hasParameter(ctx, key) }) {
+	varying := slices.DeleteFunc(known, func(e equality) bool { return !hasParameter(ctx, e.value) })
+	searches := slices.ContainsFunc(keys, func(key sql.Expression) bool { return hasParameter(ctx, key) })
+	if searches && servesAll(index, keys, varying) {
 		search, err := searchFor(ctx, table, index, keys)
 		return filteredBy(ctx, search, conditions), err
 	}
@@ -34,10 +37,14 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 			return nil, err
 		}
 	}
-	if len(waysToPair(ctx, table, others)) == 0 { // so that it may yet be read in the order of an index
-		return filteredBy(ctx, read, others), nil
+	by := newPairing(ctx, table, others)
+	if !slices.ContainsFunc(others, func(e sql.Expression) bool { return hasParameter(ctx, e) }) || !by.narrows() {
+		return filteredBy(ctx, read, others), nil // which may yet be read in the order of an index
 	}
-	return keptBetweenRuns(ctx, read, others), nil
+	if by.state.reads = 1; searches && len(by.ways) == 1 {
+		by.state.reads, others, err = 0, conditions, by.searchFirst(ctx, table, index, keys)
+	}
+	return filteredBy(ctx, &keptTable{read, by}, others), err
 }
 
 // underAliasOf restores the alias that the engine drops when a table chooses its own index.
@@ -97,6 +104,8 @@ type equality struct {
 	// nullSafe is set if NULL equals NULL.
 	nullSafe bool
 }
+
+func (e equality) isOf(value sql.Expression) bool { return reflect.DeepEqual(e.value, value) }
 
 func equalitiesOn(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (found []equality) {
 	columns := columnsGivenBy(table)

@@ -23,12 +23,20 @@ func weighsAlike(typ sql.Type) bool {
 
 // mendComparison is for <=> and for rows, where the engine heeds a collation only if both sides have the same type.
 func mendComparison(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
-	left, right, same := byWeights(ctx, comparison.Left(), comparison.Right())
+	left, right, same := byWeights(ctx, asRow(ctx, comparison.Left()), asRow(ctx, comparison.Right()))
 	if same == transform.SameTree {
 		return comparison, same, nil
 	}
 	mended, err := comparison.WithChildren(ctx, left, right)
 	return mended, same, err
+}
+
+// asRow lets each value of a row subquery have its own collation.
+func asRow(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if parts := partsOfRow(ctx, e); len(parts) > 1 && !hasPart(ctx, e, isVolatileExpression) {
+		return expression.Tuple(parts)
+	}
+	return e
 }
 
 // byWeights replaces two texts by bytes that compare as the texts should, and does so for each pair of texts in two

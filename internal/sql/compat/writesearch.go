@@ -32,7 +32,29 @@ func searchLikeSelect(
 		}
 		write, allSame = planned, allSame && same
 	}
+	if found := findingColumnsByID(write); found != nil {
+		return found, transform.NewTree, nil
+	}
 	return write, allSame, nil
+}
+
+// findingColumnsByID is nil unless a write of one table has a WITH, whose columns have taken the first ids. The engine
+// takes an id for a place in the row of such a write, except inside a procedure.
+func findingColumnsByID(write sql.Node) sql.Node {
+	if tables := tablesOf(write); len(tables) != 1 || tables[0].Columns().Contains(1) {
+		return nil
+	}
+	switch n := write.(type) {
+	case *plan.Update:
+		marked := *n
+		marked.IsProcNested = true
+		return &marked
+	case *plan.DeleteFrom:
+		marked := *n
+		marked.IsProcNested = true
+		return &marked
+	}
+	return nil
 }
 
 // skippedRules lists the rules that a statement needs and will not get.

@@ -76,3 +76,21 @@ func TestALikeOnAnIndexFindsBothEndsOfItsRange(t *testing.T) {
 		})
 	}
 }
+
+var threePairs = []string{
+	"CREATE TABLE a (id INT PRIMARY KEY, x INT, y INT, s VARCHAR(9) COLLATE utf8mb4_general_ci, " +
+		"d DECIMAL(4, 2), KEY (x), KEY (d))",
+	"INSERT INTO a VALUES (1, 2, 3, 'a', 1), (2, 1, 1, 'B', 2), (3, 1, 2, 'b', 3)",
+}
+
+func TestAWriteOfOneTableFindsItsColumnsAfterAWith(t *testing.T) {
+	compattest.Run(t, threePairs,
+		afterWrite("WITH w AS (SELECT 1) UPDATE a SET y = 9 WHERE id = 1 OR id = 7",
+			"SELECT id, y FROM a ORDER BY id",
+			"1,9; 2,1; 3,2"),
+		afterWrite("WITH w AS (SELECT 1) DELETE FROM a WHERE id + 0 = 1", "SELECT id FROM a ORDER BY id", "2; 3"),
+		afterWrite("WITH w AS ((SELECT 1 AS q)) DELETE FROM a z WHERE z.id IN (SELECT q FROM w)",
+			"SELECT id FROM a ORDER BY id",
+			"2; 3"),
+	)
+}

@@ -35,7 +35,7 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
-	if missesMembers(e) || compat.ComparesUnderOtherCollation(e) {
+	if missesMembers(e) || compat.ComparesUnderOtherCollation(e) || hasUnfitBound(e, false) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
 	switch e := e.(type) {
@@ -69,6 +69,52 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		}
 	}
 	return append(dst, e), false
+}
+
+// hasUnfitBound reports whether a column is compared with a constant of which the engine cannot make the end of a range:
+// it converts the constant to the column's type, which is not how the two are compared, or fails.
+func hasUnfitBound(e sql.Expression, negated bool) bool {
+	var operands []sql.Expression
+	switch e := e.(type) {
+	case *expression.Not:
+		return hasUnfitBound(e.Child, !negated)
+	case *expression.Between, expression.Comparer:
+		operands = e.Children()
+		if list, ok := operands[1].(expression.Tuple); ok {
+			operands = slices.Concat(operands[:1], list)
+		}
+	}
+	column := slices.IndexFunc(operands, func(operand sql.Expression) bool {
+		_, ok := operand.(*expression.GetField)
+		return ok
+	})
+	return column >= 0 && slices.ContainsFunc(operands, func(operand sql.Expression) bool {
+		literal, ok := operand.(*expression.Literal)
+		return ok && literal.Value() != nil && !fitsBound(operands[column].Type(nil), literal, negated)
+	})
+}
+
+func fitsBound(column sql.Type, bound *expression.Literal, negated bool) bool {
+	given := bound.Type(nil)
+	switch {
+	case column.Equals(given):
+		return true
+	case types.IsText(column):
+		return types.IsText(given) || types.IsGeometry(given)
+	case types.IsTime(column):
+		return types.IsTime(given)
+	case types.IsInteger(column), types.IsFloat(column):
+		return types.IsNumber(given) || types.IsText(given) && !negated
+	}
+	sameKind := types.IsBit(column) && types.IsInteger(given) ||
+		types.IsDecimal(column) && (types.IsNumber(given) || types.IsText(given)) ||
+		(types.IsEnum(column) || types.IsSet(column)) && types.IsText(given) ||
+		types.IsTimespan(column) && types.IsTimespan(given)
+	if !sameKind {
+		return false
+	}
+	_, inRange, err := column.Convert(context.Background(), bound.Value())
+	return err == nil && inRange == sql.InRange
 }
 
 // missesMembers is for an ENUM or a SET and texts. Its index is in the order of the numbers, and the planner fails on a

@@ -1,0 +1,54 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+)
+
+// A user variable takes its type from the Go value, in which an ENUM is a number and a DATE has a time. In MySQL it
+// holds these as texts.
+func init() {
+	register(Correction{Name: "uservariables", Order: 150, Plan: OverPlan(storeTextsInVariables)})
+}
+
+func storeTextsInVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	var values []sql.Expression
+	switch n := root.(type) {
+	case *plan.Set:
+		for _, e := range n.Exprs {
+			if set, ok := e.(*expression.SetField); ok && isOfType[*expression.UserVar](set.LeftChild) {
+				e = expression.NewSetField(set.LeftChild, asHeldByVariable(ctx, set.RightChild))
+			}
+			values = append(values, e)
+		}
+		stored, err := n.WithExpressions(ctx, values...)
+		return stored, transform.NewTree, err
+	case *plan.Into:
+		for i, column := range n.Child.Schema(ctx) {
+			if values = append(values, columnAt{i, column}); i < len(n.IntoVars) &&
+				isOfType[*expression.UserVar](n.IntoVars[i]) {
+				values[i] = asHeldByVariable(ctx, values[i])
+			}
+			values[i] = expression.NewAlias(ctx, column.Name, values[i])
+		}
+		if slices.ContainsFunc(values, func(e sql.Expression) bool { return isOfType[*cast](withoutAlias(e)) }) {
+			stored, err := n.WithChildren(ctx, plan.NewProject(ctx, values, n.Child))
+			return stored, transform.NewTree, err
+		}
+	}
+	return root, transform.SameTree, nil
+}
+
+func asHeldByVariable(ctx *sql.Context, value sql.Expression) sql.Expression {
+	if typ := value.Type(ctx); coerce.IsMember(typ) || isMoment(typ) || types.IsJSON(typ) {
+		return castTo(value, types.LongText)
+	}
+	return value
+}
