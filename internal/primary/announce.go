@@ -35,7 +35,7 @@ const (
 	prefetchGrace = 2 * time.Second
 )
 
-// askedVoters are the other members while they take a shipment from this one.
+// askedVoters are the other members while they take chunks from this one.
 type askedVoters struct {
 	group   *Group
 	names   []string
@@ -49,22 +49,22 @@ type voterAnswer struct {
 	err  error
 }
 
-func (g *Group) askVoters(notice bundle.Notice) *askedVoters {
+func (g *Group) askVoters(ask func(ctx context.Context, name string) error) *askedVoters {
 	ctx, dismiss := context.WithCancel(g.life)
 	names := g.standing().others()
 	asked := &askedVoters{group: g, names: names, answers: make(chan voterAnswer, len(names)), dismiss: dismiss}
 	for _, name := range names {
-		go func() { asked.answers <- voterAnswer{name, g.announceTo(ctx, name, notice)} }()
+		go func() { asked.answers <- voterAnswer{name, ask(ctx, name)} }()
 	}
 	return asked
 }
 
 // awaitMajority returns when a majority of the voters have the chunks, and the leader has them or has failed to.
 // This only keeps the Raft log moving: each voter checks again before it acknowledges the entry.
-func (a *askedVoters) awaitMajority(ctx context.Context, size int64) error {
+func (a *askedVoters) awaitMajority(ctx context.Context, patience time.Duration) error {
 	g := a.group
 	answered := map[string]error{g.name: g.store.SyncAdmitted(ctx)}
-	deadline := time.After(votersPatience + time.Duration(size/patienceBytes)*time.Second)
+	deadline := time.After(patience)
 	for {
 		s := g.standing()
 		voters := s.Voters()

@@ -94,7 +94,7 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	if !chunk.IsMissing(err) {
 		return o, false, err
 	}
-	sources := g.standing().others()
+	sources := g.standing().inDirectReach()
 	for _, name := range sources {
 		if lease, err := g.fetch(ctx, name, e.Command, true); err == nil {
 			defer lease.Release()

@@ -61,7 +61,7 @@ type reply struct {
 func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 	g.tell(func() {
 		s := g.core.Status()
-		if s.Leader == "" || s.Leader == g.name {
+		if s.Leader == "" || s.Leader == g.name || s.Detours[s.Leader] != "" {
 			return
 		}
 		if g.asker == nil || g.asker.term != s.Term || g.asker.life.Err() != nil {
@@ -179,9 +179,12 @@ func (g sequencer) AskLeader(
 			if r.kind == kindDeclined {
 				return repo.Answer{}, repo.ErrNotAsked
 			} else if r.kind != kindKept {
-				end = func() {}
+				return repo.Answer{Body: r.body, Term: a.term, End: func() {}, Lost: a.life.Done()}, nil
 			}
-			return repo.Answer{Body: r.body, Term: a.term, End: end, Lost: a.life.Done()}, nil
+			kept, giveBack := context.WithCancel(a.life)
+			go g.keepWhileCurrent(kept, giveBack)
+			context.AfterFunc(kept, end)
+			return repo.Answer{Body: r.body, Term: a.term, End: giveBack, Lost: kept.Done()}, nil
 		case <-a.life.Done():
 			cause = context.Cause(a.life)
 		case <-interrupted:
@@ -192,6 +195,15 @@ func (g sequencer) AskLeader(
 		}
 	}
 	return repo.Answer{}, &repo.UnansweredError{Term: a.term, Cause: cause}
+}
+
+// keepWhileCurrent gives back what the leader keeps for this voter once the voter no longer keeps up with the log. Its
+// disk may be stuck, and the writer with it, while its pings go on.
+func (g *Group) keepWhileCurrent(kept context.Context, giveBack func()) {
+	for parallel.Sleep(kept, askPing) && g.standing().current {
+		continue
+	}
+	giveBack()
 }
 
 // Serve implements repo.Sequencer.

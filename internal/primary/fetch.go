@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -33,7 +34,7 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toA
 	if err != nil {
 		return nil, err
 	}
-	ctx, stop := g.untilAnotherLeads(ctx, from)
+	ctx, stop := g.untilBetterSource(ctx, from)
 	defer stop()
 	var lease *store.Lease
 	err = g.download(&g.fetching, from, func() (err error) {
@@ -66,14 +67,16 @@ func (g *Group) pullWrite(ctx context.Context, from string, w *write) (*store.Le
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
-// untilAnotherLeads ends a fetch once a voter other than its source has been elected. The source may be dead or slow,
-// and the log waits for the fetch, while the new leader has the chunks of all its entries.
-func (g *Group) untilAnotherLeads(ctx context.Context, source string) (context.Context, context.CancelFunc) {
+// untilBetterSource ends a fetch once a voter other than its source has been elected, or the link to its source is gone
+// round. The source may be dead or slow, and the log waits for the fetch, while a new leader has the chunks of all its
+// entries.
+func (g *Group) untilBetterSource(ctx context.Context, source string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	former := g.standing().Leader
 	go func() {
 		for parallel.Sleep(ctx, retryInterval) {
-			if leader := g.standing().Leader; leader != "" && leader != former && leader != source {
+			s := g.standing()
+			if isNew := s.Leader != "" && s.Leader != former; isNew && s.Leader != source || s.Detours[source] != "" {
 				cancel()
 			}
 		}
@@ -86,14 +89,12 @@ func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHan
 	if len(roots) == 0 {
 		return nil, nil
 	}
-	ended := make(chan struct{})
-	defer g.pulls.CompareAndDelete(roots[0], ended)
-	defer close(ended)
-	if earlier, found := g.pulls.Swap(roots[0], ended); found {
-		select {
-		case <-earlier.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	own := &runningPull{from: from, ended: make(chan struct{})}
+	defer g.pulls.CompareAndDelete(roots[0], own)
+	defer close(own.ended)
+	if earlier, found := g.pulls.Swap(roots[0], own); found {
+		if err := g.awaitPull(ctx, earlier.(*runningPull), from); err != nil {
+			return nil, err
 		}
 	}
 	lease, err := g.transfer.Pull(ctx, g.links.address(from), roots, atHand)
@@ -105,4 +106,24 @@ func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHan
 		return nil, fmt.Errorf("pull from %s: %w", from, err)
 	}
 	return lease, nil
+}
+
+type runningPull struct {
+	from  string
+	ended chan struct{}
+}
+
+// awaitPull waits for a pull to end, unless its source is out of reach and the caller has another. A pull sits out an
+// outage for minutes.
+func (g *Group) awaitPull(ctx context.Context, earlier *runningPull, other string) error {
+	for earlier.from == other || !g.links.isDown(earlier.from) {
+		select {
+		case <-earlier.ended:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(retryInterval):
+		}
+	}
+	return nil
 }

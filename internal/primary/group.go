@@ -111,7 +111,7 @@ type Group struct {
 
 	// planning is held while a promotion is planned, since there is one place for its rehearsal.
 	planning sync.Mutex
-	// pulls maps each commit that is being pulled to a channel, which is closed when its latest pull ends.
+	// pulls maps each commit that is being pulled to its latest *runningPull.
 	pulls sync.Map
 	// These space out three kinds of download while the disk is too small: a write's chunks, a snapshot that skips a
 	// write which cannot be applied, and a snapshot that Raft asks for.
@@ -199,6 +199,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g.reroute()
 	server.Handle(linkService, g.links.serve)
 	server.Handle(announceService, g.serveAnnouncement)
+	server.Handle(spreadService, g.serveSpread)
 	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)

@@ -37,6 +37,8 @@ const (
 	// linkPatience ends a silent connection, which TCP would retry ever more slowly after a partition.
 	linkPatience   = 3 * time.Second
 	redialInterval = 50 * time.Millisecond
+	// maxUnsent keeps a link's backlog out of its socket, from where it could not be dropped.
+	maxUnsent = 64 << 10
 )
 
 // errLaterEpoch tells a voter that it was left behind by a promotion.
@@ -68,6 +70,27 @@ type frame struct {
 	kind    peer.Kind
 	message consensus.Message
 	body    []byte
+	posted  time.Time
+}
+
+// next waits for a frame. If that has queued for linkPatience, the link is offered more than it can carry, and all
+// behind it are dropped: many are outdated, and appends are of no use after a gap. What still matters is sent again.
+func (l *link) next(ctx context.Context) (frame, error) {
+	select {
+	case f := <-l.queue:
+		if time.Since(f.posted) > linkPatience {
+			l.dropQueue()
+		}
+		return f, nil
+	case <-ctx.Done():
+		return frame{}, ctx.Err()
+	}
+}
+
+func (l *link) dropQueue() {
+	for range len(l.queue) {
+		<-l.queue
+	}
 }
 
 // linkOwner is the voter as its links see it. Its methods are called with no lock held.
@@ -120,6 +143,7 @@ func (ls *links) post(to linkKey, f frame) {
 		}
 		ls.outgoing[to] = l
 	}
+	f.posted = time.Now()
 	select {
 	case l.queue <- f:
 	default:
@@ -191,9 +215,7 @@ func (ls *links) connect(ctx context.Context, l *link, first frame) {
 	if ctx.Err() == nil {
 		ls.noteFailure(l, err)
 	}
-	for len(l.queue) > 0 {
-		<-l.queue
-	}
+	l.dropQueue()
 	parallel.Sleep(ctx, redialInterval)
 }
 
@@ -208,6 +230,7 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 		return err
 	}
 	conn.Patience = linkPatience
+	conn.LimitUnsent(maxUnsent)
 	ls.tasks.running.Go(func() { cancel(ls.hearPings(l, conn)) })
 	epoch, _ := ls.owner.epoch()
 	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky, Epoch: epoch})
@@ -226,11 +249,7 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 			err = conn.Flush()
 		}
 		if err == nil {
-			select {
-			case f = <-l.queue:
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
+			f, err = l.next(ctx)
 		}
 	}
 	cancel(err)

@@ -58,7 +58,8 @@ func (g *Group) reroute(edits ...func(*routing)) {
 	old := r.route
 	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules}
 	route.Distributors = r.bulletin.Distributors
-	if g.standing().current {
+	// The reports and joins of followers take no detour.
+	if s := g.standing(); s.current && s.Detours[s.Leader] == "" {
 		route.Path, route.Announced = []string{g.name}, r.announced
 	}
 	if oldest := g.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == g.historyEnd.Load() {

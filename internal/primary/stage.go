@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -100,7 +101,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	}
 	shipment := g.transfer.Ship(notice)
 	retract := g.announce(notice)
-	others := g.askVoters(notice)
+	others := g.askVoters(func(ctx context.Context, name string) error { return g.announceTo(ctx, name, notice) })
 	var lease *store.Lease
 	withdraw := func() {
 		others.dismiss()
@@ -120,7 +121,8 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	})
 	err := work.Wait()
 	if err == nil {
-		if err = others.awaitMajority(ctx, size); err != nil {
+		patience := votersPatience + time.Duration(size/patienceBytes)*time.Second
+		if err = others.awaitMajority(ctx, patience); err != nil {
 			err = fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 		}
 	}

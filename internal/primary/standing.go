@@ -51,6 +51,11 @@ func (s standing) others() (names []string) {
 	return names
 }
 
+// inDirectReach lists the others that need no detour, since chunks cannot take one.
+func (s standing) inDirectReach() []string {
+	return slices.DeleteFunc(s.others(), func(name string) bool { return s.Detours[name] != "" })
+}
+
 func (s standing) whyNotCurrent() string {
 	_, member := s.Find(s.name)
 	switch {

@@ -205,7 +205,11 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 		}
 		p.Updates = append(p.Updates, update)
 	}
-	if err := stage.Fill(ctx, p.Targets(), w.supplier(view)); err != nil {
+	base := &foundation{stage: stage}
+	if err := stage.Fill(ctx, p.Targets(), w.supplier(ctx, view, base)); err != nil {
+		return nil, err
+	}
+	if err := base.spread(ctx); err != nil {
 		return nil, err
 	}
 	return p, parallel.EachInBulk(len(w.Moves), func(i int) error {
@@ -217,17 +221,22 @@ func (w *Write) propose(ctx context.Context, view repo.View, stage repo.Stage) (
 }
 
 // supplier fetches all that the view lacks, even if the node has it now: only the view's chunks cannot be collected.
-func (w *Write) supplier(view repo.View) chunk.Supplier {
+func (w *Write) supplier(ctx context.Context, view repo.View, base *foundation) chunk.Supplier {
 	return chunk.Supplier{
 		Progress: w.Progress,
 		Fetch: func(ctx context.Context, addrs []chunk.Addr, take func(chunk.Chunk, chunk.Packed) error) error {
 			return FetchAll(ctx, w.Source, addrs, func(r tablefile.Record) error { return take(r.Chunk, r.Packed) })
 		},
 		Withheld: func(addr chunk.Addr) (bool, error) {
-			if present, err := view.Has(addr); !present || w.Withheld == nil {
-				return !present, err
+			if present, err := view.Has(addr); !present {
+				return true, err
 			}
-			return w.Withheld(addr)
+			if w.Withheld != nil {
+				if withheld, err := w.Withheld(addr); withheld || err != nil {
+					return withheld, err
+				}
+			}
+			return false, base.add(ctx, addr)
 		},
 	}
 }

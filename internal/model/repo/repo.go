@@ -109,8 +109,14 @@ type Stage interface {
 	// costs only what was put since. Submit does this by itself; a writer calls it before it takes a turn that others
 	// wait for. Nothing else may use the stage meanwhile.
 	SendAhead(ctx context.Context, p *reflog.Proposal) error
+	// Spread returns once the voters have some chunks that this node has, at most MaxSpread, and all under them. A
+	// writer calls it for those that it builds on and that no ref is known to reach. Other writes would else wait.
+	Spread(ctx context.Context, roots []chunk.Addr) error
 	Close()
 }
+
+// MaxSpread bounds one call of Stage.Spread.
+const MaxSpread = 1 << 16
 
 // Mirrors is the primary group's record of the databases that an outside source owns.
 type Mirrors interface {

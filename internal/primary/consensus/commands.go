@@ -107,7 +107,7 @@ func (c *Core) sendCommand(command *pendingCommand) {
 		return
 	case command.Term == 0:
 		command.Term, command.copies = c.state.Term, 0
-	case command.Term != c.state.Term || c.now < command.resendAt:
+	case command.Term != c.state.Term || c.now < command.resendAt+c.transit(c.leader):
 		return
 	}
 	command.resendAt = c.now + resendTicks<<min(command.copies, maxDoublings)

@@ -89,7 +89,14 @@ type Core struct {
 	// names has every voter heard of, by Raft ID.
 	names map[uint64]string
 
+	// chart, peaks and detours follow from survey, at each tick. None is changed in place.
+	survey  survey
+	chart   chart
+	peaks   peaks
+	detours map[string]string
+
 	recovery     recovery
+	succession   succession
 	election     election
 	disk         diskQueue
 	machine      machineQueue
@@ -106,7 +113,8 @@ func New(config Config, host Host) *Core {
 	c := &Core{
 		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
-		gate: gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
+		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
+		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
 	}
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
@@ -123,6 +131,7 @@ func New(config Config, host Host) *Core {
 // Tick advances time by TickInterval.
 func (c *Core) Tick() {
 	c.now++
+	c.tickSurvey()
 	c.tickRecovery()
 	switch {
 	case c.node == nil:
@@ -131,6 +140,7 @@ func (c *Core) Tick() {
 		c.tickReign()
 	default:
 		c.tickElection()
+		c.tickSuccession()
 	}
 	c.drain()
 	c.retry()
@@ -138,12 +148,25 @@ func (c *Core) Tick() {
 
 // Receive takes a message from another voter.
 func (c *Core) Receive(from string, m Message) {
+	if size := m.commandBytes(); size > 0 {
+		c.survey.peer(from).intake += size
+	}
+	c.receive(from, m)
+}
+
+func (c *Core) receive(from string, m Message) {
 	ours := c.checkpoint.Group
 	if from == c.name || m.Group != ours && !m.Group.IsZero() && !ours.IsZero() {
 		return
 	}
 	c.learn(from)
 	switch {
+	case m.Forward != nil:
+		c.receiveForward(from, m.Forward)
+	case m.Pulse != nil:
+		c.receivePulse(from, m.Pulse)
+	case m.Echo != nil:
+		c.receiveEcho(from, m.Echo)
 	case m.Probe != 0:
 		if c.reign != nil { // it may have started again since it was last heard
 			c.reign.fit[from] = m.Fit
@@ -161,6 +184,8 @@ func (c *Core) Receive(from string, m Message) {
 		c.resetProgress(from)
 	case m.Lacking != 0 && c.reign != nil:
 		c.reign.lacking[from] = m.Lacking
+	case m.Heir != "" && c.reign != nil:
+		c.handOver(m.Heir)
 	case m.Proposal != nil:
 		c.receiveProposal(from, m.Proposal)
 	case m.Refusal != nil:
@@ -189,6 +214,9 @@ func (c *Core) receiveRaft(from string, m *pb.Message) {
 		// Raft would offer the same entries again at once, for ever, to a follower that has lost what it acknowledged.
 		if c.reign != nil && m.GetReject() && m.GetTerm() == c.reign.term && m.GetIndex() <= c.matches()[m.GetFrom()] {
 			c.resetProgress(from)
+		}
+		if c.reign != nil {
+			c.reign.noteAnswer(m)
 		}
 		c.step(m)
 	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgReadIndexResp:
@@ -285,18 +313,22 @@ func (c *Core) deliver(m *pb.Message) {
 	case kind == pb.MsgVote || kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp:
 		c.postponeCampaign()
 	}
+	if c.reign != nil && m.GetTerm() == c.reign.term {
+		m = c.reign.withoutRepeats(m)
+	}
 	if name, ok := c.names[m.GetTo()]; ok {
 		c.send(name, Message{Raft: m})
 	}
 }
 
-func (c *Core) send(to string, m Message) {
+// sign adds what every message says of its sender.
+func (c *Core) sign(m Message) Message {
 	m.Group, m.Fit = c.checkpoint.Group, c.fit() && c.disk.sound
 	if m.Fit && c.lacksHistory {
 		self, _ := c.checkpoint.Find(c.name)
 		m.Fit = !self.Learner
 	}
-	c.host.Send(to, m)
+	return m
 }
 
 // SetLacksHistory says whether the host still has old log to copy. Meanwhile a learner gets no vote, so the member that
@@ -310,7 +342,9 @@ func (c *Core) noteLeader() {
 	c.leader = c.names[status.Lead]
 	switch {
 	case status.RaftState != raft.StateLeader:
-		if c.reign != nil {
+		if c.reign != nil && c.state.Term > c.reign.term { // the others have called an election, so they stand first
+			c.awaitLeader(c.leader, quorumTicks)
+		} else if c.reign != nil {
 			c.awaitLeader(c.leader, silenceTicks)
 		}
 		c.reign = nil
@@ -348,12 +382,14 @@ type Status struct {
 	Unheard []string
 	// Old is set while the voter's log is behind Config.Reached.
 	Old bool
+	// Detours maps each voter whose link is cut or far too slow to the one that passes messages on to it.
+	Detours map[string]string
 }
 
-// Status returns the voter's state. Callers must not change the slices.
+// Status returns the voter's state. Callers must not change the slices or the map.
 func (c *Core) Status() Status {
 	s := Status{
-		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader,
+		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, Detours: c.detours,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
 		Old: c.log.last().Before(c.recovery.reached),
 	}

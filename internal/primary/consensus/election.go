@@ -30,18 +30,22 @@ const (
 // awaitLeader gives a leader, which may be empty, some time to be heard. Then the other voters stand in turn, since at
 // random times they would often split the vote over a slow network.
 func (c *Core) awaitLeader(leader string, patience ticks) {
-	var rank ticks
+	c.election = election{forgetAt: c.now + patience, campaignAt: c.now + patience + 1 + c.rank(leader)*turnTicks}
+}
+
+// rank counts the voters whose turn to follow a leader comes before this one's.
+func (c *Core) rank(leader string) (rank ticks) {
 	for _, member := range c.checkpoint.Members {
 		if !member.Learner && member.Name != leader && member.Name < c.name {
 			rank++
 		}
 	}
-	c.election = election{forgetAt: c.now + patience, campaignAt: c.now + patience + 1 + rank*turnTicks}
+	return rank
 }
 
 // Lost says that the connection that brings a voter's heartbeats broke, as it does at once when its process dies.
 func (c *Core) Lost(name string) {
-	if c.node != nil && c.reign == nil && name == c.leader {
+	if c.node != nil && c.reign == nil && name == c.leader && c.nextHop(name) == name {
 		c.awaitLeader(name, 0)
 		c.election.lost = true
 		c.tickElection()
@@ -54,15 +58,17 @@ func (c *Core) tickElection() {
 	if c.now >= e.forgetAt && c.leader != "" {
 		_ = c.node.ForgetLeader()
 	}
-	if c.now >= e.campaignAt && c.mayCampaign() {
+	if c.now >= e.campaignAt && c.mayCampaign() && !c.disk.holdsVote() {
 		c.postponeCampaign()
 		e.failures++
 		_ = c.node.Campaign()
 	}
 }
 
+// postponeCampaign gives an election that is under way its time. That includes two writes, the candidate's and then the
+// other voters'. Whoever stands meanwhile begins a later term, which deposes the winner.
 func (c *Core) postponeCampaign() {
-	wait := retryTicks << min(c.election.failures/3, maxDoublings)
+	wait := retryTicks<<min(c.election.failures/3, maxDoublings) + 2*int(c.disk.slowness)
 	c.election.campaignAt = c.now + ticks(wait+c.random.IntN(wait))
 }
 
@@ -86,9 +92,13 @@ type reign struct {
 	// lacking has the index of the latest entry whose data each follower could not get.
 	lacking   map[string]uint64
 	wedgedFor ticks
-	vouchers  map[string]voucher
-	sessions  map[uint64]*session
-	parked    []parked
+	// offered has, by Raft ID, the index after which each follower was last sent entries.
+	offered map[uint64]uint64
+	// outpacedFor is how long another voter has had the entries applied that this one is still applying.
+	outpacedFor ticks
+	vouchers    map[string]voucher
+	sessions    map[uint64]*session
+	parked      []parked
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
 	// handovers has, by member, the changes that wait for data.
@@ -99,6 +109,7 @@ func newReign(term uint64, now ticks) *reign {
 	return &reign{
 		term: term, since: now, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]uint64{},
 		vouchers: map[string]voucher{}, sessions: map[uint64]*session{}, handovers: map[string]*handover{},
+		offered: map[uint64]uint64{},
 	}
 }
 
@@ -110,7 +121,7 @@ func (c *Core) tickReign() {
 		c.retract()
 		return
 	}
-	if c.stalled() {
+	if c.outpaced() || c.diskStalled() {
 		c.abdicate()
 	}
 	c.advanceMembership()
@@ -134,7 +145,7 @@ func (c *Core) matches() map[uint64]uint64 {
 func (c *Core) abdicate() {
 	matches, heir := c.matches(), raft.None
 	for _, name := range c.checkpoint.Voters() {
-		if id := idOf(name); id != c.id && c.live(name) && c.reign.fit[name] && matches[id] > matches[heir] {
+		if id := idOf(name); c.mayInherit(name) && matches[id] > matches[heir] {
 			heir = id
 		}
 	}

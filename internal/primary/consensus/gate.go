@@ -43,7 +43,8 @@ func (c *Core) receiveFromLeader(from string, m *pb.Message) {
 	case m.GetType() == pb.MsgHeartbeat:
 		c.receiveHeartbeat(from, m)
 	case c.machine.copying || c.diskStalled():
-	case len(m.Entries) > 0 && c.disk.limited && c.disk.allowed <= 0: // the leader sends them again
+	case m.GetType() == pb.MsgApp && c.outOfRoom() && (len(m.Entries) > 0 || c.log.has(precedent(m))):
+		// The leader sends the entries again, and would do so at once if an empty probe were accepted.
 	case m.GetType() == pb.MsgApp:
 		for _, e := range m.Entries {
 			c.disk.allowed -= sizeOf(e)
@@ -116,8 +117,7 @@ func (c *Core) openGate() {
 
 // appendable counts the leading entries of m that Raft may see.
 func (c *Core) appendable(m *pb.Message, commit uint64) int {
-	if m.GetTerm() < c.state.Term || m.GetIndex() < c.state.Commit ||
-		!c.log.has(Point{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+	if m.GetTerm() < c.state.Term || m.GetIndex() < c.state.Commit || !c.log.has(precedent(m)) {
 		return len(m.Entries) // Raft will take none of them
 	}
 	if c.backlogged() && c.checkpoint.Applied.Index < c.state.Commit {
@@ -132,9 +132,14 @@ func (c *Core) appendable(m *pb.Message, commit uint64) int {
 	return len(m.Entries)
 }
 
+// precedent is the entry that those of an append message follow.
+func precedent(m *pb.Message) Point { return Point{Term: m.GetLogTerm(), Index: m.GetIndex()} }
+
+func (c *Core) outOfRoom() bool { return c.disk.limited && c.disk.allowed <= 0 }
+
 // part is the append message for m.Entries[from:to].
 func part(m *pb.Message, from, to int, commit uint64) *pb.Message {
-	prev := Point{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	prev := precedent(m)
 	if from > 0 {
 		prev = pointOf(m.Entries[from-1])
 	}
@@ -173,7 +178,7 @@ func (c *Core) release(index uint64) {
 func (c *Core) fetch(from string, command Command) {
 	if len(command.Data) > 0 && !c.gate.fetching[command.ID] {
 		c.gate.fetching[command.ID] = true
-		c.host.Fetch(from, command)
+		c.host.Fetch(c.nextHop(from), command)
 	}
 }
 

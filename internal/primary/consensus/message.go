@@ -28,6 +28,13 @@ type Message struct {
 	Lacking  uint64    `cbor:",omitempty"`
 	Proposal *Proposal `cbor:",omitempty"`
 	Refusal  *Refusal  `cbor:",omitempty"`
+	// Heir asks a leader to hand over to that voter.
+	Heir  string `cbor:",omitempty"`
+	Pulse *Pulse `cbor:",omitempty"`
+	Echo  *Stamp `cbor:",omitempty"`
+	// Padding only takes time to send.
+	Padding []byte   `cbor:",omitempty"`
+	Forward *Forward `cbor:",omitempty"`
 }
 
 // Answer tells a voter that has just started what it may have been part of.
@@ -60,8 +67,24 @@ type Refusal struct {
 	Reason string
 }
 
-// Bulky reports whether m is of a kind that can be large. Those should not delay the others.
-func (m Message) Bulky() bool { return m.Proposal != nil || m.Raft.GetType() == pb.MsgApp }
+// Bulky reports whether m is of a kind that can be large, or must queue with such. Those should not delay the others.
+func (m Message) Bulky() bool {
+	return m.Proposal != nil || m.Raft.GetType() == pb.MsgApp || m.Echo != nil || m.Padding != nil ||
+		m.Pulse != nil && m.Pulse.Trial || m.Forward != nil && m.Forward.Bulky
+}
+
+func (m Message) commandBytes() (size int64) {
+	switch {
+	case m.Proposal != nil:
+		return int64(len(m.Proposal.Data))
+	case m.Forward != nil:
+		return int64(len(m.Forward.Message))
+	}
+	for _, e := range m.Raft.GetEntries() {
+		size += int64(len(e.Data))
+	}
+	return size
+}
 
 // Uncommitted returns the commands in m that the core is likely to secure. A host may prepare them beforehand.
 func (m Message) Uncommitted() (commands []Command) {

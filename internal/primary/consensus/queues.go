@@ -20,11 +20,20 @@ type diskQueue struct {
 	waiting, inFlight []*pb.Message
 	busy              bool
 	since             ticks
+	// slowness is the whole ticks that the slowest of the latest writes took, up to stallTicks.
+	slowness ticks
 	// full is set while the voter sits out for want of room.
 	full bool
 	// allowed is the bytes of entries that may still come, if the host has limited those.
 	allowed int64
 	limited bool
+}
+
+// holdsVote reports whether a vote, or a request for votes, waits for the disk.
+func (d *diskQueue) holdsVote() bool {
+	return slices.ContainsFunc(slices.Concat(d.inFlight, d.waiting), func(m *pb.Message) bool {
+		return m.GetType() == pb.MsgVote || m.GetType() == pb.MsgVoteResp && !m.GetReject()
+	})
 }
 
 // SitOut says whether the voter should take no more entries, and avoid leading, because its disk is full.
@@ -66,6 +75,7 @@ func (c *Core) flush() {
 // Written ends a Host.Write.
 func (c *Core) Written() {
 	messages := c.disk.inFlight
+	c.disk.slowness = max(c.disk.slowness*3/4, min(c.now-c.disk.since-1, stallTicks))
 	c.disk.inFlight, c.disk.busy, c.disk.sound = nil, false, c.disk.saved.Sound
 	c.deliverAll(messages)
 	c.flush()

@@ -60,6 +60,8 @@ type simNode struct {
 	pausedUntil time.Duration
 	// Until rottenUntil the node believes that it has its blobs, and cannot serve them.
 	rottenUntil time.Duration
+	// slowApply is added to each job of the state machine.
+	slowApply time.Duration
 	// unflushed are writes that a planted bug has reported as durable too soon.
 	unflushed []Record
 	machine   simMachine
@@ -86,6 +88,7 @@ func (n *simNode) start() {
 	n.every(TickInterval, func() {
 		n.plant()
 		n.core.Tick()
+		n.plantAfterTick()
 	})
 	n.every(400*time.Millisecond, n.flush)
 }
@@ -206,7 +209,7 @@ func (n *simNode) Fetch(from string, c Command) {
 }
 
 func (n *simNode) Apply(entries []Committed) {
-	n.after(n.around(time.Millisecond), func() {
+	n.after(n.around(time.Millisecond)+n.slowApply, func() {
 		for i, e := range entries {
 			blob := blobOf(e.Data)
 			if !slices.ContainsFunc(n.nodes, func(other *simNode) bool { return n.fetch(other, blob) }) {
@@ -297,7 +300,7 @@ func (n *simNode) swap(withBlob bool) *operation {
 	n.operations, n.byValue[op.value] = append(n.operations, op), op
 	id, release := n.core.NextID(), n.lease(op.value)
 	n.swaps[id] = op
-	n.core.Submit(binary.LittleEndian.AppendUint64(nil, op.value))
+	n.core.Submit(append(binary.LittleEndian.AppendUint64(nil, op.value), make([]byte, n.filler)...))
 	n.after(clientPatience, func() {
 		release()
 		if n.swaps[id] == nil {

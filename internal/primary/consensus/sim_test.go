@@ -65,7 +65,7 @@ func (w *world) faults() {
 	if w.healed {
 		return
 	}
-	switch n := w.victim(); w.random.IntN(13) {
+	switch n := w.victim(); w.random.IntN(15) {
 	case 0, 1:
 		w.restart(n, w.outage())
 	case 2:
@@ -92,6 +92,10 @@ func (w *world) faults() {
 		n.hangUp()
 	case 10:
 		n.rottenUntil = w.now + 4*time.Second
+	case 11:
+		w.after(w.outage(), w.slowDown(n, pick(w, 100*time.Millisecond, time.Second), 0))
+	case 12:
+		w.after(2*w.outage(), w.cutOneLink(n))
 	default:
 		w.changeMembers()
 	}
@@ -232,6 +236,7 @@ func simulate(seed uint64, adjust func(*scenario)) (w *world, failure string) {
 	w.after(time.Second, w.faults)
 	w.run(faultyTime)
 	w.converge()
+	w.endure()
 	w.checkLinearizable()
 	return w, ""
 }
@@ -257,7 +262,7 @@ func TestSimulation(t *testing.T) {
 	t.Log(reached)
 	if *seeds >= 100 && !t.Failed() {
 		for _, path := range []string{"swap", "read", "fetch", "snapshot", "membership", "progress reset", "old disk",
-			"empty disk"} {
+			"empty disk", "detour", "slow leader", "half-cut voter"} {
 			assert.Positive(t, reached[path], path)
 		}
 	}
@@ -276,6 +281,7 @@ func TestTheSimulationCatchesPlantedBugs(t *testing.T) {
 	for _, bug := range []string{
 		"trust the disk", "vote without catching up", "acknowledge before the sync", "acknowledge without the data",
 		"a leader reads alone", "forget what was proposed", "resend into a new term at once",
+		"keep a slow leader", "take no detour", "keep a half-cut leader",
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,8 @@ type world struct {
 	// cut has the directions in which the network is down.
 	cut    map[[2]string]bool
 	healed bool
+	// slow has the directions in which it is late or narrow.
+	slow map[[2]string]*slowLink
 	// changingUntil spaces out changes of membership, so that each is judged by the one before.
 	changingUntil time.Duration
 
@@ -43,6 +45,8 @@ type scenario struct {
 	faultGap         time.Duration
 	// slowFailure is added to each fetch that fails, as when a large commit is damaged near its end.
 	slowFailure time.Duration
+	// filler is added to the bytes of each swap.
+	filler int
 	// bug names a planted fault.
 	bug string
 }
@@ -57,6 +61,7 @@ func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(ch
 func newWorld(seed uint64, adjust func(*scenario)) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, last: 1,
+		slow:    map[[2]string]*slowLink{},
 		history: map[uint64]Committed{}, states: map[uint64]register{}, byValue: map[uint64]*operation{},
 		reached: map[string]int{},
 	}
@@ -158,7 +163,12 @@ func (w *world) send(from, to string, m Message) {
 		n := w.node(to)
 		n.after(0, func() { n.core.Receive(from, parsed) })
 	}
-	w.after(w.around(w.latency), deliver)
+	if m.Forward != nil {
+		w.reached["detour"]++
+	}
+	if delay, arrives := w.travel(w.slow[[2]string{from, to}], m.Bulky(), len(data)); arrives {
+		w.after(delay, deliver)
+	}
 	if w.random.Float64() < w.duplicate {
 		w.after(w.around(10*w.latency), deliver)
 	}

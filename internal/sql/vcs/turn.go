@@ -12,13 +12,19 @@ import (
 // contestInterval is how often the other voters are reminded of a turn that is held.
 const contestInterval = 250 * time.Millisecond
 
+// fenceInterval is how often an empty command goes through the group while a turn is held. The turn may keep all other
+// commands away, and only by a command does a voter find out that its disk is stuck. It then loses the turn, or the
+// lead.
+const fenceInterval = 4 * contestInterval
+
 // heldTurn keeps the writers of every voter off a branch, for work that they would otherwise undo again and again.
 type heldTurn struct {
 	ref reflog.Ref
 	// position includes the commits of all earlier turns.
 	position reflog.Position
 	release  func()
-	// lost is closed if the leader that gave the turn is gone. It is nil for a turn of this voter's own queue.
+	// lost is closed if the leader that gave the turn is gone, or has it back. It is nil for a turn of this voter's
+	// own queue.
 	lost <-chan struct{}
 }
 
@@ -77,6 +83,11 @@ func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
 	go func() {
 		for parallel.Sleep(held, contestInterval) {
 			r.sequencer.Contest(ref)
+		}
+	}()
+	go func() {
+		for parallel.Sleep(held, fenceInterval) {
+			_ = r.sequencer.Fence(held) // its outcome does not matter
 		}
 	}()
 	if last := q.underWay(); last != nil {

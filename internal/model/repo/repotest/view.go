@@ -178,6 +178,13 @@ func (s *stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplie
 
 func (s *stage) SendAhead(context.Context, *reflog.Proposal) error { return nil }
 
+func (s *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
+	if spread := s.node.faults.Load().Spread; spread != nil {
+		return spread(ctx, roots)
+	}
+	return nil
+}
+
 func (s *stage) Close() {
 	if !s.closed.Swap(true) {
 		s.node.open.Add(-1)

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A narrow link has a queue. If a voter sends again what still waits there, the queue grows faster than it drains.
+
+// narrowAll gives every link a rate. It returns how long the worst queue to or from the leader would take to drain.
+func (w *world) narrowAll(bytesPerSecond int) (longestQueue func() time.Duration) {
+	for _, n := range w.nodes {
+		w.slowDown(n, 0, bytesPerSecond)
+	}
+	leader := w.leader().name
+	return func() (longest time.Duration) {
+		for way, link := range w.slow {
+			if slices.Contains(way[:], leader) {
+				longest = max(longest, link.busyUntil-w.now)
+			}
+		}
+		return longest
+	}
+}
+
+// Each read has the leader send a heartbeat, and each answer to one has Raft repeat its probe.
+func TestCatchingUpDoesNotClogANarrowLink(t *testing.T) {
+	for seed := range uint64(6) {
+		w := electedWorld(seed, scenario{filler: 50 << 10})
+		leader := w.leader()
+		longestQueue := w.narrowAll(200 << 10)
+		for _, n := range w.nodes {
+			n.every(20*time.Millisecond, func() { n.read() })
+			w.sever(leader, n, 60*time.Millisecond)
+		}
+		for range 8 { // 2 s of each link, and all lost
+			leader.swap(false)
+		}
+		clogged := w.runUntil(8*time.Second, func() bool { return longestQueue() > 3*time.Second })
+		require.False(t, clogged, "seed %d: %s", seed, w.describe())
+		require.NotPanics(t, func() { w.demandService("loss", false, w.nodes) }, "seed %d", seed)
+	}
+}
+
+func TestWaitingCommandsDoNotClogANarrowLink(t *testing.T) {
+	for seed := range uint64(6) {
+		w := electedWorld(seed, scenario{filler: 50 << 10})
+		writer := w.others(w.leader())[0]
+		longestQueue := w.narrowAll(200 << 10)
+		var last *operation
+		for range 8 { // 2 s of the link to the leader
+			last = writer.swap(false)
+		}
+		clogged := w.runUntil(2*clientPatience, func() bool { return longestQueue() > 2500*time.Millisecond })
+		require.False(t, clogged, "seed %d: %s", seed, w.describe())
+		require.NotZero(t, last.index, "seed %d", seed)
+	}
+}
+
+// The links can carry 120 of these commands in a minute.
+func TestNarrowLinksStayUsefulAfterLosses(t *testing.T) {
+	for seed := range uint64(6) {
+		w := electedWorld(seed, scenario{filler: 50 << 10})
+		leader := w.leader()
+		w.narrowAll(100 << 10)
+		w.keepWriting()
+		for _, n := range w.nodes {
+			n.every(100*time.Millisecond, func() { n.read() })
+		}
+		for range 4 {
+			w.run(3 * time.Second)
+			w.sever(leader, w.others(leader)[0], 1200*time.Millisecond)
+			w.sever(leader, w.others(leader)[1], 300*time.Millisecond)
+		}
+		w.run(48 * time.Second)
+		t.Logf("seed %d: %d confirmed", seed, w.reached["swap"])
+		require.Greater(t, w.reached["swap"], 60, "seed %d", seed)
+	}
+}
+
+// No other leader would do better, and a new one could answer no read before it had committed an entry.
+func TestALeaderStaysWhileItsFollowersHoldTheLogUp(t *testing.T) {
+	for name, holdUp := range map[string]func(*simNode){
+		"no room":     func(n *simNode) { n.core.AllowEntries(0, false) },
+		"full":        func(n *simNode) { n.core.SitOut(true) },
+		"a long pull": func(n *simNode) { n.slowFailure, n.leader().rottenUntil = time.Hour, time.Hour },
+	} {
+		w := electedWorld(0, scenario{})
+		leader := w.leader()
+		term := leader.core.state.Term
+		for _, n := range w.others(leader) {
+			holdUp(n)
+		}
+		swap := leader.swap(true)
+		w.run(time.Minute)
+		require.Zero(t, swap.index, name)
+		require.Equal(t, term, w.leader().core.state.Term, name)
+		read := w.others(leader)[0].read()
+		require.True(t, w.runUntil(time.Second, func() bool { return read.done }), name)
+	}
+}

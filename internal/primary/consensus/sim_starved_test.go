@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// starve leaves every voter a processor for about 60 ms at a time, between pauses of random length.
+func (w *world) starve(meanPause time.Duration) {
+	for _, n := range w.nodes {
+		var pause func()
+		pause = func() {
+			length := time.Duration(w.random.ExpFloat64() * float64(meanPause))
+			n.pausedUntil = w.now + length
+			w.after(length+w.around(60*time.Millisecond), pause)
+		}
+		pause()
+	}
+}
+
+// Each loss of a leader needs one term, and now and then a split vote takes another.
+func TestStarvedVotersElectALeaderAndKeepIt(t *testing.T) {
+	const ms, losses = time.Millisecond, 8
+	for _, c := range []struct{ pause, sync time.Duration }{
+		{100 * ms, ms}, {0, 300 * ms}, {0, time.Second}, {50 * ms, 500 * ms},
+	} {
+		var terms uint64
+		for seed := range uint64(losses) {
+			w := electedWorld(seed, scenario{})
+			before := w.leader().core.state.Term
+			w.sync = c.sync
+			w.starve(c.pause)
+			w.keepWriting()
+			w.run(5 * time.Second)
+			w.restart(w.leader(), time.Second)
+			w.run(20 * time.Second)
+			require.NotNil(t, w.leader(), "%+v, seed %d: %s", c, seed, w.describe())
+			terms += w.leader().core.state.Term - before
+		}
+		t.Logf("%+v: %d terms", c, terms)
+		require.LessOrEqual(t, terms, uint64(2*losses), "%+v", c)
+	}
+}

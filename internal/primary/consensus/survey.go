@@ -1,0 +1,286 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+)
+
+// Every voter times its link to every other, and tells them all what it found. So each can tell which voter would make
+// a better leader, and which way leads round a bad link. Safety rests on none of this.
+
+const (
+	pulseTicks = 2 * heartbeatTicks
+	// unreachable is the delay of a link that is cut, either way. It is longer than any other.
+	unreachable ticks = 1 << 20
+)
+
+// Pulse asks for an Echo, and has the sender's findings.
+type Pulse struct {
+	Stamp
+	// Delays has the round trip to each voter that the sender hears.
+	Delays map[string]ticks `cbor:",omitempty"`
+	// Load, from a leader, is the bytes of entries that wait for a majority.
+	Load int64 `cbor:",omitempty"`
+	// Intake is the bytes that the sender's busiest link has brought since its previous pulse.
+	Intake int64 `cbor:",omitempty"`
+	// Largest, from a leader, is the size of the largest of those entries.
+	Largest int64 `cbor:",omitempty"`
+	// Applied is the index up to which the sender has applied the log.
+	Applied uint64 `cbor:",omitempty"`
+}
+
+// Stamp names a Pulse. It comes back as an echo, which is bulky so that it waits as long as an entry would.
+type Stamp struct {
+	Run  uint64
+	Sent ticks
+	// Trial marks a pulse that is bulky too, and follows padding.
+	Trial bool `cbor:",omitempty"`
+}
+
+// survey is what one voter knows of the links in its group.
+type survey struct {
+	self  string
+	peers map[string]*surveyed
+	// own is this voter's latest pulse.
+	own Pulse
+}
+
+type surveyed struct {
+	// pulse is the peer's latest, and came at heardAt.
+	pulse   *Pulse
+	heardAt ticks
+	// echoed is when the latest pulse that the peer has answered was sent, or zero. That took roundTrip.
+	echoed, roundTrip ticks
+	// intake is the bytes of commands that have come from the peer since this voter's latest pulse.
+	intake int64
+}
+
+func (s survey) peer(name string) *surveyed {
+	if s.peers[name] == nil {
+		s.peers[name] = &surveyed{}
+	}
+	return s.peers[name]
+}
+
+func (s survey) notePulse(from string, pulse *Pulse, now ticks) {
+	peer := s.peer(from)
+	peer.pulse, peer.heardAt = pulse, now
+}
+
+func (s survey) noteEcho(from string, sent, now ticks) {
+	if peer := s.peer(from); sent > peer.echoed {
+		peer.echoed, peer.roundTrip = sent, now-sent
+	}
+}
+
+// latest returns a peer's pulse, or nil if it has been silent.
+func (s survey) latest(name string, now ticks) *Pulse {
+	if peer := s.peers[name]; peer != nil && now-peer.heardAt <= quorumTicks {
+		return peer.pulse
+	}
+	return nil
+}
+
+// measure returns this voter's own findings. An echo that is overdue counts before it comes.
+func (s survey) measure(now ticks) map[string]ticks {
+	delays := map[string]ticks{}
+	for name, peer := range s.peers {
+		if peer.echoed != 0 && s.latest(name, now) != nil {
+			delays[name] = max(peer.roundTrip, now-peer.echoed-pulseTicks)
+		}
+	}
+	return delays
+}
+
+// takeIntake returns the next Pulse.Intake.
+func (s survey) takeIntake() (most int64) {
+	for _, peer := range s.peers {
+		most, peer.intake = max(most, peer.intake), 0
+	}
+	return most
+}
+
+// busiest returns the bytes that the busiest link in the group carries in a tick.
+func (s survey) busiest(now ticks) int64 {
+	most := s.own.Intake
+	for name := range s.peers {
+		if pulse := s.latest(name, now); pulse != nil {
+			most = max(most, pulse.Intake)
+		}
+	}
+	return most / pulseTicks
+}
+
+// chart gathers the findings of all voters that are heard.
+func (s survey) chart(now ticks) chart {
+	findings := chart{s.self: s.measure(now)}
+	for name := range s.peers {
+		if pulse := s.latest(name, now); pulse != nil {
+			findings[name] = pulse.Delays
+		}
+	}
+	return findings
+}
+
+// chart has each voter's Pulse.Delays.
+type chart map[string]map[string]ticks
+
+// delay is the worse of what the two ends say of their link.
+func (c chart) delay(a, b string) ticks {
+	if a == b {
+		return 0
+	}
+	ofA, hearsB := c[a][b]
+	ofB, hearsA := c[b][a]
+	_, knowsA := c[a]
+	_, knowsB := c[b]
+	if knowsA && !hearsB || knowsB && !hearsA || !knowsA && !knowsB {
+		return unreachable
+	}
+	return max(ofA, ofB)
+}
+
+// asLeader returns how long a voter takes to hear from a majority, and how many voters it reaches at all.
+func (c chart) asLeader(name string, voters []string) (majority ticks, reached int) {
+	delays := make([]ticks, len(voters))
+	for i, voter := range voters {
+		if delays[i] = c.delay(name, voter); delays[i] < unreachable {
+			reached++
+		}
+	}
+	slices.Sort(delays)
+	return delays[len(voters)/2], reached
+}
+
+// peaks has the worst recent delay of each link that is not cut, times fadeTicks.
+type peaks map[[2]string]ticks
+
+// fadeTicks is how long a peak takes to fade by one tick.
+const fadeTicks = 8
+
+// next returns the peaks of one tick later.
+func (p peaks) next(c chart, names []string) peaks {
+	next := peaks{}
+	for _, a := range names {
+		for _, b := range names {
+			if link, delay := [2]string{a, b}, c.delay(a, b); delay < unreachable {
+				next[link] = max(p[link]-1, min(delay, 2*quorumTicks)*fadeTicks)
+			}
+		}
+	}
+	return next
+}
+
+// detours maps each voter whose link from this one is cut or far too slow to a voter that can pass messages on.
+// One in between is enough: a voter that reaches a majority reaches a member of the leader's.
+// The way round counts at its recent worst. A narrow link looks idle between two writes, and a detour would give it
+// a second copy of all that is under way.
+func (c chart) detours(from string, names []string, recent peaks, mayForward func(string) bool) map[string]string {
+	worst := func(a, b string) ticks { return max(c.delay(a, b), recent[[2]string{a, b}]/fadeTicks) }
+	detours := map[string]string{}
+	for _, to := range names {
+		best := (c.delay(from, to) - silenceTicks) / 4
+		for _, via := range names {
+			if delay := worst(from, via) + worst(via, to); delay < best && mayForward(via) {
+				best, detours[to] = delay, via
+			}
+		}
+	}
+	return detours
+}
+
+// Forward carries a message round a bad link, by way of a third voter.
+type Forward struct {
+	From, To string
+	Bulky    bool
+	// Message is encoded, and is not itself a Forward.
+	Message []byte
+}
+
+func (c *Core) tickSurvey() {
+	names := slices.Sorted(maps.Values(c.names))
+	if c.node != nil { // a voter that doubts its disk cannot tell who the members are
+		names = slices.DeleteFunc(names, func(name string) bool {
+			_, member := c.checkpoint.Find(name)
+			return !member && c.survey.latest(name, c.now) == nil
+		})
+	}
+	c.chart = c.survey.chart(c.now)
+	c.peaks = c.peaks.next(c.chart, names)
+	c.detours = c.chart.detours(c.name, names, c.peaks, c.mayForward)
+	if c.now%pulseTicks != 1 {
+		return
+	}
+	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.chart[c.name], Intake: c.survey.takeIntake()}
+	pulse.Applied = c.checkpoint.Applied.Index
+	if c.reign != nil {
+		pulse.Load = c.log.bytesAfter(c.state.Commit)
+		for _, e := range c.log.after(c.state.Commit) {
+			pulse.Largest = max(pulse.Largest, sizeOf(e))
+		}
+	}
+	c.survey.own = *pulse
+	for _, name := range names {
+		if name != c.name {
+			c.sendDirectly(name, Message{Pulse: pulse})
+		}
+	}
+}
+
+func (c *Core) receivePulse(from string, pulse *Pulse) {
+	if !pulse.Trial {
+		c.survey.notePulse(from, pulse, c.now)
+	}
+	c.sendDirectly(from, Message{Echo: &pulse.Stamp})
+}
+
+func (c *Core) receiveEcho(from string, echo *Stamp) {
+	switch {
+	case echo.Run != c.run:
+	case echo.Trial:
+		c.succession.noteEcho(from, echo.Sent)
+	default:
+		c.survey.noteEcho(from, echo.Sent, c.now)
+	}
+}
+
+// nextHop returns the voter by way of which another is best reached, which is most often that one itself.
+func (c *Core) nextHop(name string) string {
+	if via, ok := c.detours[name]; ok {
+		return via
+	}
+	return name
+}
+
+func (c *Core) send(to string, m Message) {
+	via := c.nextHop(to)
+	if via != to && m.Bulky() && c.sendsFreely(to) {
+		via = to
+	}
+	if via != to {
+		encoded, err := c.sign(m).Append(nil)
+		if err != nil {
+			return // as a link would
+		}
+		m = Message{Forward: &Forward{From: c.name, To: to, Bulky: m.Bulky(), Message: encoded}}
+	}
+	c.sendDirectly(via, m)
+}
+
+func (c *Core) sendDirectly(to string, m Message) { c.host.Send(to, c.sign(m)) }
+
+// mayForward reports whether a voter is believed when it says whose message it brings.
+func (c *Core) mayForward(name string) bool {
+	_, member := c.checkpoint.Find(name)
+	return member || c.node == nil
+}
+
+func (c *Core) receiveForward(from string, f *Forward) {
+	if f.To != c.name {
+		if f.From == from {
+			c.sendDirectly(f.To, Message{Forward: f})
+		}
+	} else if m, err := ParseMessage(f.Message); err == nil && m.Forward == nil && c.mayForward(from) {
+		c.receive(f.From, m)
+	}
+}

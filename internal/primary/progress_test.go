@@ -1,0 +1,97 @@
+package primary
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+func TestAVoterThatCannotWriteGivesBackWhatTheLeaderKeepsForIt(t *testing.T) {
+	r := newRig(t, 3, nil)
+	released := make(chan struct{}, 1)
+	for _, n := range r.nodes {
+		sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) {
+			return nil, func() { parallel.Wake(released) }
+		})
+	}
+	var leader, holder *node
+	var answer repo.Answer
+	r.await("the leader to keep something", func() bool {
+		var others []*node
+		var err error
+		leader, others = r.roles()
+		holder = others[0]
+		answer, err = sequencer{holder.Group}.AskLeader(t.Context(), repo.Question{}, nil)
+		return err == nil
+	})
+	holder.full.Store(true)
+	defer holder.full.Store(false)
+	require.NoError(t, sequencer{leader.Group}.Fence(t.Context()))
+	r.await("the holder to give it back", func() bool { return len(released) > 0 && parallel.IsClosed(answer.Lost) })
+}
+
+// orphan leaves a commit on one voter alone, as a write that was interrupted does.
+func (n *node) orphan() chunk.Addr {
+	r := n.rig
+	commit, stage := r.graph.Tree(small), n.store.NewStage()
+	defer stage.Close()
+	for _, c := range commit.Chunks {
+		require.NoError(r, stage.PutChunk(r.Context(), c))
+	}
+	lease, err := stage.Admit(r.Context(), []chunk.Addr{commit.Root})
+	require.NoError(r, err)
+	lease.Release()
+	return commit.Root
+}
+
+func (n *node) has(addr chunk.Addr) bool {
+	view := n.store.View()
+	defer view.Release()
+	has, err := view.Has(addr)
+	require.NoError(n.rig, err)
+	return has
+}
+
+func TestWhatAWriteBuildsOnReachesAMajorityBeforeItsEntry(t *testing.T) {
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	others[1].stop()
+	root := leader.orphan()
+	stage, err := leader.NewStage()
+	require.NoError(t, err)
+	defer stage.Close()
+	require.NoError(t, stage.Spread(t.Context(), []chunk.Addr{root}))
+	require.True(t, others[0].has(root))
+}
+
+func TestAPullDoesNotWaitForOneFromAVoterThatIsGone(t *testing.T) {
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	puller, gone := others[0], others[1]
+	root := leader.orphan()
+	puller.pulls.Store(root, &runningPull{from: gone.name, ended: make(chan struct{})})
+	gone.stop()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	lease, err := puller.pull(ctx, leader.name, []chunk.Addr{root}, nil)
+	require.NoError(t, err)
+	lease.Release()
+}
+
+func TestALinkDropsAQueueThatHasWaitedTooLong(t *testing.T) {
+	for waited, left := range map[time.Duration]int{-time.Hour: 2, 2 * linkPatience: 0} {
+		l := &link{queue: make(chan frame, 3)}
+		for range cap(l.queue) {
+			l.queue <- frame{posted: time.Now().Add(-waited)}
+		}
+		_, err := l.next(t.Context())
+		require.NoError(t, err)
+		require.Len(t, l.queue, left)
+	}
+}

@@ -1,0 +1,45 @@
+# A slow leader, and a link that is cut
+
+## The problem
+
+Raft replaces a leader that is silent, and no other. With links that grew late by degrees, both sound voters refused
+everything from 1.5 s on, and no election came. A voter that was cut from the leader alone refused all reads, though it
+reached a majority.
+
+## Who judges
+
+| Option | Why not, or why |
+|---|---|
+| A limit on the leader's round trip | No number fits both a rack and two continents, and when all are slow the lead goes round for ever |
+| The leader times its links and hands over | The handover crosses the slow links, and Raft gives it up after 2 s |
+| The leader steps down when nothing has committed for 6 s | One entry that needs longer on every link would unseat each leader in turn, and never land |
+| **Every voter times every link, and a follower compares itself with the leader** | It needs nothing from the slow links but a late pulse |
+
+Safety rests on none of this: a takeover is an ordinary election, and no read trusts a lease. A cut link is another
+matter than a slow one. That leader is quick, so it is asked to hand over, and no entry is lost.
+
+## Narrow links
+
+The leader's links carry the writes and the others' are idle, so when all are equally narrow the leader always looks
+worst. So a candidate first sends the others as many bytes as the leader's links have carried, and stands only if that
+is quick. `TestTheLeadStaysWhenAllAreSlow` has no election with this trial, and some in every seed without it. One large
+entry gives the leader a second for each MiB.
+
+A narrow link must not be given a copy of what still waits in its queue. Raft repeats a probe of up to 1 MiB at each
+answer to a heartbeat, and each read asks for a heartbeat. So a repeated probe is empty, a proposal waits for its link's
+delay before it is sent again, and a link drops a queue that is 3 s old.
+
+## Going round
+
+Moving the lead cannot help five voters in a ring, where none reaches all the others. A voter that reaches a majority
+does reach a member of the leader's, so one member in between is always enough for Raft's messages. A change of route
+reorders appends, so the direct link must be four times worse than the way round at its recent worst.
+
+Chunks, snapshots, turns and followers' reports take no detour. A snapshot from the voter in between could be older than
+the one who asks. So the lead moves too where that helps, and meanwhile a voter behind a detour offers no route to
+followers.
+
+## What the tests catch
+
+The simulation in `internal/primary/consensus` has slow and cut links among its faults. It ends each seed with one that
+lasts, and demands service. It must catch three planted bugs: no takeover, no detour and no handover.
