@@ -46,11 +46,16 @@ type Spellings struct {
 	deleted  map[string]bool
 	// added maps each name in lower case to its spelling.
 	added map[string]string
+	// firsts has what firstUnder has found. A search passes over all the deleted refs that the store still has.
+	firsts map[string]string
 }
 
 // NewSpellings starts from the live refs of a database.
 func NewSpellings(refs Refs, database string) *Spellings {
-	return &Spellings{refs: refs, database: database, deleted: make(map[string]bool), added: make(map[string]string)}
+	return &Spellings{
+		refs: refs, database: database,
+		deleted: make(map[string]bool), added: make(map[string]string), firsts: make(map[string]string),
+	}
 }
 
 // Delete frees the name of a live ref for the calls of Add that follow.
@@ -99,12 +104,12 @@ func (s *Spellings) liveTwins(ref string) (twins []string, _ error) {
 					next = append(next, spelling{prefix, known.first})
 					continue
 				}
-				for found, err := range s.refs.Refs(s.database, prefix) {
-					if err != nil {
-						return nil, err
-					}
-					next = append(next, spelling{prefix, found.Name})
-					break
+				first, err := s.firstUnder(prefix)
+				if err != nil {
+					return nil, err
+				}
+				if first != "" {
+					next = append(next, spelling{prefix, first})
 				}
 			}
 		}
@@ -116,6 +121,23 @@ func (s *Spellings) liveTwins(ref string) (twins []string, _ error) {
 		}
 	}
 	return twins, nil
+}
+
+// firstUnder returns the first live ref that begins with prefix, or nothing.
+func (s *Spellings) firstUnder(prefix string) (string, error) {
+	first, known := s.firsts[prefix]
+	if known {
+		return first, nil
+	}
+	for found, err := range s.refs.Refs(s.database, prefix) {
+		if err != nil {
+			return "", err
+		}
+		first = found.Name
+		break
+	}
+	s.firsts[prefix] = first
+	return first, nil
 }
 
 // checkTwins checks only the names that the changes create, so a pair of twins that already exists stays usable.
