@@ -19,6 +19,9 @@ type watchedView struct {
 }
 
 func watch(view repo.View) repo.View {
+	if outdated, ok := view.(repo.Outdated); ok {
+		return repo.Outdate(watch(outdated.Old), outdated.Reason)
+	}
 	if remote, ok := view.(repo.RemoteView); ok {
 		return &watchedView{RemoteView: remote}
 	}
@@ -67,7 +70,7 @@ func (t *Tx) readThrough() {
 
 // EndReads returns why the statement of ctx could not read some chunk through, if so. The next statement starts afresh.
 func (t *Tx) EndReads(ctx context.Context) error {
-	v, watched := t.view.(*watchedView)
+	v, watched := t.chunks().(*watchedView)
 	if !watched {
 		return nil
 	}
