@@ -198,7 +198,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.logProblems(now)
 	f.publishFreshness()
 	route := f.core.Route()
-	route.Lacking = f.ReadsThrough()
+	route.Lacking, route.Refilling = f.ReadsThrough(), f.core.NoteWhole(now, f.store.WholeAt())
 	// A new route wakes every node below. Delay and Lacking change often, so they travel with the next heartbeat
 	// instead.
 	f.route.Delay, f.route.Lacking = route.Delay, route.Lacking

@@ -93,7 +93,8 @@ const (
 )
 
 func (f *Follower) join(ctx context.Context, job protocol.Job) (start uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout<<min(f.lateJoins, maxJoinDoublings))
+	timeout := joinTimeout<<min(f.lateJoins, maxJoinDoublings) + f.opts.Credentials.Slack(job.Address)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
 	if ctx.Err() != nil {

@@ -37,6 +37,8 @@ type link struct {
 	conn *peer.Conn
 	// framed is how many bytes conn had received when its last message was complete.
 	framed atomic.Uint64
+	// measuring is set while the link's lateness is being measured.
+	measuring atomic.Bool
 }
 
 type outgoing struct {
@@ -91,6 +93,7 @@ func (l *link) run(ctx context.Context) {
 		var err error
 		if conn == nil {
 			conn, err = l.dial(ctx)
+			l.measureIfLate(ctx, err)
 		}
 		if err == nil {
 			conn, err = l.converse(ctx, conn)
@@ -141,6 +144,16 @@ func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
 		return nil, forgottenUpstreamError(conn.Peer.Name)
 	}
 	return conn, err
+}
+
+// measureIfLate lets later dials succeed, if this one has failed only because the link is very late.
+func (l *link) measureIfLate(ctx context.Context, failure error) {
+	if errors.Is(failure, context.DeadlineExceeded) && l.measuring.CompareAndSwap(false, true) {
+		l.f.tasks.Go(func() {
+			defer l.measuring.Store(false)
+			l.f.opts.Credentials.Measure(ctx, l.address, followService)
+		})
+	}
 }
 
 // forgottenUpstreamError has the name of an upstream that is not followed.

@@ -40,7 +40,8 @@ type Credentials struct {
 	// Connect is nil except in the simulator, where it takes the place of TCP and TLS.
 	Connect func(ctx context.Context, address, service string) (Stream, error)
 
-	keys atomic.Pointer[Keys]
+	keys     atomic.Pointer[Keys]
+	lateness lateness
 }
 
 // Keys are the part of Credentials that may be replaced while a node runs.

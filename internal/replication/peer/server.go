@@ -36,6 +36,8 @@ type Server struct {
 	handlers    map[string]Handler
 	callers     callers
 	complaints  rate.Sometimes
+	// slowHandshakes has a place for each that has outlasted handshakeTimeout.
+	slowHandshakes *semaphore.Weighted
 }
 
 // NewServer returns a server without services.
@@ -43,6 +45,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 	return &Server{
 		credentials: credentials, logger: logger, handlers: map[string]Handler{},
 		callers: callers{conns: map[Identity][]*Conn{}}, complaints: rate.Sometimes{Interval: 10 * time.Second},
+		slowHandshakes: semaphore.NewWeighted(maxSlowHandshakes),
 	}
 }
 
@@ -99,9 +102,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) serve(ctx context.Context, raw *tls.Conn) {
-	handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	if err := raw.HandshakeContext(handshake); err != nil {
+	if err := s.handshake(ctx, raw); err != nil {
 		if ctx.Err() == nil && !errors.Is(err, io.EOF) {
 			s.complaints.Do(func() { s.logger.Warn("refused a peer", "from", raw.RemoteAddr().String(), "error", err) })
 		}
@@ -109,6 +110,19 @@ func (s *Server) serve(ctx context.Context, raw *tls.Conn) {
 		return
 	}
 	s.ServeStream(ctx, streamOf(raw))
+}
+
+func (s *Server) handshake(ctx context.Context, raw *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, slowestHandshake)
+	defer cancel()
+	defer time.AfterFunc(handshakeTimeout, func() {
+		if s.slowHandshakes.TryAcquire(1) {
+			<-ctx.Done()
+			s.slowHandshakes.Release(1)
+		}
+		cancel()
+	}).Stop()
+	return raw.HandshakeContext(ctx)
 }
 
 // ServeStream holds the conversation on one stream, and then closes it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -44,12 +45,13 @@ func (e *RemoteError) Is(target error) bool {
 
 // Dial connects to a service. The connection closes when ctx ends.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
-	stream, err := c.handshake(ctx, address, service)
+	stream, err := c.handshake(ctx, address, service, handshakeTimeout+c.Slack(address))
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
 	}
 	conn := newConn(ctx, stream, MaxFrame)
 	conn.refusals = service.Refusals
+	conn.Patience += c.Slack(address)
 	if !slices.Contains(service.Servers, conn.Peer.Role) {
 		conn.Close()
 		return nil, fmt.Errorf("%s at %s is a %s, which may not serve %s",
@@ -58,9 +60,16 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 	return conn, nil
 }
 
-func (c *Credentials) handshake(ctx context.Context, address string, service Service) (Stream, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (c *Credentials) handshake(
+	ctx context.Context, address string, service Service, timeout time.Duration,
+) (_ Stream, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer func(began time.Time) {
+		if err == nil {
+			c.lateness.note(address, time.Since(began))
+		}
+	}(time.Now())
 	if c.Connect != nil {
 		return c.Connect(ctx, address, service.Name)
 	}

@@ -51,6 +51,7 @@ type freshness struct {
 	wanted       bool
 	// unsettled are proofs of entries that the node has yet to apply, oldest first.
 	unsettled []Proof
+	refill    refill
 }
 
 func (f *freshness) unanswered() bool { return Ticket(f.last.ID) > f.Answered }

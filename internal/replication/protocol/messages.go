@@ -44,6 +44,8 @@ type Route struct {
 	Delay time.Duration `cbor:",omitempty"`
 	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.
 	Lacking bool `cbor:",omitempty"`
+	// Refilling says that the sender is still fetching what it missed while it was empty or away.
+	Refilling bool `cbor:",omitempty"`
 	// Lost, if not zero, says that the entries between the floor and this position are gone. The voter at the start of
 	// Path lacks them, and so does every voter that it is in touch with.
 	Lost reflog.Position `cbor:",omitempty"`

@@ -22,10 +22,18 @@ func (f *Follower) isSound(u *upstream) bool {
 	if f.useOf(u) < forRequests || f.now-u.heardAt >= quietAfter || u.offer.Route.Lagging {
 		return false
 	}
+	if f.lacksLog(u) || f.holdsUp(u) {
+		return false
+	}
 	if u == f.parent.upstream {
 		return !f.isLetDown() && (u.lateness < lateAfter || f.parentIsBusy())
 	}
 	return u.lateness < lateAfter && u.roundTrip() < unprovenAfter
+}
+
+// lacksLog reports whether u can give this node nothing until it has filled in its own log.
+func (f *Follower) lacksLog(u *upstream) bool {
+	return f.useOf(u) == forRequests && u.offer.Oldest > f.position()
 }
 
 // isSteady reports whether u has been sound for long enough to go back to.
@@ -72,7 +80,8 @@ func (f *Follower) isLetDown() bool {
 	if busy {
 		return max(forProof, forEntry, f.parent.lateness) >= f.config.Settings.MaxStaleness/3<<f.busyParentsLeft
 	}
-	return forEntry >= overdueAfter && !f.jobs[Snapshot].running
+	// A parent that is to give a snapshot sends no entries, even during the pause between two tries.
+	return forEntry >= overdueAfter && !f.jobs[Snapshot].running && parentUse != forSnapshot
 }
 
 // isLagging reports whether the nodes below would do better elsewhere.

@@ -309,6 +309,8 @@ func (s *session) heard() {
 	}
 }
 
+func (s *session) slack() time.Duration { return s.x.opts.Credentials.Slack(s.address) }
+
 // silence is how long the server has owed a frame.
 func (s *session) silence() time.Duration {
 	s.mu.Lock()
@@ -322,7 +324,7 @@ func (s *session) silence() time.Duration {
 func (s *session) checkSilence() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch left := sessionPatience - time.Since(s.owedSince); {
+	switch left := sessionPatience + s.slack() - time.Since(s.owedSince); {
 	case s.owedSince.IsZero():
 	case left > 0:
 		s.watchdog.Reset(left)
@@ -354,6 +356,9 @@ func (s *session) get(ctx context.Context, request get, patience patience, take 
 }
 
 func (s *session) next(ctx context.Context, c *call, patience patience) (frame, error) {
+	if s.service != urgentService.Name { // a query cannot wait for so long
+		patience.silence += s.slack()
+	}
 	began := time.Now()
 	for wait := patience.silence; wait > 0; wait = patience.silence - min(s.silence(), time.Since(began)) {
 		select {

@@ -49,10 +49,10 @@ func (s *session) noteFrame(kind peer.Kind) {
 func (s *session) idleSince(began time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.service != urgentService.Name && s.fedAt.After(began) {
-		began = s.fedAt
+	if s.service == urgentService.Name {
+		return s.aliveAt.Sub(began)
 	}
-	return max(s.aliveAt.Sub(began), 0)
+	return min(s.aliveAt.Sub(began), s.aliveAt.Sub(s.fedAt)) - s.slack()
 }
 
 // stalled records that the server was given up, and returns the error for that.

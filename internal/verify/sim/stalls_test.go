@@ -58,3 +58,26 @@ func TestAQueryLeavesASourceThatGivesNothing(t *testing.T) {
 		w.must(tx.err, reader.Name, "read")
 	})
 }
+
+func TestARelayThatRestartsBehindAVeryLateLinkCatchesUp(t *testing.T) {
+	for _, delay := range []time.Duration{6 * time.Second, 90 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			script(t, []Placement{relay("relay", "voter0")}, func(w *world) {
+				n := w.last()
+				w.create("main", deep)
+				w.awaitCurrent(n)
+				n.crash(false)
+				n.wires[0].latency, n.wires[0].lag = delay/2, delay/2 // so that a handshake takes one round trip
+				w.primary.set("new", w.graph.Tree(shape))
+				w.createUnshipped("big", deep)
+				n.start()
+				w.await("the relay is whole at the head", 100*delay, func() bool {
+					st := n.process.store
+					return st.Head().Position == w.primary.store.Head().Position && !st.HasGap()
+				})
+				n.wires[0].latency = time.Millisecond
+				n.wires[0].reset()
+			})
+		})
+	}
+}
