@@ -10,8 +10,10 @@
 
 **Cause.** The node knew a client's root only by its socket, and listed the present root on a new one.
 
-**Fix.** The root goes out as the protocol's token, which Dolt sends back. Without a token or a known socket the clone fails.
+**Fix.** The answer that locates a root's chunk has that root as the protocol's token, which Dolt sends back. Without a token or a known socket the clone fails.
 
 **Test.** `TestACloneKeepsItsRootThroughAReconnection` in `internal/dolt/remote/leftovers_test.go`. Seen to fail without the fix.
 
 **Cost.** Two more fields of Dolt's protocol are used.
+
+**Tries that failed.** Giving the token with the root itself. Dolt clones through a copy of its store, which starts without one, so the clone failed.

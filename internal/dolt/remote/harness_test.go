@@ -164,19 +164,18 @@ func (c *client) send(method, url string, body []byte) (int, []byte) {
 }
 
 func (c *client) locate(addr chunk.Addr) (url string, err error) {
-	file, err := c.locateFile(addr)
-	return file.GetUrl(), err
+	reply, err := c.askLocation(addr)
+	if err != nil {
+		return "", err
+	}
+	return reply.Downloads[0].File.Url, nil
 }
 
-func (c *client) locateFile(addr chunk.Addr) (*remotesapi.RangedFile, error) {
+func (c *client) askLocation(addr chunk.Addr) (*remotesapi.LocateReply, error) {
 	stream, err := c.StreamDownloadLocations(c.ctx)
 	require.NoError(c.t, err)
 	_, _ = stream.Send(&remotesapi.AddrsRequest{Path: c.path, Addrs: [][]byte{addr[:]}}), stream.CloseSend()
-	reply, err := stream.Recv()
-	if err != nil {
-		return nil, err
-	}
-	return reply.Downloads[0].File, nil
+	return stream.Recv()
 }
 
 func (c *client) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {

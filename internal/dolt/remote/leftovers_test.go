@@ -20,14 +20,14 @@ import (
 func TestACloneKeepsItsRootThroughAReconnection(t *testing.T) {
 	w := newWorld(t, 0)
 	first := w.open("reader")
-	read, err := first.Root(first.ctx, &remotesapi.RootRequest{Path: atlas})
+	read, err := first.askLocation(first.root)
 	require.NoError(t, err)
 	w.commit(mainRef, "of another editor")
 
 	for _, c := range []*client{w.dial("reader", remotetest.Password), w.open("reader")} {
 		listing, err := c.ListTableFiles(c.ctx, &remotesapi.ListRequest{Path: atlas, Token: read.Token})
 		require.NoError(t, err)
-		require.Equal(t, read.Root, listing.Root)
+		require.Equal(t, first.root[:], listing.Root)
 	}
 	_, err = w.dial("reader", remotetest.Password).ListTableFiles(first.ctx, &remotesapi.ListRequest{Path: atlas})
 	requireRefusal(t, err, codes.FailedPrecondition, "start it again")
@@ -61,8 +61,9 @@ func TestALocatedChunkKeepsItsLengthWhenATwinPushStoresIt(t *testing.T) {
 	}
 	head := dolttest.Commit(t, c, strings.Repeat("twin", 100), w.main)
 	require.NoError(t, c.add())
-	located, err := c.locateFile(head)
+	reply, err := c.askLocation(head)
 	require.NoError(t, err)
+	located := reply.Downloads[0].File
 
 	twin := w.open("writer")
 	twin.expect(true, twin.prepare(targets{topic: head}))

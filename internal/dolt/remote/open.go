@@ -86,7 +86,7 @@ func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*re
 	if err != nil {
 		return nil, err
 	}
-	return &remotesapi.RootReply{Root: root[:], Token: root.String()}, nil
+	return &remotesapi.RootReply{Root: root[:]}, nil
 }
 
 func (s *Server) serveRoot(ctx context.Context, c *caller, database string) (chunk.Addr, error) {

@@ -70,6 +70,12 @@ func (ss *sessions) rootOf(from connection) chunk.Addr {
 	return ss.byConnection[from]
 }
 
+func (ss *sessions) isRoot(addr chunk.Addr) bool {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.byRoot[addr] != nil
+}
+
 func (ss *sessions) makeRoom() {
 	if len(ss.byRoot) < maxSessions {
 		return

@@ -288,10 +288,8 @@ func (x *RootRequest) GetPath() string {
 }
 
 type RootReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Root  []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	// Dolt sends the token with its later calls, until it asks for the root again.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Root          []byte                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,13 +329,6 @@ func (x *RootReply) GetRoot() []byte {
 		return x.Root
 	}
 	return nil
-}
-
-func (x *RootReply) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
 }
 
 type AddrsRequest struct {
@@ -438,8 +429,10 @@ func (x *HasReply) GetAbsent() []int32 {
 }
 
 type LocateReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Downloads     []*Download            `protobuf:"bytes,1,rep,name=downloads,proto3" json:"downloads,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Downloads []*Download            `protobuf:"bytes,1,rep,name=downloads,proto3" json:"downloads,omitempty"`
+	// Dolt sends the token with its later calls, until it asks for the root again.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +472,13 @@ func (x *LocateReply) GetDownloads() []*Download {
 		return x.Downloads
 	}
 	return nil
+}
+
+func (x *LocateReply) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 type Download struct {
@@ -1288,17 +1288,17 @@ const file_remotesapi_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12H\n" +
 	"\tpush_mode\x18\x05 \x01(\x0e2+.dolt.services.remotesapi.v1alpha1.PushModeR\bpushMode\"!\n" +
 	"\vRootRequest\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"5\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"\x1f\n" +
 	"\tRootReply\x12\x12\n" +
-	"\x04root\x18\x01 \x01(\fR\x04root\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"8\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\"8\n" +
 	"\fAddrsRequest\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\fR\x05addrs\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\"\"\n" +
 	"\bHasReply\x12\x16\n" +
-	"\x06absent\x18\x01 \x03(\x05R\x06absent\"X\n" +
+	"\x06absent\x18\x01 \x03(\x05R\x06absent\"n\n" +
 	"\vLocateReply\x12I\n" +
-	"\tdownloads\x18\x01 \x03(\v2+.dolt.services.remotesapi.v1alpha1.DownloadR\tdownloads\"M\n" +
+	"\tdownloads\x18\x01 \x03(\v2+.dolt.services.remotesapi.v1alpha1.DownloadR\tdownloads\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"M\n" +
 	"\bDownload\x12A\n" +
 	"\x04file\x18\x02 \x01(\v2-.dolt.services.remotesapi.v1alpha1.RangedFileR\x04file\"`\n" +
 	"\n" +
