@@ -3,6 +3,8 @@
 Why the design is as it is: each problem, what was tried, the numbers, and the wrong guesses. The figures are those of the time,
 often from a busy machine. [docs/performance.md](../docs/performance.md) has the current ones.
 
+[Each bug](bugs/README.md) has a file of its own. [Unreleased work](unreleased/README.md) is kept apart.
+
 ## Replication
 
 - [routes-and-proofs](routes-and-proofs.md): keeping requests and reports from circling in a graph with cycles
@@ -27,6 +29,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [copying-in-one-order](copying-in-one-order.md): why the tiers of an empty tree did not overlap
 - [a-copy-is-a-replay](a-copy-is-a-replay.md): copies as streams of deltas, closing a gap under writes, and writing a commit once
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
+- [judging-a-source-by-its-data](judging-a-source-by-its-data.md): judging a source by its data
 
 ## The primary group
 
@@ -45,6 +48,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [seals](seals.md): telling a restored primary from a false report
 - [a-milestone-outside-the-data](a-milestone-outside-the-data.md): telling a voter's old disk from its present one
 - [decisions-in-the-log](decisions-in-the-log.md): retention, forgotten names, tokens and mirrors that outlast a promotion
+- [a-position-is-used-once](a-position-is-used-once.md): A position is used once
+- [rehearsing-a-promotion](rehearsing-a-promotion.md): rehearsing a promotion
 
 ## Storage
 
@@ -97,6 +102,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [one-state-for-a-transaction](one-state-for-a-transaction.md): no error ends a transaction unseen
 - [settling-a-write-in-doubt](settling-a-write-in-doubt.md): an abandoned write, before its session reads again
 - [our-own-join-planner](our-own-join-planner.md): allowing only the joins that can be shown to be right
+- [one-write-path](one-write-path.md): one write path
 
 ## Running it
 

@@ -50,8 +50,8 @@ var bugs = []struct {
 	}, random, "TestPrunedChunksComeBack"},
 	{"apply a duplicate", []edit{
 		{"replication/protocol/follower.go", "case e.Position <= head.Position ||", "case false ||"},
-		{"model/reflog/apply.go", "if e.Position != h.Position+1 {", "if e.Position <= h.Position { " +
-			"return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.Position != h.Position+1 {"},
+		{"model/reflog/apply.go", "if e.After() != h.Position {", "if e.Position <= h.Position { " +
+			"return Head{Mark: e.Mark, Digest: e.Digest}, nil }; if e.After() != h.Position {"},
 	}, "TestAnEntryThatComesTwice", "TestNemesis"},
 	{"answer before the first proof", []edit{
 		{"replication/protocol/freshness.go", "f.Settled != 0 && now-f.CurrentAt <= bound",

@@ -1,0 +1,360 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix cost. Grade 1 loses confirmed data,
+revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a hang. Grade 3 breaks another promise, or is a weak test.
+
+## 1. Collection, voters and disks
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [A collection removes chunks that a copying voter has just stored](collection-eats-voters-copy.md) |
+| 1 | fixed | [A follower that has stopped at a fork deletes its directory for one wrong byte](follower-discards-only-copy.md) |
+| 1 | fixed | [One wrong byte in an old record of an only primary's Raft log hangs it, and `promote` then drops confirmed writes](lone-primary-drops-raft-log.md) |
+| 1 | fixed | [The old members form a group again after a replacement](q5-old-members-form-a-group.md) |
+| 1 | fixed | [A former primary that comes back with its disk gets its vote before it has the new data](readded-voter-votes-before-copy.md) |
+| 1 | fixed | [`voter remove` can leave a confirmed commit on one voter of three](removed-voters-take-only-copies.md) |
+| 1 | fixed | [A replica collects the last whole commit of a branch that is renamed while an import is on its way](replica-collects-renamed-branch.md) |
+| 1 | fixed | [`verify --config` on a crashed voter deletes the chunks of a confirmed commit](verify-collects-confirmed-commit.md) |
+| 2 | fixed | [One unreadable sector in the index stops an only primary, though parity covers it](bad-sector-in-index.md) |
+| 2 | fixed | [One damaged chunk under the last write keeps an only primary down, and `promote` cannot help](damaged-chunk-stops-only-primary.md) |
+| 2 | fixed | [A primary whose store cannot write takes writes until it chokes, and then all reads stop](failing-store-stops-all-reads.md) |
+| 2 | fixed | [`wait --whole` passes for a follower that was just emptied](wait-whole-counts-wiped.md) |
+| 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
+| 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
+| 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
+| 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
+| 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
+| 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
+| 3 | fixed | [Empty replicas that start one after another hold the floor at zero](l4-joiners-hold-floor.md) |
+| 3 | fixed | [The first voter whose disk another program fills refuses reads](l7-first-full-voter.md) |
+| 3 | partly fixed | [A new replica that is restarted fetches its first copy again](m6-restarted-copy.md) |
+| 3 | fixed | [A voter that is restarted during its snapshot fetches it all again](m6-voter-snapshot-restart.md) |
+| 3 | fixed | [One flipped bit in the version digit of `MANIFEST` keeps a follower down](manifest-digit-keeps-node-down.md) |
+| 3 | fixed | [`voter replace` refuses to replace an only primary](only-primary-cannot-be-replaced.md) |
+| 3 | fixed | [A promoted relay never repairs a chunk from the other voters](promoted-voter-cannot-repair.md) |
+| 3 | open | [A power loss while a group grows can leave it stopped](q21-power-loss-while-growing.md) |
+| 3 | open | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
+| 3 | open | [One full voter of three can stop all writes](q23-one-full-voter-stops-writes.md) |
+| 3 | fixed | [One wrong pointer in `dolt/` ends the node at the next clone](q24-damaged-roots-kill-node.md) |
+| 3 | open | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
+| 3 | fixed | [A backfill holds 64 records in memory, whatever their size](q38-backfill-window.md) |
+| 3 | open | [Nodes disagree on an old commit for one `gc_interval`](q43-nodes-disagree-on-old-commit.md) |
+| 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
+| 3 | fixed | [A damaged chunk is never mended on a follower that borrows its upstream, or whose relay has `keep`](repair-asks-only-listed.md) |
+| 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
+| 3 | fixed | [On an only primary, `verify` reports lost data for damaged garbage](verify-calls-garbage-lost.md) |
+
+## 2. Promotion, backups and upgrades
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [A promoted old leader gives one position of one epoch a second entry](i2-promoted-old-leader.md) |
+| 1 | fixed | [A node that had more is resynced after a second promotion, and a deleted branch returns](i3-second-promotion.md) |
+| 1 | fixed | [A backup that is tried out on a spare machine stops the living primaries](i4-restore-drill.md) |
+| 1 | fixed | [Old primaries that come back after a promotion go on confirming writes](old-primaries-go-on-writing.md) |
+| 1 | fixed | [One lagging voter lets `promote --yes` break up a working group](promote-breaks-working-group.md) |
+| 1 | fixed | [`promote` makes an empty cluster of a voter that set its data aside, and so erases the only copy](promote-erases-kept-data.md) |
+| 1 | fixed | [`promote` gives up a commit that a running survivor has](promote-gives-up-survivors-commit.md) |
+| 1 | fixed | [`promote` refuses the crashed voter that has every write, and names a relay that has fewer](promote-points-to-worse-node.md) |
+| 1 | fixed | [`promote` takes a relay that never finished its first copy, with no `--force`](promote-takes-unfinished-copy.md) |
+| 1 | fixed | [`promote` drops the confirmed writes that follow one unfetched commit in a voter's Raft log](promoted-voter-drops-its-log.md) |
+| 1 | fixed | [A promotion with no survey loses a confirmed row and brings a deleted branch back](q3-promotion-revives-branch.md) |
+| 1 | partly fixed | [Primaries that all start from old disks confirm a second write at a used position](q4-old-disk-takes-writes.md) |
+| 1 | fixed | [`verify --data` passes a directory with no backup in it, and `promote` makes an empty cluster of it](verify-passes-no-backup.md) |
+| 2 | fixed | [A `promote` that fails has begun an epoch, and that relay then stops all primaries](failed-promote-stops-cluster.md) |
+| 2 | fixed | [A position that a restore has lost passes as a minimum position](i1-restore-defaults.md) |
+| 2 | fixed | [`promote` that is killed between a relay's files can neither be run again nor served](i7-promote-killed.md) |
+| 2 | fixed | [Renewing a promoted relay's certificate makes it a relay's again](i7-renew-after-promotion.md) |
+| 2 | fixed | [`AUTO_INCREMENT` gives a value twice after a restore](q39-auto-increment-after-promotion.md) |
+| 2 | fixed | [A promotion changes the default branch with no error](q40-promotion-changes-default.md) |
+| 2 | open | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
+| 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
+| 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
+| 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
+| 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
+| 3 | open | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
+| 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
+| 3 | fixed | [In an upgrade from 1252a5d, a write that the steps allow makes upgraded followers fail reads](upgrade-small-commit-breaks-reads.md) |
+
+## 3. Rights, and what the cluster has decided
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [A bot's push creates a database, and its branch stays the default](bot-push-chooses-default.md) |
+| 1 | fixed | [A users file that lists nobody, and has a mistake, removes nobody](emptied-users-file-keeps-accounts.md) |
+| 1 | fixed | [A false list of ancestors rewrites a protected branch, and opens a hidden commit](false-ancestors-rewrite-protected.md) |
+| 1 | fixed | [After a promotion, a stopped node cannot be forgotten](forget-misses-node-after-promotion.md) |
+| 1 | fixed | [`forget` of a pattern passes over a joined replica that is stopped](forget-pattern-misses-joined.md) |
+| 1 | fixed | [A forgotten node gets all later entries when its relay restarts](forgotten-node-fed-after-restart.md) |
+| 1 | fixed | [A grant on `istanbul` also opens the database `İstanbul`](grant-opens-dotted-twin.md) |
+| 1 | fixed | [A promotion lets forgotten keys and revoked tokens in again, and ends mirrors](i5-promotion-forgets.md) |
+| 1 | fixed | [An election shortens the history that is kept](i6-history-follows-leader.md) |
+| 1 | fixed | [A removed user reads on for ever at a joined replica that is cut off](j1-removed-user-reads-on.md) |
+| 1 | fixed | [An imported password works on after it is changed](j2-old-password.md) |
+| 1 | fixed | [A token outlives the admin who made it, and nothing lists it](j3-token-outlives-admin.md) |
+| 1 | fixed | [A plain writer replaces a protected default branch](j4-protected-default.md) |
+| 1 | fixed | [A branch of the same name hides a protected tag](j4-protected-tag.md) |
+| 1 | fixed | [A change of `keep` during a collection stops all reloading](keep-change-blocks-user-removal.md) |
+| 1 | fixed | [A limited user who knows a chunk's address can push a commit that reads it](q31-push-builds-on-hidden-chunk.md) |
+| 1 | fixed | [A removed admin operates the cluster through a primary that has just restarted](removed-admin-acts-at-late-voter.md) |
+| 1 | fixed | [A relay that restarts alone serves chunks to a forgotten key](restarted-relay-feeds-forgotten.md) |
+| 1 | fixed | [A revoked token joins through a primary that has just restarted](revoked-token-joins-late-voter.md) |
+| 1 | fixed | [A backup in a directory that exists can be read by every account on the machine](seed-readable-by-all.md) |
+| 1 | fixed | [A promotion restarts a mirror that was stopped long ago](stopped-mirror-returns.md) |
+| 1 | fixed | [Behind a relay's NAT, a token gets a certificate for that relay's host](token-certifies-relays-address.md) |
+| 1 | fixed | [A limited user reads hidden rows from another user's upload](upload-opens-hidden-branch.md) |
+| 2 | fixed | [`SHOW CREATE TABLE` gives a limited user the highest key of a hidden branch](counter-shows-hidden-keys.md) |
+| 2 | fixed | [A branch that comes first hides a protected tag](earlier-branch-hides-protected-tag.md) |
+| 2 | fixed | [A push to a hidden branch retries for ever](j6-push-to-hidden-branch.md) |
+| 2 | fixed | [A mistake on a scratch branch stops main from generating keys for good](j7-counter.md) |
+| 2 | fixed | [A narrower grant says "Done" and changes nothing](j8-narrower-grant.md) |
+| 2 | fixed | [In a rush of first logins, right passwords get "Access denied"](login-rush-wrong-password.md) |
+| 2 | fixed | [A forgotten pattern covers a joined replica that was promoted](pattern-forgets-promoted-primary.md) |
+| 2 | open | [A relay's key can report under any follower's name](q10-relay-reports-for-anyone.md) |
+| 2 | fixed | [A replica keeps following a forgotten relay that it lists](q9-forgotten-relay-still-used.md) |
+| 2 | fixed | [A user who is shut out keeps its named locks](shut-out-user-keeps-named-lock.md) |
+| 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
+| 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
+| 3 | fixed | [A user with grants cannot push or fetch while other branches are being deleted](delete-elsewhere-fails-limited-push.md) |
+| 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
+| 3 | fixed | [A limited user's lawful push is refused](q30-lawful-push-refused.md) |
+| 3 | open | [With `discover = false`, a replica may never go back to a readmitted relay](readmitted-relay-stays-shunned.md) |
+| 3 | fixed | [A token of an own account is refused by the other primaries](token-dies-with-its-primary.md) |
+
+## 4. Mirrors and pushes
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | partly fixed | [Once a delete is older than `min_history`, a copy or a restored source brings the branch back](copy-revives-branch-after-pruning.md) |
+| 1 | fixed | [After an election, a mirror of another cluster follows a lagging node backwards](mirror-goes-back-after-election.md) |
+| 1 | fixed | [A mirror jumps back over many changes and applies them a second time](mirror-replays-old-pushes.md) |
+| 1 | fixed | [A mirror brings a deleted branch back after its Dolt source collects](mirror-revives-branch-after-gc.md) |
+| 1 | fixed | [The `mirrors` setting destroys a database's own writes without asking](mirrors-setting-overwrites.md) |
+| 1 | fixed | [On a Dolt server that only takes pushes, every restore is followed](q1-restore-after-pushes.md) |
+| 1 | partly fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
+| 1 | fixed | [A restore during an election brings a deleted branch back](q2-restore-during-election.md) |
+| 1 | fixed | [A mirror misses a restore when its last root had occurred before](restore-revives-branch.md) |
+| 1 | fixed | [A mirror follows a restore that lost only a fast-forward and new branches](restore-undoes-release.md) |
+| 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
+| 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
+| 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
+| 2 | open | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
+| 2 | fixed | [A mirror of another cluster takes a collection for a restore](mirror-pauses-after-outage.md) |
+| 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
+| 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
+| 2 | open | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
+| 2 | open | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
+| 2 | partly fixed | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
+| 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
+| 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
+| 3 | open | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
+| 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
+| 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
+| 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
+
+## 5. The life of a transaction
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [COMMIT fails with "it is safe to try again, here"; sent again, it answers OK and saves nothing](commit-again-saves-nothing.md) |
+| 1 | fixed | [Error 1815 in a SELECT drops the transaction's earlier writes, and the later ones are then autocommitted](internal-error-splits-transaction.md) |
+| 1 | fixed | [A dolt_commit without -a owns the writes of other sessions, and its revert deletes them](k6-commit-owns-others.md) |
+| 1 | fixed | [Without a primary key, a transaction that updated a row commits after a rival deleted it, so the row lives on and another is lost](keyless-update-misses-rival-delete.md) |
+| 1 | fixed | [After a parameter that is too large, the INSERT lands cut short, and each query gets the answer of the one before](long-data-shifts-answers.md) |
+| 1 | fixed | [Giving a user one more grant drops the first half of its open transaction, and the second half is autocommitted](new-grant-splits-transaction.md) |
+| 1 | fixed | [PREPARE runs an ALTER TABLE and commits it, and EXECUTE runs it a second time](prepare-runs-alter-table.md) |
+| 1 | fixed | [Under READ COMMITTED, JDBC commits half a transaction with no exception](prepare-swallows-clash.md) |
+| 1 | fixed | [A prepared statement follows a later USE, and reads or deletes in the wrong database](prepared-follows-use.md) |
+| 1 | fixed | [A statement that is silently run again stores its own first try's key as LAST_INSERT_ID()](rerun-reads-own-insert-id.md) |
+| 1 | fixed | [Under READ COMMITTED, a SELECT that times out or is killed drops the transaction, and COMMIT then says OK](timeout-drops-transaction.md) |
+| 1 | fixed | [After error 1180 a `latest` read says that the write did not happen, and then it lands; the advised retry doubles it](write-lands-after-look.md) |
+| 2 | fixed | [A read with AS OF 'main' is not checked by FOR UPDATE or SERIALIZABLE](as-of-branch-unlocked.md) |
+| 2 | fixed | [An autocommit statement that reads a busy branch is run again without end, and stops all writers of its own branch](copy-from-busy-branch-blocks-writers.md) |
+| 2 | fixed | [DELETE without a condition does not clash on a table that has AUTO_INCREMENT](delete-all-misses-rival.md) |
+| 2 | fixed | [After a PREPARE fails, EXECUTE runs the earlier statement of that name again](failed-prepare-keeps-old.md) |
+| 2 | fixed | [A write that changes nothing gives position 0, so a retry reads the old value on a replica](k1-repeated-write.md) |
+| 2 | fixed | [An autocommitted INSERT ... WHERE NOT EXISTS inserts a row that a rival has just inserted](k2-insert-if-absent.md) |
+| 2 | fixed | [KILL frees a named lock while its holder's write is still on its way; the write lands under the next holder](lock-freed-before-write-lands.md) |
+| 2 | fixed | [A commit that protected an unchanged row of a busy branch starves, and holds up its own branch](lock-on-busy-branch-starves-commit.md) |
+| 2 | fixed | [With autocommit off, PREPARE or USE forgets a savepoint that opened the transaction](prepare-drops-savepoint.md) |
+| 2 | fixed | [A prepared GET_LOCK does not show the last holder's work, so the lock guards nothing](prepared-lock-reads-old.md) |
+| 2 | fixed | [A lock on a guard row does not stop a rival that updates that row](q11-guard-row-updated.md) |
+| 2 | fixed | [Two racing RENAME TABLEs of one table both succeed, and its rows are then in two tables](racing-renames-copy-table.md) |
+| 2 | fixed | [RENAME TABLE log TO old, fresh TO log beside a writer leaves confirmed rows out of `old`, and puts them in the new table](racing-swap-leaves-rows-behind.md) |
+| 2 | fixed | [SET autocommit = 1 silently moves a read lock's position](read-lock-ends-with-autocommit.md) |
+| 2 | fixed | [SERIALIZABLE allows write skew through a row that INSERT IGNORE or error 1062 has found](serializable-ignores-key-checks.md) |
+| 2 | fixed | [SET @x = (SELECT ...) skips READ COMMITTED, the minimum position and table locks](set-subquery-reads-old.md) |
+| 3 | fixed | [A statement that is killed while it waits for its position gets error 1297, "safe to try again"](killed-query-says-try-again.md) |
+| 3 | fixed | [The snapshot outlasts ROLLBACK TO an early savepoint, and an undone insert makes plain reads clash](q49-savepoint-and-undone-insert.md) |
+| 3 | fixed | [A row that was written and then undone by ROLLBACK TO is not protected, so the commit succeeds after a rival changed it](undone-write-is-not-protected.md) |
+
+## 6. The planner picks the wrong rows
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [UPDATE of a table with an alias loses its ORDER BY, and with LIMIT changes the wrong rows](aliased-update-loses-order.md) |
+| 1 | fixed | [A BIGINT key sent as a text also matches its neighbours, and DELETE removes their rows](bigint-as-text-matches-neighbours.md) |
+| 1 | fixed | [A join of four tables with commas drops a condition of the WHERE, so a DELETE removes rows that do not match](comma-join-drops-condition.md) |
+| 1 | fixed | [A comment for a later version of MySQL, or for MariaDB, is run, and can delete rows](comment-for-later-version-is-run.md) |
+| 1 | fixed | [DELETE from one partition empties the whole table](delete-partition-empties-table.md) |
+| 1 | fixed | [Beside a constant such as 0.5, the planner takes a very large or very small DOUBLE for zero; fast lookups do not](double-beside-decimal-constant.md) |
+| 1 | fixed | [A hexadecimal literal does not equal its number, so a DELETE that tests a flag removes every row](hex-number-compared-as-text.md) |
+| 1 | fixed | [On an indexed column, `= 'text' COLLATE ...` ignores the collation, so a search misses rows and a DELETE removes too many](index-ignores-collate.md) |
+| 1 | fixed | [A join of two indexed text columns with different collations loses matches, and a DELETE of the unmatched removes them](join-of-two-collations-loses-rows.md) |
+| 1 | fixed | [A join of dolt_diff() with a table reads the diff's columns for the table's, so a DELETE of what changed removes every row](join-with-diff-reads-wrong-columns.md) |
+| 1 | fixed | [A join on `constant AND (x OR y)` ignores the constant condition](join-with-or-drops-condition.md) |
+| 1 | fixed | [LEFT JOIN ... ON a.k = b.k AND b.kind = 'rail' matches only the first row if `kind` is an ENUM, and a DELETE removes the rest](left-join-on-enum-loses-matches.md) |
+| 1 | fixed | [DELETE from the optional side of a LEFT JOIN removes an unmatched row of NULLs from a table without a key](left-joined-delete-takes-null-row.md) |
+| 1 | fixed | [A join on BETWEEN ignores the WHERE, so a SELECT counts and a DELETE removes rows that do not match](range-join-drops-where.md) |
+| 1 | fixed | [`(a, b) IN (list)` takes NULL for a value, so a DELETE removes rows that it should keep](row-in-list-null.md) |
+| 1 | fixed | [`t.*` has its columns in another order after JOIN ... USING, so INSERT ... SELECT stores them in the wrong columns](star-of-using-reordered.md) |
+| 1 | fixed | [In a subquery, LIKE keeps the first outer row's pattern for all rows, so a DELETE removes rows that it should keep](subquery-like-keeps-first-pattern.md) |
+| 1 | fixed | [TRUNCATE of a view empties the whole table under it, also the rows that the view does not show](truncate-view-empties-table.md) |
+| 1 | fixed | [In a prepared UNION every ? column gets the last parameter's value, so a batch writes the wrong rows](union-of-parameters-mixes-columns.md) |
+| 1 | fixed | [A UNION of three parts gives two columns one value, if its first part has two columns of one name](union-of-three-mixes-columns.md) |
+| 1 | fixed | [A UNION turns TIME and binary values into NULL when the other side has a NULL or a text there](union-turns-values-into-null.md) |
+| 1 | fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
+| 1 | fixed | [A VALUES table clamps its numbers to the type of the first row, so a batch updates the wrong row](values-rows-clamped.md) |
+| 1 | fixed | [A WITH takes the place of a table of the same name in another database or branch](with-hides-qualified-table.md) |
+| 2 | fixed | [Two ranks whose windows differ only in the case of a text give the same numbers](alike-ranks-merged.md) |
+| 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
+| 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
+| 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
+| 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
+| 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
+| 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
+| 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
+| 2 | fixed | [A join after `WHERE id IN (list)` scans the whole other table for each key, so an ORM's eager load runs for minutes or hours](join-after-in-list-scans-for-each-key.md) |
+| 2 | fixed | [The default of LAG and LEAD is clamped, wrapped or rounded to the column's type](lag-default-is-clamped.md) |
+| 2 | fixed | [In a view or a derived table, a LATERAL table gives every row the first row's answer](lateral-in-view-keeps-first-row.md) |
+| 2 | fixed | ["The last N rows, oldest first" gives the first N rows of the table](latest-rows-become-first.md) |
+| 2 | fixed | [`LIKE ... ESCAPE ''` gives error 1815 and rolls back the open transaction](like-empty-escape-panics.md) |
+| 2 | fixed | [A LIKE pattern that ends in a backslash is NULL for every row, so neither LIKE nor NOT LIKE finds any](like-ending-in-backslash-is-null.md) |
+| 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
+| 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
+| 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
+| 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
+| 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
+| 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
+| 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
+| 2 | fixed | [A join of two one-row tables is planned for ever, and holds a core until the node is restarted](small-join-never-planned.md) |
+| 2 | fixed | [Through SQLAlchemy, a JSON member that is null is read as the text 'null' or the number 0](sqlalchemy-json-null.md) |
+| 2 | fixed | [SELECT * over two joins with USING has the first shared column twice](star-of-two-usings-repeats-column.md) |
+| 2 | fixed | [With one table on two branches and no aliases, sums, groups and upserts read the wrong branch](two-branches-one-table-name.md) |
+| 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
+| 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
+| 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
+| 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
+| 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
+| 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
+
+## 7. Writes store the wrong values
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [ALTER TABLE ... CHANGE a b, DROP PRIMARY KEY moves every row's values into the wrong columns](alter-shifts-values-between-columns.md) |
+| 1 | fixed | [Adding a parameter to a DECIMAL or BIGINT column goes through a DOUBLE, and stores other digits](decimal-parameter-goes-through-double.md) |
+| 1 | fixed | [An ENUM that is copied to another column is stored by its number, so it becomes another member](enum-stored-by-number.md) |
+| 1 | fixed | [A write stores a list that GROUP_CONCAT has cut at 1,024 bytes, where MySQL refuses it](group-concat-stores-cut-list.md) |
+| 1 | fixed | [An UPDATE with a join or a subquery silently drops changes of case and accents](joined-update-drops-case-changes.md) |
+| 1 | fixed | [A joined UPDATE takes DEFAULT, and the inputs of a generated column, from the other table](joined-update-wrong-tables-columns.md) |
+| 1 | fixed | [Without a primary key, an UPDATE with IN (subquery) or EXISTS changes only one of several equal rows](keyless-update-misses-copies.md) |
+| 1 | fixed | [LOAD DATA ... IGNORE 1 LINES silently drops data rows after a header with a stray quote or space](load-ignore-lines-drops-rows.md) |
+| 1 | fixed | [After an INSERT of rows with and without keys, the driver is told another row's key, so GORM links and overwrites the wrong rows](mixed-insert-tells-wrong-key.md) |
+| 1 | fixed | [MODIFY of any column strips the backquotes from a generated column's formula, and recomputes every row by it](modify-rewrites-generated-column.md) |
+| 1 | fixed | [After REPLACE, LAST_INSERT_ID() and the driver's insert id name an earlier row](replace-gives-old-insert-id.md) |
+| 1 | fixed | [An UPDATE of one table under two aliases loses one of the two changes](self-join-update-loses-write.md) |
+| 1 | fixed | [A unique prefix key counts bytes, so REPLACE and upserts destroy other rows whose names are not ASCII](unique-prefix-removes-other-rows.md) |
+| 1 | fixed | [An upsert with `VALUES(t.c)` reads the old row, so the new value is silently dropped](upsert-qualified-values-keeps-old.md) |
+| 1 | fixed | [MODIFY of a virtual column to a plain one turns all its values into NULL](virtual-made-plain-is-null.md) |
+| 1 | fixed | [Widening an AUTO_INCREMENT key gives the row with key 0 another key](widening-renumbers-row-zero.md) |
+| 1 | fixed | [After REPLACE or an upsert the driver is told the key of an earlier, unrelated row](wrong-insert-id.md) |
+| 2 | fixed | [Adding a NOT NULL ENUM column fills it with a value that is no member](added-enum-is-empty.md) |
+| 2 | fixed | [A joined UPDATE with a table alias skips the table's CHECK](aliased-update-skips-check.md) |
+| 2 | fixed | [Several statements accept a constraint and then do not enforce it](alter-drops-constraint.md) |
+| 2 | fixed | [An ALTER TABLE with two clauses gives a text column the binary collation, and its unique key then takes duplicates](alter-of-two-clauses-loses-collation.md) |
+| 2 | fixed | [An empty text or a dash is stored as 0 in a column of numbers, in strict mode and with no warning](blank-text-stored-as-zero.md) |
+| 2 | fixed | [CREATE TABLE IF NOT EXISTS ... SELECT inserts its rows into a table that exists](create-if-not-exists-select-inserts.md) |
+| 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
+| 2 | fixed | [INSERT computes generated columns, defaults and checks from the values before they are fitted to their columns](insert-computes-from-unstored-values.md) |
+| 2 | fixed | [INSERT IGNORE ... SELECT reads on after a subquery's error, and then drops sound rows or never ends](insert-ignore-passes-subquery-error.md) |
+| 2 | fixed | [INSERT IGNORE stores -1 as 4294967295, and a decimal that is too large as 0](insert-ignore-wraps-numbers.md) |
+| 2 | fixed | [INVISIBLE is accepted and ignored, so `SELECT *` gives the column and an INSERT without a list of columns fails](invisible-column-is-shown.md) |
+| 2 | fixed | [A DELETE with a join reports the pairs of the join as its deleted rows](joined-delete-counts-pairs.md) |
+| 2 | fixed | [A joined UPDATE writes `updated_at` in the table that it only reads, and not in the one that it changes](joined-update-stamps-other-table.md) |
+| 2 | fixed | [A table is dumped with mariadb-dump, and the dump is loaded again](k8-dump-round-trip.md) |
+| 2 | fixed | [Without a primary key, an UPDATE fails with a nil pointer if a row with a large value needs no change](keyless-update-panics.md) |
+| 2 | fixed | [A latin1 client gets JSON as UTF-8 bytes, and writing it back stores garbled text](latin1-json-not-recoded.md) |
+| 2 | fixed | [LOAD DATA stores the file's value in a stored generated column](load-stores-generated-column.md) |
+| 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
+| 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
+| 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
+| 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
+| 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
+| 2 | fixed | [An upsert that meets two rows through two unique keys overwrites the other row than MySQL does](upsert-picks-key-by-name.md) |
+| 2 | fixed | [A virtual column of a date or an ENUM reads as Unix seconds, a text with a time, or a member's number](virtual-column-is-not-converted.md) |
+| 2 | fixed | [Three writes store other values than MySQL's, with no error](written-values-differ.md) |
+| 2 | fixed | [FOUND_ROWS(), the matched rows of an UPDATE, and ROW_COUNT() are wrong for common statements](wrong-row-counts.md) |
+| 2 | fixed | [The text '0000' is stored in a YEAR column as 2000](zero-year-stored-as-2000.md) |
+| 3 | fixed | [A BLOB's default is sent as raw bytes in text columns, and Django's later migrations of that table crash](binary-default-breaks-introspection.md) |
+| 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
+| 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
+
+## 8. Merges, history and the change feed
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [dolt_branch('-d') deletes the session's own unmerged branch, if the session names it refs/heads/edit](branch-merged-into-itself-is-deleted.md) |
+| 1 | fixed | [The row feed pairs unrelated rows after the primary key changes, and a copy loses rows](feed-new-primary-key.md) |
+| 1 | fixed | [A merge of a table that has a unique id and no primary key keeps the losing side's row](k5-merge-gdal-table.md) |
+| 1 | fixed | [A merge drops one of two equal rows that were added to a table without a key](keyless-merge-drops-equal-row.md) |
+| 1 | fixed | [After both sides rename a table alike, a merge brings back every row that either side deleted](merge-after-equal-renames-revives-rows.md) |
+| 1 | fixed | [After main makes a column a generated one, a merge drops a branch's changes to it, and one of two new rows in a table without a key](merge-drops-change-to-generated.md) |
+| 1 | fixed | [A merge turns a branch's values into NULL after main replaced the column by one of the same name](merge-drops-replaced-columns-values.md) |
+| 1 | fixed | [A merge that computes a generated primary key anew overwrites the row that has that key, and corrupts the table's indexes](merge-overwrites-row-of-generated-key.md) |
+| 1 | fixed | [A merge of two changes to one JSON object rounds every decimal in it to a double](merge-rounds-json-decimals.md) |
+| 2 | fixed | [SET GLOBAL character_set_results garbles ENUM and SET values in that node's row feed](feed-follows-global-charset.md) |
+| 2 | fixed | [One infinite or NaN number stops the row feed for good, on every node](feed-stops-at-infinity.md) |
+| 2 | fixed | [dolt_diff_t lists a change twice after a commit that owns earlier writes](k7-change-listed-twice.md) |
+| 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
+| 3 | fixed | [If one side drops the only view and the other adds another, the merge is refused](dropping-last-view-blocks-merge.md) |
+
+## 9. One client ends a node
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | fixed | [Any reader kills any node with one statement of adjacent string literals](adjacent-strings-kill-node.md) |
+| 1 | fixed | [A condition on a table's COUNT(*), through a derived table, a WITH or a view, ends the node](filtered-count-kills-node.md) |
+| 1 | fixed | [Two IN lists on a composite key hang a core for minutes, or end the node](in-lists-kill-node.md) |
+| 1 | fixed | [Views within every limit overflow the stack, so a bot with one branch ends the primary](nested-views-overflow-stack.md) |
+| 1 | fixed | [A view that contains itself kills every node that lists the views](view-cycle-kills-node.md) |
+
+## 10. Alive, but not doing its job
+
+| Grade | State | Bug |
+|--:|---|---|
+| 2 | fixed | [A replica stays incomplete for as long as its relay's disk hangs, beside a whole relay](fill-waits-on-hung-relay.md) |
+| 2 | fixed | [A relay whose disk hangs fails every cold read of its replicas, beside a sound relay](hung-relay-disk-fails-cold-reads.md) |
+| 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
+| 3 | fixed | [Two relays wait for each other's request for one chunk](m1-relays-wait-for-each-other.md) |
+| 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
+
+## 11. Operating, and the tests themselves
+
+| Grade | State | Bug |
+|--:|---|---|
+| 2 | fixed | [A proxy's monitor takes a stale replica for a sound one](k11-stale-behind-proxy.md) |
+| 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
+| 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
+| 3 | fixed | [The dashboard cuts rows off with no sign](n12-dashboard-cuts-rows.md) |
+| 3 | open | [GDAL cannot log in with a password](n2-gdal-cannot-log-in.md) |
+| 3 | fixed | [A driver with no pluggable authentication gets a packet that crashes it](n3-driver-without-plugins.md) |
+| 3 | fixed | [A joined replica cannot come back at another address](n4-joined-new-address.md) |
+| 3 | fixed | [An expired client-facing certificate is served with no finding](n5-expired-certificate.md) |
+| 3 | fixed | [No alert fires when the leader and all joined replicas are lost](n6-lost-with-the-leader.md) |
+| 3 | fixed | [Older tokens name only dead primaries](n7-token-names-dead-primaries.md) |
+| 3 | fixed | [The manual's tile example fails](n8-tile-example.md) |
+| 3 | fixed | [The end of a chain of 34 relays stays `joining` with no cause](n9-chain-too-deep.md) |
+| 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
+| 3 | open | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
+| 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
