@@ -73,7 +73,12 @@ func (c *upCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr,
 			"\nSome nodes are not ready yet. To see why: relaychain status --node %s\n", cluster.Nodes()[0].HTTP)
 	})
-	err = cluster.StartWatched(ctx, func(*localcluster.Node) { _ = bar.Add(1) })
+	err = cluster.StartWatched(ctx, func(n *localcluster.Node, forgotten bool) {
+		if forgotten {
+			fmt.Fprintf(os.Stderr, "\n%s was forgotten, and answers no reads until: relaychain forget --undo %[1]s\n", n.Name)
+		}
+		_ = bar.Add(1)
+	})
 	slow.Stop()
 	_ = bar.Finish()
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"context"
 	"net"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/node/config"
 )
 
 // background runs a command until the test ends, unless the test ends it first.
@@ -84,4 +86,18 @@ func TestUpRefusesABadSettingBeforeItWritesAnything(t *testing.T) {
 	assert.Contains(t, exits(t, 1, "up", "--dir", dir, "--set", "max_stale=1s"), "--set max_stale: unknown key")
 	assert.Contains(t, exits(t, 1, "up", "--dir", dir, "--set", "hold=30"), `--set hold: "30" is not a duration`)
 	assert.NoDirExists(t, dir)
+}
+
+func TestResumingDoesNotWaitForAForgottenNode(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 1))
+	exits(t, 0, "forget", "--node", c.Node("primary-1").HTTP, "replica-1")
+	for _, n := range c.Nodes() {
+		require.NoError(t, n.Stop())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	require.NoError(t, c.StartWatched(ctx, func(n *localcluster.Node, forgotten bool) {
+		assert.Equal(t, n.Name == "replica-1", forgotten)
+	}))
 }

@@ -317,11 +317,25 @@ func (c *Cluster) find(name string) *Node {
 
 // Start starts those of nodes that are not running, and waits until all are ready. Without nodes it takes every node.
 func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
-	return c.StartWatched(ctx, func(*Node) {}, nodes...)
+	return c.start(ctx, (*Node).WaitReady, nodes)
 }
 
-// StartWatched is Start, and tells ready of each node that is.
-func (c *Cluster) StartWatched(ctx context.Context, ready func(*Node), nodes ...*Node) error {
+// StartWatched starts all nodes, and tells settled of each that is ready, or that never will be since it was forgotten.
+func (c *Cluster) StartWatched(ctx context.Context, settled func(n *Node, forgotten bool)) error {
+	return c.start(ctx, func(n *Node, ctx context.Context) error {
+		forgotten := false
+		err := n.waitReadyOr(ctx, func() bool {
+			forgotten = n.isForgotten(ctx)
+			return forgotten
+		})
+		if err == nil {
+			settled(n, forgotten)
+		}
+		return err
+	}, nil)
+}
+
+func (c *Cluster) start(ctx context.Context, wait func(*Node, context.Context) error, nodes []*Node) error {
 	if len(nodes) == 0 {
 		nodes = c.Nodes()
 	}
@@ -333,13 +347,7 @@ func (c *Cluster) StartWatched(ctx context.Context, ready func(*Node), nodes ...
 	waiting, ctx := errgroup.WithContext(ctx)
 	waiting.SetLimit(32) // polling takes CPU from the nodes that are starting
 	for _, n := range nodes {
-		waiting.Go(func() error {
-			err := n.WaitReady(ctx)
-			if err == nil {
-				ready(n)
-			}
-			return err
-		})
+		waiting.Go(func() error { return wait(n, ctx) })
 	}
 	return waiting.Wait()
 }

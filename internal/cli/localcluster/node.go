@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 const (
@@ -129,13 +131,25 @@ func (n *Node) PID() int {
 
 // WaitReady waits until the node answers reads. It fails at once, quoting the log, if the process has ended.
 func (n *Node) WaitReady(ctx context.Context) error {
+	return n.waitReadyOr(ctx, func() bool { return false })
+}
+
+// isForgotten reports whether the node says that it is shut out.
+func (n *Node) isForgotten(ctx context.Context) bool {
+	self, _ := n.Client.Node(ctx) // one that does not answer has no problems
+	return slices.ContainsFunc(self.Problems, func(p status.Problem) bool {
+		return p.Kind == status.Forgotten && strings.Contains(p.Detail, protocol.ErrForgotten.Error())
+	})
+}
+
+func (n *Node) waitReadyOr(ctx context.Context, hopeless func() bool) error {
 	defer n.Client.Close()
 	for {
 		err := n.Client.Ready(ctx)
 		if n.PID() == 0 {
 			return fmt.Errorf("%s is not running; %s ends with:\n%s", n.Name, n.Log, n.LogTail(20))
 		}
-		if err == nil {
+		if err == nil || hopeless() {
 			return nil
 		}
 		if !parallel.Sleep(ctx, pollInterval) {
