@@ -105,6 +105,12 @@ func (i *instance) admit(r *http.Request, request httpapi.JoinRequest) (a httpap
 		"max_staleness": config.Value(cfg.MaxStaleness.String()), "discover": config.Value(fmt.Sprint(cfg.Discover)),
 		"max_staleness_cap": config.Value(cfg.MaxStalenessCap.String()),
 	}
+	a.Primaries = map[string]string{}
+	for _, m := range cluster.Nodes {
+		if m.Role == status.Primary && m.Peer != "" {
+			a.Primaries[m.Name] = m.Peer
+		}
+	}
 	a.Passwordless = i.passwordless()
 	if a.Cert, err = keys.Issuer.Issue(a.Name, key, hosts...); err != nil {
 		return a, err

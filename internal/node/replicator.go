@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/replication/diskcache"
 	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
@@ -94,9 +95,14 @@ func (i *instance) assembleFollower(
 	if err != nil {
 		return err
 	}
+	var fallbacks []protocol.Distributor
+	for name, address := range cfg.Fallbacks {
+		fallbacks = append(fallbacks, protocol.Distributor{Name: name, Address: address, Role: status.Primary})
+	}
 	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Cache: cache, Format: serial.Format{}, Place: place, Logger: i.logger, Describe: i.describe,
+		Cache: cache, Format: serial.Format{}, Place: place, Fallbacks: fallbacks,
+		Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower
 	keeper := newKeeper(follower.Keep, func(err error) {

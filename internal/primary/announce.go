@@ -14,7 +14,12 @@ import (
 
 // The origin of a shipment sends each other voter its notice. That voter takes the shipment, answers when the commit is
 // durable, and keeps and announces it until the connection ends.
-var announceService = peer.Service{Name: "relaychain.stage.2", Servers: peer.Voters, Callers: peer.Voters}
+var announceService = peer.Service{
+	Name: "relaychain.stage.2", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errNoShipment},
+}
+
+// errNoShipment is the answer of a voter that has reached its limit of shipments. It can still load the commit by hash.
+var errNoShipment = errors.New("has too many commits under way")
 
 const (
 	kindAnnounce peer.Kind = iota + 1
@@ -117,7 +122,7 @@ func (g *Group) serveAnnouncement(ctx context.Context, conn *peer.Conn) error {
 	}
 	shipment := g.transfer.Receive(notice, g.links.address(conn.Peer.Name))
 	if shipment == nil {
-		return fmt.Errorf("%s has too many commits under way", g.name)
+		return fmt.Errorf("%s %w", g.name, errNoShipment)
 	}
 	defer shipment.Release()
 	retract := g.announce(notice)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -94,4 +95,15 @@ func TestALinkDropsAQueueThatHasWaitedTooLong(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, l.queue, left)
 	}
+}
+
+func TestABigCommitIsTakenByHashBeyondTheLimitOfShipments(t *testing.T) {
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	for _, n := range []*node{leader, others[1]} {
+		for id := range uint64(1100) {
+			defer n.transfer.Ship(bundle.Notice{Reference: bundle.Reference{ID: 1<<63 + id}}).Release()
+		}
+	}
+	r.agree(others[0].create("imported", big))
 }

@@ -2,9 +2,11 @@ package primary
 
 import (
 	"context"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
@@ -42,7 +44,17 @@ func (st *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
 	return ctx.Err()
 }
 
+// spreadTo returns once a voter has all that roots reach.
 func (g *Group) spreadTo(ctx context.Context, name string, roots []chunk.Addr) error {
+	for some := range slices.Chunk(roots, repo.MaxSpread) {
+		if err := g.askToPull(ctx, name, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Group) askToPull(ctx context.Context, name string, roots []chunk.Addr) error {
 	conn, err := g.links.dial(ctx, name, spreadService)
 	if err != nil {
 		return err

@@ -2,12 +2,14 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -101,7 +103,16 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	}
 	shipment := g.transfer.Ship(notice)
 	retract := g.announce(notice)
-	others := g.askVoters(func(ctx context.Context, name string) error { return g.announceTo(ctx, name, notice) })
+	admitted := make(chan struct{})
+	others := g.askVoters(func(ctx context.Context, name string) error {
+		if err := g.announceTo(ctx, name, notice); !errors.Is(err, errNoShipment) {
+			return err
+		}
+		if err := parallel.Await(ctx, admitted); err != nil {
+			return err
+		}
+		return g.spreadTo(ctx, name, p.Targets())
+	})
 	var lease *store.Lease
 	withdraw := func() {
 		others.dismiss()
@@ -116,6 +127,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 		return shipment.Pack(working, commit)
 	})
 	work.Go(func() (err error) {
+		defer close(admitted)
 		lease, err = st.Admit(working, p.Targets())
 		return err
 	})

@@ -85,7 +85,7 @@ func (j Joiner) Join(ctx context.Context, path string) (a httpapi.Admission, err
 	if a, err = j.ask(ctx, request); err != nil {
 		return a, err
 	}
-	n.Name, n.Upstreams = a.Name, a.Upstreams
+	n.Name, n.Upstreams, n.Fallbacks = a.Name, a.Upstreams, a.Primaries
 	if len(j.Token.Upstreams) == 0 {
 		n.Upstreams = nearest(ctx, a.Upstreams)
 	}

@@ -27,6 +27,7 @@ type Node struct {
 	Address
 	Upstreams []string          `toml:"upstreams,omitempty" comment:"Peer addresses to follow, the preferred one first."`
 	Voters    map[string]string `toml:"voters,inline,omitempty" comment:"Peer addresses of the primary group."`
+	Fallbacks map[string]string `toml:"fallbacks,inline,omitempty" comment:"Primaries to borrow until the node has reached the cluster once."`
 	// Mirrors maps databases to the URLs of the Dolt remotes that they are copied from.
 	Mirrors map[string]string `toml:"mirrors,inline,omitempty"`
 	Paths
@@ -126,6 +127,9 @@ func (n Node) Check() error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.Voters)) {
 		errs = append(errs, CheckName("voters", name), CheckHostPort("voters", n.Voters[name]))
+	}
+	for _, name := range slices.Sorted(maps.Keys(n.Fallbacks)) {
+		errs = append(errs, CheckName("fallbacks", name), CheckHostPort("fallbacks", n.Fallbacks[name]))
 	}
 	switch {
 	case n.Role == status.Primary && len(n.Voters) == 0:

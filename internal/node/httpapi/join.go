@@ -100,6 +100,8 @@ type Admission struct {
 	// Upstreams are peer addresses: those of the token in order, or else all that the replica may choose from.
 	Upstreams []string         `json:"upstreams"`
 	Settings  config.Overrides `json:"settings"`
+	// Primaries has their peer addresses, by name.
+	Primaries map[string]string `json:"primaries"`
 	// Passwordless says that the primary lets root in as an admin without a password, as under `up`.
 	Passwordless bool `json:"passwordless"`
 }

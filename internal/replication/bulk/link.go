@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -69,23 +70,59 @@ func Dial(
 ) (*Caller, error) {
 	c := &Caller{Limit: peer.MaxRequest, unacked: make(chan struct{}, 1)}
 	ctx, c.close = context.WithCancel(ctx)
-	var dialling errgroup.Group
+	conns, err := dialOneNode(ctx, credentials, address, service)
 	link := rand.Uint64()
-	for lane := range c.lanes {
-		dialling.Go(func() (err error) {
-			if c.lanes[lane], err = credentials.Dial(ctx, address, service); err != nil {
-				return err
-			}
-			c.lanes[lane].Patience, c.lanes[lane].Limit = patience, peer.MaxRequest
-			return peer.SendValue(c.lanes[lane], kindHello, hello{link, lane})
-		})
+	for lane := 0; lane < lanes && err == nil; lane++ {
+		c.lanes[lane] = conns[lane]
+		c.lanes[lane].Patience, c.lanes[lane].Limit = patience, peer.MaxRequest
+		err = peer.SendValue(c.lanes[lane], kindHello, hello{link, lane})
 	}
-	if err := dialling.Wait(); err != nil {
+	if err != nil {
 		c.close()
 		return nil, err
 	}
 	go c.acknowledge(ctx)
 	return c, nil
+}
+
+// maxBalanced is the most nodes that may take turns at answering one address.
+const maxBalanced = 32
+
+// dialOneNode returns a connection for each lane, all to the same node. The address may be that of a balancer, so it
+// dials until one node has answered often enough.
+func dialOneNode(
+	ctx context.Context, credentials *peer.Credentials, address string, service peer.Service,
+) (chosen []*peer.Conn, _ error) {
+	var all []*peer.Conn
+	defer func() {
+		for _, conn := range all {
+			if conn != nil && !slices.Contains(chosen, conn) {
+				conn.Close()
+			}
+		}
+	}()
+	byNode := map[peer.Identity][]*peer.Conn{}
+	for len(all) < maxBalanced*lanes {
+		round := make([]*peer.Conn, max(lanes, len(all)))
+		var dialling errgroup.Group
+		for i := range round {
+			dialling.Go(func() (err error) {
+				round[i], err = credentials.Dial(ctx, address, service)
+				return err
+			})
+		}
+		err := dialling.Wait()
+		all = append(all, round...)
+		if err != nil {
+			return nil, err
+		}
+		for _, conn := range round {
+			if byNode[conn.Peer] = append(byNode[conn.Peer], conn); len(byNode[conn.Peer]) == lanes {
+				return byNode[conn.Peer], nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%d different nodes answer at %s, and the limit is %d", len(byNode), address, maxBalanced)
 }
 
 // acknowledge tells the server how much has been read. One message covers all that was read since the last, so fast

@@ -40,8 +40,10 @@ type Options struct {
 	Cache  *diskcache.Cache
 	Format chunk.Format
 	// Place identifies the data directory, and comes from PlaceOf.
-	Place  string
-	Logger *slog.Logger
+	Place string
+	// Fallbacks may be borrowed until the node has learnt the cluster's list of distributors.
+	Fallbacks []protocol.Distributor
+	Logger    *slog.Logger
 	// Describe, if not nil, adds to the status what other parts of the node know.
 	Describe func(*status.Node)
 	// Clock is the machine's uptime. It is nil except in the simulator.
@@ -110,7 +112,9 @@ func NewFollower(opts Options) *Follower {
 		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
-	config.Distributors = knownDistributors(opts.Store)
+	if config.Distributors = knownDistributors(opts.Store); len(config.Distributors) == 0 {
+		config.Distributors = opts.Fallbacks
+	}
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
 	return f
 }

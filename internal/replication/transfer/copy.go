@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -161,6 +162,9 @@ func (x *Exchange) requestCopy(ctx context.Context, address string, request copy
 	}
 	defer conn.Close()
 	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		x.stalls.note(sessionKey{address, bulkService.Name})
+	}
 	if err != nil {
 		return nil, err
 	}
