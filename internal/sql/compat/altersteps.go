@@ -143,13 +143,16 @@ func refuseTangledClauses(statement sqlparser.Statement) (sqlparser.Statement, e
 	return statement, nil
 }
 
-// AddsColumn reports whether the session's statement is an ALTER TABLE that adds a column.
-func AddsColumn(ctx *sql.Context) bool {
-	session, ours := ctx.Session.(Session)
-	if !ours {
-		return false
+// AddedColumns names those that the session's statement adds, if it is an ALTER TABLE.
+func AddedColumns(ctx *sql.Context) (names []string) {
+	if session, ours := ctx.Session.(Session); ours {
+		if alter, ok := session.Statement().(*sqlparser.AlterTable); ok {
+			for _, clause := range alter.Statements {
+				if clause.ColumnAction == sqlparser.AddStr {
+					names = append(names, clause.TableSpec.Columns[0].Name.Lowered())
+				}
+			}
+		}
 	}
-	alter, ok := session.Statement().(*sqlparser.AlterTable)
-	return ok && slices.ContainsFunc(alter.Statements,
-		func(c *sqlparser.DDL) bool { return c.ColumnAction == sqlparser.AddStr })
+	return names
 }

@@ -21,15 +21,28 @@ import (
 // for what they cannot convert. Each is restated as a call with the value and the parts of the type.
 func init() {
 	register(Correction{Name: "casts", Order: orderOfOperators, Syntax: callCasts, Functions: []sql.Function{
-		sql.FunctionN{Name: convertFunction, Fn: newCastCall},
+		sql.FunctionN{Name: convertFunction, Fn: newCastCall}, sql.Function1{Name: binaryFunction, Fn: newBinary},
 	}})
 }
 
-const convertFunction = "relaychain_convert"
+const (
+	convertFunction = "relaychain_convert"
+	binaryFunction  = "relaychain_binary"
+)
 
 func callCasts(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
-	n, ok := node.(*sqlparser.ConvertExpr)
-	if !ok {
+	var n *sqlparser.ConvertExpr
+	switch e := node.(type) {
+	case *sqlparser.ConvertExpr:
+		n = e
+	case *sqlparser.ConvertUsingExpr:
+		n = &sqlparser.ConvertExpr{Expr: e.Expr, Type: &sqlparser.ConvertType{Type: "char", Charset: e.Type}}
+	case *sqlparser.UnaryExpr:
+		if e.Operator == sqlparser.BinaryStr {
+			return apply(binaryFunction, e.Expr), nil
+		}
+	}
+	if n == nil {
 		return node, nil
 	}
 	name, operand := strings.ToLower(n.Type.Type), n.Expr
@@ -48,6 +61,19 @@ func callCasts(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	}
 	return apply(convertFunction, operand, sqlparser.NewStrVal([]byte(name)), size(n.Type.Length), size(n.Type.Scale),
 		sqlparser.NewStrVal([]byte(n.Type.Charset))), nil
+}
+
+// newBinary is the operator BINARY. The engine's is right only for a value that it holds as those bytes.
+func newBinary(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if e.Resolved() {
+		text, isText := e.Type(ctx).(sql.StringType)
+		if !isText || text.CharacterSet() != sql.CharacterSet_utf8mb4 && !coerce.IsBinary(text) {
+			if cast, err := (castTarget{name: "binary", length: -1, places: -1}).of(ctx, e); err == nil {
+				return cast
+			}
+		}
+	}
+	return expression.NewBinary(e)
 }
 
 // castTarget has -1 for a size that was not given.
@@ -81,12 +107,16 @@ func newCastCall(ctx *sql.Context, args ...sql.Expression) (sql.Expression, erro
 		return nil, sql.ErrInvalidArgument.New(convertFunction)
 	}
 	target := castTarget{name: parts.text(0), length: parts.count(1), places: parts.count(2), charset: parts.text(3)}
-	typ, compute, err := target.conversion(ctx)
+	return target.of(ctx, args[0])
+}
+
+func (t castTarget) of(ctx *sql.Context, e sql.Expression) (sql.Expression, error) {
+	typ, compute, err := t.conversion(ctx)
 	if err != nil {
 		return nil, err
 	}
-	definition := &formula{fewest: 1, most: 1, result: alwaysOf(typ), compute: compute, format: target.format}
-	return (&formulaCall{formula: definition, name: convertFunction}).WithChildren(ctx, args[0])
+	definition := &formula{fewest: 1, most: 1, result: alwaysOf(typ), compute: compute, format: t.format}
+	return (&formulaCall{formula: definition, name: convertFunction}).WithChildren(ctx, e)
 }
 
 func (t castTarget) conversion(ctx *sql.Context) (sql.Type, func(*formulaArgs) any, error) {

@@ -17,18 +17,59 @@ import (
 func init() {
 	register(Correction{Name: "choices", Order: orderOfOperators, Syntax: callCase, Functions: []sql.Function{
 		sql.FunctionN{Name: "coalesce", Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
-			return function.NewCoalesce(ctx, ofOneType(ctx, args...)...)
+			return newCoalesce(ctx, ofOneType(ctx, args...))
 		}},
 		sql.Function2{Name: "ifnull", Fn: func(ctx *sql.Context, value, otherwise sql.Expression) sql.Expression {
 			results := ofOneType(ctx, value, otherwise)
+			if hasDocument(ctx, results) {
+				choice, _ := newCoalesce(ctx, results) // which fails only without arguments
+				return choice
+			}
 			return function.NewIfNull(ctx, results[0], results[1])
 		}},
 		sql.Function3{Name: "if", Fn: func(ctx *sql.Context, condition, then, otherwise sql.Expression) sql.Expression {
 			results := asBranches(ctx, then, otherwise)
+			if hasDocument(ctx, results) {
+				return expression.NewCase(nil, []expression.CaseBranch{{Cond: condition, Value: results[0]}},
+					results[1])
+			}
 			return function.NewIf(ctx, condition, results[0], results[1])
 		}},
 		sql.Function1{Name: caseFunction, Fn: caseOfOneType},
 	}})
+}
+
+// firstKnown is a COALESCE of values that have one type, which the engine's would not keep.
+type firstKnown struct{ *function.Coalesce }
+
+func newCoalesce(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
+	call, err := function.NewCoalesce(ctx, args...)
+	if err != nil || !expression.ExpressionsResolved(args...) || !changesBesideNull(args[0].Type(ctx)) ||
+		slices.ContainsFunc(args, func(e sql.Expression) bool { return !e.Type(ctx).Equals(args[0].Type(ctx)) }) {
+		return call, err
+	}
+	return firstKnown{call.(*function.Coalesce)}, nil
+}
+
+func (f firstKnown) Type(ctx *sql.Context) sql.Type { return f.Children()[0].Type(ctx) }
+
+func (f firstKnown) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return newCoalesce(ctx, children)
+}
+
+func (f firstKnown) Eval(ctx *sql.Context, row sql.Row) (value any, err error) {
+	for _, e := range f.Children() {
+		if value, err = e.Eval(ctx, row); value != nil || err != nil {
+			break
+		}
+	}
+	return value, err
+}
+
+// hasDocument picks the results for which the engine's IF and IFNULL would make the JSON value null of a NULL.
+func hasDocument(ctx *sql.Context, results []sql.Expression) bool {
+	return expression.ExpressionsResolved(results...) &&
+		slices.ContainsFunc(results, func(e sql.Expression) bool { return types.IsJSON(e.Type(ctx)) })
 }
 
 const caseFunction = "relaychain_case"
@@ -108,8 +149,10 @@ func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 		return results
 	}
 	typ := typeOfChoice(ctx, results)
-	if i := slices.IndexFunc(results, func(e sql.Expression) bool { return isMoment(e.Type(ctx)) }); typ == nil && i >= 0 {
-		typ = results[i].Type(ctx) // beside a NULL, of which the engine would make a text
+	if i := slices.IndexFunc(results,
+		func(e sql.Expression) bool { return changesBesideNull(e.Type(ctx)) }); typ == nil &&
+		i >= 0 {
+		typ = results[i].Type(ctx)
 	}
 	results = slices.Clone(results)
 	for i, e := range results {
@@ -118,6 +161,12 @@ func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 		}
 	}
 	return results
+}
+
+// changesBesideNull picks the types that the engine would give up for another, if a NULL is among the results.
+func changesBesideNull(typ sql.Type) bool {
+	return isMoment(typ) || types.IsYear(typ) || types.IsBit(typ) || types.IsJSON(typ) ||
+		coerce.IsBinary(typ) && !types.IsGeometry(typ)
 }
 
 // typeOfChoice returns nil where the engine's choice stands.

@@ -8,6 +8,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // CREATE TABLE AS copies its columns from the query's first plan, before any correction has said which of them may be
@@ -30,7 +33,44 @@ func refuseMisplacedColumns(ctx *sql.Context, node sql.Node) (sql.Node, transfor
 		return nil, transform.SameTree, Unsupported("CREATE TABLE ... SELECT can declare only the query's first " +
 			"columns, in their order: create the table, and fill it with INSERT ... SELECT")
 	}
+	if ok {
+		inheritAttributes(ctx, create.PkSchema().Schema, copier.Source)
+	}
 	return node, transform.SameTree, nil
+}
+
+// inheritAttributes gives a column that is copied from a table what the engine leaves behind: its ON UPDATE and its
+// bounds.
+func inheritAttributes(ctx *sql.Context, columns sql.Schema, query sql.Node) {
+	declared := make(map[string]bool)
+	if session, known := ctx.Session.(Session); known {
+		eachSyntaxNode(session.Statement(), func(c *sqlparser.ColumnDefinition) { declared[c.Name.Lowered()] = true })
+	}
+	selected := query.Schema(ctx)
+	transform.Inspect(query, func(node sql.Node) bool {
+		table, named := TableOf(node), nameOf(node)
+		if _, isJSON := node.(*plan.JSONTable); isJSON { // whose columns the engine describes as NOT NULL
+			for _, column := range columns {
+				column.Nullable = column.Nullable || !column.PrimaryKey && !declared[strings.ToLower(column.Name)]
+			}
+		}
+		for i := 0; table != nil && i < len(selected); i++ {
+			original := table.Schema(ctx)
+			if at := original.IndexOfColName(selected[i].Name); at >= 0 &&
+				strings.EqualFold(selected[i].Source, named) &&
+				!declared[strings.ToLower(selected[i].Name)] {
+				columns[i].OnUpdate, columns[i].Extra = original[at].OnUpdate, string(coerce.BoundsOf(original[at]))
+			}
+		}
+		return table == nil
+	})
+}
+
+func nameOf(node sql.Node) string {
+	if named, ok := node.(sql.Nameable); ok {
+		return named.Name()
+	}
+	return ""
 }
 
 func copyCorrectedColumns(

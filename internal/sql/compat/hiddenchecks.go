@@ -6,19 +6,25 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 )
 
-// The engine wraps a table that has a virtual column, or an index on an expression, and then does not see its checks.
-// The table tests them itself.
+// The engine wraps a table that has a virtual column, or an index on an expression, and then sees neither its checks
+// nor the order of its primary key. The table tests the checks itself.
 func init() {
 	register(Correction{Name: "hiddenchecks", Plan: OverPlan(revealChecks), Node: showHiddenChecks})
 }
 
-func showHiddenChecks(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	if show, ok := node.(*plan.ShowCreateTable); ok && len(show.Checks()) == 0 {
-		if table := TableOf(show.Child); table != nil && len(table.HiddenChecks()) > 0 {
-			return show.WithChecks(table.HiddenChecks()), transform.NewTree, nil
-		}
+func showHiddenChecks(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	show, ok := node.(*plan.ShowCreateTable)
+	if !ok || len(show.PrimaryKeySchema.Schema) > 0 {
+		return node, transform.SameTree, nil
 	}
-	return node, transform.SameTree, nil
+	table := TableOf(show.Child)
+	keyed, ok := table.(sql.PrimaryKeyTable)
+	if !ok {
+		return node, transform.SameTree, nil
+	}
+	whole := *show
+	whole.PrimaryKeySchema = keyed.PrimaryKeySchema(ctx)
+	return whole.WithChecks(table.HiddenChecks()), transform.NewTree, nil
 }
 
 // revealChecks is an analyzer rule that unwraps the table that a constraint is to be dropped from.

@@ -33,6 +33,9 @@ func (p correctedParser) ParseWithOptions(
 		parsed, first, rest, err = p.inner.ParseWithOptions(ctx, text, delimiter, multi, options)
 		return parsed, err
 	})
+	if ddl, isDDL := statement.(*sqlparser.DDL); isDDL && ddl.ViewSpec != nil {
+		endViewText(ddl, first)
+	}
 	return statement, first, rest, err
 }
 

@@ -37,6 +37,14 @@ func isLiteralValue(e sql.Expression) bool {
 // a fraction, and prints a stored document otherwise than a computed one.
 func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.Value, error) {
 	switch v := value.(type) {
+	case float64:
+		if typ.Type() == sqltypes.Float64 && !math.IsInf(v, 0) && !math.IsNaN(v) {
+			return sqltypes.MakeTrusted(sqltypes.Float64, append(dst, coerce.WholeFloatText(v, 64)...)), nil
+		}
+	case float32:
+		if f := float64(v); typ.Type() == sqltypes.Float32 && !math.IsInf(f, 0) && !math.IsNaN(f) {
+			return sqltypes.MakeTrusted(sqltypes.Float32, append(dst, coerce.WholeFloatText(f, 32)...)), nil
+		}
 	case int16:
 		if v == 0 && types.IsYear(typ) { // which would be read back as 2000
 			return sqltypes.MakeTrusted(sqltypes.Year, append(dst, "0000"...)), nil

@@ -7,10 +7,14 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// The engine makes one key of all the columns that say PRIMARY KEY, so that none of them is unique.
+// The engine makes one key of all the columns that say PRIMARY KEY, so that none of them is unique. It takes KEY alone
+// for the same only in a CREATE TABLE.
 func init() { register(Correction{Name: "twoprimarykeys", Syntax: refuseTwoPrimaryKeys}) }
 
-var primaryKeyOption = sync.OnceValue(func() sqlparser.ColumnKeyOption { return keyOption("PRIMARY KEY") })
+var (
+	primaryKeyOption = sync.OnceValue(func() sqlparser.ColumnKeyOption { return keyOption("PRIMARY KEY") })
+	bareKeyOption    = sync.OnceValue(func() sqlparser.ColumnKeyOption { return keyOption("KEY") })
+)
 
 // keyOption is the parser's value for some words after a column, for which it exports no name.
 func keyOption(words string) sqlparser.ColumnKeyOption {
@@ -19,6 +23,9 @@ func keyOption(words string) sqlparser.ColumnKeyOption {
 }
 
 func refuseTwoPrimaryKeys(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	if column, ok := node.(*sqlparser.ColumnDefinition); ok && column.Type.KeyOpt == bareKeyOption() {
+		column.Type.KeyOpt = primaryKeyOption()
+	}
 	table, ok := node.(*sqlparser.TableSpec)
 	if !ok {
 		return node, nil

@@ -2,6 +2,8 @@ package compat
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -14,7 +16,10 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
-const insertedFunction = "relaychain_inserted"
+const (
+	insertedFunction = "relaychain_inserted"
+	defaultFunction  = "relaychain_default"
+)
 
 // The engine's INSERT, UPDATE and DELETE convert values without their types, compute on values that are not yet
 // converted, and mix up the tables of a join. So package table runs these statements, and the engine only plans what
@@ -22,9 +27,13 @@ const insertedFunction = "relaychain_inserted"
 func init() {
 	register(Correction{
 		Name: "writes", Syntax: restateWrite, Iterator: runCounted,
-		Functions: []sql.Function{sql.Function1{Name: insertedFunction, Fn: newInserted}},
+		Functions: []sql.Function{
+			sql.Function1{Name: insertedFunction, Fn: newInserted},
+			sql.FunctionN{Name: defaultFunction, Fn: refuseDefault},
+		},
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
 			"modifyUpdateExprsForJoin": exceptInUpdate, "applyForeignKeys": exceptInUpdate,
+			"validateNoHiddenSystemColumns": onExplicitAssignments,
 		},
 	})
 	analyzer.OnceAfterAll = append(analyzer.OnceAfterAll, analyzer.Rule{Id: firstRuleID, Apply: describeWrite})
@@ -42,6 +51,24 @@ func exceptInUpdate(rule analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
+// onExplicitAssignments keeps a rule from refusing what the engine itself adds to an upsert for an index on an
+// expression. The table computes those values without it.
+func onExplicitAssignments(rule analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(
+		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+		flags *sql.QueryFlags,
+	) (sql.Node, transform.TreeIdentity, error) {
+		insert, ok := root.(*plan.InsertInto)
+		if !ok || !insert.OnDupExprs.HasDerivedUpdates() {
+			return rule(ctx, a, root, scope, selector, flags)
+		}
+		bare, explicit := *insert, slices.Clip(insert.OnDupExprs.ExplicitUpdateExprs())
+		bare.OnDupExprs = plan.NewUpdateExprs(explicit, len(explicit))
+		_, _, err := rule(ctx, a, &bare, scope, selector, flags)
+		return root, transform.SameTree, err
+	}
+}
+
 func restateWrite(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
 	switch n := node.(type) {
 	case *sqlparser.Insert:
@@ -52,18 +79,16 @@ func restateWrite(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
 		}
 		if values, listed := n.Rows.(*sqlparser.AliasedValues); listed {
 			for _, tuple := range values.Values {
-				for i, value := range tuple {
-					if named, ok := value.(*sqlparser.Default); ok && named.ColName != "" &&
-						(i >= len(n.Columns) || !n.Columns[i].EqualString(named.ColName)) {
-						return nil, errOtherDefault(named)
-					}
+				for i := range min(len(tuple), len(n.Columns)) {
+					tuple[i] = asOwnDefault(tuple[i], n.Columns[i])
 				}
 			}
 		}
 	case *sqlparser.AssignmentExpr:
-		if named, ok := n.Expr.(*sqlparser.Default); ok && named.ColName != "" &&
-			!n.Name.Name.EqualString(named.ColName) {
-			return nil, errOtherDefault(named)
+		n.Expr = asOwnDefault(n.Expr, n.Name.Name)
+	case *sqlparser.Default:
+		if n.ColName != "" {
+			return apply(defaultFunction, sqlparser.NewStrVal([]byte(n.ColName))), nil
 		}
 	case *sqlparser.Update:
 		for _, from := range n.TableExprs {
@@ -73,9 +98,19 @@ func restateWrite(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
 	return node, nil
 }
 
-// errOtherDefault is for DEFAULT(column), whose argument the engine ignores.
-func errOtherDefault(named *sqlparser.Default) error {
-	return Unsupported("DEFAULT(%s) can be given only to that column, by its name", named.ColName)
+// asOwnDefault restates DEFAULT(column) as the whole value of that column. The engine ignores its argument there, and
+// panics anywhere else.
+func asOwnDefault(value sqlparser.Expr, column sqlparser.ColIdent) sqlparser.Expr {
+	if call, ok := value.(*sqlparser.FuncExpr); ok && call.Name.EqualString(defaultFunction) &&
+		strings.EqualFold(sqlparser.String(call.Exprs),
+			sqlparser.String(sqlparser.NewStrVal([]byte(column.String())))) {
+		return &sqlparser.Default{}
+	}
+	return value
+}
+
+func refuseDefault(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return nil, Unsupported("DEFAULT(column) can only be the whole value that is given to that column, by its name")
 }
 
 // turnRightJoins keeps the engine from looking for the inputs of one table's generated columns in the other.

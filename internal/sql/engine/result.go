@@ -131,11 +131,11 @@ func (st *statementState) okResult(ctx *sql.Context, ok types.OkResult) *sqltype
 
 // fields describes columns as the protocol does.
 func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
-	fields := make([]*querypb.Field, len(schema))
+	fields, origins := make([]*querypb.Field, len(schema)), st.origins()
 	for i, column := range schema {
 		field := &querypb.Field{
 			Name: column.Name, OrgName: column.Name,
-			Table: column.Source, OrgTable: column.Source,
+			Table: column.Source, OrgTable: origins.of(column.Source),
 			Database:     st.shownSpelling(column.DatabaseSource),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),
@@ -153,6 +153,9 @@ func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb
 			field.Decimals = uint32(t.Precision())
 		case types.TimespanType_:
 			field.Decimals = timePrecision
+		}
+		if number, ok := column.Type.(sql.NumberType); ok && number.DisplayWidth() == 1 {
+			field.ColumnLength = 1 // by which drivers know a BOOLEAN
 		}
 		if types.IsFloat(column.Type) {
 			field.Decimals = anyDecimals

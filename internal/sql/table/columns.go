@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -99,13 +100,7 @@ func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, 
 	case err != nil:
 		return err
 	case newColumn == nil:
-		d.DropColumn(position)
-		if !slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return !c.SystemHidden }) &&
-			!compat.AddsColumn(ctx) {
-			return mysql.NewSQLError(mysql.ERCantRemoveAllFields, "42000",
-				"the only column of %s cannot be dropped; use DROP TABLE", t.name)
-		}
-		return nil
+		return t.dropColumn(ctx, d, position)
 	case types.IsGeometry(newColumn.Type) && geometry.MayBeBytes(oldColumn.Type):
 		return geometry.ErrNotShape
 	case d.Columns[position].Virtual != newColumn.Virtual:
@@ -116,6 +111,22 @@ func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, 
 	d.FitPrefixes(d.Columns[position].Tag, newColumn.Type)
 	d.Columns[position], err = layout.NewColumn(ctx, newColumn, d.Columns[position].Tag)
 	return err
+}
+
+func (t *Table) dropColumn(ctx *sql.Context, d *layout.Definition, position int) error {
+	column, added := d.Columns[position], compat.AddedColumns(ctx)
+	hasColumn := func(index layout.IndexDefinition) bool { return slices.Contains(index.Tags, column.Tag) }
+	if slices.Contains(added, strings.ToLower(column.Name)) && slices.ContainsFunc(d.Indexes, hasColumn) {
+		// MySQL would keep the index, on the new column.
+		return compat.Unsupported("an ALTER TABLE cannot drop the indexed column %s and add it again; use two statements",
+			column.Name)
+	}
+	d.DropColumn(position)
+	if added == nil && !slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return !c.SystemHidden }) {
+		return mysql.NewSQLError(mysql.ERCantRemoveAllFields, "42000",
+			"the only column of %s cannot be dropped; use DROP TABLE", t.name)
+	}
+	return nil
 }
 
 // followRename takes from the engine's schema the expressions that read a column under its former name.

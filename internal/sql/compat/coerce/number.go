@@ -73,7 +73,7 @@ func NumberOf(ctx *sql.Context, value any, typ sql.Type) (Number, error) {
 			return Number{}, err
 		}
 		switch inner.(type) {
-		case string, bool:
+		case string, bool, int64, uint64, float64, *apd.Decimal:
 			return NumberOf(ctx, inner, types.LongText)
 		}
 	case string:

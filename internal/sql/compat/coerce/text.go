@@ -92,16 +92,23 @@ const floatDigits = 6
 
 // FloatText writes a number with so many significant digits at most, or for -1 with the fewest that tell it apart.
 func FloatText(f float64, digits int) string {
-	const plainPlaces = 15
 	width := 22
 	if digits > 0 {
 		width = 2 * digits
 		f, _ = strconv.ParseFloat(strconv.FormatFloat(f, 'e', digits-1, 64), 64)
 	}
-	mantissa, power, _ := strings.Cut(strconv.FormatFloat(f, 'e', -1, 64), "e")
+	return floatText(f, 64, width)
+}
+
+// WholeFloatText writes a number of 32 or 64 bits with all the digits that tell it apart.
+func WholeFloatText(f float64, bits int) string { return floatText(f, bits, math.MaxInt) }
+
+func floatText(f float64, bits, width int) string {
+	const plainPlaces = 15
+	mantissa, power, _ := strings.Cut(strconv.FormatFloat(f, 'e', -1, bits), "e")
 	exponent, _ := strconv.Atoi(power)
 	if exponent >= -plainPlaces && (exponent < plainPlaces || f != math.Trunc(f)) {
-		if plain := strconv.FormatFloat(f, 'f', -1, 64); len(plain) <= width {
+		if plain := strconv.FormatFloat(f, 'f', -1, bits); len(plain) <= width {
 			return plain
 		}
 	}
