@@ -149,9 +149,8 @@ func ofOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 		return results
 	}
 	typ := typeOfChoice(ctx, results)
-	if i := slices.IndexFunc(results,
-		func(e sql.Expression) bool { return changesBesideNull(e.Type(ctx)) }); typ == nil &&
-		i >= 0 {
+	i := slices.IndexFunc(results, func(e sql.Expression) bool { return changesBesideNull(e.Type(ctx)) })
+	if typ == nil && i >= 0 {
 		typ = results[i].Type(ctx)
 	}
 	results = slices.Clone(results)

@@ -8,20 +8,21 @@ import (
 
 func TestAMissingDocumentIsNull(t *testing.T) {
 	compattest.Corrects(t, []string{
-		"CREATE TABLE t (id INT, j JSON DEFAULT NULL, k JSON, g JSON AS (k->'$.missing') STORED, v JSON AS (k->'$.missing'))",
+		"CREATE TABLE t (id INT, j JSON DEFAULT NULL, k JSON, g JSON AS (k->'$.missing') STORED, " +
+			"v JSON AS (k->'$.missing'))",
 		"INSERT INTO t (id, k) VALUES (1, '{}')",
 	},
 		afterWrites("SELECT COUNT(j), COUNT(g), COUNT(v), COUNT(a) FROM t", "0,0,0,0",
 			"ALTER TABLE t ADD a JSON DEFAULT NULL"),
 		afterWrites("SELECT COUNT(k) FROM t", "0", "UPDATE t SET k = DEFAULT"),
-		afterWrites("SELECT COUNT(IF(id = 1, NULL, k)), COUNT(IFNULL(j, j)), COUNT(IF(id, j, k)), COUNT(NULLIF(k, k)), "+
-			"COUNT(CASE WHEN id THEN NULL ELSE k END), MAX(IF(id, k, j)) FROM t", "0,0,0,0,0,{}"),
+		afterWrites("SELECT COUNT(IF(id = 1, NULL, k)), COUNT(IFNULL(j, j)), COUNT(IF(id, j, k)), "+
+			"COUNT(NULLIF(k, k)), COUNT(CASE WHEN id THEN NULL ELSE k END), MAX(IF(id, k, j)) FROM t", "0,0,0,0,0,{}"),
 	)
 }
 
 func TestAValueBesideNullStaysAsItIs(t *testing.T) {
 	const columns = "SELECT b + 0, y + 0, d, c, HEX(x), u, f FROM t"
-	compattest.Corrects(t, []string{
+	compattest.Run(t, []string{
 		"CREATE TABLE t (b BIT(64), y YEAR, d DATE, c TIME, x BINARY(2), u BIGINT UNSIGNED, f DOUBLE)",
 		"INSERT INTO t VALUES (5000000000, 0, '2024-01-02', '10:00:00', 0xff00, 18446744073709551615, 0.1)",
 	},
@@ -80,8 +81,9 @@ func TestAComputedColumnHidesNoKeyOrderAndStopsNoUpsert(t *testing.T) {
 		compattest.Case{
 			Setup: []string{"CREATE TABLE v (a INT, b INT, c INT AS (1), PRIMARY KEY (b, a))"},
 			Query: "SHOW CREATE TABLE v", Refused: true, // in that MySQL adds the word VIRTUAL
-			Want: "v,CREATE TABLE `v` (\n  `a` int NOT NULL,\n  `b` int NOT NULL,\n  `c` int GENERATED ALWAYS AS (1),\n" +
-				"  PRIMARY KEY (`b`,`a`)\n) ENGINE=InnoDB DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_bin",
+			Want: "v,CREATE TABLE `v` (\n  `a` int NOT NULL,\n  `b` int NOT NULL,\n" +
+				"  `c` int GENERATED ALWAYS AS (1),\n  PRIMARY KEY (`b`,`a`)\n" +
+				") ENGINE=InnoDB DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_bin",
 		},
 	)
 }

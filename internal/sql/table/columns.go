@@ -118,8 +118,8 @@ func (t *Table) dropColumn(ctx *sql.Context, d *layout.Definition, position int)
 	hasColumn := func(index layout.IndexDefinition) bool { return slices.Contains(index.Tags, column.Tag) }
 	if slices.Contains(added, strings.ToLower(column.Name)) && slices.ContainsFunc(d.Indexes, hasColumn) {
 		// MySQL would keep the index, on the new column.
-		return compat.Unsupported("an ALTER TABLE cannot drop the indexed column %s and add it again; use two statements",
-			column.Name)
+		return compat.Unsupported("an ALTER TABLE cannot drop the indexed column %s and add it again; "+
+			"use two statements", column.Name)
 	}
 	d.DropColumn(position)
 	if added == nil && !slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return !c.SystemHidden }) {
