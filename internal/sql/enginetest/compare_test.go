@@ -25,6 +25,9 @@ func (s scenario) show() string { return "SHOW CREATE TABLE " + s.table }
 // checkBesideVirtual finds a check that Dolt leaves out of SHOW CREATE TABLE, since the table has a virtual column.
 var checkBesideVirtual = regexp.MustCompile(`(\* 2\)\),.*),\\n  CONSTRAINT \S+ CHECK \(\(.n. < 1000\)\)`)
 
+// keyBesideVirtual finds a primary key that Dolt shows in the order of the columns, for the same reason.
+var keyBesideVirtual = regexp.MustCompile(`^(.*\* 2\)\),.*PRIMARY KEY \()([^)]*)(.*)`)
+
 // misshownDefault finds a default that Dolt shows in a form which cannot be loaded again.
 var misshownDefault = regexp.MustCompile(`(enum|set|varbinary)\([^)]*\) DEFAULT '[^']*'`)
 
@@ -34,12 +37,18 @@ var doltsDefaults = strings.NewReplacer(
 	"DEFAULT 'foot,bike,car'", "DEFAULT '7'", "varbinary(20) DEFAULT ''", "varbinary(20) DEFAULT 0x",
 )
 
-// asDoltShows gives an answer without such a check, and with such defaults. TestChecksHoldBesideVirtualColumns and
-// TestWhatShowCreateTablePrintsMakesTheSameTable cover those.
+// asDoltShows gives an answer without such a check, and with such a key and such defaults. The tests of package compat
+// cover those.
 func asDoltShows(lines []string) []string {
 	for i := range lines {
 		lines[i] = checkBesideVirtual.ReplaceAllString(lines[i], "$1")
 		lines[i] = misshownDefault.ReplaceAllStringFunc(lines[i], doltsDefaults.Replace)
+		if parts := keyBesideVirtual.FindStringSubmatch(lines[i]); parts != nil {
+			key := strings.Split(parts[2], ",")
+			place := func(column string) int { return strings.Index(parts[1], column) }
+			slices.SortFunc(key, func(a, b string) int { return place(a) - place(b) })
+			lines[i] = parts[1] + strings.Join(key, ",") + parts[3]
+		}
 	}
 	return lines
 }

@@ -29,6 +29,12 @@ var writeAnswers = []queries.ScriptTestAssertion{
 	{Query: "INSERT IGNORE INTO y SELECT 10, 0 FROM dual WHERE 1=(", ExpectedErr: sql.ErrExpectedSingleRow},
 	{Query: "INSERT IGNORE INTO y SELECT 11, 0 FROM dual WHERE 1=(", ExpectedErr: sql.ErrExpectedSingleRow},
 	{Query: "INSERT IGNORE INTO y SELECT 13, 0 FROM dual UNION", ExpectedErr: sql.ErrExpectedSingleRow},
+	{ // A column of a JSON_TABLE may be NULL.
+		Query: "show create table t9;",
+		Expected: []sql.Row{
+			{"t9", "CREATE TABLE `t9` (\n  `c1` int\n) ENGINE=InnoDB DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_bin"},
+		},
+	},
 	{ // A CHAR loses a trailing space however it was written.
 		Query:    "select HEX(c), LENGTH(c) from ascii_test where c is not null",
 		Expected: []sql.Row{{"", 0}, {"00", 1}, {"41", 1}, {"7F", 1}},
@@ -42,7 +48,7 @@ var writeAnswers = []queries.ScriptTestAssertion{
 
 func init() {
 	for _, script := range slices.Concat(queries.ColumnDefaultTests, queries.InsertIgnoreScripts, queries.InsertScripts,
-		queries.ScriptTests, queries.UpdateIgnoreScripts) {
+		queries.ScriptTests, queries.UpdateIgnoreScripts, queries.CreateTableScriptTests) {
 		for i, assertion := range script.Assertions {
 			for _, answer := range writeAnswers {
 				if strings.HasPrefix(assertion.Query, answer.Query) {
