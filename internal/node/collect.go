@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -63,6 +64,9 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	}
 	if i.group != nil {
 		options.Floor = i.group.Floor()
+	}
+	if f, follows := i.replicator.(*follower.Follower); follows && !options.DryRun {
+		f.DropSpareCache()
 	}
 	collected, err := i.store.Collect(ctx, options)
 	switch {

@@ -137,5 +137,5 @@ func (n *Node) fetchToRepair(ctx context.Context, addr chunk.Addr) (chunk.Packed
 			addresses = append(addresses, listed)
 		}
 	}
-	return transfer.Fetch(ctx, n.credentials, addresses, addr)
+	return transfer.Fetch(ctx, n.credentials, addresses, addr, n.Config().Role != status.Primary)
 }

@@ -54,13 +54,17 @@ func (g *Group) checkDiskAge() consensus.Point {
 		g.opts.Logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
 		return consensus.Point{}
 	}
+	own := g.machine.checkpoint.Group
+	if own.IsZero() { // an empty voter takes whichever group has it, and its milestone with that
+		return consensus.Point{}
+	}
 	g.furthest.milestone = furthest
-	switch own := g.machine.checkpoint.Group; {
+	switch {
 	case own == furthest.Group:
 		return furthest.Applied
-	case !own.IsZero() && own.Epoch < furthest.Group.Epoch:
+	case own.Epoch < furthest.Group.Epoch:
 		g.halted.Store(new(fmt.Sprintf("%s was in epoch %d, and now has a data directory from epoch %d. To go on from "+
-			"that, promote it", g.name, furthest.Group.Epoch, own.Epoch)))
+			"that, promote it. To join a living group, empty it", g.name, furthest.Group.Epoch, own.Epoch)))
 	}
 	return consensus.Point{}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 func (r *rig) keepMilestones() {
@@ -109,4 +110,29 @@ func TestMachinesThatAreAllRolledBackWholeWait(t *testing.T) {
 		_, err := n.Prove(ctx)
 		require.Error(right, err)
 	})
+}
+
+func TestAVoterThatWasPromotedByMistakeRejoinsItsGroupEmpty(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	r.keepMilestones()
+	n := r.nodes[0]
+	main := n.create("main", small)
+	r.agree(main)
+	for _, each := range r.nodes {
+		each.stop()
+	}
+	before := n.copyDisk()
+	n.promoteAndStart()
+	r.awaitReady(n)
+
+	n.restartFrom(before)
+	require.Equal(t, status.Stopped, n.Status().State, "a disk from an earlier epoch is old")
+	n.restartFrom(emptyDisk())
+	r.nodes[1].start()
+	r.nodes[2].start()
+	r.agree(main)
+	n.stop()
+	n.start()
+	r.agree(main)
 }

@@ -12,7 +12,7 @@
 
 **Fix.** A cursor gets error 1114 if its file would leave less than a quarter of the disk, or 1 GiB.
 
-**Test.** `TestCursorsLeaveRoomForTheNodesData` in `internal/sql/wire`. The script that first showed it fails before the
-fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestCursorsLeaveRoomForTheNodesData` in `internal/sql/wire`, seen to fail with the fix taken out. The script
+that first showed it passes.
 
 **Cost.** On a nearly full disk, only small results can have a cursor.

@@ -13,7 +13,7 @@
 **Fix.** A promotion gives that commit up, lists it and keeps the rest, and the primary's last words say so. It does not
 give up a confirmed write by itself. A voter that has no leader keeps its data and goes on trying.
 
-**Test.** `TestAPromotionGivesUpAWriteThatBuildsOnADamagedChunk` in `internal/primary`. The script that first showed it
-fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotionGivesUpAWriteThatBuildsOnADamagedChunk` in `internal/primary`, seen to fail with the fix taken
+out. The script that first showed it passes.
 
 **Cost.** None.

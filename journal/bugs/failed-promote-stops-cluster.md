@@ -14,7 +14,7 @@ relay contradicted them.
 **Fix.** The room is checked first. From its first change a promotion leaves a note in the store, with which the node
 starts only as a primary and only once all is done. A later failure is reported as half done.
 
-**Test.** `TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite` in `internal/primary`. The script that first showed it
-fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite` in `internal/primary`, seen to fail with the fix taken
+out. The script that first showed it passes.
 
 **Cost.** None.

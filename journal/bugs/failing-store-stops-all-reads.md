@@ -12,7 +12,7 @@
 
 **Fix.** A voter whose store is failing says that it has no room, so writes get 1297 before they enter the Raft log.
 
-**Test.** `TestAVoterWhoseStoreCannotWriteRefusesWritesAndGoesOnReading` in `internal/primary`. The script that first
-showed it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAVoterWhoseStoreCannotWriteRefusesWritesAndGoesOnReading` in `internal/primary`, seen to fail with the
+fix taken out. The script that first showed it passes.
 
 **Cost.** None.

@@ -13,7 +13,7 @@
 **Fix.** A node that has stopped is seeded as it is, and `verify --data` says that the result is no backup. The runbook
 and the status say to move the directory aside.
 
-**Test.** `TestANodeAtAForkIsSeededEvenIfItLacksData` in `test/operations`. The script that first showed it fails before
-the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestANodeAtAForkIsSeededEvenIfItLacksData` in `test/operations`, seen to fail with the fix taken out. The
+script that first showed it passes.
 
 **Cost.** None.

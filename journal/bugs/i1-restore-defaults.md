@@ -14,8 +14,8 @@
 **Fix.** An epoch begins at its own number, and a position in the hole before it is refused by reads, the feed, `wait`
 and `undo`. See [A position is used once](../a-position-is-used-once.md).
 
-**Test.** `TestALostPositionIsRefusedForEver` in `test/operations`. The script that first showed it fails before the fix
-and passes after, but for one check; the Go test was written with the fix, and not run without it.
+**Test.** `TestALostPositionIsRefusedForEver` in `test/operations`, seen to fail with the fix taken out. The script that
+first showed it passes, but for one check.
 
 The script also asks that a token which was revoked after the backup stays revoked. Nothing that survives knows of that,
 and the promise is that a restore brings back the rights of its position, so that check still fails.

@@ -14,8 +14,8 @@ and were lost, and a read with that position and epoch showed the wrong row.
 **Fix.** Only what is known to be committed, or is shown by a survivor, stays in the old epoch. The rest follows the new
 epoch's first entry. See [A position is used once](../a-position-is-used-once.md).
 
-**Test.** `TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt` in `internal/primary`. The script that first showed
-it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt` in `internal/primary`, seen to fail with the fix
+taken out. The script that first showed it passes.
 
 **Cost.** A follower that was not asked, and shows a write that the promoted voter did not know to be committed, stops
 at a fork.

@@ -15,7 +15,7 @@ a snapshot, and showed a branch whose delete it had shown.
 once](../a-position-is-used-once.md).
 
 **Test.** `TestANodeThatHadMoreStopsAfterTwoPromotions` in `internal/verify/sim`, and
-`TestAClusterThatAnEarlierReleasePromotedOpensWhole` in `test/operations`. The script that first showed it fails before
-the fix and passes after; the Go test was written with the fix, and not run without it.
+`TestAClusterThatAnEarlierReleasePromotedOpensWhole` in `test/operations`, seen to fail with the fix taken out. The
+script that first showed it passes.
 
 **Cost.** A node that is two promotions of an earlier release behind, and below the floor, is not resynced.

@@ -14,7 +14,7 @@ to empty them.
 **Fix.** A voter turns away one that dials it from a later epoch. It stops only when a member that it dials itself is in
 a later epoch, or a follower of one reports. All advice for a node with another history now says to move its data aside.
 
-**Test.** `TestABackupIsTriedBesideTheLivingCluster` in `test/operations`. The script that first showed it fails before
-the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestABackupIsTriedBesideTheLivingCluster` in `test/operations`, seen to fail with the fix taken out. The
+script that first showed it passes.
 
 **Cost.** The first frame of a voter's link names its epoch.

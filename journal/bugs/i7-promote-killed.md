@@ -13,7 +13,7 @@
 **Fix.** With `--yes` and `--dir`, a node that cannot be opened first gets a key and certificate that fit its
 configuration, if it trusts that authority.
 
-**Test.** `TestPromoteIsRunAgainFromAnyPoint` in `test/operations`. The script that first showed it fails before the fix
-and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestPromoteIsRunAgainFromAnyPoint` in `test/operations`, seen to fail with the fix taken out. The script that
+first showed it passes.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Fix.** A node whose own file says that it is a primary gets a primary's certificate.
 
-**Test.** `TestPromoteIsRunAgainFromAnyPoint` in `test/operations`. The script that first showed it fails before the fix
-and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestPromoteIsRunAgainFromAnyPoint` in `test/operations`, seen to fail with the fix taken out. The script that
+first showed it passes.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Fix.** They may take an eighth of the spare room.
 
-**Test.** `TestKeptShipmentsGiveWayToData` in `internal/replication/transfer`. The script that first showed it fails
-before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestKeptShipmentsGiveWayToData` in `internal/replication/transfer`, seen to fail with the fix taken out. The
+script that first showed it passes.
 
 **Cost.** On a small disk, a follower that catches up loads more by hash.

@@ -13,7 +13,7 @@ said that it had nothing.
 
 **Fix.** The note also names the copy's whole tips.
 
-**Test.** `TestACopyThatIsKilledInABigCommitKeepsTheCommitsBefore` in `internal/replication/follower`. The script that
-first showed it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestACopyThatIsKilledInABigCommitKeepsTheCommitsBefore` in `internal/replication/follower`, seen to fail with
+the fix taken out. The script that first showed it passes.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ long as it was watched.
 **Fix.** A follower sends its own report to every upstream that has a leader and is forked or of an earlier epoch, so
 they stop within a second of meeting it.
 
-**Test.** `TestOldPrimariesStopWhenAFollowerOfTheNewEpochMeetsThem` in `test/operations`. The script that first showed
-it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestOldPrimariesStopWhenAFollowerOfTheNewEpochMeetsThem` in `test/operations`, seen to fail with the fix
+taken out. The script that first showed it passes.
 
 **Cost.** A follower of a backup on trial must not list the living cluster.

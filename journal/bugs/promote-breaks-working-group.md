@@ -13,7 +13,7 @@
 **Fix.** Only the leader's own findings count. A voter that knows a leader and lags reports `behind`.
 
 **Test.** `TestALaggingVoterDoesNotHideAWorkingLeader` in `internal/cli/operate`, and
-`TestAVoterThatOnlyLagsDoesNotSayThatThereIsNoQuorum` in `internal/primary`. The script that first showed it fails
-before the fix and passes after; the Go test was written with the fix, and not run without it.
+`TestAVoterThatOnlyLagsDoesNotSayThatThereIsNoQuorum` in `internal/primary`, seen to fail with the fix taken out. The
+script that first showed it passes.
 
 **Cost.** A new kind of finding.

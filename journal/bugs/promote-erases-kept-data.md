@@ -14,7 +14,7 @@ became `ready`, and deleted them.
 **Fix.** A running voter with no leader does not set its data aside. `promote` refuses a node that is empty or has
 `data/damaged`, and names that. Data from before a promotion is never deleted.
 
-**Test.** `TestAVoterThatSetItsDataAsideIsNotPromotedEmpty` in `test/operations`. The script that first showed it fails
-before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAVoterThatSetItsDataAsideIsNotPromotedEmpty` in `test/operations`, seen to fail with the fix taken out.
+The script that first showed it passes.
 
 **Cost.** None.

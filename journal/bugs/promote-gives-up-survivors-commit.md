@@ -13,7 +13,7 @@ was given up with no `--force`.
 
 **Fix.** It asks whether one is whole at the lost commit.
 
-**Test.** `TestASurvivorThatIsBehindMayStillHaveALostCommit` in `internal/cli/operate`. The script that first showed it
-fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestASurvivorThatIsBehindMayStillHaveALostCommit` in `internal/cli/operate`, seen to fail with the fix taken
+out. The script that first showed it passes.
 
 **Cost.** None.

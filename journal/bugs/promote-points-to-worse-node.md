@@ -14,7 +14,7 @@ to the loss of six confirmed writes.
 **Fix.** The plan [rehearses the Raft log](../rehearsing-a-promotion.md), for a stopped voter and a running one. The
 survey asks each running voter for its plan too, so a relay is not promoted past a voter that has more in its Raft log.
 
-**Test.** `TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt` in `internal/primary`. The script that first showed
-it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt` in `internal/primary`, seen to fail with the fix
+taken out. The script that first showed it passes.
 
 **Cost.** A plan makes hard links of the store's files for a moment.

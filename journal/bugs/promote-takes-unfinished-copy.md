@@ -13,7 +13,7 @@ another relay had.
 
 **Fix.** The plan asks the store whether it has ever been whole since its last snapshot.
 
-**Test.** `TestThePlanSaysThatAFirstCopyIsUnfinished` in `internal/primary`. The script that first showed it fails
-before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestThePlanSaysThatAFirstCopyIsUnfinished` in `internal/primary`, seen to fail with the fix taken out. The
+script that first showed it passes.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ a deleted branch was back, and the plan said nothing.
 only the refs whose commits nobody has. The plan [rehearses the Raft log](../rehearsing-a-promotion.md), so it lists
 them.
 
-**Test.** `TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks` in `internal/primary`. The script that first
-showed it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks` in `internal/primary`, seen to fail with the fix
+taken out. The script that first showed it passes.
 
 **Cost.** None.

@@ -13,7 +13,7 @@
 **Fix.** When the file is opened, its branch pages are checked for a circle, and it is made afresh if there is one.
 Damage of this kind while it is open can still end the node once; the next start then mends it.
 
-**Test.** `TestRootsWhosePagesLeadInACircleAreMadeAgain` in `internal/dolt/remote`. The script that first showed it
-fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestRootsWhosePagesLeadInACircleAreMadeAgain` in `internal/dolt/remote`, seen to fail with the fix taken out.
+The script that first showed it passes.
 
 **Cost.** The first use after a start reads the header of each page.

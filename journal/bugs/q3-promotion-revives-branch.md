@@ -15,7 +15,7 @@ more.
 and a voter if it has other members or followers. A restored backup has no Raft log and is exempt, since its procedure
 stops all nodes first. What only a node that is down has is still lost, and the plan names those nodes.
 
-**Test.** `TestAPromotionThatAskedNobodyIsRefused` in `test/operations`. The script that first showed it fails before
-the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotionThatAskedNobodyIsRefused` in `test/operations`, seen to fail with the fix taken out. The script
+that first showed it passes.
 
 **Cost.** `promote` of a node that is no backup needs `--dir`, `--survivor` or `--force`.

@@ -14,7 +14,7 @@
 lost part of the log had also raised the ceiling, which takes about a million values of an `INT`, nothing that survives
 can tell.
 
-**Test.** `TestARestoreGeneratesNoKeyTwice` in `test/operations`. The script that first showed it fails before the fix
-and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestARestoreGeneratesNoKeyTwice` in `test/operations`, seen to fail with the fix taken out. The script that
+first showed it passes.
 
 **Cost.** A gap of up to a million values after a promotion.

@@ -14,7 +14,7 @@ another branch.
 **Fix.** The entry that deletes such a default also records it, so the bare name gives error 1049 until a user chooses
 another.
 
-**Test.** `TestAPromotionLetsNoOtherBranchBecomeTheDefault` in `test/operations`. The script that first showed it fails
-before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotionLetsNoOtherBranchBecomeTheDefault` in `test/operations`, seen to fail with the fix taken out.
+The script that first showed it passes.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Fix.** It asks the node's present sources first, and they pass it up as for any read.
 
-**Test.** `TestAReplicaRepairsThroughARelayThatKeepsNothing` in `test/operations`. The script that first showed it fails
-before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAReplicaRepairsThroughARelayThatKeepsNothing` in `test/operations`, seen to fail with the fix taken out.
+The script that first showed it passes.
 
 **Cost.** None.

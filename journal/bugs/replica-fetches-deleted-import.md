@@ -12,7 +12,7 @@
 
 **Fix.** The delete of any kept ref whose commit is absent restarts it, except during a first copy.
 
-**Test.** `TestAReplicaThatKeepsSomeRefsGivesUpADeletedImportToo` in `internal/replication/follower`. The script that
-first showed it fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAReplicaThatKeepsSomeRefsGivesUpADeletedImportToo` in `internal/replication/follower`, seen to fail with
+the fix taken out. The script that first showed it passes.
 
 **Cost.** None.

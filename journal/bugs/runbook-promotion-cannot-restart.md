@@ -14,7 +14,7 @@ members.
 **Fix.** The primaries that the survey names become former members. The runbook and the status of a voter that waits say
 to take a name that is no member out of `voters`.
 
-**Test.** `TestAPromotedRelayKnowsTheOtherNodes` in `test/operations`. The script that first showed it fails before the
-fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotedRelayKnowsTheOtherNodes` in `test/operations`, seen to fail with the fix taken out. The script
+that first showed it passes.
 
 **Cost.** None.

@@ -12,7 +12,7 @@
 
 **Fix.** An upstream that has no route and names a fork above it is not used.
 
-**Test.** `TestARelayThatHasStoppedAtAForkHandsOutNothing` in `internal/verify/sim`. The script that first showed it
-fails before the fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestARelayThatHasStoppedAtAForkHandsOutNothing` in `internal/verify/sim`, seen to fail with the fix taken
+out. The script that first showed it passes.
 
 **Cost.** None.

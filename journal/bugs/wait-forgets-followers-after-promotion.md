@@ -12,7 +12,7 @@
 
 **Fix.** The followers that answer the survey become members. One that is down cannot serve before it has joined again.
 
-**Test.** `TestAPromotedRelayKnowsTheOtherNodes` in `test/operations`. The script that first showed it fails before the
-fix and passes after; the Go test was written with the fix, and not run without it.
+**Test.** `TestAPromotedRelayKnowsTheOtherNodes` in `test/operations`, seen to fail with the fix taken out. The script
+that first showed it passes.
 
 **Cost.** None.

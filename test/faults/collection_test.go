@@ -55,6 +55,12 @@ func (a *atlas) lacks(ctx context.Context, n *localcluster.Node, hash string) er
 	if n.Role == status.Replica {
 		return nil
 	}
+	err := a.fetch(ctx, n, hash, false)
+	return unless(errors.Is(err, store.ErrNoCopy), "it still has the chunk, or %v", err)
+}
+
+// fetch asks a voter or a relay for a chunk, as another node would.
+func (a *atlas) fetch(ctx context.Context, n *localcluster.Node, hash string, passUp bool) error {
 	cfg, err := config.Load(n.Config)
 	require.NoError(a.t, err)
 	read := func(path string) []byte {
@@ -66,8 +72,8 @@ func (a *atlas) lacks(ctx context.Context, n *localcluster.Node, hash string) er
 	require.NoError(a.t, err)
 	addr, err := chunk.ParseAddr(hash)
 	require.NoError(a.t, err)
-	_, err = transfer.Fetch(ctx, credentials, []string{n.Peer}, addr)
-	return unless(errors.Is(err, store.ErrNoCopy), "it still has the chunk, or %v", err)
+	_, err = transfer.Fetch(ctx, credentials, []string{n.Peer}, addr, passUp)
+	return err
 }
 
 func TestPrunedChunksComeBack(t *testing.T) {

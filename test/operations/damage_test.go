@@ -111,7 +111,7 @@ func TestAReplicaRepairsThroughARelayThatKeepsNothing(t *testing.T) {
 	replica, relay := c.Node("replica-1"), c.Node("relay-1")
 	addPlaces(t, c.Node("primary-1"), 1, 3)
 	exits(t, 0, "wait", "--node", replica.HTTP, "--whole")
-	require.NoError(t, errors.Join(replica.Stop(), relay.Wipe()))
+	require.NoError(t, errors.Join(replica.Stop(), relay.Stop(), os.RemoveAll(filepath.Join(relay.Data, "cache"))))
 	spoil(t, replica, "*.pack")
 	start(t, c, relay, replica)
 	assert.Positive(t, asJSON[store.Verified](t, 0, "verify", "--node", replica.HTTP).Repaired)

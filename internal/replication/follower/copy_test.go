@@ -105,11 +105,13 @@ func TestACopyThatIsKilledInABigCommitKeepsTheCommitsBefore(t *testing.T) {
 	o := newOrigin(t)
 	const commits = 6
 	var size uint64
-	for i := range commits {
-		commit := o.graph.Tree(big)
-		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
-		o.set(fmt.Sprint(i), commit.Root, nil)
-		size += packedSize(commit)
+	var parents []chunk.Addr
+	for range commits {
+		tree := o.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 40, LeafSize: 500})
+		commit := chunktest.New(make([]byte, 64), append([]chunk.Addr{tree.Root}, parents...)...)
+		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: append(tree.Chunks, commit)}))
+		o.set("b", commit.Addr, nil)
+		parents, size = []chunk.Addr{commit.Addr}, size+packedSize(tree)
 	}
 	floor := o.store.Head().Position
 	o.steer(func(r *protocol.Route) { r.Rules.Floor = floor })
@@ -121,6 +123,8 @@ func TestACopyThatIsKilledInABigCommitKeepsTheCommitsBefore(t *testing.T) {
 	n := o.start("fresh", status.Replica, link.Addr())
 	all := o.store.Stats().Chunks
 	eventually(t, func() bool { return n.store.Stats().Chunks > all/2 }, "over half is there")
+	received := n.Status().BytesReceived
+	eventually(t, func() bool { return n.Status().BytesReceived > received+size/commits/4 }, "the next commit has begun")
 	link.Set(faultnet.Conditions{BytesPerSecond: 1 << 10})
 	n.stop()
 	require.NoError(t, n.store.DropSavedStage(t.Context())) // as after a kill

@@ -130,10 +130,16 @@ func (f *Follower) fill(ctx context.Context) error {
 	if err := f.store.CloseGap(gap); err != nil {
 		return err
 	}
-	if f.store.RequireAll() == nil {
-		f.opts.Cache.Clear() // the store has it all now
-	}
+	f.DropSpareCache()
 	return nil
+}
+
+// DropSpareCache empties the disk cache if the store has all the data. Chunks enter it even then, since a relay keeps
+// what it passes on, and they must not outlive their branch.
+func (f *Follower) DropSpareCache() {
+	if f.store.RequireAll() == nil {
+		f.opts.Cache.Clear()
+	}
 }
 
 // salvage fetches those targets of a failed fill that some source still has, by halving the list. While the primaries

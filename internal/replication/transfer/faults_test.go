@@ -47,7 +47,7 @@ func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk
 		Dir: "data", FS: disktest.Over(disk), Cluster: "test", Format: chunktest.Format{}, Logger: quiet,
 		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 			v.repairs.Add(1)
-			return transfer.Fetch(ctx, v.credentials, *v.sources.Load(), addr)
+			return transfer.Fetch(ctx, v.credentials, *v.sources.Load(), addr, false)
 		},
 	})
 	require.NoError(t, err)
@@ -80,7 +80,8 @@ func TestARepairDoesNotCircleBetweenTwoDamagedNodes(t *testing.T) {
 	a, b, sound := newVoter(t, cluster, "a", c), newVoter(t, cluster, "b", c), newVoter(t, cluster, "sound", c)
 	a.damage(b.address, sound.address)
 	b.damage(a.address, sound.address)
-	_, err := transfer.Fetch(t.Context(), cluster.Node(t, "leaf", status.Replica), []string{a.address}, c.Addr)
+	leaf := cluster.Node(t, "leaf", status.Replica)
+	_, err := transfer.Fetch(t.Context(), leaf, []string{a.address}, c.Addr, false)
 	require.LessOrEqual(t, a.repairs.Load()+b.repairs.Load(), int64(3))
 	require.NoError(t, err)
 }

@@ -239,10 +239,10 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 	}
 }
 
-// Fetch asks the nodes at addresses in turn for one chunk. One that lacks it passes the request up. Fetch does not verify
-// the chunk. It serves as store.Options.Repair, and so works without a store.
+// Fetch asks the nodes at addresses in turn for one chunk. With passUp, one that lacks it asks its own sources. Fetch
+// does not verify the chunk. It serves as store.Options.Repair, and so works without a store.
 func Fetch(
-	ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr,
+	ctx context.Context, credentials *peer.Credentials, addresses []string, addr chunk.Addr, passUp bool,
 ) (chunk.Packed, error) {
 	x := &Exchange{opts: Options{Credentials: credentials}}
 	x.life, x.end = context.WithCancel(ctx)
@@ -250,7 +250,10 @@ func Fetch(
 	var found chunk.Packed
 	var failures []error
 	for _, address := range addresses {
-		request := get{addrs: []chunk.Addr{addr}}
+		request := get{hops: maxHops, addrs: []chunk.Addr{addr}}
+		if passUp {
+			request.hops = 0
+		}
 		source := x.session(address, urgentService)
 		err := source.get(ctx, request, patienceOf(sessionPatience), func(_ int, packed chunk.Packed) error {
 			found = packed

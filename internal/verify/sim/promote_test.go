@@ -53,8 +53,7 @@ func TestARelayThatHasStoppedAtAForkHandsOutNothing(t *testing.T) {
 		ahead, below := w.nodes[0], w.nodes[1]
 		w.create("kept", shape)
 		w.awaitCurrent(w.nodes...)
-		w.runFor(2 * time.Second) // it reaches the disk
-		below.crash(false)
+		w.isolate(below)
 		restore := w.primary.backUp()
 		w.create("abandoned", shape)
 		w.awaitCurrent(ahead)
@@ -66,7 +65,7 @@ func TestARelayThatHasStoppedAtAForkHandsOutNothing(t *testing.T) {
 		w.await("the relay stops", time.Minute, func() bool {
 			return ahead.process.follower.Status().State == status.Stopped
 		})
-		below.start()
+		w.heal()
 		w.runFor(time.Minute)
 
 		ahead.crash(false)
