@@ -23,6 +23,7 @@ import (
 //	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  bundle
 //	chained write: the same, and then  term  count external(20)...
 //	decision: a write, and then its decision.Edit in CBOR
+//	watched write: a write, and then  count (pattern digest(16))...
 //	each, if its kind has the bit withAuthor, ends in:  user account
 //	order: CBOR
 //
@@ -34,6 +35,7 @@ const (
 	commandWrite
 	commandChainedWrite
 	commandDecision
+	commandWatchedWrite
 
 	// withAuthor makes a kind that a voter of an earlier release knows to be from a later one.
 	withAuthor = 0x80
@@ -135,6 +137,16 @@ func (w *write) encode() []byte {
 		b = codec.AppendBytes(b, w.edit)
 		b[0] = commandDecision
 	}
+	if len(w.Watches) > 0 {
+		b = binary.AppendUvarint(b, uint64(len(w.Watches)))
+		for _, watch := range w.Watches {
+			b = codec.AppendBytes(b, watch.Name)
+			for _, word := range watch.Digest {
+				b = binary.LittleEndian.AppendUint64(b, word)
+			}
+		}
+		b[0] = commandWatchedWrite
+	}
 	if w.Author.Name != "" {
 		b[0] |= withAuthor
 		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
@@ -147,12 +159,13 @@ func isWrite(data []byte) bool {
 		return false
 	}
 	kind := data[0] &^ withAuthor
-	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite || kind == commandDecision
+	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite || kind == commandDecision ||
+		kind == commandWatchedWrite
 }
 
 // decodeWrite keeps data.
 func decodeWrite(data []byte) (*write, error) {
-	const minUpdateSize, minGuardSize = 43, 2
+	const minUpdateSize, minGuardSize, minWatchSize = 43, 2, 17
 	kind, r := data[0]&^withAuthor, codec.NewReader(data[1:])
 	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), shippedBytes: int64(r.Uvarint())}
 	w.AllowTwins = kind == commandTwinWrite
@@ -181,6 +194,13 @@ func decodeWrite(data []byte) (*write, error) {
 	}
 	if kind == commandDecision {
 		w.edit = r.Bytes()
+	}
+	if kind == commandWatchedWrite {
+		w.Watches = make([]reflog.Watch, r.Count(minWatchSize))
+		for i := range w.Watches {
+			w.Watches[i].Name = string(r.Bytes())
+			w.Watches[i].Digest = reflog.Digest{r.Uint64(), r.Uint64()}
+		}
 	}
 	if data[0]&withAuthor != 0 {
 		w.Author = reflog.Author{Name: string(r.Bytes()), Account: reflog.Position(r.Uvarint())}

@@ -123,6 +123,8 @@ type Group struct {
 	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
 	halted   atomic.Pointer[string]
 	answerer atomic.Pointer[repo.Answerer]
+	// tenure rises, before Voters shows it, whenever another voter may have been the coordinator.
+	tenure atomic.Uint64
 
 	// The core hands out one write and one job at a time, so sending on these never blocks.
 	writes chan consensus.Record
@@ -195,6 +197,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
 		Reached: g.checkDiskAge(), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
+		Redate: g.redate,
 	}, host{g})
 	g.reroute()
 	server.Handle(linkService, g.links.serve)

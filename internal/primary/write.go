@@ -68,6 +68,10 @@ func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Pro
 }
 
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
+	if len(p.Watches) > 0 && g.checkUpgraded() != nil {
+		p = new(*p)
+		p.Watches = nil
+	}
 	w := &write{Proposal: p}
 	if staged != nil {
 		if w.bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {

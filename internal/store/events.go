@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/store/segment"
 )
 
@@ -24,6 +25,16 @@ func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 			}
 		}
 	}
+}
+
+// Jumps implements repo.View.
+func (v *View) Jumps() (jumps []repo.Jump) {
+	for _, seg := range v.state.saved.Resynced {
+		if seg.Resync {
+			jumps = append(jumps, repo.Jump{After: seg.After, Last: seg.Last})
+		}
+	}
+	return jumps
 }
 
 // history is like entries, but it also reaches back across resyncs, and yields each of those as one item.

@@ -69,3 +69,6 @@ func (p Property) Hold(proposal *reflog.Proposal, value Value) {
 	unchanged := reflog.Update{Name: string(p), Expect: value.State, Target: value.State.Target}
 	proposal.Updates = append(proposal.Updates, unchanged)
 }
+
+// CounterPrefix begins the names of the properties that bound a database's AUTO_INCREMENT values.
+const CounterPrefix = reflog.PropertyPrefix + "auto-increment"

@@ -5,6 +5,7 @@
 package undo
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -72,6 +73,7 @@ func Run(ctx context.Context, node repo.Node, author reflog.Author, request Requ
 		return Plan{}, errors.New("give either a position above 0 or a time to go back to")
 	}
 	u := &undoing{Request: request, author: author, database: database, spans: map[string]span{}}
+	u.ceilings = map[string]chunk.Addr{}
 	for range maxTries {
 		plan, err := u.try(ctx, node)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
@@ -85,9 +87,13 @@ type undoing struct {
 	Request
 	author   reflog.Author
 	database string
+	// firstSpelling is the name in the first change that is undone.
+	firstSpelling string
 	// spans has the selected refs that changed after Position, up to the position read.
 	spans map[string]span
 	read  reflog.Position
+	// ceilings has those of the database's AUTO_INCREMENT values that were deleted meanwhile, as they last were.
+	ceilings map[string]chunk.Addr
 }
 
 type span struct{ then, now reflog.State }
@@ -119,9 +125,25 @@ func (u *undoing) try(ctx context.Context, node repo.Node) (Plan, error) {
 	} else if objection != nil {
 		plan.Objection = objection.Error()
 	} else if u.Apply {
-		plan.Entry, err = node.Submit(ctx, proposal, stage)
+		if err = u.watch(view, proposal); err == nil {
+			plan.Entry, err = node.Submit(ctx, proposal, stage)
+		}
 	}
 	return plan, err
+}
+
+// watch makes the proposal meet a conflict if a selected ref that is not in the plan changes first. Otherwise a copy
+// of a bad branch could be made before the undo, and outlast it, or a branch that it deletes could become the default.
+func (u *undoing) watch(view repo.View, p *reflog.Proposal) error {
+	_, refs := u.Pattern.Split()
+	for _, pattern := range []string{refname.Branch(refs), refname.Tag(refs), string(property.DefaultBranch)} {
+		watch, err := reflog.NewWatch(view, u.database, pattern)
+		if err != nil {
+			return err
+		}
+		p.Watches = append(p.Watches, watch)
+	}
+	return nil
 }
 
 // readLog brings spans up to the view's position.
@@ -143,23 +165,35 @@ func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 			return fmt.Errorf("an undo can go back as far as min_history keeps the log: %w", err)
 		}
 		for _, c := range event.Changes {
+			if refs == "*" && strings.HasPrefix(c.Ref.Name, property.CounterPrefix) && u.Pattern.Matches(c.Ref) {
+				if delete(u.ceilings, c.Ref.Name); c.Kind == reflog.Delete {
+					u.ceilings[c.Ref.Name] = c.Old
+				}
+			}
 			// Of the properties, only the default branch is a user's choice. The others must never go back.
 			isDefault := c.Ref.Name == string(property.DefaultBranch) && refs == "*"
 			if c.Ref.IsProperty() && !isDefault || !u.Pattern.Matches(c.Ref) {
 				continue
 			}
-			if len(u.spans) > 0 && c.Ref.Database != u.database {
-				return fmt.Errorf("the name was spelled both %q and %q since then", u.database, c.Ref.Database)
+			if len(u.spans) == 0 {
+				u.firstSpelling = c.Ref.Database
 			}
 			s, seen := u.spans[c.Ref.Name]
 			if !seen {
 				s.then = c.Before()
 			}
-			u.database, u.spans[c.Ref.Name] = c.Ref.Database, span{s.then, c.After()}
+			u.spans[c.Ref.Name] = span{s.then, c.After()}
 		}
 	}
 	u.read = view.Head().Position
-	return nil
+	// An entry must spell the name as the database does, which may have been created again in another letter case.
+	names, err := view.Databases()
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, u.database) }); i >= 0 {
+		u.database = names[i]
+	} else {
+		u.database = cmp.Or(u.firstSpelling, u.database)
+	}
+	return err
 }
 
 // positionAt returns the position before the first entry that is later than a time.
@@ -167,9 +201,10 @@ func positionAt(ctx context.Context, view repo.View, when time.Time) (reflog.Pos
 	if when.After(time.Now()) {
 		return 0, fmt.Errorf("%s is in the future", when.Format(time.RFC3339))
 	}
-	pruned := view.PrunedUntil()
-	covered := view.OldestEvent() == 0 || !pruned.IsZero() && !pruned.After(when)
-	position := view.OldestEvent()
+	position, covered, err := repo.LogBefore(view, when)
+	if err != nil {
+		return 0, err
+	}
 	for event, err := range view.Events(position) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return 0, err
@@ -212,6 +247,10 @@ func (u *undoing) plan() (Plan, *reflog.Proposal) {
 		}
 		plan.Steps, proposal.Updates = append(plan.Steps, step), append(proposal.Updates, update)
 		id.Write(reflog.LiveRef{Ref: reflog.Ref{Name: name}, State: s.now}.Append(s.then.Target[:]))
+	}
+	// A database that comes back goes on with its counters, which a promotion finds by their ceilings.
+	for _, name := range slices.Sorted(maps.Keys(u.ceilings)) {
+		proposal.Updates = append(proposal.Updates, reflog.Update{Name: name, Target: u.ceilings[name]})
 	}
 	plan.ID = fmt.Sprintf("%.6x", id.Sum(nil))
 	return plan, proposal

@@ -3,6 +3,7 @@ package access
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -64,14 +65,19 @@ func (f filtered) Databases() ([]string, error) {
 	return slices.DeleteFunc(slices.Clone(names), hidden), err
 }
 
-// Events hides the changes that the user may not see. It still yields an event that has none left, since readers rely
-// on getting every position.
+// ChangedBy reports whether a change gives the user a grant, or takes one away.
+func (r *Rights) ChangedBy(c reflog.Change) bool {
+	return c.Ref.Database == reflog.ClusterDatabase && strings.HasPrefix(c.Ref.Name, grantPrefix+r.Name+"/")
+}
+
+// Events hides the changes that the user may not see, other than those of the user's own grants. It still yields an
+// event that has none left, since readers rely on getting every position.
 func (f filtered) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
-	hidden := func(c reflog.Change) bool { return !f.shows(c.Ref) }
+	hidden := func(c reflog.Change) bool { return !f.shows(c.Ref) && !f.rights.ChangedBy(c) }
 	return func(yield func(reflog.Event, error) bool) {
 		for event, err := range f.View.Events(after) {
 			event.Changes = slices.DeleteFunc(slices.Clone(event.Changes), hidden)
-			if len(event.Changes) == 0 {
+			if !slices.ContainsFunc(event.Changes, func(c reflog.Change) bool { return f.shows(c.Ref) }) {
 				event.User = ""
 			}
 			if !yield(event, err) {

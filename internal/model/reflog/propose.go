@@ -80,6 +80,8 @@ type Proposal struct {
 	Scope    Scope
 	Updates  []Update
 	Guards   []Guard
+	// Watches are left out while a voter runs a release that does not know them.
+	Watches []Watch
 	// NoTombstoneSince, if not zero, refuses a create when any ref was deleted after that position. Deleted names are
 	// not remembered, so a writer that must not revive one reads the log up to a position and names that position here.
 	NoTombstoneSince Position
@@ -100,7 +102,8 @@ var (
 	ErrInvalid        = errors.New("invalid proposal")
 )
 
-// ConflictError says that a ref was not as a proposal expected.
+// ConflictError says that a ref was not as a proposal expected. For a Watch, Ref has its pattern, and both states are
+// zero.
 type ConflictError struct {
 	Ref             Ref
 	Expected, Found State
@@ -108,6 +111,8 @@ type ConflictError struct {
 
 func (e *ConflictError) Error() string {
 	switch {
+	case e.Found == e.Expected:
+		return fmt.Sprintf("%s changed meanwhile", e.Ref)
 	case !e.Found.Exists():
 		return fmt.Sprintf("%s was deleted", e.Ref)
 	case !e.Expected.Exists():
@@ -214,6 +219,11 @@ func (p *Proposal) changes(head Head, refs Refs) ([]Change, error) {
 		}
 		if found.Incarnation != guard.Incarnation {
 			return nil, &ConflictError{Ref: ref, Expected: State{Incarnation: guard.Incarnation}, Found: found}
+		}
+	}
+	for _, watch := range p.Watches {
+		if err := watch.check(refs, p.Database); err != nil {
+			return nil, err
 		}
 	}
 	if p.Scope == DropDatabase {

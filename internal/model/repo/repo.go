@@ -85,6 +85,8 @@ type View interface {
 	PrunedUntil() time.Time
 	// Events yields the log from after up to the view's position, or a *reflog.PrunedError.
 	Events(after reflog.Position) iter.Seq2[reflog.Event, error]
+	// Jumps lists the resyncs among those events, in order.
+	Jumps() []Jump
 	// Unproven reports that an operator told the node to serve without proof, and that this view needed it.
 	Unproven() bool
 	Release()

@@ -33,6 +33,8 @@ type Sequencer interface {
 	// Fence returns once each write that this voter has submitted before is applied here, or never will be. That includes
 	// those that ended with ErrUnknownOutcome. It costs a write.
 	Fence(ctx context.Context) error
+	// Tenure rises whenever another voter may have been the one for which Node.Coordinates succeeds.
+	Tenure() uint64
 }
 
 // EarlyView is a view that a writer may work on while the voter hears from a majority.

@@ -52,6 +52,9 @@ func (o Outdated) Head() reflog.Head { return o.Old.Head() }
 // OldestEvent implements View.
 func (o Outdated) OldestEvent() reflog.Position { return o.Old.OldestEvent() }
 
+// Jumps implements View.
+func (o Outdated) Jumps() []Jump { return o.Old.Jumps() }
+
 // PrunedUntil implements View.
 func (o Outdated) PrunedUntil() time.Time { return o.Old.PrunedUntil() }
 

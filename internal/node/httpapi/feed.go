@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
 )
 
@@ -94,7 +95,7 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 	case q.Resume != "" && !values.Has("after"):
 		return q, false, refusal(http.StatusBadRequest, "resume needs after")
 	}
-	return q, !values.Has("after"), nil
+	return q, !values.Has("after"), q.checkNames()
 }
 
 func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (LogPage, error) {
@@ -103,6 +104,10 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 		return LogPage{}, err
 	}
 	defer view.Release()
+	rights := RightsOf(ctx)
+	if err := q.checkRights(rights); err != nil {
+		return LogPage{}, err
+	}
 	head := view.Head()
 	page := LogPage{
 		Events: []Event{}, Next: q.After, Epoch: head.Epoch.Number, Position: head.Position,
@@ -127,17 +132,19 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	scanned := 0
 	for event, err := range events {
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
-			return page, &Error{Status: http.StatusGone, Message: pruned.Error(), Oldest: pruned.Oldest}
+			return page, s.lacksLog(pruned)
 		} else if err != nil {
 			return page, err
 		}
 		shown, selected := q.show(event)
+		// The entry that added the user cannot have come in the middle of that user's reading.
+		shown.RightsChanged = event.Position > rights.Account && slices.ContainsFunc(event.Changes, rights.ChangedBy)
 		if q.Rows {
 			if err := addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
 				return page, err
 			}
 		}
-		if selected {
+		if selected || shown.RightsChanged {
 			page.Events = append(page.Events, shown)
 		}
 		if page.Resume = shown.Resume; page.Resume != "" {
@@ -150,6 +157,15 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 		}
 	}
 	return page, nil
+}
+
+// lacksLog tells a position that is gone from one that a follower has yet to fill in, after a snapshot.
+func (s *Server) lacksLog(pruned *reflog.PrunedError) error {
+	if node := s.opts.Node.Status(); node.Role != status.Primary && pruned.After >= node.Floor {
+		return refusal(http.StatusServiceUnavailable, "this node has yet to fill in its log from position %d to %d",
+			pruned.After, pruned.Oldest)
+	}
+	return &Error{Status: http.StatusGone, Message: pruned.Error(), Oldest: pruned.Oldest}
 }
 
 // checkHistory refuses to continue from a position that may belong to another history than the node's.
@@ -184,7 +200,7 @@ func (q LogQuery) show(event reflog.Event) (Event, bool) {
 		}
 		if !c.Ref.IsProperty() && (len(q.Refs) == 0 || slices.Contains(q.Refs, c.Ref.Name)) {
 			shown.Changes = append(shown.Changes, Change{
-				Database: c.Ref.Database, Ref: c.Ref.Name, Incarnation: c.Incarnation, Kind: c.Kind.String(),
+				Database: c.Ref.Database, Ref: c.Ref.Name, Incarnation: c.Incarnation, Kind: event.KindOf(c),
 				Old: c.Old, New: c.New,
 			})
 		}

@@ -31,7 +31,7 @@ func (s *Server) ref(r *http.Request) (RefState, error) {
 	defer view.Release()
 	head := view.Head()
 	answer := RefState{Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent()}
-	answer.Holes = head.Holes()
+	answer.Holes, answer.Unproven = head.Holes(), view.Unproven()
 	databases, err := view.Databases()
 	found := slices.IndexFunc(databases, func(other string) bool { return strings.EqualFold(other, database) })
 	if err != nil || found < 0 {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -42,6 +43,8 @@ type fixture struct {
 	cutOff error
 	// wrap, if set, alters the views that the server reads.
 	wrap func(repo.View) repo.View
+	// self, if set, takes the place of the status of a ready primary.
+	self atomic.Pointer[status.Node]
 }
 
 func (f *fixture) Read(ctx context.Context, need repo.Need) (repo.View, error) {
@@ -60,7 +63,10 @@ func (f *fixture) Changed() <-chan struct{} {
 	return f.changed
 }
 
-func (*fixture) Status() status.Node {
+func (f *fixture) Status() status.Node {
+	if self := f.self.Load(); self != nil {
+		return *self
+	}
 	return status.Node{Self: status.Self{Name: "primary-1", Role: status.Primary}, State: status.Ready}
 }
 

@@ -39,9 +39,11 @@ type RefState struct {
 	Epoch    uint64          `json:"epoch"`
 	Position reflog.Position `json:"position"`
 	// Oldest is the position after which the node has the log.
-	Oldest         reflog.Position `json:"oldest"`
-	Holes          reflog.Holes    `json:"holes,omitempty"`
-	DatabaseExists bool            `json:"database_exists"`
+	Oldest reflog.Position `json:"oldest"`
+	Holes  reflog.Holes    `json:"holes,omitempty"`
+	// Unproven is set if the node was told to serve without proof, and needed that.
+	Unproven       bool `json:"unproven,omitempty"`
+	DatabaseExists bool `json:"database_exists"`
 	// Incarnation is zero if the ref does not exist.
 	Incarnation reflog.Position `json:"incarnation"`
 	Target      chunk.Addr      `json:"hash,omitzero"`
@@ -88,6 +90,8 @@ type Event struct {
 	After    reflog.Position `json:"after"`
 	Position reflog.Position `json:"position"`
 	Resync   bool            `json:"resync,omitempty"`
+	// RightsChanged marks a change of the reader's own grants, which decide what each page shows.
+	RightsChanged bool `json:"rights_changed,omitempty"`
 	// Gaps lists the mirrored databases whose sources may have made changes here that the log lacks.
 	Gaps []string  `json:"gaps,omitempty"`
 	Time time.Time `json:"time"`

@@ -199,7 +199,11 @@ func (c *Core) propose(p parked) bool {
 		}
 		s.taken[p.ID.Seq] = reason
 	case c.secure(Point{Term: c.reign.term, Index: c.log.last().Index + 1}, p.Command):
-		if c.node.Propose(p.encode()) != nil {
+		dated := *p.Proposal
+		if c.redate != nil {
+			dated.Data = c.redate(p.Data)
+		}
+		if c.node.Propose(dated.encode()) != nil {
 			return false
 		}
 		s.taken[p.ID.Seq] = ""

@@ -63,7 +63,10 @@ type Config struct {
 	// Checkpoint describes the state machine, and is zero if that has none.
 	Checkpoint Checkpoint
 	// Log is all records on disk, merged.
-	Log    Record
+	Log Record
+	// Redate, unless it is nil, gives the bytes that a leader takes into its log for a command. They must need the same
+	// to be secured.
+	Redate func(data []byte) []byte
 	Random *rand.Rand
 	Logger *slog.Logger
 }
@@ -75,6 +78,7 @@ type Core struct {
 	host   Host
 	random *rand.Rand
 	logger *slog.Logger
+	redate func([]byte) []byte
 	// run is random for each start. It keeps answers meant for an earlier process from being believed.
 	run uint64
 	now ticks
@@ -113,6 +117,7 @@ func New(config Config, host Host) *Core {
 	c := &Core{
 		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
+		redate: config.Redate,
 		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
 		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
 	}

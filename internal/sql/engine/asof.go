@@ -54,7 +54,7 @@ func (d database) openAt(ctx *sql.Context, instant time.Time) (*vcs.Checkout, er
 		return nil, err
 	}
 	tx := sessionOf(ctx).tx
-	then, err := tx.AsOf(ctx, head.Revision, instant)
+	then, _, err := tx.AsOf(ctx, head.Revision, instant)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -26,11 +28,15 @@ const (
 	userCheckInterval = 500 * time.Millisecond
 )
 
+var errOtherTenure = errors.New("another node may have had that place meanwhile")
+
 // namedLocks are one session's part in GET_LOCK and its kin. Only the cluster's coordinator gives out locks, so each
 // has one holder in the whole cluster, and ends with its connection.
 type namedLocks struct {
-	node   repo.Node
-	all    *namedlock.Table
+	node  repo.Node
+	table *namedlock.Table
+	// all is the tenure in which the session holds its locks, or last looked for one.
+	all    *namedlock.Tenure
 	holder namedlock.Holder
 	// stopWatching is set from the session's first lock until it is reset.
 	stopWatching context.CancelFunc
@@ -80,13 +86,41 @@ func (l *namedLocks) lockName(ctx *sql.Context, name string) (string, error) {
 	if err := l.node.Coordinates(); err != nil {
 		return "", notCoordinator(err)
 	}
-	// A node that is cut off may have lost its place without knowing.
+	return strings.ToLower(name), l.confirmTenure(ctx)
+}
+
+// confirmTenure is enterTenure once the node has caught up: one that is behind may have lost its place without knowing.
+func (l *namedLocks) confirmTenure(ctx context.Context) error {
 	view, err := l.node.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
-		return "", err
+		return err
 	}
 	view.Release()
-	return strings.ToLower(name), nil
+	return l.enterTenure()
+}
+
+// enterTenure moves the session to the tenure that is in force, unless it holds locks in another.
+func (l *namedLocks) enterTenure() error {
+	err, current := l.node.Coordinates(), l.all
+	if err == nil {
+		current = l.table.Of(l.node.Sequencer().Tenure())
+	}
+	if l.holder.HoldsAny() && (err != nil || current != l.all) {
+		err = fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_LOCKS()", cmp.Or(err, errOtherTenure))
+	}
+	if err != nil {
+		return notCoordinator(err)
+	}
+	l.all = current
+	return nil
+}
+
+// MayLand stops the write of a holder whose node has yet to hear that it lost its place.
+func (r rules) MayLand(ctx context.Context) error {
+	if l := &r.s.namedLocks; l.holder.HoldsAny() {
+		return l.confirmTenure(ctx)
+	}
+	return nil
 }
 
 func notCoordinator(cause error) error {
@@ -99,10 +133,7 @@ func (l *namedLocks) checkValid() error {
 	if !l.holder.HoldsAny() {
 		return nil
 	}
-	if err := l.node.Coordinates(); err != nil {
-		return notCoordinator(fmt.Errorf("%w, so this session's are void; call RELEASE_ALL_LOCKS()", err))
-	}
-	return nil
+	return l.enterTenure()
 }
 
 func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
@@ -116,7 +147,7 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 	timeout := time.NewTimer(time.Duration(seconds * float64(time.Second)))
 	defer timeout.Stop()
-	defer l.all.StopWaiting(&l.holder)
+	defer func() { l.all.StopWaiting(&l.holder) }()
 	for {
 		freed, err := l.all.Take(&l.holder, name, seconds > 0)
 		if err != nil {
@@ -135,6 +166,10 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		}
 		select {
 		case <-freed:
+			l.all.StopWaiting(&l.holder)
+			if err := l.confirmTenure(ctx); err != nil { // it may have ended meanwhile
+				return nil, err
+			}
 		case <-timeout.C:
 			return int8(0), nil
 		case <-ctx.Done():
@@ -145,19 +180,21 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 
 func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {
 	name := strings.ToLower(args[0])
+	void := l.enterTenure() != nil
 	switch l.all.Holder(name) {
 	case nil:
 		return nil, nil
 	case &l.holder:
-		l.all.Release(name)
-		return int8(1), nil
+		if l.all.Release(name); !void {
+			return int8(1), nil
+		}
 	}
 	return int8(0), nil
 }
 
 func (l *namedLocks) isUsedLock(ctx *sql.Context, args []string) (any, error) {
 	name, err := l.lockName(ctx, args[0])
-	if holder := l.all.Holder(name); holder != nil {
+	if holder := l.all.Holder(name); holder != nil && err == nil {
 		return holder.Connection, nil
 	}
 	return nil, err

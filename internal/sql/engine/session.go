@@ -89,7 +89,8 @@ var _ sql.TransactionSession = (*Session)(nil)
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
 	s := &Session{engine: e, client: client}
-	s.namedLocks = namedLocks{node: e.config.Node, all: &e.locks, holder: namedlock.Holder{Connection: client.ID}}
+	s.namedLocks = namedLocks{node: e.config.Node, table: &e.locks, all: e.locks.Of(0)}
+	s.namedLocks.holder = namedlock.Holder{Connection: client.ID}
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()

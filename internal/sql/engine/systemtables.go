@@ -212,6 +212,16 @@ func (s scan) changes() rows {
 			if oldest := s.view.OldestEvent(); last > oldest {
 				start = max(start, oldest)
 			}
+			// A window takes a jump whole and alone, as a reader from the range's beginning would meet it.
+			for _, jump := range slices.Backward(s.view.Jumps()) {
+				switch {
+				case jump.After < after || jump.After >= last || jump.Last <= start:
+				case jump.Last < last:
+					start = max(start, jump.Last)
+				default:
+					start = jump.After
+				}
+			}
 			for row, err := range reversed(s.changesIn(start, last)) {
 				if !yield(row, err) {
 					return
@@ -263,7 +273,7 @@ func (s scan) rowsOf(event reflog.Event) []sql.Row {
 			marks = append(marks, sql.Row{position, nil, nil, "gap", nil, nil, when, user})
 		case !c.Ref.IsProperty():
 			from, to, incarnation := hashOrNull(c.Old), hashOrNull(c.New), uint64(c.Incarnation)
-			changes = append(changes, sql.Row{position, c.Ref.Name, incarnation, c.Kind.String(), from, to, when, user})
+			changes = append(changes, sql.Row{position, c.Ref.Name, incarnation, event.KindOf(c), from, to, when, user})
 		}
 	}
 	return append(marks, changes...)

@@ -16,7 +16,7 @@ func TestAsOfATimeThatTheLogHasLostIsRefused(t *testing.T) {
 	after := now()
 	for _, write := range []string{"SELECT 1", "INSERT INTO t VALUES (11, 0)"} {
 		c.must(write)
-		c.refused("SELECT id FROM t AS OF "+before, 1049, "`db/main~0`")
+		c.refused("SELECT id FROM t AS OF "+before, 1049, "does not go back")
 		c.expect("SELECT id FROM `db/main~0`.t AS OF "+before, "1; 2; 10")
 		c.expect("SELECT id FROM t AS OF "+after, "1; 2; 10")
 	}

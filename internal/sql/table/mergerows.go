@@ -335,12 +335,18 @@ func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_,
 }
 
 func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	base, added, err := r.convert(ctx, r.base.layout, base, nil)
+	converted, added, err := r.convert(ctx, r.base.layout, base, nil)
+	if err == nil && added != nil {
+		converted, err = r.recallAdded(ctx, base, converted, added)
+	}
 	if err != nil {
 		return base, theirs, err
 	}
-	theirs, _, err = r.convert(ctx, r.theirs.layout, theirs, added)
-	return base, theirs, err
+	restated, values, err := r.convert(ctx, r.theirs.layout, theirs, added)
+	if err == nil && added == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
+		restated, _, err = r.convert(ctx, r.theirs.layout, theirs, values)
+	}
+	return converted, restated, err
 }
 
 // convert restates a row, and also returns its values. Columns that from lacks come from added if that is not nil,

@@ -115,6 +115,11 @@ func (r *Root) CreateView(ctx *sql.Context, name, _, createStatement string) err
 	if _, _, err := types.MustCreateStringWithDefaults(sqltypes.VarChar, 64).Convert(ctx, name); err != nil {
 		return sql.ErrInvalidIdentifier.New(name)
 	}
+	if stored, _, err := r.find(ctx, name); stored != "" {
+		return sql.ErrTableAlreadyExists.New(name)
+	} else if err != nil {
+		return err
+	}
 	row := sql.Row{viewFragment, name, createStatement, `{"CreatedAt":0}`, sql.LoadSqlMode(ctx).String()}
 	err := r.editFragments(ctx, func(w *writer) error { return w.insert(ctx, row) })
 	if sql.ErrPrimaryKeyViolation.Is(err) {

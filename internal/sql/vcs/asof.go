@@ -1,125 +1,148 @@
 package vcs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sort"
+	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// maxDisorder is how far the times of entries may be out of order. Each comes from the clock of the voter that proposed
-// it, and was taken before the wait for a leader.
-const maxDisorder = time.Minute
+// landingTime is how long after its time an entry has usually landed. The leader dates it as it takes it into its log.
+const landingTime = 200 * time.Millisecond
 
-var errSkipped = errors.New("a resync skipped the changes of the branch")
+// ErrBeforeTime refuses an AS OF that a new transaction could answer, since the node has now reached that time.
+var ErrBeforeTime = fmt.Errorf("%w: the transaction reads a position from before", repo.ErrStale)
 
 // AsOf returns the commit that a revision had at a time.
 //
 // Commits cannot tell that: a fast-forward gives a branch commits that are older than the move, and a reset takes
-// some away. So the log answers for a branch, and a time that it no longer has is refused. The dates of first parents
-// stand in only for a time before the branch was created, and for a revision that is no branch.
-func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (*commit.Commit, error) {
+// some away. So the log answers for a branch, and a time that it does not show is refused. The dates of first parents
+// stand in only for a time before the branch was created, and for a revision that is no branch; byDates says so.
+func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (_ *commit.Commit, byDates bool, _ error) {
 	if revision.Branch == "" {
-		return t.firstParentAt(ctx, revision.Commit, when)
+		c, err := t.firstParentAt(ctx, revision.Commit, when)
+		return c, true, err
 	}
-	start, covered, err := t.logBefore(when)
+	held, existed, err := past{t, revision.Source, when}.held(ctx)
 	if err != nil {
-		return nil, err
-	}
-	held, existed, err := t.heldAt(ctx, revision.Source, start, when)
-	if errors.Is(err, errSkipped) || err == nil && existed && !covered {
-		return nil, fmt.Errorf("%s as of %s UTC %w: this node's log does not go back that far; "+
-			"`%s/%[1]s~0` AS OF that time goes by the dates of its commits instead",
-			revision.Branch, when.UTC().Format(time.DateTime), ErrNotFound, revision.Database)
-	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	head, err := t.oldCommit(ctx, held)
 	if head == nil && err == nil {
-		return nil, fmt.Errorf("commit %s %w: %s has left it since, and it was collected",
+		return nil, false, fmt.Errorf("commit %s %w: %s has left it since, and it was collected",
 			held, ErrNotFound, revision.Branch)
 	}
-	if err != nil || existed {
-		return head, err
+	if err == nil && !existed {
+		head, err = t.firstParentAt(ctx, head, when)
 	}
-	return t.firstParentAt(ctx, head, when)
+	return head, !existed, err
 }
 
-// logBefore returns a position from which to read the log for the changes made after when. covered is false if some of
-// those changes may have been pruned.
-func (t *Tx) logBefore(when time.Time) (start reflog.Position, covered bool, err error) {
-	oldest := t.view.OldestEvent()
-	early, count := when.Add(-maxDisorder), int(t.view.Head().Position-oldest)
-	n := sort.Search(count, func(i int) bool {
-		next, failure := t.timeAfter(oldest + reflog.Position(i))
-		err = cmp.Or(err, unlessPruned(failure))
-		// A position that a resync skipped is no place to start from, so the search goes on before it.
-		return failure != nil || next.After(early)
-	})
-	start = oldest + reflog.Position(max(n-1, 0))
-	pruned := t.view.PrunedUntil()
-	if covered = oldest == 0 || !pruned.IsZero() && !pruned.After(when); err != nil || covered {
-		return start, covered, err
-	}
-	if count == 0 { // a node that has just been copied knows only the present, which NOW() gives to the second
-		return start, pruned.IsZero() && time.Since(when) < time.Second, nil
-	}
-	first, err := t.timeAfter(oldest)
-	return start, !first.After(when), err
+// past asks what a branch held at a time.
+type past struct {
+	*Tx
+	branch reflog.LiveRef
+	when   time.Time
 }
 
-// timeAfter returns the time of the event that follows a position.
-func (t *Tx) timeAfter(position reflog.Position) (time.Time, error) {
-	for event, err := range t.view.Events(position) {
-		return event.Time, err
-	}
-	return time.Time{}, nil
+func (p past) unknown(reason string) error {
+	return fmt.Errorf("%s as of %s UTC %w: %s; name a tag or a commit instead", p.branch.Ref,
+		p.when.UTC().Format(time.DateTime), ErrNotFound, reason)
 }
 
-// heldAt finds the branch's first change after a time, and returns the commit that it held until then. If the branch
+// held finds the branch's first change after the time, and returns the commit that it held until then. If the branch
 // was created later, it returns the earliest commit that the log knows of it, and false.
-func (t *Tx) heldAt(
-	ctx context.Context, branch reflog.LiveRef, start reflog.Position, when time.Time,
-) (_ chunk.Addr, existed bool, _ error) {
-	// elsewhere has the commits that other refs were given since that time.
+func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
+	start, covered, err := repo.LogBefore(p.view, p.when)
+	if err != nil {
+		return chunk.Addr{}, false, err
+	}
+	// A node that has just been copied knows only the present, which NOW() gives to the second.
+	covered = covered ||
+		start == p.view.Head().Position && p.view.PrunedUntil().IsZero() && time.Since(p.when) < time.Second
+	answer := func(addr chunk.Addr) (chunk.Addr, bool, error) {
+		if !covered {
+			return chunk.Addr{}, false, p.unknown("this node's log does not go back that far")
+		}
+		return addr, true, nil
+	}
+	// elsewhere has the commits that other refs were given just after the time.
 	elsewhere := make(map[chunk.Addr]bool)
-	for event, err := range t.view.Events(start) {
+	// passed is set by an entry that is so late that none from before the time can follow it.
+	var passed bool
+	for event, err := range p.view.Events(start) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return chunk.Addr{}, false, err
 		}
-		if !event.Time.After(when) {
+		if !event.Time.After(p.when) {
 			continue
 		}
+		// A jump does not show when its changes were made, nor one that was undone within it.
+		if event.Resync && !passed {
+			return chunk.Addr{}, false, p.unknown("a resync skipped this node's log around that time")
+		}
+		passed = passed || event.Time.Sub(p.when) > landingTime
 		for _, c := range event.Changes {
 			switch {
-			case c.Ref != branch.Ref:
-				if event.Time.Sub(when) < maxDisorder {
+			case c.Ref != p.branch.Ref:
+				if event.Time.Sub(p.when) < repo.MaxDisorder {
 					elsewhere[c.New] = true
 				}
-			case c.Kind != reflog.Create && c.Incarnation != branch.Incarnation:
-				return chunk.Addr{}, false, fmt.Errorf("%s as of %s UTC %w: it was deleted and created again since",
-					c.Ref, when.UTC().Format(time.DateTime), ErrNotFound)
-			case event.Resync:
-				return chunk.Addr{}, false, errSkipped
-			case c.Kind == reflog.Create && c.Incarnation != branch.Incarnation:
-				return branch.Target, false, nil
+			case c.Kind != reflog.Create && c.Incarnation != p.branch.Incarnation:
+				return chunk.Addr{}, false, p.unknown("it was deleted and created again since")
+			case c.Kind == reflog.Create && c.Incarnation != p.branch.Incarnation:
+				return p.branch.Target, false, nil
 			case c.Kind == reflog.Create:
 				return c.New, false, nil
-			case !elsewhere[c.New] && t.isDated(ctx, c.New, when):
+			case !elsewhere[c.New] && p.isDated(ctx, c.New, p.when):
 				// A commit's date is a moment before its entry's. That date, as dolt_log shows it, means the commit.
-				return c.New, true, nil
+				return answer(c.New)
 			default:
-				return c.Old, true, nil
+				return answer(c.Old)
 			}
 		}
 	}
-	return branch.Target, true, nil
+	if covered && !passed {
+		if err := p.checkReached(ctx); err != nil {
+			return chunk.Addr{}, false, err
+		}
+	}
+	return answer(p.branch.Target)
+}
+
+// checkReached fails unless the transaction's position includes every change that the branch had by the time.
+func (p past) checkReached(ctx context.Context) error {
+	// The client's clock may be a little ahead.
+	if time.Until(p.when) > time.Second {
+		return p.unknown("that time is in the future")
+	}
+	if wait := time.Until(p.when) + landingTime; wait > 0 && !parallel.Sleep(ctx, wait) {
+		return ctx.Err()
+	}
+	// Any proof from after that will do, so an old time needs no round trip.
+	need := repo.Need{MaxStaleness: time.Since(p.when) - landingTime}
+	if need.MaxStaleness < 2*time.Second {
+		need = repo.Need{Latest: true}
+	}
+	latest, err := p.repo.node.Read(ctx, need)
+	if err != nil {
+		return err
+	}
+	defer latest.Release()
+	onBranch := func(c reflog.Change) bool { return c.Ref == p.branch.Ref }
+	for event, err := range latest.Events(p.view.Head().Position) {
+		if err != nil || event.Resync || !event.Time.After(p.when) && slices.ContainsFunc(event.Changes, onBranch) {
+			return fmt.Errorf("%w %s UTC", ErrBeforeTime, p.when.UTC().Format(time.DateTime))
+		}
+	}
+	return nil
 }
 
 func (t *Tx) isDated(ctx context.Context, addr chunk.Addr, when time.Time) bool {

@@ -21,10 +21,10 @@ import (
 // maxHeadroom bounds how far a ceiling is raised beyond need, and so the gap that a lost counter leaves.
 const maxHeadroom = 1 << 20
 
-func ceilingOf(table string) property.Property { return counterProperty("auto-increment/", table) }
+func ceilingOf(table string) property.Property { return counterProperty("/", table) }
 
 func counterProperty(kind, table string) property.Property {
-	return property.Property(reflog.PropertyPrefix + kind + url.PathEscape(strings.ToLower(table)))
+	return property.Property(property.CounterPrefix + kind + url.PathEscape(strings.ToLower(table)))
 }
 
 // readCeiling gives zero if there is none.

@@ -71,7 +71,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	d := t.draft(c, root)
 	d.Meta, d.amend = options.Meta, options.Amend
 	d.Adoption = adopted
-	if err := t.confirmEarly(ctx); err != nil {
+	if err := cmp.Or(t.confirmEarly(ctx), t.owner.MayLand(ctx)); err != nil {
 		return Outcome{}, err
 	}
 	landed, err := t.land(ctx, c, d)
@@ -88,7 +88,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 }
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
-	if err := t.confirmEarly(ctx); err != nil {
+	if err := cmp.Or(t.confirmEarly(ctx), t.owner.MayLand(ctx)); err != nil {
 		return 0, err
 	}
 	_, _ = rand.Read(p.Request[:])

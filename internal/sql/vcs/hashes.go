@@ -185,7 +185,7 @@ func (s search) onDisk(targets sightings) sightings {
 // target, and come only if moves is set.
 func (s search) inLog(ctx context.Context, after reflog.Position, moves bool) sightings {
 	return func(yield func(sighting, error) bool) {
-		for event, err := range s.rights.Filter(s.view).Events(after) {
+		for event, err := range repo.Everything(s.rights.Filter(s.view), after) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(sighting{}, err)
 				return

@@ -25,7 +25,7 @@ type leap struct {
 
 func isLeap(from, to, limit uint64) bool { return to > from && to-from > limit/leapShare }
 
-func leapOf(table string) property.Property { return counterProperty("auto-increment-leap/", table) }
+func leapOf(table string) property.Property { return counterProperty("-leap/", table) }
 
 func (c counters) readLeap(ctx context.Context, view repo.View, table string) (l leap, err error) {
 	if l.recorded, err = leapOf(table).Read(ctx, view, c.database); err == nil && l.recorded.Text != "" {

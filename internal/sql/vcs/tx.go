@@ -84,6 +84,8 @@ type Owner interface {
 	Rights() (*access.Rights, error)
 	// MayWrite is asked before anything is staged or submitted.
 	MayWrite() error
+	// MayLand is asked just before a change is submitted, and may wait for the other voters.
+	MayLand(context.Context) error
 	// Wrote is told the position of each confirmed write.
 	Wrote(reflog.Position)
 	// OwnWrites is kept up to date by the session's transactions.

@@ -34,6 +34,7 @@ func (sequencer) Contest(reflog.Ref)        {}
 func (sequencer) Contested(reflog.Ref) bool { return false }
 func (sequencer) Serve(repo.Answerer)       {}
 func (sequencer) TermOver(uint64) bool      { return false }
+func (sequencer) Tenure() uint64            { return 0 }
 
 func (s sequencer) Fence(context.Context) error {
 	if fence := s.node.faults.Load().Fence; fence != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 var errReleased = errors.New("the view or stage was used after its release")
@@ -77,6 +78,15 @@ func (s *snapshot) Events(after reflog.Position) iter.Seq2[reflog.Event, error] 
 			}
 		}
 	}
+}
+
+func (s *snapshot) Jumps() (jumps []repo.Jump) {
+	for _, event := range s.events {
+		if event.Resync {
+			jumps = append(jumps, repo.Jump{After: event.After, Last: event.Position})
+		}
+	}
+	return jumps
 }
 
 // view refuses to read chunks once released, since a real node may have collected them by then.

@@ -14,7 +14,7 @@ const (
 	erLockDeadlock = 3058
 )
 
-// Holder is a session as the locks know it. Only that session may pass it to a Table.
+// Holder is a session as the locks know it. Only that session may pass it to a Tenure.
 type Holder struct {
 	Connection uint32
 	held       int
@@ -23,8 +23,26 @@ type Holder struct {
 // HoldsAny reports whether it has a lock.
 func (h *Holder) HoldsAny() bool { return h.held > 0 }
 
-// Table has the locks of a node. Its zero value is ready for use.
+// Table has the locks of a node's latest tenure as the coordinator. Those of an earlier one are void, since another node
+// may have given them out. Its zero value is ready for use.
 type Table struct {
+	mu      sync.Mutex
+	number  uint64
+	current *Tenure
+}
+
+// Of returns the locks of a tenure, or of a later one.
+func (t *Table) Of(tenure uint64) *Tenure {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.current == nil || tenure > t.number {
+		t.number, t.current = tenure, new(Tenure)
+	}
+	return t.current
+}
+
+// Tenure has the locks of one tenure.
+type Tenure struct {
 	mu   sync.Mutex
 	held map[string]*heldLock
 	// awaited has the name of the lock that each waiting session wants.
@@ -39,7 +57,7 @@ type heldLock struct {
 }
 
 // Take returns nil if h now holds the lock, and otherwise a channel that closes once the holder has let it go.
-func (l *Table) Take(h *Holder, name string, willWait bool) (freed <-chan struct{}, _ error) {
+func (l *Tenure) Take(h *Holder, name string, willWait bool) (freed <-chan struct{}, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.held == nil {
@@ -72,14 +90,14 @@ func (l *Table) Take(h *Holder, name string, willWait bool) (freed <-chan struct
 }
 
 // StopWaiting follows the last Take of a holder that was willing to wait.
-func (l *Table) StopWaiting(h *Holder) {
+func (l *Tenure) StopWaiting(h *Holder) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.awaited, h)
 }
 
 // Holder returns nil for a lock that is free.
-func (l *Table) Holder(name string) *Holder {
+func (l *Tenure) Holder(name string) *Holder {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if lock := l.held[name]; lock != nil {
@@ -89,7 +107,7 @@ func (l *Table) Holder(name string) *Holder {
 }
 
 // Release undoes one take by the lock's holder.
-func (l *Table) Release(name string) {
+func (l *Tenure) Release(name string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	lock := l.held[name]
@@ -100,7 +118,7 @@ func (l *Table) Release(name string) {
 }
 
 // ReleaseAll undoes every take by a session, and counts them.
-func (l *Table) ReleaseAll(h *Holder) (count int64) {
+func (l *Tenure) ReleaseAll(h *Holder) (count int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.held, func(_ string, lock *heldLock) bool {

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// moment gives a time, as SQL, that lies between the writes before and after it.
+func (c testClient) moment() string {
+	c.must("SELECT SLEEP(0.002)")
+	defer c.must("SELECT SLEEP(0.002)")
+	return "'" + c.ask("SELECT NOW(6)") + "'"
+}
+
+func TestAsOfATimeWithinAResyncIsRefused(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must("CALL dolt_branch('quiet')", "DELETE FROM t")
+	within := c.moment()
+	c.must("CALL dolt_reset('--hard', 'HEAD~')")
+	node.Resync(0, 4)
+	// To this node, a branch that was changed and put back looks the same as one that stayed.
+	c.refused("SELECT id FROM `db/quiet`.t AS OF "+within, 1049, "a resync skipped")
+	c.expect("SELECT id FROM t AS OF "+c.moment(), "1; 2")
+	c.expect("SELECT kind FROM relaychain_log WHERE position > 4", "resync; move; jump")
+}
+
+func TestAsOfATimeThatTheTransactionHasNotReachedIsRefused(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	writer, c := server.withTable(), server.connect("db")
+	early := c.moment()
+	writer.must("CALL dolt_branch('quiet')")
+	c.must("BEGIN")
+	writer.must("DELETE FROM t")
+	late := writer.moment()
+	c.refused("SELECT id FROM t AS OF "+late, 1297, "a position from before")
+	c.expect("SELECT id FROM t AS OF "+early, "1; 2")
+	c.expect("SELECT id FROM `db/quiet`.t AS OF "+late, "1; 2")
+	c.refused("SELECT id FROM t AS OF '2999-01-01'", 1049, "in the future")
+}
+
+// filledIn is a node that was resynced from position 4, and has since fetched the entries after position 6.
+type filledIn struct {
+	repo.Node
+	entries repo.View
+}
+
+func (n filledIn) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := n.Node.Read(ctx, need)
+	return filledInLog{view, n.entries}, err
+}
+
+type filledInLog struct {
+	repo.View
+	entries repo.View
+}
+
+func (v filledInLog) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	switch {
+	case after >= 6:
+		return v.entries.Events(after)
+	case after > 4:
+		return func(yield func(reflog.Event, error) bool) {
+			yield(reflog.Event{}, &reflog.PrunedError{After: after, Oldest: 6})
+		}
+	}
+	return func(yield func(reflog.Event, error) bool) {
+		for event, err := range v.View.Events(after) {
+			if event.Resync { // all that was done within it was undone
+				event.Changes = nil
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestEntriesThatWereFilledInAfterAResyncAreUsedAndHideNoJump(t *testing.T) {
+	node := newNode(t)
+	writer := serve(t, Options{Node: node}).withTable()
+	flicker := func(times int) {
+		for range times {
+			writer.must("CALL dolt_branch('x')", "CALL dolt_branch('-D', 'x')")
+		}
+	}
+	writer.must("CALL dolt_tag('v1')")
+	flicker(2)
+	within := writer.moment()
+	writer.must("CALL dolt_branch('edit')", "DELETE FROM `db/edit`.t WHERE id = 1")
+	hash := writer.ask("SELECT hashof('edit')")
+	writer.must("CALL dolt_branch('-D', 'edit')")
+	flicker(300)
+	entries, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer entries.Release()
+	node.Resync(0, 4)
+
+	c := serve(t, Options{Node: filledIn{node, entries}}).connect("db")
+	falling := strings.Split(c.ask("SELECT position, kind FROM relaychain_log ORDER BY position DESC"), "; ")
+	slices.Reverse(falling)
+	c.expect("SELECT position, kind FROM relaychain_log ORDER BY position", strings.Join(falling, "; "))
+	c.expect("SELECT id FROM `db/"+hash+"`.t", "2")
+	c.expect("SELECT id FROM t AS OF "+within, "1; 2")
+}
