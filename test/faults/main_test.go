@@ -33,6 +33,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	runWithOwnMounts()
 	flag.Parse()
 	if *clocks {
 		dir, err := os.MkdirTemp("", "relaychain-clocks-")
