@@ -12,8 +12,8 @@ func init() {
 	register(Correction{Name: "nullif", Functions: []sql.Function{sql.Function2{Name: "nullif", Fn: newNullIf}}})
 }
 
-// nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts and years as =
-// does.
+// nullIf is the engine's, but does not round one argument to the scale of the other, and compares texts, years, dates
+// and times as = does.
 type nullIf struct {
 	*function.NullIf
 	// typ is nil until the value is resolved. The engine asks the value twice for its type and twice for its result,
@@ -52,6 +52,9 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	left, right, same := paddedPairs(ctx, value, n.RightChild)
 	if same == transform.SameTree {
 		left, right, same = fitPair(ctx)(left, right)
+	}
+	if same == transform.SameTree {
+		left, right, same = datePair(ctx, false, nil)(left, right)
 	}
 	if same == transform.NewTree {
 		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null), value).

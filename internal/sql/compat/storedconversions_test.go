@@ -34,6 +34,16 @@ func TestAValueBesideNullStaysAsItIs(t *testing.T) {
 	)
 }
 
+func TestNullIfComparesTimesAsEqualsDoes(t *testing.T) {
+	compattest.Corrects(t, []string{
+		"CREATE TABLE t (c TIME, d DATE)",
+		"INSERT INTO t VALUES ('00:00:00', '2024-01-02'), ('10:00:00', '2024-01-03')",
+	},
+		afterWrites("SELECT COUNT(NULLIF(c, '00:00:00')), COUNT(NULLIF(c, 0)), COUNT(NULLIF(d, 20240102)) FROM t",
+			"1,1,1"),
+	)
+}
+
 func TestAnyValueIsConvertedToATextOrToBytes(t *testing.T) {
 	compattest.Corrects(t, []string{
 		"CREATE TABLE t (name TEXT, n INT, d DATE, c TIME, e ENUM('a', 'b'))",
