@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
@@ -33,6 +34,10 @@ func (d Destination) Fit(ctx *sql.Context, value any, from sql.Type) (any, error
 	value, err := sql.UnwrapAny(ctx, value)
 	if value == nil || err != nil {
 		return nil, err
+	}
+	if value == "" && (types.IsNumber(d.Type) || types.IsYear(d.Type)) && !sql.LoadSqlMode(ctx).Strict() {
+		ctx.Warn(mysql.ERTruncatedWrongValueForField, "Incorrect value: '' for column '%s' at row %d", d.Name, d.Row)
+		value, from = int64(0), types.Int64 // older programs leave strict mode in order to send this for an empty field
 	}
 	switch to := d.Type; {
 	case types.IsGeometry(to):

@@ -104,6 +104,26 @@ func TestANumberKeepsToWhatItsColumnDeclares(t *testing.T) {
 	)
 }
 
+func TestARoundedDoubleReadsAsItWasWritten(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (p DOUBLE(8,2), l DOUBLE(10,6))"},
+		afterWrites("SELECT p, l FROM t", "4.81,-12.101928", "INSERT INTO t VALUES (4.81, -12.101928)"),
+	)
+}
+
+func TestAnEmptyTextIsZeroWithoutStrictMode(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT, n INT, d DECIMAL(3,1))"},
+		afterWrites("SELECT * FROM t", "1,0,0.0", "SET sql_mode = ''", "INSERT INTO t VALUES ('', '', '')"),
+		failingWrite("INSERT INTO t (n) VALUES ('')", "1366"),
+	)
+}
+
+func TestALiteralOfBitsIsBytesOrANumber(t *testing.T) {
+	compattest.Corrects(t, []string{"CREATE TABLE t (s TEXT, x VARBINARY(2), n INT, b BIT(9))"},
+		afterWrites("SELECT s, HEX(x), n, b + 0 FROM t", "A,0001,65,257",
+			"INSERT INTO t VALUES (b'1000001', NULL, b'1000001', b'100000001')", "UPDATE t SET x = b'000000001'"),
+	)
+}
+
 func TestAnAmountThatIsSentAsATextIsExact(t *testing.T) {
 	amount := func(query, want string, args ...any) compattest.Case {
 		return compattest.Case{Query: query, Args: args, Want: want}

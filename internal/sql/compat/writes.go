@@ -1,7 +1,9 @@
 package compat
 
 import (
+	"encoding/hex"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -82,10 +84,13 @@ func restateWrite(node sqlparser.SQLNode) (_ sqlparser.SQLNode, err error) {
 				for i := range min(len(tuple), len(n.Columns)) {
 					tuple[i] = asOwnDefault(tuple[i], n.Columns[i])
 				}
+				for i := range tuple {
+					tuple[i] = asBytes(tuple[i])
+				}
 			}
 		}
 	case *sqlparser.AssignmentExpr:
-		n.Expr = asOwnDefault(n.Expr, n.Name.Name)
+		n.Expr = asBytes(asOwnDefault(n.Expr, n.Name.Name))
 	case *sqlparser.Default:
 		if n.ColName != "" {
 			return apply(defaultFunction, sqlparser.NewStrVal([]byte(n.ColName))), nil
@@ -105,6 +110,16 @@ func asOwnDefault(value sqlparser.Expr, column sqlparser.ColIdent) sqlparser.Exp
 		strings.EqualFold(sqlparser.String(call.Exprs),
 			sqlparser.String(sqlparser.NewStrVal([]byte(column.String())))) {
 		return &sqlparser.Default{}
+	}
+	return value
+}
+
+// asBytes restates b'1000001' as x'41'. Both are bytes for a column of texts, but the engine reads the first as 65.
+func asBytes(value sqlparser.Expr) sqlparser.Expr {
+	if literal, ok := value.(*sqlparser.SQLVal); ok && literal.Type == sqlparser.BitVal {
+		if bits, ok := new(big.Int).SetString("0"+string(literal.Val), 2); ok {
+			return sqlparser.NewHexVal(hex.AppendEncode(nil, bits.FillBytes(make([]byte, (len(literal.Val)+7)/8))))
+		}
 	}
 	return value
 }

@@ -3,6 +3,7 @@ package coerce
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/apd/v3"
@@ -71,8 +72,8 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 	isNegative := f < 0
 	if digits, places, declared := b.Places(); declared {
 		unit := math.Pow10(places)
-		f = math.Floor(f) + math.RoundToEven((f-math.Floor(f))*unit)/unit
-		greatest = math.Pow10(digits-places) - 1/unit
+		f = asWritten(math.Floor(f)+math.RoundToEven((f-math.Floor(f))*unit)/unit, places)
+		greatest = asWritten(math.Pow10(digits-places)-1/unit, places)
 		least = -greatest
 	}
 	if unsigned {
@@ -86,4 +87,11 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 		return float32(f), err
 	}
 	return f, err
+}
+
+// asWritten gives the double that a number's text with so many places means. MySQL's rounding may end one step beside
+// it, which MySQL hides by printing only those places.
+func asWritten(f float64, places int) float64 {
+	f, _ = strconv.ParseFloat(strconv.FormatFloat(f, 'f', places, 64), 64)
+	return f
 }
