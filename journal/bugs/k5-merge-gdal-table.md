@@ -11,7 +11,7 @@ could finish the merge.
 
 **Cause.** Such a table stores a row under its hash, so an edit is a delete and an unrelated insert.
 
-**Fix.** A unique index that all three sides have stands in for the primary key. Without one, a side cannot lose a row
+**Fix.** The one `NOT NULL` unique index stands in for the primary key. Without one, a side cannot lose a row
 if it has also added one.
 
 **Test.** The scripts of `internal/sql/server/testdata/keyless.txt`. They were seen to fail without the fix.

@@ -40,7 +40,7 @@ func findProcedure(name string) (procedure, bool) {
 	}
 	switch strings.ToLower(name) {
 	case "dolt_add":
-		return procedure{status, func(*call) (sql.Row, error) { return succeeded(nil) }}, true
+		return procedure{status, (*call).add}, true
 	case "dolt_branch":
 		return procedure{status, (*call).branch}, true
 	case "dolt_checkout":
@@ -278,6 +278,12 @@ func (c *call) switchTo(branch string) {
 	}
 }
 
+// add has no staging area to fill. It asks the session's next commit to own the writes of other sessions too.
+func (c *call) add() (sql.Row, error) {
+	c.session.addedAll = true
+	return succeeded(nil)
+}
+
 func (c *call) commit() (sql.Row, error) {
 	const usage = "'-m', message, ['-a'], ['--author', 'Name <email>'], ['--date', time], ['--allow-empty'], " +
 		"['--amend']"
@@ -311,9 +317,12 @@ func (c *call) commit() (sql.Row, error) {
 	if *all || *allAndNew {
 		options.Adopt = vcs.AdoptAll
 	} else if s.tx.Edited() == nil && !*allowEmpty {
-		options.Adopt = vcs.AdoptOwn
+		if options.Adopt = vcs.AdoptOwn; s.addedAll {
+			options.Adopt = vcs.AdoptAll
+		}
 	}
 	outcome, err := s.tx.Commit(c.ctx, options)
+	s.addedAll = s.addedAll && err != nil
 	if err == nil && !outcome.Moved {
 		advice := ""
 		if options.Adopt == vcs.AdoptOwn && vcs.IsUnnamed(options.Branch.Commit) {

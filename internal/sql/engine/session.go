@@ -50,6 +50,8 @@ type Session struct {
 	branches  map[string]string
 	lastWrite reflog.Position
 	ownWrites vcs.OwnWrites
+	// addedAll lasts from a dolt_add to the next dolt_commit.
+	addedAll bool
 	// doubt includes the session's writes of unknown outcome.
 	doubt vcs.Doubt
 	// tx is nil between transactions. lost is nil unless one was dropped without its client knowing.
@@ -113,7 +115,7 @@ func (s *Session) start() {
 		}
 	}
 	s.settings = settings{}
-	s.ownWrites = vcs.OwnWrites{}
+	s.ownWrites, s.addedAll = vcs.OwnWrites{}, false
 	s.readSettings(ctx)
 	s.traits = s.settings.traits
 }

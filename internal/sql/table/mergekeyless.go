@@ -22,29 +22,31 @@ var errUnpaired = errors.New("both sides changed it, and without a unique key it
 // standIn gives the position of the stand-in among the indexes of each side. It is nil if there is none.
 type standIn map[*contents]int
 
-// findStandIn picks a unique index that all sides have, if possible one that takes no NULL.
-func findStandIn(base, ours, theirs *contents) (found standIn) {
-	if !base.layout.Keyless {
+// findStandIn picks a unique index without NULLs that all sides have. Of several, any may be of values that get edited,
+// and would then pair the wrong rows. So it takes the one of the AUTO_INCREMENT column, or else none.
+func findStandIn(base, ours, theirs *contents) standIn {
+	l := base.layout
+	if !l.Keyless {
 		return nil
 	}
-	for _, index := range base.layout.Indexes {
-		candidate := standIn{}
-		for _, side := range []*contents{base, ours, theirs} {
-			if at := slices.IndexFunc(side.layout.Indexes, func(other *layout.Index) bool {
-				return other.Unique && other.Searchable &&
-					slices.Equal(tagsOf(side.layout, other), tagsOf(base.layout, index))
-			}); at >= 0 {
-				candidate[side] = at
-			} else {
-				candidate = nil
-				break
-			}
-		}
-		isNullable := func(column int) bool { return base.layout.Columns[column].Nullable }
-		if candidate != nil && !slices.ContainsFunc(index.Declared, isNullable) {
-			return candidate
-		} else if found == nil {
-			found = candidate
+	isNullable := func(column int) bool { return l.Columns[column].Nullable }
+	keys := slices.DeleteFunc(slices.Clone(l.Indexes), func(index *layout.Index) bool {
+		return !index.Unique || slices.ContainsFunc(index.Declared, isNullable)
+	})
+	chosen := slices.IndexFunc(keys, func(index *layout.Index) bool {
+		return len(keys) == 1 || slices.Equal(index.Declared, []int{l.AutoIncrement})
+	})
+	if chosen < 0 {
+		return nil
+	}
+	found := standIn{}
+	for _, side := range []*contents{base, ours, theirs} {
+		found[side] = slices.IndexFunc(side.layout.Indexes, func(other *layout.Index) bool {
+			return other.Unique && other.Searchable && slices.Equal(tagsOf(side.layout, other), tagsOf(l, keys[chosen])) &&
+				!slices.ContainsFunc(other.Declared, func(column int) bool { return side.layout.Columns[column].Nullable })
+		})
+		if found[side] < 0 {
+			return nil
 		}
 	}
 	return found
@@ -58,7 +60,7 @@ func tagsOf(l *layout.Layout, index *layout.Index) (tags []uint64) {
 }
 
 // namesake finds the row of a side that has the same values in the stand-in as a row in that side's layout.
-// named is false if there is no stand-in, or the row has a NULL in it.
+// named is false if there is no stand-in.
 func (r *rowMerger) namesake(
 	ctx *sql.Context, side *contents, row layout.Row,
 ) (found layout.Row, named bool, _ error) {
@@ -68,7 +70,7 @@ func (r *rowMerger) namesake(
 	at := r.standIn[side]
 	index := side.layout.Indexes[at]
 	key, err := cmp.Or(r.coders[side.layout], r.writer.coder).IndexKey(ctx, index, row, nil)
-	if err != nil || index.HasNull(key) {
+	if err != nil {
 		return found, false, err
 	}
 	entry, err := side.maps[1+at].Find(ctx, &r.root.storage, index, key)

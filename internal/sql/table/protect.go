@@ -38,6 +38,7 @@ type protection struct {
 	// lastRead is the row that a writer has just read by a unique key. It joins ranges unless that row is written next, so
 	// the commonest writes have no footprint to check.
 	lastRead rowKey
+	partial  []*partialRead
 	marks    lockMarks
 }
 
@@ -89,6 +90,7 @@ func (p *protection) lockRow(table string, primary *layout.Index, key tuple.Tupl
 // Footprint returns what has been gathered so far. It is valid until the Root is used again.
 func (r *Root) Footprint() Footprint {
 	r.protection.keepLastRead()
+	r.protection.keepPartialReads()
 	r.protection.replaceAll(KeyRanges.tidied)
 	return r.protection.ranges
 }

@@ -40,6 +40,8 @@ type Rows struct {
 	// seen counts the entries that the cursor has been on. Next hands the rest of a long span to pieces.
 	seen   int
 	pieces *pieces
+	// partial, unless it is nil, will put what the cursor has passed into the footprint.
+	partial *partialRead
 	// scouted is how many of the coming entries a scout has seen, and scouting how far it last went.
 	scouted, scouting int
 	row               layout.Row
@@ -62,7 +64,7 @@ type output struct {
 // start completes rows, whose spans are set, for a read of the map at position.
 func (t *Table) start(ctx *sql.Context, rows *Rows, table *contents, position int, columns []int) error {
 	index := table.index(position)
-	t.root.protectRead(t.name, table.layout, index, rows.spans)
+	t.root.protectRows(t.name, table.layout, index, rows)
 	// Only a lookup by primary key sees pending edits. Any other read has them put into its tree first.
 	if table.maps[position].Pending() > 0 && (position > 0 || slices.ContainsFunc(rows.spans, func(s span) bool {
 		return s.onlyKey(len(index.Fields)) == nil
@@ -104,6 +106,7 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 		r.repeats--
 		return true, nil
 	}
+	r.partial.noteReader(r)
 	if err := r.scoutIfDue(ctx); err != nil {
 		return false, err
 	}

@@ -101,7 +101,8 @@ func (d *Diff) Likeness() tree.Likeness {
 	switch {
 	case from.Keyless != to.Keyless,
 		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField),
-		!slices.Equal(tagsOf(from, from.Primary), tagsOf(to, to.Primary)):
+		!slices.EqualFunc(from.Primary.Declared, to.Primary.Declared,
+			func(was, is int) bool { return sameColumn(from, was, to) == is }):
 		return tree.Unrelated
 	case (keepsFields(from, to) || keepsFields(to, from)) && !computesAnew(from, to):
 		return tree.SameEntries
