@@ -19,6 +19,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/icu"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
@@ -444,9 +445,9 @@ func jsonContains(c *evaluation) (any, error) {
 	case !found:
 		return nil, err
 	case c.name == "json_overlaps":
-		return jsondoc.Overlaps(target, candidate), nil
+		return jsondoc.Overlaps(c.ctx, target, candidate), c.ctx.Err()
 	}
-	return jsondoc.Contains(target, candidate), nil
+	return jsondoc.Contains(c.ctx, target, candidate), c.ctx.Err()
 }
 
 // wantsAll reads the second argument of JSON_SEARCH and JSON_CONTAINS_PATH.
@@ -516,6 +517,9 @@ func jsonSearch(c *evaluation) (any, error) {
 }
 
 func likePattern(like, escape string) (*regexp.Regexp, error) {
+	if len(like) > icu.MaxSourceBytes {
+		return nil, fmt.Errorf("the pattern of a search may have %d bytes", icu.MaxSourceBytes)
+	}
 	var pattern strings.Builder
 	escaped := false
 	for i, r := range like {

@@ -88,6 +88,13 @@ func (a *formulaArgs) search(position, options int) (_ regexpSearch, ok bool) {
 // fails the call if there is no more.
 func (s regexpSearch) matches(most int) [][]int {
 	const firstMatches, bytesPerGroup = 1000, 16
+	// Package regexp cannot be stopped in such a search. MySQL has a limit on its steps too.
+	const mostSteps, erRegexpTimeOut = 1 << 33, 3699
+	if len(s.String())*len(s.text) > mostSteps {
+		s.args.fail(mysql.NewSQLError(erRegexpTimeOut, mysql.SSUnknownSQLState,
+			"the regular expression is too long for a text of this size"))
+		return nil
+	}
 	bytesPerMatch := int64(s.NumSubexp()+4) * bytesPerGroup
 	for count := min(most, firstMatches); ; count = min(most, count*8) {
 		release, err := memory.Reserve(int64(min(count, len(s.text)+1)) * bytesPerMatch)
@@ -114,10 +121,36 @@ func (s regexpSearch) occurrence(number int) []int {
 
 func regexpLike(a *formulaArgs) any {
 	s, ok := a.search(anyNumberOfArguments, 2)
-	if ok && s.MatchString(s.text) {
+	var found bool
+	if ok && s.mayTakeLong() {
+		found = s.MatchReader(&stoppableText{strings.NewReader(s.text), a})
+	} else if ok {
+		found = s.MatchString(s.text)
+	}
+	if found {
 		return 1
 	}
 	return 0
+}
+
+// mayTakeLong goes by the most steps that a search can need, where a repeat may stand for a thousand characters.
+func (s regexpSearch) mayTakeLong() bool {
+	const fewSteps, mostRepeats = 1 << 26, 1000
+	return (len(s.String())+mostRepeats*strings.Count(s.String(), "{"))*len(s.text) > fewSteps
+}
+
+// stoppableText ends, and fails its call, once the statement is stopped.
+type stoppableText struct {
+	*strings.Reader
+	args *formulaArgs
+}
+
+func (t *stoppableText) ReadRune() (rune, int, error) {
+	if err := t.args.ctx.Err(); err != nil {
+		t.args.fail(err)
+		return 0, 0, err
+	}
+	return t.Reader.ReadRune()
 }
 
 func regexpPosition(a *formulaArgs) any {

@@ -24,7 +24,8 @@ type procedureRunner struct {
 	session executor
 	call    *sql.Context
 	// targets has the clause of each SELECT ... INTO. The interpreter removes it, and forgets to put it back.
-	targets map[*sqlparser.Select]*sqlparser.Into
+	targets    map[*sqlparser.Select]*sqlparser.Into
+	checkpoint *sqlparser.Select
 }
 
 // abort is a panic that ends a procedure. The procedure's own handlers could swallow an error, and then a refused
@@ -36,9 +37,9 @@ func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (_ 
 	if node.AsOf() != nil {
 		return nil, compat.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
 	}
-	runner, database := node.Runner, s.GetCurrentDatabase()
+	runner, procedure, database := node.Runner, node.Procedure, s.GetCurrentDatabase()
 	defer func() {
-		node.Runner = runner
+		node.Runner, node.Procedure = runner, procedure
 		s.SetCurrentDatabase(database)
 		switch cause := recover().(type) {
 		case nil:
@@ -54,7 +55,9 @@ func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (_ 
 			targets[query] = query.Into
 		}
 	}
-	node.Runner = procedureRunner{s, ctx, targets}
+	checkpoint := newCheckpoint()
+	node.Runner, node.Procedure = procedureRunner{s, ctx, targets, checkpoint}, new(*procedure)
+	node.Procedure.Ops = withCheckpoints(procedure.Ops, checkpoint)
 	s.SetCurrentDatabase(node.Database().Name())
 	s.current.share.Gathers()
 	return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, node, row)
@@ -65,6 +68,9 @@ func (r procedureRunner) QueryWithBindings(
 ) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
 	if err := r.call.Err(); err != nil {
 		panic(abort{err})
+	}
+	if ast == r.checkpoint {
+		return nil, sql.RowsToRowIter(sql.Row{true}), nil, nil
 	}
 	if !onlyReads(ast) {
 		panic(abort{compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; "+

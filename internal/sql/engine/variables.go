@@ -30,6 +30,9 @@ func (s *Session) Share() *limits.Share { return s.current.share }
 // Text implements limits.Session.
 func (s *Session) Text() string { return s.current.meant.Text }
 
+// Fail implements limits.Session.
+func (s *Session) Fail(err error) { s.current.failLater(err) }
+
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
 	size, err := limits.Admit(ctx, value)

@@ -41,14 +41,9 @@ func (p parser) ParseWithOptions(
 		return nil, "", "", err
 	}
 	planner, nested := ctx.(*sql.Context)
-	if nested {
-		if err := cmp.Or(ctx.Err(), claim(planner, int64(len(text)))); err != nil {
-			return nil, "", "", err
-		}
-	}
 	release, err := memory.Reserve(treeSize(text, options))
 	if err != nil {
-		return nil, "", "", ErrMemory
+		return nil, "", "", fail(planner, ErrMemory)
 	}
 	defer release()
 	statement, first, rest, err := p.Parser.ParseWithOptions(ctx, text, delimiter, multi, options)
@@ -141,6 +136,9 @@ func longestChain(text string, options sqlparser.ParserOptions) (longest int, _ 
 		inner.longest = max(inner.longest, inner.item)
 		if longest = max(longest, inner.longest+unions+len(open)); longest > maxChain {
 			return 0, errTooDeep
+		}
+		if (token == sqlparser.INTEGRAL || token == sqlparser.FLOAT) && len(value) > maxChain {
+			return 0, fmt.Errorf("a number has more than %d digits", maxChain) // and takes quadratic time to read
 		}
 		// The planner evaluates a constant cast, padding included, before anything else could look at it.
 		if token == sqlparser.INTEGRAL && previous == '(' && beforeThat == sqlparser.BINARY {

@@ -30,7 +30,7 @@ var sizeRule = analyzer.Rule{Id: sizeRuleID, Apply: func(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector,
 	_ *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
-	if scope.RecursionDepth() == 0 && !new(planSize).addNode(root) {
+	if scope.RecursionDepth() == 0 && !(&planSize{ctx: ctx}).addNode(root) {
 		return nil, transform.SameTree, errLargePlan
 	}
 	return root, transform.SameTree, nil
@@ -60,8 +60,12 @@ func unlessStopped(apply analyzer.RuleFunc) analyzer.RuleFunc {
 	}
 }
 
-// planSize counts places. Its methods give up and return false once there are too many.
-type planSize struct{ nodes, terms int }
+// planSize counts places, after it has dropped those that are spare. Its methods give up and return false once
+// there are too many.
+type planSize struct {
+	ctx          *sql.Context
+	nodes, terms int
+}
 
 func (p *planSize) addNode(node sql.Node) bool {
 	if node == nil {
@@ -69,6 +73,9 @@ func (p *planSize) addNode(node sql.Node) bool {
 	}
 	if p.nodes++; p.nodes > maxPlanNodes {
 		return false
+	}
+	if results, ok := node.(*plan.Project); ok {
+		dropSpareSubqueries(p.ctx, results)
 	}
 	if holder, ok := node.(sql.Expressioner); ok && !p.addTerms(holder.Expressions()) {
 		return false

@@ -31,6 +31,8 @@ type Session interface {
 	Share() *Share
 	// Text is that of the running statement, or for EXECUTE of the prepared one.
 	Text() string
+	// Fail makes the running statement end with an error, though the engine may go on.
+	Fail(error)
 }
 
 func maxValue(ctx *sql.Context) int64 {
@@ -50,6 +52,17 @@ func claim(ctx *sql.Context, size int64) error {
 		return err
 	}
 	return session.Share().Claim(size)
+}
+
+// fail is for a passing error where the engine might take it for a lasting fault of a view, and leave that view out of
+// a list. ctx may be nil.
+func fail(ctx *sql.Context, err error) error {
+	if ctx != nil {
+		if session, ok := ctx.Session.(Session); ok {
+			session.Fail(err)
+		}
+	}
+	return err
 }
 
 func tooLarge(what string, limit int64) error {

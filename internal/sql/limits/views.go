@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"strings"
@@ -21,6 +22,9 @@ func enterView(ctx *sql.Context, view *sqlparser.ViewSpec, text string, options 
 	session, ok := ctx.Session.(Session)
 	if !ok || session.Share() == nil {
 		return nil
+	}
+	if err := cmp.Or(ctx.Err(), claim(ctx, int64(len(text)))); err != nil {
+		return fail(ctx, err)
 	}
 	open := &session.Share().views
 	if *open == nil {

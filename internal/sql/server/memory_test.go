@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
@@ -39,6 +40,22 @@ func TestARowOfManyLargeValuesIsStopped(t *testing.T) {
 	assert.Len(t, c.ask("SELECT b FROM big WHERE id = 1"), 4_000_000)
 }
 
+func TestOnlyTheStatementThatTakesTheMemoryIsStopped(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	c, modest := server.withTable(), server.connect("db")
+	c.must("CREATE TABLE n (i INT PRIMARY KEY)",
+		"INSERT INTO n WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 2000) SELECT i FROM r")
+	c.expect("SELECT GET_LOCK('gate', 0)", "1")
+	answer := make(chan string, 1)
+	go func() { answer <- modest.ask("SELECT SUM(GET_LOCK('began', id) * GET_LOCK('gate', 1000 * id)) FROM t") }()
+	eventually(t, func() bool { return c.ask("SELECT IS_FREE_LOCK('began')") == "0" })
+	leaveRoom(t, 256<<20)
+	c.refused("SELECT CONCAT(REPEAT('x', 2000), a.i, b.i) s FROM n a, n b ORDER BY s", 3170, "memory_limit")
+	c.must("SELECT RELEASE_LOCK('gate')")
+	got := <-answer
+	knownbug.Open(t, "memory-guard-stops-bystanders", func(t require.TestingT) { require.Equal(t, "2", got) })
+}
+
 func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("CREATE TABLE documents (j JSON)")
@@ -46,7 +63,7 @@ func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
 	members := fmt.Sprintf("CONCAT('[', REPEAT('{},', %d), '0]')", memory.ReadHeap().Limit/150)
 	for _, query := range []string{
 		"SELECT JSON_LENGTH(" + members + ")", "SELECT JSON_VALID(" + members + ")",
-		"INSERT INTO documents VALUES (" + members + ")",
+		"SELECT ST_GeomFromGeoJSON(" + members + ")", "INSERT INTO documents VALUES (" + members + ")",
 		fmt.Sprintf("SELECT LENGTH(REGEXP_REPLACE(REPEAT('a', %d), '(((a)))', ''))", memory.ReadHeap().Limit/100),
 		`SELECT 'a' REGEXP REPEAT('\\w', 100000)`,
 		"INSERT INTO t VALUES " + timesOver(int(memory.ReadHeap().Limit/500), "(1,1)"),
@@ -54,6 +71,7 @@ func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
 		c.refused(query, 3170, "memory_limit")
 	}
 	c.refused("SELECT 'a' REGEXP REPEAT('.', 1000000)", 1105, "may have 262144 bytes")
+	c.refused("SELECT JSON_SEARCH('[]', 'one', REPEAT('_', 1000000))", 1105, "may have 262144 bytes")
 	c.expect("SELECT 'a' LIKE REPEAT('_', 5000000), 'a' LIKE REPEAT('%', 5000000)", "0,1")
 }
 

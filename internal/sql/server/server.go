@@ -19,6 +19,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/base/drain"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -38,6 +39,8 @@ const (
 const (
 	acceptPause  = 50 * time.Millisecond
 	farewellWait = time.Second
+	// stopPatience is how long a shutdown waits for statements that it has cancelled.
+	stopPatience = 2 * drain.Grace
 )
 
 // Limits bounds what clients may use. A zero field takes its default.
@@ -172,7 +175,8 @@ func (s *Server) turnAway(socket *socket) {
 }
 
 // Shutdown closes each connection once it has answered the command that it is running; open transactions roll back.
-// When ctx ends first, it cancels those commands and returns the context's error.
+// When ctx ends first, it cancels those commands and returns the context's error. One that is inside a call that cannot
+// be stopped is left to end with the process; its view keeps the files that it reads open.
 func (s *Server) Shutdown(ctx context.Context) error {
 	defer s.cancel()
 	s.beginDrain()
@@ -182,7 +186,18 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		s.cancel()
 		s.forEachSocket((*socket).cut)
 	})
-	s.open.Wait()
+	closed := make(chan struct{})
+	go func() {
+		s.open.Wait()
+		close(closed)
+	}()
+	if parallel.Await(ctx, closed) != nil {
+		select {
+		case <-closed:
+		case <-time.After(stopPatience):
+			s.options.Logger.Warn("left behind SQL statements that did not end when they were cancelled")
+		}
+	}
 	if !stop() {
 		return ctx.Err()
 	}

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 func nested(levels int, form, innermost string) string {
@@ -42,15 +45,22 @@ func TestLongWorkEndsWithItsStatement(t *testing.T) {
 	for _, query := range []string{
 		"SELECT i FROM n, big ORDER BY SHA2(b, 512), i",
 		"SELECT REPEAT('a', 2000000) LIKE CONCAT('%', REPEAT('a', 1000000), 'b')",
+		"SELECT b REGEXP CONCAT(REPEAT('a?', 5000), 'b') FROM big",
+		"SELECT JSON_OVERLAPS(CONCAT('[', REPEAT('1,', 300000), '1]'), CONCAT('[', REPEAT('2,', 300000), '2]'))",
 	} {
 		c.refused(query, 3024, "")
 		require.Contains(t, killed(server, "db", query), "error 1317", query)
 	}
+	c.must("SET max_execution_time = 0")
+	c.refused("SELECT REGEXP_INSTR(b, CONCAT(REPEAT('a?', 5000), 'b')) FROM big", 3699, "too long")
 }
 
 func TestNestingDoesNotDoubleTheWork(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.expect("SELECT "+nested(60, "NULLIF(@, 2)", "id")+" FROM t", "1; NULL")
+	c.expect(nested(15, "SELECT (SELECT id FROM (@) q) id", "SELECT id FROM t WHERE id = 1"), "1")
+	c.expect(nested(15, "SELECT (SELECT MAX(id) FROM (@) q) + 1 AS id FROM t", "SELECT id FROM t"), "17; 17")
+	c.expect("SELECT (SELECT MAX(v) FROM t) AS most, (SELECT (SELECT most - 1)) FROM t WHERE id = 1", "20,19")
 	c.expect("SELECT REPEAT('a', 200) LIKE '"+strings.Repeat("%a", 30)+"b'", "0")
 }
 
@@ -73,4 +83,42 @@ func TestALongLookupIsListedAndKilled(t *testing.T) {
 	}
 	require.Equal(t, direct+1, server.Stats().Direct)
 	require.Equal(t, "\x0210", raw.query("SELECT v FROM t WHERE id = 1"))
+}
+
+// deafNode holds each read until it is let go, whatever becomes of the statement.
+type deafNode struct {
+	repo.Node
+	entered, letGo chan struct{}
+}
+
+func (n deafNode) Read(context.Context, repo.Need) (repo.View, error) {
+	n.entered <- struct{}{}
+	<-n.letGo
+	return nil, repo.ErrUnavailable
+}
+
+func TestAShutdownLeavesBehindWhatCannotBeStopped(t *testing.T) {
+	node := deafNode{newNode(t), make(chan struct{}, 100), make(chan struct{})}
+	server := serve(t, Options{Node: node})
+	defer close(node.letGo)
+	c, answer := server.connect(""), make(chan string, 1)
+	go func() { answer <- c.ask("SHOW DATABASES") }()
+	<-node.entered
+	outOfTime, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, server.Shutdown(outOfTime), context.Canceled)
+	require.Contains(t, <-answer, "error")
+}
+
+func TestALoopThatEvaluatesNothingCanBeKilled(t *testing.T) {
+	server := serveStore(t, "testdata/loops")
+	c, other := server.connect("atlas"), server.connect("atlas")
+	id, answer := c.ask("SELECT CONNECTION_ID()"), make(chan string, 1)
+	for _, name := range []string{"iterates", "idles"} {
+		go func() { answer <- c.ask("CALL " + name + "()") }()
+		eventually(t, func() bool { return other.ask("SELECT IS_FREE_LOCK('"+name+"')") == "0" })
+		other.must("KILL QUERY " + id)
+		require.Contains(t, <-answer, "error 1317", name)
+	}
+	c.expect("CALL adds_odd()", "25")
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -98,6 +100,18 @@ func coordinatesOf(g value) (coordinates []any) {
 
 func fromGeoJSON(a *arguments) any {
 	r := geoJSONReader{arguments: a, srid: geometry.WGS84, dropsHeights: a.has(1) && a.integerBetween(1, 1, 4) > 1}
+	var text []byte
+	switch given := a.values[0].(type) {
+	case string:
+		text = []byte(given)
+	case []byte:
+		text = given
+	}
+	release, err := memory.Reserve(jsondoc.DecodedSize(text))
+	if a.check(err); err != nil {
+		return nil
+	}
+	defer release()
 	converted, _, err := types.JSON.Convert(a.ctx, a.values[0])
 	document, ok := converted.(sql.JSONWrapper)
 	if err != nil || !ok {

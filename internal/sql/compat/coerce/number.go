@@ -189,9 +189,12 @@ func (n Number) Decimal(ctx *sql.Context) *apd.Decimal {
 		return v
 	case string:
 		text := warnedPrefix(ctx, leadingNumber, v)
-		d, _, err := apd.NewFromString(text)
-		if err == nil && d.NumDigits() < mostDigits && -mostDigits < d.Exponent && d.Exponent < mostDigits {
-			return d
+		const longestText = 100_000 // since reading takes quadratic time
+		if len(text) < longestText {
+			d, _, err := apd.NewFromString(text)
+			if err == nil && d.NumDigits() < mostDigits && -mostDigits < d.Exponent && d.Exponent < mostDigits {
+				return d
+			}
 		}
 		n = Number{text}
 	}

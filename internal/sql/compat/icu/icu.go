@@ -21,8 +21,8 @@ type Pattern struct {
 	LooksBehind bool
 }
 
-// maxSourceBytes bounds the work of compiling, which cannot be stopped.
-const maxSourceBytes = 256 << 10
+// MaxSourceBytes bounds the work of compiling, which cannot be stopped.
+const MaxSourceBytes = 256 << 10
 
 const (
 	wordMembers  = `\pL\pM\p{Nl}\p{Nd}\p{Pc}`
@@ -46,8 +46,8 @@ func Compile(source, flags string) (*Pattern, error) {
 	if source == "" {
 		return nil, errors.New("a regular expression cannot be empty")
 	}
-	if len(source) > maxSourceBytes {
-		return nil, fmt.Errorf("a regular expression may have %d bytes", maxSourceBytes)
+	if len(source) > MaxSourceBytes {
+		return nil, fmt.Errorf("a regular expression may have %d bytes", MaxSourceBytes)
 	}
 	release, err := memory.Reserve(compiledSize(source))
 	if err != nil {

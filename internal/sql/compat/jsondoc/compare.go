@@ -2,6 +2,7 @@ package jsondoc
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,20 +115,22 @@ func AsArray(value Value) Array {
 }
 
 // Contains is JSON_CONTAINS.
-func Contains(target, candidate Value) bool {
+// It gives up once ctx has ended.
+func Contains(ctx context.Context, target, candidate Value) bool {
 	switch target := target.(type) {
 	case Object:
 		members, ok := candidate.(Object)
 		for key, wanted := range members {
-			if member, found := target[key]; !found || !Contains(member, wanted) {
+			if member, found := target[key]; !found || !Contains(ctx, member, wanted) {
 				return false
 			}
 		}
 		return ok
 	case Array:
 		for _, wanted := range AsArray(candidate) {
-			if !slices.ContainsFunc(target, func(element Value) bool {
-				return (rank(element) == rank(wanted) || rank(element) == rank(target)) && Contains(element, wanted)
+			if ctx.Err() != nil || !slices.ContainsFunc(target, func(element Value) bool {
+				return (rank(element) == rank(wanted) || rank(element) == rank(target)) &&
+					Contains(ctx, element, wanted)
 			}) {
 				return false
 			}
@@ -138,7 +141,8 @@ func Contains(target, candidate Value) bool {
 }
 
 // Overlaps is JSON_OVERLAPS.
-func Overlaps(a, b Value) bool {
+// It gives up once ctx has ended.
+func Overlaps(ctx context.Context, a, b Value) bool {
 	left, leftIsObject := a.(Object)
 	if right, ok := b.(Object); ok && leftIsObject {
 		for key, member := range left {
@@ -149,7 +153,7 @@ func Overlaps(a, b Value) bool {
 		return false
 	}
 	return slices.ContainsFunc(AsArray(a), func(x Value) bool {
-		return slices.ContainsFunc(AsArray(b), func(y Value) bool { return Compare(x, y) == 0 })
+		return ctx.Err() == nil && slices.ContainsFunc(AsArray(b), func(y Value) bool { return Compare(x, y) == 0 })
 	})
 }
 

@@ -29,7 +29,7 @@ func Parse(text string) (Value, error) {
 }
 
 func decode(text []byte, number func(string) (Value, error)) (value Value, err error) {
-	release, err := memory.Reserve(decodedSize(text))
+	release, err := memory.Reserve(DecodedSize(text))
 	if err != nil {
 		return nil, err
 	}
@@ -47,8 +47,8 @@ func decode(text []byte, number func(string) (Value, error)) (value Value, err e
 	return readNumbers(value, number)
 }
 
-// decodedSize estimates the memory of the members of an array or an object. A scalar has none, so it is never refused.
-func decodedSize(text []byte) (size int64) {
+// DecodedSize estimates the memory of the members of an array or an object. A scalar has none, so it is never refused.
+func DecodedSize(text []byte) (size int64) {
 	const bytesPerMember = 100
 	if len(text) < memory.Large/bytesPerMember || bytes.HasPrefix(bytes.TrimSpace(text), []byte(`"`)) {
 		return 0
