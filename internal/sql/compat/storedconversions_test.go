@@ -106,6 +106,7 @@ func TestAViewIsShownWithItsColumns(t *testing.T) {
 		}
 	}
 	compattest.Run(t, []string{"CREATE TABLE t (lat INT, lon INT)"},
+		shown("CREATE VIEW v (lon, lat) AS SELECT lat, lon FROM t", "(`lon`, `lat`) AS SELECT lat, lon FROM t"),
 		shown("CREATE VIEW v AS SELECT lat FROM t WHERE lon < 9 WITH CHECK OPTION",
 			"AS SELECT lat FROM t WHERE lon < 9"),
 	)

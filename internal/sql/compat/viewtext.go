@@ -30,6 +30,37 @@ var trailingWith = regexp.MustCompile(`(?i)\s*\bwith\s*$`)
 var quotedOrComment = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`|" +
 	`/\*!\d*|/\*.*?\*/|\*/\*.*?\*/|\*/|#[^\n]*|--(?:[^\S\n][^\n]*|\n|$)`)
 
+// ViewToShow puts a view's list of columns before its query, if the session's statement is a SHOW. SHOW CREATE VIEW
+// keeps nothing else of the definition.
+func ViewToShow(ctx *sql.Context, view sql.ViewDefinition) sql.ViewDefinition {
+	session, ours := ctx.Session.(Session)
+	if !ours {
+		return view
+	}
+	if _, shows := session.Statement().(*sqlparser.Show); !shows {
+		return view
+	}
+	statement, text, _, _ := NewParser(sql.NewMysqlParser()).ParseWithOptions(ctx, view.CreateViewStatement, ';', false,
+		sql.NewSqlModeFromString(view.SqlMode).ParserOptions())
+	if create, ok := statement.(*sqlparser.DDL); ok && create.ViewSpec != nil && len(create.ViewSpec.Columns) > 0 {
+		var names []string
+		for _, column := range create.ViewSpec.Columns {
+			names = append(names, column.String())
+		}
+		view.TextDefinition = listOfColumns(names) + " AS " +
+			strings.TrimSpace(text[create.SubStatementPositionStart:create.SubStatementPositionEnd])
+	}
+	return view
+}
+
+func listOfColumns(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(name)
+	}
+	return "(" + strings.Join(quoted, ", ") + ")"
+}
+
 func showView(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row) (sql.RowIter, error) {
 	show, ok := node.(*plan.ShowCreateTable)
 	if !ok {
@@ -39,23 +70,22 @@ func showView(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row)
 	if !ok {
 		return nil, nil
 	}
-	quote := sql.DefaultMySQLSchemaFormatter.QuoteIdentifier
-	head := quote(view.Name())
+	text := strings.TrimSpace(quotedOrComment.ReplaceAllStringFunc(view.TextDefinition, keepQuoted))
 	isCalled := func(column *sql.Column, name string) bool { return strings.EqualFold(column.Name, name) }
-	if len(view.ColumnNames) > 0 && !slices.EqualFunc(view.Child.Schema(ctx), view.ColumnNames, isCalled) {
-		names := slices.Clone(view.ColumnNames)
-		for i := range names {
-			names[i] = quote(names[i])
-		}
-		head += " (" + strings.Join(names, ", ") + ")"
+	switch {
+	case strings.HasPrefix(text, "(`"): // from ViewToShow, since no query begins so
+	case len(view.ColumnNames) > 0 && !slices.EqualFunc(view.Child.Schema(ctx), view.ColumnNames, isCalled):
+		text = listOfColumns(view.ColumnNames) + " AS " + text
+	default:
+		text = "AS " + text
 	}
-	query := strings.TrimSpace(quotedOrComment.ReplaceAllStringFunc(view.TextDefinition, keepQuoted))
+	text = "CREATE VIEW " + sql.DefaultMySQLSchemaFormatter.QuoteIdentifier(view.Name()) + " " + text
 	charset, err := ctx.GetSessionVariable(ctx, "character_set_client")
 	if err != nil {
 		return nil, err
 	}
 	collation, err := ctx.GetSessionVariable(ctx, "collation_connection")
-	return sql.RowsToRowIter(sql.Row{view.Name(), "CREATE VIEW " + head + " AS " + query, charset, collation}), err
+	return sql.RowsToRowIter(sql.Row{view.Name(), text, charset, collation}), err
 }
 
 func keepQuoted(match string) string {

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -98,7 +99,7 @@ func (r *Root) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinit
 	if len(found) == 0 || name == "" {
 		return sql.ViewDefinition{}, false, err
 	}
-	return found[0].view(), true, err
+	return compat.ViewToShow(ctx, found[0].view()), true, err
 }
 
 // AllViews implements sql.ViewDatabase.
