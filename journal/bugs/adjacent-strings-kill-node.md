@@ -14,6 +14,8 @@
 **Fix.** `limits.CheckRuns` looks for such runs before any tokenizer sees a long text, and refuses more than 20,000, or
 fewer that would be copied too often.
 
+Pushed defaults, types and triggers pass it too.
+
 **Test.** `TestRunsOfTokensAreBounded` in `internal/sql/server/depth_test.go`. It was seen to fail without the fix.
 
 **Cost.** A statement of over 20 kB is scanned once more for each pass of the tokenizer.

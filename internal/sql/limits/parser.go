@@ -23,6 +23,9 @@ var errTooDeep = fmt.Errorf("the statement is too deep: an expression, a FROM or
 // NewParser returns go-mysql-server's parser, with limits.
 func NewParser() sql.Parser { return parser{sql.NewMysqlParser()} }
 
+// Parse is sqlparser.Parse for a text that may have been pushed, and so has passed no limit yet.
+func Parse(text string) (sqlparser.Statement, error) { return NewParser().ParseSimple(text) }
+
 type parser struct{ sql.Parser }
 
 // ParseSimple gets the defaults and checks of tables, which may have been pushed.

@@ -36,15 +36,17 @@ func usesIn(text string, options sqlparser.ParserOptions) (uses, error) {
 		lastName    string
 	}
 	tokens, open, defined := newTokenizer(text, options), []parentheses{{uses: uses{}}}, map[string]uses{}
-	previous, afterTable := 0, false
+	previous, afterTable, compound := 0, false, false
 	for {
 		token, value := tokens.Scan()
 		inner := &open[len(open)-1]
 		isTable := inner.listsTables && (precedesTable(previous) || previous == sqlparser.TABLE ||
 			previous == sqlparser.WITH || previous == sqlparser.RECURSIVE || previous == '.' && afterTable)
 		switch {
-		case token == 0 || token == sqlparser.LEX_ERROR || token == ';':
+		case token == 0 || token == sqlparser.LEX_ERROR || token == ';' && !compound:
 			return open[0].uses, nil
+		case token == ';':
+			inner.listsTables = false
 		case token == sqlparser.COMMENT:
 			continue
 		case token == '(' && previous == sqlparser.AS && inner.listsTables:
@@ -68,6 +70,7 @@ func usesIn(text string, options sqlparser.ParserOptions) (uses, error) {
 				return nil, err
 			}
 		default:
+			compound = compound || token == sqlparser.PROCEDURE
 			inner.listsTables = token == sqlparser.TABLE || listsTables(token, previous, inner.listsTables)
 		}
 		previous, afterTable = token, isTable || afterTable && token == '.'

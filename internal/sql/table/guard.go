@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // checkWritable readies the root for a change to a table, or refuses one that could not be kept correct.
@@ -59,8 +60,11 @@ func (r *Root) unmergeable(ctx *sql.Context, table *contents) (reason string, er
 
 // tableOfTrigger is empty if the definition cannot be read.
 func tableOfTrigger(ctx *sql.Context, trigger fragment) string {
-	statement, err := sqlparser.ParseWithOptions(ctx, trigger.text,
-		sql.NewSqlModeFromString(trigger.sqlMode).ParserOptions())
+	options := sql.NewSqlModeFromString(trigger.sqlMode).ParserOptions()
+	if limits.CheckRuns(trigger.text, options.AnsiQuotes) != nil {
+		return ""
+	}
+	statement, err := sqlparser.ParseWithOptions(ctx, trigger.text, options)
 	create, ok := statement.(*sqlparser.DDL)
 	if err != nil || !ok {
 		return ""

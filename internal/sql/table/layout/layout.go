@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // The hidden columns that end the schema of a table without a primary key.
@@ -154,7 +155,7 @@ func parseType(text string) (sql.Type, error) {
 	if text == coerce.WholeTime.String() {
 		return coerce.WholeTime, nil
 	}
-	statement, err := sqlparser.Parse("CREATE TABLE t (c " + text + ")")
+	statement, err := limits.Parse("CREATE TABLE t (c " + text + ")")
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // textOf gives an expression as it is to be stored. One that was never resolved stays exactly as it was.
@@ -41,7 +43,7 @@ func nameForStorage(_ *sql.Context, e sql.Expression) (sql.Expression, transform
 
 // Mentions reports whether a stored expression reads a column.
 func Mentions(text, column string) (found bool) {
-	statement, _ := sqlparser.Parse("SELECT " + text)
+	statement, _ := limits.Parse("SELECT " + text)
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		name, ok := node.(*sqlparser.ColName)
 		found = found || ok && name.Name.EqualString(column)

@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // VirtualInputs lists the virtual columns that an index has, or that those are computed from, in the table's order.
@@ -29,7 +31,7 @@ func (l *Layout) VirtualInputs(index *Index) (positions []int) {
 
 // expressionOf is nil if a column's expression does not parse.
 func (l *Layout) expressionOf(position int) sqlparser.Expr {
-	statement, _ := sqlparser.Parse("SELECT 1 WHERE " + l.Columns[position].Default)
+	statement, _ := limits.Parse("SELECT 1 WHERE " + l.Columns[position].Default)
 	if query, ok := statement.(*sqlparser.Select); ok {
 		return query.Where.Expr
 	}
