@@ -13,6 +13,7 @@ before the answer was sent.
 
 **Fix.** The room for large values moved to `internal/base/memory`, and a request of the feed holds its part until its
 answer is sent. It counts a value three times, for its encoding.
+No page is begun while the heap has no room.
 
 **Test.** `TestAStalledConsumerOfALargeValueGivesWay` in `internal/node/httpapi/largevalues_test.go`. It was seen to
 fail without the wait for room.

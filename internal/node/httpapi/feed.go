@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -128,6 +129,10 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 		}
 		defer rows.Close()
 		events = prefetchRows(ctx, view, rows, q, events)
+	}
+	// A page stays in memory for as long as its consumer takes to read it.
+	if err := memory.Check(memory.Large); err != nil {
+		return page, refusal(http.StatusServiceUnavailable, "%v", err)
 	}
 	scanned := 0
 	for event, err := range events {

@@ -39,6 +39,17 @@ func TestAStalledConsumerOfALargeValueGivesWay(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
+func TestNoPageIsMadeWithoutRoom(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.Node = nodeWithEdits(t, 1)
+	limit := debug.SetMemoryLimit(1)
+	code, _ := f.send(http.MethodGet, "/v1/log?rows=true&after=3", "")
+	debug.SetMemoryLimit(limit)
+	require.Equal(t, http.StatusServiceUnavailable, code)
+	code, _ = f.send(http.MethodGet, "/v1/log?rows=true&after=3", "")
+	require.Equal(t, http.StatusOK, code)
+}
+
 func TestAPanicEndsOneOperation(t *testing.T) {
 	f := newFixture(t, "127.0.0.1", false)
 	f.server.Handle("POST /v1/bug", access.Admin,
