@@ -46,21 +46,24 @@ func TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 1, 1))
 	primary, lost := c.Node("primary-1"), c.Node("replica-1")
-	feeds := func(t require.TestingT) []string {
+	upstreams := func(t require.TestingT) (names []string) {
 		seen, err := primary.Client.Status(context.Background())
 		require.NoError(t, err)
 		require.NotNil(t, seen.Cluster)
 		i := slices.IndexFunc(seen.Cluster.Nodes, func(m status.Member) bool { return m.Name == lost.Name })
 		require.GreaterOrEqual(t, i, 0)
-		return seen.Cluster.Nodes[i].Feeds
+		for _, upstream := range seen.Cluster.Nodes[i].Upstreams {
+			names = append(names, upstream.Name)
+		}
+		return names
 	}
-	eventually(t, func(c *assert.CollectT) { assert.Contains(c, feeds(c), "relay-1") })
+	eventually(t, func(c *assert.CollectT) { assert.Contains(c, upstreams(c), "relay-1") })
 	lost.Kill()
 	require.NoError(t, c.Node("relay-1").Stop())
 	require.NoError(t, primary.Stop())
 	start(t, c, primary)
 
 	var after []string
-	eventually(t, func(c *assert.CollectT) { after = feeds(c) })
+	eventually(t, func(c *assert.CollectT) { after = upstreams(c) })
 	knownbug.Open(t, "q44-lost-region-has-no-name", func(t require.TestingT) { require.Contains(t, after, "relay-1") })
 }
