@@ -50,6 +50,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [decisions-in-the-log](decisions-in-the-log.md): retention, forgotten names, tokens and mirrors that outlast a promotion
 - [a-position-is-used-once](a-position-is-used-once.md): A position is used once
 - [rehearsing-a-promotion](rehearsing-a-promotion.md): rehearsing a promotion
+- [a-slow-leader](a-slow-leader.md): A slow leader, and a link that is cut
 
 ## Storage
 

@@ -43,6 +43,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A damaged chunk is never mended on a follower that borrows its upstream, or whose relay has `keep`](repair-asks-only-listed.md) |
 | 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
 | 3 | fixed | [On an only primary, `verify` reports lost data for damaged garbage](verify-calls-garbage-lost.md) |
+| 3 | fixed | [A whole relay keeps chunks of a deleted branch in its cache](whole-relay-keeps-orphans-in-cache.md) |
 
 ## 2. Promotion, backups and upgrades
 
@@ -147,7 +148,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | partly fixed | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
 | 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
 | 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
+| 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
 | 3 | open | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
+| 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
 | 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
@@ -173,6 +176,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [DELETE without a condition does not clash on a table that has AUTO_INCREMENT](delete-all-misses-rival.md) |
 | 2 | fixed | [After a PREPARE fails, EXECUTE runs the earlier statement of that name again](failed-prepare-keeps-old.md) |
 | 2 | fixed | [A write that changes nothing gives position 0, so a retry reads the old value on a replica](k1-repeated-write.md) |
+| 2 | fixed | [A named lock that a change of voters has voided becomes valid again](k14-void-lock-valid-again.md) |
 | 2 | fixed | [An autocommitted INSERT ... WHERE NOT EXISTS inserts a row that a rival has just inserted](k2-insert-if-absent.md) |
 | 2 | fixed | [KILL frees a named lock while its holder's write is still on its way; the write lands under the next holder](lock-freed-before-write-lands.md) |
 | 2 | fixed | [A commit that protected an unchanged row of a busy branch starves, and holds up its own branch](lock-on-busy-branch-starves-commit.md) |
@@ -184,9 +188,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [SET autocommit = 1 silently moves a read lock's position](read-lock-ends-with-autocommit.md) |
 | 2 | fixed | [SERIALIZABLE allows write skew through a row that INSERT IGNORE or error 1062 has found](serializable-ignores-key-checks.md) |
 | 2 | fixed | [SET @x = (SELECT ...) skips READ COMMITTED, the minimum position and table locks](set-subquery-reads-old.md) |
+| 2 | fixed | [After a change of voters a named lock has two holders, and the old one can commit](void-lock-commits-at-late-voter.md) |
+| 3 | fixed | [dolt_add and dolt_commit make no commit of another connection's writes](add-then-commit-makes-no-commit.md) |
 | 3 | fixed | [A statement that is killed while it waits for its position gets error 1297, "safe to try again"](killed-query-says-try-again.md) |
+| 3 | not repeated | [Writers of one branch stalled twice on an overloaded machine](q37-writers-stalled.md) |
 | 3 | fixed | [The snapshot outlasts ROLLBACK TO an early savepoint, and an undone insert makes plain reads clash](q49-savepoint-and-undone-insert.md) |
 | 3 | fixed | [A row that was written and then undone by ROLLBACK TO is not protected, so the commit succeeds after a rival changed it](undone-write-is-not-protected.md) |
+| 3 | fixed | [A write that takes the first rows of a table clashes with any insert at its far end](unread-rows-clash-with-write.md) |
 
 ## 6. The planner picks the wrong rows
 
@@ -216,6 +224,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
 | 1 | fixed | [A VALUES table clamps its numbers to the type of the first row, so a batch updates the wrong row](values-rows-clamped.md) |
 | 1 | fixed | [A WITH takes the place of a table of the same name in another database or branch](with-hides-qualified-table.md) |
+| 1 | fixed | [After a WITH, an UPDATE or a DELETE of one table reads and writes the wrong columns](with-shifts-columns-of-a-write.md) |
 | 2 | fixed | [Two ranks whose windows differ only in the case of a text give the same numbers](alike-ranks-merged.md) |
 | 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
@@ -224,6 +233,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
 | 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
 | 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
+| 2 | fixed | [An index gives other rows than a scan for a constant of another kind](index-converts-unlike-constant.md) |
 | 2 | fixed | [A join after `WHERE id IN (list)` scans the whole other table for each key, so an ORM's eager load runs for minutes or hours](join-after-in-list-scans-for-each-key.md) |
 | 2 | fixed | [The default of LAG and LEAD is clamped, wrapped or rounded to the column's type](lag-default-is-clamped.md) |
 | 2 | fixed | [In a view or a derived table, a LATERAL table gives every row the first row's answer](lateral-in-view-keeps-first-row.md) |
@@ -244,8 +254,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
+| 2 | fixed | [A user variable turns an ENUM or a SET into its number, and a DATE into a DATETIME(6)](user-variable-changes-value.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
+| 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
 
 ## 7. Writes store the wrong values
@@ -253,11 +265,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | Grade | State | Bug |
 |--:|---|---|
 | 1 | fixed | [ALTER TABLE ... CHANGE a b, DROP PRIMARY KEY moves every row's values into the wrong columns](alter-shifts-values-between-columns.md) |
+| 1 | fixed | [CONVERT(x USING charset) turns numbers, dates and ENUMs into an empty text, and encodes a text twice, so the usual repair of garbled text stores question marks](convert-using-destroys-values.md) |
 | 1 | fixed | [Adding a parameter to a DECIMAL or BIGINT column goes through a DOUBLE, and stores other digits](decimal-parameter-goes-through-double.md) |
 | 1 | fixed | [An ENUM that is copied to another column is stored by its number, so it becomes another member](enum-stored-by-number.md) |
 | 1 | fixed | [A write stores a list that GROUP_CONCAT has cut at 1,024 bytes, where MySQL refuses it](group-concat-stores-cut-list.md) |
+| 1 | fixed | [A column's description gives the alias as its real table, so JDBC's updateRow() overwrites the row of another table](jdbc-updates-table-named-as-alias.md) |
 | 1 | fixed | [An UPDATE with a join or a subquery silently drops changes of case and accents](joined-update-drops-case-changes.md) |
 | 1 | fixed | [A joined UPDATE takes DEFAULT, and the inputs of a generated column, from the other table](joined-update-wrong-tables-columns.md) |
+| 1 | fixed | [A column `JSON DEFAULT NULL`, as every dump declares it, stores the JSON value null and not NULL, so a DELETE ... IS NOT NULL removes rows that it should keep](json-default-null-is-not-null.md) |
 | 1 | fixed | [Without a primary key, an UPDATE with IN (subquery) or EXISTS changes only one of several equal rows](keyless-update-misses-copies.md) |
 | 1 | fixed | [LOAD DATA ... IGNORE 1 LINES silently drops data rows after a header with a stray quote or space](load-ignore-lines-drops-rows.md) |
 | 1 | fixed | [After an INSERT of rows with and without keys, the driver is told another row's key, so GORM links and overwrites the wrong rows](mixed-insert-tells-wrong-key.md) |
@@ -273,19 +288,31 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A joined UPDATE with a table alias skips the table's CHECK](aliased-update-skips-check.md) |
 | 2 | fixed | [Several statements accept a constraint and then do not enforce it](alter-drops-constraint.md) |
 | 2 | fixed | [An ALTER TABLE with two clauses gives a text column the binary collation, and its unique key then takes duplicates](alter-of-two-clauses-loses-collation.md) |
+| 2 | fixed | [BINARY of a DATE has a time added, and BINARY of a TIME is NULL, so an exact comparison finds no row](binary-of-date-is-wrong.md) |
+| 2 | fixed | [A literal of bits is stored in a column of texts or bytes as its decimal digits](bit-literal-stored-as-digits.md) |
 | 2 | fixed | [An empty text or a dash is stored as 0 in a column of numbers, in strict mode and with no warning](blank-text-stored-as-zero.md) |
+| 2 | fixed | [A CHAR that is filled by a default or a generation expression keeps its trailing spaces, so searches miss it and a unique key takes a duplicate](char-default-keeps-spaces.md) |
+| 2 | fixed | [COALESCE(NULL, col), as in `SET col = COALESCE(?, col)` with a NULL parameter, clamps a BIT to 2^31-1, adds a time to a DATE, and fails on TIME and binary columns](coalesce-null-first-changes-value.md) |
 | 2 | fixed | [CREATE TABLE IF NOT EXISTS ... SELECT inserts its rows into a table that exists](create-if-not-exists-select-inserts.md) |
+| 2 | fixed | [CREATE TABLE ... SELECT does not test its rows against its CHECK, and CHANGE ... with a bare KEY makes no key](create-select-skips-check.md) |
+| 2 | fixed | [4.81 in a DOUBLE(8,2) is read back as 4.8100000000000005 (regression of the mend of number-attributes-ignored)](double-with-places-reads-other-digits.md) |
+| 2 | fixed | [A dump leaves out a view's list of column names, so the restored view gives other columns under those names; and it cuts WITH CHECK OPTION to `with`](dump-loses-view-column-names.md) |
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
+| 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
+| 2 | fixed | [IF() over a JSON column turns NULL into the JSON value null, so SET j = IF(c, x, j) changes the rows that it should leave alone](if-turns-null-into-json-null.md) |
 | 2 | fixed | [INSERT computes generated columns, defaults and checks from the values before they are fitted to their columns](insert-computes-from-unstored-values.md) |
 | 2 | fixed | [INSERT IGNORE ... SELECT reads on after a subquery's error, and then drops sound rows or never ends](insert-ignore-passes-subquery-error.md) |
 | 2 | fixed | [INSERT IGNORE stores -1 as 4294967295, and a decimal that is too large as 0](insert-ignore-wraps-numbers.md) |
 | 2 | fixed | [INVISIBLE is accepted and ignored, so `SELECT *` gives the column and an INSERT without a list of columns fails](invisible-column-is-shown.md) |
+| 2 | fixed | [A BOOLEAN or TINYINT(1) column is described with length 4, so JDBC gives an Integer and not a Boolean](jdbc-boolean-is-integer.md) |
 | 2 | fixed | [A DELETE with a join reports the pairs of the join as its deleted rows](joined-delete-counts-pairs.md) |
 | 2 | fixed | [A joined UPDATE writes `updated_at` in the table that it only reads, and not in the one that it changes](joined-update-stamps-other-table.md) |
+| 2 | fixed | [A JSON null is stored as 0 in an INT in strict mode, and CAST of a JSON 1.5 to SIGNED cuts where MySQL rounds](json-number-to-integer-differs.md) |
 | 2 | fixed | [A table is dumped with mariadb-dump, and the dump is loaded again](k8-dump-round-trip.md) |
 | 2 | fixed | [Without a primary key, an UPDATE fails with a nil pointer if a row with a large value needs no change](keyless-update-panics.md) |
 | 2 | fixed | [A latin1 client gets JSON as UTF-8 bytes, and writing it back stores garbled text](latin1-json-not-recoded.md) |
 | 2 | fixed | [LOAD DATA stores the file's value in a stored generated column](load-stores-generated-column.md) |
+| 2 | fixed | [NULLIF of a TIME never equals a text, and always equals 0, so NULLIF(t, 0) wipes every time](nullif-of-time-is-wrong.md) |
 | 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
 | 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
@@ -297,8 +324,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [FOUND_ROWS(), the matched rows of an UPDATE, and ROW_COUNT() are wrong for common statements](wrong-row-counts.md) |
 | 2 | fixed | [The text '0000' is stored in a YEAR column as 2000](zero-year-stored-as-2000.md) |
 | 3 | fixed | [A BLOB's default is sent as raw bytes in text columns, and Django's later migrations of that table crash](binary-default-breaks-introspection.md) |
+| 3 | fixed | [With sql_mode = '', an empty text for a number or an AUTO_INCREMENT key gets 1366; 9cc68fa and MySQL store 0 or the next key (regression of ccab689)](blank-text-refused-without-strict-mode.md) |
+| 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
 | 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
+| 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
+| 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
+| 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
+| 3 | fixed | [CREATE VIEW fails with "unable to get sub statement" if anything follows it in a multi-statement query](view-in-script-is-refused.md) |
 
 ## 8. Merges, history and the change feed
 
@@ -308,26 +341,57 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [The row feed pairs unrelated rows after the primary key changes, and a copy loses rows](feed-new-primary-key.md) |
 | 1 | fixed | [A merge of a table that has a unique id and no primary key keeps the losing side's row](k5-merge-gdal-table.md) |
 | 1 | fixed | [A merge drops one of two equal rows that were added to a table without a key](keyless-merge-drops-equal-row.md) |
+| 1 | fixed | [Without a primary key, a merge pairs rows by a unique column that was edited](keyless-merge-edits-other-row.md) |
 | 1 | fixed | [After both sides rename a table alike, a merge brings back every row that either side deleted](merge-after-equal-renames-revives-rows.md) |
 | 1 | fixed | [After main makes a column a generated one, a merge drops a branch's changes to it, and one of two new rows in a table without a key](merge-drops-change-to-generated.md) |
 | 1 | fixed | [A merge turns a branch's values into NULL after main replaced the column by one of the same name](merge-drops-replaced-columns-values.md) |
 | 1 | fixed | [A merge that computes a generated primary key anew overwrites the row that has that key, and corrupts the table's indexes](merge-overwrites-row-of-generated-key.md) |
 | 1 | fixed | [A merge of two changes to one JSON object rounds every decimal in it to a double](merge-rounds-json-decimals.md) |
+| 2 | partly fixed | [A write that waits out a fault is dated seconds before it lands: AS OF a past time changes its answer, and undo to that time keeps the write](as-of-time-changes-later.md) |
 | 2 | fixed | [SET GLOBAL character_set_results garbles ENUM and SET values in that node's row feed](feed-follows-global-charset.md) |
 | 2 | fixed | [One infinite or NaN number stops the row feed for good, on every node](feed-stops-at-infinity.md) |
+| 2 | fixed | [A consumer that loses its grant for a moment is moved past changes, with no mark](j5-feed-skips-revoked.md) |
+| 2 | fixed | [A copy of a bad branch outlasts the undo that it preceded](k12-undo-race.md) |
+| 2 | fixed | [AS OF a time that the node has not reached gives its present rows](k3-as-of-not-yet.md) |
+| 2 | fixed | [AS OF a time within a resync misses a change that was undone](k3-as-of-resync.md) |
 | 2 | fixed | [dolt_diff_t lists a change twice after a commit that owns earlier writes](k7-change-listed-twice.md) |
+| 2 | fixed | [The feed misses the values of a virtual column, and accepts a filter that can never match](k9-feed-misses-rows.md) |
+| 2 | fixed | [A merge gives a branch's new rows the number 0, the place (0, 0) or the date 0000-00-00 in a column that main requires](merge-invents-values.md) |
+| 2 | fixed | [A new replica is ready, and tells a consumer of the feed that a current position "was pruned"](new-replica-says-pruned.md) |
+| 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
+| 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
+| 3 | fixed | [After main adds a column with DEFAULT CURRENT_TIMESTAMP, every row that a branch deleted clashes](added-timestamp-makes-deletes-clash.md) |
 | 3 | fixed | [If one side drops the only view and the other adds another, the merge is refused](dropping-last-view-blocks-merge.md) |
+| 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
+| 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
+| 3 | fixed | [With `serve_without_proof`, `/v1/ref` gives a deleted branch, and does not say that it has no proof](ref-answer-hides-no-proof.md) |
+| 3 | fixed | [An undo deletes a branch that has just become the default](undo-deletes-default-branch.md) |
+| 3 | fixed | [After an undone DROP DATABASE, a promotion gives AUTO_INCREMENT values again](undone-drop-loses-counter-ceiling.md) |
 
 ## 9. One client ends a node
 
 | Grade | State | Bug |
 |--:|---|---|
 | 1 | fixed | [Any reader kills any node with one statement of adjacent string literals](adjacent-strings-kill-node.md) |
+| 1 | fixed | [A lookup by key that names a large column many times ends the node](fast-lookup-of-large-value-kills-node.md) |
+| 1 | fixed | [Consumers of the change feed that meet one large value end the node](feed-of-large-values-kills-node.md) |
 | 1 | fixed | [A condition on a table's COUNT(*), through a derived table, a WITH or a view, ends the node](filtered-count-kills-node.md) |
 | 1 | fixed | [Two IN lists on a composite key hang a core for minutes, or end the node](in-lists-kill-node.md) |
 | 1 | fixed | [Views within every limit overflow the stack, so a bot with one branch ends the primary](nested-views-overflow-stack.md) |
+| 1 | fixed | [A reader's SELECT of 6 kB with padded casts ends the node](padded-casts-kill-node.md) |
+| 1 | fixed | [One call on a large pattern ends a node that has twice its memory_limit](q7-one-call-kills-node.md) |
+| 1 | fixed | [A dozen half-sent statements end a node that has twice its memory_limit](q8-idle-connections-kill-node.md) |
+| 1 | fixed | [A client with no account ends any node through the Dolt remote's port](stranger-kills-node-over-grpc.md) |
 | 1 | fixed | [A view that contains itself kills every node that lists the views](view-cycle-kills-node.md) |
+| 2 | fixed | [The row feed takes a node far past its `memory_limit` when rows have large values](feed-ignores-memory-limit.md) |
+| 2 | fixed | [Each nested NULLIF doubles the work for one row, and neither KILL nor max_execution_time ends it](nested-nullif-cannot-be-killed.md) |
+| 2 | fixed | [Each level of a scalar subquery over a derived table or view doubles the planning](nested-subqueries-never-planned.md) |
+| 2 | fixed | [A pushed procedure with an empty loop outlasts KILL and SIGTERM](q25-empty-loop-outlasts-sigterm.md) |
+| 2 | partly fixed | [A statement in planning outlasts KILL, and also keeps SIGTERM from stopping the node](q6-planning-outlasts-sigterm.md) |
+| 2 | fixed | [A sort by an expression ignores max_execution_time, KILL and SIGTERM](sort-ignores-kill.md) |
+| 3 | fixed | [A scan of a whole table is listed as "Sleep", and KILL QUERY says OK and does nothing](long-lookup-cannot-be-killed.md) |
+| 3 | open | [One statement that takes the memory fails the others that sort, group or join](memory-guard-stops-bystanders.md) |
 
 ## 10. Alive, but not doing its job
 
@@ -335,15 +399,32 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 2 | fixed | [A replica stays incomplete for as long as its relay's disk hangs, beside a whole relay](fill-waits-on-hung-relay.md) |
 | 2 | fixed | [A relay whose disk hangs fails every cold read of its replicas, beside a sound relay](hung-relay-disk-fails-cold-reads.md) |
+| 2 | fixed | [A leader whose links grow slowly late stops all sound voters and replicas](l1-slow-leader.md) |
+| 2 | fixed | [A voter that is cut from the leader alone refuses all reads](l2-voter-cut-from-leader.md) |
+| 2 | fixed | [Undoing the delete of 10,000 branches stops all writes for over a minute](l3-undo-many.md) |
+| 2 | fixed | [Replicas stay incomplete under a wiped relay, beside whole ones](l5-relay-that-refills.md) |
+| 2 | fixed | [A replica that joins while its relay is down never serves](l6-join-without-relays.md) |
 | 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
+| 2 | fixed | [A new replica asks a relay with a hung disk for its snapshot again and again](new-replica-waits-on-hung-relay.md) |
+| 2 | fixed | [A replica refuses all reads while its relay fills in the log, beside a relay that it could borrow](no-borrow-while-relay-backfills.md) |
+| 2 | fixed | [A voter's log waits behind a pull from a paused voter](q27-pull-from-paused-origin.md) |
+| 2 | fixed | [A relay that restarts behind a link that is 6 s late never connects](q29-late-link-never-connects.md) |
+| 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
+| 3 | fixed | [A leader whose links are 400 ms late slows every write for good](l1-late-leader.md) |
 | 3 | fixed | [Two relays wait for each other's request for one chunk](m1-relays-wait-for-each-other.md) |
+| 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
+| 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
+| 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
+| 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
 
 ## 11. Operating, and the tests themselves
 
 | Grade | State | Bug |
 |--:|---|---|
 | 2 | fixed | [A proxy's monitor takes a stale replica for a sound one](k11-stale-behind-proxy.md) |
+| 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
+| 3 | open | [Polls count as cache hits](k15-polls-count-as-hits.md) |
 | 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
 | 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
 | 3 | fixed | [The dashboard cuts rows off with no sign](n12-dashboard-cuts-rows.md) |
@@ -355,6 +436,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Older tokens name only dead primaries](n7-token-names-dead-primaries.md) |
 | 3 | fixed | [The manual's tile example fails](n8-tile-example.md) |
 | 3 | fixed | [The end of a chain of 34 relays stays `joining` with no cause](n9-chain-too-deep.md) |
+| 3 | open | [After all primaries restart, a lost region alerts under no name](q44-lost-region-has-no-name.md) |
+| 3 | not repeated | [The manual's claim that a sync holds up no query was unmeasured](q45-sync-holds-up-queries.md) |
+| 3 | not repeated | [Full voters once refused writes for 6 s with no finding](q52-refused-writes-without-a-finding.md) |
+| 3 | open | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
+| 3 | partly fixed | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | open | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
+| 3 | open | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
+| 3 | fixed | [The tests of power loss fail now and then on a shared machine](t1-power-loss-tests-fail-beside-other-mounts.md) |
+| 3 | open | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
+| 3 | not repeated | [The unreleased mend of an interrupted first copy failed in CI](t3-first-copy-starts-again.md) |
