@@ -1,10 +1,12 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,14 +45,18 @@ func TestVotersThatAllHaveOldDisksWait(t *testing.T) {
 			for _, n := range r.nodes {
 				n.stop()
 			}
-			current := first.disk
+			// The others may commit an entry after the first has stopped.
+			furthest := slices.MaxFunc(r.nodes, func(a, b *node) int {
+				return cmp.Compare(a.furthest.Applied.Index, b.furthest.Applied.Index)
+			})
+			current := furthest.disk
 			for _, n := range r.nodes {
 				n.restartFrom(old[n])
 			}
 			first.refuses()
 			require.Contains(t, first.Status().Problems[0].Detail, "older than what it had")
 
-			first.restartFrom(current) // one disk that has it all is enough
+			furthest.restartFrom(current) // one disk that has it all is enough
 			r.agree(main)
 		})
 	}
