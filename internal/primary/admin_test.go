@@ -182,3 +182,20 @@ func TestAGroupIsFoundedOnSeededStores(t *testing.T) {
 	r.nodes[1].edit(main, 1)
 	r.agree(main)
 }
+
+func TestALeaderWithoutAMajorityDoesNotVouchForItsPicture(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	r.await("a confirmed picture", func() bool {
+		cluster, err := leader.Cluster(t.Context())
+		return err == nil && !cluster.Unconfirmed
+	})
+	for _, n := range others {
+		n.stop()
+	}
+	// It gives no picture at all once it has stepped down.
+	if cluster, err := leader.describe(t.Context(), struct{}{}); err == nil {
+		require.True(t, cluster.Unconfirmed)
+	}
+}

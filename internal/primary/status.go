@@ -147,11 +147,17 @@ func (g *Group) Cluster(ctx context.Context) (status.Cluster, error) {
 	return clusterCall.ask(ctx, g, struct{}{})
 }
 
-func (g *Group) describe(context.Context, struct{}) (status.Cluster, error) {
+// confirmPatience is short, because the picture is wanted most when the voters are in trouble.
+const confirmPatience = 700 * time.Millisecond
+
+func (g *Group) describe(ctx context.Context, _ struct{}) (status.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	unconfirmed := g.barrier(ctx) != nil
 	self := g.Status()
 	cluster := status.Cluster{
 		ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name,
-		Holes: g.store.Head().Holes(),
+		Holes: g.store.Head().Holes(), Unconfirmed: unconfirmed,
 	}
 	err := g.leading(func(t *term) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}

@@ -93,3 +93,16 @@ func TestAFollowerIsWholeOnlyOnItsWordDuringTheWait(t *testing.T) {
 	assert.False(t, goal.spreadIn(cluster, time.Millisecond).Done, "it may have been emptied since")
 	assert.True(t, goal.spreadIn(cluster, 2*time.Second).Done)
 }
+
+func TestWaitTakesNoGoalFromALeaderThatMayBeDeposed(t *testing.T) {
+	voter := answering(t, http.StatusOK, httpapi.Status{
+		Cluster: &status.Cluster{Leader: "primary-1", Position: 5, Unconfirmed: true},
+	})
+	client, err := httpapi.NewClient(voter.URL, httpapi.Login{})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	spread, err := Wait(ctx, client, Goal{}, func(httpapi.Progress) {})
+	assert.Error(t, err)
+	assert.False(t, spread.Done)
+}

@@ -24,7 +24,7 @@ type Spread struct {
 
 // Goal is what to wait for.
 type Goal struct {
-	// Position is nil for the primary's at the first look.
+	// Position is nil for the primary's at the first look that a majority confirms.
 	Position *reflog.Position
 	// Whole asks that each node also holds the data that it keeps, and does not only read it through.
 	Whole bool
@@ -39,6 +39,9 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 		switch s, err := client.Status(ctx); {
 		case err != nil && !httpapi.Temporary(err):
 			return spread, err
+		case err == nil && s.Cluster != nil && s.Cluster.Unconfirmed && goal.Position == nil:
+			unseen = fmt.Errorf("%s cannot confirm that it still leads, so the latest position is unknown",
+				s.Cluster.Leader)
 		case err == nil && s.Cluster != nil:
 			if goal.Position == nil {
 				goal.Position = new(latestIn(s))

@@ -163,6 +163,8 @@ type Cluster struct {
 	Lingering []string `json:"lingering,omitempty" cbor:",omitempty"`
 	// Transfers are the big commits on their way ahead of their entries, as far as the leader sends them.
 	Transfers []Transfer `json:"transfers,omitempty"`
+	// Unconfirmed says that no majority answered the leader in time, so another may lead and be past Position.
+	Unconfirmed bool `json:"unconfirmed,omitempty" cbor:",omitempty"`
 }
 
 // Transfer is the data of one big commit while it travels.

@@ -241,7 +241,20 @@ func (f *Follower) Route() Route {
 	} else {
 		route.Forked = f.forkedRelay()
 	}
+	if len(route.Path) == 0 || route.Borrowed {
+		route.Chain = f.chain()
+	}
 	return route
+}
+
+// chain is the Chain of this node's route. It is empty unless the node lists exactly one upstream.
+func (f *Follower) chain() []string {
+	listed := slices.DeleteFunc(slices.Clone(f.upstreams), func(u *upstream) bool { return !u.listed() })
+	if len(listed) != 1 || !listed[0].heard() {
+		return nil
+	}
+	self, above := f.config.Self.Name, listed[0].offer.Route.Chain
+	return append(slices.Clip(above[slices.Index(above, self)+1:]), self)
 }
 
 // WayUp returns the address of the upstream through which the leader is reached.

@@ -53,6 +53,9 @@ type Route struct {
 	Borrowed bool `cbor:",omitempty"`
 	// Forked names a relay that has stopped at a fork, if that leaves the sender without a Path.
 	Forked string `cbor:",omitempty"`
+	// Chain ends with the sender, and each node in it lists only the one before. It is sent while Path is empty or
+	// borrowed, to show a ring that no path runs through.
+	Chain []string `cbor:",omitempty"`
 	// Announced lists the shipments that wait for their entries, oldest first.
 	Announced []bundle.Notice `cbor:"Staging"`
 }

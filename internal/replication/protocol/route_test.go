@@ -37,3 +37,26 @@ func TestARouteChangesWithTheFollowedUpstreamAlone(t *testing.T) {
 	f.Disconnected(time.Second, "primary-1", status.Problem{})
 	require.Equal(t, "primary-2:3306", f.Route().Writers)
 }
+
+func TestARingThatNoPathRunsThroughIsReported(t *testing.T) {
+	ring := map[string]string{"a": "c", "b": "a", "c": "b", "below": "c"}
+	followers := map[string]*Follower{}
+	for name, upstream := range ring {
+		followers[name] = NewFollower(0, Config{
+			Self:     status.Self{Name: name, Role: status.Relay},
+			Settings: Settings{Upstreams: []string{upstream}, MaxStaleness: time.Minute},
+		}, &idleHost{})
+		followers[name].Connected(0, upstream, upstream)
+	}
+	for now := OfferSpacing; now < 10*OfferSpacing; now += OfferSpacing {
+		for name, upstream := range ring {
+			followers[name].Offered(now, upstream, Offer{Sequence: uint64(now), Route: followers[upstream].Route()})
+		}
+	}
+	require.Contains(t, followers["a"].Status(10*OfferSpacing).Problems, status.Problem{
+		Kind: status.Cycle, Detail: "a -> b -> c -> a is a cycle, in which no relay lists a way to the primaries",
+	})
+	for _, problem := range followers["below"].Status(10*OfferSpacing).Problems {
+		require.NotEqual(t, status.Cycle, problem.Kind)
+	}
+}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,6 +99,10 @@ func (f *Follower) problemWith(now time.Duration, u *upstream) (problem status.P
 	case u.listedCycle:
 		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf(
 			"%s -> %s is a cycle", strings.Join(u.cycle, " -> "), self)}, true
+	case slices.Contains(u.offer.Route.Chain, self):
+		ring := u.offer.Route.Chain[slices.Index(u.offer.Route.Chain, self):]
+		return status.Problem{Kind: status.Cycle, Detail: fmt.Sprintf(
+			"%s -> %s is a cycle, in which no relay lists a way to the primaries", strings.Join(ring, " -> "), self)}, true
 	case u == f.parent.upstream && len(u.offer.Route.Path) > MaxHops:
 		return status.Problem{Kind: TooDeep, Detail: fmt.Sprintf(
 			"%s is %d hops below a primary, and the limit is %d; give it an upstream that is nearer to the primaries",
