@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -59,10 +60,11 @@ func (r *Root) Procedures(ctx *sql.Context) (procedures []sql.StoredProcedureDet
 	}
 	all, err := sql.RowIterToRows(ctx, rows)
 	for _, row := range all {
+		sqlMode := valueOf[string](l, row, "sql_mode")
 		procedures = append(procedures, sql.StoredProcedureDetails{
 			Name:            valueOf[string](l, row, "name"),
-			CreateStatement: valueOf[string](l, row, "create_stmt"),
-			SqlMode:         valueOf[string](l, row, "sql_mode"),
+			CreateStatement: compat.AsParsed(valueOf[string](l, row, "create_stmt"), sqlMode),
+			SqlMode:         sqlMode,
 			CreatedAt:       valueOf[time.Time](l, row, "created_at"),
 			ModifiedAt:      valueOf[time.Time](l, row, "modified_at"),
 		})

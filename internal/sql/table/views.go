@@ -77,7 +77,8 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 		text := func(column string) string { return valueOf[string](table.layout, row, column) }
 		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
 			found = append(found, fragment{
-				name: text("name"), text: text("fragment"), sqlMode: text("sql_mode"), row: row,
+				name: text("name"), text: compat.AsParsed(text("fragment"), text("sql_mode")),
+				sqlMode: text("sql_mode"), row: row,
 			})
 		}
 	}
