@@ -56,7 +56,7 @@ func TestARingThatNoPathRunsThroughIsReported(t *testing.T) {
 	require.Contains(t, followers["a"].Status(10*OfferSpacing).Problems, status.Problem{
 		Kind: status.Cycle, Detail: "a -> b -> c -> a is a cycle, in which no relay lists a way to the primaries",
 	})
-	for _, problem := range followers["below"].Status(10*OfferSpacing).Problems {
+	for _, problem := range followers["below"].Status(10 * OfferSpacing).Problems {
 		require.NotEqual(t, status.Cycle, problem.Kind)
 	}
 }
