@@ -11,7 +11,7 @@ CURRENT_TIMESTAMP`.
 
 **Cause.** The default was evaluated again for the ancestor's row, which then differed from main's.
 
-**Fix.** Where a default is no constant, the ancestor's row takes the value that main's row has.
+**Fix.** Where a default reads the clock or is random, the ancestor's row takes the value that main's row has.
 
 **Test.** "a default that varies does not make a deleted row look changed" in
 `internal/sql/server/testdata/mergeidentity.txt`. It was seen to fail without the fix.

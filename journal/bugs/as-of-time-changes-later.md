@@ -16,6 +16,8 @@ changed its answer, and an undo to that time kept the write.
 **Test.** `TestAWriteThatComesLateIsDatedByTheLeader` in `internal/primary/redate_test.go`. It needs code that came with
 the fix, and so was not run without it.
 
+`TestAWriteThatWaitsForADiskIsDatedWhenItLands` in `internal/primary/fence_test.go` shows what is left.
+
 **Cost.** No format changes. It begins once the leader has heard from every voter that it runs this release, since an
 earlier one applies a write as it first saw it.
 
@@ -24,4 +26,4 @@ write for each such read, and dates the late write just after that time only if 
 
 **Known issue.** An entry has the time at which the leader took it. If a majority then needs more than 0.2 s to save it,
 as when disks stall, `AS OF` a time in that wait later includes the write. Name a commit or a position where that
-matters. No quick test shows it: it needs SQL on real voters with stalled disks.
+matters.

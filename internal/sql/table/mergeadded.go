@@ -12,25 +12,38 @@ import (
 // A row that a merge takes into a later schema needs values for the columns that were added. A constant default gives
 // them. Otherwise only our own row knows what they were, and a required column may have no value at all.
 
-var varyingDefault = regexp.MustCompile(`(?i)^(\(|current_timestamp|now|localtime)`)
+var (
+	varyingCall = regexp.MustCompile(`(?i)\b(current_(timestamp|date|time)|localtime(stamp)?|utc_(timestamp|date|time))\b|` +
+		`\b(now|sysdate|curdate|curtime|uuid|uuid_short|rand|random_bytes)\(|\bunix_timestamp\(\)`)
+	quoted = regexp.MustCompile("'[^']*'|\"[^\"]*\"|`[^`]*`")
+)
+
+// hasVaryingDefault picks the columns whose default gives another value each time.
+func hasVaryingDefault(c *layout.Column) bool {
+	return !c.Generated && varyingCall.MatchString(quoted.ReplaceAllString(c.Default, ""))
+}
 
 // isRequired picks the columns that an INSERT must give. An ENUM has its first member for a default.
 func isRequired(c *layout.Column) bool {
 	return c.Default == "" && !c.Nullable && !c.Generated && !types.IsEnum(c.Codec.Type)
 }
 
-// recallAdded takes a row of base, and that row and its values as convert gave them. It replaces the values that cannot
-// be worked out again by those of our row, and returns the row anew.
+// recallAdded takes a row of base, and that row and its values as convert gave them. It returns the row with our values
+// where a default varies, so that those do not look like an edit. values are then for their row: they also get ours of
+// the required columns, which the row of base must not, as that would hide an edit.
 func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, values sql.Row) (layout.Row, error) {
 	to := r.ours.layout
-	var unknown []int
+	var varying, required []int
 	for i := range to.Columns {
-		c := &to.Columns[i]
-		if (isRequired(c) || !c.Generated && varyingDefault.MatchString(c.Default)) && sameColumn(to, i, r.base.layout) < 0 {
-			unknown = append(unknown, i)
+		switch c := &to.Columns[i]; {
+		case sameColumn(to, i, r.base.layout) >= 0:
+		case isRequired(c):
+			required = append(required, i)
+		case c.Default != "" && hasVaryingDefault(c):
+			varying = append(varying, i)
 		}
 	}
-	if len(unknown) == 0 {
+	if len(varying)+len(required) == 0 {
 		return converted, nil
 	}
 	ours, _, err := r.findOurs(ctx, converted, layout.Row{})
@@ -42,10 +55,13 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 	if err != nil {
 		return converted, err
 	}
-	for _, i := range unknown {
+	for _, i := range varying {
 		values[i] = known[i]
 	}
 	converted, _, err = r.convert(ctx, r.base.layout, base, values)
+	for _, i := range required {
+		values[i] = known[i]
+	}
 	return converted, err
 }
 
