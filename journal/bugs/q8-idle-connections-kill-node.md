@@ -21,3 +21,6 @@ the fix. `TestHalfSentCommandsGiveWay` beside it needs the new package.
 
 **Cost.** Large commands wait for each other when they pass an eighth of `memory_limit`, and one of 16 MiB or more
 counts as `max_packet`.
+
+**Tries that failed.** Going by the last collection alone let connections fill the heap past two thirds before the next,
+which the test showed in some runs. The check now collects once the heap, with its garbage, passes seven twelfths.

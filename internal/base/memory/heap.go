@@ -22,15 +22,21 @@ var ErrShort = errors.New("the node is near its memory_limit")
 type Heap struct {
 	Live, Limit int64
 	Cycle       uint64
+	// Allocated is the present size of the heap, with its garbage. No more than this can be live.
+	Allocated int64
 }
 
 // ReadHeap is cheap enough for each statement, but not for each row.
 func ReadHeap() Heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/memory/classes/heap/objects:bytes"},
 	}
 	metrics.Read(samples)
-	return Heap{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), samples[2].Value.Uint64()}
+	return Heap{
+		Live: int64(samples[0].Value.Uint64()), Limit: int64(samples[1].Value.Uint64()),
+		Cycle: samples[2].Value.Uint64(), Allocated: int64(samples[3].Value.Uint64()),
+	}
 }
 
 // Room leaves a third of the limit for garbage, and for what is allocated until a statement has stopped.
@@ -49,6 +55,10 @@ func Check(size int64) error {
 func CheckKeeping(total int64) error {
 	if total < Large {
 		return nil
+	}
+	// The runtime may not collect again before the heap is at its limit, so what was kept since is looked for earlier.
+	if h := ReadHeap(); h.Allocated > h.Limit/12*7 {
+		collect(h)
 	}
 	return require(func(h Heap) bool { return h.Live <= h.Limit/2 })
 }
@@ -71,22 +81,27 @@ func Reserve(size int64) (release func(), _ error) {
 	return release, nil
 }
 
-// collecting lets many requests that wait at once share a collection.
-var collecting sync.Mutex
-
 func require(fits func(Heap) bool) error {
 	found := ReadHeap()
 	if fits(found) {
 		return nil
 	}
-	// An idle node's last collection may be long past. The next may have begun already, but not the one after it.
-	collecting.Lock()
-	defer collecting.Unlock()
-	if ReadHeap().Cycle < found.Cycle+2 {
-		runtime.GC()
-	}
+	collect(found) // an idle node's last collection may be long past
 	if fits(ReadHeap()) {
 		return nil
 	}
 	return ErrShort
+}
+
+// collecting lets many requests that wait at once share a collection.
+var collecting sync.Mutex
+
+// collect returns once a whole collection has run since a finding. The next may have begun before it, but not the one
+// after that.
+func collect(since Heap) {
+	collecting.Lock()
+	defer collecting.Unlock()
+	if ReadHeap().Cycle < since.Cycle+2 {
+		runtime.GC()
+	}
 }
