@@ -36,8 +36,9 @@ does reach a member of the leader's, so one member in between is always enough f
 reorders appends, so the direct link must be four times worse than the way round at its recent worst.
 
 Chunks, snapshots, turns and followers' reports take no detour. A snapshot from the voter in between could be older than
-the one who asks. So the lead moves too where that helps, and meanwhile a voter behind a detour offers no route to
-followers.
+the one who asks. So the lead moves too where that helps, and meanwhile a voter whose link to the leader is cut offers no
+route to followers. A link that is only late must not count for that: see
+[the late link](bugs/late-link-starves-followers.md).
 
 ## What the tests catch
 

@@ -61,7 +61,7 @@ type reply struct {
 func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 	g.tell(func() {
 		s := g.core.Status()
-		if s.Leader == "" || s.Leader == g.name || s.Detours[s.Leader] != "" {
+		if s.Leader == "" || s.Leader == g.name {
 			return
 		}
 		if g.asker == nil || g.asker.term != s.Term || g.asker.life.Err() != nil {

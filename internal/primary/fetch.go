@@ -67,8 +67,8 @@ func (g *Group) pullWrite(ctx context.Context, from string, w *write) (*store.Le
 	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
-// untilBetterSource ends a fetch once a voter other than its source has been elected, or the link to its source is gone
-// round. The source may be dead or slow, and the log waits for the fetch, while a new leader has the chunks of all its
+// untilBetterSource ends a fetch once a voter other than its source has been elected, or the link to its source is
+// cut. The source may be dead or slow, and the log waits for the fetch, while a new leader has the chunks of all its
 // entries.
 func (g *Group) untilBetterSource(ctx context.Context, source string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -76,7 +76,7 @@ func (g *Group) untilBetterSource(ctx context.Context, source string) (context.C
 	go func() {
 		for parallel.Sleep(ctx, retryInterval) {
 			s := g.standing()
-			if isNew := s.Leader != "" && s.Leader != former; isNew && s.Leader != source || s.Detours[source] != "" {
+			if isNew := s.Leader != "" && s.Leader != former; isNew && s.Leader != source || s.isCutFrom(source) {
 				cancel()
 			}
 		}

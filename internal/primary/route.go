@@ -59,7 +59,7 @@ func (g *Group) reroute(edits ...func(*routing)) {
 	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules}
 	route.Distributors = r.bulletin.Distributors
 	// The reports and joins of followers take no detour.
-	if s := g.standing(); s.current && s.Detours[s.Leader] == "" {
+	if s := g.standing(); s.current && !s.isCutFrom(s.Leader) {
 		route.Path, route.Announced = []string{g.name}, r.announced
 	}
 	if oldest := g.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == g.historyEnd.Load() {

@@ -51,10 +51,10 @@ func (s standing) others() (names []string) {
 	return names
 }
 
-// inDirectReach lists the others that need no detour, since chunks cannot take one.
-func (s standing) inDirectReach() []string {
-	return slices.DeleteFunc(s.others(), func(name string) bool { return s.Detours[name] != "" })
-}
+func (s standing) isCutFrom(name string) bool { return slices.Contains(s.Cut, name) }
+
+// inDirectReach lists the others whose links are not cut, since chunks can take no detour.
+func (s standing) inDirectReach() []string { return slices.DeleteFunc(s.others(), s.isCutFrom) }
 
 func (s standing) whyNotCurrent() string {
 	_, member := s.Find(s.name)

@@ -93,11 +93,12 @@ type Core struct {
 	// names has every voter heard of, by Raft ID.
 	names map[uint64]string
 
-	// chart, peaks and detours follow from survey, at each tick. None is changed in place.
+	// chart, peaks, detours and cut follow from survey, at each tick. None is changed in place.
 	survey  survey
 	chart   chart
 	peaks   peaks
 	detours map[string]string
+	cut     []string
 
 	recovery     recovery
 	succession   succession
@@ -387,14 +388,15 @@ type Status struct {
 	Unheard []string
 	// Old is set while the voter's log is behind Config.Reached.
 	Old bool
-	// Detours maps each voter whose link is cut or far too slow to the one that passes messages on to it.
-	Detours map[string]string
+	// Cut lists the voters that have for some time been reached only by way of another. A link that is merely late is
+	// not cut, though Raft's messages may go round it.
+	Cut []string
 }
 
-// Status returns the voter's state. Callers must not change the slices or the map.
+// Status returns the voter's state. Callers must not change the slices.
 func (c *Core) Status() Status {
 	s := Status{
-		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, Detours: c.detours,
+		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, Cut: c.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
 		Old: c.log.last().Before(c.recovery.reached),
 	}

@@ -256,3 +256,21 @@ func TestOneLargeEntryUnseatsNoLeader(t *testing.T) {
 		require.Equal(t, term, w.leader().core.state.Term, "seed %d", seed)
 	}
 }
+
+// The host gives up turns, chunks and its followers over a link that is cut, and must not over one that works.
+func TestOnlyALinkThatCarriesNothingCountsAsCut(t *testing.T) {
+	for seed := range uint64(6) {
+		w := electedWorld(seed, scenario{})
+		leader := w.leader()
+		far := w.others(leader)[0]
+		for _, way := range [][2]string{{leader.name, far.name}, {far.name, leader.name}} {
+			w.slow[way] = &slowLink{late: 600 * time.Millisecond}
+		}
+		isCut := func() bool { return len(far.core.Status().Cut)+len(leader.core.Status().Cut) > 0 }
+		require.False(t, w.runUntil(20*time.Second, isCut), "seed %d", seed)
+		require.NotEmpty(t, far.core.detours, "seed %d", seed)
+		w.sever(leader, far, time.Hour)
+		w.sever(far, leader, time.Hour)
+		require.True(t, w.runUntil(10*time.Second, isCut), "seed %d", seed)
+	}
+}

@@ -53,6 +53,8 @@ type surveyed struct {
 	echoed, roundTrip ticks
 	// intake is the bytes of commands that have come from the peer since this voter's latest pulse.
 	intake int64
+	// bypassedFor is how long the link has carried nothing, while there was a way round it.
+	bypassedFor ticks
 }
 
 func (s survey) peer(name string) *surveyed {
@@ -208,6 +210,7 @@ func (c *Core) tickSurvey() {
 	c.chart = c.survey.chart(c.now)
 	c.peaks = c.peaks.next(c.chart, names)
 	c.detours = c.chart.detours(c.name, names, c.peaks, c.mayForward)
+	c.cut = c.findCut(names)
 	if c.now%pulseTicks != 1 {
 		return
 	}
@@ -225,6 +228,31 @@ func (c *Core) tickSurvey() {
 			c.sendDirectly(name, Message{Pulse: pulse})
 		}
 	}
+}
+
+// findCut waits before it calls a link cut, since every link looks so until its first echo has come.
+func (c *Core) findCut(names []string) (cut []string) {
+	for _, name := range names {
+		if name == c.name {
+			continue
+		}
+		peer := c.survey.peer(name)
+		if peer.bypassedFor++; c.nextHop(name) == name || c.chart.delay(c.name, name) < unreachable {
+			peer.bypassedFor = 0
+		}
+		if peer.bypassedFor > quorumTicks {
+			cut = append(cut, name)
+		}
+	}
+	return cut
+}
+
+// sourceFor returns whom to ask for a voter's data. The voter in between may lack it, so a late link is still better.
+func (c *Core) sourceFor(name string) string {
+	if slices.Contains(c.cut, name) {
+		return c.nextHop(name)
+	}
+	return name
 }
 
 func (c *Core) receivePulse(from string, pulse *Pulse) {
