@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -89,6 +90,15 @@ func TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt(t *testing.T) {
 		require.Equal(t, wantKept, leader.store.Head().Holes()[0].After)
 		leader.stop()
 	}
+}
+
+func TestAPromotionKeepsThePositionThatItsPlanNames(t *testing.T) {
+	t.Parallel()
+	leader, _, _ := inDoubt(t)
+	planned := leader.plan().Head.Position
+	leader.promoteAndStart()
+	kept := leader.store.Head().Holes()[0].After
+	knownbug.Open(t, "kept-write-called-lost", func(t require.TestingT) { require.Equal(t, planned, kept) })
 }
 
 func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {

@@ -71,6 +71,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | open | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
 | 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
 | 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
+| 2 | fixed | [A stored view with a date literal or `LIKE 'a\_%'` cannot be read](stored-view-unreadable.md) |
 | 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
 | 3 | open | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
@@ -343,6 +344,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A merge drops one of two equal rows that were added to a table without a key](keyless-merge-drops-equal-row.md) |
 | 1 | fixed | [Without a primary key, a merge pairs rows by a unique column that was edited](keyless-merge-edits-other-row.md) |
 | 1 | fixed | [After both sides rename a table alike, a merge brings back every row that either side deleted](merge-after-equal-renames-revives-rows.md) |
+| 1 | fixed | [A merge deletes a row that the other side edited, if the edit is in an added column](merge-delete-beats-edit-of-added-column.md) |
 | 1 | fixed | [After main makes a column a generated one, a merge drops a branch's changes to it, and one of two new rows in a table without a key](merge-drops-change-to-generated.md) |
 | 1 | fixed | [A merge turns a branch's values into NULL after main replaced the column by one of the same name](merge-drops-replaced-columns-values.md) |
 | 1 | fixed | [A merge that computes a generated primary key anew overwrites the row that has that key, and corrupts the table's indexes](merge-overwrites-row-of-generated-key.md) |
@@ -407,6 +409,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
 | 2 | fixed | [A new replica asks a relay with a hung disk for its snapshot again and again](new-replica-waits-on-hung-relay.md) |
 | 2 | fixed | [A replica refuses all reads while its relay fills in the log, beside a relay that it could borrow](no-borrow-while-relay-backfills.md) |
+| 2 | not repeated | [13 reads in the long storm took over 15 s](q19-slow-checks-of-releases.md) |
 | 2 | fixed | [A voter's log waits behind a pull from a paused voter](q27-pull-from-paused-origin.md) |
 | 2 | fixed | [A relay that restarts behind a link that is 6 s late never connects](q29-late-link-never-connects.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
@@ -415,6 +418,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
 | 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
+| 3 | open | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
+| 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
 
@@ -424,6 +429,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 2 | fixed | [A proxy's monitor takes a stale replica for a sound one](k11-stale-behind-proxy.md) |
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
+| 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 3 | open | [Polls count as cache hits](k15-polls-count-as-hits.md) |
 | 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
 | 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
@@ -444,6 +450,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | open | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
 | 3 | open | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
+| 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The tests of power loss fail now and then on a shared machine](t1-power-loss-tests-fail-beside-other-mounts.md) |
 | 3 | open | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
