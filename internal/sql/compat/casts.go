@@ -116,6 +116,7 @@ func (t castTarget) of(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		return nil, err
 	}
 	definition := &formula{fewest: 1, most: 1, result: alwaysOf(typ), compute: compute, format: t.format}
+	definition.namesCharset = t.charset != ""
 	return (&formulaCall{formula: definition, name: convertFunction}).WithChildren(ctx, e)
 }
 

@@ -33,6 +33,8 @@ type formula struct {
 	neverNull bool
 	// readsClock marks one whose result depends on when the statement runs.
 	readsClock bool
+	// namesCharset marks a cast whose collation goes before that of a literal.
+	namesCharset bool
 	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.
 	compute  func(*formulaArgs) any
 	evaluate func(*evaluation) (any, error)
@@ -203,10 +205,14 @@ func (c *formulaCall) CollationCoercibility(ctx *sql.Context) (sql.CollationID, 
 	if !ok {
 		return sql.Collation_binary, ofNumber
 	}
-	if collation, coercibility := sharedCollation(ctx, c.args); collation == text.Collation() {
-		return collation, coercibility
+	collation, coercibility := sharedCollation(ctx, c.args)
+	if collation != text.Collation() {
+		coercibility = ofLiteral
 	}
-	return text.Collation(), ofLiteral
+	if c.namesCharset {
+		coercibility = min(coercibility, ofLiteral-1)
+	}
+	return text.Collation(), coercibility
 }
 
 // Eval rounds a decimal to the places of its type.

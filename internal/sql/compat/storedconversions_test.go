@@ -53,6 +53,7 @@ func TestAnyValueIsConvertedToATextOrToBytes(t *testing.T) {
 			"UPDATE t SET name = CONVERT(BINARY CONVERT(name USING latin1) USING utf8)"),
 		afterWrites("SELECT CONVERT(n USING utf8mb4), CONVERT(d USING utf8), CONVERT(e USING ascii), "+
 			"CONVERT('é東' USING latin1), HEX(CONVERT('é' USING binary)) FROM t", "17,2024-01-02,b,é?,C3A9"),
+		afterWrites("SELECT CONVERT(name USING utf8) LIKE 'orl%', CONVERT(e USING latin1) = 'B' FROM t", "1,1"),
 		afterWrites("SELECT BINARY d, BINARY c, BINARY e FROM t WHERE BINARY d = '2024-01-02'",
 			"2024-01-02,10:00:00,b"),
 		afterWrites(`SELECT CAST(CAST('3.7' AS JSON) AS SIGNED), CAST(CAST('"3"' AS JSON) AS SIGNED)`, "4,3"),
