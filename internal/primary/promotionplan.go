@@ -21,6 +21,8 @@ import (
 type Promotion struct {
 	// Head is the last entry that is kept, counting all writes in the node's Raft log.
 	Head reflog.Mark `json:"head"`
+	// InDoubt says that the Raft log has such writes, so Head may never have been confirmed.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	// Dropped names the voters that lose their place.
 	Dropped []string `json:"dropped"`
 	// Lost lists the refs that are moved back or deleted.
@@ -112,11 +114,13 @@ func planPromotion(ctx context.Context, opts PromoteOptions, read tailReader) (p
 			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
 		}
 	}
-	if plan.tail.hasWrites() {
+	inDoubt := plan.tail.hasWrites()
+	if inDoubt {
 		err = plan.rehearse(ctx, opts, read)
 	} else {
 		err = plan.judge(opts, m)
 	}
+	plan.InDoubt = inDoubt
 	slices.Sort(plan.Dropped)
 	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool {
 		return name == opts.Self.Name

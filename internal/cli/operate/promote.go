@@ -76,8 +76,12 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	}
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	above := max(plan.self.Epoch, uint64(plan.Position))
-	for _, s := range plan.Survivors {
+	for i := range plan.Survivors {
+		s := &plan.Survivors[i]
 		above, plan.Leader = max(above, s.Epoch, uint64(s.Position)), cmp.Or(plan.Leader, s.Leader)
+		if !self.InDoubt {
+			s.dropRefuted(ctx, self.Head)
+		}
 		if s.compare(plan.self) > 0 || slices.Contains(self.Foreign, s.head) {
 			plan.Ahead = append(plan.Ahead, s.Name)
 			plan.Lost = max(plan.Lost, s.entriesBeyond(plan.self), 1)

@@ -36,6 +36,8 @@ type Survivor struct {
 	role status.Role
 	// head is the last entry that it shows. A voter's Position also counts the writes that only its Raft log has.
 	head reflog.Mark
+	// lacks, if it is set, asks whether those writes lead past another entry than a given one.
+	lacks func(context.Context, reflog.Mark) bool
 }
 
 // Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
@@ -86,7 +88,28 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	if s.role == status.Primary && s.Leader == "" {
 		if plan, err := askPlan(ctx, client, httpapi.PromoteRequest{}); err == nil {
 			s.Position = max(s.Position, plan.Head.Position)
+			s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
 		}
+	}
+}
+
+// logLacks is false unless a voter says so, since its writes may be confirmed ones.
+func logLacks(ctx context.Context, target string, login httpapi.Login, entry reflog.Mark) bool {
+	client, err := Connect(target, login)
+	if err != nil {
+		return false
+	}
+	defer client.Close()
+	plan, err := askPlan(ctx, client, httpapi.PromoteRequest{Shown: []reflog.Mark{entry}})
+	return err == nil && slices.Contains(plan.Foreign, entry)
+}
+
+// dropRefuted stops counting the writes of a voter's Raft log if a confirmed entry has taken the place of one of them.
+// The voter was then a deposed leader, and none from there on was committed.
+func (s *Survivor) dropRefuted(ctx context.Context, confirmed reflog.Mark) {
+	among := s.Epoch == confirmed.Epoch.Number && s.head.Position < confirmed.Position && confirmed.Position < s.Position
+	if among && s.lacks != nil && s.lacks(ctx, confirmed) {
+		s.Position = s.head.Position
 	}
 }
 
