@@ -126,38 +126,55 @@ func (t *joinTree) cheapestChain(ctx *sql.Context) []joinStep {
 	return slices.MinFunc(beginnings, func(a, b chain) int { return cmp.Compare(a.cost, b.cost) }).steps
 }
 
+// bond says how well a member is held to the rows so far. The stronger is taken first, whatever the guessed costs.
+type bond int
+
+const (
+	// A member without a bond multiplies the rows.
+	_ bond = iota
+	// tied may multiply them, as the number of a tenant does.
+	tied
+	// keyed has a unique key on one of its sides.
+	keyed
+)
+
 // extend always finds a member, since the written order is one that is allowed.
 func (t *joinTree) extend(ctx *sql.Context, c chain) chain {
 	var best chain
-	var bestIsTied bool
+	var bestBond bond
 	for _, m := range t.members {
 		if !m.needs.SubsetOf(c.columns) || slices.ContainsFunc(c.steps, func(s joinStep) bool { return s.member == m }) {
 			continue
 		}
 		step := t.stepTo(m, c.columns, false)
-		rows, cost, tied := t.chooseMethod(ctx, &step, c.rows)
-		// A member that no equality ties to the rows so far multiplies them, however little that costs now.
-		if cost += c.cost + rows; best.steps == nil || tied && !bestIsTied || tied == bestIsTied && cost < best.cost {
-			best, bestIsTied = chain{append(slices.Clip(c.steps), step), c.columns.Union(m.columns), rows, cost}, tied
+		rows, cost, held := t.chooseMethod(ctx, &step, c.rows)
+		if cost += c.cost + rows; best.steps == nil || held > bestBond || held == bestBond && cost < best.cost {
+			best, bestBond = chain{append(slices.Clip(c.steps), step), c.columns.Union(m.columns), rows, cost}, held
 		}
 	}
 	return best
 }
 
 // chooseMethod gives a step an index if that is better than to keep the member's rows in memory.
-func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64) (rows, cost float64, tied bool) {
+func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64) (rows, cost float64, held bond) {
 	m := step.member
 	if p := newPairing(ctx, m.node, step.on); p.band != nil {
-		return max(before, m.size.left), m.size.read + keepCost*m.size.left + before, true
+		return max(before, m.size.left), m.size.read + keepCost*m.size.left + before, tied
 	} else if !p.narrows() {
-		rows = before * m.size.left
-		return rows, m.size.read + rows, m.size.left == 1
+		if rows = before * m.size.left; m.size.read == 1 {
+			held = keyed
+		} else if m.size.left == 1 {
+			held = tied
+		}
+		return rows, m.size.read + rows, held
 	}
 	ties := equalitiesOn(ctx, m.node, step.on)
 	index, keys := bestIndex(ctx, m.node, slices.Concat(ties, equalitiesOn(ctx, m.node, m.own)))
-	unique, matches := index != nil && isWholeKey(index, keys), 1.0
-	if !unique {
-		matches = max(1, m.size.all/t.valuesAmong(ctx, ties))
+	matches, held := 1.0, keyed
+	if index == nil || !isWholeKey(index, keys) {
+		var values float64
+		values, held = t.valuesAmong(ctx, ties)
+		matches = max(1, m.size.all/values)
 	}
 	if rows = max(1, before*matches*m.size.left/m.size.all); m.optional {
 		rows = max(rows, before)
@@ -165,25 +182,31 @@ func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64
 	kept, searched := m.size.read+keepCost*m.size.left+before, before*(searchCost+matches)
 	served := slices.ContainsFunc(ties, func(tie equality) bool { return slices.ContainsFunc(keys, tie.isOf) })
 	if !served || m.size.read <= smallTable && m.size.read < before {
-		return rows, kept, true
+		return rows, kept, held
 	}
 	step.index, step.keys, step.servesAll = index, keys, servesAll(index, keys, ties)
 	if !step.servesAll {
 		searched = min(searched*searchCost, kept)
 	}
-	return rows, searched, true
+	return rows, searched, held
 }
 
-// valuesAmong guesses how many different values the equalities may be given: as many as their source has rows.
-func (t *joinTree) valuesAmong(ctx *sql.Context, ties []equality) float64 {
-	count := 1 / equalShare
-	for _, tie := range ties {
-		used := columnsUsedBy(ctx, tie.value)
-		for _, m := range t.members {
-			if m.columns.Intersects(used) {
-				count = max(count, m.size.all)
+// valuesAmong guesses how many different values the equalities may be given. A unique key has one for each row of its
+// table, while any other column may be as coarse as the number of a tenant.
+func (t *joinTree) valuesAmong(ctx *sql.Context, ties []equality) (count float64, held bond) {
+	count, held = 1/equalShare, tied
+	for _, m := range t.members {
+		var sources []equality
+		for _, tie := range ties {
+			if m.columns.Intersects(columnsUsedBy(ctx, tie.value)) {
+				sources = append(sources, equality{own: tie.value, value: tie.value})
 			}
 		}
+		if index, keys := bestIndex(ctx, m.node, sources); index != nil && isWholeKey(index, keys) {
+			count, held = max(count, m.size.all), keyed
+		} else {
+			count = max(count, min(m.size.all, math.Pow(equalShare, -float64(len(sources)))))
+		}
 	}
-	return count
+	return count, held
 }

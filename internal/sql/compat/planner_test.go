@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -86,4 +87,24 @@ func TestAJoinOnEqualityNeverComparesAllPairs(t *testing.T) {
 	// The index of source may find most of the table, so the rows must come to be kept by both columns.
 	assert.Contains(t, conn.Ask("EXPLAIN PLAN SELECT (SELECT COUNT(*) FROM roads r WHERE r.source = s.id AND "+
 		"r.target = s.road) FROM signs s"), "Kept(by [r.source s.id r.target s.road])")
+}
+
+func TestATableIsNotJoinedByItsTenantAloneIfAKeyLeadsToIt(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	for table, rows := range map[string]int{"users": 300, "orders": 900, "parts": 600} {
+		conn.Must(t, "CREATE TABLE "+table+" (id INT PRIMARY KEY, tenant INT, parent INT, state INT)",
+			fmt.Sprintf("INSERT INTO %s WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) "+
+				"SELECT i, 1, i, 1 FROM n", table, rows))
+	}
+	assert.NotRegexp(t, "(?s)users.*parts.*orders|parts.*users.*orders", conn.Ask("EXPLAIN PLAN SELECT COUNT(*) FROM users a "+
+		"JOIN orders b ON b.parent = a.id AND b.tenant = a.tenant "+
+		"JOIN parts c ON c.parent = b.id AND c.tenant = a.tenant WHERE a.state = 1"))
+}
+
+func TestACorrelatedInSearchesForTheSoughtValue(t *testing.T) {
+	const query = "SELECT id FROM signs s WHERE s.road IN (SELECT r.id FROM roads r WHERE r.class > s.class - 5)"
+	compattest.Run(t, roadsAndSigns, asked(query+" ORDER BY 1", "1; 3"))
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, roadsAndSigns...)
+	assert.Contains(t, conn.Ask("EXPLAIN PLAN "+query), "index: [roads.id]")
 }

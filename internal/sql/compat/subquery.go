@@ -72,7 +72,7 @@ func (in isolator) node(ctx *sql.Context, node sql.Node) (_ sql.Node, err error)
 			node, err = isolateLateral(ctx, n)
 		}
 	case *plan.Filter:
-		node = in.withListedKeys(ctx, n)
+		node = withNarrowedIns(ctx, in.withListedKeys(ctx, n))
 	}
 	if err != nil {
 		return nil, err

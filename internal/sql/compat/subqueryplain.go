@@ -61,6 +61,29 @@ func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquer
 	return p, len(p.ties) > 0
 }
 
+// withNarrowedIns has the correlated subquery of an IN give only the sought value, which an index or a hash table can
+// then find. That turns unknown into false, which is all the same to a condition that must be true.
+func withNarrowedIns(ctx *sql.Context, filter *plan.Filter) *plan.Filter {
+	conditions, changed := conjuncts(ctx, filter.Expression), false
+	for i, condition := range conditions {
+		query, test := subqueryOf(condition)
+		in, isIn := test.(anyComparison)
+		p, plain := plainSubqueryOf(ctx, condition)
+		if !isIn || !plain || len(p.ties) < 2 || !columnsGivenBy(filter.Child).Contains(columnID(in.sought)) {
+			continue
+		}
+		project := withoutNeedlessNodes(query.Query, false).(*plan.Project)
+		if found := expression.NewEquals(withoutAlias(project.Projections[0]), in.sought); isPlainTie(ctx, found, p.columns) {
+			in.rows = query.WithQuery(plan.NewProject(ctx, project.Projections, plan.NewFilter(ctx, found, project.Child)))
+			conditions[i], changed = in, true
+		}
+	}
+	if !changed {
+		return filter
+	}
+	return plan.NewFilter(ctx, expression.JoinAnd(conditions...), filter.Child)
+}
+
 // withoutNeedlessNodes leaves out the top of a subquery where that cannot change which values it has, or for EXISTS,
 // whether it has a row.
 func withoutNeedlessNodes(node sql.Node, exists bool) sql.Node {

@@ -2,12 +2,14 @@ package compat
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -157,6 +159,11 @@ func (x *extreme) compare(ctx *sql.Context, a, b any) (int, error) {
 			return 0, err
 		}
 		return comparing(types.CreateLongText(collation)).Compare(ctx, left, right)
+	}
+	left, isTime := a.(time.Time)
+	if right, bothAre := b.(time.Time); isTime && bothAre && types.IsTimestampType(x.typ) {
+		view := calendar.ViewOf(ctx) // the wall clock repeats an hour
+		return view.Instant(left).Compare(view.Instant(right)), nil
 	}
 	return comparing(x.typ).Compare(ctx, a, b)
 }

@@ -128,3 +128,20 @@ func TestTheDefaultZoneIsUTC(t *testing.T) {
 		)
 	}
 }
+
+func TestTheLatestTimestampIsTheLatestInstant(t *testing.T) {
+	compattest.Run(t, append(inZone("+00:00", "CREATE TABLE t (id INT PRIMARY KEY, seen TIMESTAMP NULL, KEY (seen))",
+		"INSERT INTO t VALUES (1, '2024-10-27 00:45:00'), (2, '2024-10-27 01:15:00')"), inZone("Europe/Paris")...),
+		asked("SELECT MINUTE(MAX(seen)), MINUTE(MIN(seen)) FROM t", "15,45"))
+}
+
+// The keys of the index are computed in UTC. MySQL searches such an index, and misses the row.
+func TestAnIndexOnTheDayOfATimestampHidesNoRow(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, inZone("+00:00",
+		"CREATE TABLE t (id INT PRIMARY KEY, ts TIMESTAMP NULL, day DATE AS (DATE(ts)), KEY (day), KEY ((HOUR(ts))))",
+		"INSERT INTO t (id, ts) VALUES (1, '2024-03-01 23:00:00')", "SET time_zone = '+07:00'")...)
+	for _, rest := range []string{"WHERE DATE(ts) = '2024-03-02'", "WHERE HOUR(ts) = 6", "JOIN t u ON u.day = t.day"} {
+		assert.Equal(t, "1", conn.Ask("SELECT t.id FROM t "+rest), rest)
+	}
+}
