@@ -84,6 +84,7 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 		if a.conn != nil && a.life.Err() == nil {
 			return a
 		}
+	case <-time.After(askPatience): // the dial goes on, for a later question
 	case <-ctx.Done():
 	}
 	return nil
@@ -91,11 +92,12 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 
 // runAsker dials, and hands out replies until the connection ends.
 func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) error {
-	timeout := time.AfterFunc(askPatience, func() { end(context.DeadlineExceeded) })
+	began := time.Now()
+	timeout := time.AfterFunc(linkPatience, func() { end(context.DeadlineExceeded) })
 	conn, err := g.links.dial(a.life, leader, askService)
 	timeout.Stop()
 	if err == nil {
-		conn.Patience = askPatience
+		conn.Patience = askPatience + time.Since(began) // the leader's first ping takes a round trip
 		err = sendNumbered(conn, kindTerm, a.term)
 	}
 	if err != nil {

@@ -107,3 +107,16 @@ func TestABigCommitIsTakenByHashBeyondTheLimitOfShipments(t *testing.T) {
 	}
 	r.agree(others[0].create("imported", big))
 }
+
+func TestAVoterThatIsFarFromTheLeaderCanAskIt(t *testing.T) {
+	r := newRig(t, 3, nil)
+	for _, n := range r.nodes {
+		sequencer{n.Group}.Serve(func(context.Context, repo.Question, repo.Stage) ([]byte, func()) { return nil, nil })
+		n.distance.Store(int64(askPatience * 5 / 4))
+	}
+	r.await("an answer", func() bool {
+		_, others := r.roles()
+		_, err := sequencer{others[0].Group}.AskLeader(t.Context(), repo.Question{}, nil)
+		return err == nil
+	})
+}
