@@ -339,3 +339,22 @@ The verdicts are model-labelled, by a reader who made none of these changes. One
 | `TestASpoolIsBoundedAndRefusesDamage` | Sound together with the store's tests. Its limit in bytes is now a stand-in's, so it shows only that a refused batch is not queued. `TestSpoolsTakeHalfOfTheSpareDiskAtMost` checks the real limit |
 | `TestAVoterCatchesUpUnderWritesThatOutrunItsCopy` no longer looks for the spool's directory | **Weaker. Restored.** Nothing showed that the spool's space comes back. The store must now count no spooled bytes, and the test fails when the spool is not closed. It waits for that, since the count includes shipments, which are kept for 10 s |
 | The two tests of entries without a MAC are gone, with `store/testdata/version1` | Sound. The files were committed in `0b94109`, before `1252a5d`, and their test said that they came from a build before MACs. `1252a5d` will not open a voter or promote without the secret, and signs each entry where it commits it. The store's format version is the same as in the releases, whose own directories `test/operations` opens. A directory that still has entries from such an unreleased build no longer opens |
+
+## With the mends of the bugs of 9cc68fa
+
+Three independent, model-run reviews read the changed tests, up to commit 2b26f21. Most were found as strict as before, or stricter. These were not.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `TestWhatDoltCollectedDuringAnOutageIsAGap` | It waits for the next second before it forces a branch back | Weaker. Within one second that leaves the bytes of a restore, and the mirror now pauses |
+| `TestTheCursorIsVoidAfterWritesOfTheClustersOwn` | It agrees to the loss with `--yes` | It had demanded that the setting deletes a confirmed branch |
+| The checker's forced moves and resets | One that changes nothing now has a position. So its entry is matched as unclaimed, and the branch must be at its target there | Slightly looser in one respect, and stricter in another |
+| The `promote` helper of `internal/primary` | It counts entries, and no longer checks the kept position | Weaker. It hid [a bug](bugs/kept-write-called-lost.md), which now has a test |
+| `TestARepairDoesNotCircleBetweenTwoDamagedNodes` | Its repairs are not passed up, while a follower's are | Weaker, and not yet restored |
+| `isOverPrefix` in the comparisons with Dolt | It excuses a refusal for a unique prefix without checking that it is due | Weaker, and not yet restored |
+| `ignoreMethodsOfJoins`, and six skips of the engine's suite | The engine's join methods are not demanded. The skipped cases expect what MySQL does not do | Rows are still compared, except in two skips about types |
+| `TestARestoredPrimaryIsCaught` | It also rolls the milestone back | Narrowed: with the milestone, the primary waits before anybody contradicts it |
+| `TestAFaultySiblingCostsTheOthersAMoment` | It turns `discover` on | Narrowed: siblings now need that |
+| `TestDamageIsNotTakenForTheEnd` | Damage to a header alone is tolerated | Mixed: it has further checks |
+
+Not reviewed: `TestVotersThatAllHaveOldDisksWait`, which now gives back the disk of the voter that came furthest, and the mount namespace of the fault tests.

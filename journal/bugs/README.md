@@ -22,6 +22,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
 | 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
 | 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
+| 3 | open | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
 | 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
@@ -53,6 +54,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A node that had more is resynced after a second promotion, and a deleted branch returns](i3-second-promotion.md) |
 | 1 | fixed | [A backup that is tried out on a spare machine stops the living primaries](i4-restore-drill.md) |
 | 1 | fixed | [Old primaries that come back after a promotion go on confirming writes](old-primaries-go-on-writing.md) |
+| 1 | partly fixed | [`promote` says to promote a deposed leader whose log is longer only by uncommitted writes](promote-advises-deposed-leader.md) |
 | 1 | fixed | [One lagging voter lets `promote --yes` break up a working group](promote-breaks-working-group.md) |
 | 1 | fixed | [`promote` makes an empty cluster of a voter that set its data aside, and so erases the only copy](promote-erases-kept-data.md) |
 | 1 | fixed | [`promote` gives up a commit that a running survivor has](promote-gives-up-survivors-commit.md) |
@@ -73,6 +75,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
 | 2 | fixed | [A stored view with a date literal or `LIKE 'a\_%'` cannot be read](stored-view-unreadable.md) |
 | 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
+| 3 | open | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
 | 3 | open | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
 | 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
@@ -216,24 +219,26 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [DELETE from the optional side of a LEFT JOIN removes an unmatched row of NULLs from a table without a key](left-joined-delete-takes-null-row.md) |
 | 1 | fixed | [A join on BETWEEN ignores the WHERE, so a SELECT counts and a DELETE removes rows that do not match](range-join-drops-where.md) |
 | 1 | fixed | [`(a, b) IN (list)` takes NULL for a value, so a DELETE removes rows that it should keep](row-in-list-null.md) |
-| 1 | fixed | [`t.*` has its columns in another order after JOIN ... USING, so INSERT ... SELECT stores them in the wrong columns](star-of-using-reordered.md) |
+| 1 | partly fixed | [`t.*` has its columns in another order after JOIN ... USING, so INSERT ... SELECT stores them in the wrong columns](star-of-using-reordered.md) |
 | 1 | fixed | [In a subquery, LIKE keeps the first outer row's pattern for all rows, so a DELETE removes rows that it should keep](subquery-like-keeps-first-pattern.md) |
 | 1 | fixed | [TRUNCATE of a view empties the whole table under it, also the rows that the view does not show](truncate-view-empties-table.md) |
 | 1 | fixed | [In a prepared UNION every ? column gets the last parameter's value, so a batch writes the wrong rows](union-of-parameters-mixes-columns.md) |
 | 1 | fixed | [A UNION of three parts gives two columns one value, if its first part has two columns of one name](union-of-three-mixes-columns.md) |
 | 1 | fixed | [A UNION turns TIME and binary values into NULL when the other side has a NULL or a text there](union-turns-values-into-null.md) |
-| 1 | fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
+| 1 | partly fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
 | 1 | fixed | [A VALUES table clamps its numbers to the type of the first row, so a batch updates the wrong row](values-rows-clamped.md) |
 | 1 | fixed | [A WITH takes the place of a table of the same name in another database or branch](with-hides-qualified-table.md) |
 | 1 | fixed | [After a WITH, an UPDATE or a DELETE of one table reads and writes the wrong columns](with-shifts-columns-of-a-write.md) |
 | 2 | fixed | [Two ranks whose windows differ only in the case of a text give the same numbers](alike-ranks-merged.md) |
-| 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
+| 2 | partly fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
 | 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
 | 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
+| 2 | open | [An `IN` list of quoted values on a binary or fractional column compares every row with every item](in-list-of-texts-is-quadratic.md) |
+| 2 | open | [A join with `WHERE id IN (list)` reads both whole tables](in-list-scans-whole-join.md) |
 | 2 | fixed | [An index gives other rows than a scan for a constant of another kind](index-converts-unlike-constant.md) |
 | 2 | fixed | [A join after `WHERE id IN (list)` scans the whole other table for each key, so an ORM's eager load runs for minutes or hours](join-after-in-list-scans-for-each-key.md) |
 | 2 | fixed | [The default of LAG and LEAD is clamped, wrapped or rounded to the column's type](lag-default-is-clamped.md) |
@@ -241,25 +246,42 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | ["The last N rows, oldest first" gives the first N rows of the table](latest-rows-become-first.md) |
 | 2 | fixed | [`LIKE ... ESCAPE ''` gives error 1815 and rolls back the open transaction](like-empty-escape-panics.md) |
 | 2 | fixed | [A LIKE pattern that ends in a backslash is NULL for every row, so neither LIKE nor NOT LIKE finds any](like-ending-in-backslash-is-null.md) |
+| 2 | open | [A long `IN` list on an index that ignores case takes the square of its length](long-in-list-on-collated-index.md) |
 | 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
 | 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
+| 2 | open | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
+| 2 | open | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
+| 2 | fixed | [`CREATE TABLE ... LIKE` drops the checks of a table that has a virtual column](q14-like-drops-checks.md) |
+| 2 | open | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
+| 2 | not repeated | [An index on an expression of a `TIMESTAMP` may differ from a scan outside UTC](q16-index-on-day-of-timestamp.md) |
+| 2 | fixed | [`MIN` and `MAX` of a `TIMESTAMP` go by the wall clock in the hour that a zone repeats](q17-max-in-repeated-hour.md) |
+| 2 | open | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
+| 2 | open | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
+| 2 | open | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
 | 2 | fixed | [A join of two one-row tables is planned for ever, and holds a core until the node is restarted](small-join-never-planned.md) |
 | 2 | fixed | [Through SQLAlchemy, a JSON member that is null is read as the text 'null' or the number 0](sqlalchemy-json-null.md) |
 | 2 | fixed | [SELECT * over two joins with USING has the first shared column twice](star-of-two-usings-repeats-column.md) |
+| 2 | fixed | [A join or a subquery on two columns with an index each, such as a user and an account, is quadratic](tenant-join-is-quadratic.md) |
 | 2 | fixed | [With one table on two branches and no aliases, sums, groups and upserts read the wrong branch](two-branches-one-table-name.md) |
 | 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
 | 2 | fixed | [A user variable turns an ENUM or a SET into its number, and a DATE into a DATETIME(6)](user-variable-changes-value.md) |
+| 2 | open | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
+| 2 | open | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
+| 3 | open | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
+| 3 | open | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
+| 3 | open | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
+| 3 | open | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
 
 ## 7. Writes store the wrong values
 
@@ -356,6 +378,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A copy of a bad branch outlasts the undo that it preceded](k12-undo-race.md) |
 | 2 | fixed | [AS OF a time that the node has not reached gives its present rows](k3-as-of-not-yet.md) |
 | 2 | fixed | [AS OF a time within a resync misses a change that was undone](k3-as-of-resync.md) |
+| 2 | fixed | [The advice for a time that the log no longer has gave other rows](k3-month-later.md) |
+| 2 | open | [A view that names its own database reads main, in a release and on a branch](k4-view-of-a-release.md) |
 | 2 | fixed | [dolt_diff_t lists a change twice after a commit that owns earlier writes](k7-change-listed-twice.md) |
 | 2 | fixed | [The feed misses the values of a virtual column, and accepts a filter that can never match](k9-feed-misses-rows.md) |
 | 2 | fixed | [A merge gives a branch's new rows the number 0, the place (0, 0) or the date 0000-00-00 in a column that main requires](merge-invents-values.md) |
@@ -406,6 +430,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Undoing the delete of 10,000 branches stops all writes for over a minute](l3-undo-many.md) |
 | 2 | fixed | [Replicas stay incomplete under a wiped relay, beside whole ones](l5-relay-that-refills.md) |
 | 2 | fixed | [A replica that joins while its relay is down never serves](l6-join-without-relays.md) |
+| 2 | fixed | [One late link to the leader makes a voter's followers refuse all reads](late-link-starves-followers.md) |
+| 2 | fixed | [With a late link to the leader, autocommit statements at a voter clash with 1213](late-link-starves-writer.md) |
+| 2 | open | [Behind a proxy, a link that becomes later carries 8 KiB a round trip from then on](later-link-crawls.md) |
 | 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
 | 2 | fixed | [A new replica asks a relay with a hung disk for its snapshot again and again](new-replica-waits-on-hung-relay.md) |
 | 2 | fixed | [A replica refuses all reads while its relay fills in the log, beside a relay that it could borrow](no-borrow-while-relay-backfills.md) |
@@ -422,6 +449,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
+| 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
 
 ## 11. Operating, and the tests themselves
 

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** a test of outside test suites beside MySQL, model-run, at 9cc68fa.
 
@@ -19,3 +19,7 @@ average of a subquery or of RAND() is still rounded first.
 fail against the program of 9cc68fa.
 
 **Cost.** The argument is evaluated twice.
+
+**What is left** has its expected failure in `internal/sql/compat/differences_test.go`.
+
+**Known issue.** `AVG` of integers is rounded to four places before it meets a `DOUBLE`, as in `AVG(x) * 1e0`. Write `AVG(x * 1e0)`.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 1
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** a test of generated SQL against MySQL, model-run, at 9cc68fa.
 
@@ -20,3 +20,7 @@ star and qualified names (`resolvenames.go`).
 fail against the program of 9cc68fa.
 
 **Cost.** The tables of such a statement are looked up twice.
+
+**What is left.** A view's text is parsed by the engine, without this mend. Its expected failure is in `internal/sql/compat/differences_test.go`.
+
+**Known issue.** Inside a view, `t.*` after `JOIN ... USING` has the shared columns first, so `INSERT ... SELECT *` from that view stores values in the wrong columns. Name the columns.

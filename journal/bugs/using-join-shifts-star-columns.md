@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 1
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** a test of outside test suites beside MySQL, model-run, at 9cc68fa.
 
@@ -23,3 +23,5 @@ star and qualified names (`resolvenames.go`).
 fail against the program of 9cc68fa.
 
 **Cost.** The tables of such a statement are looked up twice.
+
+**What is left** is under [star-of-using-reordered](star-of-using-reordered.md).

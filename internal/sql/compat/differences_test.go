@@ -36,6 +36,13 @@ func TestAViewKeepsTheMeaningThatItWasCreatedWith(t *testing.T) {
 			},
 			Query: "SELECT * FROM v", Want: "100,1", OpenBug: "view-having-capital-alias-unreadable",
 		},
+		compattest.Case{
+			Setup: []string{
+				"CREATE TABLE costs (cost INT)", "INSERT INTO costs VALUES (60)",
+				"CREATE VIEW v AS SELECT items.* FROM items JOIN costs USING (cost)",
+			},
+			Query: "SELECT * FROM v", Want: "1,100,60", OpenBug: "star-of-using-reordered",
+		},
 	)
 }
 
@@ -51,7 +58,7 @@ func TestAViewOfARevisionReadsThatRevision(t *testing.T) {
 	)
 }
 
-func TestGroupsAndRareValuesAreMySQLs(t *testing.T) {
+func TestGroupsAndAveragesAreMySQLs(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE o (id INT PRIMARY KEY, OrderDate DATE)", "INSERT INTO o VALUES (1, '2024-05-01')",
 	},
@@ -60,12 +67,8 @@ func TestGroupsAndRareValuesAreMySQLs(t *testing.T) {
 			OpenBug: "group-by-expression-heeds-case",
 		},
 		compattest.Case{
-			Query: "SELECT 'Straße' COLLATE utf8mb4_0900_ai_ci = 'Strasse'", Want: "1", OpenBug: "q13-known-sql",
+			Setup: []string{"INSERT INTO o VALUES (2, NULL), (3, NULL)"},
+			Query: "SELECT ROUND(AVG(id = 1) * 1e0, 8) FROM o", Want: "0.33333333", OpenBug: "average-rounded-too-early",
 		},
-		compattest.Case{
-			Setup: []string{"CREATE TABLE j AS SELECT JSON_OBJECT('day', OrderDate) AS doc FROM o"},
-			Query: "SELECT JSON_TYPE(doc->'$.day') FROM j", Want: "DATE", OpenBug: "q46-json-type-of-stored-date",
-		},
-		compattest.Case{Query: "SELECT EXTRACT(WEEK FROM 0) IS NULL", Want: "0", OpenBug: "q50-rare-values-differ"},
 	)
 }
