@@ -4,6 +4,8 @@ GOARCH  ?= $(shell go env GOARCH)
 TAGS    := -tags gms_pure_go -buildvcs=false
 RELEASE := relaychain-$(VERSION)-linux-$(GOARCH)
 GO_TEST ?= go test
+# Each package's tests use every core, and a cluster that is starved of them misses its deadlines.
+AT_ONCE ?= $(shell echo $$(($$(nproc) / 8 + 1)))
 CORE    := $(foreach folder,base model store replication primary,./internal/$(folder)/...)
 export CGO_ENABLED ?= 0
 
@@ -13,11 +15,11 @@ build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/relaychain ./cmd/relaychain
 
 test:
-	$(GO_TEST) $(TAGS) -timeout 30m ./...
+	$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m ./...
 
 # The race detector needs a C compiler.
 race:
-	CGO_ENABLED=1 $(GO_TEST) $(TAGS) -race -timeout 30m $(CORE)
+	CGO_ENABLED=1 $(GO_TEST) $(TAGS) -p $(AT_ONCE) -race -timeout 30m $(CORE)
 
 planted:
 	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant sim,faults

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 
@@ -138,7 +139,11 @@ func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
 	})
 	asker := others[0].Sequencer()
 	question := repo.Question{Position: others[0].store.Head().Position, Body: []byte("done")}
-	answer, err := asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
+	var answer repo.Answer
+	r.await("the voter to have dialled the leader", func() bool {
+		answer, err = asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
+		return !errors.Is(err, repo.ErrNotAsked)
+	})
 	require.NoError(t, err)
 	require.Equal(t, "done", string(answer.Body))
 	main.state.Target = commit.Root

@@ -13,8 +13,8 @@ import (
 
 var hugeRefs = flag.Int("refs", 20_000, "how many refs one entry creates and another drops")
 
+// It runs alone, since it takes the processor from groups that must answer in time.
 func TestOneEntryCreatesManyRefsAndOneDropsThem(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, 3, nil)
 	_, others := r.roles()
 	n := others[0]
