@@ -7,6 +7,9 @@ const (
 	// times the queue that the link may keep. After that it counts as late, and the credit shrinks.
 	tripsUnread  = 4
 	queuesUnread = 3
+	// A link that has become later looks like a full buffer. So once every segment has taken half of its patience for
+	// patiencesPerTiming times that patience, the link is emptied and timed again. That idles it for one trip in 64.
+	patiencesPerTiming = 16
 
 	firstCredit = 64 << 10
 	leastCredit = 8 << 10
@@ -17,8 +20,13 @@ const (
 // and is not safe for concurrent use.
 type credit struct {
 	size int
-	// shortest is the least time that the caller has taken to acknowledge a segment, or zero before the first.
+	// shortest is the least time that the caller has taken to acknowledge a segment since the empty link was last
+	// timed, or zero before the first.
 	shortest time.Duration
+	// promptAt is when a segment last showed shortest to be about right.
+	promptAt time.Time
+	// emptying says that the next segment is to time the link, and so must wait until all others have been read.
+	emptying bool
 	// lossAt is when TCP last resent a packet. A segment that is late because of a loss does not show a full buffer.
 	lossAt     time.Time
 	sent, read uint64
@@ -29,22 +37,40 @@ type segment struct {
 	end    uint64
 	sentAt time.Time
 	// ahead is what was unread when the segment was sent, itself included.
-	ahead int
+	ahead     int
+	timesLink bool
 }
 
-func (c *credit) left() int { return c.size - int(c.sent-c.read) }
+func (c *credit) left() int {
+	if c.emptying && len(c.unread) > 0 {
+		return 0
+	}
+	return c.size - int(c.sent-c.read)
+}
+
+// largestSegment leaves credit for every lane. A segment that times the link is small, so that the link's rate adds
+// little to its time.
+func (c *credit) largestSegment() int {
+	if c.emptying {
+		return minSegment
+	}
+	return c.size / lanes
+}
 
 func (c *credit) spend(now time.Time, size int) {
 	c.sent += uint64(size)
-	c.unread = append(c.unread, segment{c.sent, now, int(c.sent - c.read)})
+	c.unread = append(c.unread, segment{c.sent, now, int(c.sent - c.read), c.emptying})
+	c.emptying = false
 }
 
 // acknowledge records that the caller has read total bytes, and resizes the credit. trip is TCP's round trip, and queue
 // is the queue that the link may keep.
 func (c *credit) acknowledge(now time.Time, total uint64, trip, queue time.Duration) {
 	var last segment
+	timed := false
 	for len(c.unread) > 0 && c.unread[0].end <= total {
 		last, c.unread = c.unread[0], c.unread[1:]
+		timed = timed || last.timesLink
 	}
 	if last.end == 0 {
 		return
@@ -53,8 +79,15 @@ func (c *credit) acknowledge(now time.Time, total uint64, trip, queue time.Durat
 	if c.shortest == 0 {
 		c.shortest, c.size = took, max(c.size, int(2*firstRate*trip.Seconds()))
 	}
-	c.read, c.shortest = last.end, min(c.shortest, took)
+	if timed || took < c.shortest {
+		c.shortest = took
+	}
+	c.read = last.end
 	patience := tripsUnread*max(trip, c.shortest) + queuesUnread*queue
+	if took < patience/2 {
+		c.promptAt = now
+	}
+	c.emptying = now.Sub(c.promptAt) > patiencesPerTiming*patience
 	fitting := int(float64(last.ahead) * min(float64(patience)/float64(took), 3))
 	switch {
 	case took < patience:

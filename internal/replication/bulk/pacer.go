@@ -83,7 +83,7 @@ func (p *pacer) grant(lane, wanted int) (size int, wait time.Duration, granted b
 	}
 	now := time.Now()
 	p.renew(now)
-	full := min(maxSegment, max(minSegment, min(p.limiter.Burst()/2, p.credit.size/lanes)))
+	full := min(maxSegment, max(minSegment, min(p.limiter.Burst()/2, p.credit.largestSegment())))
 	size = min(wanted, int(float64(full)*p.share(lane)))
 	wait = p.limiter.ReserveN(now, size).DelayFrom(now)
 	p.held = p.held || wait > 0
