@@ -8,16 +8,15 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -51,6 +50,8 @@ type Node struct {
 	members atomic.Int64
 	// exchange is that of the running instance, or nil.
 	exchange atomic.Pointer[transfer.Exchange]
+	// voter is the running instance's group, or nil.
+	voter atomic.Pointer[primary.Group]
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
 	read fileStamps
 }
@@ -124,18 +125,4 @@ func (n *Node) storeOptions() store.Options {
 		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
 		Repair: n.fetchToRepair,
 	}
-}
-
-// fetchToRepair asks the node's present sources, and then those that its configuration lists.
-func (n *Node) fetchToRepair(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
-	var addresses []string
-	if exchange := n.exchange.Load(); exchange != nil {
-		addresses = slices.Clone(exchange.Sources())
-	}
-	for _, listed := range sourcesOf(n.Config()) {
-		if !slices.Contains(addresses, listed) {
-			addresses = append(addresses, listed)
-		}
-	}
-	return transfer.Fetch(ctx, n.credentials, addresses, addr, n.Config().Role != status.Primary)
 }

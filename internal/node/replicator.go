@@ -53,6 +53,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 	i.exchange.Store(exchange)
 	i.closers = append(i.closers, func() error {
 		i.exchange.Store(nil)
+		i.voter.Store(nil)
 		exchange.Close()
 		cache.Close()
 		return nil
@@ -81,6 +82,7 @@ func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *tr
 		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestone: i.milestonePath(),
 	}, i.peers)
 	i.replicator = i.group
+	i.voter.Store(i.group)
 	i.reconfigure = func(cfg config.Node) error {
 		i.group.Reconfigure(voterSettings(cfg))
 		return nil

@@ -130,3 +130,18 @@ func TestAVoterRepairsFromMembersThatItsFileDoesNotList(t *testing.T) {
 	start(t, c, voter)
 	assert.Positive(t, asJSON[store.Verified](t, 0, "verify", "--node", voter.HTTP).Repaired)
 }
+
+func TestAnOnlyPrimaryRepairsFromARelay(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 2, 0))
+	voter := c.Node("primary-1")
+	addPlaces(t, voter, 1, 3)
+	exits(t, 0, "wait", "--node", voter.HTTP, "--whole")
+	require.NoError(t, errors.Join(voter.Stop(), c.Node("relay-1").Stop()))
+	spoil(t, voter, "*.pack")
+	start(t, c, voter)
+	eventually(t, func(c *assert.CollectT) { // once the relay that runs has reported
+		assert.Zero(c, runWith(t, "", "verify", "--node", voter.HTTP).code)
+	})
+	awaitPlaces(t, "1,2,3", voter)
+}
