@@ -111,7 +111,7 @@ func (s scraper) collectCluster(out samples, self status.Node) {
 }
 
 // collectRegions counts followers by the first upstream that they list, which stays the same when they fail over.
-// Those that this leader has never heard, or that have never reached that upstream, count under the empty name.
+// Those that no leader has heard, or that have not reached that upstream since they started, count under the empty name.
 func collectRegions(out samples, members []status.Member) {
 	all, ready := map[string]float64{}, map[string]float64{}
 	for _, member := range members {

@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -10,11 +10,9 @@
 
 **Cause.** Only a leader's memory has the followers' routes.
 
-**Fix.** None yet.
+**Fix.** The roster keeps the first upstream that each member lists. The leader commits it with the followers' progress, within 5 s
+of hearing it. A leader that has never heard a member places it by that.
 
-**Test.** `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries` in `test/operations/gauges_test.go`, an expected failure.
+**Test.** `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries` in `test/operations/gauges_test.go`.
 
-**Cost.** None.
-
-**Known issue.** After all primaries have restarted, the alert for followers that were already down names no relay. Look them up
-in `relaychain status`.
+**Cost.** One optional field in the roster and in its command. An earlier release drops it, and nothing is decided by it.

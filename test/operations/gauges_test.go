@@ -44,7 +44,9 @@ func TestOnlyQueriesCountInTheHitRate(t *testing.T) {
 
 func TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries(t *testing.T) {
 	t.Parallel()
-	c := localtest.Up(t, config.Standard(1, 1, 1))
+	topology := config.Standard(1, 1, 1)
+	topology.Settings = config.Overrides{"min_history": "1s"}
+	c := localtest.Up(t, topology)
 	primary, lost := c.Node("primary-1"), c.Node("replica-1")
 	upstreams := func(t require.TestingT) (names []string) {
 		seen, err := primary.Client.Status(context.Background())
@@ -58,6 +60,15 @@ func TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries(t *testing.T) {
 		return names
 	}
 	eventually(t, func(c *assert.CollectT) { assert.Contains(c, upstreams(c), "relay-1") })
+	// The leader commits what it has heard of the followers together with the floor.
+	addPlaces(t, primary, 1, 1)
+	written, err := primary.Client.Node(t.Context())
+	require.NoError(t, err)
+	eventually(t, func(c *assert.CollectT) {
+		node, err := primary.Client.Node(t.Context())
+		require.NoError(c, err)
+		assert.GreaterOrEqual(c, node.Floor, written.Position)
+	})
 	lost.Kill()
 	require.NoError(t, c.Node("relay-1").Stop())
 	require.NoError(t, primary.Stop())
@@ -65,5 +76,5 @@ func TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries(t *testing.T) {
 
 	var after []string
 	eventually(t, func(c *assert.CollectT) { after = upstreams(c) })
-	knownbug.Open(t, "q44-lost-region-has-no-name", func(t require.TestingT) { require.Contains(t, after, "relay-1") })
+	require.Contains(t, after, "relay-1")
 }

@@ -37,6 +37,8 @@ type Progress struct {
 	Advances []Advance
 	// Departures are the transient members that have gone. One that has started again since then stays.
 	Departures []protocol.Process `cbor:",omitempty"`
+	// Homes are the changes to Roster.Homes.
+	Homes map[string]string `cbor:",omitempty"`
 }
 
 // Advance is the part of a report that the roster keeps.
@@ -72,6 +74,11 @@ func (r *Roster) Advance(p Progress, log Log) {
 	for _, a := range p.Advances {
 		r.advance(a, log.Head)
 	}
+	for name, home := range p.Homes {
+		if _, member := r.index(name); member {
+			r.Homes = withHome(r.Homes, name, home)
+		}
+	}
 	for _, departed := range p.Departures {
 		if m, _ := r.Member(departed.Name); m.Start == departed.Start {
 			r.Drop(departed.Name)
@@ -82,6 +89,14 @@ func (r *Roster) Advance(p Progress, log Log) {
 		r.sample(Sample{Uptime: r.Uptime, Position: log.Head, Bytes: log.Bytes})
 	}
 	r.raiseFloor(p.Limits, log)
+}
+
+func withHome(homes map[string]string, name, home string) map[string]string {
+	if homes == nil {
+		homes = map[string]string{}
+	}
+	homes[name] = home
+	return homes
 }
 
 func (r *Roster) advance(a Advance, head reflog.Position) {

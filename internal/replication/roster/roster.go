@@ -6,6 +6,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -43,6 +44,9 @@ type Roster struct {
 	Samples []Sample
 	// HeldBy names the member that keeps the floor down, and is empty if only the limits do.
 	HeldBy string
+	// Homes names the first upstream that each member lists, so that any leader can place one that it has never heard.
+	// It decides nothing, so voters of a release that drops it may share the group.
+	Homes map[string]string `cbor:",omitempty"`
 }
 
 // Member is a follower that has joined and was not forgotten.
@@ -90,6 +94,7 @@ func (r *Roster) Member(name string) (Member, bool) {
 func (r *Roster) Clone() *Roster {
 	clone := *r
 	clone.Members, clone.Samples = slices.Clone(r.Members), slices.Clone(r.Samples)
+	clone.Homes = maps.Clone(r.Homes)
 	return &clone
 }
 
@@ -144,6 +149,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 func (r *Roster) ShutOut(forgotten decision.Forgotten) {
 	r.Rules.Forgotten = forgotten
 	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return forgotten.Has(m.Name) })
+	maps.DeleteFunc(r.Homes, func(name, _ string) bool { return forgotten.Has(name) })
 }
 
 // Expect makes a member of a follower that has yet to join, unless it may not.
@@ -158,6 +164,7 @@ func (r *Roster) Drop(name string) {
 	if i, member := r.index(name); member {
 		r.Members = slices.Delete(r.Members, i, i+1)
 	}
+	delete(r.Homes, name)
 }
 
 // BeginEpoch hands the roster to a promoted primary, whose log starts after floor.

@@ -127,13 +127,10 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 			continue
 		}
 		n := last.Status
-		a := Absence{
+		absences = append(absences, Absence{
 			Name: m.Name, Age: now - last.at, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Partial: n.Partial,
-		}
-		if len(n.Upstreams) > 0 {
-			a.Upstream = n.Upstreams[0].Name
-		}
-		absences = append(absences, a)
+			Upstream: last.home(),
+		})
 	}
 	return absences
 }

@@ -60,6 +60,14 @@ type heard struct {
 	at time.Duration
 }
 
+// home names the first upstream that the member lists. It is empty until the member has reached that one.
+func (h heard) home() string {
+	if len(h.Status.Upstreams) == 0 {
+		return ""
+	}
+	return h.Status.Upstreams[0].Name
+}
+
 // admission is an admitted Join, which may not be in the roster yet.
 type admission struct {
 	instance uint64
@@ -158,7 +166,12 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 			p.Advances = append(p.Advances, a)
 		}
 	}
-	return p, len(p.Advances)+len(p.Departures) > 0 || !r.settled(limits, head)
+	for _, m := range r.Members {
+		if home := t.latest[m.Name].home(); CheckName(home) == nil && home != r.Homes[m.Name] {
+			p.Homes = withHome(p.Homes, m.Name, home)
+		}
+	}
+	return p, len(p.Advances)+len(p.Departures)+len(p.Homes) > 0 || !r.settled(limits, head)
 }
 
 // Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
@@ -232,6 +245,9 @@ func (t *Tracker) Describe(
 			member.Node, member.Age = last.Status, now-last.at
 		} else {
 			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
+			if home, known := r.Homes[m.Name]; known {
+				member.Upstreams = []status.Upstream{{Name: home}}
+			}
 		}
 		member.Name, member.Role = m.Name, m.Role
 		members = append(members, member)
