@@ -27,7 +27,7 @@ const leastMirrorLag = 3 * time.Second
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
 	server := remote.NewServer(remote.Options{
-		Node: i.replicator, Users: i.users, Cluster: i.credentials.Cluster,
+		Node: bounded{i.replicator, i}, Users: i.users, Cluster: i.credentials.Cluster,
 		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger,
 	})
 	i.http.Divert(remote.Handles, server)

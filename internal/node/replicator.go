@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -29,6 +30,8 @@ type replicator interface {
 	follower.Source
 	Run(ctx context.Context) error
 	Status() status.Node
+	// ProvenWithin reports whether the node was provably current within bound.
+	ProvenWithin(bound time.Duration) bool
 }
 
 func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -13,7 +14,7 @@ func stalenessLimit(cfg *config.Live) time.Duration {
 	return max(cfg.MaxStaleness.Duration, cfg.MaxStalenessCap.Duration)
 }
 
-// bounded is the node as SQL sees it.
+// bounded is the node as SQL and the Dolt remote see it.
 type bounded struct {
 	repo.Node
 	instance *instance
@@ -25,5 +26,15 @@ var _ interface {
 } = bounded{}
 
 func (b bounded) UsersLimit() time.Duration { return stalenessLimit(&b.instance.config.Load().Live) }
+
+func (b bounded) CheckUsers() error {
+	cfg := b.instance.config.Load()
+	limit := stalenessLimit(&cfg.Live)
+	if cfg.ServeWithoutProof && cfg.Role != status.Primary || b.instance.replicator.ProvenWithin(limit) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has had no proof for over %s, and so cannot know which users were removed",
+		repo.ErrStale, cfg.Name, limit)
+}
 
 func (b bounded) Status() status.Node { return b.instance.Status() }

@@ -25,14 +25,31 @@ const maxMirrorSource = 4096
 
 // SetMirror gives a database to a source, or takes it back if source is empty.
 func (g *Group) SetMirror(ctx context.Context, database, source string) error {
+	if err := checkMirror(database, source); err != nil {
+		return err
+	}
+	edit := decision.MirrorEdit{Database: []byte(database), Source: []byte(source)}
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Mirror: &edit})
+}
+
+// ReplaceMirror implements repo.Mirrors.
+func (g *Group) ReplaceMirror(ctx context.Context, database, old, source string) error {
+	if err := checkMirror(database, source); err != nil {
+		return err
+	}
+	swap := decision.MirrorSwap{Old: []byte(old)}
+	swap.Database, swap.Source = []byte(database), []byte(source)
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Swap: &swap})
+}
+
+func checkMirror(database, source string) error {
 	if err := (&reflog.Proposal{Database: database}).Validate(); err != nil {
 		return err
 	}
 	if len(source) > maxMirrorSource {
 		return fmt.Errorf("a mirror's source has at most %d bytes", maxMirrorSource)
 	}
-	edit := decision.MirrorEdit{Database: []byte(database), Source: []byte(source)}
-	return g.Decide(ctx, reflog.Author{}, decision.Edit{Mirror: &edit})
+	return nil
 }
 
 // Mirrors maps databases to their sources.

@@ -44,6 +44,11 @@ func (g *Group) meets(need repo.Need, bound time.Duration) bool {
 	return !provenAt.IsZero() && age <= bound && g.refusal() == nil && g.life.Err() == nil
 }
 
+// ProvenWithin reports whether the voter was provably current within bound, or counts as current now.
+func (g *Group) ProvenWithin(bound time.Duration) bool {
+	return g.meets(repo.Need{}, max(bound, currentFor))
+}
+
 // Prove returns a head that the group had at some moment after the call began.
 func (g *Group) Prove(ctx context.Context) (reflog.Mark, error) {
 	if err := g.barrier(ctx); err != nil {

@@ -14,17 +14,17 @@ import (
 // checkUpgraded, so that the group goes on while its voters are restarted one by one.
 const commandLevel = 1
 
-// checkUpgraded fails while a command of commandLevel would hold the group up. A minority that has not been heard since
-// this voter started is no obstacle: if it has an earlier release, it waits until it is upgraded.
+// checkUpgraded fails while a command of commandLevel would hold the group up. A minority that is out of touch is no
+// obstacle: if it has an earlier release, it waits until it is upgraded.
 func (g *Group) checkUpgraded() error {
 	s := g.standing()
 	var earlier []string
 	var able int
 	for _, member := range s.Members {
-		switch heard, _ := g.rooms.of(member.Name); {
+		switch heard, inTouch := g.rooms.of(member.Name); {
 		case heard.Commands >= commandLevel && !member.Learner:
 			able++
-		case heard.Commands < commandLevel && !heard.at.IsZero():
+		case heard.Commands < commandLevel && inTouch:
 			earlier = append(earlier, member.Name)
 		}
 	}

@@ -20,6 +20,11 @@ func TestNewCommandsWaitForAVoterOfAnEarlierRelease(t *testing.T) {
 		leader.rooms.note(old.voter.Name, room{})
 		return leader.checkUpgraded() != nil
 	})
+	r.await("the silent voter to stop counting", func() bool { return leader.checkUpgraded() == nil })
 	old.start()
-	r.await("the upgrade to be heard", func() bool { return leader.checkUpgraded() == nil })
+	r.await("the upgrade to be heard", func() bool {
+		heard, _ := leader.rooms.of(old.voter.Name)
+		return heard.Commands == commandLevel
+	})
+	require.NoError(t, leader.checkUpgraded())
 }

@@ -13,8 +13,8 @@ for İ and for a final sigma.
 
 **Fix.** `reflog.Fold` joins both rules. No database can be created that has another's fold, and protections match by
 it. Grants were stored in lower case, so their own rule cannot change without revoking some. The checks run where a
-proposal is made, since an old Raft log must replay to the same entries. A pair that exists already still shares its
-grants, until one is copied to another name.
+proposal is made, since an old Raft log must replay to the same entries. A pair that exists already has
+[a fix of its own](old-lookalikes-share-grants.md).
 
 **Test.** `TestNamesKeepTheirMeaning` in `test/operations/rights_test.go`. It fails on the program of 9cc68fa.
 `TestAProtectionHoldsUnderEverySpellingThatSQLTakes` in `internal/model/access` has the sigma.

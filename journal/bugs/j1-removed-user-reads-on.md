@@ -15,7 +15,7 @@ any staleness.
 names it. Without `max_staleness_cap`, only the node's own accounts can go past `max_staleness`, by a setting or by
 hash. A default cap for everybody was the alternative, but a node knows its own accounts however stale it is. A voter
 that is cut off can still answer such a user for `max_staleness`, which `wait` does not count. A transaction that is
-already open can still read its snapshot, for at most `max_transaction_age`.
+already open has [a fix of its own](removed-user-reads-on-in-transaction.md).
 
 **Test.** `TestAfterWaitARemovedUserReadsNothingOnAReplicaThatIsCutOff` in `test/operations`. It fails on the program of
 9cc68fa.

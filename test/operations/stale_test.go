@@ -79,3 +79,27 @@ func TestAfterWaitARemovedUserReadsNothingOnAReplicaThatIsCutOff(t *testing.T) {
 	refusesAll(t, db, "1297", "SELECT name FROM places")
 	assert.Equal(t, "place 1", valueOf(t, connect(t, replica.DSN("")), byHash), "the node knows its own accounts")
 }
+
+func TestAnOpenTransactionDoesNotOutlastANodesKnowledgeOfTheUsers(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 0, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s"}
+	primary := localtest.Up(t, topology).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	govern(t, primary, "user add tiles --role read-only")
+	replica, cut := joinThroughProxy(t, primary)
+	awaitPlaces(t, "1", replica.Node)
+	removed, own := connectAs(t, "tiles", replica.Node, "atlas"), connect(t, replica.DSN("atlas"))
+	own.SetMaxOpenConns(1)
+	for _, db := range []*sql.DB{removed, own} {
+		execAll(t, db, "BEGIN", "SELECT name FROM places")
+	}
+
+	cut()
+	govern(t, primary, "user remove tiles")
+	exits(t, 0, "wait", "--node", primary.HTTP)
+	refusesAll(t, removed, "1297", "SELECT name FROM places WHERE id = 1", "SELECT * FROM dolt_log",
+		"SET @name = (SELECT name FROM places)", "SHOW CREATE TABLE places")
+	execAll(t, removed, "ROLLBACK")
+	assert.Equal(t, "place 1", valueOf(t, own, "SELECT name FROM places"), "the node knows its own accounts")
+}

@@ -9,10 +9,15 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // releaseTimeout bounds the giving back of a database after its copy was interrupted.
 const releaseTimeout = 10 * time.Second
+
+// maxCopyTries bounds how often a command begins again because the leader has changed the mirror's record.
+const maxCopyTries = 3
 
 // Request asks for a copy.
 type Request struct {
@@ -36,6 +41,18 @@ type Result struct {
 // Copy makes a database equal to a source, which owns it meanwhile. It runs on this voter, whether or not that leads.
 // If it fails, the database is as it was, and the same request takes up the download where it stopped.
 func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, known uint64)) (Result, error) {
+	for try := 1; ; try++ {
+		result, err := r.copy(ctx, request, progress)
+		if !errors.Is(err, decision.ErrMirrorChanged) && !errors.Is(err, repo.ErrMirrored) || try == maxCopyTries {
+			return result, err
+		}
+		if r.opts.Mirrors.Mirrors()[request.Database] == "" {
+			return Result{}, fmt.Errorf("the mirror %s was stopped while the command ran", request.Database)
+		}
+	}
+}
+
+func (r *Runner) copy(ctx context.Context, request Request, progress func(done, known uint64)) (Result, error) {
 	source, err := parseEncrypted(request.Source, r.opts.Secret)
 	if err = errors.Join(err, refname.CheckDatabase(request.Database)); err != nil {
 		return Result{}, err
@@ -52,7 +69,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	}
 	// A mirror that lasts keeps its record until the command has succeeded, so that it outlives this node. The leader
 	// may go on copying meanwhile: the cursor lets only one of the two make each entry.
-	held := before
+	found, held := before, before
 	if !owner.lasts() {
 		before, held = "", ownership{source: source, phase: once}.record()
 	}
@@ -72,7 +89,7 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 
 	var round Round
 	if held != before {
-		err = r.opts.Mirrors.SetMirror(running, database, held)
+		err = r.opts.Mirrors.ReplaceMirror(running, database, found, held)
 	}
 	if err == nil {
 		round, err = j.round(running)
@@ -84,11 +101,20 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 	}
 	after := before
 	if err == nil && request.Follow {
-		after = ownership{source: source, phase: following}.record()
+		next := ownership{source: source, phase: following}
+		if request.Yes && owner.leaderCopies() {
+			next.note = fmt.Sprint("agreed at position ", round.Position)
+		}
+		after = next.record()
 	} else if errors.Is(err, ErrWouldLose) {
 		err = fmt.Errorf("%w\nTo go ahead, run the command again with --yes", err)
 	}
-	if err = errors.Join(err, r.release(ctx, j, after)); err != nil {
+	// A record that another has replaced needs no giving back.
+	if unreleased := r.release(ctx, j, after); !errors.Is(unreleased, decision.ErrMirrorChanged) ||
+		err == nil && request.Follow {
+		err = errors.Join(err, unreleased)
+	}
+	if err != nil {
 		return Result{}, err
 	}
 	return Result{
@@ -113,18 +139,19 @@ func (r *Runner) takeOver(
 	}
 }
 
-// release replaces a job's record with another, unless someone has stopped or changed the mirror meanwhile.
+// release replaces a job's record with another, or fails with decision.ErrMirrorChanged.
 func (r *Runner) release(ctx context.Context, j *job, record string) error {
 	database := j.database
-	if record == j.record || r.opts.Mirrors.Mirrors()[database] != j.record {
+	if record == j.record {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	if err := r.opts.Mirrors.SetMirror(ctx, database, record); err != nil {
+	err := r.opts.Mirrors.ReplaceMirror(ctx, database, j.record, record)
+	if err != nil && !errors.Is(err, decision.ErrMirrorChanged) {
 		return fmt.Errorf("%s still belongs to the copy, so run the command again, or with --stop: %w", database, err)
 	}
-	return nil
+	return err
 }
 
 // Stop gives a database back to the cluster's own writers, as it is.

@@ -23,6 +23,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -44,6 +45,9 @@ type group struct {
 	leader atomic.Pointer[voter]
 	// recorded, if set, is told of each ownership.
 	recorded atomic.Pointer[func(string)]
+	// around, if set, is given each replacement of an ownership to run. beforeSubmit comes before each entry.
+	around       atomic.Pointer[func(record string, decide func())]
+	beforeSubmit atomic.Pointer[func()]
 
 	mu      sync.Mutex
 	records map[string]string
@@ -87,6 +91,29 @@ func (g *group) Mirrors() map[string]string {
 func (g *group) SetMirror(_ context.Context, database, source string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.set(database, source)
+	return nil
+}
+
+func (g *group) ReplaceMirror(_ context.Context, database, old, source string) (err error) {
+	decide := func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.records[database] == old {
+			g.set(database, source)
+		} else {
+			err = decision.ErrMirrorChanged
+		}
+	}
+	if around := g.around.Load(); around != nil {
+		(*around)(source, decide)
+	} else {
+		decide()
+	}
+	return err
+}
+
+func (g *group) set(database, source string) {
 	g.records[database] = source
 	if note := g.recorded.Load(); note != nil {
 		(*note)(source)
@@ -94,10 +121,12 @@ func (g *group) SetMirror(_ context.Context, database, source string) error {
 	if source == "" {
 		delete(g.records, database)
 	}
-	return nil
 }
 
 func (g *group) Submit(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (reflog.Position, error) {
+	if before := g.beforeSubmit.Load(); before != nil {
+		(*before)()
+	}
 	if g.Mirrors()[p.Database] != p.Mirror && !p.OnlyProperties() {
 		return 0, repo.ErrMirrored
 	}

@@ -9,8 +9,9 @@ import (
 type ownership struct {
 	source Source
 	phase  phase
-	// pause is why a mirror waits for an operator.
-	pause string
+	// note is why a paused mirror waits for an operator. Of one that follows, it tells an operator's consent from the
+	// record before it, so that no pause which was due under that record takes effect.
+	note string
 }
 
 // phase says who copies. It is the first word of the record.
@@ -32,14 +33,14 @@ func (c ownership) leaderCopies() bool { return c.phase == adopting || c.phase =
 
 // record is the ownership as text. It includes the encrypted password, which a new leader needs.
 func (c ownership) record() string {
-	return strings.TrimSuffix(fmt.Sprintf("%s %s %s", c.phase, c.source.url.String(), c.pause), " ")
+	return strings.TrimSuffix(fmt.Sprintf("%s %s %s", c.phase, c.source.url.String(), c.note), " ")
 }
 
 func parseOwnership(record string) (ownership, error) {
 	word, rest, _ := strings.Cut(record, " ")
-	text, pause, _ := strings.Cut(rest, " ")
+	text, note, _ := strings.Cut(rest, " ")
 	source, err := ParseSource(text)
-	c := ownership{source: source, phase: phase(word), pause: pause}
+	c := ownership{source: source, phase: phase(word), note: note}
 	if err == nil && c.phase != once && !c.lasts() {
 		err = fmt.Errorf("%.20q is no known state", word)
 	}

@@ -113,7 +113,8 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		owner, _ := parseOwnership(r.opts.Mirrors.Mirrors()[database])
+		record := r.opts.Mirrors.Mirrors()[database]
+		owner, _ := parseOwnership(record)
 		if owner.source.url.String() == source.url.String() && (owner.lasts() || r.job(database) != nil) {
 			continue
 		}
@@ -122,7 +123,7 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 			owner.phase = adopting
 		}
 		owner.source = source
-		if err := r.opts.Mirrors.SetMirror(ctx, database, owner.record()); err != nil {
+		if err := r.opts.Mirrors.ReplaceMirror(ctx, database, record, owner.record()); err != nil {
 			r.opts.Logger.Debug("cannot record a mirror yet", "database", database, "error", err)
 		}
 	}
@@ -191,7 +192,7 @@ func (j *job) update(change func(*Status)) Status {
 
 // pause records why a mirror must not go on, so that it stays paused through restarts and changes of leader.
 func (r *Runner) pause(ctx context.Context, j *job, reason error) error {
-	waiting := ownership{source: j.source, phase: paused, pause: fmt.Sprintf("%.2000s", reason)}
+	waiting := ownership{source: j.source, phase: paused, note: fmt.Sprintf("%.2000s", reason)}
 	return r.release(ctx, j, waiting.record())
 }
 

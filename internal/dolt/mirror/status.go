@@ -60,7 +60,7 @@ func (r *Runner) Statuses() []Status {
 		case c.phase == paused:
 			status.State = Paused
 			status.Error = fmt.Sprintf("%s. Mend the source and run `relaychain mirror --follow` again, add --yes to "+
-				"take the source as it is, or keep what is here with `relaychain mirror --stop %s`", c.pause, database)
+				"take the source as it is, or keep what is here with `relaychain mirror --stop %s`", c.note, database)
 		case j != nil:
 			status = j.update(func(*Status) {})
 			if c.leaderCopies() {

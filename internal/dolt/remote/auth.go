@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // caller is who made a gRPC call.
@@ -52,7 +53,7 @@ func (c *caller) checkLogin() error {
 }
 
 // authorize lets in a caller who has a role on at least some refs of the database.
-func authorize(ctx context.Context, database string, need access.Role) (*caller, error) {
+func (s *Server) authorize(ctx context.Context, database string, need access.Role) (*caller, error) {
 	c, _ := ctx.Value(callerKey{}).(*caller)
 	if err := c.checkLogin(); err != nil {
 		return nil, err
@@ -62,12 +63,23 @@ func authorize(ctx context.Context, database string, need access.Role) (*caller,
 	} else if role < need {
 		return nil, status.Errorf(codes.PermissionDenied, "user %s may not push", c.user)
 	}
-	return c, nil
+	return c, s.checkKnown(c.rights())
+}
+
+// checkKnown fails if the node is too stale to know whether a user was removed. A clone that has begun opens no new
+// view, which would tell.
+func (s *Server) checkKnown(rights *access.Rights) error {
+	if node, bounded := s.opts.Node.(repo.Bounded); bounded && rights.Account != 0 {
+		return node.CheckUsers()
+	}
+	return nil
 }
 
 // authorizeChunks begins a call that asks about chunks.
-func authorizeChunks(ctx context.Context, database string, raw [][]byte) (*caller, []chunk.Addr, error) {
-	c, err := authorize(ctx, database, access.ReadOnly)
+func (s *Server) authorizeChunks(
+	ctx context.Context, database string, raw [][]byte,
+) (*caller, []chunk.Addr, error) {
+	c, err := s.authorize(ctx, database, access.ReadOnly)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -76,7 +88,7 @@ func authorizeChunks(ctx context.Context, database string, raw [][]byte) (*calle
 }
 
 func (s *Server) authorizePush(ctx context.Context, database string) (*caller, error) {
-	c, err := authorize(ctx, database, access.ReadWrite)
+	c, err := s.authorize(ctx, database, access.ReadWrite)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (l *listing) files() [][]chunk.Addr {
 
 // ListTableFiles lists the files of the root that the client read its refs from, whatever has changed since.
 func (s *Server) ListTableFiles(ctx context.Context, request *remotesapi.ListRequest) (*remotesapi.ListReply, error) {
-	c, err := authorize(ctx, request.Path, access.ReadOnly)
+	c, err := s.authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
 	}

@@ -15,4 +15,7 @@ func (s *Server) TidyAfter(idle time.Duration) error {
 }
 
 // Allows reports whether a data request would be let in at a time.
-func (s *Server) Allows(r *http.Request, at time.Time) bool { return s.signer.allows(r, at) }
+func (s *Server) Allows(r *http.Request, at time.Time) bool {
+	_, allowed := s.signer.holder(r, at)
+	return allowed
+}

@@ -132,7 +132,7 @@ func (s *Server) StreamDownloadLocations(stream remotesapi.ChunkStoreService_Str
 }
 
 func (s *Server) locate(ctx context.Context, request *remotesapi.AddrsRequest) (*remotesapi.LocateReply, error) {
-	c, addrs, err := authorizeChunks(ctx, request.Path, request.Addrs)
+	c, addrs, err := s.authorizeChunks(ctx, request.Path, request.Addrs)
 	if err != nil {
 		return nil, err
 	}

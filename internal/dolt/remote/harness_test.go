@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -44,6 +45,17 @@ type world struct {
 	t      *testing.T
 	main   chunk.Addr
 	hidden atomic.Pointer[map[chunk.Addr]bool]
+	// cutOff puts the node past its limit for the cluster's users.
+	cutOff atomic.Bool
+}
+
+func (w *world) UsersLimit() time.Duration { return time.Minute }
+
+func (w *world) CheckUsers() error {
+	if w.cutOff.Load() {
+		return repo.ErrStale
+	}
+	return nil
 }
 
 // newWorld has main, and so many more branches at the same commit, of what Dolt wrote.

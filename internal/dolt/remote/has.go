@@ -14,7 +14,7 @@ import (
 // HasChunks reports a chunk only if everything under it is there too, because Dolt sends nothing below such a chunk.
 // A follower, which takes no push, also reports what it can read through.
 func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest) (*remotesapi.HasReply, error) {
-	c, addrs, err := authorizeChunks(ctx, request.Path, request.Addrs)
+	c, addrs, err := s.authorizeChunks(ctx, request.Path, request.Addrs)
 	if err != nil {
 		return nil, err
 	}

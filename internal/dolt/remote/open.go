@@ -23,7 +23,7 @@ const maxAddrsPerCall = 32768
 func (s *Server) GetRepoMetadata(
 	ctx context.Context, request *remotesapi.MetadataRequest,
 ) (*remotesapi.Metadata, error) {
-	c, err := authorize(ctx, request.Path, access.ReadOnly)
+	c, err := s.authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (s *Server) refusesWrites() error {
 
 // Root returns the database as it is now.
 func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*remotesapi.RootReply, error) {
-	c, err := authorize(ctx, request.Path, access.ReadOnly)
+	c, err := s.authorize(ctx, request.Path, access.ReadOnly)
 	if err != nil {
 		return nil, err
 	}

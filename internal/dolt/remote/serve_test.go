@@ -22,6 +22,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 func TestAnUnusedServerTouchesNothing(t *testing.T) {
@@ -139,4 +140,23 @@ func TestDataURLsAreSignedAndExpire(t *testing.T) {
 	_, err = c.GetRepoMetadata(c.ctx,
 		&remotesapi.MetadataRequest{Path: atlas, Format: &remotesapi.StorageFormat{Name: "__NEXT__"}})
 	requireRefusal(t, err, codes.FailedPrecondition, "__NEXT__")
+}
+
+func TestAFetchDoesNotOutlastANodesKnowledgeOfTheUsers(t *testing.T) {
+	w := newWorld(t, 0)
+	member, own := w.open("member"), w.open("reader")
+	url, err := member.locate(w.main)
+	require.NoError(t, err)
+
+	w.cutOff.Store(true)
+	code, _ := member.send(http.MethodGet, url, nil)
+	require.Equal(t, http.StatusServiceUnavailable, code)
+	_, err = member.locate(w.main)
+	require.ErrorContains(t, err, repo.ErrStale.Error())
+	_, err = own.Get(t.Context(), w.main)
+	require.NoError(t, err, "the node knows its own accounts")
+
+	w.cutOff.Store(false)
+	code, _ = member.send(http.MethodGet, url, nil)
+	require.Equal(t, http.StatusOK, code)
 }

@@ -69,14 +69,15 @@ func (s signer) sign(method, path, expires string, rights *access.Rights) string
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
-func (s signer) allows(r *http.Request, now time.Time) bool {
+// holder returns the rights of the user for whom a URL was signed, if it still holds.
+func (s signer) holder(r *http.Request, now time.Time) (_ *access.Rights, allowed bool) {
 	query := r.URL.Query()
 	expires, err := strconv.ParseInt(query.Get("expires"), 10, 64)
 	current, known := s.holders.Load(query.Get("holder"))
 	if err != nil || now.Unix() > expires || !known {
-		return false
+		return nil, false
 	}
 	rights := current.(func() *access.Rights)()
 	signature := s.sign(r.Method, r.URL.Path, query.Get("expires"), rights)
-	return rights.Role != access.None && hmac.Equal([]byte(query.Get("signature")), []byte(signature))
+	return rights, rights.Role != access.None && hmac.Equal([]byte(query.Get("signature")), []byte(signature))
 }

@@ -17,9 +17,14 @@ const stallTimeout = time.Minute
 // signed serves a data URL. An error after the first byte of the answer breaks the connection.
 func (s *Server) signed(serve func(*transfer, *http.Request) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !s.signer.allows(r, time.Now()) {
+		rights, allowed := s.signer.holder(r, time.Now())
+		if !allowed {
 			http.Error(w, "this URL has expired, its user's rights have changed, or this node has restarted",
 				http.StatusForbidden)
+			return
+		}
+		if err := s.checkKnown(rights); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		t := &transfer{ResponseWriter: w, ctx: r.Context(), body: r.Body, control: http.NewResponseController(w)}

@@ -56,10 +56,20 @@ type Users struct {
 	accounts atomic.Pointer[map[string]*account]
 	// unreadable is set while the file cannot be read.
 	unreadable  atomic.Bool
-	policy      func() *Policy
+	read        func() *reading
 	hashing     chan struct{}
 	hashingWait time.Duration
 }
+
+// reading is what the node's data says of the users at one head.
+type reading struct {
+	at     reflog.Hash
+	policy *Policy
+	// lookalikes are the databases that no grant can name.
+	lookalikes []string
+}
+
+func (u *Users) policy() *Policy { return u.read().policy }
 
 type account struct {
 	hash   string
@@ -82,7 +92,7 @@ func newAccount(hash string, rights *Rights, earlier *account) *account {
 // exposed says that the node listens beyond loopback, where every user must have a password.
 func Open(path string, exposed bool) (*Users, error) {
 	u := &Users{path: path, exposed: exposed, hashing: make(chan struct{}, maxHashing), hashingWait: hashingWait}
-	u.policy = func() *Policy { return &Policy{} }
+	u.read = func() *reading { return &reading{policy: &Policy{}} }
 	u.accounts.Store(&map[string]*account{})
 	return u, u.takeUp()
 }
@@ -110,24 +120,25 @@ func (u *Users) ShutOut() bool { return u.unreadable.Load() }
 // Follow lets the cluster's users log in, by the policy in the node's data. It calls head often, and open only when the
 // head has moved. Call Follow before any login.
 func (u *Users) Follow(head func() reflog.Head, open func() repo.View) {
-	type reading struct {
-		at     reflog.Hash
-		policy *Policy
-	}
 	var policies Policies
 	var last atomic.Pointer[reading]
-	u.policy = func() *Policy {
+	u.read = func() *reading {
 		if known := last.Load(); known != nil && known.at == head().Hash {
-			return known.policy
+			return known
 		}
 		view := open()
 		defer view.Release()
 		policy, err := policies.At(view)
-		if err != nil { // the refs are damaged, which the store reports
-			return &Policy{}
+		var databases []string
+		if err == nil && len(policy.accounts) > 0 {
+			databases, err = view.Databases()
 		}
-		last.Store(&reading{view.Head().Hash, policy})
-		return policy
+		if err != nil { // the refs are damaged, which the store reports
+			return &reading{policy: &Policy{}}
+		}
+		now := &reading{view.Head().Hash, policy, lookalikes(databases)}
+		last.Store(now)
+		return now
 	}
 }
 
@@ -186,7 +197,7 @@ func (u *Users) Login(name, password string) (rights func() *Rights, _ error) {
 		if refusal = u.check(found, password); refusal == nil {
 			return func() *Rights {
 				if now := find(name); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
-					return now.rights
+					return now.rights.without(u.read().lookalikes)
 				}
 				// A write that was under way still names its author, so that the primary refuses it.
 				return &Rights{Author: found.rights.Author}

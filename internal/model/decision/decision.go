@@ -22,6 +22,9 @@ const (
 // ErrRefused is the answer to an edit that cannot be made. It comes wrapped, with the cause.
 var ErrRefused = errors.New("refused")
 
+// ErrMirrorChanged refuses a MirrorSwap. It comes with ErrRefused.
+var ErrMirrorChanged = errors.New("the mirror was stopped or changed meanwhile")
+
 // Record has the decisions at one position. It is never changed, and its zero value has none.
 type Record struct {
 	// InLog is false until the first decision. Until then the rest is empty, or is what an earlier release kept
@@ -55,6 +58,7 @@ type Edit struct {
 	Forget  string      `cbor:",omitempty"`
 	Readmit string      `cbor:",omitempty"`
 	Mirror  *MirrorEdit `cbor:",omitempty"`
+	Swap    *MirrorSwap `cbor:",omitempty"`
 	// AddToken is recorded, once EndTokens are gone.
 	AddToken  *Token   `cbor:",omitempty"`
 	EndTokens []string `cbor:",omitempty"`
@@ -64,6 +68,12 @@ type Edit struct {
 
 // MirrorEdit gives a database to a source, or takes it back if Source is empty.
 type MirrorEdit struct{ Database, Source []byte }
+
+// MirrorSwap is a MirrorEdit that is made only if the database's source is Old.
+type MirrorSwap struct {
+	MirrorEdit
+	Old []byte
+}
 
 // AwaitsLog reports whether r has facts that an earlier release kept outside the log.
 func (r Record) AwaitsLog() bool { return !r.InLog && len(r.Forgotten)+len(r.Mirrors) > 0 }
@@ -82,6 +92,10 @@ func (r Record) With(e Edit) (Record, error) {
 		r.Forgotten, err = r.Forgotten.without(e.Readmit)
 	case e.Mirror != nil:
 		err = r.setMirror(string(e.Mirror.Database), string(e.Mirror.Source))
+	case e.Swap != nil && r.Mirrors[string(e.Swap.Database)] != string(e.Swap.Old):
+		err = ErrMirrorChanged
+	case e.Swap != nil:
+		err = r.setMirror(string(e.Swap.Database), string(e.Swap.Source))
 	case e.AddToken != nil:
 		err = r.addToken(*e.AddToken)
 	case e.Retention != nil:

@@ -75,3 +75,18 @@ func TestOnlyAnEditShortensRetention(t *testing.T) {
 	require.Equal(t, short, kept(files{"heir": short}))
 	require.Len(t, record.asked, 1)
 }
+
+func TestASwapNeedsTheSourceThatItExpects(t *testing.T) {
+	swap := func(old, source string) Edit {
+		return Edit{Swap: &MirrorSwap{MirrorEdit{[]byte("atlas"), []byte(source)}, []byte(old)}}
+	}
+	r, err := Record{}.With(swap("", "first"))
+	require.NoError(t, err)
+	for _, old := range []string{"", "other"} {
+		_, err = r.With(swap(old, "second"))
+		require.ErrorIs(t, err, ErrMirrorChanged)
+	}
+	r, err = r.With(swap("first", "second"))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"atlas": "second"}, r.Mirrors)
+}

@@ -124,6 +124,8 @@ const MaxSpread = 1 << 16
 type Mirrors interface {
 	// SetMirror gives a database to a source, or takes it back if source is empty.
 	SetMirror(ctx context.Context, database, source string) error
+	// ReplaceMirror is SetMirror, but fails with decision.ErrMirrorChanged unless the source is old when it takes effect.
+	ReplaceMirror(ctx context.Context, database, old, source string) error
 	// Mirrors maps databases to their sources.
 	Mirrors() map[string]string
 	// Leading reports whether this node leads the group now, and so should do the copying.

@@ -35,7 +35,7 @@ func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) 
 	} else {
 		view, err = f.readWithin(ctx, need)
 	}
-	if errors.Is(err, repo.ErrStale) && need.MaxOutdated > 0 && f.provenWithin(need.MaxOutdated) {
+	if errors.Is(err, repo.ErrStale) && need.MaxOutdated > 0 && f.ProvenWithin(need.MaxOutdated) {
 		return repo.Outdate(f.view(), err), nil
 	}
 	if err == nil && need.History {
@@ -47,7 +47,7 @@ func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) 
 // readWithin opens a view if the node meets the bound of one read. The node asks for proofs only as often as its
 // max_staleness needs, so to meet a tighter bound it may ask for one more.
 func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, error) {
-	if need.Latest || f.provenWithin(need.MaxStaleness) {
+	if need.Latest || f.ProvenWithin(need.MaxStaleness) {
 		return f.view(), nil
 	}
 	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
@@ -59,8 +59,8 @@ func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, e
 	return nil, refusal(f.Status(), fmt.Sprintf("this read's bound of %s", need.MaxStaleness))
 }
 
-// provenWithin reports whether the node was provably current within bound. It is false until the first proof.
-func (f *Follower) provenWithin(bound time.Duration) bool {
+// ProvenWithin reports whether the node was provably current within bound. It is false until the first proof.
+func (f *Follower) ProvenWithin(bound time.Duration) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.core.Freshness().Within(f.opts.Clock(), bound)

@@ -34,6 +34,10 @@ func (u users) Login(name, password string) (func() *access.Rights, error) {
 			return rights
 		}, nil
 	}
+	if name == "member" && password == Password { // a user of the cluster, and not of the node's own file
+		rights := &access.Rights{Author: reflog.Author{Name: name, Account: 1}, Role: access.ReadOnly}
+		return func() *access.Rights { return rights }, nil
+	}
 	role := map[[2]string]access.Role{
 		{access.Root, ""}: access.Admin, {"reader", Password}: access.ReadOnly, {"writer", Password}: access.ReadWrite,
 	}[[2]string{name, password}]

@@ -1,0 +1,86 @@
+package mirror_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
+)
+
+// delayPause restores the source, and returns when the leader is about to record its pause. That waits for the result
+// to be called, which returns once the leader's job has ended.
+func (s *story) delayPause() (other *voter, proceed func()) {
+	leader := s.voter
+	other = leader.start(s.TempDir(), nil)
+	leader.leader.Store(leader)
+	other.await(mirror.OnLeader, "")
+	backup := s.dolt.backup()
+	s.change(mainRef, s.dolt.commit("lost"))
+
+	reached, released, decided := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	var first sync.Once
+	around := func(record string, decide func()) {
+		delayed := false
+		if strings.HasPrefix(record, "paused") {
+			first.Do(func() { delayed = true })
+		}
+		if delayed {
+			close(reached)
+			_ = parallel.Await(s.Context(), released)
+			defer close(decided)
+		}
+		decide()
+	}
+	leader.around.Store(&around)
+	s.dolt.restore(backup)
+	<-reached
+	return other, sync.OnceFunc(func() {
+		close(released)
+		<-decided
+	})
+}
+
+func TestALatePauseUndoesNoConsent(t *testing.T) {
+	for _, pauseComes := range []string{"before the entry", "after the command"} {
+		t.Run(pauseComes, func(t *testing.T) {
+			s := newStory(t, false)
+			other, pause := s.delayPause()
+			if pauseComes == "before the entry" {
+				other.beforeSubmit.Store(&pause)
+			}
+			request := mirror.Request{Database: atlas, Source: s.dolt.url(), Follow: true, Yes: true}
+			_, err := other.Copy(t.Context(), request, func(uint64, uint64) {})
+			require.NoError(t, err)
+			pause()
+			require.Regexp(t, "^follow ", other.Mirrors()[atlas])
+			s.refs = targets{mainRef: s.dolt.main}
+			s.change(topic, s.dolt.main)
+		})
+	}
+}
+
+func TestALatePauseDoesNotBringAStoppedMirrorBack(t *testing.T) {
+	other, pause := newStory(t, false).delayPause()
+	require.NoError(t, other.Stop(t.Context(), atlas))
+	pause()
+	require.Empty(t, other.Mirrors())
+}
+
+func TestFollowFailsIfTheMirrorIsStoppedBeforeItsLastStep(t *testing.T) {
+	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
+	around := func(record string, decide func()) {
+		if strings.HasPrefix(record, "follow") {
+			require.NoError(t, v.SetMirror(t.Context(), atlas, ""))
+		}
+		decide()
+	}
+	v.around.Store(&around)
+	_, err := v.copy(d.url(), true)
+	require.ErrorContains(t, err, "was stopped")
+	require.Never(t, func() bool { return len(v.Mirrors()) > 0 }, 300*time.Millisecond, 10*time.Millisecond)
+}
