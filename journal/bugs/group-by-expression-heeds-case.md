@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to SQL, at eb30e0f.
 
@@ -11,11 +11,9 @@
 
 **Cause.** `isGroupedBy` compares printed expressions, and `resultCalled` does not look among a star's columns.
 
-**Fix.** None yet.
+**Fix.** Expressions are compared with their columns printed as ids. A bare name in `GROUP BY` or `HAVING` that only one
+star of the select list has means that column.
 
-**Test.** A case in `internal/sql/compat/differences_test.go`, an expected failure.
+**Test.** `TestGroupsAndAveragesAreMySQLs` in `internal/sql/compat/differences_test.go`, which fails without the fix.
 
 **Cost.** None.
-
-**Known issue.** `GROUP BY` of an expression is refused if it spells a column in another case than the select list, and so is a
-bare name of `u.*` in a join. 9cc68fa took both. Spell them alike, and qualify the name.

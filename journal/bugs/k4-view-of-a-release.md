@@ -2,7 +2,7 @@
 
 - **Root:** 8
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run test of 9cc68fa.
 
@@ -10,13 +10,9 @@
 
 **Cause.** The name `atlas.t` is resolved as in a statement.
 
-**Fix.** None yet.
+**Fix.** In a view or a stored procedure, the name of its own database means the revision in which it was found
+(`compat/home.go`).
 
-**Test.** A case in `internal/sql/compat/differences_test.go`, an expected failure.
+**Test.** `TestAViewOfARevisionReadsThatRevision` in `internal/sql/compat/views_test.go`, which fails without the fix.
 
-**Cost.** None.
-
-**Tries that failed.** The mend rested on a parser for views: see [view-star-follows-table](view-star-follows-table.md).
-
-**Known issue.** A view that names its table with its own database, as `atlas.t`, reads the default branch even in a tag or on
-another branch. Leave the database out.
+**Cost.** A view that is meant to read the default branch from every revision must name that branch.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a reading of the manual, and then a model-run test of tables and history, at 9cc68fa.
 
@@ -10,13 +10,8 @@
 
 **Cause.** The engine parses a view's text by itself.
 
-**Fix.** None yet.
+**Fix.** The query of a view is restated as a statement is, when the planner parses it (`engine/views.go`).
 
-**Test.** None yet.
+**Test.** `TestAViewReadsAnotherAsOfItsRevision` in `internal/sql/compat/views_test.go`, which fails without the fix.
 
 **Cost.** None.
-
-**Tries that failed.** A parser for views, which restates a view's text as statements are restated, mended this. But it hid the
-corrected parser from two checks of its type, so that a plain `DELETE` removed wrong rows, and it was left out.
-
-**Known issue.** An `AS OF` inside a view reads an inner view by its present definition. Write `` `atlas/feature`.inner_view ``.

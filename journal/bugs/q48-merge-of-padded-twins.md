@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** partly fixed
 
 **Found by** a reading of the journal, and then a model-run test of merges, at 9cc68fa.
 
@@ -10,11 +10,14 @@
 
 **Cause.** The merge removes the row and inserts it again.
 
-**Fix.** None yet. One was written, in the same change as the parser for views, and left out with it.
+**Fix.** A merge leaves a row in place if its unique keys stay the same. That is not known of a table with a virtual
+column. An `ALTER TABLE` that rewrites the table still fails, before it changes anything.
 
-**Test.** None yet.
+**Test.** `TestAMergeChangesARowWhoseKeyHasATwin` in `internal/sql/table/twins_test.go`, which fails without the fix.
+`TestATableWithTwinsIsRewritten` shows the rest.
 
 **Cost.** None.
 
-**Known issue.** If Dolt has pushed two unique keys that differ only in trailing spaces, a merge that changes either row is
-refused. Change one of the keys.
+**Known issue.** If Dolt or release 1252a5d has stored both `'a'` and `'a '` in a unique key under a padding collation,
+an `ALTER TABLE` that rewrites the table fails with error 1062, as does a merge that changes one of those rows in a
+table with a virtual column. Change one of the two values first.

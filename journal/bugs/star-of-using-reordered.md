@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 1
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a test of generated SQL against MySQL, model-run, at 9cc68fa.
 
@@ -13,14 +13,11 @@ SELECT gives (7, 1, 100) too, as does NATURAL JOIN. With ON it is right.
 **Cause.** At 9cc68fa: go-mysql-server: sql/planbuilder/from.go:234 puts the shared columns first in the join's scope,
 and sql/planbuilder/project.go:105 expands `o.*` in that order.
 
-**Fix.** The engine never sees USING or NATURAL. Before each run the statement or view is restated with ON, a spelt-out
-star and qualified names (`resolvenames.go`).
+**Fix.** The engine never sees USING or NATURAL. Before each run the statement is restated with ON, a spelt-out star and
+qualified names (`compat/resolvenames.go`). So is the query of a view, each time that the planner parses it
+(`engine/views.go`), which mends the views that Dolt or an earlier release has stored too.
 
-**Test.** `TestAJoinWithUsingShowsEachColumnInItsPlace` in `internal/sql/compat/names_test.go`. Its cases were seen to
-fail against the program of 9cc68fa.
+**Test.** `TestAJoinWithUsingShowsEachColumnInItsPlace` in `internal/sql/compat/names_test.go`, and
+`TestAViewResolvesNamesAsAStatementDoes` in `views_test.go` beside it. Both fail without the fix.
 
-**Cost.** The tables of such a statement are looked up twice.
-
-**What is left.** A view's text is parsed by the engine, without this mend. Its expected failure is in `internal/sql/compat/differences_test.go`.
-
-**Known issue.** Inside a view, `t.*` after `JOIN ... USING` has the shared columns first, so `INSERT ... SELECT *` from that view stores values in the wrong columns. Name the columns.
+**Cost.** The tables of such a statement or view are looked up twice.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 1
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a test of outside test suites beside MySQL, model-run, at 9cc68fa.
 
@@ -16,12 +16,11 @@ same.
 scope, and project.go:105 expands `t.*` from that scope. The second copy is hidden by its name alone (project.go:107),
 and only for the last join. internal/sql/compat does not correct it.
 
-**Fix.** The engine never sees USING or NATURAL. Before each run the statement or view is restated with ON, a spelt-out
-star and qualified names (`resolvenames.go`).
+**Fix.** The engine never sees USING or NATURAL. Before each run the statement is restated with ON, a spelt-out star and
+qualified names (`compat/resolvenames.go`). So is the query of a view, each time that the planner parses it
+(`engine/views.go`), which mends the views that Dolt or an earlier release has stored too.
 
-**Test.** `TestAJoinWithUsingShowsEachColumnInItsPlace` in `internal/sql/compat/names_test.go`. Its cases were seen to
-fail against the program of 9cc68fa.
+**Test.** `TestAJoinWithUsingShowsEachColumnInItsPlace` in `internal/sql/compat/names_test.go`, and
+`TestAViewResolvesNamesAsAStatementDoes` in `views_test.go` beside it. Both fail without the fix.
 
-**Cost.** The tables of such a statement are looked up twice.
-
-**What is left** is under [star-of-using-reordered](star-of-using-reordered.md).
+**Cost.** The tables of such a statement or view are looked up twice.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run test of the leads on SQL, at 9cc68fa.
 
@@ -10,13 +10,10 @@
 
 **Cause.** The text is checked in the current database, and read in the view's.
 
-**Fix.** None yet.
+**Fix.** A view that is made in another database than the current one must name the database of each table, or gets
+error 1235 before anything is stored.
 
-**Test.** A case in `internal/sql/compat/differences_test.go`, an expected failure.
+**Test.** `TestAViewKeepsTheColumnsThatItWasMadeWith` in `internal/sql/compat/views_test.go`, which fails without the
+fix.
 
-**Cost.** None.
-
-**Tries that failed.** A parser for views, which restates a view's text as statements are restated, mended this. But it hid the
-corrected parser from two checks of its type, so that a plain `DELETE` removed wrong rows, and it was left out.
-
-**Known issue.** A view that is created in another database than the current one reads that database's tables. Qualify its tables.
+**Cost.** That rare form is refused.

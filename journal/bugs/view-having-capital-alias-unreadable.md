@@ -2,22 +2,17 @@
 
 - **Root:** 6
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to SQL, at eb30e0f.
 
 **How it showed.** Every read gave error 1356. 9cc68fa read it.
 
-**Cause.** Inferred: `meaningInHaving` returns the bare name, whose capital the engine misses in a view.
+**Cause.** `meaningInHaving` returns the bare name, whose capital the engine misses. `ResolveNames` spells such an alias
+out, but saw only statements.
 
-**Fix.** None yet.
+**Fix.** The query of a view is restated as a statement is (`engine/views.go`).
 
-**Test.** A case in `internal/sql/compat/differences_test.go`, an expected failure.
+**Test.** `TestAViewResolvesNamesAsAStatementDoes` in `internal/sql/compat/views_test.go`, which fails without the fix.
 
 **Cost.** None.
-
-**Tries that failed.** A parser for views, which restates a view's text as statements are restated, mended this. But it hid the
-corrected parser from two checks of its type, so that a plain `DELETE` removed wrong rows, and it was left out.
-
-**Known issue.** A view that groups by an alias with a capital letter and names it in `HAVING` gives error 1356, which it did not
-in 9cc68fa. Spell the alias in lower case.

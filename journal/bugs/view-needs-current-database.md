@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run test of replication, at 9cc68fa.
 
@@ -10,13 +10,9 @@
 
 **Cause.** The engine asks for the current database in order to restore it.
 
-**Fix.** None yet.
+**Fix.** From when the planner has parsed a view until it next opens a database, a session without one has a stand-in,
+in which no table can be found (`engine/views.go`). `CREATE VIEW atlas.v` needs no current database either.
 
-**Test.** A case in `internal/sql/compat/differences_test.go`, an expected failure.
+**Test.** `TestAViewNeedsNoCurrentDatabase` in `internal/sql/compat/views_test.go`, which fails without the fix.
 
 **Cost.** None.
-
-**Tries that failed.** A parser for views, which restates a view's text as statements are restated, mended this. But it hid the
-corrected parser from two checks of its type, so that a plain `DELETE` removed wrong rows, and it was left out.
-
-**Known issue.** Reading a view gives error 1046 if the connection has no database. Choose any.

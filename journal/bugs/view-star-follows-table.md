@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** trying public bug reports on other systems, model-run, at 9cc68fa.
 
@@ -10,14 +10,17 @@
 
 **Cause.** The text is stored, and `*` is expanded at each read.
 
-**Fix.** None yet.
+**Fix.** `CREATE VIEW` spells out each `*`, and each `TABLE t`, in the text that it stores, as MySQL does
+(`compat/viewstars.go`). A star inside a result without an alias stays, since that result is named by its text.
 
-**Test.** A case in `internal/sql/compat/differences_test.go`, an expected failure.
+**Tries that failed.** The first mend wrapped the corrected parser in one for views. Two rules knew our analyzer by the
+type of its parser, and so stopped running: a plain `DELETE` removed wrong rows. Now the corrected parser asks the
+session to restate a view, and those rules know our analyzer by the corrections' other rules (`isCorrected`), whatever
+parser it has.
 
-**Cost.** None.
+**Test.** `TestAViewKeepsTheColumnsThatItWasMadeWith` in `internal/sql/compat/views_test.go`, which fails without the
+fix. `TestDoltAndWeReadEachOthersViews` in `test/dolt` has Dolt read such texts.
 
-**Tries that failed.** A parser for views, which restates a view's text as statements are restated, mended this. But it hid the
-corrected parser from two checks of its type, so that a plain `DELETE` removed wrong rows, and it was left out.
-
-**Known issue.** A view's `*` is expanded at each read, so moving a table's columns can show values under the wrong names. Name a
-view's columns in its `SELECT`.
+**Cost.** As in MySQL, a view no longer shows a column that is added later, and cannot be read once one of its columns
+is dropped. A view from an earlier release or from Dolt keeps its `*` until it is made again: nothing records what it
+first stood for.

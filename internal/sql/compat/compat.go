@@ -148,6 +148,8 @@ func installFunctions() {
 type Session interface {
 	// Statement returns the one that is running.
 	Statement() sqlparser.Statement
+	// RestateView is given each stored view that the planner parses. It may change the syntax, which is used once.
+	RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error
 }
 
 // Unsupported is the error that refuses a construct.

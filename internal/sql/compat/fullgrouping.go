@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -66,14 +67,14 @@ func (a aboveGrouping) checkAgainst(ctx *sql.Context, group *plan.GroupBy) error
 	}
 	open := columnsGivenBy(group.Child).Difference(determined(ctx, group.Child, groupedColumns(group)))
 	for i, e := range slices.Concat(a.results, a.conditions) {
-		if column := ungrouped(group, open, e); column != nil && whole {
+		if column := ungrouped(ctx, group, open, e); column != nil && whole {
 			return sql.ErrNonAggregatedColumnWithoutGroupBy.New(i+1, column.String())
 		} else if column != nil {
 			return analyzererrors.ErrValidationGroupBy.New(i+1, column.String())
 		}
 	}
 	for i, e := range a.order {
-		if column := ungrouped(group, open, e); column != nil && !whole {
+		if column := ungrouped(ctx, group, open, e); column != nil && !whole {
 			return analyzererrors.ErrValidationGroupByOrderBy.New(i+1, column.String())
 		}
 	}
@@ -88,7 +89,7 @@ func groupedColumns(group *plan.GroupBy) (columns sql.ColSet) {
 }
 
 // ungrouped finds one of the open columns in an expression, outside the grouped expressions.
-func ungrouped(group *plan.GroupBy, open sql.ColSet, e sql.Expression) sql.Expression {
+func ungrouped(ctx *sql.Context, group *plan.GroupBy, open sql.ColSet, e sql.Expression) sql.Expression {
 	if isOfType[*expression.GetField](e) {
 		if columnID(e) != 0 && open.Contains(columnID(e)) {
 			return e
@@ -96,8 +97,8 @@ func ungrouped(group *plan.GroupBy, open sql.ColSet, e sql.Expression) sql.Expre
 		return nil
 	}
 	for _, child := range e.Children() {
-		if column := ungrouped(group, open, child); column != nil {
-			if isGroupedBy(group, e) {
+		if column := ungrouped(ctx, group, open, child); column != nil {
+			if isGroupedBy(ctx, group, e) {
 				return nil
 			}
 			return column
@@ -106,10 +107,25 @@ func ungrouped(group *plan.GroupBy, open sql.ColSet, e sql.Expression) sql.Expre
 	return nil
 }
 
-func isGroupedBy(group *plan.GroupBy, e sql.Expression) bool {
+func isGroupedBy(ctx *sql.Context, group *plan.GroupBy, e sql.Expression) bool {
 	return slices.ContainsFunc(group.GroupByExprs, func(key sql.Expression) bool {
-		return withoutAlias(key).String() == e.String()
+		return printedByIDs(ctx, withoutAlias(key)) == printedByIDs(ctx, e)
 	})
+}
+
+// printedByIDs prints an expression so that it does not matter how its columns are spelt.
+func printedByIDs(ctx *sql.Context, e sql.Expression) string {
+	renamed, _, err := transform.Expr(ctx, e,
+		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if column, ok := e.(*expression.GetField); ok && columnID(column) != 0 {
+				return column.WithTable("").WithName("#" + strconv.Itoa(int(columnID(column)))), transform.NewTree, nil
+			}
+			return e, transform.SameTree, nil
+		})
+	if err != nil {
+		return e.String()
+	}
+	return renamed.String()
 }
 
 // determined adds the columns in which those rows of a node agree that agree in the known ones.

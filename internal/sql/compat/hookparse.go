@@ -35,6 +35,12 @@ func (p correctedParser) ParseWithOptions(
 	})
 	if ddl, isDDL := statement.(*sqlparser.DDL); isDDL && ddl.ViewSpec != nil {
 		endViewText(ddl, first)
+		ddl.Table.DbQualifier = ddl.ViewSpec.ViewName.DbQualifier // without which the planner needs a current database
+		if planning, nested := ctx.(*sql.Context); nested && err == nil {
+			if session, ours := planning.Session.(Session); ours {
+				err = session.RestateView(planning, text, ddl)
+			}
+		}
 	}
 	return statement, first, rest, err
 }

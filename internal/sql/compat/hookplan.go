@@ -32,6 +32,12 @@ func NewAnalyzer(builder *analyzer.Builder, overrides sql.EngineOverrides) *anal
 	return a
 }
 
+// isCorrected tells an analyzer of NewAnalyzer from the bare engine's, for the rules on global lists. It goes by the
+// corrections' own rules, so that the two kinds of rule always apply together.
+func isCorrected(a *analyzer.Analyzer) bool {
+	return slices.ContainsFunc(a.Batches[0].Rules, func(rule analyzer.Rule) bool { return rule.Id > firstRuleID })
+}
+
 // OverPlan makes a Plan hook of a function that needs only the plan.
 func OverPlan(rewrite transform.NodeFunc) analyzer.RuleFunc {
 	return func(
@@ -70,7 +76,7 @@ func planSimpleWrite(
 	flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
 	allSame := transform.SameTree
-	if _, ours := a.Parser.(correctedParser); !ours {
+	if !isCorrected(a) {
 		return node, allSame, nil
 	}
 	switch node.(type) {

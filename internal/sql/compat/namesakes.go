@@ -46,6 +46,12 @@ func aliasNamesakes(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	return node, nil
 }
 
+// isNamesake reports whether a table has its alias from aliasNamesakes.
+func isNamesake(table *sqlparser.AliasedTableExpr) bool {
+	name, named := table.Expr.(sqlparser.TableName)
+	return named && strings.HasPrefix(table.As.String(), name.Name.String()+"#")
+}
+
 func isSameName(a, b sqlparser.TableIdent) bool { return strings.EqualFold(a.String(), b.String()) }
 
 func unaliasedTables(from ...sqlparser.TableExpr) (tables []*sqlparser.AliasedTableExpr) {

@@ -123,8 +123,9 @@ type fromColumns struct {
 }
 
 type fromColumn struct {
-	table sqlparser.TableName
-	name  string
+	// written differs from table if that has its alias from aliasNamesakes, and so not in the text.
+	table, written sqlparser.TableName
+	name           string
 	// shared is set if the name also stands for a column of another table.
 	shared bool
 }
@@ -226,10 +227,13 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 				} else if len(called(scope.from.shown, name)) == 0 {
 					continue
 				}
+			} else if columns := starColumnsCalled(q, scope.from, key); len(columns) == 1 {
+				change(r, &q.GroupBy[i], sqlparser.Expr(columns[0].reference()))
 			}
 			r.spellOutAliases(q, scope, &q.GroupBy[i])
 		}
 		r.qualify(scope, nil, q.GroupBy)
+		r.settleByStars(q, scope.from)
 		r.qualify(scope, aliases, q.Having)
 		for _, key := range q.OrderBy {
 			if _, bare := key.Expr.(*sqlparser.ColName); bare {
@@ -241,6 +245,40 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 		}
 		known(names)
 	}
+}
+
+// settleByStars gives its table to each ambiguous name in HAVING, outside of aggregates, that only one star has.
+func (r *columnResolver) settleByStars(query *sqlparser.Select, from fromColumns) {
+	settle := func(node sqlparser.SQLNode) bool {
+		switch n := node.(type) {
+		case *sqlparser.Subquery, *sqlparser.GroupConcatExpr:
+			return false
+		case *sqlparser.FuncExpr:
+			return !isAggregateCall(n)
+		case *sqlparser.ColName:
+			if columns := starColumnsCalled(query, from, n); len(columns) == 1 && resultCalled(query, n) == nil &&
+				len(called(from.shown, columns[0].name)) > 1 {
+				change(r, &n.Qualifier, columns[0].table)
+			}
+		}
+		return true
+	}
+	walkSyntax(query.Having, settle)
+	for _, key := range query.OrderBy {
+		if call, ok := key.Expr.(*sqlparser.FuncExpr); ok && call.Name.EqualString(havingFunction) {
+			walkSyntax(call, settle)
+		}
+	}
+}
+
+// starColumnsCalled returns the results of a query's stars that a bare name stands for.
+func starColumnsCalled(query *sqlparser.Select, from fromColumns, name sqlparser.Expr) (columns []fromColumn) {
+	for _, result := range query.SelectExprs {
+		if star, ok := result.(*sqlparser.StarExpr); ok && bareName(name) != nil {
+			columns = append(columns, called(from.ofStar(star.TableName), bareName(name).Name.String())...)
+		}
+	}
+	return columns
 }
 
 func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameScope, key *sqlparser.Expr) {
@@ -306,9 +344,12 @@ func (f fromColumns) ofStar(table sqlparser.TableName) []fromColumn {
 
 func nameOfResult(e *sqlparser.AliasedExpr) string {
 	column, isColumn := withoutParentheses(e.Expr).(*sqlparser.ColName)
+	text, isLiteral := e.Expr.(*sqlparser.SQLVal)
 	switch {
 	case !e.As.IsEmpty():
 		return e.As.String()
+	case isLiteral && strings.ReplaceAll(string(text.Val), "'", "''") == e.InputExpression:
+		return string(text.Val)
 	case isColumn:
 		return column.Name.String()
 	case e.InputExpression != "":
@@ -373,7 +414,7 @@ func (r *columnResolver) tables(tables sqlparser.TableExprs, scope *nameScope) (
 
 // table takes the columns before it, to which a lateral table may refer.
 func (r *columnResolver) table(table sqlparser.TableExpr, scope *nameScope, before fromColumns) (from fromColumns) {
-	var name sqlparser.TableName
+	var name, written sqlparser.TableName
 	var names []string
 	lateral := &nameScope{outer: scope, from: before}
 	switch t := table.(type) {
@@ -406,12 +447,15 @@ func (r *columnResolver) table(table sqlparser.TableExpr, scope *nameScope, befo
 			}
 			names = renamed(names, source.Columns)
 		}
+		if isNamesake(t) {
+			written = name
+		}
 		if !t.As.IsEmpty() {
 			name = sqlparser.TableName{Name: t.As}
 		}
 	}
 	for _, column := range names {
-		from.all = append(from.all, fromColumn{table: name, name: column})
+		from.all = append(from.all, fromColumn{table: name, written: cmp.Or(written, name), name: column})
 	}
 	from.shown = from.all
 	return from

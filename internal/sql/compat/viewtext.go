@@ -40,8 +40,8 @@ func ViewToShow(ctx *sql.Context, view sql.ViewDefinition) sql.ViewDefinition {
 	if _, shows := session.Statement().(*sqlparser.Show); !shows {
 		return view
 	}
-	statement, text, _, _ := NewParser(sql.NewMysqlParser()).ParseWithOptions(ctx, view.CreateViewStatement, ';', false,
-		sql.NewSqlModeFromString(view.SqlMode).ParserOptions())
+	statement, text, _, _ := NewParser(sql.NewMysqlParser()).ParseWithOptions(ctx.Context, view.CreateViewStatement, ';',
+		false, sql.NewSqlModeFromString(view.SqlMode).ParserOptions())
 	if create, ok := statement.(*sqlparser.DDL); ok && create.ViewSpec != nil && len(create.ViewSpec.Columns) > 0 {
 		var names []string
 		for _, column := range create.ViewSpec.Columns {

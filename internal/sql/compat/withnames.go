@@ -61,8 +61,8 @@ type namedQuery struct {
 func renameSharedWiths(statement sqlparser.Statement) (sqlparser.Statement, error) {
 	queries, stored := bindWiths(statement)
 	uses := make(map[string]int)
-	for _, name := range stored {
-		uses[strings.ToLower(name.Name.String())]++
+	for _, table := range stored {
+		uses[strings.ToLower(table.Expr.(sqlparser.TableName).Name.String())]++
 	}
 	for _, query := range queries {
 		uses[strings.ToLower(query.table.As.String())]++
@@ -75,16 +75,8 @@ func renameSharedWiths(statement sqlparser.Statement) (sqlparser.Statement, erro
 	return statement, nil
 }
 
-// NamesBareTable reports whether a statement reads a table or a view of the current database without naming that.
-func NamesBareTable(statement sqlparser.Statement) bool {
-	_, stored := bindWiths(statement)
-	return slices.ContainsFunc(stored, func(name sqlparser.TableName) bool {
-		return name.DbQualifier.IsEmpty() && !strings.EqualFold(name.Name.String(), "dual")
-	})
-}
-
 // bindWiths also lists the references that mean no WITH.
-func bindWiths(statement sqlparser.Statement) (queries []*namedQuery, stored []sqlparser.TableName) {
+func bindWiths(statement sqlparser.Statement) (queries []*namedQuery, stored []*sqlparser.AliasedTableExpr) {
 	var visit func(node sqlparser.SQLNode, visible []*namedQuery)
 	visit = func(root sqlparser.SQLNode, visible []*namedQuery) {
 		if with := withOf(root); with != nil {
@@ -103,7 +95,7 @@ func bindWiths(statement sqlparser.Statement) (queries []*namedQuery, stored []s
 				return false
 			case *sqlparser.AliasedTableExpr:
 				if name, named := n.Expr.(sqlparser.TableName); named && !bindTo(visible, n, name) {
-					stored = append(stored, name)
+					stored = append(stored, n)
 				}
 			}
 			if withOf(node) != nil {

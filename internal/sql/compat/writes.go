@@ -212,7 +212,7 @@ func describeWrite(
 	default:
 		return root, transform.SameTree, nil
 	}
-	if _, ours := a.Parser.(correctedParser); !ours || len(returning) > 0 {
+	if !isCorrected(a) || len(returning) > 0 {
 		return root, transform.SameTree, nil
 	}
 	return &countedWrite{plan.UnaryNode{Child: root}}, transform.NewTree, nil

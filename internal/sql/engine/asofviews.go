@@ -17,6 +17,11 @@ import (
 
 // query has the engine plan a statement, and start it.
 func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
+	s.current.columnNames = nil
+	statement, err := s.settleView(ctx, statement)
+	if err != nil {
+		return nil, nil, err
+	}
 	restore, err := s.restate(ctx, statement, bindings)
 	defer restore()
 	if err != nil {
@@ -36,9 +41,6 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 		for source, original := range originals {
 			*source = original
 		}
-	}
-	if _, executes := statement.AST.(*sqlparser.Execute); executes {
-		statement = s.current.meant
 	}
 	if statement.Text != "" && !mayHaveAsOf(statement.Text) {
 		return restore, nil

@@ -26,6 +26,9 @@ var _ interface {
 
 func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	s := sessionOf(ctx)
+	if s.dismissStandIn() && name == standInDatabase {
+		return database{}, nil
+	}
 	name = s.current.spelling(name, ctx.GetCurrentDatabase())
 	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted
 	// branch.
@@ -290,6 +293,7 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.Vie
 			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself",
 				maxViews, name)
 		}
+		current.noteView(d.name, view)
 	}
 	return view, found, sessionOf(ctx).unlessOutdated(err)
 }
@@ -299,6 +303,9 @@ func (d database) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err er
 		views, err = root.AllViews(ctx)
 		return err
 	})
+	for _, view := range views {
+		sessionOf(ctx).current.noteView(d.name, view)
+	}
 	return views, d.unlessBranchless(ctx, err)
 }
 

@@ -10,32 +10,38 @@ import (
 
 // restate applies the corrections of a statement that need the catalog, until restore is called.
 func (s executor) restate(ctx *sql.Context, statement Statement, bindings Bindings) (restore func(), _ error) {
+	statement = s.prepared.meant(statement)
 	unpin, err := s.pinRevisions(ctx, statement, bindings)
-	if _, executes := statement.AST.(*sqlparser.Execute); executes {
-		statement = s.current.meant
-	}
 	if err != nil || statement.AST == nil {
 		return unpin, err
 	}
-	unshare, err := compat.ResolveNames(statement.AST, func(table sqlparser.TableExpr) ([]string, error) {
-		return s.columnNames(ctx, table, bindings)
-	})
+	unshare, err := compat.ResolveNames(statement.AST, s.columnNames(ctx, bindings))
 	return func() { unshare(); unpin() }, err
 }
 
-func (s executor) columnNames(ctx *sql.Context, table sqlparser.TableExpr, bindings Bindings) ([]string, error) {
-	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
-	if len(bindings) > 0 {
-		builder.SetBindings(bindings)
+// columnNames plans each table once for a query, however many views name it.
+func (s executor) columnNames(ctx *sql.Context, bindings Bindings) compat.ColumnNames {
+	return func(table sqlparser.TableExpr) (names []string, _ error) {
+		key := s.GetCurrentDatabase() + " " + sqlparser.String(table)
+		if known, found := s.current.columnNames[key]; found {
+			return known, nil
+		}
+		builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
+		if len(bindings) > 0 {
+			builder.SetBindings(bindings)
+		}
+		all := sqlparser.SelectExprs{&sqlparser.StarExpr{}}
+		node, _, err := builder.BindOnly(&sqlparser.Select{SelectExprs: all, From: sqlparser.TableExprs{table}}, "", nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, column := range node.Schema(ctx) {
+			names = append(names, column.Name)
+		}
+		if s.current.columnNames == nil {
+			s.current.columnNames = make(map[string][]string)
+		}
+		s.current.columnNames[key] = names
+		return names, nil
 	}
-	all := &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.StarExpr{}}, From: sqlparser.TableExprs{table}}
-	node, _, err := builder.BindOnly(all, "", nil)
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, column := range node.Schema(ctx) {
-		names = append(names, column.Name)
-	}
-	return names, nil
 }

@@ -253,6 +253,7 @@ func (s *Session) ruinsTransaction(err error) bool {
 // complete runs body, and the commit that may follow it. It keeps before at the state in which body begins.
 func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*sql.Context) error) (err error) {
 	defer s.contain(&err)
+	defer s.dismissStandIn()
 	if err := s.isolate(ctx); err != nil {
 		return err
 	}
@@ -303,6 +304,10 @@ type statementState struct {
 	// mayList marks a statement that needs the list of databases, and prefetchedDatabases one that has had it.
 	mayList, prefetchedDatabases bool
 	views                        int
+	// viewHomes has the database from which the text of each view was last read.
+	viewHomes map[string]string
+	// columnNames has those of each table that the present query has planned only to find them.
+	columnNames map[string][]string
 	// commit ends the transaction with the statement, whatever @@autocommit says.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().

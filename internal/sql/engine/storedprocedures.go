@@ -77,6 +77,7 @@ func (r procedureRunner) QueryWithBindings(
 			"it has: %.80s",
 			sqlparser.String(ast))})
 	}
+	compat.ReadAtHome(ast, r.session.GetCurrentDatabase())
 	schema, rows, err := r.session.query(r.call, Statement{AST: ast}, nil)
 	if query, isQuery := ast.(*sqlparser.Select); isQuery && r.targets[query] != nil {
 		query.Into = r.targets[query]

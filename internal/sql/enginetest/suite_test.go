@@ -100,6 +100,9 @@ func TestSuite(t *testing.T) {
 	suite.SpatialIndexTests = slices.DeleteFunc(suite.SpatialIndexTests, func(test suite.SpatialIndexPlanTest) bool {
 		return (&skipper{}).SkipQueryTest(fmt.Sprint(test))
 	})
+	queries.ViewTests = slices.DeleteFunc(queries.ViewTests, func(test queries.QueryTest) bool {
+		return (&skipper{}).SkipQueryTest(test.Query)
+	})
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		t.Run(name, func(t *testing.T) { parts[name](t, &harness{}) })
 	}

@@ -141,12 +141,29 @@ func (r *rowMerger) apply(ctx *sql.Context) error {
 		return r.eachChange(ctx, put)
 	}
 	// Rows may have swapped unique values. So all the old ones go before the first new one comes.
+	// A row that keeps its keys stays: it could not come back beside a twin that Dolt has stored, as 'a ' is of 'a'.
+	stays := func(before, after layout.Row) bool {
+		return keepsEntry(r.ours.layout, r.ours.layout.Primary, before, after) &&
+			!slices.ContainsFunc(r.ours.layout.Indexes, func(ix *layout.Index) bool {
+				return ix.Unique && !keepsEntry(r.ours.layout, ix, before, after)
+			})
+	}
 	clashes := len(r.clashes)
-	err := r.eachChange(ctx, func(before, _ layout.Row) error { return put(before, layout.Row{}) })
+	err := r.eachChange(ctx, func(before, after layout.Row) error {
+		if stays(before, after) {
+			return nil
+		}
+		return put(before, layout.Row{})
+	})
 	if err != nil || len(r.clashes) > clashes {
 		return err
 	}
-	return r.eachChange(ctx, func(_, after layout.Row) error { return put(layout.Row{}, after) })
+	return r.eachChange(ctx, func(before, after layout.Row) error {
+		if !stays(before, after) {
+			before = layout.Row{}
+		}
+		return put(before, after)
+	})
 }
 
 // put is the writer's replace, for a row whose key may be taken: a merge computes generated keys anew.

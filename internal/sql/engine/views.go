@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
+)
+
+// settleView fixes what the text of a new view means. It is stored as a text, and read in the view's own database.
+func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, error) {
+	view := s.prepared.meant(statement)
+	create, isDDL := view.AST.(*sqlparser.DDL)
+	if !isDDL || create.ViewSpec == nil {
+		return statement, nil
+	}
+	home, current := create.ViewSpec.ViewName.DbQualifier.String(), s.GetCurrentDatabase()
+	if home != "" && current != "" && !isSameDatabase(home, current) && compat.NamesBareTable(create) {
+		return statement, compat.Unsupported(
+			"a view in another database must name the database of each table; or USE `%s` first", home)
+	}
+	options := s.settings.mode.parser
+	parse := func(text string) (sqlparser.Statement, error) {
+		parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
+		return parsed, err
+	}
+	text, err := compat.SpellOutStars(view.Text, options, parse, s.columnNames(ctx, nil))
+	if text == view.Text || err != nil {
+		return statement, err
+	}
+	view.AST, view.Text, _, err = s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
+	return view, err
+}
+
+// isSameDatabase disregards revisions.
+func isSameDatabase(a, b string) bool {
+	a, _, _ = strings.Cut(a, "/")
+	b, _, _ = strings.Cut(b, "/")
+	return strings.EqualFold(a, b)
+}
+
+func (st *statementState) noteView(home string, view sql.ViewDefinition) {
+	if st.viewHomes == nil {
+		st.viewHomes = make(map[string]string)
+	}
+	st.viewHomes[view.CreateViewStatement] = home
+}
+
+// RestateView implements compat.Session. The query of a view is restated as a statement of its database is.
+func (s *Session) RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error {
+	home, stored := s.current.viewHomes[text]
+	show, shows := s.Statement().(*sqlparser.Show)
+	if !stored || shows && strings.EqualFold(show.Type, sqlparser.CreateViewStr) { // which shows a broken view too
+		return nil
+	}
+	view.Table.DbQualifier = sqlparser.NewTableIdent(home)
+	view.ViewSpec.ViewName.DbQualifier = view.Table.DbQualifier
+	compat.ReadAtHome(view.ViewSpec.ViewExpr, home)
+	current := s.GetCurrentDatabase()
+	defer func() { s.SetCurrentDatabase(current) }()
+	s.SetCurrentDatabase(home)
+	_, err := executor{s}.restate(ctx, Statement{Text: text, AST: view.ViewSpec.ViewExpr}, nil)
+	if sql.ErrTableNotFound.Is(err) || sql.ErrUnknownColumn.Is(err) {
+		return sql.ErrInvalidRefInView.New(home, view.ViewSpec.ViewName.Name.String())
+	}
+	if err == nil && current == "" {
+		current = standInDatabase
+	}
+	return err
+}
+
+// standInDatabase is the current database of a session that has none, from when the planner has parsed a view until it
+// next opens a database. It reads no view unless there is a current one. No real database can have this name.
+const standInDatabase = "/"
+
+// dismissStandIn reports whether there was one.
+func (s *Session) dismissStandIn() bool {
+	standsIn := s.GetCurrentDatabase() == standInDatabase
+	if standsIn {
+		s.SetCurrentDatabase("")
+	}
+	return standsIn
+}
