@@ -55,7 +55,7 @@ func parseWithPlaces(
 	marked, marks := slices.Clone(tokens), make(map[string]int)
 	for _, place := range stars {
 		mark := "*" + strconv.Itoa(place)
-		marked[place].source, marks[mark] = " "+quoteName(mark)+" ", place
+		marked[place].source, marks[mark] = strings.TrimSuffix(tokens[place].source, "*")+quoteName(mark), place
 	}
 	statement, err := parse(sourceOf(marked) + rest)
 	if err != nil {
