@@ -73,6 +73,8 @@ func (n *node) promote(wantRecovered bool) reflog.Mark {
 	require.Len(r, plan.Dropped, len(r.nodes)-1)
 	mark, err := Promote(r.Context(), opts)
 	require.NoError(r, err)
+	holes := st.Head().Holes()
+	require.Equal(r, plan.Confirmed.Position, holes[len(holes)-1].After)
 	require.Equal(r, uint64(plan.Head.Position)+1, st.Head().Holes().Count(0, mark.Position))
 	require.True(r, mark.Epoch.Follows(plan.Head.Epoch.Number))
 	require.Equal(r, reflog.NewSigner(opts.GroupSecret).Of(mark), st.Head().MAC)

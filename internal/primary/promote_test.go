@@ -3,6 +3,8 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -46,6 +47,32 @@ func inDoubt(t *testing.T) (leader *node, main *branch, committed reflog.Positio
 	}
 	main.state.Target = commit.Root
 	return leader, main, committed
+}
+
+// leaveInDoubt stops the group once its leader has logged some writes that no other voter has saved.
+func (n *node) leaveInDoubt(others []*node, writes int) {
+	r := n.rig
+	for _, other := range others {
+		other.full.Store(true)
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	var writers sync.WaitGroup
+	for i := range writes {
+		commit := r.graph.Tree(small)
+		writers.Go(func() {
+			_, _ = n.submit(ctx, reflog.Update{Name: fmt.Sprint("doubtful-", i), Target: commit.Root}, commit.Chunks)
+		})
+	}
+	r.await("the writes to be on the leader's disk", func() bool {
+		logged, err := readLog(disktest.Over(n.copyDisk()), raftDir(n.dir), 0)
+		isOther := func(e consensus.Committed) bool { return !isWrite(e.Data) }
+		return err == nil && len(slices.DeleteFunc(tailOf(logged, n.standing().Checkpoint).entries, isOther)) == writes
+	})
+	cancel()
+	writers.Wait()
+	for _, each := range r.nodes {
+		each.stop()
+	}
 }
 
 func (n *node) promoteOptions(st *store.Store) PromoteOptions {
@@ -95,10 +122,41 @@ func TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt(t *testing.T) {
 func TestAPromotionKeepsThePositionThatItsPlanNames(t *testing.T) {
 	t.Parallel()
 	leader, _, _ := inDoubt(t)
-	planned := leader.plan().Head.Position
-	leader.promoteAndStart()
-	kept := leader.store.Head().Holes()[0].After
-	knownbug.Open(t, "kept-write-called-lost", func(t require.TestingT) { require.Equal(t, planned, kept) })
+	before := leader.copyDisk()
+	for _, shown := range []reflog.Mark{{}, leader.plan().Head} {
+		leader.disk = before.CrashClone(vfs.CrashCloneCfg{})
+		planned := leader.plan(shown).Confirmed.Position
+		leader.promoteAndStart(shown)
+		require.Equal(t, planned, leader.store.Head().Holes()[0].After)
+		leader.stop()
+	}
+}
+
+func TestTheLogOfADeposedLeaderYieldsToAShorterOneOfALaterTerm(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	deposed, others := r.roles()
+	main := deposed.create("main", small)
+	r.agree(main)
+	deposed.leaveInDoubt(others, 4)
+	// The others have heard nothing more, and go on while it is cut off. Only the disks matter here.
+	before := deposed.copyDisk()
+	for _, n := range others {
+		n.full.Store(false)
+		n.start()
+	}
+	deposed.restartFrom(emptyDisk())
+	r.awaitReady(r.nodes...)
+	others[0].edit(main, 1)
+	r.agree(main)
+	deposed.stop()
+	others[0].stop()
+	deposed.disk = before
+
+	old, later := deposed.plan(), others[0].plan()
+	require.Greater(t, old.Head.Position, later.Head.Position)
+	require.True(t, old.Log.Yields(later.Log))
+	require.False(t, later.Log.Yields(old.Log))
 }
 
 func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {

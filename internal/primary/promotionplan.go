@@ -19,10 +19,13 @@ import (
 
 // Promotion is a plan for starting a new epoch from one node.
 type Promotion struct {
-	// Head is the last entry that is kept, counting all writes in the node's Raft log.
+	// Confirmed is the last entry that is known to be committed, and so the last that keeps its position.
+	Confirmed reflog.Mark `json:"confirmed"`
+	// Head is the entry that the old group made of the Raft log's last write, if it committed that. The writes after
+	// Confirmed are in doubt: they are kept, at positions of the new epoch.
 	Head reflog.Mark `json:"head"`
-	// InDoubt says that the Raft log has such writes, so Head may never have been confirmed.
-	InDoubt bool `json:"in_doubt,omitempty"`
+	// Log is where the Raft log ends. It is zero if the node has none, or one that damage has left with holes.
+	Log LogEnd `json:"log,omitzero"`
 	// Dropped names the voters that lose their place.
 	Dropped []string `json:"dropped"`
 	// Lost lists the refs that are moved back or deleted.
@@ -38,6 +41,17 @@ type Promotion struct {
 
 	// tail's commit also covers the writes that another node shows.
 	tail tail
+}
+
+// LogEnd names the last entry of a voter's Raft log.
+type LogEnd struct {
+	Group consensus.Group `json:"group"`
+	Last  consensus.Point `json:"last"`
+}
+
+// Yields reports whether an election would prefer the other log, however much shorter that is.
+func (e LogEnd) Yields(other LogEnd) bool {
+	return !e.Group.IsZero() && e.Group == other.Group && e.Last.Before(other.Last)
 }
 
 // PromoteOptions describe the node to promote.
@@ -114,13 +128,12 @@ func planPromotion(ctx context.Context, opts PromoteOptions, read tailReader) (p
 			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
 		}
 	}
-	inDoubt := plan.tail.hasWrites()
-	if inDoubt {
+	if plan.tail.hasWrites() {
 		err = plan.rehearse(ctx, opts, read)
 	} else {
 		err = plan.judge(opts, m)
+		plan.Confirmed = plan.Head
 	}
-	plan.InDoubt = inDoubt
 	slices.Sort(plan.Dropped)
 	plan.Dropped = slices.DeleteFunc(slices.Compact(plan.Dropped), func(name string) bool {
 		return name == opts.Self.Name
@@ -181,7 +194,7 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 	if err != nil {
 		return err
 	}
-	m.mayLack = true
+	m.mayLack, plan.Confirmed = true, clone.Head().Mark
 	for _, e := range plan.tail.entries {
 		isAlone := m.isAlone(opts.Self.Name)
 		o, err := m.apply(ctx, e, nil)
@@ -191,6 +204,9 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 		if isAlone || o.position != 0 && slices.Contains(opts.Shown, clone.Head().Mark) {
 			plan.tail.commit = max(plan.tail.commit, e.Index)
 		}
+		if e.Index <= plan.tail.commit {
+			plan.Confirmed = clone.Head().Mark
+		}
 	}
 	return plan.judge(opts, m)
 }
@@ -199,6 +215,12 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 	st := m.store
 	plan.Head, plan.Dropped = st.Head().Mark, append(plan.Dropped, namesOfMembers(m.checkpoint.Members)...)
+	if plan.tail.damage == nil {
+		plan.Log = LogEnd{Group: m.checkpoint.Group, Last: m.checkpoint.Applied}
+		if n := len(plan.tail.entries); n > 0 {
+			plan.Log.Last = plan.tail.entries[n-1].Point
+		}
+	}
 	isResumed := st.Note(notePromotion) != nil
 	for _, mark := range opts.Shown {
 		// A node of an earlier epoch was given up by an earlier promotion, unless that is the one which was interrupted.

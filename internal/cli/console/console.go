@@ -68,6 +68,11 @@ func Collected(w io.Writer, c store.Collected) {
 func Promotion(w io.Writer, p operate.Promotion) {
 	fmt.Fprintf(w, "%s would begin a new epoch as the only voter, keeping the log up to position %d.\n",
 		p.Name, p.Position)
+	if p.InDoubt > 0 {
+		fmt.Fprintf(w, "Its Raft log has %d more writes that no node knows to be confirmed. They are kept, at positions "+
+			"of the new epoch. Their old positions count as lost, and a node that did not answer and has them stops.\n",
+			p.InDoubt)
+	}
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))
 	}

@@ -2,41 +2,114 @@ package operate
 
 import (
 	"context"
-	"fmt"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
-// current shows every confirmed entry, up to position 13. A voter may have its last ones only in its Raft log.
-type current struct {
+// described is a node that has these entries.
+type described struct {
 	Candidate
-	inDoubt bool
+	name string
+	plan primary.Promotion
 }
 
-func (c current) Describe(context.Context, httpapi.PromoteRequest) (self Description, _ error) {
-	self.Name, self.Head.Position, self.InDoubt = "current", 13, c.inDoubt
+func followerAt(position reflog.Position) described {
+	head := reflog.Mark{Position: position}
+	return described{name: "follower", plan: primary.Promotion{Confirmed: head, Head: head}}
+}
+
+// voterAt knows position 11 to be confirmed. Its Raft log goes on to a later one, and ends in a term.
+func voterAt(name string, position reflog.Position, term uint64) described {
+	return described{name: name, plan: primary.Promotion{
+		Confirmed: reflog.Mark{Position: 11}, Head: reflog.Mark{Position: position},
+		Log: primary.LogEnd{Group: consensus.Group{ID: 1}, Last: consensus.Point{Term: term, Index: uint64(position)}},
+	}}
+}
+
+func (d described) Describe(context.Context, httpapi.PromoteRequest) (self Description, _ error) {
+	self.Name, self.Promotion.Promotion = d.name, d.plan
 	return self, nil
 }
 
-func TestADeposedLeadersUncommittedWritesAreNoReasonToPromoteIt(t *testing.T) {
-	objection := func(candidate current, deposed bool) error {
-		voter := Survivor{Name: "voter", Position: 19, Whole: 11, role: status.Primary, head: reflog.Mark{Position: 11}}
-		voter.lacks = func(context.Context, reflog.Mark) bool { return deposed }
-		plan, err := PlanPromotion(t.Context(), candidate, []Survivor{voter})
-		require.NoError(t, err)
-		return plan.Objection()
-	}
-	require.NoError(t, objection(current{}, true))
-	require.ErrorContains(t, objection(current{}, false), "promote it instead", "its writes may be confirmed")
+func (d described) survivor() Survivor {
+	s := Survivor{Name: d.name}
+	s.learn(d.plan)
+	return s
+}
 
-	betweenVoters := objection(current{inDoubt: true}, true)
-	knownbug.Open(t, "promote-advises-deposed-leader", func(t require.TestingT) {
-		require.NotContains(t, fmt.Sprint(betweenVoters), "promote it instead")
-	})
+func (d described) planAmong(t *testing.T, survivors ...Survivor) Promotion {
+	plan, err := PlanPromotion(t.Context(), d, survivors)
+	require.NoError(t, err)
+	return plan
+}
+
+func TestADeposedLeadersUncommittedWritesAreNoReasonToPromoteIt(t *testing.T) {
+	voter := voterAt("voter", 19, 2).survivor()
+	voter.lacks = func(context.Context, reflog.Mark) bool { return false }
+	assert.ErrorContains(t, followerAt(13).planAmong(t, voter).Objection(), "voter has more", "they may be confirmed")
+	voter.lacks = func(context.Context, reflog.Mark) bool { return true }
+	assert.NoError(t, followerAt(13).planAmong(t, voter).Objection())
+	relay := followerAt(13).survivor()
+	relay.Name = "relay"
+	assert.ErrorContains(t, followerAt(11).planAmong(t, voter, relay).Objection(), "relay has more")
+}
+
+func TestVotersWithWritesInDoubtAreComparedAsInAnElection(t *testing.T) {
+	deposed, later := voterAt("deposed", 19, 2), voterAt("later", 13, 3)
+	assert.NoError(t, later.planAmong(t, deposed.survivor()).Objection())
+	assert.ErrorContains(t, deposed.planAmong(t, later.survivor()).Objection(), "later has the log of a later leader")
+	assert.ErrorContains(t, followerAt(11).planAmong(t, deposed.survivor(), later.survivor()).Objection(),
+		"later has more")
+
+	longer := voterAt("longer", 14, 3)
+	assert.ErrorContains(t, later.planAmong(t, deposed.survivor(), longer.survivor()).Objection(), "longer has more")
+	assert.NoError(t, later.planAmong(t, voterAt("same writes", 13, 4).survivor()).Objection())
+
+	deposed.plan.Log.Group.ID++
+	assert.ErrorContains(t, later.planAmong(t, deposed.survivor()).Objection(), "deposed has more",
+		"the terms of different groups say nothing")
+}
+
+func TestAPlanTellsWritesInDoubtFromPositionsThatAreKept(t *testing.T) {
+	plan := voterAt("voter", 13, 2).planAmong(t)
+	assert.EqualValues(t, 11, plan.Position)
+	assert.EqualValues(t, 2, plan.InDoubt)
+}
+
+func TestTheLatestEntriesOfManySurvivorsReachTheCandidate(t *testing.T) {
+	var survivors []Survivor
+	for position := range reflog.Position(200) {
+		survivors = append(survivors, followerAt(position+1).survivor())
+	}
+	assert.Contains(t, requestAmong(survivors).Shown, reflog.Mark{Position: 200})
+}
+
+func TestAVoterThatCannotSayWhatItsRaftLogHasIsNotPassedOver(t *testing.T) {
+	for _, code := range []int{http.StatusInternalServerError, http.StatusServiceUnavailable} {
+		voter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				w.WriteHeader(code)
+				assert.NoError(t, json.NewEncoder(w).Encode(httpapi.Error{Status: code, Message: "no space left"}))
+				return
+			}
+			assert.NoError(t, json.NewEncoder(w).Encode(httpapi.Status{
+				Node: status.Node{Self: status.Self{Name: "voter", Role: status.Primary}, Position: 11},
+			}))
+		}))
+		t.Cleanup(voter.Close)
+		survivors, err := Survey(t.Context(), "", []string{voter.URL}, httpapi.Login{})
+		require.NoError(t, err)
+		assert.ErrorContains(t, followerAt(13).planAmong(t, survivors...).Objection(), "no space left")
+	}
 }

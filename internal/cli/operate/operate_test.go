@@ -43,7 +43,7 @@ type laggingRelay struct{ Candidate }
 
 func (laggingRelay) Describe(context.Context, httpapi.PromoteRequest) (Description, error) {
 	self := Description{Name: "relay-1"}
-	self.Head.Position, self.Others = 5, true
+	self.Confirmed.Position, self.Head.Position, self.Others = 5, 5, true
 	return self, nil
 }
 

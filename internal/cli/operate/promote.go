@@ -37,7 +37,9 @@ type Promotion struct {
 	Epoch uint64 `json:"epoch"`
 	// Position is the last that is kept, counting what only a voter's Raft log has so far.
 	Position reflog.Position `json:"position"`
-	// Lost counts the entries after Position that a survivor has. Nodes that did not answer may have more.
+	// InDoubt counts the further writes of that log, which no node knows to be committed. They are kept at new positions.
+	InDoubt uint64 `json:"in_doubt,omitempty"`
+	// Lost counts the entries that a survivor has, and that are not kept. Nodes that did not answer may have more.
 	Lost uint64 `json:"lost"`
 	// Ahead names the survivors that have entries which are not kept. They stop, until they are wiped.
 	Ahead   []string `json:"ahead"`
@@ -69,24 +71,30 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		return Promotion{}, err
 	}
 	plan := Promotion{
-		Name: self.Name, Position: self.Head.Position, Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped,
+		Name: self.Name, Position: self.Confirmed.Position, InDoubt: uint64(self.Head.Position - self.Confirmed.Position),
+		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped,
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
-		hasOthers: self.Others, self: Survivor{Epoch: self.Head.Epoch.Number, Position: self.Head.Position},
-		unfinished: self.Unfinished, request: request,
+		hasOthers: self.Others, unfinished: self.Unfinished, request: request,
 	}
+	plan.self.learn(self.Promotion.Promotion)
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
-	above := max(plan.self.Epoch, uint64(plan.Position))
-	for i := range plan.Survivors {
-		s := &plan.Survivors[i]
+	all := append(slices.Clone(plan.Survivors), plan.self)
+	var above uint64
+	for _, s := range all {
 		above, plan.Leader = max(above, s.Epoch, uint64(s.Position)), cmp.Or(plan.Leader, s.Leader)
-		if !self.InDoubt {
-			s.dropRefuted(ctx, self.Head)
-		}
-		if s.compare(plan.self) > 0 || slices.Contains(self.Foreign, s.head) {
+	}
+	for i := range plan.Survivors {
+		plan.Survivors[i].dropRefuted(ctx, all)
+	}
+	slices.SortStableFunc(plan.Survivors, func(a, b Survivor) int { return b.compare(a) })
+	for _, s := range plan.Survivors {
+		if s.compare(plan.self) > 0 || s.supersedes(plan.self) || slices.Contains(self.Foreign, s.head) {
 			plan.Ahead = append(plan.Ahead, s.Name)
 			plan.Lost = max(plan.Lost, s.entriesBeyond(plan.self), 1)
 		}
 	}
+	// A running voter may know of a commit that its disk does not record.
+	plan.request.Shown = append(plan.request.Shown, self.Confirmed)
 	plan.Epoch, plan.request.AboveEpoch = above+1, &above
 	return plan, nil
 }
@@ -110,7 +118,7 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 		if s.peer != "" && len(request.Sources) < maxSources {
 			request.Sources = append(request.Sources, s.peer)
 		}
-		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) && len(request.Shown) < maxShown {
+		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) {
 			request.Shown = append(request.Shown, s.head)
 		}
 		// A follower that is down may be gone for good, and would hold the log.
@@ -118,6 +126,9 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 			request.Roles[s.Name] = s.role
 		}
 	}
+	// An entry vouches for all before it.
+	slices.SortStableFunc(request.Shown, func(a, b reflog.Mark) int { return cmp.Compare(b.Position, a.Position) })
+	request.Shown = request.Shown[:min(len(request.Shown), maxShown)]
 	return request
 }
 
@@ -151,7 +162,7 @@ func (p Promotion) Objection() error {
 		return fmt.Errorf("%s found damage, and has not copied its data afresh; what it had is in %s. Promote another "+
 			"node, or stop this one, move those files back and promote it with --config, or use --force",
 			p.Name, p.SetAside)
-	case p.Position == 0:
+	case p.Position == 0 && p.InDoubt == 0:
 		return fmt.Errorf("%s has no data, so the cluster would be empty; promote another node, or use --force", p.Name)
 	case p.Damage != "":
 		return fmt.Errorf("confirmed writes may be missing, since %s; promote another node, or use --force", p.Damage)
@@ -185,7 +196,11 @@ func (p Promotion) objectToAhead() error {
 		}
 	}
 	for _, s := range p.Survivors {
-		if !s.Lacking && slices.Contains(p.Ahead, s.Name) {
+		switch {
+		case s.supersedes(p.self):
+			return fmt.Errorf("%s has the log of a later leader than %s has, though it is no longer; "+
+				"promote it instead, or use --force", s.Name, p.Name)
+		case !s.Lacking && slices.Contains(p.Ahead, s.Name):
 			return fmt.Errorf("%s shows confirmed entries that %s lacks, though its log is no longer; "+
 				"promote it instead, or use --force", s.Name, p.Name)
 		}

@@ -12,9 +12,15 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
 )
 
-const surveyPatience = 10 * time.Second
+const (
+	// surveyPatience is how long a node has to answer, before it counts as down.
+	surveyPatience = 10 * time.Second
+	// planPatience is how long a voter that has answered may take to say what its Raft log holds.
+	planPatience = time.Minute
+)
 
 // Survivor is what another node has, as far as it would say.
 type Survivor struct {
@@ -29,13 +35,16 @@ type Survivor struct {
 	// Leader names the leader that the node still reaches.
 	Leader string `json:"leader,omitempty"`
 	Error  string `json:"error,omitempty"`
-	// Unasked means that Error is the fault of the question, such as a wrong password. The node may well be running.
+	// Unasked means that the node may well be running, and have more: it refused the question, or answered only a part.
 	Unasked bool `json:"unasked,omitempty"`
 
 	peer string
 	role status.Role
-	// head is the last entry that it shows. A voter's Position also counts the writes that only its Raft log has.
+	// head is the last entry that it knows to be confirmed. A voter's Position also counts its writes in doubt.
 	head reflog.Mark
+	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
+	doubtful reflog.Mark
+	log      primary.LogEnd
 	// lacks, if it is set, asks whether those writes lead past another entry than a given one.
 	lacks func(context.Context, reflog.Mark) bool
 }
@@ -57,8 +66,6 @@ func Survey(ctx context.Context, dir provision.Dir, addresses []string, login ht
 			targets = append(targets, dir.Config(name))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
 	var asking sync.WaitGroup
 	for i, target := range targets {
 		asking.Go(func() { survivors[i].ask(ctx, target, login) })
@@ -79,18 +86,32 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 		return
 	}
 	defer client.Close()
-	answer, err := client.Status(ctx)
+	brief, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	answer, err := client.Status(brief)
 	if err != nil {
 		s.Error, s.Unasked = err.Error(), !httpapi.Temporary(err)
 		return
 	}
 	*s = survivorOf(answer)
-	if s.role == status.Primary && s.Leader == "" {
-		if plan, err := askPlan(ctx, client, httpapi.PromoteRequest{}); err == nil {
-			s.Position = max(s.Position, plan.Head.Position)
-			s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
-		}
+	if s.role != status.Primary || s.Leader != "" {
+		return
 	}
+	patient, cancel := context.WithTimeout(ctx, planPatience)
+	defer cancel()
+	plan, err := askPlan(patient, client, httpapi.PromoteRequest{})
+	if err != nil {
+		s.Error, s.Unasked = "its Raft log is unknown: "+err.Error(), true
+		return
+	}
+	s.learn(plan.Promotion)
+	s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
+}
+
+// learn takes what a node's own plan says that it has.
+func (s *Survivor) learn(plan primary.Promotion) {
+	s.Epoch, s.Position = plan.Head.Epoch.Number, plan.Head.Position
+	s.head, s.doubtful, s.log = plan.Confirmed, plan.Head, plan.Log
 }
 
 // logLacks is false unless a voter says so, since its writes may be confirmed ones.
@@ -100,24 +121,41 @@ func logLacks(ctx context.Context, target string, login httpapi.Login, entry ref
 		return false
 	}
 	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, planPatience)
+	defer cancel()
 	plan, err := askPlan(ctx, client, httpapi.PromoteRequest{Shown: []reflog.Mark{entry}})
 	return err == nil && slices.Contains(plan.Foreign, entry)
 }
 
-// dropRefuted stops counting the writes of a voter's Raft log if a confirmed entry has taken the place of one of them.
-// The voter was then a deposed leader, and none from there on was committed.
-func (s *Survivor) dropRefuted(ctx context.Context, confirmed reflog.Mark) {
-	among := s.Epoch == confirmed.Epoch.Number && s.head.Position < confirmed.Position && confirmed.Position < s.Position
+// dropRefuted stops counting a voter's writes in doubt if another node shows that it was a deposed leader, or followed
+// one: that node's log would win an election against it, or has a confirmed entry in the place of one of those writes.
+// Whichever of them were committed, that node has too.
+func (s *Survivor) dropRefuted(ctx context.Context, nodes []Survivor) {
+	var confirmed reflog.Mark
+	for _, other := range nodes {
+		if s.log.Yields(other.log) {
+			s.Position = s.head.Position
+		}
+		if other.head.Epoch.Number == s.Epoch && other.head.Position > confirmed.Position {
+			confirmed = other.head
+		}
+	}
+	among := s.head.Position < confirmed.Position && confirmed.Position <= s.Position
 	if among && s.lacks != nil && s.lacks(ctx, confirmed) {
 		s.Position = s.head.Position
 	}
+}
+
+// supersedes reports whether s is a voter whose Raft log would win an election against another's, and has other writes.
+func (s Survivor) supersedes(other Survivor) bool {
+	return other.log.Yields(s.log) && s.doubtful != other.doubtful
 }
 
 func survivorOf(answer httpapi.Status) Survivor {
 	n := answer.Node
 	s := Survivor{
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
-		peer: n.Peer, role: n.Role, head: answer.Head,
+		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head,
 	}
 	if answer.Cluster == nil {
 		return s
