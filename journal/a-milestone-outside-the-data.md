@@ -12,7 +12,12 @@
 | **Keep the last applied Raft entry outside the data directory** | Taken. It closes both, with the bound that recovery already has |
 
 The entry is committed, so every rightful leader has it, and refusing a candidate that lacks it never stops a group that has its data.
-The file lies beside the configuration, which the systemd unit lets the node write. It is evidence and nothing rests on it: a voter that
-cannot read or write it behaves as before.
+The file lies beside the configuration, which the systemd unit lets the node write. It is only evidence, and a voter that
+loses it behaves as before. But a voter that can never write it would have no defence at all, and a warning is none. It tries beside the
+data directory, and otherwise does not start. A stamp of inode numbers inside the directory was weighed for that case: it misses a
+snapshot of the volume, and takes every move to another disk for a restore.
 
 It lags by up to a second after a crash, so a copy from that last second passes. It is lost with a machine that is rolled back whole.
+
+For that case the second option came back with a bound. A cold start waits for the followers' reports for at most 2 s, which is a
+redial and one report. Before, a client that kept trying got a write confirmed in the half second until the first follower dialled.

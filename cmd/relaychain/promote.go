@@ -47,7 +47,8 @@ func (c *promoteCmd) Run(ctx context.Context) error {
 }
 
 func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) error {
-	survivors, err := operate.Survey(ctx, provision.Dir(c.Dir), c.Survivor, c.login())
+	dir := provision.Dir(c.Dir)
+	survivors, err := operate.Survey(ctx, dir, c.Survivor, c.login())
 	if err != nil {
 		return err
 	}
@@ -55,12 +56,18 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 	if err != nil {
 		return err
 	}
+	plan.Succeed(dir.LastEpoch())
 	if !c.JSON {
 		console.Promotion(os.Stdout, plan)
 	}
 	if c.Yes {
 		if err = plan.Objection(); err == nil || c.Force {
 			err = plan.CarryOut(ctx, candidate)
+		}
+	}
+	if plan.Done {
+		if err := dir.RecordEpoch(plan.Epoch); err != nil {
+			fmt.Fprintln(os.Stderr, "The epoch was not recorded for the next promotion:", err)
 		}
 	}
 	return cmp.Or(err, report(c.output, plan, func(w io.Writer) {

@@ -18,6 +18,9 @@ func (*seedCmd) Help() string {
 	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links,
 and takes almost no space or time. For a backup, then copy it to another disk.
 
+Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off or removed and so may be far behind, 1 if
+it was not made.
+
 Examples:
 
   relaychain seed --node 127.0.0.1:7400 atlas/replica-9/data
@@ -35,7 +38,14 @@ func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) error {
 	if err != nil {
 		return err
 	}
-	return report(c.output, seeded, func(w io.Writer) {
+	err = report(c.output, seeded, func(w io.Writer) {
 		fmt.Fprintf(w, "%s holds the data at position %d.\n", seeded.Dir, seeded.Position)
+		if seeded.Outdated != "" {
+			fmt.Fprintf(w, "It may lack later changes, since %s.\n", seeded.Outdated)
+		}
 	})
+	if err == nil && seeded.Outdated != "" {
+		return errUnhealthy
+	}
+	return err
 }

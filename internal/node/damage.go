@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -20,6 +21,8 @@ const (
 	keptName = "damaged"
 	// movingName exists while files are being moved. After a crash, the next start sees it and finishes the move.
 	movingName = "damaged.moving"
+	// epochName has the number of the store's epoch, unless that is the first. It outlasts damage to the manifest.
+	epochName = "EPOCH"
 )
 
 // mayCopyAfresh is false for a node that has stopped, and for a voter with no leader. Such a node may have the only copy
@@ -91,7 +94,10 @@ func (i *instance) tidyKeptData() {
 	if i.group != nil {
 		epoch, known = i.group.Epoch()
 	}
-	had, _ := store.Checkpointed(kept) // what cannot be read may be of any epoch, and so counts as of the first
+	had, unreadable := store.Checkpointed(kept)
+	if unreadable != nil {
+		had.Epoch.Number = recordedEpoch(kept)
+	}
 	caughtUp := self.State == status.Ready && self.Whole >= had.Position
 	// A voter copies from a leader, which has all. A follower has the refs before their data.
 	willCatchUp := i.group != nil && self.State == status.Copying || i.group == nil && self.Position >= had.Position
@@ -99,7 +105,7 @@ func (i *instance) tidyKeptData() {
 	switch {
 	case !known || epoch < had.Epoch.Number:
 	case epoch > had.Epoch.Number:
-		lasting := fmt.Sprintf("%s.before-%d", kept, epoch)
+		lasting := unusedPath(fmt.Sprintf("%s.before-%d", kept, epoch))
 		i.logger.Warn("keeping damaged data from before a promotion; remove it if you need none of it", "path", lasting)
 		err = os.Rename(kept, lasting)
 	case caughtUp || willCatchUp && disk.Bavail < disk.Blocks/10:
@@ -107,5 +113,32 @@ func (i *instance) tidyKeptData() {
 	}
 	if err != nil {
 		i.logger.Warn("cannot tidy the damaged data", "error", err)
+	}
+}
+
+// recordEpoch keeps epochName up to date. If that lags or is lost, damaged data is only kept for longer.
+func (i *instance) recordEpoch() {
+	data, epoch := i.Config().Data, i.store.Head().Epoch.Number
+	if recordedEpoch(data) != epoch {
+		_ = atomicfile.Write(filepath.Join(data, epochName), fmt.Appendln(nil, epoch), 0o644) // it is tried again
+	}
+}
+
+// recordedEpoch counts data that may be of any epoch as of the first.
+func recordedEpoch(data string) uint64 {
+	text, _ := os.ReadFile(filepath.Join(data, epochName))
+	epoch, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return 0
+	}
+	return epoch
+}
+
+// unusedPath adds a number to a path that exists.
+func unusedPath(wanted string) string {
+	for path, n := wanted, 2; ; path, n = fmt.Sprintf("%s.%d", wanted, n), n+1 {
+		if _, err := os.Lstat(path); err != nil {
+			return path
+		}
 	}
 }

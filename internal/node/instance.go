@@ -71,7 +71,9 @@ func (n *Node) runInstance(ctx context.Context) error {
 	}
 	n.logger.Info("started", "role", cfg.Role, "version", n.opts.Version, "position", st.Head().Position,
 		"sql", cfg.SQL(), "http", cfg.HTTP())
+	i.recordEpoch()
 	i.serve(running, listeners)
+	i.recordEpoch()
 
 	if i.group != nil {
 		n.members.Store(int64(len(i.group.Voters())))

@@ -96,16 +96,22 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 	if holdsFiles(dir) {
 		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
 	}
-	seed := i.store.Seed
+	seed, outdated := i.store.Seed, ""
 	switch self := i.Status(); {
 	case self.State == status.Stopped: // it will get no more, and may have the only copy of the rest
 		seed = i.store.SeedAsItIs
 	case self.State == status.Copying || self.Whole == 0 && self.State != status.Ready:
 		// A copy of unfinished data would open without error, and could be mistaken for a backup.
 		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
+	case i.group != nil:
+		if _, err := i.group.Prove(ctx); err != nil {
+			outdated = err.Error()
+		}
+	case self.State != status.Ready:
+		outdated = self.Name + " has no recent proof that it is current"
 	}
 	head, err := seed(ctx, dir)
-	return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err
+	return httpapi.Seeded{Dir: dir, Mark: head.Mark, Outdated: outdated}, err
 }
 
 func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest) ([]primary.Voter, error) {

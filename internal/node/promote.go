@@ -88,7 +88,7 @@ func (n *Node) withOptions(
 	options := primary.PromoteOptions{
 		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
 		Peers: slices.Collect(maps.Keys(cfg.Voters)), Shown: request.Shown,
-		Milestone: n.milestonePath(), Cluster: n.ClusterID(), Amend: keepDefaultBranches,
+		Milestone: n.milestonePlaces().inUse(), Cluster: n.ClusterID(), Amend: keepDefaultBranches,
 	}
 	for name, role := range request.Roles {
 		if role == status.Primary {

@@ -54,6 +54,7 @@ func (i *instance) watch(ctx context.Context) {
 			if damage := i.store.Stats().Damage; damage != nil && i.mayCopyAfresh() {
 				i.stop(damage)
 			}
+			i.recordEpoch()
 			i.tidyKeptData()
 			// A file can become readable without a change to its stamp.
 			if changed := stamps(); changed != i.read || i.users.ShutOut() {

@@ -78,11 +78,15 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 	return nil
 }
 
-func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) (err error) {
+func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) error {
+	milestone, err := i.milestonePlaces().choose(checkReplaceable)
+	if err != nil {
+		return err
+	}
 	i.group, err = primary.Open(primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
 		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe, Filler: filler,
-		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestone: i.milestonePath(),
+		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestone: milestone,
 	}, i.peers)
 	i.replicator = i.group
 	i.voter.Store(i.group)
@@ -125,9 +129,6 @@ func (i *instance) assembleFollower(
 	}
 	return i.reconfigure(cfg)
 }
-
-// milestonePath is beside the configuration, which a restore of the data directory leaves alone.
-func (n *Node) milestonePath() string { return n.opts.Config + ".reached" }
 
 func voterSettings(cfg config.Node) primary.Settings {
 	return primary.Settings{

@@ -72,6 +72,15 @@ func (g *Group) barrier(ctx context.Context) error {
 	return g.awaitRound(ctx, r)
 }
 
+// checkCurrent is barrier for the voter's own use, and for what the hearing of the followers needs.
+func (g *Group) checkCurrent(ctx context.Context) error {
+	r, err := g.beginRound()
+	if err != nil {
+		return err
+	}
+	return g.await(ctx, r.done)
+}
+
 func (g *Group) beginRound() (r *round, err error) {
 	g.tell(func() {
 		// The round is listed first, because a lone voter confirms it at once.
@@ -85,10 +94,18 @@ func (g *Group) beginRound() (r *round, err error) {
 }
 
 func (g *Group) awaitRound(ctx context.Context, r *round) error {
+	err := g.await(ctx, r.done)
+	if err == nil && !g.hasHeard() {
+		err = g.await(ctx, g.heard)
+	}
+	return err
+}
+
+func (g *Group) await(ctx context.Context, done <-chan struct{}) error {
 	patience := time.NewTimer(readPatience)
 	defer patience.Stop()
 	select {
-	case <-r.done:
+	case <-done:
 		return g.refusal()
 	case <-ctx.Done():
 		return ctx.Err()

@@ -109,6 +109,8 @@ type Group struct {
 	contests   contests
 	troubles   troubles
 
+	// heard is closed once the followers have had their chance to contradict a group that has just started.
+	heard chan struct{}
 	// planning is held while a promotion is planned, since there is one place for its rehearsal.
 	planning sync.Mutex
 	// pulls maps each commit that is being pulled to its latest *runningPull.
@@ -175,6 +177,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		},
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
 		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
+		heard: make(chan struct{}),
 	}
 	g.settings.Store(&opts.Settings)
 	g.links = newLinks(opts.Credentials, g.tasks, host{g})
@@ -218,7 +221,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.keepCurrent, g.keepFloor, g.keepDecisions, g.tidyLog, g.backfill, g.watchRoom,
-		g.keepMilestone,
+		g.keepMilestone, g.hearFollowers,
 		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
@@ -279,7 +282,7 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		g.transfer.SetSources(sources)
 
 		attempt, cancel := context.WithTimeout(ctx, checkInterval)
-		_ = g.barrier(attempt) // a late success counts too
+		_ = g.checkCurrent(attempt) // a late success counts too
 		g.reroute()
 		if leader := g.standing().Leader; leader == g.name {
 			g.sendBulletin()

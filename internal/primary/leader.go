@@ -81,7 +81,7 @@ func (g *Group) sendBulletin() {
 		earlier, _ := g.routing.news()
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
-			Absences: t.tracker.Absences(t.roster, t.now),
+			Absences: t.tracker.Absences(t.roster, t.now), Hearing: !g.hasHeard(),
 		}
 		g.takeBulletin(news)
 		postValue(g.links, kindBulletin, news, t.others()...)
@@ -124,7 +124,7 @@ func (g *Group) Join(ctx context.Context, join protocol.Join) (uint64, error) {
 }
 
 func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
-	if err := g.barrier(ctx); err != nil {
+	if err := g.checkCurrent(ctx); err != nil {
 		return 0, err
 	}
 	if _, member := g.standing().Find(join.Name); member {
@@ -155,7 +155,7 @@ func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, 
 		return err
 	}
 	// The follower may only have been quicker than this voter's own store.
-	if err := g.barrier(ctx); err != nil {
+	if err := g.checkCurrent(ctx); err != nil {
 		return err
 	}
 	reason := roster.Contradiction(g.store, name, shown)

@@ -18,7 +18,7 @@ import (
 
 // milestone is a Raft entry that a voter has applied. It is kept outside the data directory, and so shows that the
 // directory has been replaced by an older copy even if all other voters' have been too. It is only ever a further
-// reason to wait: a voter works without it.
+// reason to wait: a voter goes on if the file is lost, or a write to it fails.
 type milestone struct {
 	Cluster string
 	Group   consensus.Group

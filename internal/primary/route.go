@@ -20,7 +20,9 @@ type bulletin struct {
 	Distributors []protocol.Distributor `cbor:"Feeders"`
 	// Absences are for the next leader.
 	Absences []roster.Absence `cbor:",omitempty"`
-	at       time.Time
+	// Hearing says that the leader has just started, and still waits for followers' reports.
+	Hearing bool `cbor:",omitempty"`
+	at      time.Time
 }
 
 // routing has the route that flows down to followers. It has a path only while the voter is current.

@@ -153,7 +153,7 @@ const confirmPatience = 700 * time.Millisecond
 func (g *Group) describe(ctx context.Context, _ struct{}) (status.Cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
 	defer cancel()
-	unconfirmed := g.barrier(ctx) != nil
+	unconfirmed := g.checkCurrent(ctx) != nil
 	self := g.Status()
 	cluster := status.Cluster{
 		ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name,

@@ -2,7 +2,7 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to promotion and storage, at a88802a.
 
@@ -10,11 +10,10 @@
 
 **Cause.** `tidyKeptData` counts an unreadable manifest as epoch 0, and renames to a name that can exist.
 
-**Fix.** None yet.
+**Fix.** A node that is past the first epoch keeps its number in the file `EPOCH`, which is set aside with the rest. Data
+of an unknown or earlier epoch still stays, under a name that is not taken. Reading the epoch from the log was weighed,
+but a log may be pruned, or hold only a resync.
 
-**Test.** None yet.
+**Test.** `TestDamagedDataFromAfterAPromotionIsDroppedToo` in `test/operations`, seen to fail without the fix.
 
-**Cost.** None.
-
-**Known issue.** After any promotion, a node whose `MANIFEST` was damaged keeps `data/damaged*` for good, and a second time
-`promote` refuses it. Remove those once the node is whole.
+**Cost.** One small file.

@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 1
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to promotion and storage, at a88802a.
 
@@ -11,14 +11,13 @@ came with 52c7a9d.
 
 **Cause.** A voter's position counted all of its Raft log, and only numbers were compared.
 
-**Fix.** The voter is asked whether its log has the candidate's last entry. If not, its writes in doubt do not count. That needs a
-confirmed entry, so a candidate that has writes in doubt itself is still compared by numbers. Comparing Raft terms would settle
-that.
+**Fix.** Each voter's plan gives the term and index of its last Raft entry, and two voters are compared by those, as in
+an election. A voter's writes in doubt do not count beside a later log, nor if its log lacks a confirmed entry that any
+node shows. A deposed leader is refused while a voter with a later log has other writes. The first fix had only the
+confirmed entry, and so left voter against voter to the numbers.
 
-**Test.** `TestADeposedLeadersUncommittedWritesAreNoReasonToPromoteIt` in `internal/cli/operate`, seen to fail without the fix. It
-ends with the expected failure for what is left.
+**Test.** `TestADeposedLeadersUncommittedWritesAreNoReasonToPromoteIt` and
+`TestVotersWithWritesInDoubtAreComparedAsInAnElection` in `internal/cli/operate`, and
+`TestTheLogOfADeposedLeaderYieldsToAShorterOneOfALaterTerm` in `internal/primary`.
 
 **Cost.** One more plan at such a voter.
-
-**Known issue.** If only voters survive, and each has writes that it never saw committed, `promote` prefers the longer log, which
-can be that of a deposed leader. Promote the one whose log has the later term, with `--force`, and keep the other's data.

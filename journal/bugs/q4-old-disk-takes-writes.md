@@ -12,13 +12,22 @@ down. A deleted branch showed, and a position was used twice.
 **Cause.** A voter asked only the other voters whether its disk was old.
 
 **Fix.** A voter keeps [a milestone](../a-milestone-outside-the-data.md) outside its data directory. If no voter has
-that entry, they wait for `promote`. If the milestones are rolled back with the disks and every follower is down, no
-evidence is left anywhere, so no fix is possible.
+that entry, they wait for `promote`. If the configuration's directory is read-only the milestone goes beside the data,
+and a voter that may write in neither place does not start. If the milestones are rolled back too, a running follower
+stops the group before it answers, since a cold start waits for the followers' reports.
 
-**Test.** `TestVotersThatAllHaveOldDisksWait` in `internal/primary`, seen to fail without the fix.
+What is left has no fix. With every machine rolled back and every follower out of reach, each bit that the voters can see
+is as it was after an ordinary power loss at the time of the copy. A rule that refused the one would refuse the other,
+and so no cluster could start while a follower is down.
+
+**Test.** `TestVotersThatAllHaveOldDisksWait` in `internal/primary`,
+`TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns` in `test/operations`, both seen to fail without the
+fix, and `TestAVoterKeepsItsMilestoneWhereItCanWriteOrDoesNotStart` in `internal/node`.
 `TestMachinesThatAreAllRolledBackWholeWait` shows what is left.
 
-**Cost.** One small file is written each second in which the log grows.
+**Cost.** One small file is written each second in which the log grows. After a cold start, clients wait until every
+follower has reported, for at most 2 s.
 
-**Known issue.** If the machines of all primaries are rolled back whole, or their configuration's directory is
-read-only, they take writes on the old data until a follower shows them otherwise. Run `promote` after any such restore.
+**Known issue.** If the machines of all primaries are rolled back whole, and no follower that has more reaches them
+within 2 s of their start, they take writes on the old data until one does. So do machines that are put back with their
+memory, and never start. Run `promote` after any such restore.

@@ -10,7 +10,7 @@
 
 **Cause.** A promoted follower began with an empty roster.
 
-**Fix.** The followers that answer the survey become members. One that is down cannot serve before it has joined again.
+**Fix.** The followers that answer the survey become members, and so do [those of `--dir`](wait-passes-after-restore.md).
 
 **Test.** `TestAPromotedRelayKnowsTheOtherNodes` in `test/operations`, seen to fail with the fix taken out. The script
 that first showed it passes.

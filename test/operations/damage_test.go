@@ -145,3 +145,29 @@ func TestAnOnlyPrimaryRepairsFromARelay(t *testing.T) {
 	})
 	awaitPlaces(t, "1,2,3", voter)
 }
+
+func TestDamagedDataFromAfterAPromotionIsDroppedToo(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 1))
+	primary, replica := c.Node("primary-1"), c.Node("replica-1")
+	addPlaces(t, primary, 1, 1)
+	restore(t, primary, backUp(t, primary))
+	start(t, c, primary)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", replica)
+	damage := func(wantKept int) {
+		spoilText(t, filepath.Join(replica.Data, "MANIFEST"), "Cluster")
+		start(t, c, replica)
+		awaitPlaces(t, "1,2", replica)
+		eventually(t, func(c *assert.CollectT) { assert.NoDirExists(c, filepath.Join(replica.Data, "damaged")) })
+		kept, _ := filepath.Glob(filepath.Join(replica.Data, "damaged*"))
+		require.Len(t, kept, wantKept)
+		require.NoError(t, replica.Stop())
+	}
+	require.NoError(t, replica.Stop())
+	damage(0)
+	for kept := 1; kept <= 2; kept++ { // data of an unknown epoch stays, under a name of its own
+		require.NoError(t, os.RemoveAll(filepath.Join(replica.Data, "EPOCH")))
+		damage(kept)
+	}
+}

@@ -8,12 +8,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -210,4 +212,59 @@ func TestANodeAtAForkIsSeededEvenIfItLacksData(t *testing.T) {
 	target := filepath.Join(t.TempDir(), "saved")
 	exits(t, 0, "seed", "--node", ahead.HTTP, target)
 	assert.Contains(t, exits(t, 2, "verify", "--config", ahead.Config, "--data", target), "is no backup")
+}
+
+func TestWaitCountsTheFollowersThatWereDownDuringARestore(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 1))
+	primary, relay, replica := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1")
+	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	backup := backUp(t, relay) // a follower's data does not list the other nodes
+	require.NoError(t, errors.Join(primary.Wipe(), relay.Wipe(), replica.Wipe(), os.CopyFS(primary.Data, os.DirFS(backup))))
+	exits(t, 0, "promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes")
+	start(t, c, primary)
+	assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--whole", "--timeout", "2s"), "0 of 2")
+	start(t, c, relay, replica)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+}
+
+func TestASeedOfANodeThatIsNotCurrentSaysSo(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(3, 1, 0)
+	topology.Settings = config.Overrides{"max_staleness": "2s"}
+	c := localtest.Up(t, topology)
+	primary, removed, relay := c.Node("primary-1"), c.Node("primary-3"), c.Node("relay-1")
+	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	exits(t, 0, "voter", "remove", "--node", primary.HTTP, removed.Name)
+	addPlaces(t, primary, 2, 2)
+	assert.Contains(t, exits(t, 2, "seed", "--node", removed.HTTP, t.TempDir()), "may lack later changes")
+	backUp(t, primary)
+
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	primary.Kill()
+	eventually(t, func(c *assert.CollectT) { assert.Equal(c, status.Stale, statusOf(c, relay).State) })
+	saved := t.TempDir()
+	assert.Contains(t, exits(t, 2, "seed", "--node", relay.HTTP, saved), "may lack later changes")
+	exits(t, 0, "verify", "--config", relay.Config, "--data", saved)
+}
+
+func TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 2, 0))
+	addPlaces(t, c.Node("primary-1"), 1, 1)
+	exits(t, 0, "wait", "--node", c.Node("primary-1").HTTP, "--whole")
+	for _, n := range c.Nodes() {
+		require.NoError(t, n.Stop())
+	}
+	promote := func(name string) uint64 {
+		return asJSON[operate.Promotion](t, 0,
+			"promote", "--config", c.Node(name).Config, "--dir", string(c.Dir()), "--yes").Epoch
+	}
+	first := promote("relay-1")
+	require.Equal(t, first, c.Dir().LastEpoch())
+	ahead := first + uint64(time.Hour.Microseconds()) // as if the clock of relay-1 had been fast
+	require.NoError(t, c.Dir().RecordEpoch(ahead))
+	assert.Greater(t, promote("relay-2"), ahead)
 }

@@ -99,6 +99,13 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	return plan, nil
 }
 
+// Succeed makes the new epoch later than one that no survivor may know of.
+func (p *Promotion) Succeed(epoch uint64) {
+	if epoch >= p.Epoch {
+		p.Epoch, p.request.AboveEpoch = epoch+1, &epoch
+	}
+}
+
 // CarryOut promotes the candidate of which the plan was made.
 func (p *Promotion) CarryOut(ctx context.Context, candidate Candidate) error {
 	epoch, err := candidate.Promote(ctx, p.request)
@@ -121,8 +128,8 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) {
 			request.Shown = append(request.Shown, s.head)
 		}
-		// A follower that is down may be gone for good, and would hold the log.
-		if s.role == status.Primary || s.role != "" && s.Error == "" && len(request.Roles) < maxRoles {
+		// A follower that is down counts too, as it did before: it holds the log, and `wait` waits for it.
+		if s.role == status.Primary || s.role != "" && len(request.Roles) < maxRoles {
 			request.Roles[s.Name] = s.role
 		}
 	}

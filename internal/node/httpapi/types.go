@@ -136,6 +136,8 @@ type SeedRequest struct {
 type Seeded struct {
 	Dir string `json:"dir"`
 	reflog.Mark
+	// Outdated says why the copy may lack any number of confirmed changes.
+	Outdated string `json:"outdated,omitempty"`
 }
 
 // ForgetRequest is the body of /v1/forget.

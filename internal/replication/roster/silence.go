@@ -31,6 +31,16 @@ func (t *Tracker) lastReport(name string) (heard, bool) {
 	return last, ok
 }
 
+// HeardAll reports whether every member has reported in this term.
+func (t *Tracker) HeardAll(r *Roster) bool {
+	for _, m := range r.Members {
+		if _, reported := t.latest[m.Name]; !reported {
+			return false
+		}
+	}
+	return true
+}
+
 // heardAt is the time of a member's last report or Join, or else the start of the term.
 func (t *Tracker) heardAt(name string) time.Duration {
 	at := t.since

@@ -1,0 +1,65 @@
+package operations_test
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+func TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Up(t, config.Standard(voters, 1, 0))
+			primaries, relay, copies := c.Nodes(status.Primary), c.Node("relay-1"), t.TempDir()
+			addPlaces(t, primaries[0], 1, 1)
+			exits(t, 0, "wait", "--node", relay.HTTP, "--whole")
+			for _, n := range primaries {
+				require.NoError(t, errors.Join(n.Stop(), os.CopyFS(filepath.Join(copies, n.Name), os.DirFS(n.Data))))
+			}
+			start(t, c, primaries...)
+			addPlaces(t, primaries[0], 2, 2)
+			awaitPlaces(t, "1,2", relay)
+			for _, n := range primaries {
+				require.NoError(t, errors.Join(
+					n.Wipe(), os.CopyFS(n.Data, os.DirFS(filepath.Join(copies, n.Name))), os.Remove(n.Config+".reached"),
+				))
+			}
+
+			time.Sleep(time.Second) // the relay dials less and less often
+
+			var clients sync.WaitGroup
+			for _, n := range primaries {
+				require.NoError(t, n.Start())
+				db := connect(t, n.DSN(""))
+				for _, statement := range []string{"SELECT * FROM atlas.places", "CREATE DATABASE `" + n.Name + "`"} {
+					clients.Go(func() { assert.ErrorContains(t, firstVerdict(db, statement), "restored from a backup") })
+				}
+			}
+			clients.Wait()
+		})
+	}
+}
+
+// firstVerdict repeats a statement until it succeeds, or the node says that it has stopped.
+func firstVerdict(db *sql.DB, statement string) (err error) {
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(5 * time.Millisecond) {
+		if _, err = db.Exec(statement); err == nil || strings.Contains(err.Error(), "It has stopped") {
+			break
+		}
+	}
+	return err
+}
