@@ -2,9 +2,11 @@ package compat
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -123,15 +125,25 @@ func StrictFailure(ctx *sql.Context, statement sqlparser.Statement) error {
 	return nil
 }
 
+// FailsStrictWrite reports whether a warning says that an expression had no true value.
+func FailsStrictWrite(warning *sql.Warning) bool {
+	return isOfWrongValue(warning) || warning.Code == expression.ERDivisionByZero || warning.Code == ErInvalidLogarithm
+}
+
+func isOfWrongValue(warning *sql.Warning) bool {
+	return slices.Contains([]int{mysql.ERTruncatedWrongValue, erWrongValueForType, erDatetimeFunctionOverflow},
+		warning.Code)
+}
+
 func strictFailure(ctx *sql.Context, ignore string) error {
 	if ignore != "" || ctx.WarningCount() == 0 || !sql.LoadSqlMode(ctx).Strict() {
 		return nil
 	}
 	for _, warning := range ctx.Warnings() {
-		switch warning.Code {
-		case erCutByGroupConcat:
+		switch {
+		case warning.Code == erCutByGroupConcat:
 			return mysql.NewSQLError(warning.Code, mysql.SSUnknownSQLState, "%s", warning.Message)
-		case mysql.ERTruncatedWrongValue, erWrongValueForType, erDatetimeFunctionOverflow:
+		case isOfWrongValue(warning):
 			return mysql.NewSQLError(warning.Code, "22007", "%s", warning.Message)
 		}
 	}

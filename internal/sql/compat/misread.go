@@ -3,6 +3,7 @@ package compat
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,6 +19,7 @@ import (
 //   - It drops the backslash of '\_' and '\%', which makes wildcards of them in a LIKE.
 //   - It drops the keyword of DATE '2024-04-03', and so leaves a text, which as a number is 2024.
 //   - It takes N'text' for a column n with an alias.
+//   - It takes the number 0b10 for a column.
 //   - It drops the COLLATE clause of SET NAMES, which decides how the connection's own texts compare.
 func restateMisread(text string, options sqlparser.ParserOptions) (string, error) {
 	text, failure := splitFalseComments(text, options)
@@ -40,6 +42,8 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 			last.source, token.source = "", fmt.Sprintf(" CAST(%s AS %s)", strings.TrimSpace(token.source), typ)
 		case token.Kind == sqlparser.STRING && token.source[0] == '\'' && last.Is("n") && before.Kind != '.':
 			last.source = strings.TrimSuffix(last.source, last.Value) + " "
+		case token.Kind == sqlparser.ID && token.Is(token.Value) && bitNumber.MatchString(token.Value) && last.Kind != '.':
+			token.source = strings.TrimSuffix(token.source, token.Value) + " b'" + token.Value[2:] + "'"
 		case isSet && earlier.Is("names") && last.Kind == sqlparser.COLLATE && token.Kind != sqlparser.DEFAULT:
 			last.source = ", @@SESSION.collation_connection = "
 		}
@@ -52,8 +56,20 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 // mayBeMisread spares most statements a second scan. Only their tokens decide what is changed.
 func mayBeMisread(text string) bool {
 	const longestSet = 4096
-	return hasWildcardEscape(text) || mayHavePrefixedText(text) ||
+	return hasWildcardEscape(text) || mayHavePrefixedText(text) || mayHaveBitNumber(text) ||
 		len(text) <= longestSet && strings.Contains(strings.ToLower(text), "names")
+}
+
+var bitNumber = regexp.MustCompile(`^0b[01]+$`)
+
+func mayHaveBitNumber(text string) bool {
+	for {
+		before, after, found := strings.Cut(text, "0b")
+		if !found || before != "" && strings.ContainsRune(" \t\r\n(,=<>+-*/%&|^~!", rune(before[len(before)-1])) {
+			return found
+		}
+		text = after
+	}
 }
 
 var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)

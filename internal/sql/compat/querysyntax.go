@@ -9,7 +9,8 @@ import (
 
 // The parser lacks DELETE FROM with an alias, and a query in parentheses after CREATE TABLE or before ORDER BY or LIMIT.
 // The engine lacks a list of tables in parentheses, misses the target of a DELETE that has a capital, and keeps the
-// parentheses in the name of a result such as (id).
+// parentheses in the name of a result such as (id). The name of a result begins with the comma before it, if that follows
+// a space.
 func init() {
 	register(Correction{Name: "querysyntax", Syntax: mendQuerySyntax, Tokens: func(tokens []Token) ([]Token, error) {
 		return restateAliasedDelete(unwrapLastQuery(deriveFirstQuery(dropDoubledParentheses(tokens))))
@@ -28,12 +29,25 @@ func mendQuerySyntax(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 			n.Targets[i].Name = sqlparser.NewTableIdent(strings.ToLower(target.Name.String()))
 		}
 	case *sqlparser.AliasedExpr:
+		n.InputExpression = withoutLeadingComma(n)
 		if column, ok := withoutParentheses(n.Expr).(*sqlparser.ColName); ok && n.Expr != sqlparser.Expr(column) &&
 			n.As.IsEmpty() && n.InputExpression != "" && !strings.HasPrefix(column.Name.String(), "@") {
 			n.As = column.Name
 		}
 	}
 	return node, nil
+}
+
+func withoutLeadingComma(result *sqlparser.AliasedExpr) string {
+	name, hasComma := strings.CutPrefix(result.InputExpression, ",")
+	literal, isLiteral := result.Expr.(*sqlparser.SQLVal)
+	if !hasComma || isLiteral && string(literal.Val) == result.InputExpression {
+		return result.InputExpression
+	}
+	if name = strings.TrimSpace(name); isLiteral && len(name) > 1 && (name[0] == '\'' || name[0] == '"') {
+		return name[1 : len(name)-1]
+	}
+	return name
 }
 
 // dropDoubledParentheses leaves one pair around a query after AS, FROM or JOIN.

@@ -71,3 +71,21 @@ func TestAViewsDefinerMayBeTheCurrentUser(t *testing.T) {
 		afterWrite("CREATE DEFINER = CURRENT_USER() VIEW w AS SELECT id FROM visits", "SELECT COUNT(*) FROM w", "2"),
 	)
 }
+
+func TestWritesAreReadAsMySQLReadsThem(t *testing.T) {
+	const all = "SELECT * FROM visits"
+	compattest.StillNeeded(t, twoVisits, asked("DELETE IGNORE FROM visits", ""))
+	compattest.Run(t, twoVisits,
+		afterWrite("INSERT LOW_PRIORITY IGNORE INTO visits VALUES (1, 0), (0b11, 0b10)", all, "1,2019; 2,2029; 3,2"),
+		afterWrite("REPLACE DELAYED visits VALUES (1, LENGTH('0b1'))", all, "1,3; 2,2029"),
+		afterWrite("WITH w AS (SELECT 1) UPDATE LOW_PRIORITY visits SET y = 0", all, "1,0; 2,0"),
+		afterWrite("DELETE LOW_PRIORITY QUICK IGNORE FROM visits v WHERE v.id = 1", all, "2,2029"),
+		afterWrite("INSERT INTO visits SET visits.id = 1, y = IF(1 = 1, CAST(2 AS SIGNED), 3) AS fresh "+
+			"ON DUPLICATE KEY UPDATE y = visits.y + fresh.y", all, "1,2021; 2,2029"),
+	)
+}
+
+func TestTheNameOfAResultLeavesOutTheCommaBeforeIt(t *testing.T) {
+	compattest.Corrects(t, twoVisits,
+		asked("SELECT `MAX(y)`, a, `, b` FROM (SELECT 1\n, MAX(y) , 'a', ', b' FROM visits) d", "2029,a,, b"))
+}

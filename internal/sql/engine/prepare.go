@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,8 +12,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
 // preparedStatements are those of PREPARE, by name.
@@ -111,16 +116,36 @@ func (s executor) prepare(ctx *sql.Context, ast *sqlparser.Prepare, consume Cons
 	return consume(ctx, types.OkResultSchema, sql.RowsToRowIter(sql.Row{types.OkResult{Info: plan.PrepareInfo{}}}))
 }
 
-// Describe checks a statement that is being prepared, and returns the columns of its result.
-func (s *Session) Describe(ctx context.Context, statement Statement) (fields []*querypb.Field, err error) {
+// Description is what a client is told of a statement before it runs.
+type Description struct {
+	// Fields are the columns of the result.
+	Fields []*querypb.Field
+	// whole has the parameters that are meant to be integers, by name.
+	whole map[string]bool
+}
+
+// Parameters describes each of the statement's parameters. Any of them may still be sent in any type.
+func (d Description) Parameters(count int) []*querypb.Field {
+	anyType := &querypb.Field{Name: "?", Type: sqltypes.VarBinary}
+	parameters := slices.Repeat([]*querypb.Field{anyType}, count)
+	for i := range parameters {
+		if d.whole["v"+strconv.Itoa(i+1)] {
+			parameters[i] = &querypb.Field{Name: "?", Type: sqltypes.Int64}
+		}
+	}
+	return parameters
+}
+
+// Describe checks a statement that is being prepared.
+func (s *Session) Describe(ctx context.Context, statement Statement) (described Description, err error) {
 	if !s.canDescribe(statement) {
-		return nil, nil
+		return described, nil
 	}
 	err = s.inTransaction(ctx, statement, toPreview, func(ctx *sql.Context) (err error) {
-		fields, err = executor{s}.describe(ctx, statement)
+		described, err = executor{s}.describe(ctx, statement)
 		return err
 	})
-	return fields, err
+	return described, err
 }
 
 // canDescribe leaves out what is checked only when it runs. Clients take the columns from each result anyway.
@@ -134,30 +159,31 @@ func (s *Session) canDescribe(statement Statement) bool {
 }
 
 // describe finds the tables and columns that a statement names, and runs nothing.
-func (s executor) describe(ctx *sql.Context, statement Statement) ([]*querypb.Field, error) {
+func (s executor) describe(ctx *sql.Context, statement Statement) (d Description, _ error) {
 	if err := s.current.share.Claim(int64(len(statement.Text))); err != nil {
-		return nil, err
+		return d, err
 	}
 	restore, err := s.restate(ctx, statement, nil)
 	defer restore()
 	if err != nil {
-		return nil, err
+		return d, err
 	}
 	node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
 		statement.Text, nil)
 	if err != nil {
-		return nil, err
+		return d, err
 	}
+	d.whole = compat.WholeParameters(ctx, statement.AST, node)
 	switch node := node.(type) {
 	case *plan.InsertInto:
 		if node.Returning == nil {
-			return nil, nil
+			return d, nil
 		}
 	case *plan.Update, *plan.UpdateJoin, *plan.DeleteFrom:
-		return nil, nil
+		return d, nil
 	}
 	if schema := node.Schema(ctx); hasRows(schema) {
-		return s.current.fields(ctx, schema), nil
+		d.Fields = s.current.fields(ctx, schema)
 	}
-	return nil, nil
+	return d, nil
 }

@@ -258,13 +258,25 @@ func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*s
 		return err
 	}
 	*before = s.tx.Savepoint()
-	if err = body(ctx); mayHaveWritten(err) {
+	mayMove := !s.tx.Started() || !s.spansStatements()
+	if err = body(ctx); errors.Is(err, vcs.ErrBeforeTime) && mayMove && s.hasLeftNoTrace() {
+		// The node has now reached the time of the AS OF, and no earlier statement depends on the position.
+		s.tx.ForgetEarly()
+		executor{s}.forgetRun()
+		err = body(ctx)
+	}
+	if mayHaveWritten(err) {
 		return err
 	}
 	if err = cmp.Or(s.tx.EndReads(ctx), s.current.failure, err); err != nil {
 		return err
 	}
 	return s.commitIfDue(ctx)
+}
+
+// hasLeftNoTrace reports whether a statement that failed while it was planned can be run again.
+func (s *Session) hasLeftNoTrace() bool {
+	return s.current.wrote == "" && s.locks == nil && s.tx.Edited() == nil && !s.current.isCall()
 }
 
 // commitIfDue finishes the transaction if the statement ends it.

@@ -47,6 +47,33 @@ func TestAsOfATimeThatTheTransactionHasNotReachedIsRefused(t *testing.T) {
 	c.refused("SELECT id FROM t AS OF '2999-01-01'", 1049, "in the future")
 }
 
+// lagging gives its next read a view that was opened earlier.
+type lagging struct {
+	repo.Node
+	behind chan repo.View
+}
+
+func (n lagging) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	select {
+	case view := <-n.behind:
+		return view, nil
+	default:
+		return n.Node.Read(ctx, need)
+	}
+}
+
+func TestALoneAsOfWaitsUntilTheNodeHasReachedItsTime(t *testing.T) {
+	node := lagging{newNode(t), make(chan repo.View, 1)}
+	c := serve(t, Options{Node: node}).withTable()
+	earlier, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	c.must("DELETE FROM t WHERE id = 2")
+	query := "SELECT MAX(id) FROM t AS OF " + c.moment()
+	node.behind <- earlier
+	c.expect(query, "1")
+	require.Empty(t, node.behind)
+}
+
 // filledIn is a node that was resynced from position 4, and has since fetched the entries after position 6.
 type filledIn struct {
 	repo.Node

@@ -238,12 +238,12 @@ func (c *client) listFields(table string) error {
 	if err != nil {
 		return err
 	}
-	fields, err := c.session.Describe(c.ctx, statement)
+	described, err := c.session.Describe(c.ctx, statement)
 	if err != nil {
 		return err
 	}
 	c.setStatus(false)
-	c.conn.WriteFieldList(c.session.Recoder().FieldsForClient(fields))
+	c.conn.WriteFieldList(c.session.Recoder().FieldsForClient(described.Fields))
 	return nil
 }
 

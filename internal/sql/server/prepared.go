@@ -124,7 +124,7 @@ func (c *client) prepare(text string) error {
 	if count > math.MaxUint16 {
 		return mysql.NewSQLError(erManyPlaceholders, "", "a statement may have %d placeholders", math.MaxUint16)
 	}
-	fields, err := c.session.Describe(c.ctx, statement)
+	described, err := c.session.Describe(c.ctx, statement)
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (c *client) prepare(text string) error {
 		return err
 	}
 	c.setStatus(false)
-	c.conn.WritePrepared(id, count, c.session.Recoder().FieldsForClient(fields))
+	c.conn.WritePrepared(id, described.Parameters(count), c.session.Recoder().FieldsForClient(described.Fields))
 	return nil
 }
 

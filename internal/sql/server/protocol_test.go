@@ -111,6 +111,32 @@ func (c rawClient) openCursor(id string) string {
 	return c.ask(mysql.ComStmtExecute, id+"\x01"+number(1))
 }
 
+// Drivers for JavaScript send a whole number as a DOUBLE, unless its parameter is described as an integer.
+func TestAParameterAmongIntegersIsDescribedAsOne(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	server.withTable().must("CREATE TABLE sums (id INT PRIMARY KEY, total BIGINT, share DOUBLE, note TEXT)")
+	c, _ := server.dialRaw(t, utf8mb4Collation)
+	for statement, want := range map[string][]bool{
+		"UPDATE db.sums SET total = total + ? - ?, share = share * ?, note = ?":                         {true, true, false, false},
+		"INSERT INTO db.sums (id) VALUES (?) ON DUPLICATE KEY UPDATE total = total + ?":                 {false, true},
+		"INSERT INTO db.sums (id, total) SELECT id + ?, (SELECT MAX(total) * ? FROM db.sums) FROM db.t": {true, true},
+		"SELECT COALESCE(total, ?), IF(id = 1, share, ?), CONCAT(id, ?) FROM db.sums":                   {true, false, false},
+	} {
+		answer := c.ask(mysql.ComPrepare, statement)
+		require.Zero(t, answer[0], answer)
+		var whole []bool
+		definitions, _ := c.readToEnd()
+		for _, definition := range definitions {
+			const typeFromEnd, longLong = 6, 8
+			whole = append(whole, definition[len(definition)-typeFromEnd] == longLong)
+		}
+		if answer[5] > 0 {
+			c.readToEnd()
+		}
+		assert.Equal(t, want, whole, statement)
+	}
+}
+
 func TestValuesCrossTheBinaryProtocolUnchanged(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	server.withTable()

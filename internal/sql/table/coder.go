@@ -182,6 +182,9 @@ func (c *coder) Default(ctx *sql.Context, position int, values sql.Row) (any, er
 	} else if column.Default == "" {
 		return compat.ImplicitDefault(column.Codec.Type), nil
 	}
+	if instant, constant := column.DefaultInstant(); constant { // whose text in the session's zone may mean two
+		return calendar.ViewOf(ctx).Show(instant), nil
+	}
 	r, err := c.loadRules(ctx)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -280,7 +281,25 @@ func (r *rowMerger) check(ctx *sql.Context, row layout.Row) error {
 	if err != nil {
 		return err
 	}
-	return r.writer.coder.Check(ctx, values)
+	return strictly(ctx, func() error {
+		if err := r.writer.coder.Regenerate(ctx, slices.Clone(values)); err != nil {
+			return err
+		}
+		return r.writer.coder.Check(ctx, values)
+	})
+}
+
+// strictly makes a clash of what an INSERT would be refused for while it evaluates formulas, such as a division by zero.
+func strictly(ctx *sql.Context, evaluate func() error) error {
+	before := ctx.WarningCount()
+	if err := evaluate(); err != nil || ctx.WarningCount() == before || !sql.LoadSqlMode(ctx).Strict() {
+		return err
+	}
+	newest := ctx.Warnings()[:ctx.WarningCount()-before]
+	if i := slices.IndexFunc(newest, compat.FailsStrictWrite); i >= 0 {
+		return rowClash(newest[i].Message)
+	}
+	return nil
 }
 
 // mergeCells takes each column from the side that changed it.
@@ -317,7 +336,7 @@ func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row) 
 	if err := r.regenerate(ctx, values, ours, theirs); err != nil {
 		return layout.Row{}, err
 	}
-	if err := coder.Check(ctx, values); err != nil {
+	if err := strictly(ctx, func() error { return coder.Check(ctx, values) }); err != nil {
 		return layout.Row{}, err
 	}
 	return coder.Encode(ctx, values, layout.Row{})
@@ -334,7 +353,7 @@ func (r *rowMerger) regenerate(ctx *sql.Context, values sql.Row, sides ...layout
 			return err
 		}
 	}
-	return r.writer.coder.Regenerate(ctx, values, versions...)
+	return strictly(ctx, func() error { return r.writer.coder.Regenerate(ctx, values, versions...) })
 }
 
 // convertChange restates a change in the layout of ours.

@@ -79,14 +79,9 @@ func (c *Conn) WriteFieldList(fields []*querypb.Field) {
 }
 
 // WritePrepared answers COM_STMT_PREPARE.
-func (c *Conn) WritePrepared(id uint32, parameters int, fields []*querypb.Field) {
-	c.send(c.compose().byte(mysql.OKPacket).uint32(id).uint16(uint16(len(fields))).uint16(uint16(parameters)).zeros(3))
-	anyType := &querypb.Field{Name: "?", Type: sqltypes.VarBinary}
-	definitions := make([]*querypb.Field, parameters)
-	for i := range definitions {
-		definitions[i] = anyType
-	}
-	c.writeDefinitions(definitions)
+func (c *Conn) WritePrepared(id uint32, parameters, fields []*querypb.Field) {
+	c.send(c.compose().byte(mysql.OKPacket).uint32(id).uint16(uint16(len(fields))).uint16(uint16(len(parameters))).zeros(3))
+	c.writeDefinitions(parameters)
 	c.writeDefinitions(fields)
 }
 

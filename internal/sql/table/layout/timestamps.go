@@ -27,6 +27,16 @@ func shiftDefault(typ sql.Type, text string, shift func(time.Time) time.Time) st
 	return "'" + string(calendar.AppendDatetime(nil, shift(r.Date), r.Digits)) + "'"
 }
 
+// DefaultInstant gives the default of a TIMESTAMP column, if that is a constant.
+func (c *Column) DefaultInstant() (instant time.Time, constant bool) {
+	if c.Generated || c.Codec.Type.Type() != sqltypes.Timestamp || !strings.HasPrefix(c.Default, "'") {
+		return instant, false
+	}
+	r, ok := calendar.ParseDate(strings.Trim(c.Default, "'"))
+	precision := c.Codec.Type.(sql.DatetimeType).Precision()
+	return r.Date, ok && !r.Absolute && !r.Truncated && r.Digits <= precision && r.Date.Unix() > 0
+}
+
 func storedDefault(ctx context.Context, column *sql.Column) string {
 	if column.Generated != nil {
 		return textOf(column.Generated)

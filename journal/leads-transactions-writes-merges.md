@@ -1,0 +1,13 @@
+# Leads on transactions, writes and merges that were no bugs
+
+Each was tried at cffe5d5, in a model-run test, beside MySQL 9.6 where MySQL has the construct. Those that repeated are
+in `bugs/`.
+
+| Lead | What happens |
+|---|---|
+| With `autocommit = 0`, `SHOW COLLATION` or `SHOW TABLES` fixes the position | It does not: the first read of a table does. MySQL does take its snapshot at such a `SHOW` |
+| `wait_timeout` is ignored | It is: an idle connection stays open. No answer changes |
+| A revert of `ADD COLUMN`, or a cherry-pick onto a branch without the column, drops inserted values | It does, as dropping the column would, and the commit that has them stays. A changed value is a clash. `docs/reference/tables.md` says so |
+| The same `ALTER` of a type on both sides leaves a table unmergeable | The merge is refused before it changes anything, as documented. The case of a table that Dolt altered was not tried |
+| `REPLACE` of two rows counts 2; `VALUES(c)` of an omitted column; `DROP COLUMN c, DROP INDEX k`; `DELETE` with an alias; `CREATE TABLE t AS (SELECT ...)`; columns named `copy` or `now`; `N'abc'` | All answer as in MySQL |
+| `DESC` in an index is dropped | `SHOW CREATE TABLE` leaves it out. Dolt's format has no descending index |
