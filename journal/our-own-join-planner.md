@@ -19,7 +19,8 @@ subqueries into joins are now off (`internal/sql/compat/planner.go`).
 - A tree of inner and left joins becomes a chain. The optional side of a left join is one member, which keeps its `ON` and
   comes after all that this reads. Every other condition is tested once, as soon as its columns are there.
 - A left join becomes an inner one only under a comparison of one of its optional columns, which no NULL passes.
-- No condition is inferred from others.
+- Only equalities are inferred, between columns that compare without a conversion and with constants. They are tested
+  beside the written conditions, and never in their place.
 - An index, a hash table or a sorted list only proposes pairs. The whole condition is tested on each.
 - A column is known by its id, and never by its name.
 - A condition enters a derived table only for columns that it passes on unchanged, and never passes a `LIMIT`, a window or

@@ -2,19 +2,20 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to SQL, at eb30e0f.
 
-**How it showed.** 3,000 items on 30,000 rows took over 2 s, and 0.03 s in 9cc68fa.
+**How it showed.** 3,000 items on 30,000 rows took over 2 s, and 0.03 s in 9cc68fa. So did a list of mixed kinds, and
+one of rows.
 
-**Cause.** `keysOfItem` declines a literal of another kind than the column.
+**Cause.** `keysOfItem` declined a literal of another kind than the column, and one such item kept the whole list from
+being hashed. Of a list of rows the engine left an `OR` for each item.
 
-**Fix.** None yet.
+**Fix.** Such literals have keys. A list is split into one hashed list for each way of comparing, and a plain one for
+the rest. A list of rows is tested as it was written.
 
-**Test.** None yet: it shows as time, and no test counts the rows that this plan reads.
+**Test.** `TestALongListIsNotComparedWithEachRowNorWithItself` in `internal/sql/compat/joinkeys_test.go` counts
+allocations. `TestAListOfSeveralKindsAgreesWithItsEqualities` checks the answers.
 
 **Cost.** None.
-
-**Known issue.** A long `IN` list of quoted values on a `VARBINARY`, `DECIMAL` or `DOUBLE` column is far slower than in 9cc68fa.
-Send values of the column's kind.

@@ -2,19 +2,20 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to SQL, at eb30e0f.
 
-**How it showed.** Over 100 ms for three keys among 100,000, and `FOR UPDATE` then clashed with any row. 9cc68fa took 2 to 7 ms.
+**How it showed.** Over 100 ms for three keys among 100,000, and `FOR UPDATE` then clashed with any row. 9cc68fa took 2
+to 7 ms.
 
-**Cause.** `beginsIndex` is false once a table's columns are pruned, so the list is costed as a scan.
+**Cause.** The planner looked a column up by its place, which changes once a table's columns are pruned, so it costed
+the list as a scan. It also knew only the first column of an index, and no `OR`.
 
-**Fix.** None yet.
+**Fix.** It finds the column by its name, and follows an index through all its columns (`indexshare.go`). Better guesses
+alone still began `id < 5 AND tenant = 1` at the tenant. So where it has a choice, the planner counts the rows in the
+ranges of the chosen index, from the counts in the tree's nodes (`Table.RowsIn`).
 
-**Test.** None yet: it shows as time, and no test counts the rows that this plan reads.
+**Test.** `TestAJoinBeginsAtTheFewRowsThatAnIndexFinds` in `internal/sql/compat/joinkeys_test.go`.
 
-**Cost.** None.
-
-**Known issue.** A join that picks its rows by `IN` or a range can scan whole tables, and `FOR UPDATE` then gets 1213 for any
-change to them. 9cc68fa used the index. Select `t.*` of that table.
+**Cost.** A joined table with a constant on an index is planned twice, and up to 16 paths of that index are read first.

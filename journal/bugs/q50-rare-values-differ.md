@@ -2,20 +2,25 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** generated SQL against MySQL, before 9cc68fa.
 
-**How it showed.** `1/3*3` is 1.0000, and 0.9999 in MySQL 9.6. `IF` between a `BIT` and a number gives 65, not `A`.
-`EXTRACT(WEEK FROM 0)` is NULL, not 613566757.
+**How it showed.** `IF(1, b'1000001', 3)` gave 65, not `A`. `1/3*3` is 1.0000, and 0.9999 in MySQL 9.6. `EXTRACT(WEEK
+FROM 0)` is NULL, not 613566757.
 
-**Cause.** Each has its own: the hidden digits of a quotient, the type that joins a `BIT` and a number, and an overflow
-in MySQL.
+**Cause.** The engine reads a bit literal as a number wherever it stands.
 
-**Fix.** None. `LEAST` of a `FLOAT` and a text, `CREATE TABLE AS` of a `SUM`, and `'2024-00-10' + INTERVAL 1 DAY` were
-tried once each, and agreed with MySQL. Seed 70038 and `BETWEEN` from an impossible day were not tried again.
+The others are mistakes of MySQL 9.6. The week is an overflow. It rounds a quotient before it computes further, against
+its own manual, whose section "Arithmetic Operators" gives 0.60288653 for `(14620 / 9432456) / (24250 / 9432456)`. We
+give that, and 9.6 gives 0.57692308. It also shows `IF(1, a_bit_column, 3)` as a byte, and `IFNULL` of the same two as a
+number.
 
-**Test.** `TestRareExpressionsHaveTheValuesOfMySQL` in `internal/sql/compat/rarevalues_test.go` shows the first two.
+**Fix.** A bit literal is bytes where it is a result of the statement's `SELECT` or an argument of a common function of
+texts, also through `IF`, `CASE` and their like (`bitliterals.go`). The mistakes are not copied. To round as 9.6 does
+would make 0 of `1/30000*100`, and change generated columns that are stored already, and that Dolt computes too.
 
-**Known issue.** A few rare expressions differ from MySQL's with no error, such as the last digit of `1/3*3`, and `IF`
-between a `BIT` and a number. Use `ROUND` or `CAST` where that matters.
+**Test.** `TestABitLiteralIsBytesUnlessANumberIsWanted` and `TestAQuotientKeepsItsFurtherPlaces` in
+`internal/sql/compat/rarevalues_test.go`. The second replaces a case that expected 0.9999.
+
+**Cost.** None.

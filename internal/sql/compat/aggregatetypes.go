@@ -66,7 +66,7 @@ func (c typedAggregate) starter(ctx *sql.Context) starter {
 	case argument != nil:
 		return func() (tally, error) { return &extreme{of: of, typ: typ, sign: -1}, nil }
 	case types.IsDecimal(typ):
-		return func() (tally, error) { return &exactSum{of: of, average: average}, nil }
+		return func() (tally, error) { return &exactSum{of: of, average: average, allPlaces: wantsAllPlaces(of)}, nil }
 	default:
 		return func() (tally, error) { return &floatSum{of: of, average: average}, nil }
 	}

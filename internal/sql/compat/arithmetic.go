@@ -259,6 +259,8 @@ func truncatedQuotient(x, y *apd.Decimal, places int32) *apd.Decimal {
 	return result
 }
 
+func inGroups(places int32) int32 { return (places + 8) / 9 * 9 }
+
 // quotient computes places in groups of nine, as MySQL does. They show in what is computed from it.
 func quotient(a *formulaArgs) any {
 	if types.IsFloat(a.call.typ) {
@@ -271,7 +273,6 @@ func quotient(a *formulaArgs) any {
 	if y.IsZero() {
 		return a.divisionByZero()
 	}
-	inGroups := func(places int32) int32 { return (places + 8) / 9 * 9 }
 	xPlaces, yPlaces := max(-x.Exponent, 0), max(-y.Exponent, 0)
 	result := truncatedQuotient(x, y,
 		max(inGroups(xPlaces)+inGroups(yPlaces), inGroups(xPlaces+yPlaces+quotientPlaces)))

@@ -15,8 +15,8 @@ import (
 func init() {
 	register(Correction{Name: "dateformats", Functions: formulaFunctions(
 		formula{names: "str_to_date", fewest: 2, most: 2, result: strToDateType, evaluate: strToDate},
-		formula{names: "date_format", fewest: 2, most: 2, result: alwaysOf(types.LongText), evaluate: dateFormat},
-		formula{names: "time_format", fewest: 2, most: 2, result: alwaysOf(types.LongText), evaluate: timeFormat},
+		formula{names: "date_format", fewest: 2, most: 2, result: plainText, evaluate: dateFormat},
+		formula{names: "time_format", fewest: 2, most: 2, result: plainText, evaluate: timeFormat},
 	)})
 }
 

@@ -36,8 +36,8 @@ func init() {
 			ofDate("dayofweek", types.Int32, func(t time.Time) int32 { return int32(t.Weekday()) + 1 }),
 			ofDate("weekday", types.Int32, func(t time.Time) int32 { return int32(t.Weekday()+6) % 7 }),
 			ofDate("dayofyear", types.Int32, func(t time.Time) int32 { return int32(t.YearDay()) }),
-			ofDate("dayname", types.Text, func(t time.Time) string { return t.Weekday().String() }),
-			ofDate("monthname", types.Text, func(t time.Time) string { return t.Month().String() }),
+			nameOfDate("dayname", func(t time.Time) string { return t.Weekday().String() }),
+			nameOfDate("monthname", func(t time.Time) string { return t.Month().String() }),
 			ofDate("weekofyear", types.Int32, func(t time.Time) int32 { _, week := t.ISOWeek(); return int32(week) }),
 			ofDate("to_days", types.Int64, calendar.ToDays),
 			ofDate("to_seconds", types.Int64, func(t time.Time) int64 {
@@ -69,6 +69,12 @@ func partFunction[Whole, Part any](
 
 func ofDate[T any](name string, typ sql.Type, part func(time.Time) T) formula {
 	return partFunction(name, typ, operand.date, part)
+}
+
+func nameOfDate(name string, part func(time.Time) string) formula {
+	f := ofDate(name, nil, part)
+	f.result = plainText
+	return f
 }
 
 func ofTime(name string, part func(time.Duration) int64) formula {

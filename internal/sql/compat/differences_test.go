@@ -21,7 +21,7 @@ func TestGroupsAndAveragesAreMySQLs(t *testing.T) {
 		},
 		compattest.Case{
 			Setup: []string{"INSERT INTO o VALUES (2, NULL), (3, NULL)"},
-			Query: "SELECT ROUND(AVG(id = 1) * 1e0, 8) FROM o", Want: "0.33333333", OpenBug: "average-rounded-too-early",
+			Query: "SELECT ROUND(AVG(id = 1) * 1e0, 8) FROM o", Want: "0.33333333",
 		},
 	)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
@@ -86,11 +87,30 @@ func (f *formula) callOf(ctx *sql.Context, name string, args []sql.Expression) s
 			call.argTypes = append(call.argTypes, operandType(ctx, arg))
 		}
 		call.typ = f.result(ctx, args)
+		for _, arg := range args {
+			call.operands = append(call.operands, call.operandFor(ctx, arg))
+		}
 	}
 	if f.readsClock {
 		return clockCall{call}
 	}
 	return call
+}
+
+// operandFor lets a decimal keep the further places that a division has, where a number is computed from it.
+func (c *formulaCall) operandFor(ctx *sql.Context, arg sql.Expression) sql.Expression {
+	inner, _ := arg.(*formulaCall)
+	switch exact := types.IsDecimal(c.typ) || types.IsInteger(c.typ); {
+	case c.compute == nil || !types.IsDecimal(arg.Type(ctx)):
+		return arg
+	case averageIn(arg) != nil && (types.IsFloat(c.typ) || c.name == "format"):
+		return averageIn(arg)
+	case exact && inner != nil:
+		return unroundedCall{inner}
+	case exact || types.IsFloat(c.typ):
+		return withFurtherPlaces(ctx, arg)
+	}
+	return arg
 }
 
 // clockCall is a type of its own, since the planner distrusts any that has this method.
@@ -113,9 +133,11 @@ type formulaCall struct {
 	*formula
 	name string
 	args []sql.Expression
-	// typ and argTypes are nil until the arguments are resolved.
+	// typ, argTypes and operands are nil until the arguments are resolved.
 	typ      sql.Type
 	argTypes []sql.Type
+	// operands are the arguments as they are evaluated.
+	operands []sql.Expression
 	// pattern is the regular expression of the last row, which the next need not compile again.
 	pattern atomic.Pointer[icu.Pattern]
 }
@@ -137,6 +159,11 @@ func operandType(ctx *sql.Context, e sql.Expression) sql.Type {
 	if literal, ok := e.(*expression.Literal); ok {
 		if d, ok := literal.Value().(*apd.Decimal); ok {
 			return digitCount{int32(d.NumDigits()) + d.Exponent, -d.Exponent}.decimalType()
+		}
+	}
+	if isOfType[*expression.Case](e) || isOfType[*function.If](e) {
+		if hasPart(ctx, e, func(part sql.Expression) bool { return averageIn(part) != nil }) {
+			return storedType(ctx, e, e.Type(ctx))
 		}
 	}
 	return e.Type(ctx)
@@ -234,14 +261,12 @@ func (c *formulaCall) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 func (c *formulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error) {
 	a := &formulaArgs{ctx: ctx, call: c}
 	a.values = a.room[:0]
-	for _, arg := range c.args {
-		var value any
-		if inner, ok := arg.(*formulaCall); ok && c.compute != nil && types.IsDecimal(inner.typ) &&
-			(types.IsDecimal(c.typ) || types.IsInteger(c.typ)) {
-			value, err = inner.unrounded(ctx, row)
-		} else {
-			value, err = arg.Eval(ctx, row)
-		}
+	operands := c.operands
+	if operands == nil {
+		operands = c.args
+	}
+	for _, operand := range operands {
+		value, err := operand.Eval(ctx, row)
 		if err != nil || value == nil && !c.takesNull {
 			return nil, err
 		}

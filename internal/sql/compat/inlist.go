@@ -2,14 +2,18 @@ package compat
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // An IN list must agree with = and with an index. The engine's hash of one ignores the collation of its left side,
@@ -67,7 +71,10 @@ func exactIn(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tree
 
 // hashedList is an IN whose items are literals, or rows of them, that are all compared in the same way.
 type hashedList struct {
-	text string
+	text    string
+	written expression.Tuple
+	// given has the key of each column of each item, and nil for a NULL.
+	given [][]sql.Expression
 	// sought has the key of each column, and keyers turn their values into bytes.
 	sought []sql.Expression
 	keyers []*keyer
@@ -76,36 +83,82 @@ type hashedList struct {
 	whole           map[string]bool
 }
 
-// hashList returns nil for any other list.
+// fewItems are compared one by one, unless one hashed list takes them all.
+const fewItems = 8
+
+// hashList makes one hashed list for each way in which items are compared, and leaves the other items in a plain one.
+// It returns nil if it can hash none.
 func hashList(ctx *sql.Context, left sql.Expression, list expression.Tuple) (sql.Expression, error) {
 	columns := columnsOfRow(left)
-	h := &hashedList{sought: make([]sql.Expression, len(columns)), keyers: make([]*keyer, len(columns))}
-	h.whole = make(map[string]bool, len(list))
+	var groups []*hashedList
+	var plain expression.Tuple
 	for _, item := range list {
-		values := columnsOfRow(item)
-		if len(values) != len(columns) {
-			return nil, nil
+		sought, given, ok := keysOfRow(ctx, columns, columnsOfRow(item))
+		if !ok {
+			plain = append(plain, item)
+			continue
 		}
-		keys := make([]string, len(columns))
-		for i, value := range values {
-			if hidden, ok := value.(tagged); ok {
-				value = hidden.Expression
-			}
-			literal, ok := value.(*expression.Literal)
-			if !ok {
-				return nil, nil
-			} else if literal.Value() == nil {
+		i := slices.IndexFunc(groups, func(h *hashedList) bool { return h.takes(ctx, sought) })
+		if i < 0 {
+			i, groups = len(groups), append(groups, newHashedList(len(columns)))
+		}
+		groups[i].add(ctx, item, sought, given)
+	}
+	groups = slices.DeleteFunc(groups, func(h *hashedList) bool {
+		if slices.Contains(h.sought, nil) {
+			plain = append(plain, h.written...)
+		}
+		return slices.Contains(h.sought, nil)
+	})
+	if split := len(groups)+len(plain) > 1; len(groups) == 0 ||
+		split && (len(list) <= fewItems || hasPart(ctx, left, isVolatileExpression)) {
+		return nil, nil
+	}
+	var parts []sql.Expression
+	for _, h := range groups {
+		if err := h.hashItems(ctx); err != nil {
+			return nil, err
+		}
+		h.text, parts = fmt.Sprintf("(%s IN %s)", left, h.written), append(parts, h)
+	}
+	if len(plain) > 0 {
+		rest, _, err := exactIn(ctx, expression.NewInTuple(left, plain))
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, rest)
+	}
+	return anyOf(parts...), nil
+}
+
+func newHashedList(columns int) *hashedList {
+	return &hashedList{sought: make([]sql.Expression, columns), keyers: make([]*keyer, columns), whole: map[string]bool{}}
+}
+
+func (h *hashedList) takes(ctx *sql.Context, sought []sql.Expression) bool {
+	return slices.EqualFunc(h.sought, sought, func(a, b sql.Expression) bool {
+		return a == nil || b == nil || isKeyedAlike(ctx, a, b)
+	})
+}
+
+func (h *hashedList) add(ctx *sql.Context, item sql.Expression, sought, given []sql.Expression) {
+	for i, own := range sought {
+		if own != nil && h.sought[i] == nil {
+			h.sought[i], h.keyers[i] = own, keyerOf(ctx, []sql.Expression{own})
+		}
+	}
+	h.written, h.given = append(h.written, item), append(h.given, given)
+}
+
+func (h *hashedList) hashItems(ctx *sql.Context) (err error) {
+	for _, given := range h.given {
+		keys := make([]string, len(given))
+		for i, value := range given {
+			if value == nil {
 				continue
 			}
-			own, given, ok := keysOfItem(ctx, columns[i], literal)
-			if !ok || h.sought[i] != nil && !isKeyedAlike(ctx, h.sought[i], own) {
-				return nil, nil
-			} else if h.sought[i] == nil {
-				h.sought[i], h.keyers[i] = own, keyerOf(ctx, []sql.Expression{own})
-			}
-			var err error
-			if keys[i], err = keyOfValue(ctx, h.keyers[i], given, nil); err != nil {
-				return nil, err
+			if keys[i], err = keyOfValue(ctx, h.keyers[i], value, nil); err != nil {
+				return err
 			}
 		}
 		if h.items = append(h.items, keys); slices.Contains(keys, "") {
@@ -114,11 +167,28 @@ func hashList(ctx *sql.Context, left sql.Expression, list expression.Tuple) (sql
 			h.whole[strings.Join(keys, "")] = true
 		}
 	}
-	if slices.Contains(h.sought, nil) {
-		return nil, nil
+	return nil
+}
+
+// keysOfRow is keysOfItem for each column, and has nil for a NULL.
+func keysOfRow(ctx *sql.Context, columns, values []sql.Expression) (sought, given []sql.Expression, ok bool) {
+	if len(values) != len(columns) {
+		return nil, nil, false
 	}
-	h.text = fmt.Sprintf("(%s IN %s)", left, list)
-	return h, nil
+	sought, given = make([]sql.Expression, len(columns)), make([]sql.Expression, len(columns))
+	for i, value := range values {
+		if hidden, ok := value.(tagged); ok {
+			value = hidden.Expression
+		}
+		literal, ok := value.(*expression.Literal)
+		if ok && literal.Value() != nil {
+			sought[i], given[i], ok = keysOfItem(ctx, columns[i], literal)
+		}
+		if !ok {
+			return nil, nil, false
+		}
+	}
+	return sought, given, true
 }
 
 func columnsOfRow(e sql.Expression) []sql.Expression {
@@ -130,13 +200,34 @@ func columnsOfRow(e sql.Expression) []sql.Expression {
 
 // keysOfItem is equalityKeys for two values of one kind, or a text and a number. Between other kinds,
 // a constant is converted by other rules.
-func keysOfItem(ctx *sql.Context, own, literal sql.Expression) (_, _ sql.Expression, ok bool) {
-	if kind := kindOf(own.Type(ctx)); kind == textKind && kindOf(literal.Type(ctx)) == numberKind {
+func keysOfItem(ctx *sql.Context, own sql.Expression, literal *expression.Literal) (_, _ sql.Expression, ok bool) {
+	a, b := own.Type(ctx), literal.Type(ctx)
+	switch kind, given := kindOf(a), kindOf(b); {
+	case types.IsDecimal(a) && types.IsTextOnly(b):
+		number := DecimalIn(literal)
+		return withAllDigits(ctx, own), expression.NewLiteral(number, types.InternalDecimalType), number != nil
+	case kind == textKind && given == numberKind, kind == numberKind && !types.IsBit(a) && types.IsTextOnly(b):
 		return converted{own, types.Float64}, converted{literal, types.Float64}, true
-	} else if kind != kindOf(literal.Type(ctx)) || kind != numberKind && kind != textKind && kind != dateKind {
+	case isBytes(a) && types.IsTextOnly(b):
+		return own, expression.NewConvert(literal, expression.ConvertToBinary), true
+	case coerce.IsTimespan(a) && a.Equals(b):
+		return own, literal, true
+	case kind != given || kind != numberKind && kind != textKind && kind != dateKind:
 		return nil, nil, false
 	}
 	return equalityKeys(ctx, withAllDigits(ctx, own), literal)
+}
+
+var plainDecimal = regexp.MustCompile(`^[-+]?\d{1,35}(\.\d{0,30})?$`)
+
+// DecimalIn is nil unless the literal is a text that spells a decimal, and nothing else.
+func DecimalIn(literal *expression.Literal) *apd.Decimal {
+	text, _ := literal.Value().(string)
+	if !plainDecimal.MatchString(text) {
+		return nil
+	}
+	number, _, _ := apd.NewFromString(text)
+	return number
 }
 
 func isKeyedAlike(ctx *sql.Context, a, b sql.Expression) bool {

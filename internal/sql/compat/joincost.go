@@ -12,7 +12,8 @@ import (
 
 // Nothing in this file decides an answer: it only chooses among chains of joins that are all right.
 
-// Tables have no statistics but their counts of rows, so these are guesses. A cost is in rows that are read in order.
+// Tables can only count their rows, and those in a range of an index, so these are guesses.
+// A cost is in rows that are read in order.
 const (
 	unknownRows = 1000
 	// The shares of its rows that a table has left after an equality, and after any other condition.
@@ -48,24 +49,53 @@ func sizeOf(ctx *sql.Context, node sql.Node, conditions []sql.Expression) (size 
 	if index, keys := bestIndex(ctx, node, equalitiesOn(ctx, node, conditions)); index != nil && isWholeKey(index, keys) {
 		return tableSize{size.all, 1, 1}
 	}
-	for _, condition := range conditions {
-		share, indexed := otherShare, storedTableOf(node) != nil && beginsIndex(ctx, node, columnsUsedBy(ctx, condition))
-		switch e := condition.(type) {
-		case *expression.Equals:
-			share = equalShare
-		case *expression.InTuple:
-			if indexed {
-				share = min(1, float64(len(e.Right().Children()))/size.all)
-			}
-		case *expression.LessThan, *expression.LessThanOrEqual, *expression.GreaterThan, *expression.GreaterThanOrEqual:
-		default:
-			indexed = false
-		}
-		if size.left = max(1, size.left*share); indexed {
-			size.read = max(1, size.read*share)
+	size.left = leftAfter(size.left, conditions)
+	if storedTableOf(node) != nil {
+		size.read = rowsThroughIndex(ctx, node, size.all, conditions)
+		size.left = min(size.left, size.read)
+	}
+	return size
+}
+
+// measure corrects a size by the true count of the rows that an index finds, since a constant may be a key or a flag.
+func (p planner) measure(ctx *sql.Context, node sql.Node, conditions []sql.Expression, size tableSize) tableSize {
+	table := TableOf(node)
+	if table == nil || storedTableOf(node) == nil || len(conditions) == 0 {
+		return size
+	}
+	if index, keys := bestIndex(ctx, node, equalitiesOn(ctx, node, conditions)); index != nil && isWholeKey(index, keys) {
+		return size
+	}
+	read, err := p.chooseIndex(ctx, filteredBy(ctx, node, conditions))
+	if err != nil {
+		return size // the error comes again when the table is planned
+	}
+	others := conditionsOf(ctx, read)
+	for len(read.Children()) == 1 {
+		read = read.Children()[0]
+	}
+	search, ok := read.(*plan.IndexedTableAccess)
+	if !ok || !search.IsStatic() {
+		return size
+	}
+	if lookup, _, err := search.GetLookup(ctx, nil); err == nil {
+		if rows, known := table.RowsIn(ctx, lookup); known {
+			size.read = max(1, min(rows, size.all))
+			size.left = leftAfter(size.read, others)
 		}
 	}
 	return size
+}
+
+func leftAfter(rows float64, conditions []sql.Expression) float64 {
+	for _, condition := range conditions {
+		if isOfType[*expression.Equals](condition) {
+			rows *= equalShare
+		} else {
+			rows *= otherShare
+		}
+	}
+	return max(1, rows)
 }
 
 func countOf(ctx *sql.Context, node sql.Node) float64 {
@@ -110,7 +140,10 @@ func (t *joinTree) cheapestChain(ctx *sql.Context) []joinStep {
 	for _, m := range t.members {
 		if !m.optional {
 			step := t.stepTo(m, sql.ColSet{}, true)
-			size := sizeOf(ctx, m.node, slices.Concat(m.own, step.on))
+			size := m.size
+			if len(step.on) > 0 {
+				size = sizeOf(ctx, m.node, slices.Concat(m.own, step.on))
+			}
 			beginnings = append(beginnings, chain{[]joinStep{step}, m.columns, size.left, size.read})
 		}
 	}
@@ -130,11 +163,11 @@ func (t *joinTree) cheapestChain(ctx *sql.Context) []joinStep {
 type bond int
 
 const (
-	// A member without a bond multiplies the rows.
-	_ bond = iota
+	// unbound multiplies the rows.
+	unbound bond = iota
 	// tied may multiply them, as the number of a tenant does.
 	tied
-	// keyed has a unique key on one of its sides.
+	// keyed has a unique key of its own, or equals one that the rows so far do not repeat.
 	keyed
 )
 
@@ -147,7 +180,7 @@ func (t *joinTree) extend(ctx *sql.Context, c chain) chain {
 			continue
 		}
 		step := t.stepTo(m, c.columns, false)
-		rows, cost, held := t.chooseMethod(ctx, &step, c.rows)
+		rows, cost, held := t.chooseMethod(ctx, &step, c)
 		if cost += c.cost + rows; best.steps == nil || held > bestBond || held == bestBond && cost < best.cost {
 			best, bestBond = chain{append(slices.Clip(c.steps), step), c.columns.Union(m.columns), rows, cost}, held
 		}
@@ -156,8 +189,8 @@ func (t *joinTree) extend(ctx *sql.Context, c chain) chain {
 }
 
 // chooseMethod gives a step an index if that is better than to keep the member's rows in memory.
-func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64) (rows, cost float64, held bond) {
-	m := step.member
+func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, c chain) (rows, cost float64, held bond) {
+	m, before := step.member, c.rows
 	if p := newPairing(ctx, m.node, step.on); p.band != nil {
 		return max(before, m.size.left), m.size.read + keepCost*m.size.left + before, tied
 	} else if !p.narrows() {
@@ -173,7 +206,9 @@ func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64
 	matches, held := 1.0, keyed
 	if index == nil || !isWholeKey(index, keys) {
 		var values float64
-		values, held = t.valuesAmong(ctx, ties)
+		if values, held = t.valuesAmong(ctx, ties, c); step.onlyImplied && held == tied {
+			held = unbound
+		}
 		matches = max(1, m.size.all/values)
 	}
 	if rows = max(1, before*matches*m.size.left/m.size.all); m.optional {
@@ -193,17 +228,22 @@ func (t *joinTree) chooseMethod(ctx *sql.Context, step *joinStep, before float64
 
 // valuesAmong guesses how many different values the equalities may be given. A unique key has one for each row of its
 // table, while any other column may be as coarse as the number of a tenant.
-func (t *joinTree) valuesAmong(ctx *sql.Context, ties []equality) (count float64, held bond) {
+func (t *joinTree) valuesAmong(ctx *sql.Context, ties []equality, c chain) (count float64, held bond) {
 	count, held = 1/equalShare, tied
-	for _, m := range t.members {
+	for _, step := range c.steps {
+		m := step.member
 		var sources []equality
 		for _, tie := range ties {
 			if m.columns.Intersects(columnsUsedBy(ctx, tie.value)) {
 				sources = append(sources, equality{own: tie.value, value: tie.value})
+			} else if equal := t.equal.of(columnID(tie.value)).among(m.columns); equal != nil {
+				sources = append(sources, equality{own: equal, value: equal})
 			}
 		}
 		if index, keys := bestIndex(ctx, m.node, sources); index != nil && isWholeKey(index, keys) {
-			count, held = max(count, m.size.all), keyed
+			if count = max(count, m.size.all); c.rows < 2*m.size.left {
+				held = keyed
+			}
 		} else {
 			count = max(count, min(m.size.all, math.Pow(equalShare, -float64(len(sources)))))
 		}

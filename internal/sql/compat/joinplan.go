@@ -18,6 +18,7 @@ type joinTree struct {
 	members []*joinMember
 	// conditions hold for every row of the result.
 	conditions []joinCondition
+	equal      equalColumns
 }
 
 // joinMember is a table, or the whole optional side of a left join.
@@ -56,7 +57,7 @@ func (p planner) joins(ctx *sql.Context, join *plan.JoinNode, conditions []sql.E
 	}
 	var tree joinTree
 	conditions = tree.gather(ctx, join, slices.Clone(conditions))
-	tree.distribute(ctx, conditions)
+	tree.distribute(ctx, p, conditions)
 	steps := tree.cheapestChain(ctx)
 	joined, err := p.where(ctx, steps[0].member.node, slices.Concat(steps[0].member.own, steps[0].on))
 	for _, step := range steps[1:] {
@@ -146,15 +147,26 @@ func neededBy(ctx *sql.Context, condition sql.Expression, columns sql.ColSet) sq
 }
 
 // distribute hands each member its own conditions, and keeps the others.
-func (t *joinTree) distribute(ctx *sql.Context, conditions []sql.Expression) {
-	var all sql.ColSet
+func (t *joinTree) distribute(ctx *sql.Context, p planner, conditions []sql.Expression) {
+	var all, required sql.ColSet
 	for _, m := range t.members {
 		if all = all.Union(m.columns); !m.optional {
+			required = required.Union(m.columns)
+		}
+	}
+	written := conditions
+	hasChoice := slices.ContainsFunc(t.members[1:], func(m *joinMember) bool { return !m.optional })
+	t.equal = equalColumnsIn(ctx, written, required)
+	for _, m := range t.members {
+		if !m.optional {
 			m.own, conditions = partition(conditions, func(e sql.Expression) bool {
 				return isOwn(ctx, e, m.columns) && !columnsUsedBy(ctx, e).Empty()
 			})
+			m.own = append(m.own, t.equal.constantsFor(ctx, m, written)...)
 		}
-		m.size = sizeOf(ctx, m.node, m.own)
+		if m.size = sizeOf(ctx, m.node, m.own); hasChoice {
+			m.size = p.measure(ctx, m.node, m.own, m.size)
+		}
 	}
 	for _, condition := range conditions {
 		t.conditions = append(t.conditions, joinCondition{condition, neededBy(ctx, condition, all)})
@@ -166,6 +178,8 @@ type joinStep struct {
 	member *joinMember
 	// on decides which rows are paired, together with the member's own conditions. After is tested on the result.
 	on, after []sql.Expression
+	// onlyImplied is set if nothing that is written ties the member to the rows so far.
+	onlyImplied bool
 	// index is nil unless the member may be searched for the keys of each row. Unless it serves all the equalities, that
 	// is only an early search.
 	servesAll bool
@@ -183,6 +197,8 @@ func (t *joinTree) stepTo(m *joinMember, before sql.ColSet, first bool) joinStep
 	}
 	if m.optional {
 		step.on, step.after = m.on, step.on
+	} else if implied := t.equal.ties(m.columns, before, step.on); implied != nil {
+		step.onlyImplied, step.on = step.on == nil, append(step.on, implied...)
 	}
 	return step
 }

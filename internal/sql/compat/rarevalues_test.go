@@ -3,6 +3,8 @@ package compat_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -21,11 +23,53 @@ func TestAStoredDocumentKeepsTheTypesOfItsValues(t *testing.T) {
 	})
 }
 
-func TestRareExpressionsHaveTheValuesOfMySQL(t *testing.T) {
-	const bug = "q50-rare-values-differ"
+func TestABitLiteralIsBytesUnlessANumberIsWanted(t *testing.T) {
 	compattest.Run(t, nil,
-		compattest.Case{Query: "SELECT 1/3*3", Want: "0.9999", OpenBug: bug},
-		compattest.Case{Query: "SELECT IF(1, b'1000001', 3)", Want: "A", OpenBug: bug})
+		asked("SELECT b'1000001', IF(1, b'1000001', 3), CASE WHEN 1 THEN b'1000001' END, CONCAT(b'1000001', 'b')", "A,A,A,Ab"),
+		asked("SELECT b'1000001' + 0, IF(1, b'1000001', 3) + 0, IF(b'1', 2, 3), b'1' = 1", "65,65,2,1"))
+}
+
+// The manual of MySQL has this example. Its version 9.6 gives 0.57692308.
+func TestAQuotientKeepsItsFurtherPlaces(t *testing.T) {
+	assert.Equal(t, "0.60288653", compattest.Ours(t).Fresh(t).Ask("SELECT (14620 / 9432456) / (24250 / 9432456)"))
+}
+
+func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, paved INT)", "INSERT INTO t VALUES (1, 1), (2, 0), (3, 0)",
+		"CREATE TABLE kept (share DECIMAL(12, 9))",
+	},
+		asked("SELECT AVG(paved), CONCAT(AVG(paved)), (SELECT AVG(paved) FROM t) FROM t", "0.3333,0.3333,0.3333"),
+		asked("SELECT ROUND(AVG(paved) * 1e0, 12), ROUND(SQRT(AVG(paved)), 8), FORMAT(AVG(paved), 7) FROM t",
+			"0.333333333333,0.57735027,0.3333333"),
+		asked("SELECT AVG((SELECT paved)) * 1000, IF(COUNT(*) > 0, AVG(paved), 0) * 1000, "+
+			"CASE WHEN 1 THEN AVG(paved) END * 1000, AVG(DISTINCT id * id) * 1000 FROM t", "333.3333,333.3333,333.3333,4666.6667"),
+		asked("SELECT AVG(paved) BETWEEN 0.33331 AND 1, AVG(paved) = 0.3333 FROM t", "1,0"),
+		asked("SELECT AVG(paved) AS share FROM t HAVING share > 0.3333", "0.3333"),
+		asked("SELECT (SELECT AVG(paved) FROM t) * 1000, 0.3333 < (SELECT AVG(paved) FROM t)", "333.3333,1"),
+		asked("SELECT AVG(paved) OVER () * 1000 FROM t LIMIT 1", "333.3000"),
+		asked("SELECT DISTINCT AVG(paved) FROM t GROUP BY id ORDER BY AVG(paved)", "0.0000; 1.0000"),
+		afterWrite("INSERT INTO kept SELECT AVG(paved) FROM t", "SELECT * FROM kept", "0.333333333"),
+		afterWrite("INSERT INTO kept VALUES ((SELECT AVG(paved) FROM t))", "SELECT * FROM kept", "0.333333333"),
+	)
+}
+
+func TestAMemberFromAWindowOrASubqueryIsSortedByItsName(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, state ENUM('new', 'paid', 'done'))",
+		"INSERT INTO t VALUES (1, 'paid'), (2, 'new'), (3, 'done')",
+	},
+		asked("SELECT LEAD(state) OVER (ORDER BY id) FROM t ORDER BY 1", "NULL; done; new"),
+		asked("SELECT MAX(state) OVER (PARTITION BY id) AS m FROM t ORDER BY m", "done; new; paid"),
+		asked("SELECT (SELECT state FROM t i WHERE i.id = t.id) AS m FROM t ORDER BY m", "done; new; paid"),
+		asked("SELECT id FROM t ORDER BY (SELECT state FROM t i WHERE i.id = t.id)", "3; 2; 1"),
+	)
+}
+
+func TestATextMadeOfADateHasTheConnectionsCollation(t *testing.T) {
+	compattest.Run(t, []string{"SET collation_connection = 'utf8mb4_general_ci'"},
+		asked("SELECT DATE_FORMAT('2024-01-01', '%b') = 'JAN', MONTHNAME('2024-01-01') LIKE 'jan%', "+
+			"DAYNAME('2024-01-01') = 'monday', TIME_FORMAT('01:00', '%p') = 'am'", "1,1,1,1"))
 }
 
 func TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne(t *testing.T) {

@@ -71,7 +71,7 @@ func literalOf(ctx *sql.Context, value any, typ sql.Type) sql.Expression {
 // sought in a list instead. A row is still tested, after one of its values that an index of the source begins with.
 func (c anyCall) withList(ctx *sql.Context, source sql.Node) sql.Expression {
 	for i, sought := range c.sought {
-		if len(c.sought) > 1 && !beginsIndex(ctx, source, columnsUsedBy(ctx, sought)) {
+		if len(c.sought) > 1 && !beginsIndex(ctx, source, sought) {
 			continue
 		}
 		switch list := c.listFor(ctx, i); {
@@ -139,8 +139,8 @@ func (in isolator) listedKeys(ctx *sql.Context, outer sql.Node, p plainSubquery)
 	for _, table := range p.tables[1:] {
 		source = plan.NewCrossJoin(ctx, source, table)
 	}
-	narrows := func(e sql.Expression) bool { return beginsIndex(ctx, source, columnsUsedBy(ctx, e)) }
-	if !beginsIndex(ctx, outer, columnsUsedBy(ctx, sought)) ||
+	narrows := func(e sql.Expression) bool { return beginsIndex(ctx, source, e) }
+	if !beginsIndex(ctx, outer, sought) ||
 		!slices.ContainsFunc(p.local, narrows) && sizeOf(ctx, source, nil).read >= sizeOf(ctx, outer, nil).all {
 		return nil
 	}
@@ -163,22 +163,4 @@ func (in isolator) listedKeys(ctx *sql.Context, outer sql.Node, p plainSubquery)
 		return expression.NewFalse()
 	}
 	return expression.NewInTuple(sought, list)
-}
-
-// beginsIndex reports whether the columns are just one, with which an index of a table in the plan begins.
-func beginsIndex(ctx *sql.Context, node sql.Node, columns sql.ColSet) bool {
-	table := storedTableOf(node)
-	if table == nil {
-		return !sql.IsOpaque(node) &&
-			slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return beginsIndex(ctx, child, columns) })
-	}
-	id, _ := columns.Next(1)
-	first, _ := table.Columns().Next(1)
-	schema := table.Schema(ctx)
-	if columns.Len() != 1 || !table.Columns().Contains(id) || len(schema) != table.Columns().Len() {
-		return false
-	}
-	column := expression.NewGetField(int(id), schema[id-first].Type, schema[id-first].Name, true)
-	index, _ := bestIndex(ctx, table, []equality{{own: column, value: column}})
-	return index != nil
 }

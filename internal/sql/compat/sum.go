@@ -36,9 +36,11 @@ func sumType(term sql.Type, average bool) sql.Type {
 type exactSum struct {
 	of      sql.Expression
 	average bool
-	terms   int64
-	small   int64
-	large   apd.Decimal
+	// allPlaces is set for an average that is not to be rounded.
+	allPlaces bool
+	terms     int64
+	small     int64
+	large     apd.Decimal
 }
 
 func (s *exactSum) Update(ctx *sql.Context, row sql.Row) error { return s.change(ctx, row, 1) }
@@ -74,6 +76,9 @@ func (s *exactSum) Eval(*sql.Context) (any, error) {
 	sum := apd.New(s.small, 0)
 	if _, err := apd.BaseContext.Add(sum, sum, &s.large); err != nil || !s.average {
 		return sum, err
+	}
+	if s.allPlaces {
+		return truncatedQuotient(sum, apd.New(s.terms, 0), types.DecimalTypeMaxScale), nil
 	}
 	return Average(sum, s.terms)
 }

@@ -11,6 +11,8 @@ type Table interface {
 	sql.Table
 	// HiddenChecks are those that the engine does not see.
 	HiddenChecks() sql.CheckConstraints
+	// RowsIn is about how many rows a search of an index passes.
+	RowsIn(*sql.Context, sql.IndexLookup) (rows float64, known bool)
 }
 
 // TableOf returns the Table that a node reads, through any alias, or nil.

@@ -33,6 +33,10 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 		if read, err = p.chooseIndex(ctx, filteredBy(ctx, table, fixed)); err != nil {
 			return nil, err
 		}
+		// Of a list of rows the engine leaves an OR for each, where the list itself is hashed.
+		if filter, ok := read.(*plan.Filter); ok && slices.ContainsFunc(fixed, listsRows) {
+			read = filteredBy(ctx, filter.Child, fixed)
+		}
 		if read, err = underAliasOf(ctx, table, read); err != nil {
 			return nil, err
 		}
@@ -45,6 +49,11 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 		by.state.reads, others, err = 0, conditions, by.searchFirst(ctx, table, index, keys)
 	}
 	return filteredBy(ctx, &keptTable{read, by}, others), err
+}
+
+func listsRows(condition sql.Expression) bool {
+	in, ok := condition.(*expression.InTuple)
+	return ok && isOfType[expression.Tuple](in.Left())
 }
 
 // underAliasOf restores the alias that the engine drops when a table chooses its own index.
@@ -161,17 +170,8 @@ func bestIndex(ctx *sql.Context, node sql.Node, equalities []equality) (best sql
 	if table == nil {
 		return nil, nil
 	}
-	indexed, ok := table.UnderlyingTable().(sql.IndexAddressable)
-	if !ok {
-		return nil, nil
-	}
-	indexes, _ := indexed.GetIndexes(ctx) // without them, the table is scanned
 	bestRank := 0
-	for _, index := range indexes {
-		if ours, ok := index.(interface{ IsSearchable() bool }); ok && !ours.IsSearchable() || index.IsSpatial() ||
-			index.IsFullText() || index.IsVector() {
-			continue
-		}
+	for _, index := range searchableIndexes(ctx, table) {
 		keys, rank := keysFor(ctx, table, index, equalities), 0
 		for _, key := range keys {
 			if rank++; !isOfType[*expression.Literal](key) { // a constant is more often a flag
@@ -188,11 +188,29 @@ func bestIndex(ctx *sql.Context, node sql.Node, equalities []equality) (best sql
 	return best, bestKeys
 }
 
+func searchableIndexes(ctx *sql.Context, table *plan.ResolvedTable) []sql.Index {
+	indexed, ok := table.UnderlyingTable().(sql.IndexAddressable)
+	if !ok {
+		return nil
+	}
+	indexes, _ := indexed.GetIndexes(ctx) // without them, the table is scanned
+	return slices.DeleteFunc(slices.Clone(indexes), func(index sql.Index) bool {
+		ours, ok := index.(interface{ IsSearchable() bool })
+		return ok && !ours.IsSearchable() || index.IsSpatial() || index.IsFullText() || index.IsVector()
+	})
+}
+
+func columnNames(table *plan.ResolvedTable, index sql.Index) (names []string) {
+	for _, column := range index.Expressions() {
+		names = append(names, column[min(len(table.Name())+1, len(column)):])
+	}
+	return names
+}
+
 func keysFor(
 	ctx *sql.Context, table *plan.ResolvedTable, index sql.Index, equalities []equality,
 ) (keys []sql.Expression) {
-	for _, column := range index.Expressions() {
-		name := column[min(len(table.Name())+1, len(column)):]
+	for _, name := range columnNames(table, index) {
 		i := slices.IndexFunc(equalities, func(e equality) bool {
 			return !e.nullSafe && isColumn(ctx, table, name, e.own) && e.fitsIndex(ctx)
 		})

@@ -144,7 +144,7 @@ func unixTimestamp(c *evaluation) (any, error) {
 func fromUnixTimeType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	switch {
 	case len(args) > 1:
-		return types.LongText
+		return plainText(ctx, args)
 	case types.IsText(args[0].Type(ctx)):
 		return types.DatetimeMaxPrecision
 	}

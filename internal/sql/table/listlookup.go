@@ -6,20 +6,28 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
-// maxListedKeys bounds the keys that are made by combining lists. One list may be longer.
-const maxListedKeys = 1 << 16
+const (
+	// maxListedKeys bounds the keys that are made by combining lists. One list may be longer.
+	maxListedKeys = 1 << 16
+	// shortList is left to the engine, which compares each of its ranges with every other.
+	shortList = 200
+)
 
 // valueList is a condition that gives some columns one of a list of values: an =, or an IN of values or of rows.
 type valueList struct {
 	condition sql.Expression
 	columns   []int
 	rows      [][]any
+	// loose is set if a row with one of the values may yet fail the condition.
+	loose bool
 }
 
 // listLookup serves lists that are too long for the engine, by the index of which they fix the most fields. It returns
@@ -27,27 +35,27 @@ type valueList struct {
 func (t *Table) listLookup(
 	ctx *sql.Context, l *layout.Layout, conditions []sql.Expression,
 ) (_ sql.IndexLookup, rest []sql.Expression, found bool) {
-	if rangesOf(conditions...) <= maxPlannedRanges {
+	ranges := rangesOf(conditions...)
+	if ranges <= shortList {
 		return sql.IndexLookup{}, nil, false
 	}
 	var lists []valueList
 	for _, condition := range conditions {
-		if list, ok := exactList(ctx, l, condition); ok {
+		if list, ok := listIn(ctx, l, condition); ok {
 			lists = append(lists, list)
 		}
 	}
 	var best listedKeys
-	for _, candidate := range slices.Concat([]*layout.Index{l.Primary}, l.Indexes) {
-		if candidate == l.Primary && l.Keyless || !candidate.Searchable || !candidate.IsOrdered() ||
-			candidate.HasPrefix || candidate.Predicate != "" {
-			continue
-		}
-		if keys := keysIn(candidate, lists); len(keys.keys) > max(len(best.keys), 1) ||
-			len(keys.keys) == len(best.keys) && keys.fields > best.fields {
+	indexes := slices.DeleteFunc(slices.Concat([]*layout.Index{l.Primary}, l.Indexes), func(index *layout.Index) bool {
+		return index == l.Primary && l.Keyless || !index.Searchable || index.Spatial || index.HasJSONText ||
+			index.Predicate != ""
+	})
+	for _, index := range indexes {
+		if keys := keysIn(index, lists); keys.isBetterThan(best) {
 			best = keys
 		}
 	}
-	if best.index == nil {
+	if best.index == nil || ranges <= maxPlannedRanges && !best.areUnique() && best.haveRival(ctx, l, indexes, conditions) {
 		return sql.IndexLookup{}, nil, false
 	}
 	rest = slices.DeleteFunc(slices.Clone(conditions), func(e sql.Expression) bool {
@@ -57,8 +65,8 @@ func (t *Table) listLookup(
 	return sql.IndexLookup{Index: described, Ranges: best.ranges(ctx, described.columns)}, rest, true
 }
 
-// exactList takes only values that lose nothing as the column's type.
-func exactList(ctx *sql.Context, l *layout.Layout, condition sql.Expression) (_ valueList, ok bool) {
+// listIn takes only values of which it is known what the column must hold to equal them.
+func listIn(ctx *sql.Context, l *layout.Layout, condition sql.Expression) (_ valueList, ok bool) {
 	var left, choices expression.Tuple
 	switch e := condition.(type) {
 	case *expression.Equals:
@@ -85,8 +93,12 @@ func exactList(ctx *sql.Context, l *layout.Layout, condition sql.Expression) (_ 
 		}
 		row := make([]any, len(parts))
 		for i, part := range parts {
-			if row[i], ok = listedValue(ctx, l.Columns[list.columns[i]].Codec.Type, part); !ok {
-				return list, false
+			typ := l.Columns[list.columns[i]].Codec.Type
+			if row[i], ok = listedValue(ctx, typ, part); !ok {
+				if row[i], ok = nearestValue(ctx, typ, part); !ok {
+					return list, false
+				}
+				list.loose = true
 			}
 		}
 		if !slices.Contains(row, nil) {
@@ -113,6 +125,34 @@ func listedValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, o
 	return nil, types.IsInteger(typ) && types.IsInteger(literal.Type(ctx))
 }
 
+// nearestValue gives the only value of the type that may equal a literal, or nil if there is none.
+func nearestValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, ok bool) {
+	literal, ok := e.(*expression.Literal)
+	if !ok {
+		return nil, false
+	}
+	value, given := literal.Value(), literal.Type(ctx)
+	if number := compat.DecimalIn(literal); number != nil && (types.IsDecimal(typ) || types.IsFloat(typ)) {
+		value, given = number, types.InternalDecimalType
+	}
+	exact := types.IsInteger(given) || types.IsDecimal(given)
+	switch _, isText := value.(string); {
+	case types.IsTextOnly(typ) && isText && compat.Pads(typ):
+		return value, types.IsTextOnly(given)
+	case types.IsText(typ) && types.IsBinaryType(typ) && types.IsText(given):
+	case types.IsTextOnly(typ) && types.IsTextOnly(given) && !compat.IsLenient(typ):
+	case (types.IsInteger(typ) || types.IsDecimal(typ)) && exact, types.IsFloat(typ) && (exact || types.IsFloat(given)):
+	case typ.Equals(given) && (types.IsTimespan(typ) || types.IsTime(typ) && !types.IsTimestampType(typ)):
+	default:
+		return nil, false
+	}
+	value, inRange, err := typ.Convert(ctx, value)
+	if types.ErrLengthBeyondLimit.Is(err) || types.ErrConvertToDecimalLimit.Is(err) || err == nil && inRange != sql.InRange {
+		return nil, true
+	}
+	return value, err == nil
+}
+
 func partsOf(e sql.Expression) expression.Tuple {
 	if row, ok := e.(expression.Tuple); ok {
 		return row
@@ -125,8 +165,38 @@ type listedKeys struct {
 	index  *layout.Index
 	fields int
 	keys   [][]any
-	// met are the conditions that every row under the keys meets.
-	met []sql.Expression
+	// used are the conditions that gave the keys, and met those of them that every row under the keys meets.
+	used, met []sql.Expression
+}
+
+// areUnique reports whether each key finds one row at most.
+func (k *listedKeys) areUnique() bool {
+	return k.index != nil && k.index.Unique && k.fields == len(k.index.Declared)
+}
+
+// isBetterThan takes the longest list for the one that picks the fewest rows, unless its keys are unique.
+func (k *listedKeys) isBetterThan(other listedKeys) bool {
+	if k.areUnique() || other.areUnique() {
+		return k.areUnique() && (!other.areUnique() || len(k.keys) < len(other.keys))
+	}
+	return len(k.keys) > max(len(other.keys), 1) || len(k.keys) == len(other.keys) && k.fields > other.fields
+}
+
+// haveRival reports whether a condition reads a column by which these keys' index, or another, could find fewer rows.
+func (k *listedKeys) haveRival(
+	ctx *sql.Context, l *layout.Layout, indexes []*layout.Index, conditions []sql.Expression,
+) bool {
+	fixed := k.index.Declared[:k.fields]
+	narrows := func(_ *sql.Context, e sql.Expression) bool {
+		field, ok := e.(*expression.GetField)
+		return ok && slices.ContainsFunc(indexes, func(index *layout.Index) bool {
+			next := slices.IndexFunc(index.Declared, func(column int) bool { return !slices.Contains(fixed, column) })
+			return next >= 0 && index.Declared[next] == l.ColumnByName(field.Name())
+		})
+	}
+	return slices.ContainsFunc(conditions, func(e sql.Expression) bool {
+		return !slices.Contains(k.used, e) && transform.InspectExpr(ctx, e, narrows)
+	})
 }
 
 func keysIn(index *layout.Index, lists []valueList) listedKeys {
@@ -162,8 +232,8 @@ func (k *listedKeys) extend(list valueList, next []int) {
 			keys = append(keys, longer)
 		}
 	}
-	k.keys, k.fields = keys, k.fields+len(places)
-	if len(places) == len(list.columns) {
+	k.keys, k.fields, k.used = keys, k.fields+len(places), append(k.used, list.condition)
+	if len(places) == len(list.columns) && !list.loose {
 		k.met = append(k.met, list.condition)
 	}
 }

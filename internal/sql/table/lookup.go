@@ -89,11 +89,9 @@ func isEmptyRange(r sql.MySQLRange) bool {
 	return false
 }
 
-func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) (_ []span, err error) {
+func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]span, error) {
 	if len(ranges) > 1 && hasPadding(index) { // the engine takes 'a' and 'a ' in a list for different points
-		if ranges, err = sql.RemoveOverlappingRanges(ctx, ranges...); err != nil {
-			return nil, err
-		}
+		ranges = withoutRepeats(ctx, ranges)
 	}
 	spans := make([]span, 0, len(ranges))
 	for _, r := range ranges {
@@ -124,6 +122,15 @@ func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) (_ 
 		}
 	}
 	return spans, nil
+}
+
+func withoutRepeats(ctx *sql.Context, ranges []sql.MySQLRange) []sql.MySQLRange {
+	compare := func(a, b sql.MySQLRange) int {
+		order, _ := a.Compare(ctx, b) // an end that is no value of its column fails again as an edge
+		return order
+	}
+	sorted := slices.SortedFunc(slices.Values(ranges), compare)
+	return slices.CompactFunc(sorted, func(a, b sql.MySQLRange) bool { return compare(a, b) == 0 })
 }
 
 func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow bool) (edge, error) {

@@ -22,6 +22,9 @@ type BoundedRangeFilter struct{ RangeFilter }
 
 // Next keeps the longest lists that fit, as they are likely to pick the fewest rows.
 func (f BoundedRangeFilter) Next(e sql.Expression) sql.Expression {
+	if _, chain := e.(*expression.Or); chain { // each of whose parts comes here in its turn
+		e = shallowOr(operandsOf[*expression.Or](e))
+	}
 	if rangesOf(e) <= maxPlannedRanges {
 		return f.RangeFilter.Next(e)
 	}
