@@ -48,6 +48,8 @@ func TestAViewKeepsTheColumnsThatItWasMadeWith(t *testing.T) {
 			Query: "SELECT * FROM w, x",
 			Want:  "1,100,60,7,1,100,60",
 		},
+		afterWrites("SELECT * FROM w", "1,100,60",
+			"CREATE VIEW v AS SELECT * FROM items", "RENAME TABLE v TO Renamed", "CREATE VIEW w AS SELECT * FROM Renamed"),
 		afterWrite("CREATE VIEW v AS SELECT * FROM (SELECT 'it''s', (SELECT * FROM (SELECT 1) one)) d",
 			"SELECT `it's`, `(SELECT * FROM (SELECT 1) one)` FROM v",
 			"it's,1"),

@@ -42,28 +42,31 @@ func isSameDatabase(a, b string) bool {
 }
 
 func (st *statementState) noteView(home string, view sql.ViewDefinition) {
-	if st.viewHomes == nil {
-		st.viewHomes = make(map[string]string)
+	if st.viewNames == nil {
+		st.viewNames = make(map[string]sqlparser.TableName)
 	}
-	st.viewHomes[view.CreateViewStatement] = home
+	st.viewNames[view.CreateViewStatement] = sqlparser.TableName{
+		DbQualifier: sqlparser.NewTableIdent(home), Name: sqlparser.NewTableIdent(view.Name),
+	}
 }
 
 // RestateView implements compat.Session. The query of a view is restated as a statement of its database is.
 func (s *Session) RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error {
-	home, stored := s.current.viewHomes[text]
+	name, stored := s.current.viewNames[text]
 	show, shows := s.Statement().(*sqlparser.Show)
 	if !stored || shows && strings.EqualFold(show.Type, sqlparser.CreateViewStr) { // which shows a broken view too
 		return nil
 	}
-	view.Table.DbQualifier = sqlparser.NewTableIdent(home)
-	view.ViewSpec.ViewName.DbQualifier = view.Table.DbQualifier
+	// The text keeps the names that the view and its database had when it was made.
+	home := name.DbQualifier.String()
+	view.Table.DbQualifier, view.ViewSpec.ViewName = name.DbQualifier, name
 	compat.ReadAtHome(view.ViewSpec.ViewExpr, home)
 	current := s.GetCurrentDatabase()
 	defer func() { s.SetCurrentDatabase(current) }()
 	s.SetCurrentDatabase(home)
 	_, err := executor{s}.restate(ctx, Statement{Text: text, AST: view.ViewSpec.ViewExpr}, nil)
 	if sql.ErrTableNotFound.Is(err) || sql.ErrUnknownColumn.Is(err) {
-		return sql.ErrInvalidRefInView.New(home, view.ViewSpec.ViewName.Name.String())
+		return sql.ErrInvalidRefInView.New(home, name.Name.String())
 	}
 	if err == nil && current == "" {
 		current = standInDatabase
