@@ -117,3 +117,21 @@ func TestAViewOfARevisionReadsThatRevision(t *testing.T) {
 	assert.Equal(t, "3,2", conn.Ask("SELECT * FROM w"))
 	assert.Equal(t, "2,2", conn.Ask("SELECT * FROM `db/main`.w"))
 }
+
+func TestAViewReadsAnotherAsOfItsRevision(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE VIEW inner_view AS SELECT 'old' AS v", "CALL dolt_commit('-Am', 'first')", "CALL dolt_tag('v1')",
+		"CREATE OR REPLACE VIEW inner_view AS SELECT 'new' AS v",
+		"CREATE VIEW outer_view AS SELECT v FROM inner_view AS OF 'v1'",
+		"CREATE VIEW qualified AS SELECT * FROM db.inner_view AS OF 'v1'")
+	assert.Equal(t, "old,old", conn.Ask("SELECT * FROM outer_view, qualified"))
+}
+
+func TestAViewResolvesNamesAsAStatementDoes(t *testing.T) {
+	compattest.Run(t, roadsAndSigns,
+		afterWrite("CREATE VIEW v AS SELECT target AS Goal FROM roads GROUP BY Goal HAVING Goal > 2",
+			"SELECT * FROM v", "3"),
+		afterWrite("CREATE VIEW v AS SELECT s.* FROM signs s JOIN roads r USING (class)",
+			"SELECT * FROM v", "1,1,7,rail,Ashby"),
+	)
+}

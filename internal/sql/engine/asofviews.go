@@ -35,8 +35,12 @@ func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings
 // the definition of a view, and the tables of a full-text index, from the database that is named, whatever AS OF says.
 func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings Bindings) (restore func(), _ error) {
 	originals := make(map[*sqlparser.AliasedTableExpr]sqlparser.AliasedTableExpr)
+	qualifiers := make(map[*sqlparser.ColName]sqlparser.TableName)
 	given := maps.Clone(bindings)
 	restore = func() {
+		for column, qualifier := range qualifiers {
+			column.Qualifier = qualifier
+		}
 		maps.Copy(bindings, given)
 		for source, original := range originals {
 			*source = original
@@ -73,6 +77,13 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 		// The engine refuses a statement that does not use all its bindings.
 		compat.Inspect(selectOf(source.AsOf.Time),
 			func(node sqlparser.SQLNode) { delete(bindings, parameterName(node)) })
+		compat.Inspect(statement.AST, func(node sqlparser.SQLNode) {
+			if column, ok := node.(*sqlparser.ColName); ok && !column.Qualifier.DbQualifier.IsEmpty() &&
+				strings.EqualFold(column.Qualifier.DbQualifier.String(), head.name) &&
+				strings.EqualFold(column.Qualifier.Name.String(), name.Name.String()) {
+				qualifiers[column], column.Qualifier = column.Qualifier, sqlparser.TableName{Name: name.Name}
+			}
+		})
 		hash := then.Commit.Addr.String()
 		name.DbQualifier = sqlparser.NewTableIdent(then.Database + "/" + hash)
 		source.Expr, source.AsOf = name, &sqlparser.AsOf{Time: sqlparser.NewStrVal([]byte(hash))}
