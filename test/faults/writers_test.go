@@ -67,6 +67,52 @@ func TestACrowdOnOneBranchOutlivesItsLeader(t *testing.T) {
 	r.finish()
 }
 
+// Some of the voter's writes are on their way to the leader's queue when the link fails. It must learn that they will
+// never land, and send them again.
+func TestAVoterThatLosesItsLinkToTheLeaderLeavesNoWriteInDoubt(t *testing.T) {
+	const branch, writers = "crowded", 9
+	r := start(t, group())
+	r.branch("p1", branch)
+	var confirmed [writers]atomic.Int64
+	var stops []func()
+	for i := range writers {
+		w := checker.Write{Op: checker.Commit, Branch: branch, Cell: i}
+		stops = append(stops, r.meanwhile(func(ctx context.Context) {
+			got := r.run.Write(context.WithoutCancel(ctx), threeVoters[i%3], w)
+			if assert.Equal(t, checker.OK, got.Outcome, got.Error) {
+				confirmed[i].Add(1)
+			}
+		}))
+	}
+	allGoOn := func() {
+		for i := range writers {
+			goal := confirmed[i].Load() + 3
+			r.await(fmt.Sprint("writer ", i, " goes on"), func(context.Context) error {
+				return unless(confirmed[i].Load() >= goal || t.Failed(), "it has not")
+			})
+		}
+	}
+	// A link that stays down soon brings another leader. These heal before that, but after the connection has ended.
+	for range 3 {
+		leader, others := r.roles()
+		allGoOn()
+		heal := r.spoil(others[0].Name, []string{leader.Name}, Harm{Out: silence.Out})
+		time.Sleep(1500 * time.Millisecond)
+		heal()
+	}
+	for _, harm := range []Harm{{Out: silence.Out}, {Cut: true}, {In: silence.In}} {
+		leader, others := r.roles()
+		allGoOn()
+		heal := r.spoil(others[0].Name, []string{leader.Name}, harm)
+		allGoOn()
+		heal()
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	r.finish()
+}
+
 // The voters pass each other's ranges, and so come to draw from the leader's.
 func TestVotersThatInsertAtOnceGiveNoValueTwice(t *testing.T) {
 	const inserts = 60

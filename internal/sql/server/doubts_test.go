@@ -81,6 +81,44 @@ func (l slowLink) AskLeader(
 	return repo.Answer{Body: body, Term: 1, End: func() {}}, nil
 }
 
+func (l slowLink) ReachLeader(ctx context.Context, _ uint64, question []byte) ([]byte, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	body, _ := (*l.answer)(ctx, repo.Question{Body: question}, nil)
+	return body, nil
+}
+
+// brokenLink is a slowLink whose connection breaks while the first question is on its way.
+type brokenLink struct{ slowLink }
+
+func (l brokenLink) AskLeader(
+	ctx context.Context, q repo.Question, stage repo.Stage, moves ...reflog.Update,
+) (repo.Answer, error) {
+	if !l.asked.Swap(true) {
+		l.delayed <- q
+		return repo.Answer{}, &repo.UnansweredError{Term: 1, Cause: io.EOF}
+	}
+	return l.slowLink.AskLeader(ctx, q, stage, moves...)
+}
+
+func TestAWriteWhoseLinkToTheLeaderBreaksLandsOnce(t *testing.T) {
+	node, answer := newNode(t), new(repo.Answerer)
+	atLeader := serve(t, Options{Node: sequencedNode{node, leaderSide{node.Sequencer(), answer}}}).withTable()
+	atLeader.must("UPDATE t SET v = 11 WHERE id = 1", "UPDATE t SET v = 10 WHERE id = 1")
+	link := brokenLink{slowLink{node.Sequencer(), answer, make(chan repo.Question, 1), new(atomic.Bool)}}
+	writer := serve(t, Options{Node: sequencedNode{node, link}}).connect("db")
+	writer.must("UPDATE t SET v = v + 1 WHERE id = 1")
+	writer.expect("SELECT v FROM t WHERE id = 1", "11")
+
+	writer.must("UPDATE t SET v = 10 WHERE id = 1") // so that the first request would not clash
+	stage, err := node.NewStage()
+	require.NoError(t, err)
+	defer stage.Close()
+	(*answer)(t.Context(), <-link.delayed, stage)
+	atLeader.expect("SELECT v FROM t WHERE id = 1", "10")
+}
+
 func TestAWriteThatReachesTheLeaderAfterTheLookDoesNotLand(t *testing.T) {
 	node, answer := newNode(t), new(repo.Answerer)
 	atLeader := serve(t, Options{Node: sequencedNode{node, leaderSide{node.Sequencer(), answer}}}).withTable()

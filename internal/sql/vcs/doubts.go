@@ -9,7 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
@@ -29,14 +32,25 @@ type doubts struct {
 	lastTicket atomic.Uint64
 
 	mu sync.Mutex
-	// forwarded is the highest ticket that is in doubt, and term the latest in which such a one was sent.
-	forwarded, term uint64
+	// unanswered covers the requests that a leader may still act on.
+	unanswered requests
+
+	// voiding is held while the leader is asked, and guards the rest. voided covers the requests that have landed by
+	// position voidedAt, or never will.
+	voiding  *semaphore.Weighted
+	voided   requests
+	voidedAt reflog.Position
 }
+
+// requests are those with a ticket up to last that were sent in a term up to term.
+type requests struct{ last, term uint64 }
 
 // ticket names one request to land a draft. It is zero from a voter of an earlier release.
 type ticket struct{ Run, Number uint64 }
 
-func newDoubts() *doubts { return &doubts{run: rand.Uint64()} } //nolint:gosec // it need only differ
+func newDoubts() *doubts {
+	return &doubts{run: rand.Uint64(), voiding: semaphore.NewWeighted(1)} //nolint:gosec // it need only differ
+}
 
 func (d *doubts) newTicket() ticket { return ticket{d.run, d.lastTicket.Add(1)} }
 
@@ -47,11 +61,17 @@ func (d *doubts) note(err error) {
 	}
 }
 
-// noteForwarded comes before note, for a request that the leader of a term may still act on.
-func (d *doubts) noteForwarded(t ticket, term uint64) {
+// noteUnanswered comes before note, for a request that the leader of a term may still act on.
+func (d *doubts) noteUnanswered(t ticket, term uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.forwarded, d.term = max(d.forwarded, t.Number), max(d.term, term)
+	d.unanswered = requests{max(d.unanswered.last, t.Number), max(d.unanswered.term, term)}
+}
+
+func (d *doubts) allUnanswered() requests {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.unanswered
 }
 
 func (d *doubts) open(upTo Doubt) bool { return d.settled.Load() < min(uint64(upTo), d.raised.Load()) }
@@ -66,12 +86,10 @@ func (r *Repo) Settle(ctx context.Context, upTo Doubt) error {
 		return nil
 	}
 	raised := d.raised.Load()
-	d.mu.Lock()
-	last, term := ticket{d.run, d.forwarded}, d.term
-	d.mu.Unlock()
-	voided := last.Number == 0 || r.sequencer.TermOver(term) || r.voidAtLeader(ctx, last)
+	sent := d.allUnanswered()
+	voided := sent.last == 0 || r.sequencer.TermOver(sent.term) || r.void(ctx, sent)
 	err := r.sequencer.Fence(ctx)
-	if err == nil && !voided && !r.sequencer.TermOver(term) {
+	if err == nil && !voided && !r.sequencer.TermOver(sent.term) {
 		err = errors.New("the leader did not answer")
 	}
 	if err != nil { // only the text is kept, since the fence's own outcome is of no concern
@@ -83,11 +101,45 @@ func (r *Repo) Settle(ctx context.Context, upTo Doubt) error {
 	return nil
 }
 
-// voidAtLeader has the leader settle this voter's requests up to a ticket.
-func (r *Repo) voidAtLeader(ctx context.Context, last ticket) bool {
-	said, answer := r.askLeader(ctx, request{Void: &last}, 0)
-	answer.End()
-	return answer.Term != 0 && !said.Unknown
+// void has the leader settle some unanswered requests, and reports whether this voter has applied all of them that will
+// ever land. Writers that have lost one connection share one question.
+func (r *Repo) void(ctx context.Context, wanted requests) bool {
+	d := r.doubts
+	if d.voiding.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer d.voiding.Release(1)
+	if d.voided.last < wanted.last || d.voided.term < wanted.term {
+		all := d.allUnanswered()
+		question, err := encoding.Marshal(request{Void: &ticket{d.run, all.last}})
+		if err != nil {
+			return false
+		}
+		var said response
+		answer, err := r.sequencer.ReachLeader(ctx, all.term, question)
+		if err != nil || decoding.Unmarshal(answer, &said) != nil || said.VoidedAt == nil {
+			return false
+		}
+		d.voided, d.voidedAt = all, *said.VoidedAt
+	}
+	view, err := r.sequencer.Applied(ctx, d.voidedAt)
+	if err == nil {
+		view.Release()
+	}
+	return err == nil
+}
+
+// voidHere is the leader's side of void.
+func (r *Repo) voidHere(ctx context.Context, last ticket) response {
+	if r.guests.shutOut(ctx, last) != nil || r.sequencer.Fence(ctx) != nil {
+		return response{}
+	}
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return response{}
+	}
+	defer view.Release()
+	return response{VoidedAt: new(view.Head().Position)}
 }
 
 // guests are the requests of other voters to land a draft, as the leader sees them.

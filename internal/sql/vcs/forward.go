@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -25,6 +27,7 @@ const (
 	// outcomePatience is how long a voter looks for the outcome of a draft that the leader did not answer for.
 	outcomePatience = 10 * time.Second
 	outcomePoll     = 10 * time.Millisecond
+	voidRetry       = 100 * time.Millisecond
 )
 
 // request has one of its pointers set.
@@ -45,6 +48,8 @@ type response struct {
 	Unknown bool              `cbor:",omitempty"`
 	HeldAt  *reflog.Position  `cbor:",omitempty"`
 	Drawn   *uint64           `cbor:",omitempty"`
+	// VoidedAt is a position after which none of the requests that were to be settled can land.
+	VoidedAt *reflog.Position `cbor:",omitempty"`
 }
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
@@ -81,17 +86,27 @@ func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
 	return landing{}, errMustHold
 }
 
-// findOutcome looks for a draft's entry in the log. If the leader's term ends without one, there will be none.
+// findOutcome looks for a draft's entry in the log. If there is none once the leader has voided the request, or its term
+// has ended, there never will be.
 func (r *Repo) findOutcome(
 	ctx context.Context, d draft, own ticket, unanswered *repo.UnansweredError,
-) (_ landing, err error) {
-	defer func() {
-		if errors.Is(err, repo.ErrUnknownOutcome) {
-			r.doubts.noteForwarded(own, unanswered.Term)
+) (landing, error) {
+	r.doubts.noteUnanswered(own, unanswered.Term)
+	var voided atomic.Bool
+	var voiding sync.WaitGroup
+	defer voiding.Wait()
+	looking, stop := context.WithTimeout(ctx, outcomePatience)
+	defer stop()
+	voiding.Go(func() {
+		for !r.void(looking, requests{own.Number, unanswered.Term}) {
+			if !parallel.Sleep(looking, voidRetry) {
+				return
+			}
 		}
-	}()
-	for began := time.Now(); ctx.Err() == nil && time.Since(began) < outcomePatience; time.Sleep(outcomePoll) {
-		over := r.sequencer.TermOver(unanswered.Term)
+		voided.Store(true)
+	})
+	for ; looking.Err() == nil; time.Sleep(outcomePoll) {
+		over := voided.Load() || r.sequencer.TermOver(unanswered.Term)
 		landed, searched, whole := r.searchLog(ctx, d)
 		switch {
 		case landed.Position != 0:
@@ -181,7 +196,7 @@ func (r *Repo) answer(ctx context.Context, q repo.Question, stage repo.Stage) (b
 			said = r.landForwarded(ctx, *asked.Land, stage)
 		}
 	case asked.Void != nil:
-		said.Unknown = r.guests.shutOut(ctx, *asked.Void) != nil || r.sequencer.Fence(ctx) != nil
+		said = r.voidHere(ctx, *asked.Void)
 	case asked.Draw != nil:
 		said = r.drawForwarded(ctx, *asked.Draw)
 	case asked.Hold != nil:
