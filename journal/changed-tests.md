@@ -350,11 +350,21 @@ Three independent, model-run reviews read the changed tests, up to commit 2b26f2
 | `TestTheCursorIsVoidAfterWritesOfTheClustersOwn` | It agrees to the loss with `--yes` | It had demanded that the setting deletes a confirmed branch |
 | The checker's forced moves and resets | One that changes nothing now has a position. So its entry is matched as unclaimed, and the branch must be at its target there | Slightly looser in one respect, and stricter in another |
 | The `promote` helper of `internal/primary` | It counts entries, and no longer checks the kept position | Weaker. It hid [a bug](bugs/kept-write-called-lost.md), which now has a test |
-| `TestARepairDoesNotCircleBetweenTwoDamagedNodes` | Its repairs are not passed up, while a follower's are | Weaker, and not yet restored |
+| `TestARepairDoesNotCircleBetweenTwoDamagedNodes` | Its repairs are not passed up, while a follower's are | Weaker. Restored below |
 | `isOverPrefix` in the comparisons with Dolt | It excuses a refusal for a unique prefix without checking that it is due | Weaker, and not yet restored |
 | `ignoreMethodsOfJoins`, and six skips of the engine's suite | The engine's join methods are not demanded. The skipped cases expect what MySQL does not do | Rows are still compared, except in two skips about types |
 | `TestARestoredPrimaryIsCaught` | It also rolls the milestone back | Narrowed: with the milestone, the primary waits before anybody contradicts it |
 | `TestAFaultySiblingCostsTheOthersAMoment` | It turns `discover` on | Narrowed: siblings now need that |
 | `TestDamageIsNotTakenForTheEnd` | Damage to a header alone is tolerated | Mixed: it has further checks |
 
-Not reviewed: `TestVotersThatAllHaveOldDisksWait`, which now gives back the disk of the voter that came furthest, and the mount namespace of the fault tests.
+## After 2b26f21
+
+The verdicts are model-labelled, by a reader who made none of these changes but the first.
+
+| Change | Verdict |
+|---|---|
+| `TestARepairDoesNotCircleBetweenTwoDamagedNodes` | **Restored.** Its repairs are passed up again, between voters and now also between relays. A new test sends one round a relay that lacks the chunk. Both fail without the guard, the first with 1,004 repairs |
+| `TestVotersThatAllHaveOldDisksWait` gives back the disk of the voter that came furthest | As strict. The old test was wrong whenever the other two had committed an entry after the first had stopped: they must then wait. In a tie it still takes the first voter's disk, and the refusal is checked as before. It passed 20 times in a row |
+| The fault tests run in a mount namespace of their own | As strict. No fault, limit or check has changed. Go makes the new namespace's mounts private, the second process's failure or death by a signal is the first's failure, and without the right to make a namespace the tests run as before. `TestNoOtherProcessSeesTheVolumes` fails if the second run is lost |
+| `TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked` asks again after `ErrNotAsked` | As strict. That error is the contract while the dial takes over a second, and says that the leader did nothing. Any other error still fails, and so does one that lasts. What the test is about, the term, is checked as before |
+| `TestOneEntryCreatesManyRefsAndOneDropsThem` runs alone, and `make` runs few packages at once | As strict in what they assert. They give up some load that was there by accident, and that no test relied on |

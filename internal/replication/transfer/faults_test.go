@@ -26,8 +26,9 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
-// voter serves one chunk, and repairs it from its sources once its packs are damaged.
-type voter struct {
+// distributor serves one chunk, and repairs it from its sources once its packs are damaged. Its repairs are passed up,
+// so that they can come back to it by the most ways.
+type distributor struct {
 	credentials *peer.Credentials
 	address     string
 	damaged     atomic.Bool
@@ -35,8 +36,8 @@ type voter struct {
 	repairs     atomic.Int64
 }
 
-func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk) *voter {
-	v := &voter{credentials: cluster.Node(t, name, status.Primary)}
+func newDistributor(t *testing.T, credentials *peer.Credentials, c chunk.Chunk) *distributor {
+	v := &distributor{credentials: credentials}
 	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if v.damaged.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".pack") {
 			return store.ErrCorrupt
@@ -47,7 +48,7 @@ func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk
 		Dir: "data", FS: disktest.Over(disk), Cluster: "test", Format: chunktest.Format{}, Logger: quiet,
 		Repair: func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
 			v.repairs.Add(1)
-			return transfer.Fetch(ctx, v.credentials, *v.sources.Load(), addr, false)
+			return transfer.Fetch(ctx, v.credentials, *v.sources.Load(), addr, true)
 		},
 	})
 	require.NoError(t, err)
@@ -58,7 +59,7 @@ func newVoter(t *testing.T, cluster peertest.Cluster, name string, c chunk.Chunk
 	return v
 }
 
-func (v *voter) damage(sources ...string) {
+func (v *distributor) damage(sources ...string) {
 	v.sources.Store(&sources)
 	v.damaged.Store(true)
 }
@@ -66,7 +67,7 @@ func (v *voter) damage(sources ...string) {
 // A node that takes an error for ErrCorrupt discards its data directory.
 func TestDamageAtTheSourceIsNotTakenForDamageHere(t *testing.T) {
 	cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
-	source := newVoter(t, cluster, "source", c)
+	source := newDistributor(t, cluster.Node(t, "source", status.Primary), c)
 	source.damage()
 	client := newExchange(t, cluster.Node(t, "sound", status.Primary), openStore(t, chunktest.Format{}),
 		chunktest.Format{})
@@ -76,14 +77,36 @@ func TestDamageAtTheSourceIsNotTakenForDamageHere(t *testing.T) {
 }
 
 func TestARepairDoesNotCircleBetweenTwoDamagedNodes(t *testing.T) {
+	for _, role := range []status.Role{status.Primary, status.Relay} {
+		cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
+		node := func(name string) *distributor { return newDistributor(t, cluster.Node(t, name, role), c) }
+		a, b, sound := node("a"), node("b"), node("sound")
+		a.damage(b.address, sound.address)
+		b.damage(a.address, sound.address)
+		leaf := cluster.Node(t, "leaf", status.Replica)
+		_, err := transfer.Fetch(t.Context(), leaf, []string{a.address}, c.Addr, true)
+		require.LessOrEqual(t, a.repairs.Load()+b.repairs.Load(), int64(3), role)
+		require.NoError(t, err, role)
+	}
+}
+
+// The relay in between lacks the chunk, and passes the repair up to its parent, which is the damaged one.
+func TestARepairDoesNotCircleThroughARelayThatLacksTheChunk(t *testing.T) {
 	cluster, c := peertest.NewCluster(t), chunktest.New([]byte("rotten"))
-	a, b, sound := newVoter(t, cluster, "a", c), newVoter(t, cluster, "b", c), newVoter(t, cluster, "sound", c)
-	a.damage(b.address, sound.address)
-	b.damage(a.address, sound.address)
+	damaged := newDistributor(t, cluster.Node(t, "damaged", status.Relay), c)
+	sound := newDistributor(t, cluster.Node(t, "sound", status.Relay), c)
+	credentials := cluster.Node(t, "between", status.Relay)
+	between := newExchange(t, credentials, openStore(t, chunktest.Format{}), chunktest.Format{})
+	between.SetSources([]string{damaged.address})
+	server := peer.NewServer(credentials, quiet)
+	between.Serve(server)
+	address, _ := peertest.Serve(t, server)
+	damaged.damage(address, sound.address)
+
 	leaf := cluster.Node(t, "leaf", status.Replica)
-	_, err := transfer.Fetch(t.Context(), leaf, []string{a.address}, c.Addr, false)
-	require.LessOrEqual(t, a.repairs.Load()+b.repairs.Load(), int64(3))
+	_, err := transfer.Fetch(t.Context(), leaf, []string{damaged.address}, c.Addr, true)
 	require.NoError(t, err)
+	require.LessOrEqual(t, damaged.repairs.Load(), int64(2))
 }
 
 // brittleLink forwards to address, and breaks each connection after limit bytes have come back.
