@@ -17,5 +17,4 @@ equal text may have been cut are searched too.
 **Test.** `TestAUniquePrefixCountsCharacters` in `internal/sql/compat/altertable_test.go`. The test as a whole was seen
 to fail on the code of 9cc68fa.
 
-**Cost.** Such a pair of rows is refused, where MySQL stores both. Under a lenient collation, a value longer than a
-quarter of the prefix costs up to four searches for each further character.
+**Cost.** Such a pair of rows is refused, where MySQL stores both. The first form of the search [took all memory](unique-prefixes-kill-node.md).

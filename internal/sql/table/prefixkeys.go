@@ -2,6 +2,8 @@ package table
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
 	"slices"
 	"unicode/utf8"
 
@@ -22,7 +24,7 @@ func cutsText(field layout.KeyField) bool {
 	return field.Prefix > 0 && types.IsTextOnly(field.Codec.Type)
 }
 
-// prefixOf gives the characters of a row that a field stands for.
+// prefixOf gives the characters of a row that a field stands for, without spaces that do not count.
 func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row) ([]byte, error) {
 	column := &c.layout.Columns[field.Column]
 	var content []byte
@@ -39,12 +41,20 @@ func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row
 			return nil, err
 		}
 	}
+	content = firstCharacters(content, field.Prefix)
+	if compat.Pads(field.Codec.Type) {
+		content = bytes.TrimRight(content, " ")
+	}
+	return content, nil
+}
+
+func firstCharacters(text []byte, count int) []byte {
 	end := 0
-	for count := 0; count < field.Prefix && end < len(content); count++ {
-		_, size := utf8.DecodeRune(content[end:])
+	for ; count > 0 && end < len(text); count-- {
+		_, size := utf8.DecodeRune(text[end:])
 		end += size
 	}
-	return content[:end], nil
+	return text[:end]
 }
 
 // haveSamePrefixes tells duplicates from rows that only have the same entry.
@@ -61,9 +71,6 @@ func (c *coder) haveSamePrefixes(ctx *sql.Context, index *layout.Index, a, b lay
 		if err != nil {
 			return false, err
 		}
-		if compat.Pads(field.Codec.Type) {
-			left, right = bytes.TrimRight(left, " "), bytes.TrimRight(right, " ")
-		}
 		if index.Order[i].Collation.Compare(left, right) != 0 {
 			return false, nil
 		}
@@ -78,50 +85,97 @@ func errSameEntry(table string, index *layout.Index) error {
 		"that begins alike; make the prefix longer, or index the whole column", index.Name, table)
 }
 
-// otherCuts lists the entries that a duplicate of a row could have in place of the row's own. An equal text may spend
-// more or fewer bytes on a character, and so be cut after any number of them, or inside the next.
-func (c *coder) otherCuts(
-	ctx *sql.Context, index *layout.Index, row layout.Row, entry tuple.Tuple,
-) ([]tuple.Tuple, error) {
-	entries := []tuple.Tuple{entry}
-	for i, field := range index.Fields[:len(index.Declared)] {
+// otherCuts lists the entries that a duplicate of a row may have in place of the row's own. An equal text may spend
+// more or fewer bytes on a character, and so be cut after any number of them, or inside the next. It goes field by
+// field and follows only the cuts that the index has, since all their combinations would be millions.
+func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row) ([]tuple.Tuple, error) {
+	entries := []tuple.Tuple{ix.after}
+	identity := ix.index.Order[:len(ix.index.Declared)]
+	for i, field := range ix.index.Fields[:len(identity)] {
 		if !cutsText(field) || field.Codec.Type.Equals(compat.ComparingExactly(field.Codec.Type)) {
 			continue
 		}
-		prefix, err := c.prefixOf(ctx, field, row)
+		prefix, err := w.coder.prefixOf(ctx, field, row)
 		if err != nil {
 			return nil, err
 		}
-		for _, start := range slices.Clone(entries) {
-			fields := make([][]byte, len(index.Declared))
-			for j := range fields {
-				fields[j] = start.Field(j)
+		for _, entry := range slices.Clone(entries) {
+			starts, err := ix.WithTwins(ctx, entry)
+			if err != nil {
+				return nil, err
 			}
-			for _, cut := range cutsOf(prefix, field.Prefix) {
-				fields[i] = append(cut, 0)
-				entries = append(entries, tuple.Append(nil, fields...))
+			for _, start := range starts {
+				found, err := ix.cutsInUse(ctx, start, i, prefix)
+				if err != nil {
+					return nil, err
+				}
+				for _, cut := range found {
+					if !slices.ContainsFunc(entries, func(e tuple.Tuple) bool { return identity.Compare(e, cut) == 0 }) {
+						entries = append(entries, cut)
+					}
+				}
 			}
 		}
 	}
 	return entries[1:], nil
 }
 
-// cutsOf gives a text for each way in which an equal one may be cut to size bytes.
-func cutsOf(text []byte, size int) (cuts [][]byte) {
+// cutsInUse returns start with each cut of a text in one field, for which some entry may have the fields up to that one.
+func (ix *indexWriter) cutsInUse(
+	ctx *sql.Context, start tuple.Tuple, position int, text []byte,
+) (found []tuple.Tuple, _ error) {
+	size, order := ix.index.Fields[position].Prefix, ix.index.Order[position]
+	fields := make([][]byte, len(ix.index.Declared))
+	for i := range fields {
+		fields[i] = start.Field(i)
+	}
+	for cut := range cutsOf(text, size) {
+		fields[position] = slices.Concat(cut.characters, cut.broken, []byte{0})
+		wanted := tuple.Append(nil, fields...)
+		following, err := ix.Following(ctx, wanted, position)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		begun := slices.ContainsFunc(following, func(field []byte) bool {
+			beginning := firstCharacters(field[:max(len(field)-1, 0)], utf8.RuneCount(cut.characters))
+			return order.Collation.Compare(beginning, cut.characters) == 0
+		})
+		if !begun && len(cut.broken) == 0 {
+			break // every further cut begins with this one
+		}
+		isStored := func(field []byte) bool { return order.Compare(field, fields[position]) == 0 }
+		if cut.isWhole || slices.ContainsFunc(following, isStored) { // a whole text may be stored with trailing spaces
+			found = append(found, wanted)
+		}
+	}
+	return found, nil
+}
+
+// textCut is some first characters of a text, and stand-ins for the bytes of a broken one after them.
+type textCut struct {
+	characters, broken []byte
+	isWhole            bool
+}
+
+// cutsOf yields each way in which a text that is equal to the given one may be cut to size bytes, the shortest first.
+func cutsOf(text []byte, size int) iter.Seq[textCut] {
 	const brokenCharacter = "\xf0\x90\x80"
-	for end, count := 0, 0; ; count++ {
-		isWhole := end == len(text)
-		for broken := range utf8.UTFMax {
-			fills := count+broken <= size && count*utf8.UTFMax+broken >= size
-			if isWhole && broken == 0 && count*utf8.UTFMax >= size || !isWhole && fills {
-				cuts = append(cuts, slices.Concat(text[:end], []byte(brokenCharacter[:broken])))
+	return func(yield func(textCut) bool) {
+		for end, count := 0, 0; ; count++ {
+			isWhole := end == len(text)
+			for broken := range utf8.UTFMax {
+				fills := count+broken <= size && count*utf8.UTFMax+broken >= size
+				if (isWhole && broken == 0 && count*utf8.UTFMax >= size || !isWhole && fills) &&
+					!yield(textCut{text[:end], []byte(brokenCharacter[:broken]), isWhole}) {
+					return
+				}
 			}
+			if isWhole {
+				return
+			}
+			_, width := utf8.DecodeRune(text[end:])
+			end += width
 		}
-		if isWhole {
-			return cuts
-		}
-		_, width := utf8.DecodeRune(text[end:])
-		end += width
 	}
 }
 

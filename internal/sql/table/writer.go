@@ -256,7 +256,7 @@ func (w *writer) duplicateOf(ctx *sql.Context, ix *indexWriter, row, leaving lay
 	if !ix.index.HasPrefix {
 		return w.holderOf(ctx, ix, entry)
 	}
-	others, err := w.coder.otherCuts(ctx, ix.index, row, entry)
+	others, err := w.otherCuts(ctx, ix, row)
 	if err != nil {
 		return layout.Row{}, err
 	}

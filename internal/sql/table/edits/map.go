@@ -163,31 +163,39 @@ func identifying(index *layout.Index) int {
 func (m Map) findSettled(
 	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple,
 ) (layout.Row, error) {
-	t, err := m.Tree(ctx, storage, index)
-	if err != nil {
-		return layout.Row{}, err
-	}
 	if index.Primary {
+		t, err := m.Tree(ctx, storage, index)
+		if err != nil {
+			return layout.Row{}, err
+		}
 		stored, value, found, err := t.Find(ctx, key)
 		if !found {
 			return layout.Row{}, err
 		}
 		return layout.Row{Key: stored, Value: value}, err
 	}
-	compare := func(stored []byte) (int, error) {
-		return index.CompareLeading(ctx, storage, identifying(index), stored, key)
-	}
-	cursor, err := t.Seek(ctx, func(stored []byte) (bool, error) {
-		order, err := compare(stored)
-		return order >= 0, err
-	})
+	cursor, err := m.seekSettled(ctx, storage, index, key, identifying(index))
 	if err != nil || !cursor.Valid() {
 		return layout.Row{}, err
 	}
-	if order, err := compare(cursor.Key()); order != 0 || err != nil {
+	if order, err := index.CompareLeading(ctx, storage, identifying(index), cursor.Key(), key); order != 0 || err != nil {
 		return layout.Row{}, err
 	}
 	return layout.Row{Key: cursor.Key(), Value: cursor.Value()}, nil
+}
+
+// seekSettled goes to the tree's first entry whose first count fields are not below those of key.
+func (m Map) seekSettled(
+	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple, count int,
+) (*tree.Cursor, error) {
+	t, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return nil, err
+	}
+	return t.Seek(ctx, func(stored []byte) (bool, error) {
+		order, err := index.CompareLeading(ctx, storage, count, stored, key)
+		return order >= 0, err
+	})
 }
 
 func rowAfter(edit tree.Edit) layout.Row {

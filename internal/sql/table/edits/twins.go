@@ -75,18 +75,11 @@ func (w *Writer) FindTwin(ctx context.Context, key, leaving tuple.Tuple) (layout
 	if w.padded == nil {
 		return layout.Row{}, nil
 	}
-	candidates, err := w.settledTwins(ctx, key)
+	candidates, err := w.WithTwins(ctx, key)
 	if err != nil {
 		return layout.Row{}, err
 	}
 	identity := w.index.Order[:identifying(w.index)]
-	for _, spaces := range w.paddings {
-		candidate := key
-		for i, field := range w.padded {
-			candidate = field.with(spaces[i], candidate, len(identity))
-		}
-		candidates = append(candidates, candidate)
-	}
 	for _, candidate := range candidates {
 		if identity.Compare(candidate, key) == 0 || len(leaving) > 0 && identity.Compare(candidate, leaving) == 0 {
 			continue
@@ -96,6 +89,22 @@ func (w *Writer) FindTwin(ctx context.Context, key, leaving tuple.Tuple) (layout
 		}
 	}
 	return layout.Row{}, nil
+}
+
+// WithTwins lists keys, among which are the given one and all its twins that the index has.
+func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple, error) {
+	if w.padded == nil {
+		return []tuple.Tuple{key}, nil
+	}
+	keys, err := w.settledTwins(ctx, key)
+	for _, spaces := range w.paddings {
+		twin := key
+		for i, field := range w.padded {
+			twin = field.with(spaces[i], twin, identifying(w.index))
+		}
+		keys = append(keys, twin)
+	}
+	return append(keys, key), err
 }
 
 func (w *Writer) settledTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple, error) {

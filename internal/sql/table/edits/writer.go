@@ -2,6 +2,7 @@ package edits
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -150,6 +151,48 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	return w.base.findSettled(ctx, w.storage, w.index, key)
 }
 
+// Following looks among the entries that have the fields of key before a position, for the lowest field at that
+// position which is not below key's. It returns some such fields, among which is that one. They may be of entries that
+// have been deleted.
+func (w *Writer) Following(ctx context.Context, key tuple.Tuple, position int) (fields [][]byte, _ error) {
+	if err := cmp.Or(w.await(), w.readyToSearch(ctx)); err != nil {
+		return nil, err
+	}
+	w.room -= w.recent.size()
+	w.sortRecent()
+	cursors, err := w.base.seek(w.index.Order[:position+1].AppendSortKey(nil, key))
+	if err != nil {
+		return nil, err
+	}
+	var firsts []tuple.Tuple
+	for _, c := range cursors {
+		firsts = append(firsts, c.edits.edit(c.edits.entries[c.at]).Key)
+	}
+	settled, err := w.base.seekSettled(ctx, w.storage, w.index, key, position+1)
+	if err != nil {
+		return nil, err
+	} else if settled.Valid() {
+		firsts = append(firsts, settled.Key())
+	}
+	for _, first := range firsts {
+		if order, err := w.index.CompareLeading(ctx, w.storage, position, first, key); err != nil {
+			return nil, err
+		} else if order == 0 {
+			fields = append(fields, first.Field(position))
+		}
+	}
+	return fields, nil
+}
+
+// sortRecent makes the recent edits a run of the base, which must not be moving.
+func (w *Writer) sortRecent() {
+	if len(w.recent.entries) > 0 {
+		last := w.recent.batch
+		last.sort()
+		w.base, w.recent = w.base.with(&last), &hashedBatch{}
+	}
+}
+
 // readyToSearch does what makes this search and later ones shorter.
 func (w *Writer) readyToSearch(ctx context.Context) error {
 	needsHighest := w.highest == nil && len(w.recent.entries) >= worthKnowingHighest && !w.index.HasLargeField
@@ -200,12 +243,8 @@ func (w *Writer) Finish() (Map, error) {
 	}
 	w.base.paddings = w.paddings
 	w.inherited = w.base.spilled
-	if len(w.recent.entries) == 0 {
-		return w.base, nil
-	}
-	last := w.recent.batch
-	last.sort()
-	return w.base.with(&last), nil
+	w.sortRecent()
+	return w.base, nil
 }
 
 // Abandon drops the edits, once nothing is being written any more. After Finish it does nothing.

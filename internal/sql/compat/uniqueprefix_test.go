@@ -1,0 +1,68 @@
+package compat_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+func TestAUniqueKeyOfSeveralLongPrefixesTakesRows(t *testing.T) {
+	row := func(letter string) string {
+		return fmt.Sprintf("INSERT INTO t VALUES (%s, %[1]s, %[1]s, %[1]s)", "REPEAT('"+letter+"', 180)")
+	}
+	compattest.Run(t, []string{
+		"CREATE TABLE t (a TEXT, b TEXT, c TEXT, d TEXT, UNIQUE (a(191), b(191), c(191), d(191))) " +
+			"COLLATE utf8mb4_0900_ai_ci",
+		row("é"),
+	},
+		afterWrites("SELECT COUNT(*) FROM t", "2", row("f")),
+		failingWrite(row("E"), "1062"),
+	)
+}
+
+// Each letter is spelled in one to three bytes, so that equal texts are cut in different places.
+func TestUniquePrefixesKeepOutJustTheEqualRows(t *testing.T) {
+	spellings := map[byte][]string{'a': {"a", "á", "ạ"}, 'e': {"E", "é", "ẹ"}, ' ': {" "}}
+	const prefix = 4
+	for collation, pads := range map[string]bool{"utf8mb4_0900_ai_ci": false, "utf8mb4_unicode_ci": true} {
+		random := rand.New(rand.NewPCG(1, 2))
+		c := compattest.Ours(t).Fresh(t)
+		c.Must(t, "CREATE TABLE t (id INT PRIMARY KEY, a TEXT, n INT, b TEXT, UNIQUE (a(4), n, b(4))) COLLATE "+collation)
+		text := func() (spelled, key string) {
+			letters := []string{"a", "aa", "aa  ", "ae a", "aaa", "aaa ", "aaaa", "aaae", "aaaea"}[random.IntN(9)]
+			for i := range len(letters) {
+				ways := spellings[letters[i]]
+				spelled += ways[random.IntN(len(ways))]
+			}
+			if key = letters[:min(len(letters), prefix)]; pads {
+				key = strings.TrimRight(key, " ")
+			}
+			return spelled, key
+		}
+		stored := map[[2]string]int{}
+		for id := range 1500 {
+			if id%100 == 0 { // so that entries are in the tree, and among the edits
+				c.Must(t, "COMMIT", "BEGIN")
+			}
+			a, keyOfA := text()
+			b, keyOfB := text()
+			key, insert := [2]string{keyOfA, keyOfB}, fmt.Sprintf("INSERT INTO t VALUES (%d, '%s', 1, '%s')", id, a, b)
+			answer := c.Ask(insert)
+			if rival, isDuplicate := stored[key]; isDuplicate {
+				require.Contains(t, answer, "1062", "%s under %s", insert, collation)
+				if id%3 == 0 {
+					c.Must(t, fmt.Sprint("DELETE FROM t WHERE id = ", rival))
+					delete(stored, key)
+				}
+			} else if !strings.Contains(answer, "1235") { // which is for another row with the same bytes
+				require.NotContains(t, answer, "error", "%s under %s", insert, collation)
+				stored[key] = id
+			}
+		}
+	}
+}
