@@ -111,3 +111,27 @@ func TestAGuardRowKeepsLockersAndUpdatersApart(t *testing.T) {
 	}
 	c.expect("SELECT COUNT(*) FROM seats", fmt.Sprint(tours))
 }
+
+// A key's refusal is a read like any other, though the statement's edits do not show it.
+func TestAnUpdaterOfAGuardRowDependsOnTheKeysThatRefusedIt(t *testing.T) {
+	for name, steps := range map[string]struct{ refused, lockers string }{
+		"an ignored duplicate": {"INSERT IGNORE INTO content VALUES (1, 1)", "DELETE FROM content WHERE id = 1"},
+		"a duplicate":          {"INSERT INTO content VALUES (3, 1)", "DELETE FROM content WHERE id = 1"},
+		"a missing parent":     {"INSERT IGNORE INTO uses VALUES (2, 3)", "INSERT INTO content VALUES (3, 3)"},
+		"a child":              {"DELETE FROM content WHERE id = 2", "DELETE FROM uses"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := serve(t, Options{Node: newNode(t)})
+			locker := server.withTable()
+			locker.must("CREATE TABLE content (id INT PRIMARY KEY, code INT UNIQUE)",
+				"CREATE TABLE uses (id INT PRIMARY KEY, content INT, FOREIGN KEY (content) REFERENCES content (id))",
+				"INSERT INTO content VALUES (1, 1), (2, 2)", "INSERT INTO uses VALUES (1, 2)")
+			updater := server.connect("db")
+			locker.must("BEGIN", "SELECT v FROM t WHERE id = 1 FOR UPDATE")
+			updater.must("BEGIN", "UPDATE t SET v = v + 1 WHERE id = 1")
+			updater.ask(steps.refused)
+			locker.must(steps.lockers, "COMMIT")
+			assert.Regexp(t, "^error 1213", updater.ask("COMMIT"))
+		})
+	}
+}

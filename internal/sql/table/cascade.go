@@ -25,6 +25,8 @@ type cascade struct {
 	enforcers map[string]*enforcer
 	// edits counts the rows changed since the statement last asked for a change. All but the first are cascaded.
 	edits int
+	// lastSearch is the one that a refusal rests on. A replay repeats the searches of the changes that were made.
+	lastSearch keySearch
 }
 
 // enforcer is one table's part in a cascade. As the sql.ForeignKeyEditor of its rules, it changes rows unchecked.

@@ -139,9 +139,9 @@ func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
 		return err
 	}
 	if e.enforcer != nil {
-		return e.protectRival(ctx, e.enforcer.insert(ctx, row))
+		return e.protectRefusal(ctx, e.enforcer.insert(ctx, row))
 	}
-	return e.protectRival(ctx, e.writer.insert(ctx, row))
+	return e.protectRefusal(ctx, e.writer.insert(ctx, row))
 }
 
 func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
@@ -149,25 +149,43 @@ func (e *editor) Update(ctx *sql.Context, before, after sql.Row) error {
 		return err
 	}
 	if e.enforcer != nil {
-		return e.protectRival(ctx, e.enforcer.update(ctx, before, after))
+		return e.protectRefusal(ctx, e.enforcer.update(ctx, before, after))
 	}
-	return e.protectRival(ctx, e.writer.update(ctx, before, after))
+	return e.protectRefusal(ctx, e.writer.update(ctx, before, after))
 }
 
-// protectRival takes the outcome of a write. A row that was in its way has been read, whatever becomes of the error.
-func (e *editor) protectRival(ctx *sql.Context, outcome error) error {
+// protectRefusal takes the outcome of a write. What was in its way has been read, whatever becomes of the error.
+func (e *editor) protectRefusal(ctx *sql.Context, outcome error) error {
+	if outcome == nil {
+		return nil
+	}
 	root, l := e.table.root, e.table.currentLayout()
+	var reads *rangeSet
+	switch root.readMode() {
+	case SnapshotReads:
+		return outcome
+	case exposedReads:
+		reads = &root.protection.marks.readsAfter
+	default:
+		reads = &root.protection.rangeSet
+	}
 	rival, isDuplicate := rivalOf(outcome)
-	if !isDuplicate || root.readMode() < WritersReads {
+	if !isDuplicate {
+		if e.enforcer != nil {
+			e.enforcer.cascade.lastSearch.addTo(reads)
+		}
 		return outcome
 	}
 	var key tuple.Tuple
 	if !l.Keyless && spansSortKeys(l.Primary) && len(rival.Existing) == len(l.Columns) {
 		key, _ = e.keyOf(ctx, rival.Existing)
 	}
-	if key == nil {
-		root.protection.addTable(e.table.name)
-	} else {
+	switch {
+	case key == nil:
+		reads.addTable(e.table.name)
+	case root.readMode() == exposedReads:
+		reads.addRow(e.table.name, l.Primary, key)
+	default:
 		root.protection.readRow(e.table.name, l.Primary, key)
 	}
 	return outcome
@@ -214,7 +232,7 @@ func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
 		return err
 	}
 	if e.enforcer != nil {
-		return e.enforcer.delete(ctx, row)
+		return e.protectRefusal(ctx, e.enforcer.delete(ctx, row))
 	}
 	return e.writer.delete(ctx, row)
 }

@@ -126,10 +126,23 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 	}
 }
 
+// keySearch is a search for a reference at one end of a foreign key. The zero keySearch is none.
+type keySearch struct {
+	end       *end
+	reference tuple.Tuple
+}
+
+func (s keySearch) addTo(reads *rangeSet) {
+	if s.end != nil {
+		reads.addPrefix(s.end.name, s.end.index(), s.end.order().AppendSortKey(nil, s.reference))
+	}
+}
+
 // rows lists the rows that have a reference. The table may change between two of them.
 func (f *finder) rows(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[sql.Row, error] {
+	f.cascade.lastSearch = keySearch{&f.end, reference}
 	if root := f.table.root; root.readMode() >= SerializableReads {
-		root.protection.addPrefix(f.end.name, f.end.index(), f.end.order().AppendSortKey(nil, reference))
+		f.cascade.lastSearch.addTo(&root.protection.rangeSet)
 	}
 	return func(yield func(sql.Row, error) bool) {
 		for key, err := range f.candidates(ctx, reference) {
