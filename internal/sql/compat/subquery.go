@@ -202,7 +202,12 @@ func (in isolator) optimize(ctx *sql.Context, body sql.Node) (_ sql.Node, err er
 
 // isVolatile reports whether two runs with the same parameters may differ.
 func isVolatile(ctx *sql.Context, node sql.Node) bool {
-	return hasExpression(ctx, node, isVolatileExpression)
+	if isOfNodeType[*drawnTable](node) && !dependsOnRun(ctx, node) {
+		return false
+	}
+	return slices.ContainsFunc(expressionsOf(node), func(e sql.Expression) bool {
+		return hasPart(ctx, e, isVolatileExpression)
+	}) || slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return isVolatile(ctx, child) })
 }
 
 var volatileFunctions = []string{"rand", "uuid", "uuid_short", "random_bytes", "sleep"}

@@ -92,7 +92,12 @@ func varies(ctx *sql.Context, e sql.Expression) bool {
 
 // isSteady reports whether a node has the same rows in every run of its plan.
 func isSteady(ctx *sql.Context, node sql.Node) bool {
-	return !hasExpression(ctx, node, isOfType[*parameter]) && !isVolatile(ctx, node) && !readsWorkingTable(node)
+	return !dependsOnRun(ctx, node) && !isVolatile(ctx, node)
+}
+
+// dependsOnRun reports whether a node reads an outer row, or a round of a recursion.
+func dependsOnRun(ctx *sql.Context, node sql.Node) bool {
+	return hasExpression(ctx, node, isOfType[*parameter]) || readsWorkingTable(node)
 }
 
 // isWorkingTable picks the table of a recursion, which has other rows in each round.
