@@ -346,7 +346,7 @@ Three independent, model-run reviews read the changed tests, up to commit 2b26f2
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `TestWhatDoltCollectedDuringAnOutageIsAGap` | It waits for the next second before it forces a branch back | Weaker. Within one second that leaves the bytes of a restore, and the mirror now pauses |
+| `TestWhatDoltCollectedDuringAnOutageIsAGap` | It waits for the next second before it forces a branch back | Weaker. **Restored**, without the wait: Dolt makes that test's commits on main, so no branch of it goes back. `TestABranchThatWasForcedBackDuringAnOutageIsAGap` is new, has one that does, and must wait, since [within one second that leaves the bytes of a restore](evidence-of-a-restore.md#what-cannot-be-told) |
 | `TestTheCursorIsVoidAfterWritesOfTheClustersOwn` | It agrees to the loss with `--yes` | It had demanded that the setting deletes a confirmed branch |
 | The checker's forced moves and resets | One that changes nothing now has a position. So its entry is matched as unclaimed, and the branch must be at its target there | Slightly looser in one respect, and stricter in another |
 | The `promote` helper of `internal/primary` | It counts entries, and no longer checks the kept position | Weaker. It hid [a bug](bugs/kept-write-called-lost.md), which now has a test |

@@ -31,6 +31,8 @@ A restore undoes the latest changes. So a change is never suspect if its ref las
 
 A restore that is followed by new work and a collection, all before the mirror looks, leaves the bytes of a rewrite. It is followed. A branch that is
 deleted from a `file://` remote and pushed again at the same commit, with nothing else changed, leaves the bytes of a restore. It pauses.
+A branch that is forced back within the second of its last change, and then collected, leaves them too: with Dolt 2.3.0 the root and
+every table file equalled those of a restored and collected copy. It pauses as well.
 
 ## The cost
 

@@ -39,9 +39,10 @@ func (i *instance) assembleDolt(cfg config.Node) {
 		return
 	}
 	i.assembleMirrors(mirror.NewRunner(mirror.Options{
-		Node: i.group, Mirrors: i.group, Cluster: i.credentials.Cluster, Secret: i.credentials.GroupSecret,
+		Node: i.group, Mirrors: i.group, Voter: cfg.Name,
+		Cluster: i.credentials.Cluster, Secret: i.credentials.GroupSecret,
 		Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
-		Configured: func() map[string]string { return i.Config().Mirrors },
+		Configured: func() map[string]string { return i.Config().Mirrors }, MaxStaleness: i.mirrorBound,
 	}))
 }
 
@@ -63,16 +64,25 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 		}))
 }
 
+func (i *instance) mirrorBound() time.Duration {
+	return max(i.config.Load().MaxStaleness.Duration, leastMirrorLag)
+}
+
 func (i *instance) mirrorProblems() (problems []status.Problem) {
 	if i.mirrors == nil {
 		return nil
 	}
 	for _, m := range i.mirrors.Statuses() {
+		about := m.Database
+		_, stale := i.group.Decided().Stale[m.Database]
+		if stale {
+			about += " is stale, so its reads are refused"
+		}
 		if m.State == mirror.Failing || m.State == mirror.Paused {
-			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: m.Database + ": " + m.Error})
-		} else if m.Lag > max(i.Config().MaxStaleness.Duration, leastMirrorLag) {
+			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: about + ": " + m.Error})
+		} else if m.Lag > i.mirrorBound() || stale && m.Lag > 0 {
 			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: fmt.Sprintf(
-				"%s: the mirror is %s behind its source", m.Database, m.Lag.Round(time.Second))})
+				"%s: the mirror is %s behind its source", about, m.Lag.Round(time.Second))})
 		}
 		if time.Since(m.Gap.Time) < gapShownFor {
 			problems = append(problems,

@@ -36,8 +36,9 @@ type instance struct {
 	// closers run after the drain, before the store closes.
 	closers []func() error
 	// stop begins the drain. The first cause is what runInstance returns.
-	stop      context.CancelCauseFunc
-	collector collector
+	stop         context.CancelCauseFunc
+	collector    collector
+	staleMirrors staleMirrors
 	// reloaded wakes the collector when gc_interval may have changed.
 	reloaded chan struct{}
 }

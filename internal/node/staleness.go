@@ -23,6 +23,7 @@ type bounded struct {
 var _ interface {
 	repo.Bounded
 	repo.Described
+	repo.Mirroring
 } = bounded{}
 
 func (b bounded) UsersLimit() time.Duration { return stalenessLimit(&b.instance.config.Load().Live) }
@@ -30,11 +31,19 @@ func (b bounded) UsersLimit() time.Duration { return stalenessLimit(&b.instance.
 func (b bounded) CheckUsers() error {
 	cfg := b.instance.config.Load()
 	limit := stalenessLimit(&cfg.Live)
-	if cfg.ServeWithoutProof && cfg.Role != status.Primary || b.instance.replicator.ProvenWithin(limit) {
+	if servesWithoutProof(cfg) || b.instance.replicator.ProvenWithin(limit) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s has had no proof for over %s, and so cannot know which users were removed",
 		repo.ErrStale, cfg.Name, limit)
+}
+
+func (b bounded) CheckSource(view repo.View, database string, need repo.Need) (unproven bool, _ error) {
+	return b.instance.CheckSource(view, database, need)
+}
+
+func servesWithoutProof(cfg *config.Node) bool {
+	return cfg.ServeWithoutProof && cfg.Role != status.Primary
 }
 
 func (b bounded) Status() status.Node { return b.instance.Status() }

@@ -42,6 +42,16 @@ func (g *Group) ReplaceMirror(ctx context.Context, database, old, source string)
 	return g.Decide(ctx, reflog.Author{}, decision.Edit{Swap: &swap})
 }
 
+// MarkMirror implements repo.Mirrors.
+func (g *Group) MarkMirror(ctx context.Context, database, source string, stale bool, synced time.Time) error {
+	if _, marked := g.Decided().Stale[database]; marked == stale {
+		return nil
+	}
+	mark := decision.StaleEdit{Stale: stale, Synced: synced.Unix()}
+	mark.Database, mark.Source = []byte(database), []byte(source)
+	return g.Decide(ctx, reflog.Author{}, decision.Edit{Stale: &mark})
+}
+
 func checkMirror(database, source string) error {
 	if err := (&reflog.Proposal{Database: database}).Validate(); err != nil {
 		return err
@@ -54,6 +64,12 @@ func checkMirror(database, source string) error {
 
 // Mirrors maps databases to their sources.
 func (g *Group) Mirrors() map[string]string { return maps.Clone(g.Decided().Mirrors) }
+
+// InTouch implements repo.Mirrors.
+func (g *Group) InTouch(voter string) bool {
+	_, heard := g.rooms.of(voter)
+	return heard
+}
 
 // Leading reports whether this node leads the group now.
 func (g *Group) Leading() bool {

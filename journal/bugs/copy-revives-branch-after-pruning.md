@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 1
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of users, grants, protections and the Dolt connectors, at 9cc68fa.
 
@@ -10,17 +10,20 @@
 
 **Cause.** A name that the log did not show as deleted was taken for a new one.
 
-**Fix.** Where the log no longer reaches the database's beginning, any creation may be a return. A copy asks, and a mirror judges
-it as one.
+**Fix.** Where the log no longer reaches the database's beginning, any creation may be a return. A copy asks, and a
+mirror judges it as one. That left a source without a journal whose delete had led back to an earlier root, which a
+backup has too. For that, a property of the database lists the refs deleted since the default branch last moved
+forwards, with their last targets. A list that is outrun, at 64 names, or a default branch that was forced, makes every
+old ref suspect. Deletes that 9cc68fa copied are not listed.
 
-**Test.** `TestACopyAsksBeforeItCreatesWhatTheLogCannotVouchFor` and the pruned case of
-`TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards` in `internal/dolt/mirror/restores_test.go`. Seen to fail without the fix.
-`TestARestoreThatLeavesNoEvidenceIsNotFollowed` is the expected failure for what is left.
+**Tries that failed.** A list of names alone was weighed first, and put aside: a job that uses one name again would
+pause the mirror each time. With the targets, it pauses only where it would have while the log still had the delete.
 
-**Cost.** A repeated copy that brings a new branch needs `--yes` once the log has been pruned.
+**Test.** `TestACopyAsksBeforeItCreatesWhatTheLogCannotVouchFor`, the pruned case of
+`TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards`, and
+`TestADeleteThatLedBackToAnEarlierRootIsRememberedBeyondTheLog`, whose first case was the expected failure, in
+`internal/dolt/mirror/restores_test.go`.
 
-**Tries that failed.** For what is left, keeping the last deleted names in the cursor was weighed. A weekly job that uses one name
-again on an idle database would then pause the mirror every time, and a list of any length can be outrun.
-
-**Known issue.** A mirror follows a restore that brings a branch back if its source has no journal, nothing else has changed since
-that branch was created, and the delete is older than `min_history`. Stop the mirror before you restore its source.
+**Cost.** A repeated copy that brings a new branch needs `--yes` once the log has been pruned. A mirror's delete carries
+up to 4 kB more. An idle source without a journal that gets a deleted branch again at the same commit pauses its mirror,
+however much later.

@@ -22,8 +22,13 @@ the fix.
 **Tries that failed.** Taking a working set of the cursor's own second for a later one. The script then failed, since all its
 steps took less than a second.
 
-**What is left.** A restore that lost only new branches or tags, from a store that was collected, leaves the bytes of a user's deletes
-and a collection. Pausing there was the first design, and stopped mirrors whenever a bot cleaned up. `TestARestoreThatLostOnlyNewBranchesIsNotFollowed`
-is its expected failure.
+**What is left.** A restore that lost only new branches or tags, from a store that was collected. No mirror can tell it
+from a user's deletes. With Dolt 2.3.0, a collected store was copied. In the original a branch was created, given a
+commit and deleted, and `dolt_gc()` was run. Its root and every table file, in name and bytes, then equalled those of
+the copy, whether or not that was collected again. In other runs the files differed, with the same root, and with the
+same sizes where those were compared, so a difference is no evidence either. A server gives a client nothing but that
+root and those files. So a mirror must treat both alike. Pausing was the first design: it stopped mirrors whenever a bot
+cleaned up, and kept the deleted branch on every replica. `TestARestoreThatLostOnlyNewBranchesIsNotFollowed` is the
+expected failure.
 
 **Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. Stop the mirror before a restore; `relaychain undo` brings them back.

@@ -17,7 +17,9 @@ the same entry, and changes that cancel out mark a gap. A `file://` remote and a
 delete, so no fix is possible for them.
 
 **Test.** `TestARefThatAnotherClusterCreatedAgainIsANewIncarnation` in `internal/dolt/mirror/renewals_test.go`. Seen to fail
-without the fix. `TestWhatACollectionTookIsAGapAndNoRestore` shows the merge after a collection.
+without the fix. `TestWhatACollectionTookIsAGapAndNoRestore` shows the merge after a collection, and
+`TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation` in `limits_test.go` is the expected failure for what is left: the
+source then has the root and the chunks of a forced move.
 
 **Cost.** One more request for each new root of another cluster.
 

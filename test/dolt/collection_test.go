@@ -71,8 +71,6 @@ func TestWhatDoltCollectedDuringAnOutageIsAGap(t *testing.T) {
 			fmt.Sprintf("CALL `atlas/b`.dolt_commit('--allow-empty', '-m', 'Work %d')", i))
 		f.awaitSame(t)
 		gaps := f.gapCount()
-		// Dolt dates a branch by the second. Within that of its last commit, going back looks just like a restore.
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
 		for _, n := range primaries {
 			require.NoError(t, n.Stop())
 		}
@@ -81,6 +79,23 @@ func TestWhatDoltCollectedDuringAnOutageIsAGap(t *testing.T) {
 		f.awaitSame(t)
 		require.Eventually(t, func() bool { return f.gapCount() > gaps }, time.Minute, time.Millisecond)
 	}
+}
+
+func TestABranchThatWasForcedBackDuringAnOutageIsAGap(t *testing.T) {
+	f := follow(t)
+	primaries := f.cluster.Nodes(status.Primary)
+	f.exec("CALL dolt_branch('b')", "CALL dolt_commit('--allow-empty', '-m', 'Work')", "CALL dolt_branch('-f', 'b', 'main')")
+	f.awaitSame(t)
+	gaps := f.gapCount()
+	// Dolt dates a branch by the second. Within that of its last change, going back leaves the bytes of a restore.
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	for _, n := range primaries {
+		require.NoError(t, n.Stop())
+	}
+	f.exec("CALL dolt_branch('-f', 'b', 'main~1')", "CALL dolt_gc('--full')")
+	require.NoError(t, f.cluster.Start(t.Context(), primaries...))
+	f.awaitSame(t)
+	require.Eventually(t, func() bool { return f.gapCount() > gaps }, time.Minute, time.Millisecond)
 }
 
 func TestCollectionsThatRaceTheMirrorNeverPauseIt(t *testing.T) {

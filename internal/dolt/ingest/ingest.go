@@ -63,6 +63,9 @@ type Write struct {
 	Mirror string
 	// Properties are given these texts in the same entry. An empty one is unset.
 	Properties map[property.Property]string
+	// Fenced says that every other write of these refs changes one of Properties too, to a text that never recurs. The
+	// write then need not give way to the deletes of other refs.
+	Fenced bool
 	// Approve, if set, sees what the moves amount to once their chunks are here, and may refuse them.
 	Approve func([]reflog.Update) error
 	// Progress is as in chunk.Supplier.
@@ -135,8 +138,10 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (refl
 	}
 	w.Since = view.Head().Position
 	for range maxTries {
-		// Zero would mean no guard, but nothing can be deleted before position 2.
-		proposal.NoTombstoneSince = max(w.Since, 1)
+		if !w.Fenced {
+			// Zero would mean no guard, but nothing can be deleted before position 2.
+			proposal.NoTombstoneSince = max(w.Since, 1)
+		}
 		position, err := node.Submit(ctx, proposal, stage)
 		_, conflict := errors.AsType[*reflog.ConflictError](err)
 		conflict = conflict || errors.Is(err, reflog.ErrDatabaseExists) || errors.Is(err, reflog.ErrNoDatabase)

@@ -86,8 +86,8 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 	if len(roots) == 0 && len(c.synced.withheld) > 0 {
 		roots = []journal.Root{c.capture.last} // an operator may have made way for what was withheld
 	}
-	for _, root := range roots {
-		changed, err := c.step(ctx, root)
+	for rest := (batch{roots: roots}); len(rest.roots) > 0; rest.roots = rest.roots[1:] {
+		changed, err := c.step(ctx, &rest)
 		if err != nil {
 			return round, err
 		}
@@ -135,8 +135,9 @@ func (c *copier) resume(ctx context.Context) error {
 	return nil
 }
 
-// step makes the entry that leads to a root from the one before it, if they differ in a branch or a tag.
-func (c *copier) step(ctx context.Context, root journal.Root) (Round, error) {
+// step makes the entry that leads to a batch's first root from the one before it, if they differ in a branch or a tag.
+func (c *copier) step(ctx context.Context, rest *batch) (Round, error) {
+	root := rest.roots[0]
 	next, err := c.load(ctx, &c.capture.chunks, root.Addr)
 	if err != nil {
 		return Round{}, err
@@ -152,6 +153,9 @@ func (c *copier) step(ctx context.Context, root journal.Root) (Round, error) {
 		return Round{}, errOvertaken
 	}
 	write, err := c.differences(ctx, view, next)
+	if err == nil {
+		err = c.checkEcho(ctx, view, rest, write.Moves)
+	}
 	if err != nil {
 		return Round{}, err
 	}

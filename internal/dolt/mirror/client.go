@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -50,6 +51,12 @@ type client struct {
 	// authorization goes only to origin. Data URLs may lead to another host.
 	authorization string
 
+	contact *contact
+	pieces  *semaphore.Weighted
+	// isNode says that the source is a node of a cluster, which has a deadline for each answer. Like Root, it is set
+	// while nothing is fetched.
+	isNode bool
+
 	formatChecked bool
 	// idle has the streams that are open and not in use. Closing the connection ends them.
 	idle chan locator
@@ -59,7 +66,7 @@ type client struct {
 	dictionaries tablefile.Dictionaries[string]
 }
 
-func dial(u url.URL) (*client, error) {
+func dial(u url.URL, contact *contact) (*client, error) {
 	transport, port := insecure.NewCredentials(), "80"
 	if u.Scheme == "https" {
 		transport, port = credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS12}), "443"
@@ -72,10 +79,11 @@ func dial(u url.URL) (*client, error) {
 	}
 	c := &client{
 		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
-		origin: u.Scheme + "://" + u.Host, idle: make(chan locator, concurrentCalls),
+		origin: u.Scheme + "://" + u.Host, idle: make(chan locator, concurrentCalls), contact: contact,
+		pieces: semaphore.NewWeighted(concurrentPieces),
 		http: &http.Client{
 			Transport: &http.Transport{
-				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentCalls * concurrentDownloads,
+				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentPieces,
 				ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second,
 			},
 			CheckRedirect: followRedirect,
@@ -160,7 +168,8 @@ func (c *client) askRoot(ctx context.Context) (chunk.Addr, error) {
 func (c *client) Lacks(ctx context.Context, addrs []chunk.Addr) (map[chunk.Addr]bool, error) {
 	absent := make(map[chunk.Addr]bool)
 	for part := range slices.Chunk(addrs, addrsPerCall) {
-		reply, err := withRetries(ctx, func() (*remotesapi.HasReply, error) {
+		reply, err := withRetries(ctx, func() (_ *remotesapi.HasReply, err error) {
+			defer c.contact.await()(&err)
 			ctx, cancel := context.WithTimeout(c.authorized(ctx), callTimeout)
 			defer cancel()
 			reply, err := c.rpc.HasChunks(ctx, c.about(part))

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +19,9 @@ const releaseTimeout = 10 * time.Second
 
 // maxCopyTries bounds how often a command begins again because the leader has changed the mirror's record.
 const maxCopyTries = 3
+
+// errUnclaimed ends a try that has done nothing yet.
+var errUnclaimed = fmt.Errorf("cannot claim the database: %w", decision.ErrMirrorChanged)
 
 // Request asks for a copy.
 type Request struct {
@@ -46,8 +50,9 @@ func (r *Runner) Copy(ctx context.Context, request Request, progress func(done, 
 		if !errors.Is(err, decision.ErrMirrorChanged) && !errors.Is(err, repo.ErrMirrored) || try == maxCopyTries {
 			return result, err
 		}
-		if r.opts.Mirrors.Mirrors()[request.Database] == "" {
-			return Result{}, fmt.Errorf("the mirror %s was stopped while the command ran", request.Database)
+		owner, _ := parseOwnership(r.opts.Mirrors.Mirrors()[request.Database])
+		if !owner.lasts() && !errors.Is(err, errUnclaimed) {
+			return Result{}, fmt.Errorf("the copy of %s was stopped or taken over while it ran", request.Database)
 		}
 	}
 }
@@ -71,7 +76,7 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 	// may go on copying meanwhile: the cursor lets only one of the two make each entry.
 	found, held := before, before
 	if !owner.lasts() {
-		before, held = "", ownership{source: source, phase: once}.record()
+		before, held = "", ownership{source: source, phase: once, note: r.opts.Voter + " " + rand.Text()}.record()
 	}
 	running, j, err := r.takeOver(ctx, database, source, held)
 	if err != nil {
@@ -89,7 +94,9 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 
 	var round Round
 	if held != before {
-		err = r.opts.Mirrors.ReplaceMirror(running, database, found, held)
+		if err = r.opts.Mirrors.ReplaceMirror(running, database, found, held); errors.Is(err, decision.ErrMirrorChanged) {
+			return Result{}, errUnclaimed
+		}
 	}
 	if err == nil {
 		round, err = j.round(running)
@@ -113,6 +120,9 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 	if unreleased := r.release(ctx, j, after); !errors.Is(unreleased, decision.ErrMirrorChanged) ||
 		err == nil && request.Follow {
 		err = errors.Join(err, unreleased)
+	}
+	if err == nil && request.Follow {
+		err = r.opts.Mirrors.MarkMirror(ctx, database, after, false, time.Time{})
 	}
 	if err != nil {
 		return Result{}, err

@@ -107,7 +107,9 @@ func (c *copier) plan(
 
 // look reads the source's present refs.
 func (c *copier) look(ctx context.Context) (*synced, error) {
+	done := c.contact.await()
 	root, err := c.store.Root(ctx)
+	done(&err)
 	if err != nil {
 		return nil, err
 	}
@@ -115,8 +117,9 @@ func (c *copier) look(ctx context.Context) (*synced, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, local := c.store.(fileStore); !local { // a backup may have a node's root, but it is no node
+	if server, isServer := c.store.(*client); isServer { // a backup may have a node's root, but it is no node
 		next.stamp, _ = ingest.StampOf(c.refMaps[root])
+		server.isNode = next.stamp.Version != 0
 	}
 	return next, nil
 }

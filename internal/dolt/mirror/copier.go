@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -51,6 +52,7 @@ type copier struct {
 	secret      []byte
 	downloadDir string
 	progress    func(done, known uint64)
+	contact     *contact
 
 	// store is nil until the source is opened, and after a failure.
 	store   store
@@ -64,6 +66,7 @@ type copier struct {
 	// capture is nil unless the last round replayed the journal.
 	capture          *capture
 	shunJournalUntil time.Time
+	deleted          recentDeletes
 	// gap is the latest, and zero if there has been none.
 	gap Gap
 }
@@ -116,7 +119,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 
 func (c *copier) try(ctx context.Context) (Round, error) {
 	if c.store == nil {
-		opened, err := c.source.open(c.secret)
+		opened, err := c.source.open(c.secret, c.contact)
 		if err != nil {
 			return Round{}, err
 		}
@@ -165,7 +168,14 @@ func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr
 func (c *copier) submit(
 	ctx context.Context, view repo.View, write ingest.Write,
 ) (position reflog.Position, chunks uint64, err error) {
+	if c.lasting {
+		if err := noteDeletions(ctx, view, c.database, write); err != nil {
+			return 0, 0, err
+		}
+	}
 	write.Database, write.Mirror, write.Since = c.database, c.record, view.Head().Position
+	// A cursor has a place in a journal, or comes with a gap, which has a position. Neither recurs.
+	_, write.Fenced = write.Properties[property.Cursor]
 	write.Progress = func(done, known uint64) {
 		chunks = done
 		c.progress(done, known)

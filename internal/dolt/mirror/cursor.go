@@ -119,17 +119,20 @@ func noteGap(view repo.View, write *ingest.Write, reason string) Gap {
 	return gap
 }
 
-func asJSON[T cursor | Gap](value T) string {
-	text, _ := json.Marshal(value) // neither type can fail
+// stored is what a mirror keeps in a property.
+type stored interface{ cursor | Gap | deletions }
+
+func asJSON[T stored](value T) string {
+	text, _ := json.Marshal(value) // none of these types can fail
 	return string(text)
 }
 
 // readJSON returns the zero value for a property that is not set.
-func readJSON[T cursor | Gap](ctx context.Context, view repo.View, database string, p property.Property) (T, error) {
+func readJSON[T stored](ctx context.Context, view repo.View, database string, p property.Property) (T, error) {
 	var value T
-	stored, err := p.Read(ctx, view, database)
-	if err == nil && stored.Text != "" {
-		err = json.Unmarshal([]byte(stored.Text), &value)
+	found, err := p.Read(ctx, view, database)
+	if err == nil && found.Text != "" {
+		err = json.Unmarshal([]byte(found.Text), &value)
 	}
 	return value, err
 }

@@ -82,12 +82,8 @@ func (c *client) get(ctx context.Context, address string, start, end uint64) ([]
 	if end <= start || end-start > tablefile.MaxRecordSize {
 		return nil, fmt.Errorf("%w: a chunk is said to lie from byte %d to %d", serial.ErrMalformed, start, end)
 	}
-	request, err := rangeRequest(ctx, address, start, end)
-	if err != nil {
-		return nil, err
-	}
 	return withRetries(ctx, func() ([]byte, error) {
-		data, _, err := c.read(request, end-start)
+		data, _, err := c.readRange(ctx, address, start, end)
 		return data, err
 	})
 }
@@ -128,14 +124,15 @@ func (c *client) send(request *http.Request) (*http.Response, error) {
 	return nil, err
 }
 
-func (c *client) read(request *http.Request, size uint64) ([]byte, http.Header, error) {
+func (c *client) read(request *http.Request, size uint64) (_ []byte, _ http.Header, err error) {
+	defer c.contact.await()(&err)
 	response, err := c.send(request)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer response.Body.Close()
 	data := make([]byte, size)
-	if _, err := io.ReadFull(response.Body, data); err != nil {
+	if _, err := io.ReadFull(heardReader{response.Body, c.contact}, data); err != nil {
 		return nil, nil, transient{downloadFailed(request, err)}
 	}
 	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request

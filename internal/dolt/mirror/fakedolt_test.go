@@ -34,6 +34,8 @@ type fakeDolt struct {
 	chunks *dolttest.Memory
 	main   chunk.Addr
 	cut    atomic.Bool
+	// beforeAnswer, if set, is called for each request.
+	beforeAnswer atomic.Pointer[func(*http.Request)]
 	// starts is in each URL, which a restart makes worthless.
 	starts atomic.Int64
 	// restartAfterList makes the next URL of the journal worthless before it is used.
@@ -63,6 +65,9 @@ func newFakeDolt(t *testing.T) *fakeDolt {
 	rpc := grpc.NewServer()
 	remotesapi.RegisterChunkStoreServiceServer(rpc, d)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if before := d.beforeAnswer.Load(); before != nil {
+			(*before)(r)
+		}
 		switch {
 		case d.cut.Load():
 			http.Error(w, "cut", http.StatusBadGateway)

@@ -33,7 +33,8 @@ type journalFile struct {
 }
 
 // listFiles returns the files of the source's store, or none if it does not list them.
-func (c *client) listFiles(ctx context.Context) ([]*remotesapi.WholeFile, error) {
+func (c *client) listFiles(ctx context.Context) (_ []*remotesapi.WholeFile, err error) {
+	defer c.contact.await()(&err)
 	ctx, cancel := context.WithTimeout(c.authorized(ctx), callTimeout)
 	defer cancel()
 	reply, err := c.rpc.ListTableFiles(ctx, &remotesapi.ListRequest{Path: c.path})
@@ -109,11 +110,7 @@ func (f *journalFile) ask(ctx context.Context, start, end int64) ([]byte, int64,
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := rangeRequest(ctx, f.url, uint64(start), uint64(end))
-	if err != nil {
-		return nil, 0, err
-	}
-	data, header, err := f.read(request, uint64(end-start))
+	data, header, err := f.readRange(ctx, f.url, uint64(start), uint64(end))
 	if err != nil {
 		return nil, 0, err
 	}

@@ -29,7 +29,8 @@ type locator struct {
 var noChunk = []chunk.Addr{{}}
 
 // locate asks where chunks can be downloaded. A small request uses an idle stream, if there is one.
-func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (*remotesapi.LocateReply, error) {
+func (c *client) locate(ctx context.Context, addrs []chunk.Addr) (_ *remotesapi.LocateReply, err error) {
+	defer c.contact.await()(&err)
 	var l locator
 	if len(addrs) <= smallLocate {
 		c.retireLocators()

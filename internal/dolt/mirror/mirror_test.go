@@ -33,6 +33,8 @@ const (
 	atlas   = "atlas"
 	mainRef = "refs/heads/main"
 	topic   = "refs/heads/topic"
+
+	maxStaleness = 2 * time.Second
 )
 
 type targets = map[string]chunk.Addr
@@ -51,11 +53,15 @@ type group struct {
 
 	mu      sync.Mutex
 	records map[string]string
+	// stale is the mark, and marks counts how often it was set.
+	stale bool
+	marks int
 }
 
 type voter struct {
 	*group
 	*mirror.Runner
+	name string
 }
 
 func newGroup(t *testing.T) *group {
@@ -67,11 +73,12 @@ func newGroup(t *testing.T) *group {
 
 // start adds a voter, which takes the lead.
 func (g *group) start(dir string, configured map[string]string) *voter {
-	v := &voter{group: g}
+	v := &voter{group: g, name: fmt.Sprint(rand.Uint64())}
 	v.Runner = mirror.NewRunner(mirror.Options{
-		Node: g, Mirrors: v, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir,
-		Logger:     slog.New(slog.NewTextHandler(g.t.Output(), nil)),
-		Configured: func() map[string]string { return configured },
+		Node: g, Mirrors: v, Voter: v.name, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir,
+		Logger:       slog.New(slog.NewTextHandler(g.t.Output(), nil)),
+		Configured:   func() map[string]string { return configured },
+		MaxStaleness: func() time.Duration { return maxStaleness },
 	})
 	g.leader.Store(v)
 	var running sync.WaitGroup
@@ -79,6 +86,8 @@ func (g *group) start(dir string, configured map[string]string) *voter {
 	g.t.Cleanup(running.Wait)
 	return v
 }
+
+func (g *group) InTouch(voter string) bool { return voter != "lost" }
 
 func (v *voter) Leading() bool { return v.leader.Load() == v }
 
@@ -111,6 +120,17 @@ func (g *group) ReplaceMirror(_ context.Context, database, old, source string) (
 		decide()
 	}
 	return err
+}
+
+func (g *group) MarkMirror(_ context.Context, database, source string, stale bool, _ time.Time) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.records[database] == source && g.stale != stale {
+		if g.stale = stale; stale {
+			g.marks++
+		}
+	}
+	return nil
 }
 
 func (g *group) set(database, source string) {

@@ -10,7 +10,8 @@ type ownership struct {
 	source Source
 	phase  phase
 	// note is why a paused mirror waits for an operator. Of one that follows, it tells an operator's consent from the
-	// record before it, so that no pause which was due under that record takes effect.
+	// record before it, so that no pause which was due under that record takes effect. Of a single copy it is the voter
+	// that runs it, and a word that tells it from that voter's other copies.
 	note string
 }
 

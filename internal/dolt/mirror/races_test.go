@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,10 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 // delayPause restores the source, and returns when the leader is about to record its pause. That waits for the result
@@ -83,4 +88,37 @@ func TestFollowFailsIfTheMirrorIsStoppedBeforeItsLastStep(t *testing.T) {
 	_, err := v.copy(d.url(), true)
 	require.ErrorContains(t, err, "was stopped")
 	require.Never(t, func() bool { return len(v.Mirrors()) > 0 }, 300*time.Millisecond, 10*time.Millisecond)
+}
+
+func TestDeletesInOtherDatabasesDoNotHoldAMirrorUp(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		s := newStory(t, pushes)
+		remotetest.DeleteDuringEachWrite(t, s.voter.Node, atlas)
+		s.change(topic, s.dolt.main)
+	}
+}
+
+func TestADeposedLeadersCreationDoesNotOutliveALaterDelete(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		s := newStory(t, pushes)
+		reached, released := make(chan struct{}), make(chan struct{})
+		var delayed atomic.Bool
+		s.voter.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+			if delayed.Swap(true) {
+				return nil
+			}
+			close(reached)
+			_ = parallel.Await(t.Context(), released)
+			return nil
+		}})
+		s.dolt.write(targets{topic: s.dolt.main}, pushes)
+		<-reached
+		deposed := s.voter
+		s.voter = deposed.start(t.TempDir(), nil)
+		require.Eventually(t, func() bool { return len(refsOf(t, s.voter)) == 2 }, time.Minute, time.Millisecond)
+		s.change(topic, chunk.Addr{})
+		close(released)
+		deposed.await(mirror.OnLeader, "")
+		require.Equal(t, s.refs, refsOf(t, s.voter))
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -100,6 +99,9 @@ func (c *copier) checkRestored(
 	if e.past, err = readPast(view, c.database); err != nil {
 		return err
 	}
+	if e.deletions, err = readDeletions(ctx, view, c.database); err != nil {
+		return err
+	}
 	e.kept = e.past.latestKept(updates, next.withheld)
 	var undone []reflog.Update
 	for _, u := range updates {
@@ -119,11 +121,12 @@ func (c *copier) checkRestored(
 // evidence is what one state of the source is judged by.
 type evidence struct {
 	*copier
-	view    repo.View
-	next    *synced
-	was     cursor
-	lineage lineage
-	past    past
+	view      repo.View
+	next      *synced
+	was       cursor
+	lineage   lineage
+	past      past
+	deletions deletions
 	// kept is past.latestKept.
 	kept reflog.Position
 }
@@ -156,17 +159,25 @@ func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
 // ref that it brings back. The delete must have led back to the root from before that ref, and the source must lack
 // whatever the ref had gained by then.
 func (e evidence) mayPrecedeDelete(ctx context.Context, u reflog.Update) (bool, error) {
-	if !e.past.revives(u) {
+	var last chunk.Addr
+	switch {
+	case u.Expect.Exists():
 		return false, nil
+	case e.past.revives(u):
+		deleted := e.past.refs[u.Name].last
+		if deleted.Incarnation < e.kept {
+			return false, nil
+		}
+		last = deleted.Old
+	default:
+		if last = e.deletions.Last[nameDigest(u.Name)]; last.IsZero() {
+			return e.deletions.Unlisted, nil
+		}
 	}
-	deleted := e.past.refs[u.Name].last
-	if deleted.Incarnation < e.kept {
-		return false, nil
-	}
-	if deleted.Old == u.Target {
+	if last == u.Target {
 		return true, nil
 	}
-	return e.lacks(ctx, deleted.Old)
+	return e.lacks(ctx, last)
 }
 
 // goesBack reports whether an update's target may be one that its name has had before.
@@ -180,17 +191,7 @@ func (e evidence) goesBack(ctx context.Context, u reflog.Update) (bool, error) {
 	case ref.exact || refname.IsTag(u.Name):
 		return false, nil
 	}
-	var commits [2]*commit.Commit
-	for i, addr := range []chunk.Addr{u.Target, cmp.Or(ref.last.New, ref.last.Old)} {
-		if has, err := e.view.Has(addr); !has || err != nil {
-			return false, err
-		}
-		var err error
-		if commits[i], err = commit.Load(ctx, e.view, addr); err != nil {
-			return false, err
-		}
-	}
-	return commit.IsAncestor(ctx, tree.Source{Chunks: e.view}, commits[0], commits[1])
+	return leadsTo(ctx, e.view, u.Target, cmp.Or(ref.last.New, ref.last.Old))
 }
 
 // mayPrecedeLog reports whether neither an update's target nor its branch is dated after the pruned part of the log.

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -141,14 +141,61 @@ func TestADefaultBranchThatARestoreLostIsNoLaterWork(t *testing.T) {
 	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
 }
 
-func TestARestoreThatLeavesNoEvidenceIsNotFollowed(t *testing.T) {
+func TestADeleteThatLedBackToAnEarlierRootIsRememberedBeyondTheLog(t *testing.T) {
+	for what, remove := range map[string]func(s *story){
+		"alone": func(s *story) { s.change(topic, chunk.Addr{}) },
+		"after more work": func(s *story) {
+			s.change(topic, s.dolt.commit("more"))
+			s.change(topic, chunk.Addr{})
+		},
+		"among too many to list": func(s *story) {
+			s.change(topic, chunk.Addr{})
+			for _, target := range []chunk.Addr{s.dolt.main, {}} {
+				many := targets{}
+				for i := range 100 {
+					many[fmt.Sprint(draft, i)] = target
+				}
+				s.dolt.push(many)
+				require.Eventually(s, func() bool { return refsOf(s.T, s.voter)[draft+"0"] == target }, 30*time.Second,
+					time.Millisecond)
+			}
+		},
+		"before work on main that was taken back": func(s *story) {
+			s.change(topic, chunk.Addr{})
+			s.change(mainRef, s.dolt.commit("mistake"))
+			s.change(draft, s.dolt.main)
+			s.change(draft, chunk.Addr{})
+			s.change(mainRef, s.dolt.main)
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, true)
+			s.change(topic, s.dolt.main)
+			backup := s.dolt.backup()
+			remove(s)
+			s.voter.Prune()
+			require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+		})
+	}
+}
+
+func TestOldDeletesPauseNoOtherCreation(t *testing.T) {
 	s := newStory(t, true)
-	s.change(topic, s.dolt.main)
-	backup := s.dolt.backup()
-	s.change(topic, chunk.Addr{})
+	work := s.dolt.commit("work")
+	forget := func(ref string) {
+		s.change(ref, chunk.Addr{})
+		s.voter.Prune()
+	}
+	s.change(topic, work)
+	forget(topic)
+	s.change(draft, s.dolt.main) // another name
+	forget(draft)
+	s.change(topic, s.dolt.main) // the source has what a backup would lack
+	forget(topic)
+	s.change(mainRef, work)
 	s.voter.Prune()
-	paused := s.pauses(func() { s.dolt.restore(backup) })
-	knownbug.Open(t, "copy-revives-branch-after-pruning", func(t require.TestingT) { require.True(t, paused) })
+	s.change(topic, s.dolt.main) // and here too
 }
 
 func TestRewritesByPushAreFollowed(t *testing.T) {

@@ -31,6 +31,8 @@ const (
 type Options struct {
 	Node    repo.Node
 	Mirrors repo.Mirrors
+	// Voter is this node's name.
+	Voter string
 	// Cluster is the ID of this cluster.
 	Cluster string
 	// Secret encrypts the sources' passwords. It is the same on every voter.
@@ -39,7 +41,9 @@ type Options struct {
 	Dir string
 	// Configured returns the sources, by database, that the node's settings say to follow. It may be nil.
 	Configured func() map[string]string
-	Logger     *slog.Logger
+	// MaxStaleness returns for how long a mirror may be without its source.
+	MaxStaleness func() time.Duration
+	Logger       *slog.Logger
 }
 
 // Runner is one voter's part in mirroring.
@@ -76,6 +80,7 @@ func NewRunner(opts Options) *Runner {
 func (r *Runner) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
+	jobs.Go(func() { r.watchSources(ctx) })
 	jobs.Go(func() {
 		for ; ctx.Err() == nil; parallel.Sleep(ctx, time.Hour) {
 			r.removeAbandonedDownloads()
@@ -142,7 +147,7 @@ func (r *Runner) begin(
 	j.status = Status{Database: database, Source: source.String(), State: Copying}
 	j.copier = copier{
 		node: r.opts.Node, cluster: r.opts.Cluster, database: database, source: source, record: record, lasting: byLeader,
-		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps),
+		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps), contact: new(contact),
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
@@ -209,12 +214,14 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		if ctx.Err() != nil {
 			return
 		}
+		j.contact.ended(err)
 		if err == nil && j.caution == refuseLosses {
 			if err = r.release(ctx, j, ownership{source: j.source, phase: following}.record()); err == nil {
 				return // the new record has a job of its own
 			}
 		}
-		if (errors.Is(err, ErrRestored) || errors.Is(err, ErrWouldLose)) && r.pause(ctx, j, err) == nil {
+		pauses := errors.Is(err, ErrRestored) || errors.Is(err, ErrWouldLose) || errors.Is(err, ErrEcho)
+		if pauses && r.pause(ctx, j, err) == nil {
 			logger.Warn("a mirror has paused, and waits for an operator", "reason", err)
 			return
 		}

@@ -47,13 +47,13 @@ type store interface {
 	Close() error
 }
 
-func (s Source) open(secret []byte) (store, error) {
+func (s Source) open(secret []byte, contact *contact) (store, error) {
 	if s.url.Scheme != "file" {
 		plain, err := s.decrypted(secret)
 		if err != nil {
 			return nil, err
 		}
-		return dial(plain.url)
+		return dial(plain.url, contact)
 	}
 	dir, err := tablefile.OpenDir(s.url.Path)
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 	Paused State = "paused"
 	// OnLeader is the state of a continuous mirror on a voter that does not lead.
 	OnLeader State = "on the leader"
-	// Unfinished is a single copy that runs on another voter, or whose node died.
+	// Unfinished is a single copy that runs on another voter, or whose node has just died.
 	Unfinished State = "unfinished"
 )
 

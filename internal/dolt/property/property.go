@@ -24,6 +24,8 @@ const (
 	Origins Property = reflog.PropertyPrefix + "origins"
 	// Cursor is a mirror's place in its source's journal.
 	Cursor Property = reflog.PropertyPrefix + "cursor"
+	// Deleted has the refs that a mirror has deleted lately.
+	Deleted Property = reflog.PropertyPrefix + "deleted"
 	// Gap describes the last time that a mirror may have missed changes of its source.
 	Gap Property = reflog.GapRef
 )

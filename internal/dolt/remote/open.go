@@ -57,6 +57,10 @@ func (s *Server) openDatabase(
 		err = status.Errorf(codes.NotFound,
 			"there is no database %q; only a push to the primary, by a user who may write, creates one", database)
 	}
+	// An admin may be about to give a lost source its work back.
+	if node, mirrors := s.opts.Node.(repo.Mirroring); mirrors && err == nil && c.rights().Within(database) < access.Admin {
+		_, err = node.CheckSource(view, database, repo.Need{})
+	}
 	if err != nil {
 		view.Release()
 		return nil, false, err

@@ -33,6 +33,9 @@ type Record struct {
 	Forgotten Forgotten
 	// Mirrors maps databases to their sources.
 	Mirrors map[string]string
+	// Stale has the mirrors that have lost their sources, with the time at which each was last known to equal its own.
+	// That is the start of 1970 if nobody knows.
+	Stale map[string]time.Time
 	// Tokens are by ID.
 	Tokens map[string]Token
 
@@ -59,6 +62,7 @@ type Edit struct {
 	Readmit string      `cbor:",omitempty"`
 	Mirror  *MirrorEdit `cbor:",omitempty"`
 	Swap    *MirrorSwap `cbor:",omitempty"`
+	Stale   *StaleEdit  `cbor:",omitempty"`
 	// AddToken is recorded, once EndTokens are gone.
 	AddToken  *Token   `cbor:",omitempty"`
 	EndTokens []string `cbor:",omitempty"`
@@ -80,7 +84,7 @@ func (r Record) AwaitsLog() bool { return !r.InLog && len(r.Forgotten)+len(r.Mir
 
 // With returns the record that an edit makes of r. Its errors wrap ErrRefused.
 func (r Record) With(e Edit) (Record, error) {
-	r.Mirrors, r.Tokens, r.asked = clone(r.Mirrors), clone(r.Tokens), clone(r.asked)
+	r.Mirrors, r.Stale, r.Tokens, r.asked = clone(r.Mirrors), clone(r.Stale), clone(r.Tokens), clone(r.asked)
 	for _, id := range e.EndTokens {
 		delete(r.Tokens, id)
 	}
@@ -96,6 +100,8 @@ func (r Record) With(e Edit) (Record, error) {
 		err = ErrMirrorChanged
 	case e.Swap != nil:
 		err = r.setMirror(string(e.Swap.Database), string(e.Swap.Source))
+	case e.Stale != nil:
+		r.setStale(*e.Stale)
 	case e.AddToken != nil:
 		err = r.addToken(*e.AddToken)
 	case e.Retention != nil:
@@ -114,6 +120,7 @@ func (r *Record) setMirror(database, source string) error {
 	switch {
 	case source == "":
 		delete(r.Mirrors, database)
+		delete(r.Stale, database)
 	case r.Mirrors[database] == "" && len(r.Mirrors) >= maxMirrors:
 		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
 	default:

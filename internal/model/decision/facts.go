@@ -19,6 +19,7 @@ import (
 //
 //	properties/decided/forgotten/NAME
 //	properties/decided/mirror/DATABASE/PART/TEXT    a source is too long for one name, so it is cut into parts
+//	properties/decided/stale/DATABASE/UNIX-TIME
 //	properties/decided/token/ID/UNIX-EXPIRY/MAKER/NODE/PASSWORD
 //	properties/decided/retention/VOTER@EPOCH/HOLD/MIN-HISTORY/LOG-BYTES
 //
@@ -29,6 +30,7 @@ const (
 
 	forgottenFact = "forgotten"
 	mirrorFact    = "mirror"
+	staleFact     = "stale"
 	tokenFact     = "token"
 	retentionFact = "retention"
 
@@ -37,7 +39,7 @@ const (
 )
 
 // fieldCounts includes the kind.
-var fieldCounts = map[string]int{forgottenFact: 2, mirrorFact: 4, tokenFact: 6, retentionFact: 5}
+var fieldCounts = map[string]int{forgottenFact: 2, mirrorFact: 4, staleFact: 3, tokenFact: 6, retentionFact: 5}
 
 func fact(fields ...string) string {
 	for i, field := range fields {
@@ -60,6 +62,9 @@ func (r Record) facts() map[string]bool {
 			facts[fact(mirrorFact, database, fmt.Sprintf("%03d", at/partSize), part)] = true
 		}
 	}
+	for database, synced := range r.Stale {
+		facts[fact(staleFact, database, decimal(synced.Unix()))] = true
+	}
 	for id, token := range r.Tokens {
 		expiry, password := decimal(token.Expires.Unix()), decimal(int64(token.Password))
 		facts[fact(tokenFact, id, expiry, token.Maker, token.Node, password)] = true
@@ -72,7 +77,10 @@ func (r Record) facts() map[string]bool {
 
 // Read returns the record that refs hold.
 func Read(refs reflog.Refs) (Record, error) {
-	r := Record{Mirrors: map[string]string{}, Tokens: map[string]Token{}, asked: map[string]amounts{}}
+	r := Record{
+		Mirrors: map[string]string{}, Stale: map[string]time.Time{}, Tokens: map[string]Token{},
+		asked: map[string]amounts{},
+	}
 	for live, err := range refs.Refs(reflog.ClusterDatabase, factPrefix) {
 		if err != nil {
 			return Record{}, err
@@ -132,6 +140,8 @@ func (r *Record) take(live reflog.LiveRef) (err error) {
 		r.Forgotten = append(r.Forgotten, key)
 	case mirrorFact:
 		r.Mirrors[key] += fields[3]
+	case staleFact:
+		r.Stale[key] = time.Unix(number(fields[2]), 0).UTC()
 	case tokenFact:
 		r.Tokens[key] = Token{
 			ID: key, Expires: time.Unix(number(fields[2]), 0).UTC(), Maker: fields[3], Node: fields[4],

@@ -9,3 +9,10 @@ type Bounded interface {
 	// further request.
 	CheckUsers() error
 }
+
+// Mirroring is a node that knows which of its databases have lost the sources that they mirror.
+type Mirroring interface {
+	// CheckSource fails with ErrStale if a read with this need must not use the refs that a database has in view, which
+	// no rights have filtered. Unproven is as in View.
+	CheckSource(view View, database string, need Need) (unproven bool, _ error)
+}

@@ -128,6 +128,11 @@ type Mirrors interface {
 	ReplaceMirror(ctx context.Context, database, old, source string) error
 	// Mirrors maps databases to their sources.
 	Mirrors() map[string]string
+	// MarkMirror records whether a mirror is stale, unless its source is another by then. Nothing is changed if it is
+	// marked so already. A stale one was last known to equal its source at synced, which may be zero.
+	MarkMirror(ctx context.Context, database, source string, stale bool, synced time.Time) error
+	// InTouch reports whether a voter has been heard lately.
+	InTouch(voter string) bool
 	// Leading reports whether this node leads the group now, and so should do the copying.
 	Leading() bool
 }
@@ -136,6 +141,8 @@ type Mirrors interface {
 var (
 	// ErrStale refuses a read. Trying again, or on another node, is safe.
 	ErrStale = errors.New("this node cannot prove that it is current")
+	// ErrStaleMirror refuses a read of a mirror's refs. It comes with ErrStale.
+	ErrStaleMirror = errors.New("has not followed its source for longer than max_staleness")
 	// ErrUnavailable refuses a write that did not happen. Trying again is safe.
 	ErrUnavailable = errors.New("the primary group cannot take writes now")
 	// ErrUnknownOutcome ends a write that may or may not have happened.

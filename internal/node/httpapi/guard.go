@@ -92,17 +92,26 @@ func RightsOf(ctx context.Context) *access.Rights {
 	return ctx.Value(rightsKey{}).(func() *access.Rights)()
 }
 
-// read opens a view of what the user may read. It looks the rights up after the wait for the view,
-// so a user who is removed during a long poll gets nothing more.
+// read opens a view of what the user may read.
 func (s *Server) read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, rights, err := s.readUnfiltered(ctx, need)
+	if err != nil {
+		return nil, err
+	}
+	return rights.Filter(view), nil
+}
+
+// readUnfiltered looks the rights up after the wait for the view, so a user who is removed during a long poll gets
+// nothing more.
+func (s *Server) readUnfiltered(ctx context.Context, need repo.Need) (repo.View, *access.Rights, error) {
 	view, err := s.opts.Node.Read(ctx, need)
 	if err != nil {
-		return nil, refusal(http.StatusServiceUnavailable, "%v", err)
+		return nil, nil, refusal(http.StatusServiceUnavailable, "%v", err)
 	}
 	rights := RightsOf(ctx)
 	if rights.Role == access.None {
 		view.Release()
-		return nil, refusal(http.StatusUnauthorized, "access denied: the user was removed, or has a new password")
+		return nil, nil, refusal(http.StatusUnauthorized, "access denied: the user was removed, or has a new password")
 	}
-	return rights.Filter(view), nil
+	return view, rights, nil
 }

@@ -24,11 +24,12 @@ func (s *Server) ref(r *http.Request) (RefState, error) {
 	if database == "" || name == "" {
 		return RefState{}, refusal(http.StatusBadRequest, "database and ref are both required")
 	}
-	view, err := s.read(r.Context(), repo.Need{})
+	whole, rights, err := s.readUnfiltered(r.Context(), repo.Need{})
 	if err != nil {
 		return RefState{}, err
 	}
-	defer view.Release()
+	defer whole.Release()
+	view := rights.Filter(whole)
 	head := view.Head()
 	answer := RefState{Epoch: head.Epoch.Number, Position: head.Position, Oldest: view.OldestEvent()}
 	answer.Holes, answer.Unproven = head.Holes(), view.Unproven()
@@ -36,6 +37,13 @@ func (s *Server) ref(r *http.Request) (RefState, error) {
 	found := slices.IndexFunc(databases, func(other string) bool { return strings.EqualFold(other, database) })
 	if err != nil || found < 0 {
 		return answer, err
+	}
+	if node, mirrors := s.opts.Node.(repo.Mirroring); mirrors {
+		unproven, err := node.CheckSource(whole, database, repo.Need{})
+		if err != nil {
+			return RefState{}, refusal(http.StatusServiceUnavailable, "%v", err)
+		}
+		answer.Unproven = answer.Unproven || unproven
 	}
 	state, err := view.Ref(reflog.Ref{Database: databases[found], Name: fullRefName(name)})
 	answer.DatabaseExists, answer.Incarnation, answer.Target = true, state.Incarnation, state.Target

@@ -169,7 +169,10 @@ func (c *call) logRange(specs []string) (heads, excluded []*commit.Commit, err e
 func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]string, _ error) {
 	head, err := c.session.tx.Resolve(c.ctx, c.at)
 	view, viewErr := c.session.tx.View(c.ctx)
-	if err = cmp.Or(err, viewErr); err != nil {
+	if err = cmp.Or(err, viewErr); err == nil {
+		err = c.session.tx.CheckRefs(head.Database)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	peel := func(ctx context.Context, ref reflog.LiveRef) error {

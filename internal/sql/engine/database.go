@@ -75,6 +75,7 @@ func (p provider) AllDatabases(ctx *sql.Context) []sql.Database {
 	}
 	names, err := view.Databases()
 	s.current.failLater(err)
+	names = s.withoutStaleMirrors(ctx, names)
 	s.current.failLater(s.prefetchDatabases(ctx, names))
 	var all []sql.Database
 	for _, name := range names {
@@ -171,7 +172,7 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 	}
 	t, found, err := d.table(ctx, checkout, name)
 	if !found && err == nil {
-		err = sessionOf(ctx).tx.Outdated() // the name may be that of a view at the head
+		err = sessionOf(ctx).tx.CheckRefs(checkout.Database) // the name may be that of a view at the head
 	}
 	return t, found, err
 }

@@ -173,7 +173,7 @@ func (l lookupSource) Open(
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}
-	if asOf != nil && l.s.tx.Outdated() != nil {
+	if asOf != nil && l.s.tx.CheckRefs(l.s.locate(name).Database) != nil {
 		return fastpath.ErrDeclined
 	}
 	return l.openInCheckout(ctx, reader, name, asOf, tableName)

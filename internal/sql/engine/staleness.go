@@ -2,12 +2,15 @@ package engine
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/duration"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const varMaxStaleness = "relaychain_max_staleness"
@@ -42,8 +45,25 @@ func (s *Session) mayReadOutdated() bool {
 // unlessOutdated drops the refusal to open the head of a branch, for a step that reads nothing of it: choosing a
 // database, or one that the planner takes even for a table AS OF a hash. Any other table is refused at the next step.
 func (s *Session) unlessOutdated(err error) error {
-	if reason := s.tx.Outdated(); reason != nil && errors.Is(err, reason) {
+	if reason := s.tx.Outdated(); reason != nil && errors.Is(err, reason) || errors.Is(err, repo.ErrStaleMirror) {
 		return nil
 	}
 	return err
+}
+
+// withoutStaleMirrors keeps a stale mirror from failing what information_schema says of other databases. It stays in
+// the list, and so fails the statement, if that is run in it or names it.
+func (s *Session) withoutStaleMirrors(ctx *sql.Context, databases []string) []string {
+	if s.current.listsOnlyNames() {
+		return databases
+	}
+	return slices.DeleteFunc(slices.Clone(databases), func(name string) bool {
+		err := s.tx.CheckRefs(name)
+		if !errors.Is(err, repo.ErrStaleMirror) ||
+			strings.Contains(strings.ToLower(s.current.text+" "+s.GetCurrentDatabase()), strings.ToLower(name)) {
+			return false
+		}
+		ctx.Warn(erTemporary, "%s is left out: %v", name, err)
+		return true
+	})
 }

@@ -138,6 +138,10 @@ func (s scan) refsInRange(kind string) iter.Seq2[reflog.LiveRef, error] {
 		shared++
 	}
 	return func(yield func(reflog.LiveRef, error) bool) {
+		if err := sessionOf(s.ctx).tx.CheckRefs(s.checkout.Database); err != nil {
+			yield(reflog.LiveRef{}, err)
+			return
+		}
 		for ref, err := range s.view.Refs(s.checkout.Database, kind+low[:shared]) {
 			if err != nil {
 				yield(ref, err)

@@ -1,8 +1,10 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -13,6 +15,24 @@ func (t *Tx) Outdated() error {
 		return view.Reason
 	}
 	return nil
+}
+
+// CheckRefs fails if the transaction can read a database's commits only by their hashes: its view is outdated, or the
+// database is a mirror that has lost its source. The view must be open.
+func (t *Tx) CheckRefs(database string) error {
+	return cmp.Or(t.Outdated(), t.checkSource(database))
+}
+
+func (t *Tx) checkSource(database string) error {
+	if t.repo.mirroring == nil || t.Outdated() != nil {
+		return nil
+	}
+	unproven, err := t.repo.mirroring.CheckSource(t.view, database, t.need)
+	if (unproven || err != nil) && t.rights.Within(database) < access.ReadOnly {
+		return nil // to this user the database is absent
+	}
+	t.unproven = t.unproven || unproven
+	return err
 }
 
 // ForgetOutdated lets the next read try for a current position. No edits are lost, as no branch could be opened.

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -103,6 +104,12 @@ func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found 
 
 // findRef prefers a branch to a tag. The result does not exist if there is neither.
 func (t *Tx) findRef(ctx context.Context, database, name string) (reflog.LiveRef, error) {
+	if err := t.checkSource(database); err != nil {
+		if _, notHash := chunk.ParseAddr(name); notHash != nil {
+			return reflog.LiveRef{}, err
+		}
+		return reflog.LiveRef{}, nil // a commit is the same whatever the source has done since
+	}
 	switch {
 	case name == "":
 		return t.defaultBranch(ctx, database)

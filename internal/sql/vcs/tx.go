@@ -41,6 +41,8 @@ type Repo struct {
 	// caching is nil on a primary.
 	caching repo.Caching
 	node    repo.Node
+	// mirroring may be nil.
+	mirroring repo.Mirroring
 	// sequencer is nil on a follower, where no write gets as far as using it.
 	sequencer repo.Sequencer
 	maxBytes  int64
@@ -68,6 +70,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
 		sequencer: node.Sequencer(), tempDir: tempDir, doubts: newDoubts(),
 	}
+	r.mirroring, _ = node.(repo.Mirroring)
 	if r.sequencer != nil {
 		r.sequencer.Serve(r.answer)
 	}
@@ -113,6 +116,9 @@ type Tx struct {
 	finished bool
 	// refusedAt is a position that shows why the primaries refused the transaction's proposal.
 	refusedAt reflog.Position
+	// need is what the view was read with. unproven says that a stale mirror was read all the same.
+	need     repo.Need
+	unproven bool
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
 }
@@ -157,7 +163,7 @@ func (t *Tx) forget() {
 	for _, view := range t.earlier {
 		view.Release()
 	}
-	t.view, t.earlier, t.checkouts = nil, nil, nil
+	t.view, t.earlier, t.checkouts, t.unproven = nil, nil, nil, false
 }
 
 // Started reports whether the transaction has a position.
@@ -172,7 +178,7 @@ func (t *Tx) ReadForWriting() reflog.Position {
 }
 
 // Unproven reports whether the node served the transaction's position without proof.
-func (t *Tx) Unproven() bool { return t.view != nil && t.view.Unproven() }
+func (t *Tx) Unproven() bool { return t.view != nil && (t.unproven || t.view.Unproven()) }
 
 // Finish ends a transaction that has nothing to commit.
 func (t *Tx) Finish() { t.finished = true }
@@ -197,7 +203,8 @@ func (t *Tx) read(ctx context.Context) (repo.View, error) {
 	if err := t.repo.Settle(ctx, t.owner.Doubt()); err != nil {
 		return nil, err
 	}
-	view, err := t.repo.node.Read(ctx, t.owner.Need())
+	t.need = t.owner.Need()
+	view, err := t.repo.node.Read(ctx, t.need)
 	if err != nil {
 		return nil, err
 	}

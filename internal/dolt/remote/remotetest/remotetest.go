@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 // Password is that of the users "reader", "writer" and "limited". Root has none.
@@ -147,4 +148,17 @@ func Set(t testing.TB, node repo.Node, database string, edit func(stage chunk.Re
 func Point(t testing.TB, node repo.Node, database, ref string, target chunk.Addr) {
 	t.Helper()
 	Set(t, node, database, func(chunk.ReadWriter) map[string]chunk.Addr { return map[string]chunk.Addr{ref: target} })
+}
+
+// DeleteDuringEachWrite has a branch of another database deleted just before each write to this one is judged.
+func DeleteDuringEachWrite(t testing.TB, node *repotest.Node, database string) {
+	refs, _ := Refs(t, node, database)
+	main := refs["refs/heads/main"]
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+		if p.Database == database {
+			Point(t, node, "other", "refs/heads/scratch", main)
+			Point(t, node, "other", "refs/heads/scratch", chunk.Addr{})
+		}
+		return nil
+	}})
 }

@@ -1,0 +1,100 @@
+package mirror_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+)
+
+func (g *group) mark() (stale bool, times int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stale, g.marks
+}
+
+func (g *group) awaitStale(want bool) {
+	g.t.Helper()
+	require.Eventually(g.t, func() bool { stale, _ := g.mark(); return stale == want }, time.Minute, 5*time.Millisecond)
+}
+
+func TestAMirrorIsStaleWhileItsSourceIsOfNoUse(t *testing.T) {
+	t.Parallel()
+	for name, outage := range map[string]func(*story) (end func()){
+		"it refuses": func(s *story) func() {
+			s.dolt.cut.Store(true)
+			return func() { s.dolt.cut.Store(false) }
+		},
+		"it hangs": func(s *story) func() {
+			resumed := make(chan struct{})
+			s.dolt.beforeAnswer.Store(new(func(r *http.Request) { _ = parallel.Await(r.Context(), resumed) }))
+			return func() { close(resumed) }
+		},
+		"it was restored": func(s *story) func() {
+			backup := s.dolt.backup()
+			s.change(mainRef, s.dolt.commit("lost"))
+			s.dolt.restore(backup)
+			return func() { s.voter.insist(s.dolt.url(), true) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, false)
+			s.voter.await(mirror.Following, "")
+			end := outage(s)
+			s.voter.awaitStale(true)
+
+			s.voter = s.voter.start(t.TempDir(), nil)
+			require.Never(t, func() bool { stale, _ := s.voter.mark(); return !stale }, maxStaleness/2, time.Millisecond,
+				"a new leader has not reached the source either")
+			end()
+			s.voter.awaitStale(false)
+		})
+	}
+}
+
+func TestAMirrorThatWaitsForItsOwnClusterIsNotStale(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(*story) (end func()){
+		"a write hangs": func(s *story) func() {
+			resumed := make(chan struct{})
+			s.voter.beforeSubmit.Store(new(func() { _ = parallel.Await(s.Context(), resumed) }))
+			return sync.OnceFunc(func() { close(resumed) })
+		},
+		"writes are refused": func(s *story) func() {
+			s.voter.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return repo.ErrUnavailable }})
+			return func() { s.voter.SetFaults(repotest.Faults{}) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, false)
+			s.voter.await(mirror.Following, "")
+			end := trouble(s)
+			s.dolt.set(targets{topic: s.dolt.main})
+			require.Never(t, func() bool { _, times := s.voter.mark(); return times > 0 }, 3*maxStaleness, 10*time.Millisecond)
+			end()
+			s.voter.awaitLog("create topic")
+		})
+	}
+}
+
+func TestACopyThatDiedWithItsVoterGivesTheDatabaseBack(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t)
+	restarted := g.start(t.TempDir(), nil)
+	g.start(t.TempDir(), nil)
+	for _, voter := range []string{restarted.name, "lost", "busy"} {
+		require.NoError(t, g.SetMirror(t.Context(), voter, "once http://source/atlas "+voter+" 1"))
+	}
+	require.Eventually(t, func() bool { return len(g.Mirrors()) == 1 }, time.Minute, 5*time.Millisecond)
+	require.Contains(t, g.Mirrors(), "busy")
+}

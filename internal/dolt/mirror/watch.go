@@ -1,0 +1,81 @@
+package mirror
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+)
+
+// watched is what a leader remembers of a mirror beyond one job.
+type watched struct {
+	synced    time.Time
+	pausedFor time.Duration
+	// unattendedFor is the time for which the voter of a single copy has been out of touch.
+	unattendedFor time.Duration
+}
+
+// watchSources keeps the marks true while this node leads, and ends abandoned copies, until ctx ends.
+func (r *Runner) watchSources(ctx context.Context) {
+	var earlier map[string]watched
+	for parallel.Sleep(ctx, superviseInterval) {
+		now := make(map[string]watched)
+		for database, record := range r.opts.Mirrors.Mirrors() {
+			if owner, _ := parseOwnership(record); owner.phase != once && !r.opts.Mirrors.Leading() {
+				continue
+			}
+			w, err := r.watch(ctx, database, record, earlier[database])
+			if err != nil {
+				r.opts.Logger.Debug("cannot record the state of a mirror yet", "database", database, "error", err)
+			}
+			now[database] = w
+		}
+		earlier = now
+	}
+}
+
+// watch leaves a mark as it is until this leader has evidence of its own.
+func (r *Runner) watch(ctx context.Context, database, record string, w watched) (watched, error) {
+	var lost time.Duration
+	var current bool
+	bound := r.opts.MaxStaleness()
+	if owner, _ := parseOwnership(record); owner.phase == once {
+		return r.watchCopy(ctx, database, record, owner, w)
+	} else if owner.phase == paused {
+		w.pausedFor += superviseInterval
+		lost = w.pausedFor
+	} else if j := r.job(database); j != nil && j.byLeader && j.record == record {
+		w.pausedFor, lost = 0, j.contact.tick(superviseInterval)
+		if synced := j.update(func(*Status) {}).Synced; !synced.IsZero() {
+			w.synced, current = synced, time.Since(synced) <= bound
+		}
+	}
+	if lost <= bound && !current {
+		return w, nil
+	}
+	return w, r.opts.Mirrors.MarkMirror(ctx, database, record, lost > bound, w.synced)
+}
+
+// copyPatience is for how long a single copy keeps its database while its voter is out of touch.
+const copyPatience = 5 * time.Second
+
+// watchCopy gives a database back to its writers once the command that was copying it has died with its voter. If it
+// has not died after all, it fails, since it needs the record for its entry.
+func (r *Runner) watchCopy(ctx context.Context, database, record string, owner ownership, w watched) (watched, error) {
+	voter, _, named := strings.Cut(owner.note, " ")
+	var abandoned bool
+	switch {
+	case named && voter == r.opts.Voter:
+		abandoned = r.job(database) == nil
+	case named && r.opts.Mirrors.Leading() && !r.opts.Mirrors.InTouch(voter):
+		w.unattendedFor += superviseInterval
+		abandoned = w.unattendedFor > copyPatience
+	default:
+		w.unattendedFor = 0
+	}
+	if !abandoned {
+		return w, nil
+	}
+	return w, r.opts.Mirrors.ReplaceMirror(ctx, database, record, "")
+}

@@ -1,0 +1,28 @@
+# Frequent deletes of other refs keep a mirror or a push from creating a branch
+
+- **Root:** 4
+- **Grade:** 3
+- **State:** partly fixed
+
+**Found by** a model's search for the false refusals of [k10](k10-stale-mirror.md), at b8a9ce9.
+
+**How it showed.** With 100 ms between the voters and 34 deletes a second in another database, a mirror's new branch had
+not arrived after 20 s, nor anything behind it, and a push took 12 s. With 57 a second the push had not ended after 30
+s.
+
+**Cause.** Deleted names are not remembered, so such a creation is refused if any ref at all was deleted since its
+writer read the log. It needs one round of the voters without a delete.
+
+**Fix.** A mirror's entry swaps its cursor, which shuts out a late or repeated creation by itself, so it drops that
+condition. A push has nothing of the kind. Dropping the condition there would let a request whose outcome was unknown
+land after a delete. Looking up the deleted names when the command is applied would differ between voters that have
+pruned differently.
+
+**Test.** `TestDeletesInOtherDatabasesDoNotHoldAMirrorUp` in `internal/dolt/mirror`, seen to fail without the fix, and
+`TestADeposedLeadersCreationDoesNotOutliveALaterDelete` beside it. `TestDeletesInOtherDatabasesDoNotHoldAPushUp` in
+`internal/dolt/remote` is the expected failure for what is left.
+
+**Cost.** None.
+
+**Known issue.** A `dolt push` or a single copy that creates a branch waits, and may fail, while other branches are
+deleted several times in each round trip between the voters. Create the branch in SQL first, or push after the clean-up.
