@@ -233,20 +233,29 @@ func (c *userImportCmd) Run(ctx context.Context, client voterClient) error {
 		return err
 	}
 	added := []string{}
+	var ended []string
 	for _, name := range slices.Sorted(maps.Keys(file.Users)) {
 		user := file.Users[name]
 		if user.Hash == "" || known.Users[name] != nil {
 			continue
 		}
 		edit := access.Edit{Action: access.AddUser, User: name, Hash: user.Hash, Role: user.Role}
-		if _, err := client.EditAccess(ctx, edit); err != nil {
+		switch _, err := client.EditAccess(ctx, edit); {
+		case err == nil:
+			added = append(added, name)
+		case strings.Contains(err.Error(), access.ErrEnded.Error()): // it came as text
+			ended = append(ended, name)
+		default:
 			return err
 		}
-		added = append(added, name)
 	}
 	return report(c.output, added, func(w io.Writer) {
 		fmt.Fprintf(w, "Added %d of %d accounts: %s\n", len(added), len(file.Users), console.Names(added))
-		if len(added) < len(file.Users) {
+		if ended != nil {
+			fmt.Fprintf(w, "Skipped, since the cluster has removed them: %s. Take them out of the file.\n",
+				console.Names(ended))
+		}
+		if len(added)+len(ended) < len(file.Users) {
 			fmt.Fprintln(w, "The others have no password, or the cluster has their names already.")
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -117,7 +118,12 @@ func (i *instance) tryEdit(ctx context.Context, edit access.Edit) (reflog.Positi
 	} else if err != nil {
 		return 0, err
 	}
-	p.Author = httpapi.RightsOf(ctx).Author
+	// The voters cannot check an account of this node's file, which may have ended while the view was awaited.
+	rights := httpapi.RightsOf(ctx)
+	if rights.Role < access.Admin {
+		return 0, fmt.Errorf("%w: user '%s' is no longer an admin", access.ErrDenied, rights.Name)
+	}
+	p.Author = rights.Author
 	_, _ = rand.Read(p.Request[:])
 	return i.group.Submit(ctx, p, stage)
 }

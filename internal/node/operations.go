@@ -29,7 +29,7 @@ func (i *instance) handleOperations() {
 	i.http.Handle("GET /v1/tokens", access.Admin, httpapi.Document(i.listTokens))
 	i.http.Handle("POST /v1/join", access.None, httpapi.Call(i.admit))
 	i.http.HandleCommand("POST /v1/voters", httpapi.Operation(i.changeVoters))
-	i.http.HandleCommand("POST /v1/promote", httpapi.Operation(i.orderPromotion))
+	i.http.HandleRescue("POST /v1/promote", httpapi.Operation(i.orderPromotion))
 	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
 		if err := i.needGroup(); err != nil {
 			return nil, refusalOf(http.StatusMisdirectedRequest, err)

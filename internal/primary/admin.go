@@ -71,6 +71,12 @@ func (g *Group) InTouch(voter string) bool {
 	return heard
 }
 
+// IsLed reports whether this voter hears from a leader, and knows no reason why the group takes no writes.
+func (g *Group) IsLed() bool {
+	leader := g.standing().Leader
+	return leader != "" && leader != g.name && g.InTouch(leader) && g.refusal() == nil
+}
+
 // Leading reports whether this node leads the group now.
 func (g *Group) Leading() bool {
 	s := g.standing()

@@ -75,7 +75,7 @@ func (g *Group) awaitUpgraded(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	for {
-		if err := g.checkUpgraded(); err == nil || !parallel.Sleep(ctx, consensus.TickInterval) {
+		if err := g.checkUpgraded(ctx); err == nil || !parallel.Sleep(ctx, consensus.TickInterval) {
 			return err
 		}
 	}

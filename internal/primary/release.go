@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -14,9 +15,11 @@ import (
 // checkUpgraded, so that the group goes on while its voters are restarted one by one.
 const commandLevel = 1
 
-// checkUpgraded fails while a command of commandLevel would hold the group up. A minority that is out of touch is no
-// obstacle: if it has an earlier release, it waits until it is upgraded.
-func (g *Group) checkUpgraded() error {
+// checkUpgraded fails while a command of commandLevel would hold the group up. A voter of an earlier release waits at
+// such a command until it is upgraded. So one that was heard is left behind only while it is out of touch, and only on
+// an operator's word, or once a decision has left it behind anyway.
+func (g *Group) checkUpgraded(ctx context.Context) error {
+	mayLeave := repo.IsCommanded(ctx) || g.Decided().InLog
 	s := g.standing()
 	var earlier []string
 	var able int
@@ -24,7 +27,7 @@ func (g *Group) checkUpgraded() error {
 		switch heard, inTouch := g.rooms.of(member.Name); {
 		case heard.Commands >= commandLevel && !member.Learner:
 			able++
-		case heard.Commands < commandLevel && inTouch:
+		case heard.Commands < commandLevel && (inTouch || !heard.at.IsZero() && !mayLeave):
 			earlier = append(earlier, member.Name)
 		}
 	}

@@ -68,7 +68,7 @@ func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Pro
 }
 
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
-	if len(p.Watches) > 0 && g.checkUpgraded() != nil {
+	if len(p.Watches) > 0 && g.checkUpgraded(ctx) != nil {
 		p = new(*p)
 		p.Watches = nil
 	}

@@ -11,10 +11,9 @@ for as long as the asked voter ran.
 
 **Cause.** A voter's last word on its release counted for ever.
 
-**Fix.** It counts for 3 s, like the rest of its report. A voter that is out of touch is then treated like one that was
+**Fix.** For an operator's command it counts for 3 s, like the rest of its report. A voter that is out of touch is then treated like one that was
 never heard: if it returns with the old release, it waits at the first new command until it is upgraded.
 
 **Test.** `TestNewCommandsWaitForAVoterOfAnEarlierRelease` in `internal/primary`. Seen to fail without the fix.
 
-**Cost.** An old voter that is silent for over 3 s, while a majority is upgraded, may serve nothing until it is
-upgraded.
+**Cost.** An old voter that is silent during such a command serves nothing until it is upgraded.

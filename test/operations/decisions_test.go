@@ -237,6 +237,34 @@ func TestAVoterThatIsBehindHeedsNoRemovedAdminAndNoRevokedToken(t *testing.T) {
 	requests.Wait()
 }
 
+func TestAVoterWithoutDataHeedsNoPasswordThatMayHaveEnded(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	via, emptied := c.Node("primary-1"), c.Node("primary-3")
+	cfg, err := config.Load(emptied.Config)
+	require.NoError(t, err)
+	require.Zero(t, runWith(t, userPassword, "user", "add", "ex", "--role", "admin", "--users", cfg.Users).code)
+	exits(t, 0, "user", "import", "--node", via.HTTP, cfg.Users)
+	govern(t, via, "user remove ex", c.Nodes()...)
+	require.NoError(t, errors.Join(emptied.Wipe(), via.Pause(), c.Node("primary-2").Pause(), emptied.Start()))
+	eventually(t, func(c *assert.CollectT) {
+		_, err := emptied.Client.Node(t.Context())
+		assert.NoError(c, err)
+	})
+
+	ex := clientAs(t, "ex", emptied)
+	var requests sync.WaitGroup
+	requests.Go(func() {
+		_, err := ex.EditAccess(t.Context(), access.Edit{Action: access.Protect, Pattern: "atlas"})
+		assert.ErrorContains(t, err, "cannot tell whether ex is still an admin")
+	})
+	_, err = httpapi.Operate[httpapi.PromoteRequest](t.Context(), ex, "/v1/promote",
+		httpapi.PromoteRequest{AboveEpoch: new(uint64(0))}, nil)
+	assert.ErrorContains(t, err, "cannot tell whether ex is still an admin")
+	requests.Wait()
+	require.NoError(t, errors.Join(via.Resume(), c.Node("primary-2").Resume()))
+}
+
 func TestAnImportedPasswordEndsInEveryFile(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 0, 1))
@@ -260,6 +288,9 @@ func TestAnImportedPasswordEndsInEveryFile(t *testing.T) {
 		assert.False(t, getsIn("changed", n), n.Name)
 		assert.False(t, getsIn("removed", n), n.Name)
 	}
+	own("add", "newcomer", "--role", "admin")
+	assert.Equal(t, []string{"newcomer"}, asJSON[[]string](t, 0, "user", "import", "--node", primary.HTTP, cfg.Users))
+	assert.False(t, getsIn("removed", primary), "a second import brings nobody back")
 	own("passwd", "removed") // whoever can write the file can still get in
 	eventually(t, func(c *assert.CollectT) { assert.True(c, getsIn("removed", primary)) })
 }

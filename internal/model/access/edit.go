@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,9 @@ const (
 	maxGrants    = 256
 	maxProtected = 256
 )
+
+// ErrEnded refuses a second import of an account.
+var ErrEnded = errors.New("the cluster has removed this account, or changed its password")
 
 // Action is the kind of an Edit.
 type Action string
@@ -96,6 +100,8 @@ func (p *Policy) check(e Edit) error {
 		return nil
 	case e.Action == AddUser && exists:
 		return fmt.Errorf("user %q exists already", e.User)
+	case e.Action == AddUser && p.hasEnded(e.User, &account{hash: e.Hash}):
+		return fmt.Errorf("user %q: %w", e.User, ErrEnded)
 	case e.Action == AddUser && len(p.accounts) >= maxUsers:
 		return fmt.Errorf("the cluster has %d users, which is the limit", maxUsers)
 	case e.Action != AddUser && !exists:

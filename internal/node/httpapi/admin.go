@@ -5,24 +5,52 @@ import (
 	"net/http"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // HandleCommand adds a route by which an admin changes the cluster. A primary that cannot learn the present users takes
-// only its own accounts there, since it may have missed the removal of any other.
+// no password there. It may have missed the removal of any user, and with it the end of an account in its own file.
 func (s *Server) HandleCommand(pattern string, handler http.Handler) {
-	s.mux.Handle(pattern, s.require(access.Admin, s.recheck(true, handler)))
+	s.Handle(pattern, access.Admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if doubt := DoubtOf(r.Context()); doubt != nil {
+			refuse(w, doubt)
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(repo.Commanded(r.Context())))
+	}))
+}
+
+// HandleRescue is HandleCommand for what must work without a majority. The node's own accounts are then let through,
+// and the handler must judge by DoubtOf.
+func (s *Server) HandleRescue(pattern string, handler http.Handler) {
+	s.Handle(pattern, access.Admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, password, _ := r.BasicAuth()
+		if doubt := DoubtOf(r.Context()); doubt != nil && !s.opts.Users.IsOwnAdmin(name, password) {
+			refuse(w, doubt)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}))
+}
+
+type doubtKey struct{}
+
+// DoubtOf returns why the node cannot be sure that the admin who made a request still is one, or nil.
+func DoubtOf(ctx context.Context) error {
+	doubt, _ := ctx.Value(doubtKey{}).(error)
+	return doubt
 }
 
 // recheck checks an admin again once the node has caught up.
-func (s *Server) recheck(needsProof bool, next http.Handler) http.Handler {
+func (s *Server) recheck(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, password, _ := r.BasicAuth()
 		if password != "" && s.opts.CatchUp != nil { // no user of the cluster lacks a password
-			err := s.opts.CatchUp(r.Context())
-			if err != nil && needsProof && !s.opts.Users.IsOwnAdmin(name, password) {
-				refuse(w, refusal(http.StatusServiceUnavailable, "this node cannot tell whether %s is still an admin, "+
-					"and until it can takes only the accounts of its own users file: %v", name, err))
-				return
+			if err := s.opts.CatchUp(r.Context()); err != nil {
+				doubt := refusal(http.StatusServiceUnavailable, "this node cannot tell whether %s is still an admin "+
+					"(%v). Ask another primary; if the majority is lost, promote one that has data, with an account of "+
+					"its own users file", name, err)
+				r = r.WithContext(context.WithValue(r.Context(), doubtKey{}, doubt))
 			}
 		}
 		if RightsOf(r.Context()).Role < access.Admin {

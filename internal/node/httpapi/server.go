@@ -105,7 +105,7 @@ func NewServer(opts Options) *Server {
 // those of http.ServeMux.
 func (s *Server) Handle(pattern string, role access.Role, handler http.Handler) {
 	if role == access.Admin {
-		handler = s.recheck(false, handler)
+		handler = s.recheck(handler)
 	}
 	s.mux.Handle(pattern, s.require(role, handler))
 }
