@@ -47,7 +47,7 @@ func TestARandomOperandIsDrawnOnceForItsRow(t *testing.T) {
 		afterWrites("SELECT COUNT(part) FROM split", "300", "INSERT INTO split SELECT id, "+arm+" FROM jobs"),
 		afterWrites("SELECT COUNT(part) FROM split", "40",
 			"INSERT INTO split VALUES "+strings.Repeat("(1, "+arm+"), ", 39)+"(1, "+arm+")"),
-		compattest.Case{Query: arms + "(SELECT " + arm + " AS arm FROM jobs) x", Want: "303"},
+		compattest.Case{Query: arms + "(SELECT " + arm + " AS arm FROM jobs LIMIT 300) x", Want: "303"},
 		compattest.Case{Query: "SELECT COUNT(*) FROM jobs WHERE FLOOR(RAND() * 2) * 10 BETWEEN 4 AND 6", Want: "0"},
 		compattest.Case{Query: "SELECT SUM(FLOOR(RAND() * 2) * 10 NOT BETWEEN 4 AND 6) FROM jobs", Want: "300"},
 		compattest.Case{Query: "SELECT COUNT(*) FROM jobs WHERE FLOOR(RAND() * 3) IN (0, 1, 2)", Want: "300"},

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -18,20 +19,23 @@ import (
 // The engine does neither, and fails where an index on the column cannot hold the constant.
 func init() {
 	register(Correction{
-		Name: "fittedconstants", Order: -1, Plan: OverPlan(planFittedConstants), PlansSimpleWrites: true,
+		Name: "fittedconstants", Order: -1, Plan: overConditions(fitConstants), PlansSimpleWrites: true,
 	})
 }
 
-func planFittedConstants(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	return transform.NodeWithOpaque(ctx, root,
-		func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-			switch node.(type) {
-			case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
-				*plan.UpdateSource:
-				return keepingIDs(ctx, node, fitConstants)
-			}
-			return node, transform.SameTree, nil
-		})
+// overConditions makes a Plan hook that rewrites the expressions of the nodes in which values may be compared.
+func overConditions(rewrite transform.ExprFunc) analyzer.RuleFunc {
+	return OverPlan(func(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		return transform.NodeWithOpaque(ctx, root,
+			func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+				switch node.(type) {
+				case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
+					*plan.UpdateSource:
+					return keepingIDs(ctx, node, rewrite)
+				}
+				return node, transform.SameTree, nil
+			})
+	})
 }
 
 func fitConstants(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

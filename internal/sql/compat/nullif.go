@@ -49,7 +49,10 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 		value = evaluated{value, result}
 	}
-	left, right, same := paddedPairs(ctx, value, n.RightChild)
+	left, right, same := namedPair(ctx)(value, n.RightChild)
+	if same == transform.SameTree {
+		left, right, same = paddedPairs(ctx, value, n.RightChild)
+	}
 	if same == transform.SameTree {
 		left, right, same = fitPair(ctx)(left, right)
 	}

@@ -1,0 +1,18 @@
+# `ADD CHECK` judges the stored rows otherwise than later writes are judged
+
+- **Root:** 7
+- **Grade:** 2
+- **State:** fixed
+
+**Found by** the test of [texts beside an `ENUM`](enum-text-matches-by-place.md).
+
+**How it showed.** `ADD CHECK (code <> 'a')` passed over `'a '` under a padding collation, so the table held a row that broke its check.
+`ADD CHECK (lanes <> '1')` was refused for a row that met it, and so was a check that is `NOT ENFORCED`.
+
+**Cause.** The engine tests the rows by itself, outside the nodes whose expressions are corrected.
+
+**Fix.** The check is evaluated with all corrections, and stored as it was written.
+
+**Test.** `TestANewCheckJudgesTheRowsAsAWriteWould` in `internal/sql/compat`, whose answers MySQL 9.6 gives too. Seen to fail without the fix.
+
+**Cost.** None.
