@@ -22,7 +22,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
 | 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
 | 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
-| 3 | open | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
+| 3 | fixed | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
 | 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
@@ -32,6 +32,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A voter that is restarted during its snapshot fetches it all again](m6-voter-snapshot-restart.md) |
 | 3 | fixed | [One flipped bit in the version digit of `MANIFEST` keeps a follower down](manifest-digit-keeps-node-down.md) |
 | 3 | fixed | [`voter replace` refuses to replace an only primary](only-primary-cannot-be-replaced.md) |
+| 3 | fixed | [An only primary never repairs a chunk, though its relays have it](only-primary-cannot-repair.md) |
 | 3 | fixed | [A promoted relay never repairs a chunk from the other voters](promoted-voter-cannot-repair.md) |
 | 3 | open | [A power loss while a group grows can leave it stopped](q21-power-loss-while-growing.md) |
 | 3 | open | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
@@ -54,10 +55,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A node that had more is resynced after a second promotion, and a deleted branch returns](i3-second-promotion.md) |
 | 1 | fixed | [A backup that is tried out on a spare machine stops the living primaries](i4-restore-drill.md) |
 | 1 | fixed | [Old primaries that come back after a promotion go on confirming writes](old-primaries-go-on-writing.md) |
-| 1 | partly fixed | [`promote` says to promote a deposed leader whose log is longer only by uncommitted writes](promote-advises-deposed-leader.md) |
+| 1 | fixed | [`promote` says to promote a deposed leader whose log is longer only by uncommitted writes](promote-advises-deposed-leader.md) |
 | 1 | fixed | [One lagging voter lets `promote --yes` break up a working group](promote-breaks-working-group.md) |
 | 1 | fixed | [`promote` makes an empty cluster of a voter that set its data aside, and so erases the only copy](promote-erases-kept-data.md) |
 | 1 | fixed | [`promote` gives up a commit that a running survivor has](promote-gives-up-survivors-commit.md) |
+| 1 | fixed | [`promote` passes over a voter that does not say what its Raft log has](promote-ignores-refused-survey.md) |
 | 1 | fixed | [`promote` refuses the crashed voter that has every write, and names a relay that has fewer](promote-points-to-worse-node.md) |
 | 1 | fixed | [`promote` takes a relay that never finished its first copy, with no `--force`](promote-takes-unfinished-copy.md) |
 | 1 | fixed | [`promote` drops the confirmed writes that follow one unfetched commit in a voter's Raft log](promoted-voter-drops-its-log.md) |
@@ -70,12 +72,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Renewing a promoted relay's certificate makes it a relay's again](i7-renew-after-promotion.md) |
 | 2 | fixed | [`AUTO_INCREMENT` gives a value twice after a restore](q39-auto-increment-after-promotion.md) |
 | 2 | fixed | [A promotion changes the default branch with no error](q40-promotion-changes-default.md) |
-| 2 | open | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
+| 2 | partly fixed | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
 | 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
+| 2 | fixed | [`seed` of a removed voter exits with 0](seed-of-a-removed-voter.md) |
 | 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
 | 2 | fixed | [A stored view with a date literal or `LIKE 'a\_%'` cannot be read](stored-view-unreadable.md) |
 | 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
-| 3 | open | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
+| 2 | fixed | [After a restore, `wait --whole` passes with "0 of 0" while no follower has the data](wait-passes-after-restore.md) |
+| 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
 | 3 | open | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
 | 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
@@ -100,8 +104,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A plain writer replaces a protected default branch](j4-protected-default.md) |
 | 1 | fixed | [A branch of the same name hides a protected tag](j4-protected-tag.md) |
 | 1 | fixed | [A change of `keep` during a collection stops all reloading](keep-change-blocks-user-removal.md) |
+| 1 | fixed | [Two databases of 9cc68fa that differ like `İstanbul` and `istanbul` still share grants](old-lookalikes-share-grants.md) |
 | 1 | fixed | [A limited user who knows a chunk's address can push a commit that reads it](q31-push-builds-on-hidden-chunk.md) |
+| 1 | fixed | [A removed, imported admin operates the cluster through a primary that is copying](removed-admin-acts-at-emptied-voter.md) |
 | 1 | fixed | [A removed admin operates the cluster through a primary that has just restarted](removed-admin-acts-at-late-voter.md) |
+| 1 | fixed | [A removed user reads on in an open transaction on a node that is cut off](removed-user-reads-on-in-transaction.md) |
 | 1 | fixed | [A relay that restarts alone serves chunks to a forgotten key](restarted-relay-feeds-forgotten.md) |
 | 1 | fixed | [A revoked token joins through a primary that has just restarted](revoked-token-joins-late-voter.md) |
 | 1 | fixed | [A backup in a directory that exists can be read by every account on the machine](seed-readable-by-all.md) |
@@ -109,6 +116,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [Behind a relay's NAT, a token gets a certificate for that relay's host](token-certifies-relays-address.md) |
 | 1 | fixed | [A limited user reads hidden rows from another user's upload](upload-opens-hidden-branch.md) |
 | 2 | fixed | [`SHOW CREATE TABLE` gives a limited user the highest key of a hidden branch](counter-shows-hidden-keys.md) |
+| 2 | fixed | [One dead voter of 9cc68fa blocks `forget`, `token` and `mirror` after an upgrade](dead-old-voter-blocks-decisions.md) |
 | 2 | fixed | [A branch that comes first hides a protected tag](earlier-branch-hides-protected-tag.md) |
 | 2 | fixed | [A push to a hidden branch retries for ever](j6-push-to-hidden-branch.md) |
 | 2 | fixed | [A mistake on a scratch branch stops main from generating keys for good](j7-counter.md) |
@@ -121,16 +129,18 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
 | 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
 | 3 | fixed | [A user with grants cannot push or fetch while other branches are being deleted](delete-elsewhere-fails-limited-push.md) |
+| 3 | fixed | [A second `user import` brings back a removed admin, with the password that had ended](import-revives-removed-admin.md) |
 | 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
 | 3 | fixed | [A limited user's lawful push is refused](q30-lawful-push-refused.md) |
 | 3 | open | [With `discover = false`, a replica may never go back to a readmitted relay](readmitted-relay-stays-shunned.md) |
 | 3 | fixed | [A token of an own account is refused by the other primaries](token-dies-with-its-primary.md) |
+| 3 | fixed | [In a rolling upgrade, a pause of 5 s takes the last old primary out of service](upgrade-blip-stops-old-primary.md) |
 
 ## 4. Mirrors and pushes
 
 | Grade | State | Bug |
 |--:|---|---|
-| 1 | partly fixed | [Once a delete is older than `min_history`, a copy or a restored source brings the branch back](copy-revives-branch-after-pruning.md) |
+| 1 | fixed | [Once a delete is older than `min_history`, a copy or a restored source brings the branch back](copy-revives-branch-after-pruning.md) |
 | 1 | fixed | [After an election, a mirror of another cluster follows a lagging node backwards](mirror-goes-back-after-election.md) |
 | 1 | fixed | [A mirror jumps back over many changes and applies them a second time](mirror-replays-old-pushes.md) |
 | 1 | fixed | [A mirror brings a deleted branch back after its Dolt source collects](mirror-revives-branch-after-gc.md) |
@@ -143,17 +153,20 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
-| 2 | open | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
+| 2 | fixed | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
+| 2 | fixed | [A pause that races `mirror --stop` or `--follow --yes` undoes the confirmed command](late-pause-undoes-command.md) |
 | 2 | fixed | [A mirror of another cluster takes a collection for a restore](mirror-pauses-after-outage.md) |
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
 | 2 | open | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
-| 2 | open | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
+| 2 | partly fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
 | 2 | partly fixed | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
 | 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
 | 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
-| 3 | open | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
+| 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
+| 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
+| 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
 | 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
@@ -179,6 +192,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An autocommit statement that reads a busy branch is run again without end, and stops all writers of its own branch](copy-from-busy-branch-blocks-writers.md) |
 | 2 | fixed | [DELETE without a condition does not clash on a table that has AUTO_INCREMENT](delete-all-misses-rival.md) |
 | 2 | fixed | [After a PREPARE fails, EXECUTE runs the earlier statement of that name again](failed-prepare-keeps-old.md) |
+| 2 | fixed | [A transaction that updates a guarding row commits on what a key refused, after a locker has changed that](guard-misses-key-check.md) |
 | 2 | fixed | [A write that changes nothing gives position 0, so a retry reads the old value on a replica](k1-repeated-write.md) |
 | 2 | fixed | [A named lock that a change of voters has voided becomes valid again](k14-void-lock-valid-again.md) |
 | 2 | fixed | [An autocommitted INSERT ... WHERE NOT EXISTS inserts a row that a rival has just inserted](k2-insert-if-absent.md) |
@@ -210,6 +224,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A comment for a later version of MySQL, or for MariaDB, is run, and can delete rows](comment-for-later-version-is-run.md) |
 | 1 | fixed | [DELETE from one partition empties the whole table](delete-partition-empties-table.md) |
 | 1 | fixed | [Beside a constant such as 0.5, the planner takes a very large or very small DOUBLE for zero; fast lookups do not](double-beside-decimal-constant.md) |
+| 1 | fixed | [A text of digits that is no member of an `ENUM` matches the member at that place, and a `DELETE` removes its rows](enum-text-matches-by-place.md) |
 | 1 | fixed | [A hexadecimal literal does not equal its number, so a DELETE that tests a flag removes every row](hex-number-compared-as-text.md) |
 | 1 | fixed | [On an indexed column, `= 'text' COLLATE ...` ignores the collation, so a search misses rows and a DELETE removes too many](index-ignores-collate.md) |
 | 1 | fixed | [A join of two indexed text columns with different collations loses matches, and a DELETE of the unmatched removes them](join-of-two-collations-loses-rows.md) |
@@ -219,26 +234,27 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [DELETE from the optional side of a LEFT JOIN removes an unmatched row of NULLs from a table without a key](left-joined-delete-takes-null-row.md) |
 | 1 | fixed | [A join on BETWEEN ignores the WHERE, so a SELECT counts and a DELETE removes rows that do not match](range-join-drops-where.md) |
 | 1 | fixed | [`(a, b) IN (list)` takes NULL for a value, so a DELETE removes rows that it should keep](row-in-list-null.md) |
-| 1 | partly fixed | [`t.*` has its columns in another order after JOIN ... USING, so INSERT ... SELECT stores them in the wrong columns](star-of-using-reordered.md) |
+| 1 | fixed | [`t.*` has its columns in another order after JOIN ... USING, so INSERT ... SELECT stores them in the wrong columns](star-of-using-reordered.md) |
 | 1 | fixed | [In a subquery, LIKE keeps the first outer row's pattern for all rows, so a DELETE removes rows that it should keep](subquery-like-keeps-first-pattern.md) |
 | 1 | fixed | [TRUNCATE of a view empties the whole table under it, also the rows that the view does not show](truncate-view-empties-table.md) |
 | 1 | fixed | [In a prepared UNION every ? column gets the last parameter's value, so a batch writes the wrong rows](union-of-parameters-mixes-columns.md) |
 | 1 | fixed | [A UNION of three parts gives two columns one value, if its first part has two columns of one name](union-of-three-mixes-columns.md) |
 | 1 | fixed | [A UNION turns TIME and binary values into NULL when the other side has a NULL or a text there](union-turns-values-into-null.md) |
-| 1 | partly fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
+| 1 | fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
 | 1 | fixed | [A VALUES table clamps its numbers to the type of the first row, so a batch updates the wrong row](values-rows-clamped.md) |
 | 1 | fixed | [A WITH takes the place of a table of the same name in another database or branch](with-hides-qualified-table.md) |
 | 1 | fixed | [After a WITH, an UPDATE or a DELETE of one table reads and writes the wrong columns](with-shifts-columns-of-a-write.md) |
 | 2 | fixed | [Two ranks whose windows differ only in the case of a text give the same numbers](alike-ranks-merged.md) |
-| 2 | partly fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
+| 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
+| 2 | fixed | [`DATE_FORMAT`, `MONTHNAME` and `DAYNAME` ignore the connection's collation](date-text-ignores-connection-collation.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
 | 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
 | 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
-| 2 | open | [An `IN` list of quoted values on a binary or fractional column compares every row with every item](in-list-of-texts-is-quadratic.md) |
-| 2 | open | [A join with `WHERE id IN (list)` reads both whole tables](in-list-scans-whole-join.md) |
+| 2 | fixed | [An `IN` list of quoted values on a binary or fractional column compares every row with every item](in-list-of-texts-is-quadratic.md) |
+| 2 | fixed | [A join with `WHERE id IN (list)` reads both whole tables](in-list-scans-whole-join.md) |
 | 2 | fixed | [An index gives other rows than a scan for a constant of another kind](index-converts-unlike-constant.md) |
 | 2 | fixed | [A join after `WHERE id IN (list)` scans the whole other table for each key, so an ORM's eager load runs for minutes or hours](join-after-in-list-scans-for-each-key.md) |
 | 2 | fixed | [The default of LAG and LEAD is clamped, wrapped or rounded to the column's type](lag-default-is-clamped.md) |
@@ -246,8 +262,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | ["The last N rows, oldest first" gives the first N rows of the table](latest-rows-become-first.md) |
 | 2 | fixed | [`LIKE ... ESCAPE ''` gives error 1815 and rolls back the open transaction](like-empty-escape-panics.md) |
 | 2 | fixed | [A LIKE pattern that ends in a backslash is NULL for every row, so neither LIKE nor NOT LIKE finds any](like-ending-in-backslash-is-null.md) |
-| 2 | open | [A long `IN` list on an index that ignores case takes the square of its length](long-in-list-on-collated-index.md) |
+| 2 | fixed | [A long `IN` list on an index that ignores case takes the square of its length](long-in-list-on-collated-index.md) |
 | 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
+| 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
@@ -255,33 +272,38 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | open | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
 | 2 | open | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
 | 2 | fixed | [`CREATE TABLE ... LIKE` drops the checks of a table that has a virtual column](q14-like-drops-checks.md) |
-| 2 | open | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
+| 2 | fixed | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
 | 2 | not repeated | [An index on an expression of a `TIMESTAMP` may differ from a scan outside UTC](q16-index-on-day-of-timestamp.md) |
 | 2 | fixed | [`MIN` and `MAX` of a `TIMESTAMP` go by the wall clock in the hour that a zone repeats](q17-max-in-repeated-hour.md) |
 | 2 | open | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
-| 2 | open | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
-| 2 | open | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
+| 2 | partly fixed | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
+| 2 | fixed | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
+| 2 | fixed | [A simple `CASE`, `BETWEEN` and `GROUP BY` evaluate `RAND()` several times for one row](random-group-and-case-drawn-twice.md) |
+| 2 | fixed | [A random sample in a derived table or a `WITH` is drawn again for each row or use](random-sample-drawn-again.md) |
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
+| 2 | fixed | [The name of a result begins with the comma before it](result-named-with-its-comma.md) |
 | 2 | fixed | [A join of two one-row tables is planned for ever, and holds a core until the node is restarted](small-join-never-planned.md) |
 | 2 | fixed | [Through SQLAlchemy, a JSON member that is null is read as the text 'null' or the number 0](sqlalchemy-json-null.md) |
 | 2 | fixed | [SELECT * over two joins with USING has the first shared column twice](star-of-two-usings-repeats-column.md) |
 | 2 | fixed | [A join or a subquery on two columns with an index each, such as a user and an account, is quadratic](tenant-join-is-quadratic.md) |
+| 2 | fixed | [Three tables that are joined by a tenant's number and a key multiply their rows](tenant-key-join-multiplies-rows.md) |
 | 2 | fixed | [With one table on two branches and no aliases, sums, groups and upserts read the wrong branch](two-branches-one-table-name.md) |
 | 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
 | 2 | fixed | [A user variable turns an ENUM or a SET into its number, and a DATE into a DATETIME(6)](user-variable-changes-value.md) |
-| 2 | open | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
-| 2 | open | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
+| 2 | fixed | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
+| 2 | fixed | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
+| 2 | fixed | [`information_schema` leaves out the views of other databases than the current one](views-of-other-databases-unlisted.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
-| 3 | open | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
+| 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
 | 3 | open | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
-| 3 | open | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
-| 3 | open | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
+| 3 | fixed | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
+| 3 | fixed | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
 
 ## 7. Writes store the wrong values
 
@@ -305,8 +327,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A unique prefix key counts bytes, so REPLACE and upserts destroy other rows whose names are not ASCII](unique-prefix-removes-other-rows.md) |
 | 1 | fixed | [An upsert with `VALUES(t.c)` reads the old row, so the new value is silently dropped](upsert-qualified-values-keeps-old.md) |
 | 1 | fixed | [MODIFY of a virtual column to a plain one turns all its values into NULL](virtual-made-plain-is-null.md) |
+| 1 | fixed | [`total + ?` from node's mysql2 stores a wrong sum above 2^53](whole-parameter-sent-as-double.md) |
 | 1 | fixed | [Widening an AUTO_INCREMENT key gives the row with key 0 another key](widening-renumbers-row-zero.md) |
 | 1 | fixed | [After REPLACE or an upsert the driver is told the key of an earlier, unrelated row](wrong-insert-id.md) |
+| 2 | fixed | [`ADD CHECK` judges the stored rows otherwise than later writes are judged](added-check-tests-uncorrected.md) |
 | 2 | fixed | [Adding a NOT NULL ENUM column fills it with a value that is no member](added-enum-is-empty.md) |
 | 2 | fixed | [A joined UPDATE with a table alias skips the table's CHECK](aliased-update-skips-check.md) |
 | 2 | fixed | [Several statements accept a constraint and then do not enforce it](alter-drops-constraint.md) |
@@ -322,6 +346,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump leaves out a view's list of column names, so the restored view gives other columns under those names; and it cuts WITH CHECK OPTION to `with`](dump-loses-view-column-names.md) |
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
+| 2 | fixed | [A generated value depends on the collation of the connection that writes or merges the row](formula-follows-connection-collation.md) |
 | 2 | fixed | [IF() over a JSON column turns NULL into the JSON value null, so SET j = IF(c, x, j) changes the rows that it should leave alone](if-turns-null-into-json-null.md) |
 | 2 | fixed | [INSERT computes generated columns, defaults and checks from the values before they are fitted to their columns](insert-computes-from-unstored-values.md) |
 | 2 | fixed | [INSERT IGNORE ... SELECT reads on after a subquery's error, and then drops sound rows or never ends](insert-ignore-passes-subquery-error.md) |
@@ -338,6 +363,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [NULLIF of a TIME never equals a text, and always equals 0, so NULLIF(t, 0) wipes every time](nullif-of-time-is-wrong.md) |
 | 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
 | 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
+| 2 | open | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
@@ -355,6 +381,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
 | 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
 | 3 | fixed | [CREATE VIEW fails with "unable to get sub statement" if anything follows it in a multi-statement query](view-in-script-is-refused.md) |
+| 3 | fixed | [`LOW_PRIORITY`, `DELETE IGNORE`, `INSERT ... SET ... AS n` and `0b10` give errors](write-modifiers-are-syntax-errors.md) |
 
 ## 8. Merges, history and the change feed
 
@@ -379,10 +406,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [AS OF a time that the node has not reached gives its present rows](k3-as-of-not-yet.md) |
 | 2 | fixed | [AS OF a time within a resync misses a change that was undone](k3-as-of-resync.md) |
 | 2 | fixed | [The advice for a time that the log no longer has gave other rows](k3-month-later.md) |
-| 2 | open | [A view that names its own database reads main, in a release and on a branch](k4-view-of-a-release.md) |
+| 2 | fixed | [A view that names its own database reads main, in a release and on a branch](k4-view-of-a-release.md) |
 | 2 | fixed | [dolt_diff_t lists a change twice after a commit that owns earlier writes](k7-change-listed-twice.md) |
 | 2 | fixed | [The feed misses the values of a virtual column, and accepts a filter that can never match](k9-feed-misses-rows.md) |
+| 2 | fixed | [A merge stores a row whose formula or check divides by zero, which `INSERT` refuses](merge-divides-by-zero.md) |
 | 2 | fixed | [A merge gives a branch's new rows the number 0, the place (0, 0) or the date 0000-00-00 in a column that main requires](merge-invents-values.md) |
+| 2 | fixed | [A merge shifts a `TIMESTAMP` default in a repeated hour](merge-shifts-timestamp-default.md) |
 | 2 | fixed | [A new replica is ready, and tells a consumer of the feed that a current position "was pruned"](new-replica-says-pruned.md) |
 | 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
@@ -390,6 +419,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [After main adds a column with DEFAULT CURRENT_TIMESTAMP, every row that a branch deleted clashes](added-timestamp-makes-deletes-clash.md) |
 | 3 | fixed | [If one side drops the only view and the other adds another, the merge is refused](dropping-last-view-blocks-merge.md) |
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
+| 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
 | 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
 | 3 | fixed | [With `serve_without_proof`, `/v1/ref` gives a deleted branch, and does not say that it has no proof](ref-answer-hides-no-proof.md) |
 | 3 | fixed | [An undo deletes a branch that has just become the default](undo-deletes-default-branch.md) |
@@ -409,6 +439,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [One call on a large pattern ends a node that has twice its memory_limit](q7-one-call-kills-node.md) |
 | 1 | fixed | [A dozen half-sent statements end a node that has twice its memory_limit](q8-idle-connections-kill-node.md) |
 | 1 | fixed | [A client with no account ends any node through the Dolt remote's port](stranger-kills-node-over-grpc.md) |
+| 1 | fixed | [One `INSERT` into a table with a unique key of three text prefixes takes all the node's memory](unique-prefixes-kill-node.md) |
 | 1 | fixed | [A view that contains itself kills every node that lists the views](view-cycle-kills-node.md) |
 | 2 | fixed | [The row feed takes a node far past its `memory_limit` when rows have large values](feed-ignores-memory-limit.md) |
 | 2 | fixed | [Each nested NULLIF doubles the work for one row, and neither KILL nor max_execution_time ends it](nested-nullif-cannot-be-killed.md) |
@@ -423,6 +454,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 2 | fixed | [A link to the leader that fails for a second leaves a sound voter's writes in doubt](broken-link-leaves-write-in-doubt.md) |
 | 2 | fixed | [A replica stays incomplete for as long as its relay's disk hangs, beside a whole relay](fill-waits-on-hung-relay.md) |
 | 2 | fixed | [A relay whose disk hangs fails every cold read of its replicas, beside a sound relay](hung-relay-disk-fails-cold-reads.md) |
 | 2 | fixed | [A leader whose links grow slowly late stops all sound voters and replicas](l1-slow-leader.md) |
@@ -432,7 +464,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A replica that joins while its relay is down never serves](l6-join-without-relays.md) |
 | 2 | fixed | [One late link to the leader makes a voter's followers refuse all reads](late-link-starves-followers.md) |
 | 2 | fixed | [With a late link to the leader, autocommit statements at a voter clash with 1213](late-link-starves-writer.md) |
-| 2 | open | [Behind a proxy, a link that becomes later carries 8 KiB a round trip from then on](later-link-crawls.md) |
+| 2 | fixed | [Behind a proxy, a link that becomes later carries 8 KiB a round trip from then on](later-link-crawls.md) |
 | 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
 | 2 | fixed | [A new replica asks a relay with a hung disk for its snapshot again and again](new-replica-waits-on-hung-relay.md) |
 | 2 | fixed | [A replica refuses all reads while its relay fills in the log, beside a relay that it could borrow](no-borrow-while-relay-backfills.md) |
@@ -470,7 +502,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Older tokens name only dead primaries](n7-token-names-dead-primaries.md) |
 | 3 | fixed | [The manual's tile example fails](n8-tile-example.md) |
 | 3 | fixed | [The end of a chain of 34 relays stays `joining` with no cause](n9-chain-too-deep.md) |
-| 3 | open | [After all primaries restart, a lost region alerts under no name](q44-lost-region-has-no-name.md) |
+| 3 | fixed | [After all primaries restart, a lost region alerts under no name](q44-lost-region-has-no-name.md) |
 | 3 | not repeated | [The manual's claim that a sync holds up no query was unmeasured](q45-sync-holds-up-queries.md) |
 | 3 | not repeated | [Full voters once refused writes for 6 s with no finding](q52-refused-writes-without-a-finding.md) |
 | 3 | open | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
@@ -480,6 +512,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | open | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
+| 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
 | 3 | fixed | [The tests of power loss fail now and then on a shared machine](t1-power-loss-tests-fail-beside-other-mounts.md) |
 | 3 | open | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
 | 3 | not repeated | [The unreleased mend of an interrupted first copy failed in CI](t3-first-copy-starts-again.md) |

@@ -6,7 +6,7 @@
 
 **Found by** the test of [texts beside an `ENUM`](enum-text-matches-by-place.md).
 
-**How it showed.** `ADD CHECK (code <> 'a')` passed over `'a '` under a padding collation, so the table held a row that broke its check.
+**How it showed.** `ADD CHECK (size < 'm')` passed over the member `'s'` of an `ENUM`, so the table held a row that broke its check.
 `ADD CHECK (lanes <> '1')` was refused for a row that met it, and so was a check that is `NOT ENFORCED`.
 
 **Cause.** The engine tests the rows by itself, outside the nodes whose expressions are corrected.
