@@ -56,6 +56,7 @@ type runCommand struct {
 	Tellers      int           `help:"Clients that write to one branch at once, with locks and keys."`
 	LargestMiB   int           `name:"largest-mib" help:"Also make commits of every size up to this many MiB."`
 	Users        bool          `help:"Also add and remove users and protections. It needs --ca, and an admin."`
+	Undone       int           `help:"Also delete branches, up to this many at once, and undo that. It needs an admin."`
 	Seed         uint64        `default:"1"`
 	output
 }
@@ -83,7 +84,7 @@ func (c *runCommand) Run() error {
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
 		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
 		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true, QueriesPerSecond: c.Queries,
-		Authority: authority,
+		Authority: authority, Undone: c.Undone,
 	})
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ func (c *runCommand) Run() error {
 
 type judgeCommand struct {
 	Record string `arg:"" type:"existingfile"`
-	Faults string `type:"existingfile" help:"The faults and their times, to judge refused reads by."`
+	Faults string `type:"existingfile" help:"The faults and their times, to judge refusals by."`
 	output
 }
 

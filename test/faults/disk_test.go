@@ -247,3 +247,9 @@ func (r *rig) volume(n *localcluster.Node) *volume {
 	require.NoError(r.t, n.Start())
 	return v
 }
+
+func (r *rig) hasVolume(n *localcluster.Node) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.volumes[n.Name] != nil
+}

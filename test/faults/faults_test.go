@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
@@ -19,8 +20,16 @@ type fault struct {
 	// losesData faults may hit only a minority of the voters at a time.
 	losesData                              bool
 	needsVolume, needsClock, followersOnly bool
-	// harmless faults may cost their victim time, but no read.
+	// harmless faults may cost their victim time, but no read or write. The others excuse what their reach says.
 	harmless bool
+	reach    checker.Reach
+	// A fault with a lull leaves its victim sound while during runs, so that it has no excuse then.
+	lull bool
+	// A fault of a programme goes to a node of role, or to the leader, or else to any node. It lasts
+	// atLeast that long, so that its victim cannot simply sit it out.
+	role     status.Role
+	atLeader bool
+	atLeast  time.Duration
 	// strike injects the fault, calls during while it is in force, and undoes it. It may leave the node down.
 	strike func(r *rig, n *localcluster.Node, random *rand.Rand, during func())
 }
@@ -42,7 +51,7 @@ var faults = []fault{
 		}
 		during()
 	}},
-	{name: "clock jump", needsClock: true,
+	{name: "clock jump", needsClock: true, harmless: true,
 		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 			jumps := []time.Duration{5 * time.Second, time.Hour, 8 * day, 400 * day}
 			r.setClock(n, jumps[random.IntN(len(jumps))]*time.Duration(1-2*random.IntN(2)))
@@ -71,14 +80,15 @@ var faults = []fault{
 		during()
 		r.stumble(n, random)
 	}},
-	{name: "old disk", losesData: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
-		n.Kill()
-		restore := r.backUp(n)
-		require.NoError(r.t, n.Start())
-		during()
-		restore()
-	}},
-	{name: "another's disk", followersOnly: true,
+	{name: "old disk", losesData: true, lull: true,
+		strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+			n.Kill()
+			restore := r.backUp(n)
+			require.NoError(r.t, n.Start())
+			during()
+			restore()
+		}},
+	{name: "another's disk", followersOnly: true, lull: true,
 		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 			nodes := r.Nodes()
 			restore := r.backUpLive(nodes[random.IntN(len(nodes))])
@@ -91,13 +101,14 @@ var faults = []fault{
 			during()
 			n.Kill() // so that it reads its disk again
 		}},
-	{name: "power loss", needsVolume: true, strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
-		v := r.volume(n)
-		during()
-		r.note(n.Name, "power loss")
-		n.Kill()
-		require.NoError(r.t, v.losePower())
-	}},
+	{name: "power loss", needsVolume: true, lull: true,
+		strike: func(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
+			v := r.volume(n)
+			during()
+			r.note(n.Name, "power loss")
+			n.Kill()
+			require.NoError(r.t, v.losePower())
+		}},
 	{name: "full disk", needsVolume: true,
 		strike: func(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 			v := r.volume(n)

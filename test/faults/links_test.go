@@ -74,10 +74,16 @@ type Switchboard struct {
 	proxies map[link]*faultnet.Proxy
 	// faults are in force on each node. They also apply to the links that are made meanwhile.
 	faults map[string]LinkFault
+	// names has the nodes that a gateway may reach, by their peer addresses, and normal their conditions as senders.
+	names  map[string]string
+	normal map[string]faultnet.Conditions
 }
 
 func newSwitchboard() *Switchboard {
-	return &Switchboard{proxies: map[link]*faultnet.Proxy{}, faults: map[string]LinkFault{}}
+	return &Switchboard{
+		proxies: map[link]*faultnet.Proxy{}, faults: map[string]LinkFault{},
+		names: map[string]string{}, normal: map[string]faultnet.Conditions{},
+	}
 }
 
 // Spoil replaces the fault on a node's links.
@@ -102,7 +108,7 @@ func (f LinkFault) applyTo(l link, proxy *faultnet.Proxy) {
 // Region is the nodes that dial through one switchboard.
 type Region struct {
 	Diallers []string
-	// Names has every node of the cluster, by its peer address.
+	// Names has nodes of the cluster, by their peer addresses. Those of earlier calls stay.
 	Names map[string]string
 	// BytesPerSecond caps all that a node sends on the region's links. Without a cap, no replicas would form a chain.
 	BytesPerSecond int64
@@ -111,17 +117,16 @@ type Region struct {
 // Open gives each dialler the address of a gateway, which lasts as long as the process. It puts a proxy even on the
 // links that the node was not told of: those to siblings and to borrowed upstreams.
 func (s *Switchboard) Open(region Region, gateways *map[string]string) error {
-	normal := map[string]faultnet.Conditions{}
-	for _, name := range region.Names {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for address, name := range region.Names {
 		sending := [2]*faultnet.Bottleneck{faultnet.NewBottleneck(region.BytesPerSecond)}
-		normal[name] = faultnet.Conditions{Shared: sending, Queue: 20 * time.Millisecond}
+		s.names[address] = name
+		s.normal[name] = faultnet.Conditions{Shared: sending, Queue: 20 * time.Millisecond}
 	}
 	for _, from := range region.Diallers {
 		gateway, err := faultnet.ListenGateway(func(address string) *faultnet.Proxy {
-			if region.Names[address] == "" {
-				panic(from + " dialled " + address + ", which is no node") // the test's next call then fails
-			}
-			return s.proxyFor(link{from, region.Names[address]}, address, normal)
+			return s.proxyFor(from, address)
 		})
 		if err != nil {
 			return err
@@ -131,14 +136,18 @@ func (s *Switchboard) Open(region Region, gateways *map[string]string) error {
 	return nil
 }
 
-// proxyFor makes a link's proxy when it is first dialled. normal has the conditions by sender.
-func (s *Switchboard) proxyFor(l link, address string, normal map[string]faultnet.Conditions) *faultnet.Proxy {
+// proxyFor makes a link's proxy when it is first dialled.
+func (s *Switchboard) proxyFor(from, address string) *faultnet.Proxy {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	l := link{from, s.names[address]}
+	if l.to == "" {
+		panic(from + " dialled " + address + ", which is no node") // the test's next call then fails
+	}
 	if s.proxies[l] == nil {
 		s.proxies[l] = faultnet.NewProxy(address)
-		s.proxies[l].SetNormal(faultnet.Up, normal[l.from])
-		s.proxies[l].SetNormal(faultnet.Down, normal[l.to])
+		s.proxies[l].SetNormal(faultnet.Up, s.normal[l.from])
+		s.proxies[l].SetNormal(faultnet.Down, s.normal[l.to])
 		for _, f := range []LinkFault{s.faults[l.from], s.faults[l.to]} {
 			if f.Harm != (Harm{}) {
 				f.applyTo(l, s.proxies[l])
@@ -182,6 +191,17 @@ func (r *rig) openGateways(bytesPerSecond int64) {
 			r.Node(name).Env = append(r.Node(name).Env, peer.ProxyVariable+"="+address)
 		}
 		boards = append(boards, board)
+	}
+	r.introduce = func(name, address string) []string {
+		gateways := map[string]string{}
+		for i, board := range boards {
+			region := Region{Names: map[string]string{address: name}, BytesPerSecond: bytesPerSecond}
+			if i == 0 {
+				region.Diallers = []string{name}
+			}
+			require.NoError(r.t, board.Call("Switchboard.Open", region, &gateways))
+		}
+		return []string{peer.ProxyVariable + "=" + gateways[name]}
 	}
 	r.harm = func(f LinkFault) {
 		for _, board := range boards {

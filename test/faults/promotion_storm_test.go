@@ -29,9 +29,7 @@ var losses = flag.Int("losses", 2, "how often the primaries are lost for good; e
 func TestThePrimariesAreLostInAStorm(t *testing.T) {
 	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
 	topology.Settings["min_history"] = "1h" // so that no entry is pruned before the test has read it
-	r, random := newRig(t, topology), rand.New(rand.NewPCG(*seed, 0))
-	r.provision(localcluster.Options{Topology: topology})
-	r.openGateways(*uplink << 20)
+	r, random := stormRig(t, topology), rand.New(rand.NewPCG(*seed, 0))
 	opts := stormWorkload(r)
 	opts.Releases = nil
 	log, primary := story{}, r.Nodes()[0]

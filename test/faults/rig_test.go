@@ -68,6 +68,10 @@ type rig struct {
 	// board has the proxies of the links that the topology lists. harm spoils links there, or wherever else they run.
 	board *Switchboard
 	harm  func(LinkFault)
+	// introduce gives a process that is not in the topology its links, and returns the environment that it needs.
+	introduce func(name, peerAddress string) []string
+	// hosts is nil if all nodes run beside this process.
+	hosts func(name string) localcluster.Host
 
 	mu      sync.Mutex
 	volumes map[string]*volume
@@ -104,6 +108,7 @@ func newRig(t *testing.T, topology config.Topology) *rig {
 		board: newSwitchboard(), volumes: map[string]*volume{}, abused: map[string]bool{},
 	}
 	r.harm = func(f LinkFault) { assert.NoError(t, r.board.Spoil(f, nil)) }
+	r.introduce = func(string, string) []string { return nil }
 	if *keep != "" {
 		var err error
 		r.dir, err = os.MkdirTemp(*keep, strings.ReplaceAll(t.Name(), "/", "-")+"-")
@@ -116,6 +121,7 @@ func newRig(t *testing.T, topology config.Topology) *rig {
 
 func (r *rig) provision(opts localcluster.Options) {
 	opts.Dir, opts.OnExit = filepath.Join(r.dir, "cluster"), r.exited
+	r.hosts = opts.Host
 	r.Cluster = localtest.Open(r.t, opts)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/checker/workload"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
@@ -31,6 +32,7 @@ var (
 	tellers    = flag.Int("tellers", 6, "the storm's writers on one branch")
 	largest    = flag.Int("largest", 5, "the storm's largest commit, in MiB")
 	uplink     = flag.Int64("uplink", 40, "the MiB a second that each node of the storm can send")
+	undone     = flag.Int("undone", 300, "the branches that the storm's largest mistake deletes, and undo brings back")
 	stormHold  = flag.String("hold", "20s", "the storm's hold")
 )
 
@@ -39,15 +41,20 @@ const keepAll, keepNone, keepSome = `["*"]`, `[]`, `["*/main", "*/edit-1*", "*/l
 
 // TestStorm is the nemesis on a cluster with its defaults for finding upstreams and siblings, capped links, and
 // followers that keep little. Commits of every size are in flight, many clients write to one branch, and refused reads
-// are judged.
+// and writes are judged. Now and then comes one of the rare operations.
 func TestStorm(t *testing.T) {
-	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
-	r := newRig(t, topology)
-	r.provision(localcluster.Options{Topology: topology})
-	r.openGateways(*uplink << 20)
+	r := stormRig(t, stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8)))
 	opts := stormWorkload(r)
 	opts.Mirror = r.mirror()
 	storm(r, opts)
+}
+
+// stormRig has every node dial through a gateway, and starts none.
+func stormRig(t *testing.T, topology config.Topology) *rig {
+	r := newRig(t, topology)
+	r.provision(localcluster.Options{Topology: topology})
+	r.openGateways(*uplink << 20)
+	return r
 }
 
 // stormWorkload starts the nodes.
@@ -56,7 +63,7 @@ func stormWorkload(r *rig) workload.Options {
 	return workload.Options{
 		Branches: *branches, WritesPerSecond: *writes, ReadsPerSecond: *reads, QueriesPerSecond: *queries, Consumers: 4,
 		Releases: r.releases(), Tellers: *tellers, LargestCommit: *largest << 20, OwnBounds: true, HasOutages: true,
-		Authority: r.Dir().AuthorityCert(), Seed: *seed,
+		Authority: r.Dir().AuthorityCert(), Undone: *undone, Seed: *seed,
 	}
 }
 
@@ -86,22 +93,27 @@ func storm(r *rig, opts workload.Options) {
 	lanes = append(lanes, lane{status.Primary, time.Minute}, lane{status.Relay, 2 * time.Second},
 		lane{status.Relay, 8 * time.Second})
 	lanes = append(lanes, slices.Repeat([]lane{{status.Replica, time.Second}}, 2+*replicas/15)...)
-	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes)
+	operator := programme{faults: rareOperations, rest: 20 * time.Second}
+	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes, operator)
 }
 
-// stormTopology gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps
-// some. The last of four or more relays keeps only some too.
 func stormTopology(relays, replicas int) config.Topology {
-	topology := config.Standard(*voterCount, relays, replicas)
+	return stormTopologyOf(*voterCount, relays, replicas)
+}
+
+// stormTopologyOf gives each relay, of every four replicas, two that share, one that keeps nothing and one that keeps
+// some. The last of four or more relays keeps only some too.
+func stormTopologyOf(voters, relays, replicas int) config.Topology {
+	topology := config.Standard(voters, relays, replicas)
 	topology.Settings = config.Overrides{
 		"discover": "true", "max_staleness": "10s", "hold": config.Value(*stormHold), "disk_cache": "32MiB",
 	}.Over(pruning)
 	for i := range replicas {
 		keep := []config.Value{keepAll, keepAll, keepNone, keepSome}[i/relays%4]
-		topology.Nodes[*voterCount+relays+i].Settings = config.Overrides{"keep": keep}
+		topology.Nodes[voters+relays+i].Settings = config.Overrides{"keep": keep}
 	}
 	if relays >= 4 {
-		topology.Nodes[*voterCount+relays-1].Settings = config.Overrides{"keep": keepSome}
+		topology.Nodes[voters+relays-1].Settings = config.Overrides{"keep": keepSome}
 	}
 	return topology
 }
@@ -115,7 +127,7 @@ var stormFaults = []fault{
 		bothWays(faultnet.Conditions{Delay: 100 * time.Millisecond, BytesPerSecond: 200 << 10})),
 	detourFault("flipped messages of replicas", status.Replica, Harm{FlipOut: true}),
 	detourFault("silent relays", status.Relay, silence),
-	{name: "nearly full disks", needsVolume: true, strike: crowdDisks},
+	{name: "nearly full disks", needsVolume: true, reach: checker.NoRoom, strike: crowdDisks},
 	{name: "another keep", followersOnly: true, harmless: true, strike: changeKeep},
 	{name: "spoilt cache", followersOnly: true, harmless: true, strike: spoilCache},
 }
@@ -143,7 +155,7 @@ func crowdDisks(r *rig, n *localcluster.Node, random *rand.Rand, during func()) 
 			if _, taken := r.busy.LoadOrStore(other, true); !taken {
 				victims = append(victims, other)
 				defer r.busy.Delete(other)
-				defer r.run.Outage(other.Name, "nearly full disk")()
+				defer r.run.OutageOfKind(other.Name, checker.Outage{Cause: "nearly full disk", Reach: checker.NoRoom})()
 				defer func() { assert.NoError(r.t, r.revive(other)) }()
 			}
 		}
@@ -151,6 +163,14 @@ func crowdDisks(r *rig, n *localcluster.Node, random *rand.Rand, during func()) 
 	for _, victim := range victims {
 		r.abuse(victim)
 		r.note(victim.Name, "nearly full disk")
+		if !r.hasVolume(victim) { // moving there restarts it, which is worse than to be full
+			moved := r.run.Outage(victim.Name, "move to a volume")
+			r.volume(victim)
+			go func() {
+				defer moved()
+				_ = r.eventually(victim.Client.Ready) // one that stays down fails the final check
+			}()
+		}
 		filler, err := r.volume(victim).newFiller()
 		require.NoError(r.t, err)
 		filler.grow()

@@ -49,6 +49,7 @@ func TestARefusedReadNeedsAnExcuse(t *testing.T) {
 }
 
 func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
+	const unexcusedWrites = 3 // of the lawful story, which has no outages of its own
 	for name, c := range map[string]struct {
 		flips, findings       []int // seconds
 		unavailable, needless int
@@ -76,7 +77,8 @@ func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
 		}
 		report := Judge(h, slices.Values(events))
 		require.Equal(t, c.unavailable, report.Verdicts[Available].Violations, name)
-		require.Equal(t, c.unavailable+c.needless, report.Violations(), name)
+		require.Equal(t, unexcusedWrites, report.Verdicts[Writable].Violations, name)
+		require.Equal(t, c.unavailable+c.needless+unexcusedWrites, report.Violations(), name)
 	}
 }
 

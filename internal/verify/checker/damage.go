@@ -31,7 +31,7 @@ func (j *judge) damageExcuses(e *Event) bool {
 	switch {
 	case e.Call >= d.until:
 		return false
-	case e.Call < d.mendedBy || j.outageExcuses(e):
+	case e.Call < d.mendedBy || j.outageExcuses(e, reading):
 		return true
 	case d.unmet == 0:
 		return false

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the format of a record.
-const Version = 2
+const Version = 3
 
 // Cells is the number of rows on each branch.
 const Cells = 32
@@ -41,7 +41,7 @@ type Header struct {
 	// MaxStaleness is the highest max_staleness of any node.
 	MaxStaleness time.Duration `json:"max_staleness"`
 	Voters       []string      `json:"voters"`
-	// HasOutages says that the record has every outage, so that refused reads can be judged.
+	// HasOutages says that the record has every outage, so that refused reads and writes can be judged.
 	HasOutages bool `json:"has_outages,omitempty"`
 }
 
@@ -55,11 +55,14 @@ type Event struct {
 
 	Write    *Write    `json:"write,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
+	Attempt  *Attempt  `json:"attempt,omitempty"`
 	Delivery *Delivery `json:"delivery,omitempty"`
 	Step     *Step     `json:"step,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
+	// Waited is a position for which the command wait has just succeeded.
+	Waited Position `json:"waited,omitempty"`
 	// Queries counts reads that their client knew to be right, and so did not record one by one.
 	Queries int `json:"queries,omitempty"`
 }
@@ -106,6 +109,14 @@ type Write struct {
 	// not ask, or if it is that of the session's write before.
 	Position Position `json:"position,omitempty"`
 	Error    string   `json:"error,omitempty"`
+	// Declined marks a refusal that is an answer to the write itself, such as a clash. It needs no excuse.
+	Declined bool `json:"declined,omitempty"`
+}
+
+// Attempt is a write to another database than the run's. The judge asks only whether it was answered.
+type Attempt struct {
+	// Failure is empty if the write was confirmed or declined.
+	Failure string `json:"failure,omitempty"`
 }
 
 // Read is one query for Count rows of Branch from row First on or, without a Branch, for the list of all branches.

@@ -13,6 +13,8 @@ type judge struct {
 	// known is the highest position that any client had seen, over time, and shown the same for each node.
 	known staircase
 	shown map[string]*staircase
+	// waited is the highest position for which wait had succeeded.
+	waited staircase
 
 	writes []*Event
 	// delivered has the first account of each entry.
@@ -26,8 +28,10 @@ type judge struct {
 	registers map[string][]registerOp
 	// damaged has what each node's disk has suffered so far.
 	damaged map[string]damage
-	// outages has the times at which each node was struck, and excuses those at which it may refuse reads.
-	outages, excuses map[string][]period
+	// outages has the times at which each node was struck.
+	outages map[string][]outage
+	// excuses has the times at which each node may refuse a kind of request.
+	excuses map[request][]period
 	// damage has the faults that damaged a disk, and the findings of damage.
 	damage []*Event
 	// cutShort says that the voters were lost before the record ended.
@@ -41,7 +45,7 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 		Report: newReport(), header: header,
 		shown: map[string]*staircase{}, delivered: map[Position]*Event{}, rows: map[string]*rows{header.Root: {}},
 		tokens: map[Token]*Write{}, registers: map[string][]registerOp{}, damaged: map[string]damage{},
-		outages: map[string][]period{}, excuses: map[string][]period{},
+		outages: map[string][]outage{}, excuses: map[request][]period{},
 	}
 	for e := range events {
 		j.learn(&e)
@@ -57,6 +61,10 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 			if bound := e.Read.MaxStaleness; bound == 0 || bound >= header.MaxStaleness {
 				j.checkAvailable(&e, e.Read.Outcome == Refused, 1)
 			}
+		case e.Write != nil:
+			j.checkWritable(&e, e.Write.Outcome == Unknown || e.Write.Outcome == Refused && !e.Write.Declined)
+		case e.Attempt != nil:
+			j.checkWritable(&e, e.Attempt.Failure != "")
 		case e.Queries > 0:
 			j.Queries += e.Queries
 			j.checkAvailable(&e, false, e.Queries)
@@ -95,7 +103,9 @@ func (j *judge) learn(e *Event) {
 			j.damage = append(j.damage, e)
 		}
 	case e.Outage != nil:
-		j.outages[e.Node] = append(j.outages[e.Node], period{e.Call, e.Return})
+		j.learnOutage(e)
+	case e.Waited != 0:
+		j.waited.rise(e.Return, e.Waited)
 	case e.Delivery != nil:
 		d := e.Delivery
 		j.show(e, d.Position)

@@ -1,6 +1,9 @@
 package checker
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // bound is a position that a promise forbids a read to fall below.
 type bound struct {
@@ -21,6 +24,10 @@ func (j *judge) bounds(e *Event) []bound {
 	}
 	if e.Read.Latest {
 		bounds = append(bounds, bound{Latest, j.known.before(e.Call)})
+	}
+	// A voter that has been removed is not waited for, and the record does not say when one was.
+	if waited := j.waited.before(e.Call); waited != 0 && !slices.Contains(j.header.Voters, e.Node) {
+		bounds = append(bounds, bound{Wait, waited})
 	}
 	return bounds
 }

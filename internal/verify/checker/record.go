@@ -92,7 +92,7 @@ func ReadStrikes(path string) ([]Strike, error) {
 }
 
 // JudgeFile judges the record at path. It reads the file twice, and keeps few of its reads in memory.
-// Unless strikes is nil, it must have every fault of the run, and refused reads are judged by it.
+// Unless strikes is nil, it must have every fault of the run, and refusals are judged by it.
 func JudgeFile(path string, strikes []Strike) (*Report, error) {
 	var header Header
 	if err := scan(path, &header, func(Event) bool { return false }); err != nil {

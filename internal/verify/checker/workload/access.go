@@ -16,7 +16,7 @@ import (
 )
 
 // noLogin is a text, since an error of connecting carries no code.
-const codeDenied, noLogin = 1227, "Error 1045"
+const noLogin = "Error 1045"
 
 // governor makes users and protections, and takes them away again while they are in use. An unanswered edit may land
 // at any later time, so each round has a user and a branch of its own, and ends at its first failed edit.

@@ -45,8 +45,11 @@ func (r *Run) startBank(ctx context.Context) error {
 		"CREATE TABLE routes (id INT PRIMARY KEY)",
 		"CREATE TABLE stops (id INT PRIMARY KEY, route INT NOT NULL, "+
 			"FOREIGN KEY (route) REFERENCES routes (id) ON DELETE CASCADE)",
+		"CREATE TABLE claims (id BIGINT PRIMARY KEY, tile INT NOT NULL, KEY (tile))",
+		"CREATE TABLE retries (id INT PRIMARY KEY, n BIGINT NOT NULL)",
 		"INSERT INTO accounts VALUES "+strings.Join(accounts, ", "),
 		"INSERT INTO counters VALUES (0, 0), (1, 0), (2, 0)",
+		"INSERT INTO retries VALUES (0, 0)",
 		"CALL dolt_branch('"+sideBranch+"')")
 	if err != nil {
 		return err
@@ -73,9 +76,14 @@ func (r *Run) startBank(ctx context.Context) error {
 	}
 	random := r.random(-4)
 	r.keep(time.Second, func(ctx context.Context) { b.chooseDefault(ctx, random) })
+	bots := r.random(-9)
+	r.keep(2*tellerPause, func(ctx context.Context) {
+		b.claimTile(ctx, bots)
+		b.sendTwice(ctx, bots)
+	})
 	copied, roaming := &bankCopy{bank: b}, r.random(-6)
 	r.keep(tellerPause, func(ctx context.Context) { copied.advance(ctx, r.pickNode(roaming), r.pickNode(roaming)) })
-	r.lastChecks = append(r.lastChecks, b.checkAccounts, b.checkCounters, b.checkTickets, b.checkRoutes)
+	r.lastChecks = append(r.lastChecks, b.checkAccounts, b.checkCounters, b.checkTickets, b.checkRoutes, b.checkClaims)
 	return nil
 }
 

@@ -43,11 +43,10 @@ func (r *Run) inspect(ctx context.Context, n *node, what inspection, look func(*
 }
 
 func (r *Run) note(n *node, what inspection, violation error) {
-	s := &checker.Step{Name: what.name, Promise: what.promise}
 	if violation != nil {
-		s.Violation = fmt.Sprintf("%s: %v", what.subject, violation)
+		violation = fmt.Errorf("%s: %w", what.subject, violation)
 	}
-	r.recorder.Add(checker.Event{Node: n.Name, Call: r.recorder.Now(), Step: s})
+	r.Note(n.Name, what.name, what.promise, violation)
 }
 
 // wrongUnless returns errWrong, with an explanation, if an answer does not hold.
@@ -63,13 +62,19 @@ func (n *node) send(ctx context.Context, limit time.Duration, write func(*sessio
 	outcome checker.Outcome, at checker.Position, err error,
 ) {
 	outcome = checker.Refused // until it is sent
+	answered, attempt, last := n.attempt(), checker.Attempt{}, ""
 	err = n.sessionWithin(ctx, limit, func(s *session) error {
 		err := write(s)
+		last = s.last
 		if outcome = writeOutcome(err); err == nil {
 			at, _ = s.position(lastWrite)
 		}
 		return err
 	})
+	if err != nil && !declined(err) && !errors.Is(err, errWrong) {
+		attempt.Failure = fmt.Sprintf("%v, at or after %.200q", err, last)
+	}
+	answered(attempt)
 	return outcome, at, err
 }
 

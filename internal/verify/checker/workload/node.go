@@ -32,12 +32,15 @@ const (
 
 // The MySQL errors that the promises name.
 const (
-	codeExists   = 1007
-	codeMissing  = 1049
-	codeShutdown = 1053
-	codeUnknown  = 1180
-	codeClash    = 1213
-	codeStale    = 1297
+	codeExists    = 1007
+	codeMissing   = 1049
+	codeShutdown  = 1053
+	codeDuplicate = 1062
+	codeUnknown   = 1180
+	codeClash     = 1213
+	codeDenied    = 1227
+	codeStale     = 1297
+	codeNoParent  = 1452
 )
 
 // node is the clients' end of one node.
@@ -46,10 +49,13 @@ type node struct {
 	db               *sql.DB
 	http             *httpapi.Client
 	reading, writing chan struct{}
+	// attempt notes that a write begins, and returns what records its end.
+	attempt func() func(checker.Attempt)
 }
 
 func newNode(listing localcluster.Listing, database string, login httpapi.Login) (*node, error) {
 	n := &node{Listing: listing, reading: make(chan struct{}, callsPerNode), writing: make(chan struct{}, callsPerNode)}
+	n.attempt = func() func(checker.Attempt) { return func(checker.Attempt) {} }
 	var err error
 	if n.http, err = httpapi.NewClient(listing.HTTP, login); err != nil {
 		return nil, fmt.Errorf("node %s: %w", listing.Name, err)
@@ -69,6 +75,12 @@ func (r *Run) connect(listing localcluster.Listing) (*node, error) {
 	if listing.Role == status.Primary {
 		n.db.SetMaxIdleConns(callsPerNode + burstWriters)
 	}
+	n.attempt = func() func(checker.Attempt) {
+		call := r.recorder.Now()
+		return func(a checker.Attempt) { r.recorder.Add(checker.Event{Node: n.Name, Call: call, Attempt: &a}) }
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	nodes := append(slices.Clone(*r.nodes.Load()), n)
 	r.nodes.Store(&nodes)
 	return n, nil
@@ -123,6 +135,8 @@ type session struct {
 	undo []string
 	// prepared has the session's statements, by their text.
 	prepared map[string]*sql.Stmt
+	// last is the last statement given to exec.
+	last string
 }
 
 // session runs use on a connection. It returns only an error of connecting, or the one that use returns.
@@ -152,6 +166,7 @@ func (n *node) sessionWithin(ctx context.Context, limit time.Duration, use func(
 }
 
 func (s *session) exec(statement string, args ...any) error {
+	s.last = statement
 	_, err := s.conn.ExecContext(s.ctx, statement, args...)
 	return err
 }

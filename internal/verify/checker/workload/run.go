@@ -42,6 +42,8 @@ type Options struct {
 	Tellers int
 	// LargestCommit, if set, adds commits of every size up to that many bytes.
 	LargestCommit int
+	// Undone, if set, adds mistakes that are undone. The largest deletes that many branches. Login must be an admin.
+	Undone int
 	// OwnBounds adds a tenth as many reads, by sessions that choose their own bound on staleness.
 	OwnBounds bool
 	// QueriesPerSecond adds plain lookups, as an application sends them, spread evenly over the replicas.
@@ -51,7 +53,7 @@ type Options struct {
 	// Authority, if set, adds users and protections that come and go. It is the path of the certificate that those
 	// users trust. Login must then be an admin.
 	Authority string
-	// HasOutages has refused reads judged. The caller must then report each fault with Outage.
+	// HasOutages has refused reads and writes judged. The caller must then report each fault with Outage.
 	HasOutages bool
 	Seed       uint64
 }
@@ -65,7 +67,11 @@ type Run struct {
 	// lasting is a release that stays for the whole run, if there are any.
 	lasting *release
 	// lastChecks are made on each node, once the churn has ended.
-	lastChecks []func(context.Context, *node) error
+	lastChecks []nodeCheck
+
+	// mu guards left, and is held to replace nodes.
+	mu   sync.Mutex
+	left []*node
 
 	nodes   atomic.Pointer[[]*node]
 	watched atomic.Pointer[[]string]
@@ -76,6 +82,8 @@ type Run struct {
 
 	traffic, feeds crew
 }
+
+type nodeCheck func(context.Context, *node) error
 
 // Start makes a new database and its branches, and starts the clients. A majority of the voters must be up.
 func Start(ctx context.Context, opts Options) (_ *Run, err error) {
@@ -111,6 +119,11 @@ func Start(ctx context.Context, opts Options) (_ *Run, err error) {
 		return nil, err
 	}
 	r.awaitDatabase(ctx)
+	if opts.Undone > 0 {
+		if err := r.startMistakes(ctx); err != nil {
+			return nil, fmt.Errorf("prepare for undo: %w", err)
+		}
+	}
 	if opts.Releases != nil {
 		if err := r.startReleases(ctx); err != nil {
 			return nil, err
@@ -178,8 +191,27 @@ func (r *Run) Fault(node string, fault checker.Fault) {
 
 // Outage notes that a node is struck, until end is called.
 func (r *Run) Outage(node, cause string) (end func()) {
+	return r.OutageOfKind(node, checker.Outage{Cause: cause})
+}
+
+// OutageOfKind is Outage for one that excuses more or less than usual.
+func (r *Run) OutageOfKind(node string, outage checker.Outage) (end func()) {
 	call := r.recorder.Now()
-	return func() { r.recorder.Add(checker.Event{Node: node, Call: call, Outage: &checker.Outage{Cause: cause}}) }
+	return func() { r.recorder.Add(checker.Event{Node: node, Call: call, Outage: &outage}) }
+}
+
+// Note records a check that the caller has made by itself. violation is nil if the promise held.
+func (r *Run) Note(node, name string, promise checker.Promise, violation error) {
+	s := &checker.Step{Name: name, Promise: promise}
+	if violation != nil {
+		s.Violation = violation.Error()
+	}
+	r.recorder.Add(checker.Event{Node: node, Call: r.recorder.Now(), Step: s})
+}
+
+// Waited notes that the command wait has just succeeded for a position, at a node.
+func (r *Run) Waited(node string, at checker.Position) {
+	r.recorder.Add(checker.Event{Node: node, Call: r.recorder.Now(), Waited: at})
 }
 
 // DamageFound notes that a node has said, at some time in the last span, that it must copy its data afresh.
@@ -197,6 +229,18 @@ func (r *Run) Add(listing localcluster.Listing) error {
 	return err
 }
 
+// Remove reads a follower's branches once more, and sends it no more clients. Those that it has are owed no answer.
+func (r *Run) Remove(ctx context.Context, name string) {
+	n := r.node(name)
+	r.audit(ctx, n, r.Confirmed(), nil)
+	r.OutageOfKind(name, checker.Outage{Cause: "it leaves", ForGood: true})()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	nodes := slices.DeleteFunc(slices.Clone(*r.nodes.Load()), func(other *node) bool { return other == n })
+	r.nodes.Store(&nodes)
+	r.left = append(r.left, n)
+}
+
 // Finish stops the churn and judges the record. Each node but those that are gone must reach the end of the log, and
 // serve it, before ctx ends.
 func (r *Run) Finish(ctx context.Context, gone ...string) (*checker.Report, error) {
@@ -211,7 +255,7 @@ func (r *Run) Finish(ctx context.Context, gone ...string) (*checker.Report, erro
 	audits.SetLimit(16)
 	for _, n := range *r.nodes.Load() {
 		if !slices.Contains(gone, n.Name) {
-			audits.Go(func() error { r.audit(ctx, n, last); return nil })
+			audits.Go(func() error { r.audit(ctx, n, last, r.lastChecks); return nil })
 		}
 	}
 	_ = audits.Wait()
@@ -244,7 +288,9 @@ func (r *Run) judge() (*checker.Report, error) {
 func (r *Run) Close() error {
 	r.traffic.stop()
 	r.feeds.stop()
-	for _, n := range *r.nodes.Load() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range slices.Concat(*r.nodes.Load(), r.left) {
 		n.close()
 	}
 	if r.recorder == nil {
@@ -275,8 +321,8 @@ func (r *Run) mark(ctx context.Context) (last checker.Position, err error) {
 	})
 }
 
-// audit reads the list of branches, a sample of them in full, and the log from one node.
-func (r *Run) audit(ctx context.Context, n *node, last checker.Position) {
+// audit reads the list of branches, a sample of them in full, and the log from one node, and makes further checks.
+func (r *Run) audit(ctx context.Context, n *node, last checker.Position, checks []nodeCheck) {
 	var final checker.Final
 	reads := []checker.Read{{MinPosition: last}}
 	for _, branch := range r.branches.sample() {
@@ -295,7 +341,7 @@ func (r *Run) audit(ctx context.Context, n *node, last checker.Position) {
 			break
 		}
 	}
-	for _, check := range r.lastChecks {
+	for _, check := range checks {
 		if final.Error != "" {
 			break
 		}

@@ -37,7 +37,6 @@ func (t tickets) claim(key int64, token checker.Token) error {
 
 // issue inserts a row on either branch, and now and then rolls it back.
 func (b *bank) issue(ctx context.Context, voter *node, random *rand.Rand) {
-	const codeDuplicate = 1062
 	token, branch := checker.Token(b.run.token.Add(1)), []string{mainBranch, sideBranch}[random.IntN(2)]
 	rolledBack := random.IntN(5) == 0
 	var key int64

@@ -16,8 +16,12 @@ func (r *Run) Write(ctx context.Context, node string, w checker.Write) checker.W
 }
 
 func (r *Run) writeAnywhere(ctx context.Context, turn int, w checker.Write) checker.Write {
+	return r.write(ctx, r.voterInTurn(turn), w, habits{})
+}
+
+func (r *Run) voterInTurn(turn int) *node {
 	voters := r.voters()
-	return r.write(ctx, voters[turn%len(voters)], w, habits{})
+	return voters[turn%len(voters)]
 }
 
 // habits say what a client does around a write.
@@ -70,7 +74,7 @@ func (r *Run) write(ctx context.Context, n *node, w checker.Write, client habits
 		return err
 	})
 	if err != nil {
-		w.Error = err.Error()
+		w.Error, w.Declined = err.Error(), declined(err)
 	}
 	record()
 	return w
@@ -95,6 +99,15 @@ func (r *Run) statement(w checker.Write) (string, []any) {
 }
 
 func (r *Run) qualified(branch string) string { return "`" + r.Database() + "/" + branch + "`" }
+
+// declined reports whether an error is about the write itself, and not about the cluster's ability to take it.
+func declined(err error) bool {
+	switch errorCode(err) {
+	case codeExists, codeMissing, codeDuplicate, codeClash, codeDenied, codeNoParent:
+		return true
+	}
+	return false
+}
 
 // writeOutcome takes the server at its word: every error of its own but one means that nothing happened.
 func writeOutcome(err error) checker.Outcome {

@@ -1,0 +1,77 @@
+package faults
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+// TestEachRareOperation goes once through what the storm does seldom, under its load. No other fault strikes a voter,
+// so nothing excuses the sound ones.
+func TestEachRareOperation(t *testing.T) {
+	r := stormRig(t, stormTopologyOf(3, cmp.Or(*relays, 2), cmp.Or(*replicas, 4)))
+	r.churn(stormWorkload(r))
+	var onVoters, onFollowers []fault
+	for _, f := range rareOperations {
+		if f.role == status.Primary {
+			onVoters = append(onVoters, f)
+		} else {
+			onFollowers = append(onFollowers, f)
+		}
+	}
+	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), []lane{{status.Replica, 2 * time.Second}},
+		programme{faults: onVoters, rest: time.Second, once: true},
+		programme{faults: onFollowers, rest: 5 * time.Second, once: true})
+}
+
+// pastARefusal is longer than a node waits before it refuses a read, and than the judge excuses it after an outage.
+const pastARefusal = 7 * time.Second
+
+var rareOperations = []fault{
+	{name: "ever later leader", role: status.Primary, atLeader: true, atLeast: pastARefusal, strike: delayBySteps},
+	{name: "capped leader", role: status.Primary, atLeader: true, atLeast: pastARefusal, strike: capVoterLinks},
+	cutFromLeader("cut from the leader", silence),
+	cutFromLeader("deaf to the leader", Harm{In: silence.In}),
+	cutFromLeader("unheard by the leader", Harm{Out: silence.Out}),
+	{name: "voter removed and added", role: status.Primary, losesData: true, strike: removeAndAdd},
+	{name: "restored copy", role: status.Primary, harmless: true, atLeast: 3 * time.Second, strike: tryBackup},
+	{name: "join", role: status.Replica, harmless: true, atLeast: pastARefusal, strike: joinBeside},
+	{name: "join below a dead relay", role: status.Relay, strike: joinBelowDead},
+	{name: "wait for a joined replica", role: status.Replica, harmless: true, strike: waitForCutOff},
+}
+
+func (r *rig) otherVoters(n *localcluster.Node) (names []string) {
+	for _, voter := range r.Nodes(status.Primary) {
+		if voter != n {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
+}
+
+// removeAndAdd takes a voter out of the group while it runs, and brings it back with an empty disk.
+func removeAndAdd(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
+	r.note(n.Name, "voter removed and added")
+	change := func(request httpapi.VoterRequest) {
+		assert.NoError(r.t, r.eventually(func(ctx context.Context) error {
+			others := r.otherVoters(n)
+			_, err := r.Node(others[random.IntN(len(others))]).Client.ChangeVoters(ctx, request)
+			return err
+		}), "%+v", request)
+	}
+	change(httpapi.VoterRequest{Remove: n.Name})
+	during()
+	r.wipe(n)
+	require.NoError(r.t, n.Start())
+	change(httpapi.VoterRequest{Add: n.Name, Address: n.Peer})
+}
