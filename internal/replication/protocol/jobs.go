@@ -75,11 +75,16 @@ func (f *Follower) startJob(kind JobKind, u *upstream) {
 	}
 	state.running = true
 	self, head := f.config.Self, f.host.Head()
+	var described status.Node
+	if kind == JoinCluster {
+		f.host.Describe(&described)
+	}
 	f.host.Start(Job{
 		Kind: kind, Address: u.address, Floor: f.rules.Floor, From: head.Position,
 		Join: Join{
 			Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Began: f.began,
 			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark, MAC: head.MAC,
+			StalenessLimit: described.StalenessLimit,
 		},
 	})
 }

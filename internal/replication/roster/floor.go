@@ -37,8 +37,8 @@ type Progress struct {
 	Advances []Advance
 	// Departures are the transient members that have gone. One that has started again since then stays.
 	Departures []protocol.Process `cbor:",omitempty"`
-	// Homes are the changes to Roster.Homes.
-	Homes map[string]string `cbor:",omitempty"`
+	// Traits are those that have changed.
+	Traits map[string]Traits `cbor:",omitempty"`
 }
 
 // Advance is the part of a report that the roster keeps.
@@ -74,9 +74,9 @@ func (r *Roster) Advance(p Progress, log Log) {
 	for _, a := range p.Advances {
 		r.advance(a, log.Head)
 	}
-	for name, home := range p.Homes {
+	for name, traits := range p.Traits {
 		if _, member := r.index(name); member {
-			r.Homes = withHome(r.Homes, name, home)
+			r.Traits = withTraits(r.Traits, name, traits)
 		}
 	}
 	for _, departed := range p.Departures {
@@ -89,14 +89,6 @@ func (r *Roster) Advance(p Progress, log Log) {
 		r.sample(Sample{Uptime: r.Uptime, Position: log.Head, Bytes: log.Bytes})
 	}
 	r.raiseFloor(p.Limits, log)
-}
-
-func withHome(homes map[string]string, name, home string) map[string]string {
-	if homes == nil {
-		homes = map[string]string{}
-	}
-	homes[name] = home
-	return homes
 }
 
 func (r *Roster) advance(a Advance, head reflog.Position) {

@@ -44,9 +44,30 @@ type Roster struct {
 	Samples []Sample
 	// HeldBy names the member that keeps the floor down, and is empty if only the limits do.
 	HeldBy string
-	// Homes names the first upstream that each member lists, so that any leader can place one that it has never heard.
-	// It decides nothing, so voters of a release that drops it may share the group.
-	Homes map[string]string `cbor:",omitempty"`
+	// Traits are by member. No command's effect depends on them, so voters of a release that drops them may share the
+	// group.
+	Traits map[string]Traits `cbor:",omitempty"`
+}
+
+// Traits are what a leader must know of a member that it has never heard. A zero field is not known.
+type Traits struct {
+	// Home names the first upstream that the member lists.
+	Home string `cbor:",omitempty"`
+	// StalenessLimit is how long it may answer reads once it is cut off.
+	StalenessLimit time.Duration `cbor:",omitempty"`
+}
+
+// over returns t, with what only old knows.
+func (t Traits) over(old Traits) Traits {
+	return Traits{cmp.Or(t.Home, old.Home), cmp.Or(t.StalenessLimit, old.StalenessLimit)}
+}
+
+func withTraits(all map[string]Traits, name string, traits Traits) map[string]Traits {
+	if all == nil {
+		all = map[string]Traits{}
+	}
+	all[name] = traits
+	return all
 }
 
 // Member is a follower that has joined and was not forgotten.
@@ -94,7 +115,7 @@ func (r *Roster) Member(name string) (Member, bool) {
 func (r *Roster) Clone() *Roster {
 	clone := *r
 	clone.Members, clone.Samples = slices.Clone(r.Members), slices.Clone(r.Samples)
-	clone.Homes = maps.Clone(r.Homes)
+	clone.Traits = maps.Clone(r.Traits)
 	return &clone
 }
 
@@ -141,6 +162,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<epochShift+atLeast%(1<<48))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
 		m.Began, m.Durable = join.Began, r.Rules.Floor
+		r.Traits = withTraits(r.Traits, m.Name, Traits{StalenessLimit: join.StalenessLimit}.over(r.Traits[m.Name]))
 	}
 	return m.Start, nil
 }
@@ -149,7 +171,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 func (r *Roster) ShutOut(forgotten decision.Forgotten) {
 	r.Rules.Forgotten = forgotten
 	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return forgotten.Has(m.Name) })
-	maps.DeleteFunc(r.Homes, func(name, _ string) bool { return forgotten.Has(name) })
+	maps.DeleteFunc(r.Traits, func(name string, _ Traits) bool { return forgotten.Has(name) })
 }
 
 // Expect makes a member of a follower that has yet to join, unless it may not.
@@ -164,7 +186,7 @@ func (r *Roster) Drop(name string) {
 	if i, member := r.index(name); member {
 		r.Members = slices.Delete(r.Members, i, i+1)
 	}
-	delete(r.Homes, name)
+	delete(r.Traits, name)
 }
 
 // BeginEpoch hands the roster to a promoted primary, whose log starts after floor.

@@ -66,16 +66,16 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 
 // lingers reports whether a member that is gone may only be cut off, with a proof that still lets it answer reads. It
 // stays in the roster meanwhile, so that the next leader knows of it. Its last proof may be later than its last report.
-func (t *Tracker) lingers(name string, now time.Duration) bool {
+func (t *Tracker) lingers(r *Roster, name string, now time.Duration) bool {
 	last, _ := t.lastReport(name)
-	limit := cmp.Or(last.Status.StalenessLimit, t.UsualLimit)
+	limit := cmp.Or(max(last.Status.StalenessLimit, r.Traits[name].StalenessLimit), t.UsualLimit)
 	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < limit+protocol.Silence
 }
 
 // Lingering names the members that Describe leaves out, but that could still answer reads.
 func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	for _, m := range r.Members {
-		if t.gone(m.Name, now) && t.lingers(m.Name, now) {
+		if t.gone(m.Name, now) && t.lingers(r, m.Name, now) {
 			names = append(names, m.Name)
 		}
 	}
@@ -96,7 +96,7 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 			t.missed[m.Name] = true
 			t.lost++
 		}
-		if !t.lingers(m.Name, now) {
+		if !t.lingers(r, m.Name, now) {
 			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
 		}
 	}
@@ -139,7 +139,7 @@ func (t *Tracker) Absences(r *Roster, now time.Duration) (absences []Absence) {
 		n := last.Status
 		absences = append(absences, Absence{
 			Name: m.Name, Age: now - last.at, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Partial: n.Partial,
-			Upstream: last.home(),
+			Upstream: last.traits().Home,
 		})
 	}
 	return absences

@@ -81,3 +81,23 @@ func TestSilenceOutlastsElections(t *testing.T) {
 	require.EqualValues(t, 7, members[0].Whole)
 	require.Contains(t, problems[0].Detail, "dead has not reported for 40s")
 }
+
+func TestANewLeaderKnowsHowLongACutOffReplicaMayAnswer(t *testing.T) {
+	const name, limit = "web.abcdefgh", 10 * time.Minute
+	for way, joinsWith := range map[string]time.Duration{"from its join": limit, "from a report": time.Second} {
+		l := newLeader(Limits{Hold: time.Hour})
+		web, err := l.admit(protocol.Join{Name: name, Role: status.Replica, Instance: 1, StalenessLimit: joinsWith})
+		require.NoError(t, err)
+		if joinsWith != limit {
+			l.hear(protocol.Report{Process: web, Status: status.Node{StalenessLimit: limit}})
+			l.pass(1)
+		}
+		l.tracker = NewTracker(l.now)
+		l.tracker.UsualLimit = 5 * time.Second
+		l.pass(int(limit / time.Second))
+		require.Equal(t, []string{name}, l.tracker.Lingering(&l.Roster, l.now), way)
+		l.pass(10)
+		require.Empty(t, l.Members, way)
+		require.Empty(t, l.Traits, way)
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 // Tracker is what one leader has heard during one term. Times are readings of that leader's clock.
 type Tracker struct {
-	// UsualLimit stands in for the StalenessLimit of a member that has not told this leader its own.
+	// UsualLimit stands in for the StalenessLimit of a member that has told no leader its own.
 	UsualLimit time.Duration
 
 	since time.Duration
@@ -60,12 +60,13 @@ type heard struct {
 	at time.Duration
 }
 
-// home names the first upstream that the member lists. It is empty until the member has reached that one.
-func (h heard) home() string {
-	if len(h.Status.Upstreams) == 0 {
-		return ""
+// traits has no Home until the member has reached that upstream.
+func (h heard) traits() Traits {
+	traits := Traits{StalenessLimit: h.Status.StalenessLimit}
+	if listed := h.Status.Upstreams; len(listed) > 0 && CheckName(listed[0].Name) == nil {
+		traits.Home = listed[0].Name
 	}
-	return h.Status.Upstreams[0].Name
+	return traits
 }
 
 // admission is an admitted Join, which may not be in the roster yet.
@@ -162,16 +163,18 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		noted.note(a, head)
 		if r.Rules.Forgets(name) {
 			t.Drop(name)
-		} else if !t.gone(name, now) && (a.Start > member.Start || a.Start == member.Start && noted != member) {
+			continue
+		} else if t.gone(name, now) || a.Start < member.Start {
+			continue
+		}
+		if a.Start > member.Start || noted != member {
 			p.Advances = append(p.Advances, a)
 		}
-	}
-	for _, m := range r.Members {
-		if home := t.latest[m.Name].home(); CheckName(home) == nil && home != r.Homes[m.Name] {
-			p.Homes = withHome(p.Homes, m.Name, home)
+		if traits := last.traits().over(r.Traits[name]); traits != r.Traits[name] {
+			p.Traits = withTraits(p.Traits, name, traits)
 		}
 	}
-	return p, len(p.Advances)+len(p.Departures)+len(p.Homes) > 0 || !r.settled(limits, head)
+	return p, len(p.Advances)+len(p.Departures)+len(p.Traits) > 0 || !r.settled(limits, head)
 }
 
 // Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
@@ -245,7 +248,7 @@ func (t *Tracker) Describe(
 			member.Node, member.Age = last.Status, now-last.at
 		} else {
 			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
-			if home, known := r.Homes[m.Name]; known {
+			if home := r.Traits[m.Name].Home; home != "" {
 				member.Upstreams = []status.Upstream{{Name: home}}
 			}
 		}
