@@ -24,7 +24,8 @@ func TestLossyStorm(t *testing.T) {
 		t.Skip("network namespaces need root")
 	}
 	topology := stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8))
-	r, network, hosts := newRig(t, topology), packetnet.New(lossy), map[string]*packetnet.Host{}
+	r := newRigIn(t, stormPlaces, topology)
+	network, hosts := packetnet.New(lossy), map[string]*packetnet.Host{}
 	t.Cleanup(network.Close)
 	region := func(name string) string {
 		if slices.Contains(topology.Named(status.Primary), name) {

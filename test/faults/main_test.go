@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 )
 
@@ -23,8 +25,13 @@ var (
 	patience = flag.Duration("patience", 2*time.Minute, "how long to wait for anything that must happen")
 )
 
-// clusters bounds how many tests run at once.
-var clusters = make(chan struct{}, min(max(runtime.NumCPU()/4, 2), 6))
+// clusters bounds how many tests run at once. One under the storm's load takes several places, since it judges
+// availability, and a node that gets no processor is not available.
+var (
+	clusterPlaces = int64(min(max(runtime.NumCPU()/4, 2), 6))
+	stormPlaces   = min(clusterPlaces, 3)
+	clusters      = semaphore.NewWeighted(clusterPlaces)
+)
 
 func TestMain(m *testing.M) {
 	if os.Getenv(switchboardVariable) != "" {

@@ -98,10 +98,12 @@ func open(t *testing.T, topology config.Topology) *rig {
 }
 
 // newRig waits for the test's turn.
-func newRig(t *testing.T, topology config.Topology) *rig {
+func newRig(t *testing.T, topology config.Topology) *rig { return newRigIn(t, 1, topology) }
+
+func newRigIn(t *testing.T, places int64, topology config.Topology) *rig {
 	t.Parallel()
-	clusters <- struct{}{}
-	t.Cleanup(func() { <-clusters })
+	require.NoError(t, clusters.Acquire(t.Context(), places))
+	t.Cleanup(func() { clusters.Release(places) })
 
 	r := &rig{
 		t: t, ctx: t.Context(), dir: t.TempDir(), settings: config.DefaultSettings(),

@@ -51,7 +51,7 @@ func TestStorm(t *testing.T) {
 
 // stormRig has every node dial through a gateway, and starts none.
 func stormRig(t *testing.T, topology config.Topology) *rig {
-	r := newRig(t, topology)
+	r := newRigIn(t, stormPlaces, topology)
 	r.provision(localcluster.Options{Topology: topology})
 	r.openGateways(*uplink << 20)
 	return r
