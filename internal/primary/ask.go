@@ -42,14 +42,18 @@ const (
 // asker is the connection to one term's leader.
 type asker struct {
 	term uint64
+	// way is the voter that was dialled: the leader, or one that passes the connection on.
+	way string
 	// ready is closed when the dial has ended. conn is nil if it failed.
 	ready chan struct{}
 	conn  *peer.Conn
 	life  context.Context
+	end   context.CancelCauseFunc
 
 	mu      sync.Mutex
 	last    uint64
 	waiting map[uint64]chan<- reply
+	kept    int
 }
 
 type reply struct {
@@ -64,12 +68,16 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 		if s.Leader == "" || s.Leader == g.name {
 			return
 		}
+		if g.asker != nil && g.asker.way != s.WayToLeader && g.asker.idle() {
+			g.asker.end(errors.New("there is a better way to it"))
+		}
 		if g.asker == nil || g.asker.term != s.Term || g.asker.life.Err() != nil {
-			next := &asker{term: s.Term, ready: make(chan struct{}), waiting: map[uint64]chan<- reply{}}
-			life, end := context.WithCancelCause(g.life)
-			next.life = life
-			if !g.spawn(func(context.Context) { end(g.runAsker(next, s.Leader, end)) }) {
-				end(errStopping)
+			next := &asker{
+				term: s.Term, way: s.WayToLeader, ready: make(chan struct{}), waiting: map[uint64]chan<- reply{},
+			}
+			next.life, next.end = context.WithCancelCause(g.life)
+			if !g.spawn(func(context.Context) { next.end(g.runAsker(next, s.Leader)) }) {
+				next.end(errStopping)
 				return
 			}
 			g.asker = next
@@ -91,10 +99,13 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 }
 
 // runAsker dials, and hands out replies until the connection ends.
-func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) error {
-	began := time.Now()
-	timeout := time.AfterFunc(linkPatience, func() { end(context.DeadlineExceeded) })
-	conn, err := g.links.dial(a.life, leader, askService)
+func (g *Group) runAsker(a *asker, leader string) error {
+	began, service := time.Now(), askService
+	if a.way != leader {
+		service = detourService
+	}
+	timeout := time.AfterFunc(linkPatience, func() { a.end(context.DeadlineExceeded) })
+	conn, err := g.links.dial(a.life, a.way, service)
 	timeout.Stop()
 	if err == nil {
 		conn.Patience = askPatience + time.Since(began) // the leader's first ping takes a round trip
@@ -107,7 +118,7 @@ func (g *Group) runAsker(a *asker, leader string, end context.CancelCauseFunc) e
 	}
 	a.conn = conn
 	close(a.ready)
-	g.running.Go(func() { end(g.pingInTerm(a.life, conn, a.term)) })
+	g.running.Go(func() { a.end(g.pingInTerm(a.life, conn, a.term)) })
 	for {
 		kind, number, body, err := receiveNumbered(conn)
 		if err != nil {
@@ -130,6 +141,24 @@ func (g *Group) pingInTerm(ctx context.Context, conn *peer.Conn, term uint64) er
 		}
 	}
 	return ctx.Err()
+}
+
+func (a *asker) idle() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.waiting) == 0 && a.kept == 0
+}
+
+// keep counts an answer that the leader keeps something for, until ctx ends.
+func (a *asker) keep(ctx context.Context) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.kept++
+	context.AfterFunc(ctx, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.kept--
+	})
 }
 
 func (a *asker) expect(replies chan<- reply) (number uint64) {
@@ -184,6 +213,7 @@ func (g sequencer) AskLeader(
 				return repo.Answer{Body: r.body, Term: a.term, End: func() {}, Lost: a.life.Done()}, nil
 			}
 			kept, giveBack := context.WithCancel(a.life)
+			a.keep(kept)
 			go g.keepWhileCurrent(kept, giveBack)
 			context.AfterFunc(kept, end)
 			return repo.Answer{Body: r.body, Term: a.term, End: giveBack, Lost: kept.Done()}, nil

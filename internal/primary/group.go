@@ -203,7 +203,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		Redate: g.redate,
 	}, host{g})
 	g.reroute()
-	g.handleRepeatables(server)
+	server.Handle(detourService, g.serveDetour)
 	server.Handle(linkService, g.links.serve)
 	server.Handle(announceService, g.serveAnnouncement)
 	server.Handle(spreadService, g.serveSpread)

@@ -14,11 +14,11 @@ until the leader's term was over. With a leader that stayed, a write that had no
 the leader void such requests, but did so only for a later read, and only over the link that had failed. It also took the empty answer of
 a leader of 9cc68fa for a yes.
 
-**Fix.** The voter has the request voided at once, through any voter that reaches a leader of that term or a later one. The leader answers
+**Fix.** The voter has the request voided at once, by way of a third voter if the link stays down. The leader answers
 with a position after which the request cannot land. If the log does not have it by there, the voter sends the write again. Waiting for the
 leader's side of the connection to time out would need no message, but a paused leader would then land the write twice.
 
 **Test.** `TestAWriteWhoseLinkToTheLeaderBreaksLandsOnce` in `internal/sql/server`, and
 `TestAVoterThatLosesItsLinkToTheLeaderLeavesNoWriteInDoubt` in `test/faults`.
 
-**Cost.** Two small services between voters. Each such failure costs an empty command for each voter that passes the question on.
+**Cost.** Each such failure costs an empty command.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/verify/checker"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 // Writers on all voters keep chains of commits under way through the leader's queue, while the leader is lost in every
@@ -103,9 +104,13 @@ func TestAVoterThatLosesItsLinkToTheLeaderLeavesNoWriteInDoubt(t *testing.T) {
 	for _, harm := range []Harm{{Out: silence.Out}, {Cut: true}, {In: silence.In}} {
 		leader, others := r.roles()
 		allGoOn()
+		// From afar, the voter would lose every race outside the leader's queue.
+		far := r.spoil(others[1].Name, []string{others[0].Name}, bothWays(faultnet.Conditions{Delay: 30 * time.Millisecond}))
 		heal := r.spoil(others[0].Name, []string{leader.Name}, harm)
 		allGoOn()
+		allGoOn()
 		heal()
+		far()
 	}
 	for _, stop := range stops {
 		stop()

@@ -26,9 +26,6 @@ type Sequencer interface {
 	// AskLeader has the leader answer a question. The chunks that moves need go along from stage, which may be nil.
 	// It fails with ErrNotAsked, or else with an *UnansweredError.
 	AskLeader(ctx context.Context, q Question, stage Stage, moves ...reflog.Update) (Answer, error)
-	// ReachLeader has the leader of a term, or of a later one, answer a question that does no harm if it is repeated. It
-	// works as long as any other voter reaches that leader. The answerer gets no stage, and can keep nothing.
-	ReachLeader(ctx context.Context, term uint64, question []byte) (answer []byte, _ error)
 	// Serve sets what answers the questions of other voters.
 	Serve(Answerer)
 	// TermOver reports whether this voter has applied everything that the leader of a term will ever have committed.

@@ -379,6 +379,8 @@ type Status struct {
 	Term uint64
 	// Leader is empty if none is known.
 	Leader string
+	// WayToLeader is the voter by way of which the leader is best reached, which is most often the leader itself.
+	WayToLeader string
 	// Doubting is set until the voter has learnt how much its disk may have forgotten. It takes no part meanwhile.
 	Doubting bool
 	// Blank is set from a start without a Raft log until the voter has caught up.
@@ -396,7 +398,7 @@ type Status struct {
 // Status returns the voter's state. Callers must not change the slices.
 func (c *Core) Status() Status {
 	s := Status{
-		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, Cut: c.cut,
+		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.nextHop(c.leader), Cut: c.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
 		Old: c.log.last().Before(c.recovery.reached),
 	}

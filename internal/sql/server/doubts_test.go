@@ -77,16 +77,11 @@ func (l slowLink) AskLeader(
 		<-ctx.Done()
 		return repo.Answer{}, &repo.UnansweredError{Term: 1, Cause: io.EOF}
 	}
+	if ctx.Err() != nil {
+		return repo.Answer{}, repo.ErrNotAsked
+	}
 	body, _ := (*l.answer)(ctx, q, stage)
 	return repo.Answer{Body: body, Term: 1, End: func() {}}, nil
-}
-
-func (l slowLink) ReachLeader(ctx context.Context, _ uint64, question []byte) ([]byte, error) {
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	body, _ := (*l.answer)(ctx, repo.Question{Body: question}, nil)
-	return body, nil
 }
 
 // brokenLink is a slowLink whose connection breaks while the first question is on its way.

@@ -111,13 +111,8 @@ func (r *Repo) void(ctx context.Context, wanted requests) bool {
 	defer d.voiding.Release(1)
 	if d.voided.last < wanted.last || d.voided.term < wanted.term {
 		all := d.allUnanswered()
-		question, err := encoding.Marshal(request{Void: &ticket{d.run, all.last}})
-		if err != nil {
-			return false
-		}
-		var said response
-		answer, err := r.sequencer.ReachLeader(ctx, all.term, question)
-		if err != nil || decoding.Unmarshal(answer, &said) != nil || said.VoidedAt == nil {
+		said, answer := r.askLeader(ctx, request{Void: &ticket{d.run, all.last}}, 0)
+		if answer.End(); said.VoidedAt == nil || answer.Term < all.term {
 			return false
 		}
 		d.voided, d.voidedAt = all, *said.VoidedAt

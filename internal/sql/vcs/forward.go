@@ -30,7 +30,7 @@ const (
 	voidRetry       = 100 * time.Millisecond
 )
 
-// request has one of its pointers set.
+// request has at most one of its pointers set.
 type request struct {
 	// Ticket goes with Land. Void asks that the requests up to one be settled.
 	Ticket ticket       `cbor:",omitzero"`
@@ -165,6 +165,13 @@ func (r *Repo) holdAtLeader(ctx context.Context, ref reflog.Ref) (_ heldTurn, gi
 		return heldTurn{}, false
 	}
 	return heldTurn{ref: ref, position: *said.HeldAt, release: answer.End, lost: answer.Lost}, true
+}
+
+// reachesAnotherLeader sends a request that asks for nothing.
+func (r *Repo) reachesAnotherLeader(ctx context.Context) bool {
+	_, answer := r.askLeader(ctx, request{}, 0)
+	answer.End()
+	return answer.Term != 0
 }
 
 // drawAtLeader takes AUTO_INCREMENT values from the leader's supply, for a transaction at a position.

@@ -31,10 +31,12 @@ type heldTurn struct {
 // holdTurn waits until the transaction has its turn on ref and on others, besides those it had, and returns the
 // position of the first. Turns are taken in the order of their refs, so no two transactions wait for each other.
 func (t *Tx) holdTurn(ctx context.Context, ref reflog.Ref, others ...reflog.Ref) (reflog.Position, error) {
-	refs, lost := append([]reflog.Ref{ref}, others...), false
+	refs, lost, own := append([]reflog.Ref{ref}, others...), false, false
 	for _, turn := range t.turns {
-		refs, lost = append(refs, turn.ref), lost || parallel.IsClosed(turn.lost)
+		refs, lost, own = append(refs, turn.ref), lost || parallel.IsClosed(turn.lost), own || turn.lost == nil
 	}
+	// A turn in this voter's own queue keeps nobody off who uses another leader's.
+	lost = lost || own && t.repo.reachesAnotherLeader(ctx)
 	slices.SortFunc(refs, reflog.Ref.Compare)
 	if refs = slices.Compact(refs); lost || len(refs) > len(t.turns) {
 		if err := t.takeTurns(ctx, refs); err != nil {

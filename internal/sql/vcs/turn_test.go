@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
@@ -27,4 +29,38 @@ func TestCommandsGoThroughTheGroupWhileATurnIsHeld(t *testing.T) {
 		time.Sleep(2 * fenceInterval)
 		require.Len(t, fenced, 1)
 	})
+}
+
+// linkToLeader asks the leader, if it has one.
+type linkToLeader struct {
+	repo.Sequencer
+	leader *Repo
+}
+
+func (l *linkToLeader) AskLeader(
+	ctx context.Context, q repo.Question, stage repo.Stage, _ ...reflog.Update,
+) (repo.Answer, error) {
+	if l.leader == nil {
+		return repo.Answer{}, repo.ErrNotAsked
+	}
+	body, release := l.leader.answer(ctx, q, stage)
+	if release == nil {
+		release = func() {}
+	}
+	return repo.Answer{Body: body, Term: 1, End: release, Lost: make(chan struct{})}, nil
+}
+
+func TestATurnOfTheVotersOwnQueueIsTradedForTheLeaders(t *testing.T) {
+	node, ref := repotest.New(serial.Format{}), reflog.Ref{Database: "db", Name: "b"}
+	leader, voter := New(node, 1<<20, 1<<20, t.TempDir()), New(node, 1<<20, 1<<20, t.TempDir())
+	link := &linkToLeader{Sequencer: voter.sequencer}
+	voter.sequencer = link
+	tx := voter.Begin(nil)
+	defer tx.Close()
+	for _, link.leader = range []*Repo{nil, nil, leader} {
+		_, err := tx.holdTurn(t.Context(), ref)
+		require.NoError(t, err)
+		require.Equal(t, link.leader == nil, voter.queues.active[ref] != nil)
+		require.Equal(t, link.leader != nil, leader.queues.active[ref] != nil)
+	}
 }

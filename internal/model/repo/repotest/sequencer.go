@@ -47,10 +47,6 @@ func (sequencer) AskLeader(context.Context, repo.Question, repo.Stage, ...reflog
 	return repo.Answer{}, repo.ErrNotAsked
 }
 
-func (sequencer) ReachLeader(context.Context, uint64, []byte) ([]byte, error) {
-	return nil, repo.ErrNotAsked
-}
-
 type link struct {
 	node     *Node
 	proposal *reflog.Proposal
