@@ -151,6 +151,7 @@ func (i *instance) describe(node *status.Node) {
 		node.Retention = new(retentionOf(i.Config().Live))
 	}
 	node.Problems = append(node.Problems, i.mirrorProblems()...)
+	node.Problems = append(node.Problems, i.diskProblems()...)
 	if problem := i.misread.Load(); problem != nil {
 		node.Problems = append(node.Problems, *problem)
 	}

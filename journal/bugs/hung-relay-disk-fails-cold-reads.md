@@ -16,4 +16,4 @@ its data](../judging-a-source-by-its-data.md).
 **Test.** `TestAQueryLeavesASourceThatGivesNothing` in `internal/verify/sim/stalls_test.go`, seen to fail without the
 fix.
 
-**Cost.** One read in 30 s waits a second for the hung relay. The status still names no relay whose reads alone hang.
+**Cost.** One read in 30 s waits a second for the hung relay. [The status names it](hung-reads-have-no-finding.md).

@@ -135,9 +135,11 @@ func (c *caller) answer(ctx context.Context, request get) error {
 func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (lacking []int, err error) {
 	view := c.store.View()
 	defer view.Release()
+	disk, end := c.diskReaders.begin(view)
+	defer end()
 	var buffer []byte
 	for i, addr := range request.addrs {
-		packed, err := view.PeekInto(addr, buffer)
+		packed, err := disk.peekInto(addr, buffer)
 		if errors.Is(err, store.ErrCorrupt) {
 			packed, err = c.repair(ctx, view, addr, err)
 		}

@@ -60,7 +60,8 @@ type Exchange struct {
 	progress progress
 	received atomic.Uint64
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
-	repairing sync.Map
+	repairing   sync.Map
+	diskReaders diskReaders
 }
 
 // sources are the nodes that this one takes from, the best first.
