@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -40,8 +41,7 @@ func (g *Group) serveDetour(ctx context.Context, asker *peer.Conn) error {
 	err = <-ended
 	leader.Close()
 	asker.Close()
-	<-ended
-	return err
+	return cmp.Or(err, <-ended)
 }
 
 func passFrames(to, from *peer.Conn) error {
