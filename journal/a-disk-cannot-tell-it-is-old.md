@@ -48,9 +48,10 @@ The seeds are those of the simulation as it then was. Seed 2287 is outside the p
 had lost data. But wiping a removed voter is normal, so it had to be closed, and it is closed only as far as configurations are
 kept up to date.
 
-One case of the learner's log is left. While a group grows from two or four voters, the newcomer's log must count, or a rollback
+One case of the learner's log was left. While a group grows from two or four voters, the newcomer's log must count, or a rollback
 could lose a confirmed write. If a leader changes and then all voters lose power, both before that promotion is committed, the
-group can stop until an operator promotes a node. I chose the stop.
+group could stop until an operator promoted a node. That [ended](bugs/q21-power-loss-while-growing.md) when learners got only
+committed entries.
 
 With those cures, seeds 1 to 20,000 pass: 5.0 million writes, 6.0 million reads, 46,000 old and 17,000 empty disks, and 10,000
 changes of members.

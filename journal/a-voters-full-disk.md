@@ -24,7 +24,8 @@ Looking at the disk ten times a second was not enough either. At a load of 400, 
 Entries came between two looks: pausing the voter for 120 commits gives the same wedge on any machine. So each look now gives the core a credit
 of bytes, and a leader that is short of room holds writes back until it has handed over. With the credit that case recovers, and without it not.
 
-The price is that one full voter stops writes when the others have under a quarter of their disks, or 1 GB, to spare.
+The price was that one full voter stopped writes when the others had under a quarter of their disks, or 1 GB, to spare. So voters now also
+[compare what their disks could hold](bugs/q23-one-full-voter-stops-writes.md), which a peak does not change.
 
 ## How long to rest
 
@@ -32,8 +33,8 @@ A rest that doubled from 1 s still downloaded 454 MiB in 8 s onto a disk of 60 M
 can tell that a copy is hopeless. It then rests for a minute at once, and wakes early when the size falls. That left 0 to 126 MiB in those
 8 s, the most just after a restart.
 
-A voter does not empty its own directory to make room, though that would always work. It may hold one of the two copies of a confirmed
-write, and a blank voter cannot vote.
+A voter may hold one of the two copies of a confirmed write, and a blank voter cannot vote. So it empties its own directory to make room
+only [as a last resort, and on the word of all others](bugs/q22-no-room-for-snapshot.md).
 
 ## Ready without the log
 

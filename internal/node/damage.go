@@ -50,6 +50,16 @@ func (n *Node) setDataAside(damage error) error {
 	return finishMove(cfg.Data)
 }
 
+// dropData is setDataAside for data that other nodes are known to have. What was set aside earlier stays.
+func (n *Node) dropData(reason error) error {
+	kept := filepath.Join(n.Config().Data, keptName)
+	_, absent := os.Stat(kept)
+	if err := n.setDataAside(reason); err != nil || absent == nil {
+		return err
+	}
+	return os.RemoveAll(kept)
+}
+
 // isOnlyVoter goes by the group that the node was last in, and by its configuration only if it has not run yet.
 func (n *Node) isOnlyVoter() bool {
 	if members := n.members.Load(); members > 0 {

@@ -92,6 +92,10 @@ func (n *Node) Run(ctx context.Context) error {
 	for pause := time.Duration(0); ; {
 		switch err := n.runInstance(ctx); {
 		case errors.Is(err, errReopen):
+		case errors.Is(err, primary.ErrCramped):
+			if err := n.dropData(err); err != nil {
+				return err
+			}
 		case errors.Is(err, store.ErrCorrupt):
 			if err := n.setDataAside(err); err != nil {
 				return err

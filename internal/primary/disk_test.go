@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 func TestAVoterWhoseStoreCannotWriteRefusesWritesAndGoesOnReading(t *testing.T) {
@@ -60,11 +60,29 @@ func TestAPromotionGivesUpAWriteThatBuildsOnADamagedChunk(t *testing.T) {
 }
 
 func TestOneFullVoterStopsNoMajorityThatHasRoom(t *testing.T) {
+	const stored = 10 << 30
 	var r rooms
+	voters := []string{"a", "b", "c"}
 	for name, spare := range map[string]int64{"a": 500 << 20, "b": 500 << 20, "c": 0} {
-		r.note(name, room{Spare: spare})
+		r.note(name, room{Spare: spare, Capacity: stored + spare, Margin: maxMargin})
 	}
-	knownbug.Open(t, "q23-one-full-voter-stops-writes", func(right require.TestingT) {
-		require.Empty(right, r.claim([]string{"a", "b", "c"}, "a", 1000))
-	})
+	require.Empty(t, r.claim(voters, "a", 1000))
+
+	r.note("c", room{Capacity: stored + 500<<20, Margin: maxMargin})
+	require.Equal(t, []string{"c"}, r.claim(voters, "a", 1000), "a disk of the same size is only collected later")
+}
+
+func TestAVoterGivesUpItsDataOnlyIfAllOthersHaveSavedIt(t *testing.T) {
+	at := func(group, index uint64) LogEnd {
+		return LogEnd{Group: consensus.Group{ID: group}, Last: consensus.Point{Term: 2, Index: index}}
+	}
+	var r rooms
+	voters, own := []string{"a", "b", "c"}, at(1, 10)
+	r.note("a", room{Saved: at(1, 12)})
+	require.False(t, r.haveSaved(voters, "c", own), "one is silent")
+	require.False(t, r.haveSaved([]string{"a", "c"}, "c", own), "the other of two is no majority")
+	for saved, want := range map[LogEnd]bool{{}: false, at(1, 9): false, at(2, 12): false, at(1, 10): true} {
+		r.note("b", room{Saved: saved})
+		require.Equal(t, want, r.haveSaved(voters, "c", own), saved)
+	}
 }

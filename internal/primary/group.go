@@ -215,8 +215,8 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	return g, nil
 }
 
-// Run takes part in the group until ctx ends, and closes the Raft log. If it fails with store.ErrCorrupt,
-// the directory must be emptied, and is then copied afresh from the other voters.
+// Run takes part in the group until ctx ends, and closes the Raft log. If it fails with store.ErrCorrupt
+// or ErrCramped, the directory must be emptied, and is then copied afresh from the other voters.
 func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.end(errStopping) })()
 	close(g.started)

@@ -41,7 +41,7 @@ func (g *Group) meets(need repo.Need, bound time.Duration) bool {
 	provenAt := g.rounds.provenAt()
 	// The monotonic clock stands still while the machine is suspended, and the wall clock may be set back.
 	age := max(time.Since(provenAt), time.Since(provenAt.Round(0)))
-	return !provenAt.IsZero() && age <= bound && g.refusal() == nil && g.life.Err() == nil
+	return !provenAt.IsZero() && age <= bound && g.hasHeard() && g.refusal() == nil && g.life.Err() == nil
 }
 
 // ProvenWithin reports whether the voter was provably current within bound, or counts as current now.

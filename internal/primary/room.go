@@ -20,11 +20,12 @@ import (
 // margin above the store's reserve, and tells the others how much room it has beyond that.
 //
 //   - A write that adds data is refused if a voter has no room for it. The margin is then left for deletes.
-//   - But one small disk does not stop a majority that has ample room. Its voter sits out once it has used up its
+//   - But one small disk does not stop a majority that outlasts it. Its voter sits out once it has used up its
 //     leeway: it takes no more entries. When the data would fit again it takes a snapshot, which skips what was
 //     deleted.
 //
 // Disks of one size fill and are collected out of step, so a bare majority with room would leave one of them behind.
+// What tells a small disk from one that is merely at its peak is how much it could hold.
 
 const (
 	// The margin is an eighth of the disk and ample room a quarter, up to these sizes.
@@ -48,6 +49,10 @@ type room struct {
 	// Spare is the free bytes beyond the reserve and the margin, and may be negative. Used is the size of the store.
 	Spare, Used    int64
 	Ample, SitsOut bool
+	// Capacity is the size to which the store could grow. Margin is zero from an earlier release, which gives neither.
+	Capacity, Margin int64
+	// Saved is what the voter could give to one that empties itself.
+	Saved LogEnd
 	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
 	Floor reflog.Position
 	// Commands is the voter's commandLevel.
@@ -98,20 +103,27 @@ func (r *rooms) anyBelow(voters []string, bytes int64) bool {
 	})
 }
 
-func isAmple(r room) bool      { return r.Ample }
+// outlasts reports whether a voter could go on for a good while after another is full.
+func (r room) outlasts(other room) bool {
+	return r.Ample || r.Margin > 0 && other.Margin > 0 && r.Capacity-r.Margin > other.Capacity
+}
+
 func takesEntries(r room) bool { return !r.SitsOut }
 
 // claim subtracts bytes from every voter's room until its next report, or else names the voters that lack the room.
-// A full voter is ignored if a majority has ample room. But a full leader always counts, since it must store each entry
+// A full voter is ignored if a majority outlasts it. But a full leader always counts, since it must store each entry
 // that it makes; it hands over the lead instead.
 func (r *rooms) claim(voters []string, leader string, bytes int64) (full []string) {
-	outvoted := r.haveMajority(voters, "", func(found room) bool { return found.Ample && found.Spare >= bytes })
+	hasSay := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+		own, _ := r.of(name)
+		return name != leader && r.haveMajority(voters, "", func(other room) bool {
+			return other.outlasts(own) && other.Spare >= bytes
+		})
+	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, name := range voters {
-		found := r.byName[name]
-		hasSay := (!outvoted || name == leader) && !found.SitsOut && time.Since(found.at) < roomPatience
-		if hasSay && found.Spare < bytes {
+	for _, name := range hasSay {
+		if found := r.byName[name]; !found.SitsOut && time.Since(found.at) < roomPatience && found.Spare < bytes {
 			full = append(full, name)
 		}
 	}
@@ -155,21 +167,26 @@ func (g *Group) watchRoom(ctx context.Context) {
 	// Between two snapshots there is time for a collection, which may be all that it takes.
 	const copyRounds = int(3 * time.Second / tidyInterval)
 	var leeway leeway
+	var saved savedLog
 	// lowAt is when this voter last lacked ample room, and shortAt when any voter had next to none.
 	var lowAt, shortAt time.Time
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
 		margin := marginOf(disk)
 		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0, Commands: commandLevel}
+		s, lasting := g.standing(), leeway.observe(disk)
+		own.Capacity, own.Margin = lasting.Used+lasting.Spare-margin, margin
 		if g.store.Stats().Failure != nil { // it may be out of inodes or over a quota, with blocks to spare
-			own.Spare = min(own.Spare, 0)
+			own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)
 		}
-		own.Floor = g.roster().Rules.Floor
+		own.Floor, own.Saved = g.roster().Rules.Floor, g.observeSaved(&saved, s)
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
-		lasting := leeway.observe(disk)
+		if g.isCramped(s) {
+			g.end(ErrCramped)
+		}
 		// The voter stays out even when the others have filled up too, since it has no room for what it has missed.
-		s, goOnWithout := g.standing(), isAmple
+		goOnWithout := func(other room) bool { return other.outlasts(own) }
 		if satOut > 0 {
 			goOnWithout = takesEntries
 		}
@@ -178,8 +195,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		if dispensable && leeway.left(lasting) < 0 {
 			satOut++
 			problem = fmt.Errorf("the disk of %s is full, so it takes no more changes. Free some space there, or "+
-				"delete branches. If it stays full, and only while all other voters are ready, stop it, empty its "+
-				"data directory and start it again", g.name)
+				"delete branches", g.name)
 		} else {
 			satOut = 0
 		}
@@ -251,6 +267,18 @@ type backoff struct {
 	failure error
 	// hopeless says that the source's data would not have fitted. The rest then ends as soon as it would.
 	hopeless bool
+	// thoughFitting counts the tries in a row that filled the disk and were not hopeless.
+	thoughFitting int
+}
+
+// failedThoughFitting starts the count again if the voter has caught up in another way.
+func (b *backoff) failedThoughFitting(caughtUp bool) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if caughtUp {
+		b.thoughFitting = 0
+	}
+	return b.thoughFitting
 }
 
 func (b *backoff) isResting() bool {
@@ -272,15 +300,18 @@ func (g *Group) download(b *backoff, from string, work func() error) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if isDiskFull(err) {
+		if b.hopeless && !hopeless { // those rests say nothing of the data as it is now
+			b.rest = 0
+		}
 		b.rest = min(max(2*b.rest, shortestRest), longestRest)
-		if hopeless {
-			b.rest = max(b.rest, hopelessRest)
+		if b.thoughFitting++; hopeless {
+			b.rest, b.thoughFitting = max(b.rest, hopelessRest), 0
 		}
 		b.until, b.hopeless = time.Now().Add(max(b.rest, restPerTry*time.Since(began))), hopeless
 		b.failure = fmt.Errorf("the disk of %s is too small for what it must copy: %w", g.name, syscall.ENOSPC)
 		return b.failure
 	}
-	b.until = time.Time{}
+	b.until, b.thoughFitting = time.Time{}, 0
 	if err == nil {
 		b.rest = 0
 	}

@@ -2,7 +2,7 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
@@ -11,13 +11,10 @@
 **Cause.** The longest log may be with a learner whose promotion was not committed. It cannot stand, and no other voter
 may be elected.
 
-**Fix.** None. Ignoring that log could lose a confirmed write if another disk was rolled back, and availability is not
-bought with safety.
+**Fix.** The leader holds back an append to a learner until its entries are committed, so no learner's log is ever the
+latest. A member that gets uncommitted entries also gets the commit index that tells it of its vote. Ignoring the
+learner's log in recovery was not taken: that could lose a confirmed write if another disk was rolled back.
 
-**Test.** None: it needs a change of leader and then a power loss, both within one round of Raft, which no test here can
-force.
+**Test.** `TestAGroupThatLosesPowerAsItGrowsStartsAgain` in `internal/primary/consensus`, seen to fail without the fix.
 
-**Cost.** None.
-
-**Known issue.** If all primaries lose power just as a group of two or four gains a voter, it may stay stopped. Run
-`promote` on the most advanced one.
+**Cost.** A learner gets each entry one round later.

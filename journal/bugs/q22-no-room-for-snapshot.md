@@ -2,7 +2,7 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
@@ -10,12 +10,13 @@
 
 **Cause.** A snapshot needs room beside the old data.
 
-**Fix.** None. Dropping its own data was weighed, but the voter cannot tell that a majority of the others has all that
-it has.
+**Fix.** Each voter that is ready says in its pings how much of the Raft log it has applied and saved. A voter empties
+itself if three snapshots in a row filled its disk, the leader's data would fit in place of its own, and all the others,
+being a majority, have saved up to the end of its log. That is what the operator was told to do, with a check that the
+operator could not make.
 
-**Test.** None: it needs a disk of a fixed size, which takes root.
+**Test.** `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` in `test/faults`, seen to fail without the fix, and
+`TestAVoterGivesUpItsDataOnlyIfAllOthersHaveSavedIt` in `internal/primary`.
 
-**Cost.** None.
-
-**Known issue.** A full primary that has no room for a snapshot beside its old data stays out. While all others are
-ready, stop it, empty its data directory and start it.
+**Cost.** Such a voter has no vote until it has copied afresh. It stays out while any other is down, or of an earlier
+release.

@@ -12,8 +12,9 @@
 
 **Fix.** None. No protocol catches up over a link that the writes fill, and each further snapshot keeps the chunks of
 the last.
+Slowing the writes for its sake was weighed, but one narrow link would then set the pace of a sound majority.
 
-**Test.** None: it shows as a wait without end, at a rate that depends on the machine.
+**Test.** `TestAWipedVoterCatchesUpOverALinkThatTheWritesFill` in `test/faults`, an expected failure.
 
 **Cost.** None.
 

@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the operator's tools, at 9cc68fa.
 
@@ -11,12 +11,11 @@
 **Cause.** 1252a5d lacks the services by which later releases load chunks. Readiness rests on the proof alone, since a
 node that lacks one commit still answers for all else.
 
-**Fix.** None in the program, which keeps no code only for old programs. The steps for an upgrade from 1252a5d stop all
-writes, and wait for every node, before the first restart.
+**Fix.** A node notes which of its peers say that they lack a service. While it lacks data and no source has the service
+that loads chunks, its state is `copying`, `/readyz` fails, and its status says to upgrade the upstreams. It still
+cannot get the data from 1252a5d, since the program keeps no old protocol.
 
-**Test.** None: it needs the program of 1252a5d.
+**Test.** `TestANodeIsNotReadyWhileNoUpstreamCanGiveWhatItLacks` in `internal/replication/follower`. The script that
+first showed it passes.
 
 **Cost.** None.
-
-**Known issue.** In an upgrade from 1252a5d, an upgraded follower that lacks data cannot get it from an old relay, and
-fails those reads. Stop writing and run `relaychain wait` before you begin.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
@@ -35,6 +36,9 @@ type downloadCache struct {
 	mu      sync.Mutex
 	fetched int64
 	open    *downloadFile
+	// isShort is what the last look at the disk found, and holds until fetched reaches nextLook.
+	isShort  bool
+	nextLook int64
 }
 
 type downloadFile struct {
@@ -111,7 +115,7 @@ func (s *downloadCache) save(record tablefile.Record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.fetched += int64(len(record.Packed))
-	if s.fetched < saveAfter {
+	if s.fetched < saveAfter || !s.hasRoom() {
 		return nil
 	}
 	if s.open == nil {
@@ -129,6 +133,15 @@ func (s *downloadCache) save(record tablefile.Record) error {
 		return err
 	}
 	return s.finishFile()
+}
+
+// hasRoom looks at the disk once for each saveAfter bytes. What is not saved costs at most a second download.
+func (s *downloadCache) hasRoom() bool {
+	if s.fetched >= s.nextLook {
+		s.nextLook = s.fetched + saveAfter
+		s.isShort = os.MkdirAll(s.dir, 0o700) == nil && disk.CheckScratch(disk.System, s.dir, saveAfter) != nil
+	}
+	return !s.isShort
 }
 
 func (s *downloadCache) finishFile() error {

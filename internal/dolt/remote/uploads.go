@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -129,7 +130,10 @@ func (u *uploads) store(size int64, body io.Reader) (*tablefile.File, error) {
 		return nil, err
 	}
 	var file *tablefile.File
-	if err = copyExactly(temporary, body, size); err == nil {
+	if err = disk.CheckScratch(disk.System, u.dir, size); err == nil {
+		err = copyExactly(disk.Scratch(temporary, u.dir), body, size)
+	}
+	if err == nil {
 		file, err = tablefile.Open(temporary, size)
 	}
 	if err != nil {

@@ -109,6 +109,8 @@ type Core struct {
 	pending      pendingCommands
 	reads        reads
 	lacksHistory bool
+	// withheld has, by learner, the appends that wait for their commit.
+	withheld map[string][]*pb.Message
 	// reign is nil unless this voter leads.
 	reign *reign
 }
@@ -118,7 +120,7 @@ func New(config Config, host Host) *Core {
 	c := &Core{
 		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
-		redate: config.Redate,
+		redate: config.Redate, withheld: map[string][]*pb.Message{},
 		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
 		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
 	}
@@ -259,6 +261,7 @@ func (c *Core) stop() {
 	c.node, c.reign, c.leader = nil, nil, ""
 	c.disk.waiting, c.disk.inFlight = nil, nil
 	c.machine.waiting = nil
+	clear(c.withheld)
 	c.gate.held, c.gate.acked = nil, Point{}
 }
 
@@ -281,6 +284,7 @@ func (c *Core) drain() {
 		if ready.SoftState != nil || c.state.Term != before {
 			c.noteLeader()
 		}
+		c.sendWithheld()
 		c.flush()
 		c.dispatch()
 		c.noteReads(ready.ReadStates)
@@ -319,10 +323,11 @@ func (c *Core) deliver(m *pb.Message) {
 	case kind == pb.MsgVote || kind == pb.MsgVoteResp || kind == pb.MsgPreVoteResp:
 		c.postponeCampaign()
 	}
+	name, known := c.names[m.GetTo()]
 	if c.reign != nil && m.GetTerm() == c.reign.term {
 		m = c.reign.withoutRepeats(m)
 	}
-	if name, ok := c.names[m.GetTo()]; ok {
+	if known && !c.withhold(name, m) {
 		c.send(name, Message{Raft: m})
 	}
 }
@@ -377,6 +382,8 @@ func (c *Core) retry() {
 type Status struct {
 	Checkpoint
 	Term uint64
+	// Last is the end of the log.
+	Last Point
 	// Leader is empty if none is known.
 	Leader string
 	// WayToLeader is the voter by way of which the leader is best reached, which is most often the leader itself.
@@ -400,7 +407,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.nextHop(c.leader), Cut: c.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
-		Old: c.log.last().Before(c.recovery.reached),
+		Old: c.log.last().Before(c.recovery.reached), Last: c.log.last(),
 	}
 	if s.Doubting {
 		s.Unheard = c.unheard()

@@ -68,3 +68,40 @@ func TestAFormerVoterGetsItsVoteBackOnlyWithTheData(t *testing.T) {
 	require.Contains(t, w.membership().Voters(), former.name)
 	require.NotContains(t, w.membership().Voters(), others[1].name)
 }
+
+// An election comes just as a learner is to get its vote, and the power fails before any voter has saved the first
+// entry of the new term.
+func TestAGroupThatLosesPowerAsItGrowsStartsAgain(t *testing.T) {
+	for _, voters := range []int{2, 4} {
+		w := calmWorld(voters, 1)
+		leader, old, learner := w.leader(), w.nodes[:voters], w.nodes[voters]
+		leader.core.SubmitChange(Change{Name: learner.name})
+		savedVote := func(n *simNode) bool {
+			return slices.ContainsFunc(n.disk.log.Entries, func(e *entry) bool {
+				m := Decode(e).Membership
+				return m != nil && slices.Contains(m.Voters(), learner.name)
+			})
+		}
+		require.True(t, w.runUntil(5*time.Second, func() bool { return slices.ContainsFunc(old, savedVote) }))
+		for _, n := range old { // none hears that another has saved it, so it is not committed
+			for _, other := range old {
+				w.sever(n, other, 100*time.Millisecond)
+			}
+		}
+		w.run(50 * time.Millisecond)
+		require.Len(t, w.membership().Voters(), voters)
+		for _, n := range old {
+			n.slowSync = 100 * time.Millisecond
+		}
+		w.restart(leader, time.Millisecond)
+		require.True(t, w.runUntil(10*time.Second, func() bool { return w.leader() != nil }))
+		w.run(40 * time.Millisecond)
+
+		for _, n := range w.nodes {
+			n.slowSync = 0
+			w.restart(n, time.Second)
+		}
+		w.run(10 * time.Second)
+		w.demandService("power loss", false, w.nodes)
+	}
+}

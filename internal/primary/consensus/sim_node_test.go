@@ -62,6 +62,8 @@ type simNode struct {
 	rottenUntil time.Duration
 	// slowApply is added to each job of the state machine.
 	slowApply time.Duration
+	// slowSync is added to each write of the Raft log.
+	slowSync time.Duration
 	// unflushed are writes that a planted bug has reported as durable too soon.
 	unflushed []Record
 	machine   simMachine
@@ -160,7 +162,7 @@ func (n *simNode) flush() {
 func (n *simNode) Send(to string, m Message) { n.send(n.name, to, m) }
 
 func (n *simNode) Write(r Record) {
-	saving := n.around(n.sync)
+	saving := n.around(n.sync) + n.slowSync
 	if n.bug == "acknowledge before the sync" {
 		n.after(0, func() { n.core.Written() })
 		n.unflushed = append(n.unflushed, r)

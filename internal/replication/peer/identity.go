@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -42,6 +43,8 @@ type Credentials struct {
 
 	keys     atomic.Pointer[Keys]
 	lateness lateness
+	// unoffered has as its keys the offers that Lacks reports.
+	unoffered sync.Map
 }
 
 // Keys are the part of Credentials that may be replaced while a node runs.

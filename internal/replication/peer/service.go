@@ -3,7 +3,9 @@ package peer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -46,6 +48,11 @@ func (e *RemoteError) Is(target error) bool {
 // Dial connects to a service. The connection closes when ctx ends.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
 	stream, err := c.handshake(ctx, address, service, handshakeTimeout+c.Slack(address))
+	if offer := (offer{address, service.Name}); isNoSuchService(err) {
+		c.unoffered.Store(offer, true)
+	} else if err == nil {
+		c.unoffered.Delete(offer)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
 	}
@@ -58,6 +65,20 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 			conn.Peer.Name, address, conn.Peer.Role, service.Name)
 	}
 	return conn, nil
+}
+
+type offer struct{ address, service string }
+
+// isNoSuchService goes by the text, since crypto/tls gives the alert of a peer no exported type.
+func isNoSuchService(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" && alert.Err.Error() == "tls: no application protocol"
+}
+
+// Lacks reports whether the node at an address said, when it was last reached for a service, that it has none such.
+func (c *Credentials) Lacks(address string, service Service) bool {
+	_, lacks := c.unoffered.Load(offer{address, service.Name})
+	return lacks
 }
 
 func (c *Credentials) handshake(

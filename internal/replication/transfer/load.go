@@ -272,3 +272,11 @@ func Fetch(
 
 // Sources returns what SetSources was last given.
 func (x *Exchange) Sources() []string { return x.sources.Load().addresses }
+
+// SourcesGiveNothing reports whether no source has the service by which chunks are loaded.
+func (x *Exchange) SourcesGiveNothing() bool {
+	sources := x.Sources()
+	return len(sources) > 0 && !slices.ContainsFunc(sources, func(address string) bool {
+		return !x.opts.Credentials.Lacks(address, bulkService)
+	})
+}

@@ -3,7 +3,6 @@ package wire
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,13 +50,6 @@ func NewCursorSpace(dir string, size int64) *CursorSpace {
 	return &CursorSpace{disk.System, dir, semaphore.NewWeighted(size)}
 }
 
-// hasRoom leaves a quarter of the disk, up to a size, to the node's data. A primary that is short of that refuses writes.
-func (s *CursorSpace) hasRoom(bytes int) bool {
-	const mostLeft = 1 << 30
-	free, total, err := s.disk.Space(cmp.Or(s.dir, os.TempDir()))
-	return err != nil || free >= uint64(bytes)+min(total/4, mostLeft)
-}
-
 // Open returns an empty cursor, which must be closed.
 func (s *CursorSpace) Open() *Cursor { return &Cursor{space: s} }
 
@@ -81,7 +73,7 @@ func (k *Cursor) Add(batch *sqltypes.Result) error {
 	if k.size <= cursorMemory {
 		return nil
 	}
-	if !k.space.hasRoom(k.memory.Len()) {
+	if disk.CheckScratch(k.space.disk, k.space.dir, int64(k.memory.Len())) != nil {
 		return ErrCursorSpace
 	}
 	if err := k.spill(); errors.Is(err, syscall.ENOSPC) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/disk"
 )
 
 // Files owns the temporary files of one transaction. They have no names, so a crash leaves nothing behind.
@@ -27,15 +28,16 @@ type Files struct {
 type file struct {
 	owner *Files
 	disk  *os.File
+	out   *disk.ScratchFile
 	size  int64
 }
 
 func (f *Files) create() (*file, error) {
-	disk, err := atomicfile.Anonymous(f.Dir)
+	handle, err := atomicfile.Anonymous(f.Dir)
 	if err != nil {
 		return nil, err
 	}
-	created := &file{owner: f, disk: disk}
+	created := &file{owner: f, disk: handle, out: disk.Scratch(handle, f.Dir)}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.open == nil {
@@ -66,7 +68,7 @@ func (f *file) Write(data []byte) (int, error) {
 	if limit := f.owner.MaxBytes; limit > 0 && total > limit {
 		return 0, fmt.Errorf("%w: the limit is %d bytes of temporary files", f.owner.ErrTooLarge, limit)
 	}
-	return f.disk.Write(data)
+	return f.out.Write(data)
 }
 
 func (f *file) close() {

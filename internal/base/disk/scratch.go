@@ -1,0 +1,44 @@
+package disk
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"syscall"
+)
+
+// CheckScratch fails with syscall.ENOSPC unless temporary files in dir may take so many more bytes. They leave a quarter
+// of the disk, up to a size, to the node's data: that covers the store's reserve and a voter's margin, without which
+// neither could make room again. An empty dir is the system's for temporary files.
+func CheckScratch(filesystem FS, dir string, bytes int64) error {
+	const mostLeft = 1 << 30
+	free, total, err := filesystem.Space(cmp.Or(dir, os.TempDir()))
+	if left := min(total/4, mostLeft); err == nil && free < uint64(bytes)+left {
+		return fmt.Errorf("%w for temporary files, since %d MB are kept for the node's data", syscall.ENOSPC, left>>20)
+	}
+	return nil
+}
+
+// ScratchFile is a temporary file whose writes pass CheckScratch. One goroutine writes it.
+type ScratchFile struct {
+	file *os.File
+	dir  string
+	// allowed is how much may be written before the next look at the disk.
+	allowed int64
+}
+
+// Scratch guards the writes to a file in dir.
+func Scratch(file *os.File, dir string) *ScratchFile { return &ScratchFile{file: file, dir: dir} }
+
+// Write implements io.Writer.
+func (s *ScratchFile) Write(data []byte) (int, error) {
+	const betweenLooks = 256 << 10
+	if size := int64(len(data)); size > s.allowed {
+		if err := CheckScratch(System, s.dir, size+betweenLooks); err != nil {
+			return 0, err
+		}
+		s.allowed = size + betweenLooks
+	}
+	s.allowed -= int64(len(data))
+	return s.file.Write(data)
+}
