@@ -351,7 +351,7 @@ Three independent, model-run reviews read the changed tests, up to commit 2b26f2
 | The checker's forced moves and resets | One that changes nothing now has a position. So its entry is matched as unclaimed, and the branch must be at its target there | Slightly looser in one respect, and stricter in another |
 | The `promote` helper of `internal/primary` | It counts entries, and no longer checks the kept position | Weaker. It hid [a bug](bugs/kept-write-called-lost.md), which now has a test |
 | `TestARepairDoesNotCircleBetweenTwoDamagedNodes` | Its repairs are not passed up, while a follower's are | Weaker. Restored below |
-| `isOverPrefix` in the comparisons with Dolt | It excuses a refusal for a unique prefix without checking that it is due | Weaker, and not yet restored |
+| `isOverPrefix` in the comparisons with Dolt | It excuses a refusal for a unique prefix without checking that it is due | Weaker. Restored: two such rows must be among those of the table and the statement |
 | `ignoreMethodsOfJoins`, and six skips of the engine's suite | The engine's join methods are not demanded. The skipped cases expect what MySQL does not do | Rows are still compared, except in two skips about types |
 | `TestARestoredPrimaryIsCaught` | It also rolls the milestone back | Narrowed: with the milestone, the primary waits before anybody contradicts it |
 | `TestAFaultySiblingCostsTheOthersAMoment` | It turns `discover` on | Narrowed: siblings now need that |

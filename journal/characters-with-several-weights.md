@@ -29,5 +29,7 @@ These were ruled out by reasoning; none was built or timed.
 | Use no index on such a column | `0900_ai_ci` is MySQL's default, so most dumps would lose their indexes on texts |
 | Refuse to store or to compare such characters | A map of Germany has `Straße` in most rows |
 | Remember, by a node's hash, whether its subtree has such a text | Ordinary tables would keep their speed after one full read of each index. The others still need one of the options above, and unique keys, foreign keys and merges must follow. It is the most promising, and was not tried |
+| Search the spellings of `ß`, `æ` and `œ` alone, for a constant | It is the same with and without an index, and mends the everyday lookup. But a primary key takes both `Maße` and `Masse` today, as Dolt's does, so a `DELETE` by one key would remove two rows. Unique keys would have to refuse the second spelling first, and joins and groups would still differ |
+| Refuse a comparison that is wrong | Only a scan meets the row that it would miss. An index passes it by, so the refusal would depend on the plan |
 
 So the manual lists this as a known wrong answer.

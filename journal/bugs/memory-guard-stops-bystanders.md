@@ -2,22 +2,22 @@
 
 - **Root:** 9
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a review of the manual's limits against its promises, model-run, at 9cc68fa.
 
 **How it showed.** While one statement sorted more rows than fit, a `SUM` over two rows in another connection got error
 3170 too.
 
-**Cause.** Go cannot tell whose memory is whose, so the guard stops each statement that gathers rows and has run through
-a collection.
+**Cause.** Go cannot tell whose memory is whose, so the guard stopped each statement that gathers rows and has run
+through a collection.
 
-**Fix.** None yet. Each node that gathers rows would have to count what it takes in, and several of those are
-go-mysql-server's.
+**Fix.** Sorts, windows, groups, sets of rows, hash tables and `GROUP_CONCAT` count what they put aside (`limits.Keep`).
+The guard first stops the statements that have counted or claimed a sixty-fourth of the limit. Only if there is none
+does it stop all that gather, so memory that nobody counts, such as the engine's own for a recursion or a JSON
+aggregate, still cannot end the node.
 
-**Test.** `TestOnlyTheStatementThatTakesTheMemoryIsStopped` in `internal/sql/server/memory_test.go` expects the failure.
+**Test.** `TestOnlyTheStatementThatTakesTheMemoryIsStopped` in `internal/sql/server/memory_test.go`, which was an
+expected failure.
 
-**Cost.** None.
-
-**Known issue.** When one statement takes a node near its `memory_limit`, other running statements that sort, group or
-join also get error 3170. They have changed nothing, and can be sent again.
+**Cost.** One atomic addition for each row that is kept.

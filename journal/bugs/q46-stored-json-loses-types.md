@@ -11,7 +11,11 @@ has `DATE` and `DECIMAL`.
 
 **Cause.** A document is stored as its text, which is Dolt's format.
 
-**Fix.** None: it needs a format that Dolt cannot read.
+**Fix.** None is possible in Dolt's format. `JSON_OBJECT('day', DATE '2024-03-01')` and `'{"day": "2024-03-01"}'` are stored
+as the same text, and MySQL gives them different types, so no reader can be right for both. A mark in the text would be
+part of the document for Dolt, and a mark beside it would not survive a clone or an edit there. To refuse the write would
+refuse every `JSON_OBJECT` of a date or a price. To refuse `JSON_TYPE` of whatever looks like a date or a fraction would
+refuse the documents that were sent as text, for which the answer is right.
 
 **Test.** `TestAStoredDocumentKeepsTheTypesOfItsValues` in `internal/sql/compat/rarevalues_test.go` shows it.
 

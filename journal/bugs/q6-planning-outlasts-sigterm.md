@@ -2,7 +2,7 @@
 
 - **Root:** 9
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a review of the SQL layer (`journal/sql-review.md`), and shown by an independent, model-run script at
 9cc68fa.
@@ -18,14 +18,17 @@ optimized. The optimizer ends between two rules once its statement is stopped. C
 tables in a join, and `BETWEEN` or `CASE` in each other's operand are bounded (`internal/sql/compat/bounds.go`). A
 shutdown leaves behind a statement that has not ended 4 s after it was cancelled.
 
+Twenty shapes of statement were then timed at up to 50,000 terms under `max_execution_time`. Two grew faster than their
+square. A chain of set operations took the cube of its depth, 518 s for 2,000. A run of one kind of `UNION` is now a
+shallow tree, and any other chain is bounded (`longunions.go`). The search for an order of joins now ends when its
+statement is stopped. Results and assignments are bounded as columns are. Parsing still cannot be interrupted, and takes
+time in proportion to the statement's size.
+
 **Test.** `TestAPlanThatDoublesAtEachStepIsRefused` in `internal/sql/server/depth_test.go`,
 `TestAShutdownLeavesBehindWhatCannotBeStopped` in `stopping_test.go` beside it, and
 `TestWhatWouldTakeForEverToPlanIsRefused` in `internal/sql/compat/bounds_test.go`. Each was seen to fail without the
-fix. What is left shows only as a delay, so no test without a clock can show it.
+fix. `TestALongRunOfUnionsIsPlannedInProportionToItsLength`, in the last file, counts allocations.
 
 **Cost.** The bounds refuse statements that were answered slowly before.
 
 **Tries that failed.** Measuring the plan alone is too late: the step that finds names already walks each use.
-
-**Known issue.** One step of planning cannot be interrupted, so a statement with thousands of `UNION`s or terms can
-outlast `KILL` and `max_execution_time` until that step ends. It does not hold up a shutdown.

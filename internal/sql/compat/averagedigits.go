@@ -44,12 +44,18 @@ func keepAveragesWhole(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		if isPlainAverage(n) {
 			return apply(averageFunction, markAverage(n)), nil
 		}
-		if n.Name.Lowered() != anyFunction && n.Name.Lowered() != averageFunction {
+		switch n.Name.Lowered() {
+		case "all", "any", "some":
+			eachResult(n.Exprs, wholeRows)
+		case anyFunction, averageFunction:
+		default:
 			eachResult(n.Exprs, wholeSubquery)
 		}
 	case *sqlparser.ComparisonExpr:
 		if n.Left = wholeSubquery(n.Left); n.Operator != sqlparser.InStr && n.Operator != sqlparser.NotInStr {
 			n.Right = wholeSubquery(n.Right)
+		} else {
+			wholeRows(n.Right)
 		}
 	case *sqlparser.RangeCond:
 		n.Left, n.From, n.To = wholeSubquery(n.Left), wholeSubquery(n.From), wholeSubquery(n.To)
@@ -137,6 +143,16 @@ func wholeSubquery(e sqlparser.Expr) sqlparser.Expr {
 	if result, ok := body.SelectExprs[0].(*sqlparser.AliasedExpr); ok && isPlainAverage(result.Expr) {
 		markAverage(result.Expr)
 		return apply(averageFunction, e)
+	}
+	return e
+}
+
+// wholeRows takes a subquery with each of whose rows a value is compared.
+func wholeRows(e sqlparser.Expr) sqlparser.Expr {
+	if query := subqueryIn(e); query != nil {
+		if body, ok := query.Select.(*sqlparser.Select); ok && !body.QueryOpts.Distinct {
+			eachResult(body.SelectExprs, storedAverage)
+		}
 	}
 	return e
 }

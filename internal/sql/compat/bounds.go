@@ -9,7 +9,7 @@ import (
 
 // The engine has no bound on these, though its work grows with their square or faster, and cannot be stopped meanwhile.
 const (
-	// maxColumns is MySQL's, for a table. It bounds a row that is compared too.
+	// maxColumns is MySQL's, for a table. It bounds a result, a SET and a row that is compared too.
 	maxColumns = 4096
 	// maxOrderedColumns is for a row in < or >, which the engine restates as a condition for each of its prefixes.
 	maxOrderedColumns = 256
@@ -21,10 +21,11 @@ const (
 
 func init() { register(Correction{Name: "bounds", Order: -100, Syntax: refuseExcess}) }
 
+func tooMany(number int, what string, most int) error {
+	return mysql.NewSQLError(number, mysql.SSUnknownSQLState, "too many %s: there may be %d", what, most)
+}
+
 func refuseExcess(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
-	tooMany := func(number int, what string, most int) error {
-		return mysql.NewSQLError(number, mysql.SSUnknownSQLState, "too many %s: there may be %d", what, most)
-	}
 	var tables int
 	switch n := node.(type) {
 	case *sqlparser.DDL:
@@ -45,8 +46,14 @@ func refuseExcess(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 				"compute that in a derived table")
 		}
 	case *sqlparser.Select:
+		if len(n.SelectExprs) > maxColumns {
+			return nil, tooMany(mysql.ERTooManyFields, "columns in a result", maxColumns)
+		}
 		tables = tablesJoined(n.From...)
 	case *sqlparser.Update:
+		if len(n.Exprs) > maxColumns {
+			return nil, tooMany(mysql.ERTooManyFields, "assignments", maxColumns)
+		}
 		tables = tablesJoined(n.TableExprs...)
 	case *sqlparser.Delete:
 		tables = tablesJoined(n.TableExprs...)

@@ -60,6 +60,22 @@ func boundsOf(e *expression.Between) []sql.Expression {
 
 func allOf(conditions ...sql.Expression) sql.Expression { return expression.JoinAnd(conditions...) }
 
+// anyRowOf is anyOf for equalities, but keeps those of one row a list, which can be hashed.
+func anyRowOf(conditions ...sql.Expression) sql.Expression {
+	row, _ := conditions[0].Children()[0].(expression.Tuple)
+	list := make(expression.Tuple, len(conditions))
+	for i, condition := range conditions {
+		e, ok := condition.(*expression.Equals)
+		if !ok || row == nil || !slices.EqualFunc(columnsOfRow(e.Left()), row, isSameColumn) {
+			return anyOf(conditions...)
+		}
+		list[i] = e.Right()
+	}
+	return expression.NewInTuple(row, list)
+}
+
+func isSameColumn(a, b sql.Expression) bool { return isOfType[*expression.GetField](a) && a == b }
+
 // anyOf builds a balanced tree of ORs, so that a long list needs no deep stack.
 func anyOf(conditions ...sql.Expression) sql.Expression {
 	if len(conditions) == 1 {

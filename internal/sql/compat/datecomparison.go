@@ -101,7 +101,11 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 			return nil, same, err
 		}
 		equalities[i], converted[i], same = equality, equality.Children()[1], same && itemSame
-		hashable = hashable && converted[i].Type(ctx).Equals(typ)
+		hashable = hashable && (converted[i].Type(ctx).Equals(typ) || types.IsNull(ctx, item))
+	}
+	if rows, ok := anyRowOf(equalities...).(*expression.InTuple); ok && isConstant(ctx, list) &&
+		!hasPart(ctx, in.Left(), func(e sql.Expression) bool { return types.IsJSON(e.Type(ctx)) }) {
+		return rows, same, nil
 	}
 	if !hashable {
 		return anyOf(equalities...), transform.NewTree, nil

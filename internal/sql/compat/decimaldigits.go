@@ -90,7 +90,7 @@ func withAllDigits(ctx *sql.Context, operand sql.Expression) sql.Expression {
 	if !hasScale(ctx, operand) {
 		return operand
 	}
-	if call, ok := operand.(*formulaCall); ok {
+	if call, ok := operand.(*formulaCall); ok && averageIn(call) != nil { // a quotient is compared as it is shown
 		return unroundedCall{call}
 	}
 	row, ok := operand.(expression.Tuple)

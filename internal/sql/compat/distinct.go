@@ -6,6 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // The engine tells rows apart by a 64-bit hash of their printed form, mostly without a collation.
@@ -39,12 +41,14 @@ func (s *rowSet) addNew(ctx *sql.Context, row sql.Row) (bool, error) {
 	if err != nil || s.counts.get(key) > 0 {
 		return false, err
 	}
+	limits.Keep(ctx, nil, len(key))
 	s.counts.set(key, 1)
 	return true, nil
 }
 
 func (s *rowSet) add(ctx *sql.Context, row sql.Row) error {
 	key, err := s.keys.of(ctx, row)
+	limits.Keep(ctx, nil, len(key))
 	s.counts.set(key, s.counts.get(key)+1)
 	return err
 }

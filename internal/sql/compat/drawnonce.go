@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // The engine computes a derived table or a WITH at each use, an operand at each comparison, and a group's key again to
@@ -176,6 +178,7 @@ func (t *drawnTable) BuildRowIter(ctx *sql.Context, executor sql.NodeExecBuilder
 		}
 		var all []sql.Row
 		err = eachRow(ctx, rows, func(row sql.Row) error {
+			limits.Keep(ctx, row, 0)
 			all = append(all, row.Copy())
 			return nil
 		})

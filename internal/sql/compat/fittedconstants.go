@@ -64,7 +64,7 @@ func fitConstants(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 					parts[i] = expression.NewEquals(converted{e.Left(), types.Float64}, item)
 				}
 			}
-			return byParts(ctx, e, fitConstants, anyOf, parts)
+			return byParts(ctx, e, fitConstants, anyRowOf, parts)
 		}
 		return fitListedNumbers(ctx, e)
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,

@@ -6,6 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // The engine forms groups by a hash that ignores most collations, and adds integers as floats.
@@ -100,6 +102,7 @@ func (g *groups) of(ctx *sql.Context, row sql.Row) (_ []tally, err error) {
 	}
 	number := g.numbers.get(key)
 	if number == 0 {
+		limits.Keep(ctx, row, len(key))
 		number = g.numbers.len() + 1
 		g.numbers.set(key, number)
 		for _, start := range g.starters {

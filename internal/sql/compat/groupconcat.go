@@ -41,6 +41,7 @@ func passConcatClauses(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		separator = call.Separator.SeparatorString
 	}
 	directions := make([]byte, len(call.OrderBy))
+	var budget *copyBudget
 	for i, order := range call.OrderBy {
 		if value, ok := order.Expr.(*sqlparser.SQLVal); ok && value.Type == sqlparser.IntVal { // the place of an argument
 			place, _ := strconv.Atoi(string(value.Val))
@@ -48,7 +49,16 @@ func passConcatClauses(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 				return nil, sql.ErrUnknownColumn.New(string(value.Val), "order clause")
 			}
 			if argument, ok := call.Exprs[place-1].(*sqlparser.AliasedExpr); ok {
-				order.Expr = copySyntax(argument.Expr)
+				if budget == nil {
+					budget = budgetFor(call)
+				}
+				if hasOrderedConcat(argument.Expr) { // whose copies would double with each level
+					return nil, errManyCopies
+				}
+				var err error
+				if order.Expr, err = budget.copy(argument.Expr); err != nil {
+					return nil, err
+				}
 			}
 		}
 		directions[i] = ascendingSign
@@ -61,6 +71,15 @@ func passConcatClauses(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		sqlparser.NewStrVal([]byte(separator)))
 	call.Exprs = append(call.Exprs, &sqlparser.AliasedExpr{Expr: clauses})
 	return call, nil
+}
+
+func hasOrderedConcat(e sqlparser.Expr) (found bool) {
+	walkWhole(e, func(node sqlparser.SQLNode) bool {
+		call, ok := node.(*sqlparser.GroupConcatExpr)
+		found = found || ok && len(call.OrderBy) > 0
+		return !found
+	})
+	return found
 }
 
 // concatClauses is a constant to the engine.
@@ -141,6 +160,7 @@ func (c *concat) Update(ctx *sql.Context, row sql.Row) (err error) {
 		item.text += text
 	}
 	item.sortedBy, err = evaluate(ctx, nil, c.order.exprs, row)
+	limits.Keep(ctx, item.sortedBy, len(item.text))
 	c.items = append(c.items, item)
 	return err
 }

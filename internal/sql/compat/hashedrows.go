@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // hashedRows has rows in memory, and finds those that may meet some equalities.
@@ -80,6 +82,7 @@ func (k *hashedRows) add(ctx *sql.Context, row, whole sql.Row) error {
 		}
 		by.groups[number-1] = append(by.groups[number-1], len(k.rows))
 	}
+	limits.Keep(ctx, row, 0)
 	if k.rows = append(k.rows, row); k.band != nil {
 		return k.band.add(ctx, whole, len(k.rows)-1)
 	}

@@ -43,8 +43,11 @@ func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		return node, nil
 	}
 	var moved, kept sqlparser.Expr
+	budget := budgetFor(query.SelectExprs, query.Having)
 	for _, condition := range splitConditions(query.Having.Expr) {
-		if restated := withResultsSpeltOut(query, condition); restated != nil {
+		if restated, err := withResultsSpeltOut(query, condition, budget); err != nil {
+			return nil, err
+		} else if restated != nil {
 			moved = bothConditions(moved, restated)
 		} else {
 			kept = bothConditions(kept, condition)
@@ -93,7 +96,8 @@ func resultCalled(query *sqlparser.Select, name sqlparser.SQLNode) sqlparser.Exp
 
 // withResultsSpeltOut replaces the names of results in a condition of HAVING. It returns nil, and changes nothing, if
 // the engine must resolve the condition.
-func withResultsSpeltOut(query *sqlparser.Select, condition sqlparser.Expr) sqlparser.Expr {
+func withResultsSpeltOut(query *sqlparser.Select, condition sqlparser.Expr, budget *copyBudget) (sqlparser.Expr, error) {
+	byName := make(map[string]sqlparser.Expr)
 	meanings, possible := make(map[sqlparser.SQLNode]sqlparser.Expr), true
 	walkSyntax(sqlparser.Exprs{condition}, func(node sqlparser.SQLNode) bool {
 		switch n := node.(type) {
@@ -104,22 +108,26 @@ func withResultsSpeltOut(query *sqlparser.Select, condition sqlparser.Expr) sqlp
 			return !isAggregateCall(n)
 		case *sqlparser.ColName:
 			if bareName(n) != nil {
-				meanings[n] = meaningInHaving(query, n)
+				if _, known := byName[n.Name.Lowered()]; !known {
+					byName[n.Name.Lowered()] = meaningInHaving(query, n)
+				}
+				meanings[n] = byName[n.Name.Lowered()]
 				possible = possible && meanings[n] != nil
 			}
 		}
 		return true
 	})
 	if !possible {
-		return nil
+		return nil, nil
 	}
-	_ = rewriteSyntax(&condition, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) { // which cannot fail
+	err := rewriteSyntax(&condition, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		if column, ok := node.(*sqlparser.ColName); ok && meanings[column] != nil {
-			return &sqlparser.ParenExpr{Expr: copySyntax(meanings[column])}, nil
+			meaning, err := budget.copy(meanings[column])
+			return &sqlparser.ParenExpr{Expr: meaning}, err
 		}
 		return node, nil
 	})
-	return condition
+	return condition, err
 }
 
 // meaningInHaving is nil for a name that is unknown here, or whose expression must not be evaluated again. As in MySQL,
@@ -135,10 +143,29 @@ func meaningInHaving(query *sqlparser.Select, name *sqlparser.ColName) sqlparser
 			return column
 		}
 	}
-	if result == nil || !isRepeatable(sqlparser.Exprs{result}) {
+	if result == nil {
+		return renamedColumn(query, name)
+	} else if !isRepeatable(sqlparser.Exprs{result}) {
 		return nil
 	}
 	return result
+}
+
+// renamedColumn finds the only column of that name that is a result under another.
+func renamedColumn(query *sqlparser.Select, name *sqlparser.ColName) (found sqlparser.Expr) {
+	for _, result := range query.SelectExprs {
+		e, ok := result.(*sqlparser.AliasedExpr)
+		if !ok {
+			return nil
+		}
+		if column, ok := e.Expr.(*sqlparser.ColName); ok && column.Name.Equal(name.Name) {
+			if found != nil {
+				return nil
+			}
+			found = column
+		}
+	}
+	return found
 }
 
 // isRepeatable reports whether a copy of some expressions gives the same values. It is false for a subquery that has

@@ -208,6 +208,9 @@ func keysOfItem(ctx *sql.Context, own sql.Expression, literal *expression.Litera
 		return withAllDigits(ctx, own), expression.NewLiteral(number, types.InternalDecimalType), number != nil
 	case kind == textKind && given == numberKind, kind == numberKind && !types.IsBit(a) && types.IsTextOnly(b):
 		return converted{own, types.Float64}, converted{literal, types.Float64}, true
+	case kind == memberKind && types.IsInteger(b):
+		return converted{own, types.Float64}, converted{literal, types.Float64}, true
+	case kind == memberKind && types.IsTextOnly(b) && isComparedByName(ctx, a, literal), kind == yearKind && kind == given:
 	case isBytes(a) && types.IsTextOnly(b):
 		return own, expression.NewConvert(literal, expression.ConvertToBinary), true
 	case coerce.IsTimespan(a) && a.Equals(b):
@@ -216,6 +219,17 @@ func keysOfItem(ctx *sql.Context, own sql.Expression, literal *expression.Litera
 		return nil, nil, false
 	}
 	return equalityKeys(ctx, withAllDigits(ctx, own), literal)
+}
+
+// isComparedByName is false for a text that the engine takes for a member of another name, such as its number.
+func isComparedByName(ctx *sql.Context, members sql.Type, text *expression.Literal) bool {
+	member, _, err := members.Convert(ctx, text.Value())
+	if err != nil {
+		return true
+	}
+	name, _, err := types.ConvertToCollatedString(ctx, member, members)
+	written, _ := text.Value().(string)
+	return err == nil && strings.EqualFold(name, written)
 }
 
 var plainDecimal = regexp.MustCompile(`^[-+]?\d{1,35}(\.\d{0,30})?$`)

@@ -135,7 +135,7 @@ type chain struct {
 }
 
 // cheapestChain begins at each of the smallest members in turn, and always adds the member that costs least.
-func (t *joinTree) cheapestChain(ctx *sql.Context) []joinStep {
+func (t *joinTree) cheapestChain(ctx *sql.Context) ([]joinStep, error) {
 	var beginnings []chain
 	for _, m := range t.members {
 		if !m.optional {
@@ -153,10 +153,13 @@ func (t *joinTree) cheapestChain(ctx *sql.Context) []joinStep {
 	beginnings = beginnings[:min(len(beginnings), maxBeginnings)]
 	for i := range beginnings {
 		for range t.members[1:] {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
 			beginnings[i] = t.extend(ctx, beginnings[i])
 		}
 	}
-	return slices.MinFunc(beginnings, func(a, b chain) int { return cmp.Compare(a.cost, b.cost) }).steps
+	return slices.MinFunc(beginnings, func(a, b chain) int { return cmp.Compare(a.cost, b.cost) }).steps, nil
 }
 
 // bond says how well a member is held to the rows so far. The stronger is taken first, whatever the guessed costs.
@@ -239,6 +242,9 @@ func (t *joinTree) valuesAmong(ctx *sql.Context, ties []equality, c chain) (coun
 			} else if equal := t.equal.of(columnID(tie.value)).among(m.columns); equal != nil {
 				sources = append(sources, equality{own: equal, value: equal})
 			}
+		}
+		if sources == nil || m.size.all <= count && (held == keyed || c.rows >= 2*m.size.left) {
+			continue
 		}
 		if index, keys := bestIndex(ctx, m.node, sources); index != nil && isWholeKey(index, keys) {
 			if count = max(count, m.size.all); c.rows < 2*m.size.left {

@@ -100,6 +100,26 @@ func TestALongListIsNotComparedWithEachRowNorWithItself(t *testing.T) {
 	}
 }
 
+func TestALongListOfRowsIsHashedWhateverItsColumnsAre(t *testing.T) {
+	const items = 1000
+	conn := compattest.Ours(t).Fresh(t)
+	for typ, value := range map[string]string{
+		"ENUM('new', 'paid')": "'paid'", "SET('new', 'paid')": "2", "DATETIME": "'2024-05-01 10:00:00'", "YEAR": "2024",
+		"DATE": "'2024-05-01'", "TIME": "'10:00:00'", "TIMESTAMP": "'2024-05-01 10:00:00'",
+	} {
+		var list []string
+		for i := range items {
+			list = append(list, fmt.Sprintf("(%d, %s)", 2*i, value))
+		}
+		for _, key := range []string{"", ", KEY (n)"} {
+			conn.Must(t, "DROP TABLE IF EXISTS t", "CREATE TABLE t (id INT PRIMARY KEY, n INT, v "+typ+key+")",
+				fill("t", "i, i, "+value, 2*items))
+			query := "SELECT COUNT(*) FROM t WHERE (n, v) IN (" + strings.Join(list, ", ") + ")"
+			assert.Less(t, workOf(t, conn, query, fmt.Sprint(items)), uint64(items*items), typ+key)
+		}
+	}
+}
+
 func TestAListOfSeveralKindsAgreesWithItsEqualities(t *testing.T) {
 	for _, key := range []string{"", ", KEY (d), KEY (f), KEY (b), KEY (n)"} {
 		padding := strings.Repeat(", NULL", 300)

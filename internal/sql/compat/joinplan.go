@@ -58,7 +58,10 @@ func (p planner) joins(ctx *sql.Context, join *plan.JoinNode, conditions []sql.E
 	var tree joinTree
 	conditions = tree.gather(ctx, join, slices.Clone(conditions))
 	tree.distribute(ctx, p, conditions)
-	steps := tree.cheapestChain(ctx)
+	steps, err := tree.cheapestChain(ctx)
+	if err != nil {
+		return nil, err
+	}
 	joined, err := p.where(ctx, steps[0].member.node, slices.Concat(steps[0].member.own, steps[0].on))
 	for _, step := range steps[1:] {
 		if err != nil {

@@ -34,6 +34,37 @@ func TestAQuotientKeepsItsFurtherPlaces(t *testing.T) {
 	assert.Equal(t, "0.60288653", compattest.Ours(t).Fresh(t).Ask("SELECT (14620 / 9432456) / (24250 / 9432456)"))
 }
 
+func TestAQuotientIsComparedAsItIsShown(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)", "INSERT INTO t VALUES (1, 1, 3), (2, 5, 3)"},
+		asked("SELECT id FROM t WHERE a / b = (SELECT MAX(a / b) FROM t)", "2"),
+		asked("SELECT id FROM t JOIN (SELECT MAX(a / b) m FROM t) d ON a / b = m", "2"),
+		asked("SELECT id, a / b r FROM t HAVING r = 1.6667", "2,1.6667"),
+		asked("SELECT a / b IN (0.3333, 9), a / b BETWEEN 0 AND 0.3333, a / b IN (SELECT a / b FROM t) FROM t WHERE id = 1", "1,1,1"),
+		afterWrite("DELETE FROM t WHERE a / b < (SELECT m FROM (SELECT MAX(a / b) m FROM t) d)", "SELECT id FROM t", "2"),
+	)
+}
+
+func TestHavingFindsAColumnThatIsAResultUnderAnotherName(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT, a INT)", "CREATE TABLE u (id INT)", "INSERT INTO t VALUES (1, 2)", "INSERT INTO u VALUES (2)",
+	}, asked("SELECT a AS n FROM t JOIN u ON u.id = t.a GROUP BY n HAVING MIN(u.id) <= a", "2"))
+}
+
+func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {
+	const some = "SELECT COUNT(*) BETWEEN 1 AND 99 FROM "
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY)", fill("t", "i", 100)},
+		asked(some+"t WHERE RAND() < 0.5", "1"), asked(some+"t WHERE RAND(7) < 0.5 AND id >= 0", "1"),
+		asked(some+"t WHERE RAND() NOT BETWEEN 0 AND 0.5", "1"), asked(some+"t WHERE LEFT(UUID(), 0) = '' AND RAND() < 0.5", "1"),
+		asked(some+"t a JOIN t b ON a.id = b.id AND RAND() < 0.5", "1"),
+		asked(some+"(SELECT id FROM t GROUP BY id HAVING RAND() < 0.5) g", "1"),
+		asked("SELECT COUNT(*) <= MAX(id) - MIN(id) FROM t WHERE id > RAND() * 100", "1"),
+		asked("SELECT (SELECT COUNT(*) FROM t WHERE RAND() < 0.5) BETWEEN 1 AND 99", "1"),
+		afterWrite("INSERT INTO t SELECT id + 100 FROM t WHERE RAND() < 0.5", some+"t WHERE id >= 100", "1"),
+		afterWrite("DELETE FROM t WHERE RAND() < 0.5", some+"t", "1"),
+		afterWrite("DELETE FROM t WHERE id > RAND() * 100", "SELECT COUNT(*) <= MAX(id) FROM t", "1"),
+	)
+}
+
 func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (id INT PRIMARY KEY, paved INT)", "INSERT INTO t VALUES (1, 1), (2, 0), (3, 0)",
@@ -47,6 +78,11 @@ func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
 		asked("SELECT AVG(paved) BETWEEN 0.33331 AND 1, AVG(paved) = 0.3333 FROM t", "1,0"),
 		asked("SELECT AVG(paved) AS share FROM t HAVING share > 0.3333", "0.3333"),
 		asked("SELECT (SELECT AVG(paved) FROM t) * 1000, 0.3333 < (SELECT AVG(paved) FROM t)", "333.3333,1"),
+		asked("SELECT id FROM t ORDER BY (SELECT LEAST(9, IF(COUNT(*), (SELECT MAX(id) FROM t), 0)) FROM t), id", "1; 2; 3"),
+		asked("SELECT id < 3 FROM t GROUP BY 1 HAVING AVG(paved) >= ALL (SELECT AVG(paved) FROM t GROUP BY id < 3)", "1"),
+		asked("SELECT COUNT(*) FROM t HAVING AVG(paved) <= ALL (SELECT AVG(paved) FROM t) AND "+
+			"AVG(paved) >= ANY (SELECT AVG(paved) FROM t) AND AVG(paved) IN (SELECT AVG(paved) FROM t)", "3"),
+		asked("SELECT 0.3333 < ALL (SELECT AVG(paved) FROM t), 0.3333 IN (SELECT AVG(paved) FROM t)", "1,0"),
 		asked("SELECT AVG(paved) OVER () * 1000 FROM t LIMIT 1", "333.3000"),
 		asked("SELECT DISTINCT AVG(paved) FROM t GROUP BY id ORDER BY AVG(paved)", "0.0000; 1.0000"),
 		afterWrite("INSERT INTO kept SELECT AVG(paved) FROM t", "SELECT * FROM kept", "0.333333333"),

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -27,13 +28,21 @@ func ResolveNames(statement sqlparser.Statement, namesOf ColumnNames) (restore f
 	r, needed := &columnResolver{namesOf: namesOf}, false
 	walkWhole(statement, func(node sqlparser.SQLNode) bool {
 		query, selects := node.(*sqlparser.Select)
-		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || mayMissAliases(query, statement))
+		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || mayMissAliases(query, statement) ||
+			node != statement && hasSeveralStars(query))
 		return !needed
 	})
 	if needed {
+		r.copies = budgetFor(statement)
 		r.statement(statement)
 	}
 	return r.restore, r.err
+}
+
+// hasSeveralStars picks a query that may double its columns, which are then counted.
+func hasSeveralStars(query *sqlparser.Select) bool {
+	first := slices.IndexFunc(query.SelectExprs, func(e sqlparser.SelectExpr) bool { return isStar(sqlparser.SelectExprs{e}) })
+	return first >= 0 && isStar(query.SelectExprs[first+1:])
 }
 
 func sharesColumns(node sqlparser.SQLNode) bool {
@@ -92,13 +101,21 @@ type columnResolver struct {
 	namesOf ColumnNames
 	undo    []func()
 	// stars, unless it is nil, is given the columns of each star.
-	stars map[*sqlparser.StarExpr][]fromColumn
-	err   error
+	stars  map[*sqlparser.StarExpr][]fromColumn
+	copies *copyBudget
+	err    error
 }
 
 func change[T any](r *columnResolver, place *T, value T) {
 	old := *place
 	*place, r.undo = value, append(r.undo, func() { *place = old })
+}
+
+// copy gives the expression itself once there are too many copies, and fails the statement.
+func (r *columnResolver) copy(e sqlparser.Expr) sqlparser.Expr {
+	copied, err := r.copies.copy(e)
+	r.err = cmp.Or(r.err, err)
+	return copied
 }
 
 func (r *columnResolver) restore() {
@@ -223,7 +240,7 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 				// A result comes before the columns of outer queries, and settles an ambiguous name.
 				name := bareName(key).Name.String()
 				if len(called(scope.from.shown, name)) != 1 && len(scope.find(name)) > 0 {
-					change(r, &q.GroupBy[i], copySyntax(result))
+					change(r, &q.GroupBy[i], r.copy(result))
 				} else if len(called(scope.from.shown, name)) == 0 {
 					continue
 				}
@@ -282,7 +299,10 @@ func starColumnsCalled(query *sqlparser.Select, from fromColumns, name sqlparser
 }
 
 func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameScope, key *sqlparser.Expr) {
-	spelt := copySyntax(*key)
+	spelt := r.copy(*key)
+	if r.err != nil {
+		return
+	}
 	var own []sqlparser.SQLNode
 	walkSyntax(spelt, func(node sqlparser.SQLNode) bool {
 		if result := aliasCalled(query, node); result != nil && len(called(scope.from.shown, result.As.String())) == 0 &&
@@ -294,7 +314,7 @@ func (r *columnResolver) spellOutAliases(query *sqlparser.Select, scope *nameSco
 	})
 	_ = rewriteSyntax(&spelt, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) { // which cannot fail
 		if bareName(node) != nil && slices.Contains(own, node) {
-			return copySyntax(aliasCalled(query, node).Expr), nil
+			return r.copy(aliasCalled(query, node).Expr), nil
 		}
 		return node, nil
 	})
@@ -314,6 +334,9 @@ func (r *columnResolver) results(query *sqlparser.Select, from fromColumns) (nam
 			}
 		case *sqlparser.StarExpr:
 			columns := from.ofStar(e.TableName)
+			if len(names)+len(columns) > maxColumns {
+				r.err, columns = cmp.Or(r.err, tooMany(mysql.ERTooManyFields, "columns in a result", maxColumns)), nil
+			}
 			if r.stars != nil {
 				r.stars[e] = columns
 			}

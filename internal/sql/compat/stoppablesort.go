@@ -1,11 +1,14 @@
 package compat
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // Once the engine has the rows of a sort, it no longer looks whether its statement was stopped.
@@ -20,7 +23,7 @@ func sortUntilStopped(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.N
 		if err != nil {
 			return nil, err
 		}
-		return iters.NewSortIter(stoppableOrder(n.SortConditions), input), nil
+		return iters.NewSortIter(stoppableOrder(n.SortConditions), counted(input, math.MaxInt64)), nil
 	case *plan.TopN:
 		limit, err := iters.GetInt64Value(ctx, n.Limit)
 		if err != nil || limit <= 1 {
@@ -30,9 +33,19 @@ func sortUntilStopped(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.N
 		if err != nil {
 			return nil, err
 		}
-		return iters.NewTopRowsIter(stoppableOrder(n.SortConditions), limit, n.CalcFoundRows, input), nil
+		return iters.NewTopRowsIter(stoppableOrder(n.SortConditions), limit, n.CalcFoundRows, counted(input, limit)), nil
 	}
 	return nil, nil
+}
+
+// counted tells the limit on memory of the first rows, as many as are kept.
+func counted(rows sql.RowIter, kept int64) sql.RowIter {
+	return &filtered{rows, func(ctx *sql.Context, row sql.Row) (bool, error) {
+		if kept--; kept >= 0 {
+			limits.Keep(ctx, row, 0)
+		}
+		return true, nil
+	}}
 }
 
 func stoppableOrder(order sql.SortConditions) sql.SortConditions {

@@ -118,7 +118,7 @@ func (in isolator) expressions(ctx *sql.Context, node sql.Node) (sql.Node, error
 			if err != nil {
 				return nil, err
 			}
-			return in.newAnyCall(ctx, call, sought, test.operator)
+			return in.newAnyCall(ctx, call, withFurtherPlaces(ctx, sought), test.operator)
 		}
 		return valueCall{call, wholeRow}, nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -279,6 +280,7 @@ func (c anyCall) keepRows(ctx *sql.Context) error {
 		case c.ordered != nil:
 			err = kept.addIfExtreme(ctx, c.ordered, row)
 		default:
+			limits.Keep(ctx, row, 0)
 			kept.others = append(kept.others, row.Copy())
 		}
 		return true, err

@@ -87,6 +87,9 @@ func expressionsOf(node sql.Node) []sql.Expression {
 
 // hasNode enters derived tables, but not subqueries.
 func hasNode(node sql.Node, is func(sql.Node) bool) bool {
+	if _, printed := node.(*plan.StrExpr); printed { // what the engine leaves of a subquery, and has no methods
+		return false
+	}
 	return is(node) || slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return hasNode(child, is) })
 }
 

@@ -32,6 +32,7 @@ func SpellOutStars(
 		return "", err
 	}
 	r := &columnResolver{namesOf: namesOf, stars: make(map[*sqlparser.StarExpr][]fromColumn)}
+	r.copies = budgetFor(statement)
 	if r.statement(statement); r.err != nil {
 		return "", r.err
 	}

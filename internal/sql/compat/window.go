@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // The engine gets several kinds of window frame wrong, and partitions rows without their collation.
@@ -30,6 +32,7 @@ func buildWindow(ctx *sql.Context, executor sql.NodeExecBuilder, node *plan.Wind
 	return &gathered{input: input, compute: func(ctx *sql.Context, input sql.RowIter) ([]sql.Row, error) {
 		var in, out []sql.Row
 		err := eachRow(ctx, input, func(row sql.Row) error {
+			limits.Keep(ctx, row, 0)
 			in, out = append(in, row), append(out, make(sql.Row, len(node.SelectExprs)))
 			return nil
 		})

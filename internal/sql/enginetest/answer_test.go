@@ -97,7 +97,7 @@ func TestIndexesAnswerAsScansDo(t *testing.T) {
 			must(t, d, "SET autocommit = 0")
 		}
 		for _, statement := range slices.Concat(s.statements[1:], s.branches[1]) {
-			if _, err := d.ask(statement); err != nil && !isOverPrefix(err) {
+			if _, err := d.ask(statement); err != nil && !isOverPrefix(t, d, statement, err) {
 				require.Regexp(t, "duplicate (primary|unique) key", err.Error(), "%s\n%s", s.statements[0], statement)
 			}
 		}

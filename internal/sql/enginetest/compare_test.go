@@ -100,11 +100,6 @@ func (s scenario) unpadded(text string) string {
 	return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)
 }
 
-// isOverPrefix picks the refusal of a row that Dolt would take for a duplicate, and MySQL would not.
-func isOverPrefix(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "keeps its prefix in bytes")
-}
-
 // replay runs statements on Dolt and on ours, which must accept and refuse the same ones.
 // It gives up if Dolt panics, as that does on a duplicate key in some tables with virtual columns.
 func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...asker) (finished bool) {
@@ -113,11 +108,13 @@ func (s scenario) replay(t *testing.T, statements []string, dolt asker, ours ...
 		if len(ours) > 0 {
 			statement = s.unpadded(statement)
 		}
-		answers := make([]error, len(ours))
+		answers, overPrefix := make([]error, len(ours)), 0
 		for i, db := range ours {
-			_, answers[i] = db.ask(statement)
+			if _, answers[i] = db.ask(statement); isOverPrefix(t, db, statement, answers[i]) {
+				overPrefix++
+			}
 		}
-		if len(ours) > 0 && !slices.ContainsFunc(answers, func(err error) bool { return !isOverPrefix(err) }) {
+		if len(ours) > 0 && overPrefix == len(ours) {
 			continue
 		}
 		_, want := dolt.ask(statement)

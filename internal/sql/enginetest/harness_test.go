@@ -94,11 +94,6 @@ func (h *harness) NewEngine(t *testing.T) (suite.QueryEngine, error) {
 	*h = harness{database: newDatabase(t), t: t, scripts: h.scripts}
 	variables.InitSystemVariables() // some scripts change global ones
 	engine.DeclareVariables()
-	// The suite's answers are for the engine's own mode, which lets zero dates be stored.
-	ours, _, _ := sql.SystemVariables.GetGlobal(sql.SqlModeSessionVar)
-	mode := *ours.(*sql.MysqlSystemVariable)
-	mode.Default = sql.DefaultSqlMode
-	sql.SystemVariables.AddSystemVariables([]sql.SystemVariable{&mode})
 	t.Cleanup(engine.DeclareVariables)
 	h.session = h.newSession()
 	if len(h.scripts) == 0 {
@@ -135,6 +130,9 @@ func (h *harness) QueryWithBindings(
 ) (schema sql.Schema, _ sql.RowIter, _ *sql.QueryFlags, err error) {
 	h.between("COMMIT")
 	defer h.between("START TRANSACTION")
+	if zeroDate.MatchString(query) {
+		defer h.allowZeroDates(ctx, query)()
+	}
 	var rows []sql.Row
 	err = run(ctx.Session.(*engine.Session), withMySQLsMeaning(query), bindings,
 		func(ctx *sql.Context, s sql.Schema, iter sql.RowIter) (err error) {
@@ -148,10 +146,39 @@ func (h *harness) QueryWithBindings(
 	dateSumAsText(query, schema, rows)
 	withoutIndexDirection(schema, rows)
 	withEnginesDefaults(schema, rows)
+	withEnginesMode(query, rows)
 	if sumOrAverage.MatchString(query) {
 		schema = sumsAsFloats(schema, rows)
 	}
 	return schema, sql.RowsToRowIter(rows...), nil, err
+}
+
+var zeroDate = regexp.MustCompile(`(?i)'0000-00-00|(timestamp|datetime)(\(\d\))? default 0\b`)
+
+// allowZeroDates gives a session the engine's mode, for which the suite has written its cases of zero dates. That holds
+// for one statement, or for the rest of a script whose table has such a default. All others run under our default.
+func (h *harness) allowZeroDates(ctx *sql.Context, query string) (undo func()) {
+	set := func(mode string) { require.NoError(h.t, ctx.SetSessionVariable(ctx, sql.SqlModeSessionVar, mode)) }
+	before := sql.LoadSqlMode(ctx).String()
+	if !strings.EqualFold(before, ourMode) {
+		return func() {}
+	}
+	if set(sql.DefaultSqlMode); strings.Contains(strings.ToLower(query), "default 0") {
+		return func() {}
+	}
+	return func() { set(ourMode) }
+}
+
+const ourMode = "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION,NO_ZERO_DATE,NO_ZERO_IN_DATE," +
+	"ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES"
+
+// withEnginesMode is for the suite, which expects to be shown the engine's default where ours is.
+func withEnginesMode(query string, rows []sql.Row) {
+	for i := 0; i < len(rows) && strings.Contains(query, "mode"); i++ {
+		if last := len(rows[i]) - 1; last >= 0 && rows[i][last] == ourMode {
+			rows[i][last] = sql.DefaultSqlMode
+		}
+	}
 }
 
 // withoutIndexDirection is for the suite, which expects NULL in SHOW INDEX where MySQL has the Collation 'A'.

@@ -3,6 +3,7 @@ package enginetest
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	suite "github.com/dolthub/go-mysql-server/enginetest"
 	"github.com/dolthub/go-mysql-server/enginetest/queries"
 	"github.com/dolthub/go-mysql-server/enginetest/scriptgen/setup"
+	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // TestSuite runs the parts of go-mysql-server's suite that depend on storage. skips_test.go says what is left out.
@@ -94,6 +96,7 @@ func TestSuite(t *testing.T) {
 	}
 	ignoreWordsOfWarnings()
 	expectWhatMySQLShows()
+	expectRoundedQuotients()
 	ignoreMethodsOfJoins()
 	dropUnsupported(&queries.OnUpdateExprScripts)
 	dropUnsupported(&queries.JsonScripts)
@@ -172,6 +175,18 @@ func expectWhatMySQLShows() {
 					column[len(column)-1] = "VIRTUAL GENERATED"
 				}
 			}
+		}
+	}
+}
+
+var hiddenPlaces = regexp.MustCompile(`^select (1[.0]* / 3[.0]* = 0\.3+|1 / 3 \* 3 in \(0\.9+\)|0 in \(1/100000\));$`)
+
+// expectRoundedQuotients turns the answers round that compare a quotient by the places which it does not show.
+// MySQL 9.6 gives the opposite for each of them.
+func expectRoundedQuotients() {
+	for i, test := range queries.QueryTests {
+		if hiddenPlaces.MatchString(test.Query) {
+			queries.QueryTests[i].Expected = []sql.Row{{strings.HasPrefix(test.Query, "select 0")}}
 		}
 	}
 }

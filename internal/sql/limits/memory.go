@@ -18,6 +18,8 @@ const (
 	checkInterval      = 10 * time.Millisecond
 	// smallValue is the size below which a value or a statement's text needs no claim.
 	smallValue = 64 << 10
+	// heavyPart is the fraction of the limit from which a statement is among the first to be stopped.
+	heavyPart = 64
 	// Expansion is about how much larger text becomes as a syntax tree, a JSON document or a pattern.
 	Expansion = 32
 )
@@ -29,8 +31,9 @@ var ErrMemory = mysql.NewSQLError(erCapacityExceeded, mysql.SSUnknownSQLState,
 
 // Memory stops statements when the live heap nears the runtime's memory limit.
 //
-// Go cannot tell whose memory is whose. So the statements that gather rows or handle large values go first, and the
-// others only if that did not help. The zero value is ready to use.
+// Go cannot tell whose memory is whose. So the statements that have counted a heavy part of it go first. Only if there
+// are none go those that gather rows or handle large values, and then the others.
+// The zero value is ready to use.
 type Memory struct {
 	mu       sync.Mutex
 	running  map[*Share]struct{}
@@ -45,7 +48,9 @@ type Share struct {
 	memory *Memory
 	stop   context.CancelCauseFunc
 	greedy atomic.Bool
-	views  openViews
+	// kept is about how many bytes of rows the statement has gathered, though it may have dropped some again.
+	kept  atomic.Int64
+	views openViews
 
 	// The rest is guarded by memory.mu. The statement has a part only in the collections after firstCycle.
 	seen, stopped bool
@@ -125,22 +130,27 @@ func (m *Memory) check() {
 	if m.watching = len(m.running) > 0; m.watching {
 		time.AfterFunc(checkInterval, m.check)
 	}
-	var greedy, others []*Share
+	var heavy, greedy, others []*Share
 	for s := range m.running {
 		switch {
 		case !s.seen:
 			s.seen, s.firstCycle = true, h.Cycle
 		case h.Room() >= 0 || h.Cycle <= max(s.firstCycle, m.pardon):
+		case s.kept.Load()+s.claim >= h.Limit/heavyPart:
+			heavy = append(heavy, s)
 		case s.greedy.Load():
 			greedy = append(greedy, s)
 		default:
 			others = append(others, s)
 		}
 	}
-	if greedy == nil {
-		greedy = others
+	if heavy == nil {
+		heavy = greedy
 	}
-	for _, s := range greedy {
+	if heavy == nil {
+		heavy = others
+	}
+	for _, s := range heavy {
 		s.stopped = true
 		s.stop(ErrMemory)
 	}

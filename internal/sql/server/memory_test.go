@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/base/memory"
 )
 
@@ -52,8 +51,7 @@ func TestOnlyTheStatementThatTakesTheMemoryIsStopped(t *testing.T) {
 	leaveRoom(t, 256<<20)
 	c.refused("SELECT CONCAT(REPEAT('x', 2000), a.i, b.i) s FROM n a, n b ORDER BY s", 3170, "memory_limit")
 	c.must("SELECT RELEASE_LOCK('gate')")
-	got := <-answer
-	knownbug.Open(t, "memory-guard-stops-bystanders", func(t require.TestingT) { require.Equal(t, "2", got) })
+	assert.Equal(t, "2", <-answer)
 }
 
 func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {

@@ -65,7 +65,7 @@ func (t *Table) listLookup(
 	return sql.IndexLookup{Index: described, Ranges: best.ranges(ctx, described.columns)}, rest, true
 }
 
-// listIn takes only values of which it is known what the column must hold to equal them.
+// listIn takes only the columns of which it is known what they must hold to equal each value.
 func listIn(ctx *sql.Context, l *layout.Layout, condition sql.Expression) (_ valueList, ok bool) {
 	var left, choices expression.Tuple
 	switch e := condition.(type) {
@@ -74,38 +74,42 @@ func listIn(ctx *sql.Context, l *layout.Layout, condition sql.Expression) (_ val
 	case *expression.InTuple:
 		left, choices = partsOf(e.Left()), partsOf(e.Right())
 	}
-	list := valueList{condition: condition}
-	for _, part := range left {
-		field, isField := part.(*expression.GetField)
-		if !isField {
-			return list, false
-		}
-		position := l.ColumnByName(field.Name())
-		if position < 0 || slices.Contains(list.columns, position) {
-			return list, false
-		}
-		list.columns = append(list.columns, position)
+	list := valueList{condition: condition, rows: make([][]any, len(choices))}
+	if slices.ContainsFunc(choices, func(choice sql.Expression) bool { return len(partsOf(choice)) != len(left) }) {
+		return list, false
 	}
-	for _, choice := range choices {
-		parts := partsOf(choice)
-		if len(parts) != len(left) {
-			return list, false
+	for i, part := range left {
+		position := -1
+		if field, ok := part.(*expression.GetField); ok {
+			position = l.ColumnByName(field.Name())
 		}
-		row := make([]any, len(parts))
-		for i, part := range parts {
-			typ := l.Columns[list.columns[i]].Codec.Type
-			if row[i], ok = listedValue(ctx, typ, part); !ok {
-				if row[i], ok = nearestValue(ctx, typ, part); !ok {
-					return list, false
-				}
-				list.loose = true
-			}
-		}
-		if !slices.Contains(row, nil) {
-			list.rows = append(list.rows, row)
+		if position < 0 || slices.Contains(list.columns, position) ||
+			!list.addColumn(ctx, l.Columns[position].Codec.Type, choices, i) {
+			list.loose = true
+		} else {
+			list.columns = append(list.columns, position)
 		}
 	}
-	return list, len(list.rows) > 0
+	list.rows = slices.DeleteFunc(list.rows, func(row []any) bool { return slices.Contains(row, nil) })
+	return list, len(list.columns) > 0 && len(list.rows) > 0
+}
+
+// addColumn adds the value at one place of each choice to the rows, or else none.
+func (list *valueList) addColumn(ctx *sql.Context, typ sql.Type, choices expression.Tuple, place int) (ok bool) {
+	values := make([]any, len(choices))
+	for i, choice := range choices {
+		if values[i], ok = listedValue(ctx, typ, partsOf(choice)[place]); ok {
+			continue
+		}
+		if values[i], ok = nearestValue(ctx, typ, partsOf(choice)[place]); !ok {
+			return false
+		}
+		list.loose = true
+	}
+	for i, value := range values {
+		list.rows[i] = append(list.rows[i], value)
+	}
+	return true
 }
 
 // listedValue gives nil for a value that no row has. Many drivers put quotes around numbers.

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // A lookup join takes the most rows of its left side at a time, but under a LIMIT only a few at first.
@@ -119,7 +120,7 @@ func (j *lookupJoin) startProbes(ctx *sql.Context) {
 		if p.left, j.err = j.left.Next(ctx); j.err == nil {
 			p.left = p.left[len(p.left)-j.leftWidth:]
 			p.matches, p.err = j.find(ctx, p.left)
-			j.probes, size = append(j.probes, p), size+roughSize(p.left)
+			j.probes, size = append(j.probes, p), size+limits.RoughSize(p.left)
 		}
 	}
 	var err error

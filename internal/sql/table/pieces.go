@@ -8,6 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -157,7 +158,7 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 				if err != nil {
 					return err
 				}
-				piece.rows, size = append(withRoomFor(piece.rows, piece.end-piece.next), row), size+roughSize(row)
+				piece.rows, size = append(withRoomFor(piece.rows, piece.end-piece.next), row), size+limits.RoughSize(row)
 			}
 		}
 		if piece.next++; piece.next == piece.end {
