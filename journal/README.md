@@ -137,3 +137,4 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [newcomers-read](newcomers-read.md): faults at the edges, found by reading the tree and following the docs
 - [upgrading-a-loaded-cluster](upgrading-a-loaded-cluster.md): the order of an upgrade, and what happens in another
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict
+- [leads-transactions-writes-merges](leads-transactions-writes-merges.md): leads on transactions, writes and merges that were no bugs

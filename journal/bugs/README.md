@@ -34,9 +34,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`voter replace` refuses to replace an only primary](only-primary-cannot-be-replaced.md) |
 | 3 | fixed | [An only primary never repairs a chunk, though its relays have it](only-primary-cannot-repair.md) |
 | 3 | fixed | [A promoted relay never repairs a chunk from the other voters](promoted-voter-cannot-repair.md) |
-| 3 | open | [A power loss while a group grows can leave it stopped](q21-power-loss-while-growing.md) |
-| 3 | open | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
-| 3 | open | [One full voter of three can stop all writes](q23-one-full-voter-stops-writes.md) |
+| 3 | fixed | [A power loss while a group grows can leave it stopped](q21-power-loss-while-growing.md) |
+| 3 | fixed | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
+| 3 | fixed | [One full voter of three can stop all writes](q23-one-full-voter-stops-writes.md) |
 | 3 | fixed | [One wrong pointer in `dolt/` ends the node at the next clone](q24-damaged-roots-kill-node.md) |
 | 3 | open | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
 | 3 | fixed | [A backfill holds 64 records in memory, whatever their size](q38-backfill-window.md) |
@@ -44,6 +44,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
 | 3 | fixed | [A damaged chunk is never mended on a follower that borrows its upstream, or whose relay has `keep`](repair-asks-only-listed.md) |
 | 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
+| 3 | fixed | [Temporary files and uploads take the last block of a node's disk](temporary-files-take-the-margin.md) |
 | 3 | fixed | [On an only primary, `verify` reports lost data for damaged garbage](verify-calls-garbage-lost.md) |
 | 3 | fixed | [A whole relay keeps chunks of a deleted branch in its cache](whole-relay-keeps-orphans-in-cache.md) |
 
@@ -81,7 +82,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a restore, `wait --whole` passes with "0 of 0" while no follower has the data](wait-passes-after-restore.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
-| 3 | open | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
+| 3 | fixed | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
 | 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
 | 3 | fixed | [In an upgrade from 1252a5d, a write that the steps allow makes upgraded followers fail reads](upgrade-small-commit-breaks-reads.md) |
 
@@ -468,10 +469,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
 | 2 | fixed | [A new replica asks a relay with a hung disk for its snapshot again and again](new-replica-waits-on-hung-relay.md) |
 | 2 | fixed | [A replica refuses all reads while its relay fills in the log, beside a relay that it could borrow](no-borrow-while-relay-backfills.md) |
+| 2 | fixed | [After a cut from the leader, the writes of a busy branch hang at that voter](own-turn-starves-voter.md) |
 | 2 | not repeated | [13 reads in the long storm took over 15 s](q19-slow-checks-of-releases.md) |
 | 2 | fixed | [A voter's log waits behind a pull from a paused voter](q27-pull-from-paused-origin.md) |
 | 2 | fixed | [A relay that restarts behind a link that is 6 s late never connects](q29-late-link-never-connects.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
+| 3 | fixed | [The status names no relay whose reads hang](hung-reads-have-no-finding.md) |
 | 3 | fixed | [A leader whose links are 400 ms late slows every write for good](l1-late-leader.md) |
 | 3 | fixed | [Two relays wait for each other's request for one chunk](m1-relays-wait-for-each-other.md) |
 | 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
@@ -490,6 +493,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A proxy's monitor takes a stale replica for a sound one](k11-stale-behind-proxy.md) |
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
+| 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
 | 3 | open | [Polls count as cache hits](k15-polls-count-as-hits.md) |
 | 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
 | 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
@@ -508,7 +512,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | open | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
 | 3 | partly fixed | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
-| 3 | open | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
+| 3 | fixed | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
 | 3 | open | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
