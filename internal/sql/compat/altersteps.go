@@ -18,7 +18,7 @@ func init() {
 func AlterSteps(alter *sqlparser.AlterTable) []*sqlparser.AlterTable {
 	var steps []*sqlparser.AlterTable
 	rest := *alter
-	rest.Statements = withColumnsDroppedLast(withConstraintClauses(withUniqueClauses(alter)))
+	rest.Statements = withCollationFirst(withColumnsDroppedLast(withConstraintClauses(withUniqueClauses(alter))))
 	for i := 1; i < len(rest.Statements); i++ {
 		if earlier := rest.Statements[:i]; needsNewPlan(earlier, rest.Statements[i]) {
 			step := rest
@@ -51,6 +51,19 @@ func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
 func rearrangesColumns(clause *sqlparser.DDL) bool {
 	return clause.ColumnOrder != nil ||
 		slices.Contains([]string{sqlparser.RenameStr, sqlparser.ChangeStr, sqlparser.DropStr}, clause.ColumnAction)
+}
+
+// withCollationFirst makes the table's new default hold for every column that the statement defines.
+func withCollationFirst(clauses []*sqlparser.DDL) []*sqlparser.DDL {
+	var first, others []*sqlparser.DDL
+	for _, clause := range clauses {
+		if clause.AlterCollationSpec != nil {
+			first = append(first, clause)
+		} else {
+			others = append(others, clause)
+		}
+	}
+	return append(first, others...)
 }
 
 // withColumnsDroppedLast lets a statement drop an index or a constraint after the column that it is on.

@@ -30,3 +30,15 @@ func TestClausesOfOneAlterSeeEachOther(t *testing.T) {
 		refused("CHANGE a b INT, CHANGE b a INT", "error: two statements"),
 	)
 }
+
+func TestANewDefaultCollationHoldsForTheWholeStatement(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, kept VARCHAR(5), e ENUM('a'))"},
+		afterWrite("ALTER TABLE t ADD s VARCHAR(5), MODIFY e ENUM('a', 'b'), DEFAULT COLLATE utf8mb4_general_ci",
+			"SELECT column_name FROM information_schema.columns WHERE table_schema = 'db' AND "+
+				"collation_name = 'utf8mb4_general_ci' ORDER BY 1", "e; s"),
+		compattest.Case{
+			Query: "ALTER TABLE t DEFAULT COLLATE utf8mb4_0900_ai_ci, CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_bin",
+			Want:  "error: 1235", Refused: true,
+		},
+	)
+}

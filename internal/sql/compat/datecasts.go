@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -130,12 +131,19 @@ func convertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 		return !isStar && child.Resolved() && (isMoment(child.Type(ctx)) || types.IsJSON(child.Type(ctx)))
 	}
 	convert := wantedOperands(ctx, e)
-	if convert == nil || !slices.ContainsFunc(e.Children(), needsIt) {
+	if convert == nil {
+		return e, transform.SameTree, nil
+	}
+	sortKeys := 0 // which come first, and keep their types
+	if call, ok := e.(*aggregation.GroupConcat); ok {
+		sortKeys = len(call.Children()) - len(call.OutputExpressions())
+	}
+	if !slices.ContainsFunc(e.Children()[sortKeys:], needsIt) {
 		return e, transform.SameTree, nil
 	}
 	children := slices.Clone(e.Children())
 	for i, child := range children {
-		if needsIt(child) {
+		if i >= sortKeys && needsIt(child) {
 			children[i] = convert.of(ctx, child)
 		}
 	}

@@ -28,3 +28,11 @@ func TestDatesAndDocumentsAreConverted(t *testing.T) {
 		{Query: "SELECT CAST('25' AS YEAR), CAST(d AS YEAR) FROM t", Want: "2025,NULL"},
 	}...)
 }
+
+func TestGroupConcatSortsTimesAsTimes(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, took TIME)",
+		"INSERT INTO t VALUES (1, '100:00:00'), (2, '20:00:00'), (3, '-01:00:00'), (4, '-02:00:00')",
+	}, asked("SELECT GROUP_CONCAT(id ORDER BY took), GROUP_CONCAT(took ORDER BY 1 DESC) FROM t",
+		"4,3,2,1,100:00:00,20:00:00,-01:00:00,-02:00:00"))
+}

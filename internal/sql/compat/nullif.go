@@ -1,11 +1,14 @@
 package compat
 
 import (
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 func init() {
@@ -63,7 +66,11 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return function.NewIf(ctx, expression.NewEquals(left, right), expression.NewLiteral(nil, types.Null), value).
 			Eval(ctx, row)
 	}
-	return function.NewNullIf(ctx, withAllDigits(ctx, value), withAllDigits(ctx, n.RightChild)).Eval(ctx, row)
+	result, err := function.NewNullIf(ctx, withAllDigits(ctx, value), withAllDigits(ctx, n.RightChild)).Eval(ctx, row)
+	if exact, isExact := result.(*apd.Decimal); isExact && hasScale(ctx, value) {
+		return coerce.Round(exact, int32(value.Type(ctx).(sql.DecimalType).Scale()), apd.RoundHalfUp), err
+	}
+	return result, err
 }
 
 // evaluated stands for an expression whose result for the present row is known.

@@ -207,3 +207,23 @@ func TestErrorsAboutKeysHaveTheWordsThatDriversParse(t *testing.T) {
 		failingWrite("DELETE FROM users", "1451: Cannot delete or update a parent"+key),
 	)
 }
+
+func TestASubqueryInValuesSeesTheEarlierRows(t *testing.T) {
+	const next, all = "(SELECT MAX(n) + 1 FROM lines_ x)", "SELECT * FROM lines_ ORDER BY id"
+	setup := []string{
+		"CREATE TABLE lines_ (id INT PRIMARY KEY AUTO_INCREMENT, n INT UNIQUE, parent INT, " +
+			"FOREIGN KEY (parent) REFERENCES lines_ (id))",
+		"INSERT INTO lines_ (n) VALUES (1)",
+	}
+	compattest.Run(t, setup,
+		afterWrite("INSERT INTO lines_ (n) VALUES ("+next+"), ("+next+"), (9), (1 + "+next+")",
+			"SELECT n, id - (SELECT id FROM lines_ WHERE n = 2) FROM lines_ WHERE n > 1 ORDER BY n", "2,0; 3,1; 9,2; 11,3"),
+		afterWrite("INSERT INTO lines_ VALUES (5, 5, NULL), (6, 6, (SELECT id FROM lines_ x WHERE n = 5)), "+
+			"(7, 7, (SELECT 6 WHERE EXISTS (SELECT 1 FROM lines_ x WHERE id = 6)))", all, "1,1,NULL; 5,5,NULL; 6,6,5; 7,7,6"),
+	)
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, append(setup, "BEGIN")...)
+	assert.Contains(t, conn.Ask("INSERT INTO lines_ (n) VALUES (2), ("+next+"), (1)"), "error 1062")
+	conn.Must(t, "COMMIT")
+	assert.Equal(t, "1,1,NULL", conn.Ask(all))
+}

@@ -10,7 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// editor takes one statement's changes to a table. Nobody sees them until Close.
+// editor takes one statement's changes to a table. Nobody sees them until show or Close.
 type editor struct {
 	table *Table
 	// writer is nil until the first change. It is live while the Root lists it.
@@ -256,6 +256,15 @@ func (e *editor) discard() {
 		other.discard()
 		return nil
 	})
+}
+
+// show lets the rest of the statement read its changes so far. Should it fail, the session undoes them.
+func (e *editor) show(ctx *sql.Context) error {
+	root := e.table.root
+	kept := root.drawn // so that its AUTO_INCREMENT values stay consecutive
+	root.drawn = drawn{}
+	defer func() { root.drawn = kept }()
+	return e.Close(ctx)
 }
 
 func (e *editor) Close(ctx *sql.Context) error {

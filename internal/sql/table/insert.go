@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -101,6 +102,11 @@ func (in *insertion) set(ctx *sql.Context, row newRow, column int, value any, fr
 func (in *insertion) fromValues(ctx *sql.Context, source *plan.Values, columns []int) error {
 	in.editor.table.expectRows(len(source.ExpressionTuples))
 	for _, tuple := range source.ExpressionTuples {
+		if slices.ContainsFunc(tuple, func(e sql.Expression) bool { return readsTable(ctx, e, in.editor.table.name) }) {
+			if err := in.editor.show(ctx); err != nil {
+				return err
+			}
+		}
 		row := in.begin()
 		for i, e := range tuple {
 			a, err := newAssignment(ctx, in.coder, columns[i], e)
@@ -126,6 +132,25 @@ func (in *insertion) fromValues(ctx *sql.Context, source *plan.Values, columns [
 		}
 	}
 	return nil
+}
+
+// readsTable reports whether a value has a subquery on a table of some name. As in MySQL, that sees the earlier rows.
+func readsTable(ctx *sql.Context, value sql.Expression, name string) (reads bool) {
+	return transform.InspectExpr(ctx, value, func(ctx *sql.Context, e sql.Expression) bool {
+		if subquery := compat.SubqueryPlan(e); subquery != nil {
+			transform.InspectWithOpaque(ctx, subquery, func(ctx *sql.Context, node sql.Node) bool {
+				if table, ok := node.(sql.TableNode); ok {
+					reads = reads || strings.EqualFold(table.UnderlyingTable().Name(), name)
+				}
+				if holder, ok := node.(sql.Expressioner); ok {
+					reads = reads || slices.ContainsFunc(holder.Expressions(),
+						func(e sql.Expression) bool { return readsTable(ctx, e, name) })
+				}
+				return !reads
+			})
+		}
+		return reads
+	})
 }
 
 func (in *insertion) fromQuery(ctx *sql.Context, query sql.Node, columns []int) error {
