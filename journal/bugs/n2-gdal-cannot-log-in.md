@@ -11,7 +11,8 @@
 **Cause.** MySQL's challenges need a fast, unsalted hash of each password on every node.
 
 **Fix.** None. The RSA exchange of `caching_sha2_password` would work, but the rows would travel in the clear, so it
-would have to be a new setting that is off by default.
+would have to be a new setting that is off by default. On loopback alone it would need no setting, but would still take back
+the promise that SQL takes a password only over TLS, and would not help a desktop.
 
 **Test.** `TestAClientWithoutTLSCanGiveItsPasswordOnLoopback` in `internal/sql/server`, an expected failure.
 

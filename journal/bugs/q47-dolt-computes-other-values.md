@@ -11,9 +11,11 @@ checks of a table with a virtual column.
 
 **Cause.** Those are Dolt's own computations. A push is taken as the commits that it has, and their rows are not tested.
 
-**Fix.** None yet. Testing every pushed row would take a diff and the SQL engine in the path of each push.
+**Fix.** None yet. Testing every pushed row would take a diff and the SQL engine in the path of each push. A mirror could not
+refuse such a commit and stay equal to its source.
 
-**Test.** None, since the tests run without Dolt.
+**Test.** `TestARowThatComesFromDoltKeepsItsTablesChecks` in `internal/sql/server`, an expected failure. Dolt 2.3.0 was seen to
+push such a row.
 
 **Cost.** None.
 

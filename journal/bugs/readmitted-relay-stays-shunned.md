@@ -2,7 +2,7 @@
 
 - **Root:** 3
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of a fresh fix, at 98a6a40.
 
@@ -11,12 +11,13 @@ stale.
 
 **Cause.** A follower takes nothing from a forgotten relay, and only that relay could have told it of the readmission.
 
-**Fix.** None. Rules are not signed, so a follower that believed the relay would also believe the thief of its key. That
-is the older and worse bug. The status now names the cure.
+**Fix.** A follower asks a relay that it shuns for the rules. The call goes up to a voter, which signs them with its
+key. They count only if they are later than the follower's own, so a thief of the relay's key can neither forge nor
+replay them. Believing the relay was the simpler way, and would have let that thief back in.
 
-**Test.** `TestAReplicaThatCannotDiscoverHearsOfAReadmission` in `internal/replication/protocol`, an expected failure.
+**Test.** `TestAReplicaThatCannotDiscoverHearsOfAReadmission` in `test/operations`, seen to fail without the fix,
+`TestOnlyLaterRulesReadmitARelay` in `internal/replication/protocol` and `TestOnlyAPrimarysStatementIsBelieved` in
+`internal/replication/peer`.
 
-**Cost.** None.
-
-**Known issue.** A follower with `discover = false` hears of `forget --undo` only through another upstream. If all those
-are down, restart it.
+**Cost.** One more service, which every node on the way must have, and one more connection for each try of a forgotten
+relay.

@@ -109,6 +109,22 @@ func TestAReplicaLeavesAForgottenRelayThatItLists(t *testing.T) {
 	awaitLink(true)
 }
 
+func TestAReplicaThatCannotDiscoverHearsOfAReadmission(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 2, 1)
+	topology.Settings = config.Overrides{"discover": "false"}
+	c := localtest.Up(t, topology)
+	primary, replica := c.Node("primary-1"), c.Node("replica-1")
+	require.NoError(t, c.Node("relay-2").Follow("primary-1"))
+	require.NoError(t, replica.Follow("relay-1", "relay-2"))
+	exits(t, 0, "forget", "--node", primary.HTTP, "relay-1")
+	awaitFinding(t, replica, status.Forgotten, "lists relay-1")
+	c.Node("relay-2").Kill()
+	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "forget", "--node", primary.HTTP, "--undo", "relay-1")
+	awaitPlaces(t, "1", replica)
+}
+
 func TestARunningRelaysNameIsNoVoters(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 1, 0))

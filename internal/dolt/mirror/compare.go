@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,25 +42,29 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if err != nil {
 		return Round{}, err
 	}
+	last, err := readJSON[Gap](ctx, view, c.database, property.Gap)
+	if err != nil {
+		return Round{}, err
+	}
 	var gap Gap
 	if c.lasting {
 		skipped, err := c.skipped(ctx, was, at)
+		if was.Gap != last.After { // some of those deletes may have been copied, and none may be repeated
+			skipped.deleted = nil
+		}
 		if err == nil {
 			err = c.renew(ctx, view, &write, next, skipped.deleted)
 		}
 		if err == nil {
-			gap, err = c.mark(view, &write, was, at, skipped, cause)
+			gap, err = c.mark(view, &write, was, at, last, skipped, cause)
 		}
 		if err != nil {
 			return Round{}, err
 		}
 	}
 	round, err := c.finish(ctx, view, write, next)
-	if err == nil && gap == (Gap{}) {
-		gap, err = readJSON[Gap](ctx, view, c.database, property.Gap)
-	}
 	if err == nil {
-		c.gap, round.Exact = gap, at.hasPlace()
+		c.gap, round.Exact = cmp.Or(gap, last), at.hasPlace()
 	}
 	return round, err
 }

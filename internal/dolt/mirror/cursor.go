@@ -31,6 +31,9 @@ type cursor struct {
 	// Cluster and Mark are those of Root's stamp, if the source is a node of a cluster.
 	Cluster string      `json:"cluster,omitempty"`
 	Mark    reflog.Mark `json:"mark,omitzero"`
+	// Gap is the After of the database's last gap, when a cursor with a Mark was written. A leader of 9cc68fa copies
+	// such a source with gaps, and without moving the cursor.
+	Gap reflog.Position `json:"gap,omitempty"`
 }
 
 // stateCursor is the cursor for a state that no journal leads on from.
@@ -47,7 +50,8 @@ func sameRoot(a, b journal.Root) bool {
 }
 
 func (c cursor) equal(other cursor) bool {
-	return sameRoot(c.First, other.First) && sameRoot(c.Last, other.Last) && c.Root == other.Root
+	return sameRoot(c.First, other.First) && sameRoot(c.Last, other.Last) && c.Root == other.Root &&
+		c.Gap == other.Gap
 }
 
 // isBehind reports whether c is an earlier state of the same cluster as was.
@@ -88,19 +92,22 @@ func (g Gap) String() string {
 
 // mark completes a write that came from comparing states: it moves the cursor from was to at, and records a gap.
 func (c *copier) mark(
-	view repo.View, write *ingest.Write, was, at cursor, skipped interval, cause error,
+	view repo.View, write *ingest.Write, was, at cursor, last Gap, skipped interval, cause error,
 ) (Gap, error) {
 	unchanged := len(write.Moves) == 0 && !skipped.changed && !was.hasPlace() && !at.hasPlace()
 	// A cluster has a new root for each entry of any database, so a root alone does not move a cursor that holds.
 	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero() && at.Mark.Epoch == was.Mark.Epoch
-	if !holds && !at.equal(was) {
+	exists, err := ingest.Exists(view, c.database)
+	isGap := !unchanged && exists // a first copy misses nothing that the log should have
+	if at.Cluster != "" {
+		if at.Gap = last.After; isGap {
+			at.Gap = view.Head().Position
+		}
+	}
+	if (!holds || at.Gap != was.Gap) && !at.equal(was) {
 		write.Properties[property.Cursor] = asJSON(at)
 	}
-	if unchanged {
-		return Gap{}, nil
-	}
-	// A first copy misses nothing that the log should have.
-	if exists, err := ingest.Exists(view, c.database); err != nil || !exists {
+	if !isGap || err != nil {
 		return Gap{}, err
 	}
 	reason := fmt.Sprintf("%.500s", cause)

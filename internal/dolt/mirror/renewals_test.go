@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -64,4 +66,27 @@ func TestARefThatAnotherClusterCreatedAgainIsANewIncarnation(t *testing.T) {
 		log = append(log, unseen.entry)
 		g.awaitLog(log...)
 	}
+}
+
+// A leader of 9cc68fa marks a gap, and leaves the cursor of another cluster where it is.
+func TestWhatAnOldLeaderHasCopiedIsNotCreatedAgain(t *testing.T) {
+	s, g := clusterNode(t), newGroup(t)
+	s.serveFeed()
+	v := g.start(t.TempDir(), nil)
+	v.insist(s.URL(atlas), true)
+	v.await(mirror.Following, "")
+	g.leader.Store(nil)
+	v.await(mirror.OnLeader, "")
+	for _, target := range []chunk.Addr{{}, s.main} {
+		remotetest.Point(t, s, atlas, topic, target)
+		_, position := remotetest.Refs(t, g, atlas)
+		remotetest.Set(t, g.Node, atlas, func(stage chunk.ReadWriter) targets {
+			gap, err := property.Gap.Change(t.Context(), stage, property.Value{}, fmt.Sprintf(`{"after":%d}`, position))
+			assert.NoError(t, err)
+			return targets{topic: target, gap.Name: gap.Target}
+		})
+	}
+	s.commit(mainRef, "later")
+	g.leader.Store(v)
+	g.awaitLog("delete topic, gap", "create topic, gap", "move main, gap")
 }

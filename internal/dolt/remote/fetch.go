@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -87,6 +88,16 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 			"run the command again, or restart the Dolt server", err)
 	}
 	return packed, err
+}
+
+// keeps reports whether the session's view has a chunk that a push may build on. The client may have been told that it
+// is here, and a collection may have taken it from later views. A limited user is told of no chunk that no ref reaches.
+func (f *finder) keeps(rights *access.Rights, addr chunk.Addr) bool {
+	if f.session == nil || rights.Role < access.ReadOnly {
+		return false
+	}
+	present, _ := f.session.view.Has(addr)
+	return present
 }
 
 // prefetch sends for chunks that are about to be found, if the node may lack them.

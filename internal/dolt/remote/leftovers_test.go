@@ -14,7 +14,10 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 func TestACloneKeepsItsRootThroughAReconnection(t *testing.T) {
@@ -71,4 +74,38 @@ func TestALocatedChunkKeepsItsLengthWhenATwinPushStoresIt(t *testing.T) {
 	require.Len(t, raw, int(located.Ranges[0].Length))
 	_, err = tablefile.DecodeRecord(head, raw)
 	require.NoError(t, err)
+}
+
+func TestARefusedPushLeavesTheUploadsThatAnotherReliesOn(t *testing.T) {
+	w := newWorld(t, 0)
+	refused, lawful := w.open("writer"), w.open("writer")
+	work := dolttest.Commit(t, refused, "work", w.main)
+	require.NoError(t, refused.add())
+	require.True(t, lawful.has(work))
+
+	w.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return access.ErrDenied }})
+	_, err := refused.prepare(targets{mainRef: work})()
+	requireRefusal(t, err, codes.PermissionDenied, "denied")
+	w.SetFaults(repotest.Faults{})
+	lawful.expect(true, lawful.prepare(targets{topic: work}))
+}
+
+func TestAPushOutlastsTheCollectionOfWhatItWasToldIsHere(t *testing.T) {
+	for _, collectedAfterUpload := range []bool{false, true} {
+		w := newWorld(t, 0)
+		garbage := w.commit(topic, "deleted long ago")
+		w.point(topic, chunk.Addr{})
+		c := w.open("writer")
+		require.True(t, c.has(garbage))
+		work := dolttest.Commit(t, c, "work", garbage)
+		if collectedAfterUpload {
+			require.NoError(t, c.add())
+		}
+		hidden := map[chunk.Addr]bool{garbage: true}
+		w.hidden.Store(&hidden)
+		if !collectedAfterUpload {
+			require.NoError(t, c.add())
+		}
+		c.expect(true, c.prepare(targets{topic: work}))
+	}
 }

@@ -84,8 +84,15 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 		return nil, err
 	}
 	defer view.Release()
+	finder, done := s.newFinder(request.Path, s.sessions.rootOf(c.on(request.Path)))
+	defer done()
+	rights := c.rights()
+	present := func(addr chunk.Addr) (bool, error) {
+		found, err := has(view, known, addr)
+		return found || finder.keeps(rights, addr), err
+	}
 	for _, file := range files {
-		if err := checkWhole(ctx, view, known, file); err != nil {
+		if err := checkWhole(ctx, present, file); err != nil {
 			if codeOf(err) == codes.FailedPrecondition {
 				s.uploads.drop(files...)
 			}
@@ -109,8 +116,16 @@ func (s *Server) wholeUploads(
 	}) {
 		return files, nil
 	}
+	return s.dropUnwhole(ctx, view, database, doubted)
+}
+
+// dropUnwhole checks some files again, and returns all the added files that are left.
+func (s *Server) dropUnwhole(ctx context.Context, view repo.View, database string, doubted fileSet) (fileSet, error) {
+	files := s.uploads.added(database)
+	doubted = slices.DeleteFunc(slices.Clone(doubted), func(file *upload) bool { return !slices.Contains(files, file) })
+	present := func(addr chunk.Addr) (bool, error) { return has(view, files, addr) }
 	for i := 0; i < len(doubted); {
-		switch err := checkWhole(ctx, view, files, doubted[i]); {
+		switch err := checkWhole(ctx, present, doubted[i]); {
 		case err == nil:
 			i++
 		case !chunk.IsMissing(err):
@@ -125,7 +140,7 @@ func (s *Server) wholeUploads(
 }
 
 // checkWhole reads each chunk of a file, and looks for its children.
-func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload) error {
+func checkWhole(ctx context.Context, has func(chunk.Addr) (bool, error), file *upload) error {
 	const share = 64
 	return parallel.EachInBulk((file.Count()+share-1)/share, func(part int) error {
 		var children []chunk.Addr
@@ -141,7 +156,7 @@ func checkWhole(ctx context.Context, view repo.View, known fileSet, file *upload
 				return fmt.Errorf("chunk %s: %w", item.Addr, err)
 			}
 			for _, child := range children {
-				if present, err := has(view, known, child); err != nil {
+				if present, err := has(child); err != nil {
 					return err
 				} else if !present {
 					return chunk.Missing(child)

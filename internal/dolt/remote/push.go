@@ -77,7 +77,9 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 		s.uploads.drop(named...)
 	case codeOf(err) == codes.FailedPrecondition, errors.Is(err, access.ErrDenied):
 		// Files that turned out not to be whole must stop counting as present, or no later push would send the rest.
-		s.uploads.drop(slices.AppendSeq(named, maps.Keys(p.used))...)
+		// The others stay, since another push may have been told that their chunks are here.
+		s.uploads.drop(named...)
+		p.dropBroken(ctx)
 		return nil, withCure(err)
 	default:
 		return nil, err
@@ -101,12 +103,19 @@ func (p *push) apply(ctx context.Context) error {
 	if stamp.Epoch != view.Head().Epoch {
 		return ingest.ErrUnseen // its position may belong to a history that was cut off
 	}
-	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position, Source: ingest.Local(p.read)}
+	write := ingest.Write{Database: p.database, Request: p.request, Since: stamp.Position}
 	write.Author = p.rights.Author
 	finder, done := p.server.newFinder(p.database, p.oldRoot)
 	defer done()
+	write.Source = ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
+		if record, err = p.read(ctx, addr); chunk.IsMissing(err) && finder.keeps(p.rights, addr) {
+			record.Addr = addr
+			record.Data, err = finder.session.view.Get(ctx, addr)
+		}
+		return record, err
+	})
 	write.Withheld = func(addr chunk.Addr) (bool, error) { return p.mustBring(ctx, view, finder, addr) }
-	write.Approve = func(updates []reflog.Update) error { return p.checkLineage(ctx, view, updates) }
+	write.Approve = func(updates []reflog.Update) error { return p.checkLineage(ctx, view, finder, updates) }
 	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
 	if position, err := write.Check(view); position != 0 || err != nil {
 		return err
@@ -149,9 +158,14 @@ func (p *push) checkRights(view repo.View, moves []ingest.Move) error {
 }
 
 // checkLineage keeps a push from passing for a move forward, or opening a commit, by a false list of ancestors.
-func (p *push) checkLineage(ctx context.Context, view repo.View, updates []reflog.Update) error {
+func (p *push) checkLineage(ctx context.Context, view repo.View, finder *finder, updates []reflog.Update) error {
 	chunks := ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
-		if record, _, err = p.known.find(addr); chunk.IsMissing(err) {
+		if record, _, err = p.known.find(addr); !chunk.IsMissing(err) {
+			return record, err
+		}
+		if finder.keeps(p.rights, addr) {
+			record.Data, err = finder.session.view.Get(ctx, addr)
+		} else {
 			record.Data, err = view.Get(ctx, addr)
 		}
 		return record, err
@@ -184,6 +198,19 @@ func (p *push) readRefMap(ctx context.Context, addr chunk.Addr) (tablefile.Recor
 		record.Data, err = p.server.rootStore.Get(ctx, addr)
 	}
 	return record, err
+}
+
+// dropBroken drops the files that the push drew on and that are damaged, or not whole.
+func (p *push) dropBroken(ctx context.Context) {
+	used := slices.Collect(maps.Keys(p.used))
+	view, err := p.server.opts.Node.Read(ctx, repo.Need{})
+	if err == nil {
+		defer view.Release()
+		_, err = p.server.dropUnwhole(ctx, view, p.database, used)
+	}
+	if err != nil {
+		p.server.uploads.drop(used...)
+	}
 }
 
 // dropStored frees the files that the push drew on, except those with chunks that another push may still need.

@@ -185,6 +185,7 @@ func TestAnUploadStopsCountingAsPresentOnceItIsNotWhole(t *testing.T) {
 	head := dolttest.Commit(t, c, "child", parent)
 	require.NoError(t, c.add())
 	w.deleteAndCollect(topic)
+	require.NoError(t, c.rebase()) // its earlier root would have kept the parent
 	_, err := c.prepare(targets{topic + "2": head})()
 	requireRefusal(t, err, codes.FailedPrecondition, "incomplete")
 	require.False(t, c.has(head))

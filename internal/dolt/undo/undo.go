@@ -285,7 +285,11 @@ func (u *undoing) complete(ctx context.Context, view repo.View, stage repo.Stage
 	if err != nil {
 		return err
 	}
-	policy, err := new(access.Policies).At(view)
+	var policies access.Policies
+	if _, err := policies.CheckAhead(view, p); err != nil {
+		return err
+	}
+	policy, err := policies.At(view)
 	if err == nil {
 		_, err = policy.Next(view.Head(), view, p, time.Now())
 	}

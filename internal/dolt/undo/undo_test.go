@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -125,4 +126,26 @@ func TestThePlanObjectsToACommitThatAPromotionLost(t *testing.T) {
 		Request{Pattern: "atlas", Position: imported})
 	require.NoError(t, err)
 	assert.Contains(t, plan.Objection, "refs/heads/import")
+}
+
+func TestAPlanSaysThatABranchWouldHideAProtectedTag(t *testing.T) {
+	node := newNode(t)
+	point(t, node, "v1")
+	refs, _ := remotetest.Refs(t, node, "atlas")
+	remotetest.Point(t, node, "atlas", "refs/tags/v1", refs["refs/heads/main"])
+	_, before := remotetest.Refs(t, node, "atlas")
+	remotetest.Point(t, node, "atlas", "refs/heads/v1", chunk.Addr{})
+	view, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	policy, err := new(access.Policies).At(view)
+	require.NoError(t, err)
+	protect, err := policy.Propose(access.Edit{Action: access.Protect, Pattern: "atlas/v1"}, refs["refs/heads/main"])
+	require.NoError(t, err)
+	_, err = node.Submit(t.Context(), protect, nil)
+	require.NoError(t, err)
+
+	plan, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas/v1", Position: before})
+	require.NoError(t, err)
+	require.Contains(t, plan.Objection, "is protected")
 }

@@ -118,8 +118,7 @@ func (l *link) problem(err error) status.Problem {
 		return status.Problem{Kind: status.Foreign, Detail: detail}
 	}
 	if forgotten, ok := errors.AsType[forgottenUpstreamError](err); ok {
-		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream; "+
-			"if that was undone and it has no other way to hear so, restart it", self, forgotten)}
+		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream", self, forgotten)}
 	}
 	if errors.Is(err, protocol.ErrForgotten) {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}
@@ -141,9 +140,22 @@ func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
 	conn, err := l.f.opts.Credentials.Dial(ctx, l.address, followService)
 	if err == nil && l.f.shuns(conn.Peer) {
 		conn.Close()
+		l.askIfReadmitted(ctx, conn.Peer.Name)
 		return nil, forgottenUpstreamError(conn.Peer.Name)
 	}
 	return conn, err
+}
+
+// askIfReadmitted gets the rules through a forgotten relay, which may be the only way up that is left. Whoever has its
+// key can neither forge them nor pass off older ones.
+func (l *link) askIfReadmitted(ctx context.Context, relay string) {
+	signed, err := rulesMethod.Call(ctx, l.f.opts.Credentials, l.address, rulesCall{})
+	if err != nil {
+		return // as long as it is forgotten, it has no way to ask
+	}
+	if rules, err := signed.Verify(l.f.opts.Credentials, rulesMethod.Name); err == nil && !rules.Forgets(relay) {
+		l.f.tell(func(now time.Duration) { l.f.core.Ruled(now, rules) })
+	}
 }
 
 // measureIfLate lets later dials succeed, if this one has failed only because the link is very late.

@@ -40,6 +40,13 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 		}
 		return source.Join(withHops(ctx, call.Hops), join)
 	})
+	rulesMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call rulesCall) (signedRules, error) {
+		if f, follows := source.(*Follower); follows {
+			return callUp(withHops(ctx, call.Hops), f, rulesMethod, struct{}{})
+		}
+		route, _ := source.Route()
+		return peer.Sign(server.Credentials(), rulesMethod.Name, route.Rules)
+	})
 	clusterMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call clusterCall) (status.Cluster, error) {
 		return source.Cluster(withHops(ctx, call.Hops))
 	})

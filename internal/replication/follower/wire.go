@@ -30,6 +30,8 @@ type upward[T any] struct {
 type (
 	joinCall    = upward[protocol.Join]
 	clusterCall = upward[struct{}]
+	rulesCall   = upward[struct{}]
+	signedRules = peer.Statement[protocol.Rules]
 )
 
 const maxHops = protocol.MaxHops
@@ -38,6 +40,9 @@ var (
 	joinMethod = peer.Method[joinCall, uint64]{
 		Name: "relaychain.join.1", Servers: peer.Distributors, Callers: followService.Callers,
 		Refusals: protocol.JoinRefusals,
+	}
+	rulesMethod = peer.Method[rulesCall, signedRules]{
+		Name: "relaychain.rules.1", Servers: peer.Distributors, Callers: followService.Callers,
 	}
 	clusterMethod = peer.Method[clusterCall, status.Cluster]{
 		Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers,

@@ -40,6 +40,9 @@ type Server struct {
 	slowHandshakes *semaphore.Weighted
 }
 
+// Credentials returns those of the server's node.
+func (s *Server) Credentials() *Credentials { return s.credentials }
+
 // NewServer returns a server without services.
 func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 	return &Server{

@@ -323,6 +323,13 @@ func (f *Follower) decide() {
 	f.report()
 }
 
+// Ruled takes rules that a primary has signed, and that came by no link.
+func (f *Follower) Ruled(now time.Duration, rules Rules) {
+	f.now = now
+	f.learn(Route{Rules: rules})
+	f.decide()
+}
+
 // learn takes what the primary says in a route.
 func (f *Follower) learn(route Route) {
 	if route.Rules.Newer(f.rules) {

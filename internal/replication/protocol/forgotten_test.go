@@ -16,7 +16,7 @@ func TestARelaySpeaksOnlyForTheNodesBelowIt(t *testing.T) {
 	})
 }
 
-func TestAReplicaThatCannotDiscoverHearsOfAReadmission(t *testing.T) {
+func TestOnlyLaterRulesReadmitARelay(t *testing.T) {
 	f := NewFollower(0, Config{
 		Self:     status.Self{Name: "replica", Role: status.Replica},
 		Settings: Settings{Upstreams: []string{"first", "second"}, MaxStaleness: time.Minute},
@@ -25,8 +25,8 @@ func TestAReplicaThatCannotDiscoverHearsOfAReadmission(t *testing.T) {
 	f.Offered(0, "second", Offer{Sequence: 1, Route: Route{Rules: Rules{Version: 1, Forgotten: []string{"first"}}}})
 	f.Disconnected(0, "second", status.Problem{})
 	f.Tick(time.Hour)
-	// The host makes no link to a name that the rules forget.
-	knownbug.Open(t, "readmitted-relay-stays-shunned", func(t require.TestingT) {
-		require.False(t, f.Route().Rules.Forgets("first"))
-	})
+	f.Ruled(time.Hour, Rules{})
+	require.True(t, f.Route().Rules.Forgets("first"))
+	f.Ruled(time.Hour, Rules{Version: 2})
+	require.False(t, f.Route().Rules.Forgets("first"))
 }

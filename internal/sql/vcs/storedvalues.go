@@ -2,11 +2,13 @@ package vcs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -31,6 +33,9 @@ func (c counters) nextStored(ctx context.Context, name string, since reflog.Posi
 
 func (c counters) nextAt(ctx context.Context, view repo.View, head chunk.Addr, name string) (uint64, error) {
 	next, err := table.Commit{Cache: c.tx.repo.tables, Chunks: view, Addr: head}.NextAutoIncrement(ctx, name)
+	if errors.Is(err, serial.ErrMalformed) { // a push brought it, and no value can ever be read or merged from it
+		return 0, nil
+	}
 	if err != nil {
 		return 0, fmt.Errorf("read the AUTO_INCREMENT value of %s at commit %s: %w", name, head, err)
 	}

@@ -1,0 +1,8 @@
+# Leads about mirrors, pushes and rights that did not repeat
+
+| Lead | What was found |
+|---|---|
+| Branches that differ like `İstanbul` and `istanbul` share grants | SQL refused such a name at 9cc68fa, a push checks names by the same rule, and letter case counts in a branch's pattern. [Databases did](bugs/old-lookalikes-share-grants.md) |
+| `mirror` at a late voter uses old ownership | Read, not run. A command with a password first catches up, and [every claim is now a compare-and-swap](bugs/late-pause-undoes-command.md) |
+| A removed, imported admin runs `undo` or `mirror --stop` at a lagging voter | Read, not run. Both are refused until the voter has caught up, like [the other commands](bugs/removed-admin-acts-at-emptied-voter.md) |
+| The Dolt remote's handlers and HTTP operations do not recover from a panic | Read, not run. Both run under `parallel.Contain` |
