@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run test of 9cc68fa.
 
@@ -10,11 +10,8 @@
 
 **Cause.** Every view that is released counts, also those of `/v1/log`, `/v1/ref` and a login.
 
-**Fix.** None yet. Commit 1b4eab5 has one, which counts only the views that have served a query.
+**Fix.** Only a transaction in which a query has read a stored table counts, once.
 
-**Test.** `TestOnlyQueriesCountInTheHitRate` in `test/operations/gauges_test.go`, an expected failure.
+**Test.** `TestOnlyQueriesCountInTheHitRate` in `test/operations/gauges_test.go`.
 
 **Cost.** None.
-
-**Known issue.** Polls and logins count as cache hits, so `HITS` is too high on a node that is polled much. Size its cache by the
-remote reads.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -38,8 +37,12 @@ func TestOnlyQueriesCountInTheHitRate(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusOK, response.StatusCode, path)
 	}
-	polls := counted()
-	knownbug.Open(t, "k15-polls-count-as-hits", func(t require.TestingT) { require.Zero(t, polls) })
+	execAll(t, db, "SELECT * FROM information_schema.columns", "SELECT * FROM dolt_branches")
+	require.Zero(t, counted())
+
+	execAll(t, db, "SELECT * FROM places WHERE id = 1", "SELECT COUNT(*) FROM places WHERE id + 1 > 0",
+		"BEGIN", "SELECT * FROM places", "SELECT * FROM places", "COMMIT")
+	eventually(t, func(c *assert.CollectT) { assert.EqualValues(c, 3, counted()) })
 }
 
 func TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries(t *testing.T) {

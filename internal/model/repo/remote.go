@@ -12,6 +12,8 @@ type RemoteView interface {
 	chunk.Remote
 	// GetInto is Get, and may use buf for the result.
 	GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error)
+	// CountInHitRate is called at the end of a view that has served a query. Other reads say nothing about the cache.
+	CountInHitRate()
 }
 
 // Finds reports whether a chunk can be read, here or from an upstream. Unlike Has, it promises nothing of the chunks

@@ -61,6 +61,10 @@ type throughView struct {
 func (v *throughView) Release() {
 	v.stored.Release()
 	v.unpin()
+}
+
+// CountInHitRate implements repo.RemoteView.
+func (v *throughView) CountInHitRate() {
 	if v.IsCold() {
 		v.follower.remoteReads.Add(1)
 	} else {

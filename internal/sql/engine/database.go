@@ -195,6 +195,9 @@ func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (
 	if !found {
 		return nil, false, err
 	}
+	if current := &sessionOf(ctx).current; !current.mayList { // information_schema looks at every table
+		current.namesTable = true
+	}
 	return t, true, nil
 }
 

@@ -170,6 +170,7 @@ func (l lookupSource) Open(
 	if !isStored(name, tableName) {
 		return fastpath.ErrDeclined
 	}
+	l.s.tx.NoteQuery()
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}

@@ -108,6 +108,9 @@ func (s executor) execute(
 		return nil, nil, err
 	}
 	defer func() { err = cmp.Or(err, iter.Close(ctx)) }()
+	if s.current.namesTable && hasRows(schema) && !s.current.isShow() {
+		s.tx.NoteQuery()
+	}
 	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
 		return nil, nil, consume(ctx, schema, s.settings.guards.limitRows(s.Statement(), iter))
 	}
@@ -320,6 +323,8 @@ type statementState struct {
 	viewNames map[string]sqlparser.TableName
 	// columnNames has those of each table that the present query has planned only to find them.
 	columnNames map[string][]string
+	// namesTable marks a statement for which the planner has found a stored table.
+	namesTable bool
 	// commit ends the transaction with the statement, whatever @@autocommit says.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().

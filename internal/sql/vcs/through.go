@@ -84,5 +84,15 @@ func (t *Tx) EndReads(ctx context.Context) error {
 	return nil
 }
 
+// NoteQuery makes the transaction count in the hit rate of a node that lacks data.
+func (t *Tx) NoteQuery() { t.queried = true }
+
+func (t *Tx) countInHitRate() {
+	if remote, lacksData := t.chunks().(repo.RemoteView); lacksData && t.queried {
+		remote.CountInHitRate()
+	}
+	t.queried = false
+}
+
 // MayWait reports whether a read on this node may have to wait for another node.
 func (r *Repo) MayWait() bool { return r.caching != nil && r.caching.ReadsThrough() }

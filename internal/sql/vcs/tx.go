@@ -107,6 +107,8 @@ type Tx struct {
 	readMode  table.ReadMode
 	mayUndo   bool
 	files     *edits.Files
+	// queried marks one that has read rows for its client.
+	queried bool
 	// earlier are views at other positions, which a checkout, a savepoint or a draft still reads.
 	earlier []repo.View
 	// turns are the branches that this transaction keeps other writers off.
@@ -157,6 +159,7 @@ func (t *Tx) Close() {
 
 // forget makes the next read take a new position.
 func (t *Tx) forget() {
+	t.countInHitRate()
 	if t.view != nil {
 		t.view.Release()
 	}

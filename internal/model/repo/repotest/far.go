@@ -68,6 +68,7 @@ type farView struct {
 
 func (v *farView) Has(chunk.Addr) (bool, error) { return false, nil }
 func (v *farView) IsCold() bool                 { return v.cold.Load() }
+func (*farView) CountInHitRate()                {}
 
 func (v *farView) Prefetch(addrs []chunk.Addr) {
 	v.node.mu.Lock()
