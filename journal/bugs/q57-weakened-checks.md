@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -11,11 +11,13 @@
 **Cause.** The suite's expected answers assume the engine's own mode. The simulator runs the real follower, whose goroutines it
 does not order.
 
-**Fix.** None yet.
+**Fix.** The engine's suite runs under the default `sql_mode`. Only its statements with a zero date get the engine's own.
 
-**Test.** None: a seed that does not replay cannot be shown to fail every time.
+The simulator's flag `-order N` builds its tests with a runtime in which that number decides the order of goroutines, of the cases
+of a `select`, of timers and of maps. The same command then gives the same run, step for step. Running one seed twice in one process did
+not: the runtime also draws numbers for caches that outlive a run. CI's own seeds keep Go's runtime, which preempts and runs in parallel, and
+so meets more orders. A failure there is looked for by trying orders, and then replays.
 
-**Cost.** None.
+**Test.** `TestASeedReplaysInItsOrder` in `test/planted`, and the suite itself, in `internal/sql/enginetest`.
 
-**Known issue.** The engine's suite runs under another `sql_mode` than the default, and the simulator's seeds do not replay
-exactly.
+**Cost.** `make planted` compiles everything once more.

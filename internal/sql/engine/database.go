@@ -33,7 +33,7 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	// Most statements ask for the current database. They must work without it, or a session could not leave a deleted
 	// branch.
 	if name != s.GetCurrentDatabase() {
-		if _, err := s.open(ctx, name); s.unlessOutdated(err) != nil {
+		if err := s.checkDatabase(ctx, name); err != nil {
 			// The table of routines opens each listed database by name, even one whose default branch is out of reach.
 			if listed := (described{database{name}, true}); s.current.mayList && listed.unlessBranchless(ctx, err) == nil {
 				return listed, nil

@@ -176,10 +176,18 @@ func (s *Session) GetPrivilegeSet() (sql.PrivilegeSet, uint64) {
 // UseDatabase implements sql.Session.
 func (s *Session) UseDatabase(ctx *sql.Context, db sql.Database) error {
 	if db, ours := db.(database); ours {
-		_, err := s.open(ctx, db.name)
-		return s.unlessOutdated(err)
+		return s.checkDatabase(ctx, db.name)
 	}
 	return nil
+}
+
+// checkDatabase fails unless a database can be opened. USE reads none of a branch's data, which this node may not keep.
+func (s *Session) checkDatabase(ctx context.Context, name string) error {
+	if _, isUse := s.current.meant.AST.(*sqlparser.Use); isUse && s.tx.NamesRef(ctx, s.locate(name)) {
+		return nil
+	}
+	_, err := s.open(ctx, name)
+	return s.unlessOutdated(err)
 }
 
 // Use makes a database, or a revision of one, the current one.

@@ -186,3 +186,15 @@ func TestAReadThatWaitsCanBeEnded(t *testing.T) {
 		reader.refused(query, 3024, "")
 	}
 }
+
+// A replica that keeps only another branch must take connections to the plain database while it has no upstream.
+func TestChoosingADatabaseFetchesNothing(t *testing.T) {
+	whole := newNode(t)
+	fillPlaces(serve(t, Options{Node: whole}).connect(""), 1)
+	far, server := serveFar(t, whole, nil)
+	c := server.connect("db")
+	c.must("USE `db/main`", "USE db")
+	c.refused("USE `db/none`", 1049, "none")
+	require.Zero(t, far.Fetched())
+	c.expect("SELECT id FROM p", "0")
+}

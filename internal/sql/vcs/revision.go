@@ -201,3 +201,12 @@ func (t *Tx) step(ctx context.Context, from *commit.Commit, steps string) (_ *co
 func noParent(c *commit.Commit, number uint64) error {
 	return fmt.Errorf("ancestor %w: commit %s has no parent number %d", ErrNotFound, c.Addr, number)
 }
+
+// NamesRef reports whether a name is known to be that of a ref. Unlike Resolve, it does not read the ref's commit.
+func (t *Tx) NamesRef(ctx context.Context, name Name) bool {
+	if _, err := t.View(ctx); err != nil || t.Outdated() != nil {
+		return false
+	}
+	source, err := t.findRef(ctx, name.Database, name.Revision)
+	return err == nil && source.Exists()
+}
