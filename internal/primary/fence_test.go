@@ -75,6 +75,21 @@ func TestAFenceWaitsForAWriteThatWasGivenUp(t *testing.T) {
 	require.True(t, state.Exists())
 }
 
+func TestAReadOfThePastWaitsForAWriteThatIsStillLanding(t *testing.T) {
+	t.Parallel()
+	n, resume := giveUpOnStalledDisk(t)
+	need := repo.Need{Latest: true, TakenBy: time.Now()}
+	_, err := n.Read(t.Context(), need)
+	require.ErrorIs(t, err, repo.ErrStale)
+	resume()
+	view, err := n.Read(t.Context(), need)
+	require.NoError(t, err)
+	defer view.Release()
+	state, err := view.Ref(reflog.Ref{Database: database, Name: "late"})
+	require.NoError(t, err)
+	require.True(t, state.Exists())
+}
+
 func TestAWriteThatWaitsForADiskIsDatedWhenItLands(t *testing.T) {
 	t.Parallel()
 	n, resume := giveUpOnStalledDisk(t)

@@ -99,6 +99,7 @@ type Group struct {
 	log      *wal.Log
 	machine  *machine
 	furthest milestoneFile
+	landings repo.Landings
 
 	leadership leadership
 	routing    routing
@@ -212,6 +213,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	joinCall.handle(g, server)
 	clusterCall.handle(g, server)
 	prefetchedCall.handle(g, server)
+	landingCall.handle(g, server)
 	return g, nil
 }
 

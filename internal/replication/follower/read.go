@@ -19,6 +19,9 @@ const maxReadWait = 10 * time.Second
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if err := f.landings.Await(ctx, need, f.StillLanding); err != nil {
+		return nil, err
+	}
 	return need.Checked(f.read(ctx, need))
 }
 

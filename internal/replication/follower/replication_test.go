@@ -104,6 +104,22 @@ func TestDiamondSurvivesEitherRelay(t *testing.T) {
 	leaf.requireCurrent()
 }
 
+func TestAReadOfThePastHearsOfAWriteThatIsStillLanding(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.start("relay", status.Relay, o.address).address)
+	leaf.requireCurrent()
+	need := repo.Need{Latest: true, TakenBy: time.Now()}
+	o.stillLanding.Store(true)
+	_, err := leaf.Read(t.Context(), need)
+	require.ErrorIs(t, err, repo.ErrStale)
+	for _, later := range []bool{false, true} { // a time that has landed is not asked about again
+		o.stillLanding.Store(later)
+		view, err := leaf.Read(t.Context(), need)
+		require.NoError(t, err)
+		view.Release()
+	}
+}
+
 func TestRingCutFromThePrimaryMakesNoProof(t *testing.T) {
 	o := newOrigin(t)
 	a := o.start("a", status.Relay, o.address)

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,13 +50,14 @@ func openStore(t testing.TB, role status.Role) *store.Store {
 
 // origin stands in for the primary group: a store that the test writes to, and a Source that the test steers.
 type origin struct {
-	t        testing.TB
-	cluster  peertest.Cluster
-	graph    *chunktest.Graph
-	store    *store.Store
-	exchange *transfer.Exchange
-	address  string
-	stop     func()
+	stillLanding atomic.Bool
+	t            testing.TB
+	cluster      peertest.Cluster
+	graph        *chunktest.Graph
+	store        *store.Store
+	exchange     *transfer.Exchange
+	address      string
+	stop         func()
 
 	mu      sync.Mutex
 	route   protocol.Route
@@ -92,6 +94,8 @@ func (o *origin) Prove(context.Context) (reflog.Mark, error) { return o.store.He
 func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
 }
+
+func (o *origin) StillLanding(context.Context) (bool, error) { return o.stillLanding.Load(), nil }
 
 func (o *origin) Join(context.Context, protocol.Join) (uint64, error) {
 	o.mu.Lock()

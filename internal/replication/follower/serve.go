@@ -47,6 +47,9 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 		route, _ := source.Route()
 		return peer.Sign(server.Credentials(), rulesMethod.Name, route.Rules)
 	})
+	landingMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call landingCall) (bool, error) {
+		return source.StillLanding(withHops(ctx, call.Hops))
+	})
 	clusterMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call clusterCall) (status.Cluster, error) {
 		return source.Cluster(withHops(ctx, call.Hops))
 	})

@@ -26,6 +26,8 @@ type Source interface {
 	Join(ctx context.Context, join protocol.Join) (uint64, error)
 	// Cluster returns the leader's picture of the cluster.
 	Cluster(ctx context.Context) (status.Cluster, error)
+	// StillLanding has the leader wait a while for the writes that it has taken, and reports whether one is left.
+	StillLanding(ctx context.Context) (bool, error)
 }
 
 // This file makes a Follower the Source of the nodes below it.
@@ -78,6 +80,13 @@ func (f *Follower) Join(ctx context.Context, join protocol.Join) (uint64, error)
 // Cluster asks the leader for its picture of the cluster.
 func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
 	return callUp(ctx, f, clusterMethod, struct{}{})
+}
+
+// StillLanding passes the question up.
+func (f *Follower) StillLanding(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
+	defer cancel()
+	return callUp(ctx, f, landingMethod, struct{}{})
 }
 
 type hopsKey struct{}

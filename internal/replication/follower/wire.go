@@ -30,6 +30,7 @@ type upward[T any] struct {
 type (
 	joinCall    = upward[protocol.Join]
 	clusterCall = upward[struct{}]
+	landingCall = upward[struct{}]
 	rulesCall   = upward[struct{}]
 	signedRules = peer.Statement[protocol.Rules]
 )
@@ -43,6 +44,9 @@ var (
 	}
 	rulesMethod = peer.Method[rulesCall, signedRules]{
 		Name: "relaychain.rules.1", Servers: peer.Distributors, Callers: followService.Callers,
+	}
+	landingMethod = peer.Method[landingCall, bool]{
+		Name: "relaychain.landing.1", Servers: peer.Distributors, Callers: followService.Callers,
 	}
 	clusterMethod = peer.Method[clusterCall, status.Cluster]{
 		Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers,

@@ -74,6 +74,23 @@ func TestALoneAsOfWaitsUntilTheNodeHasReachedItsTime(t *testing.T) {
 	require.Empty(t, node.behind)
 }
 
+// saving has a write that its leader has taken, and that does not land.
+type saving struct{ repo.Node }
+
+func (n saving) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	still := func(context.Context) (bool, error) { return true, nil }
+	if err := new(repo.Landings).Await(ctx, need, still); err != nil {
+		return nil, err
+	}
+	return n.Node.Read(ctx, need)
+}
+
+func TestAsOfARecentTimeWaitsForTheWritesThatAreLanding(t *testing.T) {
+	c := serve(t, Options{Node: saving{newNode(t)}}).withTable()
+	c.refused("SELECT id FROM t AS OF "+c.moment(), 1297, "still saving")
+	c.expect("SELECT id FROM t", "1; 2")
+}
+
 // filledIn is a node that was resynced from position 4, and has since fetched the entries after position 6.
 type filledIn struct {
 	repo.Node

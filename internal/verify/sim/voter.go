@@ -110,6 +110,8 @@ func (v *voter) join(join protocol.Join) (start uint64, err error) {
 	return start, err
 }
 
+func (v *voter) StillLanding(context.Context) (bool, error) { return false, nil }
+
 func (v *voter) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{}, errors.ErrUnsupported
 }
