@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -38,6 +39,8 @@ const (
 	prefetchPoll    = 10 * time.Millisecond
 	// prefetchGrace keeps a voter's copy after the origin has let go, since the entry may still be on its way.
 	prefetchGrace = 2 * time.Second
+	// stragglerPatience is how long a voter that no write waits for has to take a shipment.
+	stragglerPatience = 10 * time.Second
 )
 
 // askedVoters are the other members while they take chunks from this one.
@@ -45,6 +48,8 @@ type askedVoters struct {
 	group   *Group
 	names   []string
 	answers chan voterAnswer
+	// asking counts those that have yet to answer.
+	asking sync.WaitGroup
 	// dismiss ends their connections.
 	dismiss context.CancelFunc
 }
@@ -59,9 +64,20 @@ func (g *Group) askVoters(ask func(ctx context.Context, name string) error) *ask
 	names := g.standing().others()
 	asked := &askedVoters{group: g, names: names, answers: make(chan voterAnswer, len(names)), dismiss: dismiss}
 	for _, name := range names {
-		go func() { asked.answers <- voterAnswer{name, ask(ctx, name)} }()
+		asked.asking.Go(func() { asked.answers <- voterAnswer{name, ask(ctx, name)} })
 	}
 	return asked
+}
+
+// dismissWhenDone lets the voters beyond the majority finish. A distant one takes many shipments at once, but would pull
+// their commits one after another as it applies them, and so fall behind without end.
+func (a *askedVoters) dismissWhenDone() {
+	deadline := time.AfterFunc(stragglerPatience, a.dismiss)
+	go func() {
+		a.asking.Wait()
+		deadline.Stop()
+		a.dismiss()
+	}()
 }
 
 // awaitMajority returns when a majority of the voters have the chunks, and the leader has them or has failed to.

@@ -115,7 +115,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	})
 	var lease *store.Lease
 	withdraw := func() {
-		others.dismiss()
+		others.dismissWhenDone()
 		retract()
 		shipment.Release()
 		lease.Release()
@@ -139,6 +139,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 		}
 	}
 	if err != nil {
+		others.dismiss()
 		withdraw()
 		return err
 	}

@@ -2,6 +2,9 @@ package faults
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,4 +40,26 @@ func TestAWipedVoterCatchesUpOverALinkThatTheWritesFill(t *testing.T) {
 
 	heal()
 	r.awaitRecovered(a.exec("CALL dolt_branch('eased')"), wiped)
+}
+
+func TestADistantVoterKeepsUpWithCommitsThatAreShipped(t *testing.T) {
+	r := open(t, shape(nil, voters(threeVoters...)))
+	leader, others := r.roles()
+	a, far := r.atlas(leader), others[0]
+	r.spoil(far.Name, nil, bothWays(faultnet.Conditions{Delay: 100 * time.Millisecond}))
+	a.exec("CREATE TABLE blobs (id INT PRIMARY KEY, v VARBINARY(1000))")
+	const commits, rows = 40, 400
+	for commit := range commits {
+		values := make([]string, rows)
+		for i := range values {
+			data := make([]byte, 1000)
+			_, _ = rand.Read(data) // it never fails
+			values[i] = fmt.Sprintf("(%d, x'%x')", commit*rows+i, data)
+		}
+		a.exec("INSERT INTO blobs VALUES " + strings.Join(values, ","))
+		time.Sleep(200 * time.Millisecond)
+	}
+	var count int
+	require.NoError(t, r.sql(far, "atlas").QueryRowContext(r.ctx, "SELECT COUNT(*) FROM blobs").Scan(&count))
+	require.Equal(t, commits*rows, count)
 }
