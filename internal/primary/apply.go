@@ -60,7 +60,11 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 		})
 		g.reroute()
 	}
-	for len(outcomes) < len(entries) {
+	for pace := (pullPace{before: g.pulledToApply}); len(outcomes) < len(entries); {
+		if pace.isTooSlow(g.pulledToApply, len(entries)-len(outcomes)) && g.skipAhead(ctx) {
+			finish(g.restored)
+			return
+		}
 		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)])
 		switch {
 		case err != nil:
@@ -98,8 +102,11 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	}
 	sources := g.standing().inDirectReach()
 	for _, name := range sources {
+		began := time.Now()
 		if lease, err := g.fetch(ctx, name, e.Command, true); err == nil {
 			defer lease.Release()
+			g.pulledToApply.count++
+			g.pulledToApply.took += time.Since(began)
 			o, err := g.machine.apply(ctx, e, nil)
 			return o, false, err
 		}

@@ -119,6 +119,8 @@ type Group struct {
 	// These space out three kinds of download while the disk is too small: a write's chunks, a snapshot that skips a
 	// write which cannot be applied, and a snapshot that Raft asks for.
 	fetching, applying, copying backoff
+	// pulledToApply belongs to the task that runs jobs.
+	pulledToApply pullTotals
 	// historyEnd is a position below which no voter in touch had the log.
 	historyEnd atomic.Uint64
 	// spooling counts the voters that are taking a snapshot from this one.

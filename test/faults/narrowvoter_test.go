@@ -12,7 +12,10 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
@@ -42,24 +45,52 @@ func TestAWipedVoterCatchesUpOverALinkThatTheWritesFill(t *testing.T) {
 	r.awaitRecovered(a.exec("CALL dolt_branch('eased')"), wiped)
 }
 
-func TestADistantVoterKeepsUpWithCommitsThatAreShipped(t *testing.T) {
-	r := open(t, shape(nil, voters(threeVoters...)))
+// blobs commits batches that are just too large for their entries.
+type blobs struct {
+	*atlas
+	rows int
+}
+
+func (b *blobs) commit() checker.Position {
+	values := make([]string, 400)
+	for i := range values {
+		data := make([]byte, 1000)
+		_, _ = rand.Read(data) // it never fails
+		values[i] = fmt.Sprintf("(%d, x'%x')", b.rows+i, data)
+	}
+	b.rows += len(values)
+	return b.exec("INSERT INTO blobs VALUES " + strings.Join(values, ","))
+}
+
+func openWithDistantVoter(t *testing.T) (r *rig, far *localcluster.Node, b *blobs) {
+	r = open(t, shape(config.Overrides{"min_history": "1h"}, voters(threeVoters...)))
 	leader, others := r.roles()
-	a, far := r.atlas(leader), others[0]
+	far, b = others[0], &blobs{atlas: r.atlas(leader)}
 	r.spoil(far.Name, nil, bothWays(faultnet.Conditions{Delay: 100 * time.Millisecond}))
-	a.exec("CREATE TABLE blobs (id INT PRIMARY KEY, v VARBINARY(1000))")
-	const commits, rows = 40, 400
-	for commit := range commits {
-		values := make([]string, rows)
-		for i := range values {
-			data := make([]byte, 1000)
-			_, _ = rand.Read(data) // it never fails
-			values[i] = fmt.Sprintf("(%d, x'%x')", commit*rows+i, data)
-		}
-		a.exec("INSERT INTO blobs VALUES " + strings.Join(values, ","))
+	b.exec("CREATE TABLE blobs (id INT PRIMARY KEY, v VARBINARY(1000))")
+	return r, far, b
+}
+
+func TestADistantVoterKeepsUpWithCommitsThatAreShipped(t *testing.T) {
+	r, far, b := openWithDistantVoter(t)
+	for range 28 { // too few for it to skip ahead
+		b.commit()
 		time.Sleep(200 * time.Millisecond)
 	}
 	var count int
 	require.NoError(t, r.sql(far, "atlas").QueryRowContext(r.ctx, "SELECT COUNT(*) FROM blobs").Scan(&count))
-	require.Equal(t, commits*rows, count)
+	require.Equal(t, b.rows, count)
+}
+
+func TestADistantVoterThatMissedManyShipmentsTakesThemAsOneCopy(t *testing.T) {
+	r, far, b := openWithDistantVoter(t)
+	require.NoError(t, far.Stop())
+	var last checker.Position
+	for range 80 {
+		last = b.commit()
+	}
+	require.NoError(t, far.Start())
+	r.awaitRecovered(last, far)
+	require.Contains(t, far.LogTail(200), "copied the state of another voter")
+	require.Zero(t, r.status(far).Oldest, "it has the log too")
 }

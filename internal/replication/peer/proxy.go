@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"os"
+	"time"
 
 	"golang.org/x/net/proxy"
 )
@@ -15,7 +16,9 @@ const ProxyVariable = "RELAYCHAIN_PEER_PROXY"
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	gateway := os.Getenv(ProxyVariable)
 	if gateway == "" {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		return dialHedged(ctx, time.Tick(hedgeInterval), func(ctx context.Context) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		})
 	}
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", gateway)
 	if err != nil {
