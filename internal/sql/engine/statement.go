@@ -40,7 +40,6 @@ func (s *Session) Query(ctx context.Context, statement Statement, bindings Bindi
 		if prepare, ok := statement.AST.(*sqlparser.Prepare); ok {
 			return executor{s}.prepare(ctx, prepare, consume)
 		}
-		s.current.before = tracesOf(s.GetLastQueryInfo())
 		if err := s.settings.guards.check(s.current.meant.AST); err != nil {
 			return err
 		}
@@ -168,6 +167,7 @@ func (s *Session) inTransaction(
 func (s *Session) enter(statement Statement, why purpose) error {
 	s.current = statementState{
 		rights: s.client.Rights(), text: statement.Text, meant: s.prepared.meant(statement), previews: why == toPreview,
+		before: tracesOf(s.GetLastQueryInfo()),
 	}
 	s.times.StartStatement()
 	if err := s.checkRights(); err != nil {

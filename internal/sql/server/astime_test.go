@@ -72,6 +72,14 @@ func TestALoneAsOfWaitsUntilTheNodeHasReachedItsTime(t *testing.T) {
 	node.behind <- earlier
 	c.expect(query, "1")
 	require.Empty(t, node.behind)
+
+	// This one has the form of a fast lookup.
+	earlier, err = node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	c.must("UPDATE t SET v = 77")
+	query = "SELECT v FROM t AS OF " + c.moment() + " WHERE id = 1"
+	node.behind <- earlier
+	c.expect(query, "77")
 }
 
 // saving has a write that its leader has taken, and that does not land.

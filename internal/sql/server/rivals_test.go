@@ -135,3 +135,17 @@ func TestAnUpdaterOfAGuardRowDependsOnTheKeysThatRefusedIt(t *testing.T) {
 		})
 	}
 }
+
+// The upsert would have changed the other's row, since the primary key comes before a unique one.
+func TestAnUpsertThroughAUniqueKeyDependsOnItsPrimaryKeyBeingFree(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	other, c := server.withTable(), server.connect("db")
+	other.must("CREATE TABLE codes (id INT PRIMARY KEY, code INT UNIQUE, n INT)", "INSERT INTO codes VALUES (1, 1, 0)")
+	for id, want := range map[int]string{3: "^$", 2: "^error 1213"} {
+		c.must("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN",
+			"INSERT INTO codes VALUES (2, 1, 0) ON DUPLICATE KEY UPDATE n = n + 1")
+		other.must(fmt.Sprintf("INSERT INTO codes VALUES (%d, 2, 0)", id))
+		assert.Regexp(t, want, c.ask("COMMIT"))
+		other.must("DELETE FROM codes WHERE id > 1")
+	}
+}

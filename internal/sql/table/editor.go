@@ -159,26 +159,35 @@ func (e *editor) protectRefusal(ctx *sql.Context, outcome error) error {
 	if outcome == nil {
 		return nil
 	}
-	root, l := e.table.root, e.table.currentLayout()
-	var reads *rangeSet
-	switch root.readMode() {
-	case SnapshotReads:
-		return outcome
-	case exposedReads:
-		reads = &root.protection.marks.readsAfter
-	default:
-		reads = &root.protection.rangeSet
+	if rival, isDuplicate := rivalOf(outcome); isDuplicate {
+		e.protectKey(ctx, rival.Existing)
+	} else if reads := e.checkedReads(); reads != nil && e.enforcer != nil {
+		e.enforcer.cascade.lastSearch.addTo(reads)
 	}
-	rival, isDuplicate := rivalOf(outcome)
-	if !isDuplicate {
-		if e.enforcer != nil {
-			e.enforcer.cascade.lastSearch.addTo(reads)
-		}
-		return outcome
+	return outcome
+}
+
+// checkedReads gives nil if the statement's reads are not checked.
+func (e *editor) checkedReads() *rangeSet {
+	switch root := e.table.root; root.readMode() {
+	case SnapshotReads:
+		return nil
+	case exposedReads:
+		return &root.protection.marks.readsAfter
+	default:
+		return &root.protection.rangeSet
+	}
+}
+
+// protectKey counts a row's primary key among the statement's reads, whether or not the table has that row.
+func (e *editor) protectKey(ctx *sql.Context, row sql.Row) {
+	reads, root, l := e.checkedReads(), e.table.root, e.table.currentLayout()
+	if reads == nil {
+		return
 	}
 	var key tuple.Tuple
-	if !l.Keyless && spansSortKeys(l.Primary) && len(rival.Existing) == len(l.Columns) {
-		key, _ = e.keyOf(ctx, rival.Existing)
+	if !l.Keyless && spansSortKeys(l.Primary) && len(row) == len(l.Columns) {
+		key, _ = e.keyOf(ctx, row)
 	}
 	switch {
 	case key == nil:
@@ -188,7 +197,6 @@ func (e *editor) protectRefusal(ctx *sql.Context, outcome error) error {
 	default:
 		root.protection.readRow(e.table.name, l.Primary, key)
 	}
-	return outcome
 }
 
 // Revise stores the change of a row, unless it fails a check. A row that is set to the values that it had is written

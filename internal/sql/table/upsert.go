@@ -18,6 +18,7 @@ import (
 // upsert changes the row that is in the way of a new one.
 func (in *insertion) upsert(ctx *sql.Context, rival sql.UniqueKeyError, values, found sql.Row) (err error) {
 	if !rival.IsPK {
+		in.editor.protectKey(ctx, values) // a row with that primary key would have come first
 		if rival.Existing, err = in.firstRival(ctx, values); err != nil {
 			return err
 		}
