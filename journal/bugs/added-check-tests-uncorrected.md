@@ -11,7 +11,9 @@
 
 **Cause.** The engine tests the rows by itself, outside the nodes whose expressions are corrected.
 
-**Fix.** The check is evaluated with all corrections, and stored as it was written.
+**Fix.** The engine's test is turned off, and the table judges its rows with the code that judges a write. A first try gave the
+engine a corrected expression. An independent, model-run test showed that this was still planned in the connection's collation, so a row
+could pass the `ALTER` and fail every later `UPDATE`.
 
 **Test.** `TestANewCheckJudgesTheRowsAsAWriteWould` in `internal/sql/compat`, whose answers MySQL 9.6 gives too. Seen to fail without the fix.
 

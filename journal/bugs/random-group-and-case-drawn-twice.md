@@ -11,9 +11,9 @@
 
 **Cause.** The engine evaluates the operand for each comparison, and a group's key again to show it.
 
-**Fix.** A random operand is drawn once, in a first branch that is never taken. A random key of `GROUP BY` is refused, with the advice
-to compute it in a derived table. `HAVING` on a random alias draws again, and is left so: MySQL 9.6 does the same.
+**Fix.** A random operand is drawn once, in a first branch that is never taken. A random key of `GROUP BY` is refused if it is selected, with the advice
+to compute it in a derived table. The first fix refused every such key, and so the idiom `GROUP BY IFNULL(g, UUID())` too. `HAVING` on a random alias draws again, and is left so: MySQL 9.6 does the same.
 
 **Test.** `TestARandomOperandIsDrawnOnceForItsRow` in `internal/sql/compat`, seen to fail without the fix.
 
-**Cost.** `GROUP BY` of a random value gets error 1235.
+**Cost.** Selecting a random key of `GROUP BY` gets error 1235.

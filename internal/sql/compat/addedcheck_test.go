@@ -18,6 +18,10 @@ func TestANewCheckJudgesTheRowsAsAWriteWould(t *testing.T) {
 		failingWrite(add+"(code <> 'a')", "3819"),
 		failingWrite(add+"(size < 'm')", "3819"),
 		afterWrites(count, "1", add+"(code = 'b') NOT ENFORCED"),
+		compattest.Case{ // a check's texts have no part in the connection's collation
+			Setup: []string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci"}, Refused: true,
+			Query: add + "(DAYNAME(MAKEDATE(2024, LENGTH(size))) = 'monday')", Want: "error: 3819",
+		},
 		failingWrite("INSERT INTO t (code) VALUES ('b')", "3819", add+"(code = 'a')"),
 	)
 }

@@ -38,6 +38,8 @@ type drawer struct {
 	tables map[sql.Node]*tableDraw
 	// repeats is set where a table may be read more than once.
 	repeats bool
+	// shown has the results of the query that is being entered.
+	shown []sql.Expression
 }
 
 func (d drawer) node(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
@@ -46,11 +48,15 @@ func (d drawer) node(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
 		return node, nil
 	case *plan.JoinNode, *plan.SetOp, *plan.RecursiveCte:
 		d.repeats = true
+	case *plan.Project:
+		d.shown = slices.Concat(d.shown, n.Projections)
 	case *plan.GroupBy:
-		if slices.ContainsFunc(n.GroupByExprs, draws) {
-			return nil, Unsupported("GROUP BY cannot take a random value; compute that in a derived table")
+		if slices.ContainsFunc(n.GroupByExprs, func(key sql.Expression) bool { return draws(key) && d.shows(ctx, key) }) {
+			return nil, Unsupported("a random key of GROUP BY cannot be selected; compute it in a derived table")
 		}
+		d.shown = nil
 	case *plan.SubqueryAlias:
+		d.shown = nil
 		if !isOfNodeType[*drawnTable](n.Child) && d.repeats && isVolatile(ctx, n.Child) {
 			return d.table(ctx, n)
 		}
@@ -62,6 +68,13 @@ func (d drawer) node(ctx *sql.Context, node sql.Node) (_ sql.Node, err error) {
 		return nil, err
 	}
 	return mapChildren(ctx, node, d.node)
+}
+
+func (d drawer) shows(ctx *sql.Context, key sql.Expression) bool {
+	text := withoutAlias(key).String()
+	return slices.ContainsFunc(d.shown, func(result sql.Expression) bool {
+		return draws(result) && hasPart(ctx, result, func(e sql.Expression) bool { return e.String() == text })
+	})
 }
 
 func (d drawer) table(ctx *sql.Context, table *plan.SubqueryAlias) (sql.Node, error) {

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -57,6 +59,16 @@ func TestARandomOperandIsDrawnOnceForItsRow(t *testing.T) {
 		compattest.Case{Query: "SELECT " + strings.Repeat("CASE ", 14) + "FLOOR(RAND() * 2)" +
 			strings.Repeat(" WHEN 0 THEN 1 WHEN 1 THEN 0 END", 14) + " IN (0, 1)", Want: "1"},
 		compattest.Case{Query: "SELECT CASE FLOOR(RAND()) WHEN 0 THEN 1.50 WHEN 1 THEN 2 END", Want: "1.50"},
+		compattest.Case{Query: "SELECT COUNT(*) FROM (SELECT COUNT(*) FROM jobs GROUP BY IFNULL(arm, UUID())) x", Want: "300"},
+		refusedWrite("SELECT FLOOR(RAND() * 3), COUNT(*) FROM jobs GROUP BY 1"),
 		refusedWrite("SELECT FLOOR(RAND() * 3) g, COUNT(*) FROM jobs GROUP BY g"),
 	)
+}
+
+// Were the set drawn for each row, about half of the equal values would be in it.
+func TestARandomSetOfATablesRowsIsDrawnOnce(t *testing.T) {
+	c := compattest.Ours(t).Fresh(t)
+	c.Must(t, threeHundredJobs...)
+	assert.Equal(t, "1", c.Ask("SELECT COUNT(DISTINCT id - id + 1 IN (SELECT id FROM jobs WHERE RAND() < 0.5)) FROM jobs"))
+	assert.Equal(t, "2", c.Ask("SELECT COUNT(DISTINCT id - id IN (SELECT FLOOR(RAND() * 2))) FROM jobs"))
 }

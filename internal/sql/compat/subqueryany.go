@@ -63,6 +63,9 @@ func (in isolator) newAnyCall(
 	if len(lefts) > 1 && operator != "=" {
 		return nil, sql.ErrInvalidOperandColumns.New(1, len(lefts))
 	}
+	if hasNode(call.isolated.plan, func(node sql.Node) bool { return TableOf(node) != nil }) && len(call.arguments) == 0 {
+		call.isolated.volatile = false // a random sample of a table is drawn once
+	}
 	test := &anyTest{operator: operator, left: &parameterFrame{}, right: &parameterFrame{}}
 	keyed := operator == "="
 	for i := range lefts {

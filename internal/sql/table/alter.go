@@ -49,11 +49,30 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if err := t.checkPrefixes(ctx, next, prefixed); err != nil {
 		return err
 	}
+	if err := t.testNewChecks(ctx, table.layout, next.layout); err != nil {
+		return err
+	}
 	if err := t.root.redefine(ctx, t.name, next); err != nil {
 		return err
 	}
 	t.layout = next.layout
 	return nil
+}
+
+// testNewChecks judges the rows as a write would, by the checks that have been appended.
+func (t *Table) testNewChecks(ctx *sql.Context, old, next *layout.Layout) error {
+	known := len(old.Message.Checks)
+	if len(next.Message.Checks) <= known {
+		return nil
+	}
+	c := newCoder(next, t.name, &t.root.storage)
+	return t.eachRow(ctx, func(row layout.Row) error {
+		values, err := c.Decode(ctx, row)
+		if err != nil {
+			return err
+		}
+		return c.testChecksFrom(ctx, known, values)
+	})
 }
 
 // sameEntries reports whether the entries of an index, and the proof of their uniqueness, serve another.
@@ -144,7 +163,7 @@ func (t *Table) RenameIndex(ctx *sql.Context, from, to string) error {
 	})
 }
 
-// CreateCheck implements sql.CheckAlterableTable. The engine has tested the rows.
+// CreateCheck implements sql.CheckAlterableTable.
 func (t *Table) CreateCheck(ctx *sql.Context, check *sql.CheckDefinition) error {
 	return t.alter(ctx, func(d *layout.Definition) error {
 		name := check.Name
@@ -153,9 +172,7 @@ func (t *Table) CreateCheck(ctx *sql.Context, check *sql.CheckDefinition) error 
 		} else if checkNamed(d, name) >= 0 {
 			return fmt.Errorf("duplicate check constraint name '%s'", name)
 		}
-		d.Checks = append(d.Checks, serial.Check{
-			Name: name, Expression: check.CheckExpression, Enforced: check.Enforced, NotValid: check.IsNotValid,
-		})
+		d.Checks = append(d.Checks, serial.Check{Name: name, Expression: check.CheckExpression, Enforced: check.Enforced})
 		return nil
 	})
 }
