@@ -248,7 +248,9 @@ func (c *coder) Check(ctx *sql.Context, values sql.Row) error {
 	return c.testChecks(ctx, values)
 }
 
-func (c *coder) testChecks(ctx *sql.Context, values sql.Row) error { return c.testChecksFrom(ctx, 0, values) }
+func (c *coder) testChecks(ctx *sql.Context, values sql.Row) error {
+	return c.testChecksFrom(ctx, 0, values)
+}
 
 func (c *coder) testChecksFrom(ctx *sql.Context, first int, values sql.Row) error {
 	for i, check := range c.layout.Message.Checks {
