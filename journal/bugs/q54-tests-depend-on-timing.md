@@ -14,6 +14,11 @@ orphan. `TestTablesAgainstDolt` fails with 160 seeds. A test of reads after a fa
 **Fix.** A relay that is whole now tidies its cache. The write that can run out of time on a sixtieth of a core, and Dolt's crash,
 which lies past the seeds that CI runs, are as they were.
 
+Two storms and a compiler on three cores had refused reads and writes: a lookup took 0.1 to 0.3 s there, and an election 6 s. So a test
+under the storm's load now takes three of the six places for clusters, and all of them on a small machine. Excusing a refusal when the
+machine is starved was weighed and left out. The harness cannot tell a foreign load from a node that spins, so that would hide such a node.
+The promises have limits in seconds, and no test of real processes can hold them without a processor.
+
 **Test.** The same tests.
 
 **Cost.** None.
