@@ -87,8 +87,8 @@ func (n *Node) withOptions(
 	cfg := n.Config()
 	options := primary.PromoteOptions{
 		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
-		Peers: slices.Collect(maps.Keys(cfg.Voters)), Shown: request.Shown,
-		Milestone: n.milestonePlaces().inUse(), Cluster: n.ClusterID(), Amend: keepDefaultBranches,
+		Peers: slices.Collect(maps.Keys(cfg.Voters)), Shown: request.Shown, IsPrimary: cfg.Role == status.Primary,
+		Milestone: n.milestonePlaces().inUse(), Cluster: n.ClusterID(), Amend: keepDefaultBranches, Filler: filler,
 	}
 	for name, role := range request.Roles {
 		if role == status.Primary {

@@ -141,8 +141,8 @@ func (i *instance) checkValid(id string, decided decision.Record) error {
 	case decision.IsUnrecorded(id):
 		return nil
 	case !known:
-		return forbidden("the token %s has ended with its maker's rights, or is later than the backup that was "+
-			"restored; make another", id)
+		return forbidden("the token %s has ended with its maker's rights, or with the restore of a backup; "+
+			"make another", id)
 	case i.makerMayStill(recorded):
 		return nil
 	case recorded.Node != i.Config().Name && i.isVoter(recorded.Node): // that one may still admit it

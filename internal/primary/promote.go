@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -128,7 +130,36 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 			return err
 		}
 	}
+	if _, noLog := opts.filesystem().Stat(raftDir(opts.Dir)); noLog != nil && opts.IsPrimary {
+		if err := m.endTokens(ctx, opts.Filler); err != nil {
+			return err
+		}
+	}
 	return m.foundAlone(ctx, opts, plan.Dropped, floor)
+}
+
+// endTokens is for a restored backup, which cannot know which of them have been revoked since.
+func (m *machine) endTokens(ctx context.Context, fill Filler) error {
+	s := &step{progress: m.progress, shared: *m.state.Load()}
+	if len(s.decided.Tokens) == 0 {
+		return nil
+	}
+	staged := m.store.NewStage() // only for the address: the tokens' refs hold that commit in the store
+	defer staged.Close()
+	filler, err := fill(ctx, staged)
+	if err != nil {
+		return err
+	}
+	w := &write{Proposal: decision.Blank(filler), time: time.Now()}
+	if w.edit, err = encodeReadable(decision.Edit{EndTokens: slices.Collect(maps.Keys(s.decided.Tokens))}); err != nil {
+		return err
+	}
+	view := m.store.View()
+	defer view.Release()
+	if s.batch.Entry, err = m.decide(view, s, w); err != nil {
+		return err
+	}
+	return m.commit(ctx, s, false)
 }
 
 // giveUpLost begins an epoch with the changes that make the store whole.

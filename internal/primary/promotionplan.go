@@ -63,6 +63,10 @@ type PromoteOptions struct {
 	// FS is nil for the real disk.
 	FS   disk.FS
 	Self Voter
+	// IsPrimary says that the node is configured as one. If it has no Raft log, its data is then a restored backup.
+	IsPrimary bool
+	// Filler is that of Options.
+	Filler Filler
 	// Peers names the voters that are known from outside the node's data. It will not wait for them.
 	Peers []string
 	// Followers are known from outside the node's data too. They count as members until they are forgotten.

@@ -15,9 +15,11 @@
 and `undo`. See [A position is used once](../a-position-is-used-once.md).
 
 **Test.** `TestALostPositionIsRefusedForEver` in `test/operations`, seen to fail with the fix taken out. The script that
-first showed it passes, but for one check.
+first showed it passes.
 
-The script also asks that a token which was revoked after the backup stays revoked. Nothing that survives knows of that,
-and the promise is that a restore brings back the rights of its position, so that check still fails.
+The script also asks that a token which was revoked after the backup stays revoked. At first that was thought impossible, since
+nothing that survives knows of the revocation. But a token is cheap to replace, so a restore now ends them all
+(`TestDecisionsOutlastTheLossOfAllPrimaries`, which had demanded that an unrevoked one outlasts a restore). A promoted survivor keeps
+them. So does a backup keep the tokens of 9cc68fa, which no log lists.
 
-**Cost.** Entries of version 3, and positions of 16 digits, after a promotion. An earlier release cannot read them.
+**Cost.** Entries of version 3, and positions of 16 digits, after a promotion. An earlier release cannot read them. A restore needs new tokens.

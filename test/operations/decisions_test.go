@@ -87,7 +87,13 @@ func TestDecisionsOutlastTheLossOfAllPrimaries(t *testing.T) {
 			ownFile := fmt.Sprintf("retention/%s@%d", heir.Name, self.Epoch)
 			eventually(t, func(c *assert.CollectT) { assert.True(c, holdsText(t, kept.Data, ownFile)) })
 			awaitFinding(t, heir, status.Retention, "the cluster keeps min_history = 720h")
-			assert.Equal(t, []string{good.ID}, validTokens(t, heir))
+			if way == "promotion" {
+				assert.Equal(t, []string{good.ID}, validTokens(t, heir))
+				return
+			}
+			assert.Empty(t, validTokens(t, heir), "a backup cannot know which were revoked since")
+			assert.Contains(t, tryJoin(t, 1, good.Token), "restore")
+			tryJoin(t, 0, tokenOf(t, heir).Token)
 		})
 	}
 }
