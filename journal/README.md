@@ -138,3 +138,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [upgrading-a-loaded-cluster](upgrading-a-loaded-cluster.md): the order of an upgrade, and what happens in another
 - [changed-tests](changed-tests.md): whether the tests that were changed after failing are still as strict
 - [leads-transactions-writes-merges](leads-transactions-writes-merges.md): leads on transactions, writes and merges that were no bugs
+- [leads-of-mirrors-and-rights](leads-of-mirrors-and-rights.md): leads about mirrors, pushes and rights that did not repeat
+- [leads-replication](leads-replication.md): leads on replication
+- [leads-sql-answers](leads-sql-answers.md): leads on SQL's answers that no longer repeat
+- [leads-voters](leads-voters.md): leads about voters and promotion

@@ -18,6 +18,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [One unreadable sector in the index stops an only primary, though parity covers it](bad-sector-in-index.md) |
 | 2 | fixed | [One damaged chunk under the last write keeps an only primary down, and `promote` cannot help](damaged-chunk-stops-only-primary.md) |
 | 2 | fixed | [A primary whose store cannot write takes writes until it chokes, and then all reads stop](failing-store-stops-all-reads.md) |
+| 2 | fixed | [A distant voter falls behind without end while commits of 400 kB are made](far-voter-falls-behind-imports.md) |
 | 2 | fixed | [`wait --whole` passes for a follower that was just emptied](wait-whole-counts-wiped.md) |
 | 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
 | 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
@@ -133,8 +134,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A second `user import` brings back a removed admin, with the password that had ended](import-revives-removed-admin.md) |
 | 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
 | 3 | fixed | [A limited user's lawful push is refused](q30-lawful-push-refused.md) |
-| 3 | open | [With `discover = false`, a replica may never go back to a readmitted relay](readmitted-relay-stays-shunned.md) |
+| 3 | fixed | [With `discover = false`, a replica may never go back to a readmitted relay](readmitted-relay-stays-shunned.md) |
 | 3 | fixed | [A token of an own account is refused by the other primaries](token-dies-with-its-primary.md) |
+| 3 | fixed | [The plan of an `undo` passes, though its branch would hide a protected tag](undo-plan-passes-hidden-tag.md) |
 | 3 | fixed | [In a rolling upgrade, a pause of 5 s takes the last old primary out of service](upgrade-blip-stops-old-primary.md) |
 
 ## 4. Mirrors and pushes
@@ -158,6 +160,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A pause that races `mirror --stop` or `--follow --yes` undoes the confirmed command](late-pause-undoes-command.md) |
 | 2 | fixed | [A mirror of another cluster takes a collection for a restore](mirror-pauses-after-outage.md) |
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
+| 2 | fixed | [A mirror of a cluster repeats a delete and a re-creation that a leader of 9cc68fa has copied](old-leader-repeats-recreation.md) |
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
 | 2 | open | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
 | 2 | partly fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
@@ -167,8 +170,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
 | 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
+| 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
+| 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
 | 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
+| 3 | fixed | [A refused push makes a lawful push of the same commit fail](refused-push-drops-anothers-upload.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
 | 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
@@ -207,6 +213,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [SET autocommit = 1 silently moves a read lock's position](read-lock-ends-with-autocommit.md) |
 | 2 | fixed | [SERIALIZABLE allows write skew through a row that INSERT IGNORE or error 1062 has found](serializable-ignores-key-checks.md) |
 | 2 | fixed | [SET @x = (SELECT ...) skips READ COMMITTED, the minimum position and table locks](set-subquery-reads-old.md) |
+| 2 | fixed | [An upsert through a unique key commits although another has since added a row with its primary key](upsert-ignores-absent-key.md) |
 | 2 | fixed | [After a change of voters a named lock has two holders, and the old one can commit](void-lock-commits-at-late-voter.md) |
 | 3 | fixed | [dolt_add and dolt_commit make no commit of another connection's writes](add-then-commit-makes-no-commit.md) |
 | 3 | fixed | [A statement that is killed while it waits for its position gets error 1297, "safe to try again"](killed-query-says-try-again.md) |
@@ -233,6 +240,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A join on `constant AND (x OR y)` ignores the constant condition](join-with-or-drops-condition.md) |
 | 1 | fixed | [LEFT JOIN ... ON a.k = b.k AND b.kind = 'rail' matches only the first row if `kind` is an ENUM, and a DELETE removes the rest](left-join-on-enum-loses-matches.md) |
 | 1 | fixed | [DELETE from the optional side of a LEFT JOIN removes an unmatched row of NULLs from a table without a key](left-joined-delete-takes-null-row.md) |
+| 1 | fixed | [A quotient does not equal the `MAX` of that quotient](quotient-misses-its-own-max.md) |
+| 1 | fixed | [`WHERE RAND() < 0.5` keeps all rows or none](random-condition-drawn-once.md) |
 | 1 | fixed | [A join on BETWEEN ignores the WHERE, so a SELECT counts and a DELETE removes rows that do not match](range-join-drops-where.md) |
 | 1 | fixed | [`(a, b) IN (list)` takes NULL for a value, so a DELETE removes rows that it should keep](row-in-list-null.md) |
 | 1 | fixed | [`t.*` has its columns in another order after JOIN ... USING, so INSERT ... SELECT stores them in the wrong columns](star-of-using-reordered.md) |
@@ -252,6 +261,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
+| 2 | fixed | [`GROUP_CONCAT ... ORDER BY` a `TIME` sorts it as a text](group-concat-sorts-times-as-texts.md) |
 | 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
 | 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
 | 2 | fixed | [An `IN` list of quoted values on a binary or fractional column compares every row with every item](in-list-of-texts-is-quadratic.md) |
@@ -268,6 +278,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
+| 2 | fixed | [`NULLIF(AVG(x), 0)` shows nine places](nullif-shows-hidden-places.md) |
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
 | 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
 | 2 | open | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
@@ -284,6 +295,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
 | 2 | fixed | [The name of a result begins with the comma before it](result-named-with-its-comma.md) |
+| 2 | fixed | [A long list of rows with an `ENUM`, a date or a year compares every row with every item](row-in-list-with-enum-hangs.md) |
+| 2 | fixed | [`id IN (SELECT id ... WHERE RAND() < 0.01)` takes the square of the table's size](sample-in-subquery-hangs.md) |
 | 2 | fixed | [A join of two one-row tables is planned for ever, and holds a core until the node is restarted](small-join-never-planned.md) |
 | 2 | fixed | [Through SQLAlchemy, a JSON member that is null is read as the text 'null' or the number 0](sqlalchemy-json-null.md) |
 | 2 | fixed | [SELECT * over two joins with USING has the first shared column twice](star-of-two-usings-repeats-column.md) |
@@ -298,6 +311,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
 | 2 | fixed | [`information_schema` leaves out the views of other databases than the current one](views-of-other-databases-unlisted.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
+| 3 | fixed | [`> ALL (SELECT AVG(...))` is refused](all-of-averages-refused.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
@@ -327,6 +341,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [An UPDATE of one table under two aliases loses one of the two changes](self-join-update-loses-write.md) |
 | 1 | fixed | [A unique prefix key counts bytes, so REPLACE and upserts destroy other rows whose names are not ASCII](unique-prefix-removes-other-rows.md) |
 | 1 | fixed | [An upsert with `VALUES(t.c)` reads the old row, so the new value is silently dropped](upsert-qualified-values-keeps-old.md) |
+| 1 | fixed | [A subquery in a later row of `INSERT ... VALUES` does not see the earlier rows](values-subquery-misses-earlier-rows.md) |
 | 1 | fixed | [MODIFY of a virtual column to a plain one turns all its values into NULL](virtual-made-plain-is-null.md) |
 | 1 | fixed | [`total + ?` from node's mysql2 stores a wrong sum above 2^53](whole-parameter-sent-as-double.md) |
 | 1 | fixed | [Widening an AUTO_INCREMENT key gives the row with key 0 another key](widening-renumbers-row-zero.md) |
@@ -334,6 +349,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`ADD CHECK` judges the stored rows otherwise than later writes are judged](added-check-tests-uncorrected.md) |
 | 2 | fixed | [Adding a NOT NULL ENUM column fills it with a value that is no member](added-enum-is-empty.md) |
 | 2 | fixed | [A joined UPDATE with a table alias skips the table's CHECK](aliased-update-skips-check.md) |
+| 2 | fixed | [A default collation in an `ALTER TABLE` of several clauses reaches the wrong columns](alter-collation-comes-too-late.md) |
 | 2 | fixed | [Several statements accept a constraint and then do not enforce it](alter-drops-constraint.md) |
 | 2 | fixed | [An ALTER TABLE with two clauses gives a text column the binary collation, and its unique key then takes duplicates](alter-of-two-clauses-loses-collation.md) |
 | 2 | fixed | [BINARY of a DATE has a time added, and BINARY of a TIME is NULL, so an exact comparison finds no row](binary-of-date-is-wrong.md) |
@@ -418,6 +434,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
 | 3 | fixed | [After main adds a column with DEFAULT CURRENT_TIMESTAMP, every row that a branch deleted clashes](added-timestamp-makes-deletes-clash.md) |
+| 3 | fixed | [A fast lookup `AS OF` a recent time on a follower gives error 1815](as-of-retry-panics.md) |
 | 3 | fixed | [If one side drops the only view and the other adds another, the merge is refused](dropping-last-view-blocks-merge.md) |
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
 | 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
@@ -431,6 +448,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | Grade | State | Bug |
 |--:|---|---|
 | 1 | fixed | [Any reader kills any node with one statement of adjacent string literals](adjacent-strings-kill-node.md) |
+| 1 | fixed | [Corrections copy syntax without a bound, so any reader ends a node](copied-syntax-kills-node.md) |
 | 1 | fixed | [A lookup by key that names a large column many times ends the node](fast-lookup-of-large-value-kills-node.md) |
 | 1 | fixed | [Consumers of the change feed that meet one large value end the node](feed-of-large-values-kills-node.md) |
 | 1 | fixed | [A condition on a table's COUNT(*), through a derived table, a WITH or a view, ends the node](filtered-count-kills-node.md) |
@@ -446,10 +464,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Each nested NULLIF doubles the work for one row, and neither KILL nor max_execution_time ends it](nested-nullif-cannot-be-killed.md) |
 | 2 | fixed | [Each level of a scalar subquery over a derived table or view doubles the planning](nested-subqueries-never-planned.md) |
 | 2 | fixed | [A pushed procedure with an empty loop outlasts KILL and SIGTERM](q25-empty-loop-outlasts-sigterm.md) |
-| 2 | partly fixed | [A statement in planning outlasts KILL, and also keeps SIGTERM from stopping the node](q6-planning-outlasts-sigterm.md) |
+| 2 | fixed | [A statement in planning outlasts KILL, and also keeps SIGTERM from stopping the node](q6-planning-outlasts-sigterm.md) |
 | 2 | fixed | [A sort by an expression ignores max_execution_time, KILL and SIGTERM](sort-ignores-kill.md) |
 | 3 | fixed | [A scan of a whole table is listed as "Sleep", and KILL QUERY says OK and does nothing](long-lookup-cannot-be-killed.md) |
-| 3 | open | [One statement that takes the memory fails the others that sort, group or join](memory-guard-stops-bystanders.md) |
+| 3 | fixed | [One statement that takes the memory fails the others that sort, group or join](memory-guard-stops-bystanders.md) |
 
 ## 10. Alive, but not doing its job
 
@@ -485,6 +503,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
 | 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
+| 3 | fixed | [A cut-off replica that does not keep main refuses a connection to the plain database](use-needs-main.md) |
 
 ## 11. Operating, and the tests themselves
 
@@ -494,7 +513,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
-| 3 | open | [Polls count as cache hits](k15-polls-count-as-hits.md) |
+| 3 | fixed | [Polls count as cache hits](k15-polls-count-as-hits.md) |
 | 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
 | 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
 | 3 | fixed | [The dashboard cuts rows off with no sign](n12-dashboard-cuts-rows.md) |
@@ -513,7 +532,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | partly fixed | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | fixed | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
-| 3 | open | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
+| 3 | fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
