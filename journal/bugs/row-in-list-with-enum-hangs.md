@@ -13,6 +13,7 @@
 **Fix.** Members and years have keys, a list of rows stays a list when its constants are converted, and an index is
 searched by those columns that it can serve.
 
-**Test.** `TestALongListOfRowsIsHashedWhateverItsColumnsAre` in `internal/sql/compat/joinkeys_test.go`.
+**Test.** `TestALongListOfRowsIsHashedWhateverItsColumnsAre` and `TestALongListOfRowsIsHashedForAComputedDate`
+in `internal/sql/compat/joinkeys_test.go`.
 
 **Cost.** None.

@@ -47,6 +47,8 @@ func keepAveragesWhole(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		switch n.Name.Lowered() {
 		case "all", "any", "some":
 			eachResult(n.Exprs, wholeRows)
+		case "json_array", "json_object":
+			eachResult(n.Exprs, storedAverage)
 		case anyFunction, averageFunction:
 		default:
 			eachResult(n.Exprs, wholeSubquery)
@@ -64,6 +66,8 @@ func keepAveragesWhole(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		for _, key := range n.OrderBy {
 			key.Expr = shownAverage(key.Expr)
 		}
+	case *sqlparser.SetVarExpr:
+		n.Expr = storedAverage(n.Expr)
 	case *sqlparser.Update:
 		for _, assignment := range n.Exprs {
 			assignment.Expr = storedAverage(assignment.Expr)

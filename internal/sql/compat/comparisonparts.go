@@ -66,7 +66,7 @@ func anyRowOf(conditions ...sql.Expression) sql.Expression {
 	list := make(expression.Tuple, len(conditions))
 	for i, condition := range conditions {
 		e, ok := condition.(*expression.Equals)
-		if !ok || row == nil || !slices.EqualFunc(columnsOfRow(e.Left()), row, isSameColumn) {
+		if !ok || row == nil || len(conditions) == 1 || !slices.EqualFunc(columnsOfRow(e.Left()), row, isSamePart) {
 			return anyOf(conditions...)
 		}
 		list[i] = e.Right()
@@ -74,7 +74,7 @@ func anyRowOf(conditions ...sql.Expression) sql.Expression {
 	return expression.NewInTuple(row, list)
 }
 
-func isSameColumn(a, b sql.Expression) bool { return isOfType[*expression.GetField](a) && a == b }
+func isSamePart(a, b sql.Expression) bool { return isSameScalar(a, b) }
 
 // anyOf builds a balanced tree of ORs, so that a long list needs no deep stack.
 func anyOf(conditions ...sql.Expression) sql.Expression {

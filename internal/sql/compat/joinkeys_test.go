@@ -120,6 +120,35 @@ func TestALongListOfRowsIsHashedWhateverItsColumnsAre(t *testing.T) {
 	}
 }
 
+func TestALongListOfRowsIsHashedForAComputedDate(t *testing.T) {
+	const items = 1000
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY, n INT, seen DATETIME)", fill("t", "i, i, '2024-05-01 10:00:00'", 2*items))
+	var list []string
+	for i := range items {
+		list = append(list, fmt.Sprintf("(%d, '2024-05-01')", 2*i))
+	}
+	query := "SELECT COUNT(*) FROM t WHERE (n, DATE(seen)) IN (" + strings.Join(list, ", ") + ")"
+	assert.Less(t, workOf(t, conn, query, fmt.Sprint(items)), uint64(items*items))
+}
+
+func TestRangesThatInterleaveAreNotTakenForTheOrderOfAnIndex(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", "KEY"} {
+		var cases []compattest.Case
+		for _, condition := range []string{
+			"b <> 9", "b NOT IN (9, 10)", "b IN (1, 35)", "a > 0 AND (b < 5 OR b > 30)", "a BETWEEN 1 AND 4 AND b IN (1, 35)",
+			"a IN (1, 2, 3, 4) AND b <> 9", "(a < 9 AND b = 1) OR (a > 0 AND b = 35)",
+		} {
+			from := " FROM t WHERE " + condition
+			cases = append(cases, asked("SELECT MIN(a)"+from, "1"), asked("SELECT MAX(a)"+from, "4"),
+				asked("SELECT a"+from+" ORDER BY a", "1; 2; 3; 4"), asked("SELECT a"+from+" ORDER BY a DESC, b DESC LIMIT 2", "4; 3"))
+		}
+		compattest.Run(t, []string{
+			"CREATE TABLE t (a INT, b INT, " + key + " (a, b))", "INSERT INTO t VALUES (1, 35), (2, 1), (3, 35), (4, 1)",
+		}, cases...)
+	}
+}
+
 func TestAListOfSeveralKindsAgreesWithItsEqualities(t *testing.T) {
 	for _, key := range []string{"", ", KEY (d), KEY (f), KEY (b), KEY (n)"} {
 		padding := strings.Repeat(", NULL", 300)

@@ -47,7 +47,7 @@ func TestAQuotientIsComparedAsItIsShown(t *testing.T) {
 func TestHavingFindsAColumnThatIsAResultUnderAnotherName(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (id INT, a INT)", "CREATE TABLE u (id INT)", "INSERT INTO t VALUES (1, 2)", "INSERT INTO u VALUES (2)",
-	}, asked("SELECT a AS n FROM t JOIN u ON u.id = t.a GROUP BY n HAVING MIN(u.id) <= a", "2"))
+	}, asked("SELECT a AS N, MIN(1) FROM t t1 JOIN u ON u.id = t1.a GROUP BY N HAVING MIN(u.id) <= a", "2,1"))
 }
 
 func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {
@@ -71,6 +71,7 @@ func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
 		"CREATE TABLE kept (share DECIMAL(12, 9))",
 	},
 		asked("SELECT AVG(paved), CONCAT(AVG(paved)), (SELECT AVG(paved) FROM t) FROM t", "0.3333,0.3333,0.3333"),
+		asked("SELECT NULLIF(AVG(paved), 0), JSON_ARRAY(AVG(paved)) FROM t", "0.3333,[0.333333333]"),
 		asked("SELECT ROUND(AVG(paved) * 1e0, 12), ROUND(SQRT(AVG(paved)), 8), FORMAT(AVG(paved), 7) FROM t",
 			"0.333333333333,0.57735027,0.3333333"),
 		asked("SELECT AVG((SELECT paved)) * 1000, IF(COUNT(*) > 0, AVG(paved), 0) * 1000, "+
@@ -86,6 +87,7 @@ func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
 		asked("SELECT AVG(paved) OVER () * 1000 FROM t LIMIT 1", "333.3000"),
 		asked("SELECT DISTINCT AVG(paved) FROM t GROUP BY id ORDER BY AVG(paved)", "0.0000; 1.0000"),
 		afterWrite("INSERT INTO kept SELECT AVG(paved) FROM t", "SELECT * FROM kept", "0.333333333"),
+		afterWrite("SET @share = (SELECT AVG(paved) FROM t)", "SELECT @share", "0.333333333"),
 		afterWrite("INSERT INTO kept VALUES ((SELECT AVG(paved) FROM t))", "SELECT * FROM kept", "0.333333333"),
 	)
 }

@@ -14,14 +14,21 @@ import (
 // engine casts most to text of the default collation, and finds each column by its name, which two may share. Here
 // they are known by their places alone.
 func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
-	left, right := c.sideOf(ctx, op.Left()), c.sideOf(ctx, op.Right())
-	common := make([]sql.Type, len(left.columns))
-	for i := range common {
-		common[i] = commonType(left.columns[i], right.columns[i])
+	sides, castsWithin := c.sidesOf(ctx, op)
+	if sides[0].typedAmong() > len(sides) { // a wider union has given it its types
+		return op, transform.SameTree, nil
 	}
+	common := commonTypes(sides)
 	same := transform.SameTree
-	if !left.gives(ctx, common) || !right.gives(ctx, common) {
-		mended, err := op.WithChildren(ctx, left.castTo(ctx, common), right.castTo(ctx, common))
+	// Once a part has cast its sides, all are marked as this union's, or the part would go on changing them.
+	if castsWithin || slices.ContainsFunc(sides, func(s side) bool {
+		return !s.gives(ctx, common) || s.typedAmong() != 0 && s.typedAmong() != len(sides)
+	}) {
+		cast := make([]sql.Node, len(sides))
+		for i, s := range sides {
+			cast[i] = s.castTo(ctx, common, len(sides))
+		}
+		mended, err := withSides(ctx, op, &cast)
 		if err != nil {
 			return nil, same, err
 		}
@@ -48,6 +55,61 @@ func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transfo
 	return sorted, same && sameOrder, err
 }
 
+// partOfUnion is nil unless a side is a union whose queries count as the operation's own. Each of those is converted
+// once, to the type of all: an integer does not gain the places of a decimal on its way to a text.
+func partOfUnion(ctx *sql.Context, op *plan.SetOp, side sql.Node) *plan.SetOp {
+	part, ok := withoutCasts(ctx, side).(*plan.SetOp)
+	if !ok || op.SetOpType != plan.UnionType || part.SetOpType != plan.UnionType || part.Distinct && !op.Distinct ||
+		part.Limit != nil || part.Offset != nil || len(part.SortConditions) > 0 {
+		return nil
+	}
+	return part
+}
+
+// sidesOf also reports whether a part is cast as a whole.
+func (c computed) sidesOf(ctx *sql.Context, op *plan.SetOp) (sides []side, castsWithin bool) {
+	for _, child := range op.Children() {
+		if part := partOfUnion(ctx, op, child); part != nil {
+			inner, casts := c.sidesOf(ctx, part)
+			sides, castsWithin = append(sides, inner...), castsWithin || casts || child != sql.Node(part)
+		} else {
+			sides = append(sides, c.sideOf(ctx, child))
+		}
+	}
+	return sides, castsWithin
+}
+
+// withSides takes the nodes that stand for those of sidesOf from the front of a list.
+func withSides(ctx *sql.Context, op *plan.SetOp, sides *[]sql.Node) (sql.Node, error) {
+	return mapChildren(ctx, op, func(ctx *sql.Context, child sql.Node) (sql.Node, error) {
+		if part := partOfUnion(ctx, op, child); part != nil {
+			return withSides(ctx, part, sides)
+		}
+		child, *sides = (*sides)[0], (*sides)[1:]
+		return child, nil
+	})
+}
+
+func commonTypes(sides []side) (common []sql.Type) {
+	for i, column := range sides[0].columns {
+		for _, s := range sides[1:] {
+			column = operandColumn{commonType(column, s.columns[i]), min(column.coercibility, s.columns[i].coercibility)}
+		}
+		common = append(common, column.typ)
+	}
+	return common
+}
+
+// sideColumn is a column of a side, which has been given the type of a union of so many.
+type sideColumn struct {
+	columnAt
+	among int
+}
+
+func (c sideColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return c, nil
+}
+
 // side is one query of a set operation.
 type side struct {
 	// query is as it was written, and given as the set operation has it now.
@@ -61,10 +123,7 @@ type operandColumn struct {
 }
 
 func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
-	s := side{query: node, given: node}
-	if project, ok := node.(*plan.Project); ok && onlyCasts(ctx, project) {
-		s.query = project.Child
-	}
+	s := side{query: withoutCasts(ctx, node), given: node}
 	selected := selectList(s.query)
 	for i, column := range s.query.Schema(ctx) {
 		own := operandColumn{column.Type, ofColumn}
@@ -76,11 +135,27 @@ func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
 	return s
 }
 
+func withoutCasts(ctx *sql.Context, node sql.Node) sql.Node {
+	if project, ok := node.(*plan.Project); ok && onlyCasts(ctx, project) {
+		return project.Child
+	}
+	return node
+}
+
+// typedAmong is 0 for a side that no union has cast.
+func (s side) typedAmong() int {
+	if project, ok := s.given.(*plan.Project); ok && project.Child == s.query {
+		column, _ := uncast(project.Projections[0]).(sideColumn)
+		return column.among
+	}
+	return 0
+}
+
 // gives reports whether the side has these types already, and none of the engine's casts.
 func (s side) gives(ctx *sql.Context, types []sql.Type) bool {
 	if project, ok := s.given.(*plan.Project); ok && project.Child == s.query {
 		for i, column := range s.query.Schema(ctx) {
-			if at, ours := uncast(project.Projections[i]).(columnAt); !ours || !at.column.Type.Equals(column.Type) {
+			if at, ours := uncast(project.Projections[i]).(sideColumn); !ours || !at.column.Type.Equals(column.Type) {
 				return false
 			}
 		}
@@ -88,10 +163,10 @@ func (s side) gives(ctx *sql.Context, types []sql.Type) bool {
 	return slices.EqualFunc(s.given.Schema(ctx), types, func(c *sql.Column, t sql.Type) bool { return c.Type.Equals(t) })
 }
 
-func (s side) castTo(ctx *sql.Context, types []sql.Type) sql.Node {
+func (s side) castTo(ctx *sql.Context, types []sql.Type, among int) sql.Node {
 	var results []sql.Expression
 	for i, column := range s.query.Schema(ctx) {
-		result := sql.Expression(columnAt{i, column})
+		result := sql.Expression(sideColumn{columnAt{i, column}, among})
 		if !column.Type.Equals(types[i]) {
 			result = castTo(result, types[i])
 		}
@@ -110,7 +185,8 @@ func onlyCasts(ctx *sql.Context, project *plan.Project) bool {
 		} else if ok {
 			return false
 		}
-		if field, ok := uncast(e).(*expression.GetField); (!ok || field.TableId() != 0) && !isOfType[columnAt](uncast(e)) {
+		if field, ok := uncast(e).(*expression.GetField); (!ok || field.TableId() != 0) && !isOfType[columnAt](uncast(e)) &&
+			!isOfType[sideColumn](uncast(e)) {
 			return false
 		}
 	}

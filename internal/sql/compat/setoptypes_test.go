@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
@@ -65,5 +66,17 @@ func TestARecursiveTableMayBeReadTwice(t *testing.T) {
 			"FROM tree JOIN (SELECT 0 AS side UNION SELECT 1) s WHERE id < 3) SELECT a.id FROM tree "+
 			"a WHERE NOT EXISTS (SELECT 1 FROM tree b WHERE b.parent = a.id) ORDER BY 1",
 			"3; 4; 5"),
+	)
+}
+
+func TestEachQueryOfAUnionIsConvertedOnceToTheTypeOfAll(t *testing.T) {
+	compattest.Run(t, nil,
+		asked("SELECT 8080 UNION ALL SELECT 1.50 UNION ALL SELECT 'x'", "8080; 1.50; x"),
+		asked("SELECT 8080 UNION SELECT 1.50 UNION SELECT 'x'", "8080; 1.50; x"),
+		asked("SELECT 'x' UNION ALL (SELECT 8080 UNION ALL SELECT 1.50)", "x; 8080; 1.50"),
+		asked("(SELECT 8080 UNION SELECT 1.50) UNION ALL SELECT 'x'", "8080.00; 1.50; x"),
+		asked("SELECT 1 UNION ALL SELECT 2.5 UNION ALL SELECT NULL UNION ALL SELECT 3 ORDER BY 1", "NULL; 1.0; 2.5; 3.0"),
+		asked("SELECT 'x'"+strings.Repeat(" UNION SELECT 0.25 UNION SELECT 9007199254740993 UNION SELECT 1e-3", 8),
+			"x; 0.25; 9007199254740993; 0.001"),
 	)
 }

@@ -32,7 +32,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	}
 	read, id := compat.TableUnder(source)
 	if search, ok := read.(*plan.IndexedTableAccess); id != column.TableId() ||
-		ok && search.Index().ID() != layout.PrimaryName {
+		ok && (search.Index().ID() != layout.PrimaryName || !ascendsInFirstColumn(ctx, search)) {
 		return group
 	}
 	read, same := swapTable(read, func(t *Table) bool {
@@ -48,4 +48,38 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 		read = plan.NewFilter(ctx, filter.Expression, read)
 	}
 	return plan.NewGroupBy(group.SelectDeps, nil, plan.NewLimit(expression.NewLiteral(int64(1), types.Int64), read))
+}
+
+// ascendsInFirstColumn is false for ranges that are read one after the other and interleave in that column, as those of
+// a <> on the second column do.
+func ascendsInFirstColumn(ctx *sql.Context, search *plan.IndexedTableAccess) bool {
+	if !search.IsStatic() {
+		return true // it has one range
+	}
+	lookup, _, err := search.GetLookup(ctx, nil)
+	ranges, ok := lookup.Ranges.(sql.MySQLRangeCollection)
+	if err != nil || !ok {
+		return false
+	}
+	for i := 1; i < len(ranges); i++ {
+		before, next := ranges[i-1][0], ranges[i][0]
+		order, err := before.UpperBound.Compare(ctx, next.LowerBound, before.Typ)
+		if err != nil {
+			return false
+		}
+		if order > 0 && !areOnePoint(ctx, before, next) {
+			return false
+		}
+	}
+	return true
+}
+
+func areOnePoint(ctx *sql.Context, a, b sql.MySQLRangeColumnExpr) bool {
+	low, closedBelow := a.LowerBound.(sql.Below)
+	high, closedAbove := a.UpperBound.(sql.Above)
+	if same, err := a.Equals(ctx, b); !same || err != nil || !closedBelow || !closedAbove {
+		return false
+	}
+	order, err := a.Typ.Compare(ctx, low.Key, high.Key)
+	return order == 0 && err == nil
 }
