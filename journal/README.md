@@ -104,6 +104,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [settling-a-write-in-doubt](settling-a-write-in-doubt.md): an abandoned write, before its session reads again
 - [our-own-join-planner](our-own-join-planner.md): allowing only the joins that can be shown to be right
 - [one-write-path](one-write-path.md): one write path
+- [caveats-that-took-back-a-promise](caveats-that-took-back-a-promise.md): the caveats that took back a promise
 
 ## Running it
 

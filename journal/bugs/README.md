@@ -274,8 +274,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`LIKE ... ESCAPE ''` gives error 1815 and rolls back the open transaction](like-empty-escape-panics.md) |
 | 2 | fixed | [A LIKE pattern that ends in a backslash is NULL for every row, so neither LIKE nor NOT LIKE finds any](like-ending-in-backslash-is-null.md) |
 | 2 | fixed | [A long `IN` list on an index that ignores case takes the square of its length](long-in-list-on-collated-index.md) |
+| 2 | fixed | [A query of a `UNION` is converted in steps, so 8080 beside a decimal and a text becomes `8080.00`](long-union-changes-values.md) |
 | 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
+| 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
 | 2 | fixed | [`NULLIF(AVG(x), 0)` shows nine places](nullif-shows-hidden-places.md) |
@@ -313,6 +315,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
 | 3 | fixed | [`> ALL (SELECT AVG(...))` is refused](all-of-averages-refused.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
+| 3 | fixed | [`HAVING` on a column that is a result under another name is refused in a join](having-misses-renamed-column.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
 | 3 | open | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
