@@ -22,7 +22,8 @@ func TestAMirrorWithoutItsSourceIsStale(t *testing.T) {
 	primary, strict, lenient := c.Node("primary-1"), c.Nodes()[:2], c.Node("replica-2")
 	source := mirrorOfAnother(t, primary)
 	govern(t, primary, "user add reader --role read-only", c.Nodes()...)
-	execAll(t, connect(t, primary.DSN("")), "CREATE DATABASE own", "CREATE TABLE own.t (id INT PRIMARY KEY)")
+	execAll(t, connect(t, primary.DSN("")), "CREATE DATABASE own", "CREATE TABLE own.t (id INT PRIMARY KEY)",
+		"CREATE DATABASE atlas_edits", "CREATE TABLE atlas_edits.t (id INT PRIMARY KEY)")
 	hash := valueOf(t, connect(t, primary.DSN("atlas")), "SELECT dolt_hashof('main')")
 	const reason, lookup = "has not followed its source", "SELECT id FROM atlas.places WHERE id = 1"
 	awaitStale := func() {
@@ -51,6 +52,8 @@ func TestAMirrorWithoutItsSourceIsStale(t *testing.T) {
 		const tablesOf = "SELECT table_name FROM information_schema.tables WHERE table_schema = "
 		assert.Equal(t, "t", valueOf(t, db, tablesOf+"'own'"))
 		refusesAll(t, db, "1297", tablesOf+"'atlas'")
+		execAll(t, db, "USE atlas_edits")
+		assert.Equal(t, "t", valueOf(t, db, tablesOf+"DATABASE() AND table_name <> 'old_atlas'"))
 
 		execAll(t, db, "SET @@relaychain_max_staleness = '2s'")
 		refusesAll(t, db, reason, lookup)
@@ -65,6 +68,9 @@ func TestAMirrorWithoutItsSourceIsStale(t *testing.T) {
 			"http://reader:"+userPassword+"@"+n.HTTP+"/atlas", "copy"), reason)
 	}
 	exits(t, 0, "mirror", "--node", primary.HTTP, "http://"+primary.HTTP+"/atlas", "rescued")
+	below := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	assert.Contains(t, exits(t, 1, "mirror", "--node", below.HTTP, "--follow", "http://"+primary.HTTP+"/atlas", "atlas"),
+		reason, "a mirror is no rescue, even as an admin")
 	exits(t, 0, "wait", "--node", primary.HTTP)
 	db := connect(t, lenient.DSN(""))
 	db.SetMaxOpenConns(1)

@@ -9,6 +9,9 @@ import (
 
 const stampVersion = 1
 
+// FollowerHeader is sent with the calls of a mirror that follows its source, and by no Dolt client.
+const FollowerHeader = "relaychain-follows"
+
 // Stamp says where and when a node made a root for Dolt clients. It gives each position a root of its own: without it,
 // creating and deleting a branch would bring an earlier root back. It trails the root's chunk, unseen by Dolt.
 type Stamp struct {

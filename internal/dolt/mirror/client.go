@@ -25,6 +25,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -50,6 +51,8 @@ type client struct {
 	origin, path string
 	// authorization goes only to origin. Data URLs may lead to another host.
 	authorization string
+	// follows tells a cluster that this is a lasting mirror, which must grow stale with it.
+	follows bool
 
 	contact *contact
 	pieces  *semaphore.Weighted
@@ -112,6 +115,9 @@ func (c *client) Close() error {
 }
 
 func (c *client) authorized(ctx context.Context) context.Context {
+	if c.follows {
+		ctx = metadata.AppendToOutgoingContext(ctx, ingest.FollowerHeader, "1")
+	}
 	if c.authorization == "" {
 		return ctx
 	}

@@ -123,6 +123,9 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 		if err != nil {
 			return Round{}, err
 		}
+		if server, isServer := opened.(*client); isServer {
+			server.follows = c.lasting
+		}
 		c.store = opened
 	}
 	if !c.lasting || c.caution != refuseRestores {

@@ -80,13 +80,14 @@ func TestWhatAnOldLeaderHasCopiedIsNotCreatedAgain(t *testing.T) {
 	for _, target := range []chunk.Addr{{}, s.main} {
 		remotetest.Point(t, s, atlas, topic, target)
 		_, position := remotetest.Refs(t, g, atlas)
+		remotetest.Point(t, g.Node, atlas, topic, target)
 		remotetest.Set(t, g.Node, atlas, func(stage chunk.ReadWriter) targets {
 			gap, err := property.Gap.Change(t.Context(), stage, property.Value{}, fmt.Sprintf(`{"after":%d}`, position))
 			assert.NoError(t, err)
-			return targets{topic: target, gap.Name: gap.Target}
+			return targets{gap.Name: gap.Target}
 		})
 	}
 	s.commit(mainRef, "later")
 	g.leader.Store(v)
-	g.awaitLog("delete topic, gap", "create topic, gap", "move main, gap")
+	g.awaitLog("delete topic", "gap", "create topic", "gap", "move main, gap")
 }

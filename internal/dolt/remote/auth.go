@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -21,6 +22,8 @@ type caller struct {
 	refusal error
 	// address is the client's end of the connection, and origin the server's as the client names it.
 	address, origin string
+	// follows marks another cluster's mirror.
+	follows bool
 }
 
 type callerKey struct{}
@@ -34,6 +37,7 @@ func (s *Server) identify(r *http.Request) *caller {
 		user = access.Root
 	}
 	c := &caller{user: user, address: r.RemoteAddr, origin: "http://" + r.Host}
+	c.follows = r.Header.Get(ingest.FollowerHeader) != ""
 	if r.TLS != nil {
 		c.origin = "https://" + r.Host
 	}

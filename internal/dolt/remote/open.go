@@ -58,7 +58,8 @@ func (s *Server) openDatabase(
 			"there is no database %q; only a push to the primary, by a user who may write, creates one", database)
 	}
 	// An admin may be about to give a lost source its work back.
-	if node, mirrors := s.opts.Node.(repo.Mirroring); mirrors && err == nil && c.rights().Within(database) < access.Admin {
+	rescues := !c.follows && c.rights().Within(database) == access.Admin
+	if node, mirrors := s.opts.Node.(repo.Mirroring); mirrors && err == nil && !rescues {
 		_, err = node.CheckSource(view, database, repo.Need{})
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -59,11 +60,18 @@ func (s *Session) withoutStaleMirrors(ctx *sql.Context, databases []string) []st
 	}
 	return slices.DeleteFunc(slices.Clone(databases), func(name string) bool {
 		err := s.tx.CheckRefs(name)
-		if !errors.Is(err, repo.ErrStaleMirror) ||
-			strings.Contains(strings.ToLower(s.current.text+" "+s.GetCurrentDatabase()), strings.ToLower(name)) {
+		if !errors.Is(err, repo.ErrStaleMirror) || hasWord(s.current.text, name) ||
+			strings.EqualFold(s.locate(s.GetCurrentDatabase()).Database, name) {
 			return false
 		}
 		ctx.Warn(erTemporary, "%s is left out: %v", name, err)
 		return true
 	})
+}
+
+// hasWord reports whether a text has a name, in any letter case, other than as part of a longer one.
+func hasWord(text, name string) bool {
+	const edge = `[^\pL\pN_$-]`
+	found, err := regexp.MatchString(`(?i)(^|`+edge+`)`+regexp.QuoteMeta(name)+`($|`+edge+`)`, text)
+	return found || err != nil
 }

@@ -1,0 +1,17 @@
+# A stale mirror fails `information_schema` in databases whose names contain its own
+
+- **Root:** 4
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of [a fresh fix](k10-stale-mirror.md), at 243d056. No release had it.
+
+**How it showed.** While `atlas` was stale, such a query in `atlas_edits` got error 1297.
+
+**Cause.** Any text with the mirror's letters counted as naming it.
+
+**Fix.** Only the whole name counts, in the text or as the current database.
+
+**Test.** `TestAMirrorWithoutItsSourceIsStale` in `test/operations`. Seen to fail without the fix.
+
+**Cost.** None.
