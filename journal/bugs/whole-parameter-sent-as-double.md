@@ -19,4 +19,4 @@ it would change `n / ?` for drivers that mean a `DOUBLE`.
 **Test.** `TestAParameterAmongIntegersIsDescribedAsOne` in `internal/sql/server/protocol_test.go`, which fails without
 the fix.
 
-**Cost.** Preparing a statement walks its syntax once more.
+**Cost.** Preparing a statement walks its plan once more.

@@ -1,72 +1,151 @@
 package compat
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // WholeParameters names the parameters of a planned statement that are amounts among integers, as in `total + ?`.
-// MySQL describes those as integers. A driver for JavaScript otherwise sends a DOUBLE, and a large sum loses digits.
-func WholeParameters(ctx *sql.Context, statement sqlparser.Statement, root sql.Node) map[string]bool {
-	w := wholeParameters{ctx: ctx, amounts: make(map[string]bool)}
-	walkSyntax(statement, func(node sqlparser.SQLNode) bool {
-		if call, ok := node.(*sqlparser.FuncExpr); ok && call.Name.EqualString(amountFunction) && len(call.Exprs) > 0 {
-			if first, ok := call.Exprs[0].(*sqlparser.AliasedExpr); ok && isParameter(first.Expr) {
-				w.amounts[string(withoutParentheses(first.Expr).(*sqlparser.SQLVal).Val[1:])] = false
-			}
-		}
-		return true
-	})
-	if len(w.amounts) > 0 {
-		w.inPlan(root)
-	}
-	return w.amounts
+// MySQL describes those as integers. A driver for JavaScript otherwise sends a DOUBLE, which makes one of the whole
+// expression, and a large value loses digits.
+func WholeParameters(ctx *sql.Context, root sql.Node) map[string]bool {
+	w := wholeParameters{ctx: ctx, found: make(map[string]bool)}
+	w.inPlan(root)
+	return w.found
 }
 
 type wholeParameters struct {
-	ctx     *sql.Context
-	amounts map[string]bool
+	ctx   *sql.Context
+	found map[string]bool
+}
+
+// amounts sums up the operands from which an expression has its type.
+type amounts struct {
+	hasWhole, hasOther bool
+	// open are parameters with no other operand beside them, which take their type from further out.
+	open []string
 }
 
 func (w wholeParameters) inPlan(root sql.Node) {
 	transform.InspectWithOpaque(w.ctx, root, func(_ *sql.Context, node sql.Node) bool {
 		if insert, ok := node.(*plan.InsertInto); ok {
 			w.inPlan(insert.Source)
+			w.inRows(insert)
 		}
 		if holder, ok := node.(sql.Expressioner); ok {
-			for _, e := range holder.Expressions() {
-				w.inExpression(e)
-			}
+			w.inEach(holder.Expressions())
 		}
 		return true
 	})
 }
 
-// inExpression reports whether the value is an integer, given that the parameters which it finds are.
-func (w wholeParameters) inExpression(e sql.Expression) (whole bool) {
-	if e == nil {
-		return false
+// inRows gives a value such as `? * ?` the type of its column.
+func (w wholeParameters) inRows(insert *plan.InsertInto) {
+	rows, listed := insert.Source.(*plan.Values)
+	if !listed {
+		return
 	}
-	if subquery, ok := e.(*plan.Subquery); ok {
-		w.inPlan(subquery.Query)
-	}
-	var operands []string
-	known, allWhole := false, true
-	for _, child := range e.Children() {
-		if parameter, ok := child.(*expression.BindVar); ok {
-			operands = append(operands, parameter.Name)
-		} else {
-			known, allWhole = true, w.inExpression(child) && allWhole
+	schema := insert.Destination.Schema(w.ctx)
+	for i, name := range insert.ColumnNames {
+		column := schema.IndexOfColName(name)
+		for _, row := range rows.ExpressionTuples {
+			if column >= 0 && i < len(row) && len(row[i].Children()) > 0 {
+				w.among([]sql.Expression{expression.NewLiteral(nil, schema[column].Type), row[i]})
+			}
 		}
 	}
-	for _, name := range operands {
-		if _, isAmount := w.amounts[name]; isAmount && known && allWhole {
-			w.amounts[name], whole = true, true
+}
+
+// inEach takes expressions that say nothing of each other's types.
+func (w wholeParameters) inEach(exprs []sql.Expression) {
+	for _, e := range exprs {
+		if e == nil {
+			continue
+		}
+		if subquery, ok := e.(*plan.Subquery); ok {
+			w.inPlan(subquery.Query)
+		}
+		operands, others := typedAlike(e)
+		w.among(operands)
+		w.inEach(others)
+	}
+}
+
+func (w wholeParameters) among(operands []sql.Expression) (all amounts) {
+	for _, operand := range operands {
+		one := w.amountsOf(operand)
+		all = amounts{all.hasWhole || one.hasWhole, all.hasOther || one.hasOther, append(all.open, one.open...)}
+	}
+	if all.hasWhole || all.hasOther {
+		for _, name := range all.open {
+			w.found[name] = !all.hasOther
+		}
+		all.open = nil
+	}
+	return all
+}
+
+func (w wholeParameters) amountsOf(e sql.Expression) amounts {
+	if parameter, ok := e.(*expression.BindVar); ok {
+		return amounts{open: []string{parameter.Name}}
+	}
+	if operands, others := typedAlike(e); len(operands) > 0 && !isOfType[expression.Comparer](e) {
+		w.inEach(others)
+		return w.among(operands)
+	}
+	w.inEach([]sql.Expression{e})
+	if !e.Resolved() || e.Type(w.ctx) == types.Null {
+		return amounts{}
+	}
+	return amounts{hasWhole: types.IsInteger(e.Type(w.ctx)), hasOther: !types.IsInteger(e.Type(w.ctx))}
+}
+
+// typedAlike splits an expression's children into those that are brought to one type, and the others. A parameter that
+// is compared or assigned as it stands loses nothing, and is among the others.
+func typedAlike(e sql.Expression) (operands, others []sql.Expression) {
+	children := e.Children()
+	switch e := e.(type) {
+	case *expression.Case:
+		for _, branch := range e.Branches {
+			others = append(others, branch.Cond)
+		}
+		return resultsOfCase(e), append(others, e.Expr)
+	case *window.Lag:
+		return e.ChildExpressions, nil
+	case *window.Lead:
+		return e.ChildExpressions, nil
+	case *expression.SetField, expression.Comparer:
+		if !slices.ContainsFunc(children, isOfType[*expression.BindVar]) {
+			return children, nil
+		}
+	case *expression.UnaryMinus, expression.ArithmeticOp, *expression.Alias:
+		return children, nil
+	case sql.FunctionExpression:
+		switch name := e.FunctionName(); {
+		case name == "if":
+			return children[1:], children[:1]
+		case name == "round" || name == "truncate":
+			return children[:1], children[1:]
+		case slices.Contains(choosingFunctions, name), slices.Contains(typeKeepingFunctions, name), isOperator(name):
+			return children, nil
 		}
 	}
-	return whole || len(operands) == 0 && e.Resolved() && types.IsInteger(e.Type(w.ctx))
+	return nil, children
+}
+
+var typeKeepingFunctions = []string{"abs", "mod", "floor", "ceil", "ceiling", "min", "max", negationFunction}
+
+func isOperator(function string) bool {
+	for _, operator := range operators {
+		if operator.names == function {
+			return true
+		}
+	}
+	return false
 }

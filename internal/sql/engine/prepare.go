@@ -173,7 +173,7 @@ func (s executor) describe(ctx *sql.Context, statement Statement) (d Description
 	if err != nil {
 		return d, err
 	}
-	d.whole = compat.WholeParameters(ctx, statement.AST, node)
+	d.whole = compat.WholeParameters(ctx, node)
 	switch node := node.(type) {
 	case *plan.InsertInto:
 		if node.Returning == nil {

@@ -120,6 +120,12 @@ func TestAParameterAmongIntegersIsDescribedAsOne(t *testing.T) {
 		"UPDATE db.sums SET total = total + ? - ?, share = share * ?, note = ?":                         {true, true, false, false},
 		"INSERT INTO db.sums (id) VALUES (?) ON DUPLICATE KEY UPDATE total = total + ?":                 {false, true},
 		"INSERT INTO db.sums (id, total) SELECT id + ?, (SELECT MAX(total) * ? FROM db.sums) FROM db.t": {true, true},
+		"UPDATE db.sums SET total = CASE WHEN id = ? THEN ? ELSE total END":                             {false, true},
+		"UPDATE db.sums SET total = IF(id = ?, ?, total), id = ? * ?":                                   {false, true, true, true},
+		"SELECT total + CASE id WHEN ? THEN ? END, total + ? * ? FROM db.sums":                          {false, true, true, true},
+		"SELECT total + ABS(?), total - (-?), share + ? * ? FROM db.sums":                               {true, true, false, false},
+		"INSERT INTO db.sums VALUES (?, ? * ?, ? * ?, DEFAULT)":                                         {false, true, true, false, false},
+		"SELECT LAG(total, 1, ?) OVER (ORDER BY id) FROM db.sums":                                       {true},
 		"SELECT COALESCE(total, ?), IF(id = 1, share, ?), CONCAT(id, ?) FROM db.sums":                   {true, false, false},
 	} {
 		answer := c.ask(mysql.ComPrepare, statement)
