@@ -15,8 +15,8 @@ import (
 
 var landingCall = leaderCall[struct{}, bool]{"relaychain.leader.landing.1", (*Group).awaitLanding}
 
-// landingPatience leaves the answer time to get back within readPatience.
-const landingPatience = readPatience - 2*time.Second
+// landingPatience leaves the answer time to get back while repo.Landings waits for it.
+const landingPatience = time.Second
 
 // StillLanding implements follower.Source.
 func (g *Group) StillLanding(ctx context.Context) (bool, error) {

@@ -12,7 +12,8 @@ import (
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	if err := g.landings.Await(ctx, need, g.StillLanding); err != nil {
+	need, err := g.landings.Await(ctx, need, g.StillLanding)
+	if err != nil {
 		return nil, err
 	}
 	return need.Checked(g.read(ctx, need))

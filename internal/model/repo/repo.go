@@ -41,7 +41,8 @@ type Need struct {
 	Kept reflog.Position
 	// Latest asks for every change that was confirmed before the read began.
 	Latest bool
-	// TakenBy, with Latest, also asks for the writes that the leader had taken by a past time, and not yet confirmed.
+	// TakenBy, with Latest or MaxStaleness, also asks for the writes that the leader had taken by a past time, and not
+	// yet confirmed, if the leader can be asked.
 	TakenBy time.Time
 	// MaxStaleness, unless it is zero, takes the place of the node's bound.
 	MaxStaleness time.Duration

@@ -19,7 +19,13 @@ const maxReadWait = 10 * time.Second
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	if err := f.landings.Await(ctx, need, f.StillLanding); err != nil {
+	if !need.TakenBy.IsZero() { // both steps share one wait
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxReadWait)
+		defer cancel()
+	}
+	need, err := f.landings.Await(ctx, need, f.StillLanding)
+	if err != nil {
 		return nil, err
 	}
 	return need.Checked(f.read(ctx, need))

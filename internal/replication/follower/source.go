@@ -84,8 +84,6 @@ func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
 
 // StillLanding passes the question up.
 func (f *Follower) StillLanding(ctx context.Context) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxReadWait)
-	defer cancel()
 	return callUp(ctx, f, landingMethod, struct{}{})
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -87,7 +88,7 @@ type saving struct{ repo.Node }
 
 func (n saving) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 	still := func(context.Context) (bool, error) { return true, nil }
-	if err := new(repo.Landings).Await(ctx, need, still); err != nil {
+	if _, err := new(repo.Landings).Await(ctx, need, still); err != nil {
 		return nil, err
 	}
 	return n.Node.Read(ctx, need)
@@ -97,6 +98,30 @@ func TestAsOfARecentTimeWaitsForTheWritesThatAreLanding(t *testing.T) {
 	c := serve(t, Options{Node: saving{newNode(t)}}).withTable()
 	c.refused("SELECT id FROM t AS OF "+c.moment(), 1297, "still saving")
 	c.expect("SELECT id FROM t", "1; 2")
+}
+
+// leaderless has recent proofs, and can get no more.
+type leaderless struct {
+	repo.Node
+	cut *atomic.Bool
+}
+
+func (n leaderless) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	unreached := func(context.Context) (bool, error) { return false, repo.ErrUnavailable }
+	need, err := new(repo.Landings).Await(ctx, need, unreached)
+	if err != nil || need.Latest && n.cut.Load() {
+		return nil, repo.ErrStale
+	}
+	return n.Node.Read(ctx, need)
+}
+
+func TestAsOfATimeThatAProofCoversNeedsNoLeader(t *testing.T) {
+	node := leaderless{newNode(t), new(atomic.Bool)}
+	c := serve(t, Options{Node: node}).withTable()
+	query := "SELECT id FROM t AS OF " + c.moment()
+	c.must("SELECT SLEEP(2.3)")
+	node.cut.Store(true)
+	c.expect(query, "1; 2")
 }
 
 // filledIn is a node that was resynced from position 4, and has since fetched the entries after position 6.

@@ -128,9 +128,12 @@ func (p past) checkReached(ctx context.Context) error {
 	}
 	// Any proof from after that will do, so an old time needs no round trip.
 	need := repo.Need{MaxStaleness: time.Since(p.when) - landingTime}
+	if need.MaxStaleness < 2*time.Second {
+		need = repo.Need{Latest: true}
+	}
 	// A recent one may have a write that is still on its way to a majority's disks.
 	if time.Since(p.when) < repo.MaxDisorder {
-		need = repo.Need{Latest: true, TakenBy: p.when.Add(landingTime)}
+		need.TakenBy = p.when.Add(landingTime)
 	}
 	latest, err := p.repo.node.Read(ctx, need)
 	if err != nil {
