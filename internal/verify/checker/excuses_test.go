@@ -89,3 +89,15 @@ func TestNoFollowerAnswersWithLessThanWasWaitedFor(t *testing.T) {
 		require.Equal(t, violations, got, "wait at %d s", second)
 	}
 }
+
+func TestOnlyTheTableMayBeAheadOfTheFeedsWhenTheVotersAreLost(t *testing.T) {
+	for _, c := range []struct {
+		fromTable, lost bool
+		violations      int
+	}{{true, true, 0}, {true, false, 1}, {false, true, 1}} {
+		s := lawful()
+		s.add("ahead", "r1", 100, Event{Delivery: &Delivery{After: 900, Position: 901, FromTable: c.fromTable}})
+		s.add("loss", "p1", 101, Event{Fault: &Fault{EndsHistory: c.lost}})
+		require.Equal(t, c.violations, Judge(header, slices.Values(s.events())).Verdicts[Conclusive].Violations, c)
+	}
+}

@@ -17,11 +17,11 @@ import (
 )
 
 // Go's runtime orders a node's goroutines, the cases of a select and the keys of a map as it likes. With -order, the
-// tests are built again with a runtime in which that number decides all of it. The compiler's overlay leaves Go's own
+// tests are built again with a runtime in which that number decides them. The compiler's overlay leaves Go's own
 // files as they are.
 
 var order = flag.Uint64("order", 0,
-	"if not 0, fixes the order of goroutines, so that the same command replays; that compiles everything again")
+	"if not 0, fixes the order of goroutines, so that the same command replays on idle cores; that compiles everything again")
 
 // orderedVariable is set in the process that has such a runtime.
 const orderedVariable = "RELAYCHAIN_TEST_ORDERED"
