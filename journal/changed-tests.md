@@ -368,3 +368,32 @@ The verdicts are model-labelled, by a reader who made none of these changes but 
 | The fault tests run in a mount namespace of their own | As strict. No fault, limit or check has changed. Go makes the new namespace's mounts private, the second process's failure or death by a signal is the first's failure, and without the right to make a namespace the tests run as before. `TestNoOtherProcessSeesTheVolumes` fails if the second run is lost |
 | `TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked` asks again after `ErrNotAsked` | As strict. That error is the contract while the dial takes over a second, and says that the leader did nothing. Any other error still fails, and so does one that lasts. What the test is about, the term, is checked as before |
 | `TestOneEntryCreatesManyRefsAndOneDropsThem` runs alone, and `make` runs few packages at once | As strict in what they assert. They give up some load that was there by accident, and that no test relied on |
+
+The next verdicts come from reading each change against b8a9ce9. None was undone and run again.
+
+| Change | Verdict |
+|---|---|
+| `TestDecisionsOutlastTheLossOfAllPrimaries` expects no valid token after a restore | Follows a stricter rule. After a promotion it demands the same as before. After a restore it also demands the refusal's reason, and that a new token works |
+| `TestThePrimaryJudgesAWriteByThePolicyAtItsPosition` hashes the namesake's password afresh | As strict in what it asserts. It no longer tries a namesake with the very same hash |
+| `TestWhatDoltCollectedDuringAnOutageIsAGap` no longer waits for the next second | Restored |
+| `TestNewCommandsWaitForAVoterOfAnEarlierRelease` | As strict, with two more demands |
+| `TestAnUploadStopsCountingAsPresentOnceItIsNotWhole` reads a new root first | As strict. The old root now keeps the parent, so the refusal needs the new one |
+| `TestALoopThroughDoltBringsNoBranchBack`, an expected failure before | Mixed. It demands the pause, its reason and unchanged refs, also under a new leader. But the branch and its tracking ref now come in separate roots, and the case of one root is gone |
+| `TestOneFullVoterStopsNoMajorityThatHasRoom`, an expected failure before | Narrowed. It passes for a full voter with a smaller disk. Among equal disks it now demands the refusal |
+| `TestAPromotionKeepsThePositionThatItsPlanNames`, an expected failure before | As strict: it compares with the position that the plan prints, with and without a survivor |
+| The engine's suite runs under the default `sql_mode` | Stricter. Only zero dates get the engine's mode, and only our exact default is shown as the engine's |
+| The suite expects the opposite for hidden places of quotients | As strict, if MySQL 9.6 answers as its author reports. Each case still has one expected answer |
+| The suite skips cases that expect a view to keep its `*` | Narrowed: those `SHOW CREATE` texts and rows of `information_schema.views` are no longer compared there |
+
+Not reviewed: `TestAMirrorWithoutItsSourceIsStale`, `TestAnImportedPasswordEndsInEveryFile`, the moved cases of views, restores and
+readmissions, the replaced test of quotients, `isOverPrefix`, and the tests of `promote`'s advice.
+
+These were changed by the reader who wrote the verdicts above, and have had no other:
+
+| Test | What changed |
+|---|---|
+| The storms' check of a release | On a voter its dozens of queries are one transaction, so it asks the majority once. They share 15 s as before |
+| The storms | Fewer clusters run beside one. Their old faults, seeds and limits are the same |
+| "The record is conclusive" | If the voters were lost, rows of `relaychain_log` may lie beyond the last entry that a feed delivered. A feed's gap still fails |
+| `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries` | It waits for the floor before the kill, since the place is committed with it |
+| The expected failures of the credit and of refused writes | Each is replaced by a test with more cases |
