@@ -11,9 +11,9 @@ transaction added the row 2 meanwhile, which the upsert would then have changed 
 
 **Cause.** The row that refused the insert counted as read, but not the primary key that was found free before it.
 
-**Fix.** That key counts as read too. A free value in a second unique key still does not.
+**Fix.** That key counts as read too. So does a free value in a unique key that MySQL may try earlier.
 
 **Test.** `TestAnUpsertThroughAUniqueKeyDependsOnItsPrimaryKeyBeingFree` in `internal/sql/server/rivals_test.go`, which
-fails without the fix.
+fails without the fix. So does `TestAnUpsertDependsOnAnEarlierUniqueKeyBeingFree`.
 
 **Cost.** None.

@@ -149,3 +149,17 @@ func TestAnUpsertThroughAUniqueKeyDependsOnItsPrimaryKeyBeingFree(t *testing.T) 
 		other.must("DELETE FROM codes WHERE id > 1")
 	}
 }
+
+func TestAnUpsertDependsOnAnEarlierUniqueKeyBeingFree(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	other, c := server.withTable(), server.connect("db")
+	other.must("CREATE TABLE codes (id INT PRIMARY KEY, name INT NOT NULL UNIQUE, code INT UNIQUE, n INT)",
+		"INSERT INTO codes VALUES (1, 1, 1, 0)")
+	for name, want := range map[int]string{3: "^$", 2: "^error 1213"} {
+		c.must("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "BEGIN",
+			"INSERT INTO codes VALUES (2, 2, 1, 0) ON DUPLICATE KEY UPDATE n = n + 1")
+		other.must(fmt.Sprintf("INSERT INTO codes VALUES (9, %d, 9, 0)", name))
+		assert.Regexp(t, want, c.ask("COMMIT"))
+		other.must("DELETE FROM codes WHERE id > 1")
+	}
+}

@@ -61,12 +61,16 @@ func (in *insertion) firstRival(ctx *sql.Context, values sql.Row) (sql.Row, erro
 	}
 	var first layout.Row
 	var through, alsoThrough *layout.Index
+	var free []*indexWriter
 	for _, ix := range w.indexes {
 		rival, err := w.rivalIn(ctx, ix, row)
 		switch {
 		case err != nil:
 			return nil, err
 		case !rival.Exists():
+			if ix.index.Unique && !ix.index.HasNull(ix.after) {
+				free = append(free, ix)
+			}
 		case through == nil || w.rankOf(ix.index) < w.rankOf(through):
 			first, through, alsoThrough = rival, ix.index, nil
 		case w.rankOf(ix.index) == w.rankOf(through) && !bytes.Equal(rival.Key, first.Key):
@@ -77,6 +81,11 @@ func (in *insertion) firstRival(ctx *sql.Context, values sql.Row) (sql.Row, erro
 		return nil, compat.Unsupported("the new row matches one row of %s through key %s and another through %s, so "+
 			"ON DUPLICATE KEY UPDATE cannot choose; UPDATE the one that is meant",
 			w.name, through.Name, alsoThrough.Name)
+	}
+	for _, ix := range free { // a row under such a key would have come first
+		if reads := in.editor.checkedReads(); reads != nil && through != nil && w.rankOf(ix.index) <= w.rankOf(through) {
+			reads.addPrefix(w.name, ix.index, ix.index.Order[:len(ix.index.Declared)].AppendSortKey(nil, ix.after))
+		}
 	}
 	return w.coder.Decode(ctx, first)
 }
