@@ -11,7 +11,7 @@ feed, at 9cc68fa.
 
 **Cause.** A download is larger than the sockets hold, and Dolt has no deadline for sending.
 
-**Fix.** A download goes in pieces of at most 64 KiB, 64 at a time. Neighbours overlap by 64 bytes, so that pieces of
+**Fix.** A download goes in pieces of at most 64 KiB, up to 64 at a time. Neighbours overlap by 64 bytes, so that pieces of
 two journals are not joined. Another cluster has deadlines of its own, and is read as before.
 
 **Test.** `TestEveryDownloadFitsTheSocketOfAFrozenLeader`, which was the expected failure, and

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -55,7 +54,7 @@ type client struct {
 	follows bool
 
 	contact *contact
-	pieces  *semaphore.Weighted
+	pieces  *window
 	// isNode says that the source is a node of a cluster, which has a deadline for each answer. Like Root, it is set
 	// while nothing is fetched.
 	isNode bool
@@ -83,7 +82,7 @@ func dial(u url.URL, contact *contact) (*client, error) {
 	c := &client{
 		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
 		origin: u.Scheme + "://" + u.Host, idle: make(chan locator, concurrentCalls), contact: contact,
-		pieces: semaphore.NewWeighted(concurrentPieces),
+		pieces: newWindow(),
 		http: &http.Client{
 			Transport: &http.Transport{
 				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentPieces,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -15,7 +16,7 @@ const (
 	maxPiece = 64 << 10
 	// overlap is how many bytes two neighbouring pieces share. They show that both are of one version of a journal.
 	overlap = 64
-	// concurrentPieces bounds the requests of one client.
+	// concurrentPieces is the largest window.
 	concurrentPieces = 64
 )
 
@@ -34,10 +35,19 @@ func (c *client) readRange(ctx context.Context, address string, start, end uint6
 	for i := range pieces {
 		reads.Go(func() error {
 			from := start + uint64(i)*step
-			piece, header, err := c.readPiece(ctx, address, from, min(from+maxPiece, end))
-			if pieces[i] = piece; i == len(pieces)-1 {
-				last = header
-			}
+			var err error
+			pieces[i], err = withRetries(ctx, func() ([]byte, error) {
+				if err := c.pieces.enter(ctx); err != nil {
+					return nil, err
+				}
+				began := time.Now()
+				piece, header, err := c.readPiece(ctx, address, from, min(from+maxPiece, end))
+				c.pieces.leave(time.Since(began), err != nil)
+				if i == len(pieces)-1 {
+					last = header
+				}
+				return piece, err
+			})
 			return err
 		})
 	}
@@ -56,12 +66,8 @@ func (c *client) readRange(ctx context.Context, address string, start, end uint6
 
 func (c *client) readPiece(ctx context.Context, address string, start, end uint64) ([]byte, http.Header, error) {
 	request, err := rangeRequest(ctx, address, start, end)
-	if err == nil {
-		err = c.pieces.Acquire(ctx, 1)
-	}
 	if err != nil {
 		return nil, nil, err
 	}
-	defer c.pieces.Release(1)
 	return c.read(request, end-start)
 }

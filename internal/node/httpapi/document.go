@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 func refusal(code int, format string, args ...any) *Error {
@@ -15,7 +17,12 @@ func refusal(code int, format string, args ...any) *Error {
 // Document serves what get returns as JSON. An error that is not an *Error is the server's own fault.
 func Document[Reply any](get func(*http.Request) (Reply, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if reply, err := get(r); err != nil {
+		reply, err := get(r)
+		// The node may have learnt of the user's removal while get waited for it to catch up.
+		if rights, needed := r.Context().Value(rightsKey{}).(func() *access.Rights); needed && rights().Role == access.None {
+			err = refusal(http.StatusUnauthorized, "access denied: the user was removed, or has a new password")
+		}
+		if err != nil {
 			refuse(w, err)
 		} else {
 			answer(w, http.StatusOK, reply)
