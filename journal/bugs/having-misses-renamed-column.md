@@ -11,6 +11,7 @@
 **Cause.** The name was left to the engine, which then lost the aggregate's table.
 
 **Fix.** The name stands for the only result that is such a column (`renamedColumn` in `havingcolumns.go`).
+If it is grouped under its other name, it goes before an alias, as in MySQL. Seed 500748 had the alias's value there.
 
 **Test.** `TestHavingFindsAColumnThatIsAResultUnderAnotherName` in `internal/sql/compat/rarevalues_test.go`.
 

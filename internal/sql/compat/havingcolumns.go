@@ -143,6 +143,11 @@ func meaningInHaving(query *sqlparser.Select, name *sqlparser.ColName) sqlparser
 			return column
 		}
 	}
+	for _, key := range query.GroupBy { // which may be grouped under another name
+		if column, ok := resultCalled(query, key).(*sqlparser.ColName); ok && column.Name.Equal(name.Name) {
+			return column
+		}
+	}
 	if result == nil {
 		return renamedColumn(query, name)
 	} else if !isRepeatable(sqlparser.Exprs{result}) {
