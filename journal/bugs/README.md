@@ -135,6 +135,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
 | 3 | fixed | [A limited user's lawful push is refused](q30-lawful-push-refused.md) |
 | 3 | fixed | [With `discover = false`, a replica may never go back to a readmitted relay](readmitted-relay-stays-shunned.md) |
+| 3 | fixed | [A removed admin lists the present users and tokens at an emptied primary](removed-admin-lists-users-at-emptied-voter.md) |
 | 3 | fixed | [A token of an own account is refused by the other primaries](token-dies-with-its-primary.md) |
 | 3 | fixed | [The plan of an `undo` passes, though its branch would hide a protected tag](undo-plan-passes-hidden-tag.md) |
 | 3 | fixed | [In a rolling upgrade, a pause of 5 s takes the last old primary out of service](upgrade-blip-stops-old-primary.md) |
@@ -159,6 +160,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
 | 2 | fixed | [A pause that races `mirror --stop` or `--follow --yes` undoes the confirmed command](late-pause-undoes-command.md) |
 | 2 | fixed | [A mirror of another cluster takes a collection for a restore](mirror-pauses-after-outage.md) |
+| 2 | fixed | [On a slow link a mirror never gets past one big commit](mirror-pieces-choke-slow-link.md) |
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
 | 2 | fixed | [A mirror of a cluster repeats a delete and a re-creation that a leader of 9cc68fa has copied](old-leader-repeats-recreation.md) |
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
@@ -171,11 +173,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
 | 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
+| 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
 | 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
 | 3 | fixed | [A refused push makes a lawful push of the same commit fail](refused-push-drops-anothers-upload.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
+| 3 | fixed | [A stale mirror fails `information_schema` in databases whose names contain its own](stale-mirror-fails-namesakes.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
 | 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
 
@@ -318,7 +322,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`HAVING` on a column that is a result under another name is refused in a join](having-misses-renamed-column.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
-| 3 | open | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
+| 3 | partly fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
 | 3 | fixed | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
 | 3 | fixed | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
@@ -328,6 +332,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | Grade | State | Bug |
 |--:|---|---|
 | 1 | fixed | [ALTER TABLE ... CHANGE a b, DROP PRIMARY KEY moves every row's values into the wrong columns](alter-shifts-values-between-columns.md) |
+| 1 | fixed | [An `UPDATE` with `CASE` or `IF` from node's mysql2 rounds the `BIGINT`s of the rows that it should leave alone](case-parameter-rounds-other-rows.md) |
 | 1 | fixed | [CONVERT(x USING charset) turns numbers, dates and ENUMs into an empty text, and encodes a text twice, so the usual repair of garbled text stores question marks](convert-using-destroys-values.md) |
 | 1 | fixed | [Adding a parameter to a DECIMAL or BIGINT column goes through a DOUBLE, and stores other digits](decimal-parameter-goes-through-double.md) |
 | 1 | fixed | [An ENUM that is copied to another column is stored by its number, so it becomes another member](enum-stored-by-number.md) |
@@ -442,6 +447,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
 | 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
 | 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
+| 3 | fixed | [`AS OF` a time of the last minute hangs 20 s and fails on a replica while the primaries are away](recent-as-of-needs-leader.md) |
 | 3 | fixed | [With `serve_without_proof`, `/v1/ref` gives a deleted branch, and does not say that it has no proof](ref-answer-hides-no-proof.md) |
 | 3 | fixed | [An undo deletes a branch that has just become the default](undo-deletes-default-branch.md) |
 | 3 | fixed | [After an undone DROP DATABASE, a promotion gives AUTO_INCREMENT values again](undone-drop-loses-counter-ceiling.md) |
@@ -535,7 +541,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | partly fixed | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | fixed | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
-| 3 | fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
+| 3 | partly fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
