@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -89,19 +90,24 @@ func (n *Node) tune() {
 
 // Run serves until ctx ends, and then drains. A data directory that turns out damaged is copied afresh.
 func (n *Node) Run(ctx context.Context) error {
-	for pause := time.Duration(0); ; {
-		switch err := n.runInstance(ctx); {
+	for pause, emptying := time.Duration(0), false; ; {
+		err := n.runInstance(ctx)
+		switch {
 		case errors.Is(err, errReopen):
+			err = nil
 		case errors.Is(err, primary.ErrCramped):
-			if err := n.dropData(err); err != nil {
-				return err
-			}
+			err, emptying = n.dropData(err), true
 		case errors.Is(err, store.ErrCorrupt):
-			if err := n.setDataAside(err); err != nil {
-				return err
-			}
+			err, emptying = n.setDataAside(err), true
 			pause = min(2*pause+100*time.Millisecond, time.Minute) // a bad disk must not keep the upstreams busy
-		default:
+		case err == nil:
+			return nil
+		}
+		// Emptying takes a little room before it frees any, and so does the start that finishes it.
+		if emptying && errors.Is(err, syscall.ENOSPC) {
+			n.logger.Error("waiting for room to copy the data afresh", "error", err)
+			pause = max(pause, time.Second)
+		} else if err != nil {
 			return err
 		}
 		if !parallel.Sleep(ctx, pause) {

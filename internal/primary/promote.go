@@ -130,12 +130,20 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 			return err
 		}
 	}
-	if _, noLog := opts.filesystem().Stat(raftDir(opts.Dir)); noLog != nil && opts.IsPrimary {
+	if plan.isRestored(opts) {
 		if err := m.endTokens(ctx, opts.Filler); err != nil {
 			return err
 		}
 	}
 	return m.foundAlone(ctx, opts, plan.Dropped, floor)
+}
+
+// isRestored reports whether a primary has a backup, which has no Raft log, or a copy that is behind its milestone.
+func (plan Promotion) isRestored(opts PromoteOptions) bool {
+	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
+	furthest, _ := readMilestone(opts.Milestone, opts.Cluster) // without one, a copy looks like a survivor
+	return opts.IsPrimary && (noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
+		plan.Log.Yields(LogEnd{Group: furthest.Group, Last: furthest.Applied}))
 }
 
 // endTokens is for a restored backup, which cannot know which of them have been revoked since.

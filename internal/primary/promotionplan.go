@@ -63,7 +63,7 @@ type PromoteOptions struct {
 	// FS is nil for the real disk.
 	FS   disk.FS
 	Self Voter
-	// IsPrimary says that the node is configured as one. If it has no Raft log, its data is then a restored backup.
+	// IsPrimary says that the node is configured as one.
 	IsPrimary bool
 	// Filler is that of Options.
 	Filler Filler

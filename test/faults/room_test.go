@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -223,4 +225,29 @@ func TestAVoterThatWasKilledBeforeItHadAnEntrysChunksStartsQuietly(t *testing.T)
 	r.up(behind)
 	r.await("it has the rows", func(ctx context.Context) error { return big.scan(ctx, r.sql(behind, "")) })
 	require.NotContains(t, behind.LogTail(200), "cannot replay")
+}
+
+// Setting data aside takes a directory, and so a block. A voter that empties itself for a snapshot goes the same way.
+func TestANodeWithNoRoomToSetItsDataAsideWaitsForRoom(t *testing.T) {
+	r := open(t, shape(fastPruning, voters(threeVoters...)))
+	if err := r.volumesWork(); err != nil {
+		t.Skip("no full disks here: ", err)
+	}
+	full := r.Node("p1")
+	disk := r.volume(full)
+	loaded := r.atlas(r.Node("p3")).load(places{"edit", 1, 100})
+	r.awaitRecovered(loaded, full)
+	require.NoError(t, full.Stop())
+	require.NoError(t, os.WriteFile(filepath.Join(full.Data, "MANIFEST"), []byte("spoilt"), 0o600))
+	other, err := disk.newFiller()
+	require.NoError(t, err)
+	giveBack := sync.OnceValue(other.close)
+	defer giveBack() //nolint:errcheck // checked below
+	other.grow()
+
+	require.NoError(t, full.Start())
+	require.Eventually(t, func() bool { return strings.Contains(full.LogTail(5), "no space left on device") },
+		time.Minute, 20*time.Millisecond)
+	require.NoError(t, giveBack())
+	r.awaitRecovered(loaded, full)
 }

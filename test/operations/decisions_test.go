@@ -339,3 +339,17 @@ func TestATokenOutlastsThePrimaryInWhoseFileItsMakerIs(t *testing.T) {
 		assert.Zero(c, runWith(t, "", "join", "--no-serve", "--dir", t.TempDir(), token.Token).code)
 	})
 }
+
+func TestAPlainCopyOfAPrimaryBringsNoRevokedTokenBack(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary, copied := c.Node("primary-1"), filepath.Join(t.TempDir(), "copy")
+	token := tokenOf(t, primary)
+	require.NoError(t, errors.Join(primary.Stop(), os.CopyFS(copied, os.DirFS(primary.Data))))
+	start(t, c, primary)
+	exits(t, 0, "forget", "--node", primary.HTTP, token.ID)
+	require.NoError(t, primary.Stop())
+	restore(t, primary, copied)
+	start(t, c, primary)
+	assert.Contains(t, tryJoin(t, 1, token.Token), "restore")
+}
