@@ -105,6 +105,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [our-own-join-planner](our-own-join-planner.md): allowing only the joins that can be shown to be right
 - [one-write-path](one-write-path.md): one write path
 - [caveats-that-took-back-a-promise](caveats-that-took-back-a-promise.md): the caveats that took back a promise
+- [what-the-fixes-cost](what-the-fixes-cost.md): what the fixes cost
 
 ## Running it
 

@@ -397,3 +397,37 @@ These were changed by the reader who wrote the verdicts above, and have had no o
 | "The record is conclusive" | If the voters were lost, rows of `relaychain_log` may lie beyond the last entry that a feed delivered. A feed's gap still fails |
 | `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries` | It waits for the floor before the kill, since the place is committed with it |
 | The expected failures of the credit and of refused writes | Each is replaced by a test with more cases |
+
+## The checker, the storms and the rest, from b8a9ce9 to cb104de
+
+The verdicts are model-labelled, by a reader who made none of these changes, and who read them but ran nothing.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The storms' check of a release | On a voter its dozens of queries are one transaction | **Weaker.** The workload was eased after the check had timed out on a starved machine, which the rule forbids. The 15 s are the same, but the voter now asks the majority once in them, and not for each query. The answers are compared as before, and single reads still ask |
+| The storms' places | A cluster under the storm's load takes three of the six places, and all on a small machine | **Easier conditions, the same assertions.** No limit or seed changed, and the load that is gone was there by accident. But a pass now says less about a busy machine |
+| `TestStorm` and `TestLossyStorm` | A new lane of rare operations | **Mixed: more kinds of fault, and more time that is excused.** Six of its ten operations count a voter out of the majority, five of them for 7 s or more, after a rest of 10 s on average. The old lanes take the majority away only seldom, since that excuses every refusal; now it goes more often. An old lane's blow is also dropped while the new lane holds its victim. Neither effect was measured. `TestEachRareOperation` has no other fault on its voters |
+| "The record is conclusive" | If the voters were lost, rows of `relaychain_log` may lie beyond the last entry that a feed delivered | **A wider excuse, for a sound reason.** The table skips other databases, so the old check failed lawful records. But any number of rows may lie beyond, and they are not judged. "A feed's gap still fails" is not always so: only the first account of each entry is looked at, so the gap passes if the table gave all the later entries first. The new test lacks that case. Records in which the voters survive are judged as before |
+| `TestADistantVoterKeepsUpWithCommitsThatAreShipped` (`117b66a`) | 28 commits where it had 40, and `min_history = 1h` | **A lighter workload.** The reason is fair: with 32 entries waiting, the voter could now pass by skipping ahead, which has its own test. But the load lasts about 5.6 s and not 8, and the bug showed after about 5 s. Forty commits, and a demand that no copy was taken, would be as strict |
+| `TestASeedReplaysInItsOrder` (`4fd67fb`) | It needs `-plant replay`, which CI and `make planted` leave out | **Weaker.** Runs differed on busy cores, and the test was set aside without the cause being found. It is new since b8a9ce9, and [the bug](bugs/q57-weakened-checks.md) says so and is only partly fixed |
+| The checker's outages | An outage has a reach. A clock's jump excuses nothing, nor does the sound time before a power loss or a change of disks | Stricter. No old fault excuses more, and the grace and the limit for a restart are the same. The move to a volume has an outage of its own, within the time that was excused before. An outage that never ends is only for a joined replica that leaves |
+| `TestAnOutageExcusesOnlyWhatItCanCause`, for `TestARefusedWriteNeedsAnExcuse` | Writes are judged | Stricter: exact counts in twelve cases. Six errors need no excuse, whether or not they were due: 1007, 1049, 1062, 1213, 1227 and 1452 |
+| `TestDamageExcusesOneRestartFromWhenItIsFound` | It counts its story's three failed writes | As strict. All counts are still exact |
+| The storms' workload | Undo, bots and retries are added | Stricter. The old rates, sizes and duration are the same, and each old lane draws from the same seed |
+| `TestCreditFollowsAProxiedLinkThatChanges`, for an expected failure | Seven cases | Stricter. It demands 90% of the link and a short queue, where any growth of the credit was enough |
+| `TestCreditFillsALinkBehindAProxyAndNotItsBuffers` | It takes the longest queue of the second half, and not the last | Stricter, with the same bounds |
+| `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries`, an expected failure before | It sets `min_history = 1s`, writes, and waits for the floor before the kill | **Narrowed.** Some wait is due, since the place is committed within 5 s and not at once. But the test no longer has an idle cluster with its defaults, and does not hold the leader to the 5 s |
+| `slowLink` in `doubts_test.go` | It refuses a question whose context has ended | As strict. No assertion changed, and asking with such a context no longer succeeds |
+| `TestRareExpressionsHaveTheValuesOfMySQL`, an expected failure before | Its bit case passes in another test. `1/3*3 = 0.9999` gave way to the manual's example | As strict for bits. For quotients the expectation is reversed, not met: we [differ from MySQL 9.6 on purpose](converting-by-sql-type.md#where-we-differ-from-mysql-96-on-purpose). The new case is exact, but no test of ours has `1/3*3`, whose value the reference gives |
+| `isOverPrefix` | It demands two rows that are cut alike, and differ | Restored, with a test of its own. It applies an `UPDATE`'s `SET` to every row and ignores the `WHERE`, so a few needless refusals could still pass |
+| The cases of views, expected failures before | They moved to `views_test.go` | As strict, with more cases, but for one. **Narrowed:** a view in another database over a table without its database must now be refused with 1235, where MySQL's rows were wanted. The reference has that limit |
+| `TestAMirrorWithoutItsSourceIsStale`, an expected failure before | It waits for the refusal, and checks much more | Stricter in what is refused, and where. It does not bound how soon: only the suite's patience does, and not `max_staleness`. The old test waited as long for the finding |
+| `TestARestoreThatLeavesNoEvidenceIsNotFollowed`, an expected failure before | It is the case "alone" of `TestADeleteThatLedBackToAnEarlierRootIsRememberedBeyondTheLog` | Stricter: the same steps, and three more cases |
+| `TestAReplicaThatCannotDiscoverHearsOfAReadmission`, an expected failure before | It has real processes | Stricter. The replica must get a write through the readmitted relay, with its other upstream dead |
+| `TestAnImportedPasswordEndsInEveryFile` | It imports a second time | Stricter |
+| `TestEveryDownloadFitsTheSocketOfAFrozenLeader`, an expected failure before | It also has a source that is pushed to | Stricter, with the same bound |
+| The tests of `promote`'s advice | Rewritten for the plan's new fields | Slightly looser in one match: "has more", in place of "promote it instead", also fits the objection that a node cannot be promoted. `test/operations` still demands the full words. Stricter otherwise: the expected failure now demands no objection at all |
+
+Two of these were then undone. The check of a release is no longer one transaction on a voter; the three storms passed twice each
+with that, on twelve cores. The distant voter gets 40 commits again, and must take no copy. Neither has had a further reader, nor has
+the simulator's client, which now says that its read counts in the hit rate, as a query does.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -111,6 +112,9 @@ func (i *instance) tidyKeptData() {
 	caughtUp := self.State == status.Ready && self.Whole >= had.Position
 	// A voter copies from a leader, which has all. A follower has the refs before their data.
 	willCatchUp := i.group != nil && self.State == status.Copying || i.group == nil && self.Position >= had.Position
+	// A copy that does not fit gives its bytes back, so the disk need not look full.
+	needsRoom := disk.Bavail < disk.Blocks/10 ||
+		slices.ContainsFunc(self.Problems, func(p status.Problem) bool { return p.Kind == status.Disk })
 	var err error
 	switch {
 	case !known || epoch < had.Epoch.Number:
@@ -118,7 +122,7 @@ func (i *instance) tidyKeptData() {
 		lasting := unusedPath(fmt.Sprintf("%s.before-%d", kept, epoch))
 		i.logger.Warn("keeping damaged data from before a promotion; remove it if you need none of it", "path", lasting)
 		err = os.Rename(kept, lasting)
-	case caughtUp || willCatchUp && disk.Bavail < disk.Blocks/10:
+	case caughtUp || willCatchUp && needsRoom:
 		err = os.RemoveAll(kept)
 	}
 	if err != nil {

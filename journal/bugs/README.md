@@ -9,6 +9,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 1 | fixed | [A collection removes chunks that a copying voter has just stored](collection-eats-voters-copy.md) |
 | 1 | fixed | [A follower that has stopped at a fork deletes its directory for one wrong byte](follower-discards-only-copy.md) |
+| 1 | fixed | [A voter on a full disk exits when it tries to empty itself](full-voter-exits-when-emptying.md) |
 | 1 | fixed | [One wrong byte in an old record of an only primary's Raft log hangs it, and `promote` then drops confirmed writes](lone-primary-drops-raft-log.md) |
 | 1 | fixed | [The old members form a group again after a replacement](q5-old-members-form-a-group.md) |
 | 1 | fixed | [A former primary that comes back with its disk gets its vote before it has the new data](readded-voter-votes-before-copy.md) |
@@ -26,6 +27,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
 | 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
+| 3 | fixed | [On a small disk, `data/damaged` keeps a voter from ever copying afresh](kept-data-blocks-copy.md) |
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
 | 3 | fixed | [Empty replicas that start one after another hold the floor at zero](l4-joiners-hold-floor.md) |
 | 3 | fixed | [The first voter whose disk another program fills refuses reads](l7-first-full-voter.md) |
@@ -266,6 +268,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
 | 2 | fixed | [`GROUP_CONCAT ... ORDER BY` a `TIME` sorts it as a text](group-concat-sorts-times-as-texts.md) |
+| 2 | fixed | [`HAVING` takes an alias before a column that is grouped by its place](having-alias-beats-column-grouped-by-place.md) |
 | 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
 | 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
 | 2 | fixed | [An `IN` list of quoted values on a binary or fractional column compares every row with every item](in-list-of-texts-is-quadratic.md) |
@@ -403,6 +406,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
 | 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
+| 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
 | 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
 | 3 | fixed | [CREATE VIEW fails with "unable to get sub statement" if anything follows it in a multi-statement query](view-in-script-is-refused.md) |

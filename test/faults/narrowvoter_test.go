@@ -73,13 +73,14 @@ func openWithDistantVoter(t *testing.T) (r *rig, far *localcluster.Node, b *blob
 
 func TestADistantVoterKeepsUpWithCommitsThatAreShipped(t *testing.T) {
 	r, far, b := openWithDistantVoter(t)
-	for range 28 { // too few for it to skip ahead
+	for range 40 {
 		b.commit()
 		time.Sleep(200 * time.Millisecond)
 	}
 	var count int
 	require.NoError(t, r.sql(far, "atlas").QueryRowContext(r.ctx, "SELECT COUNT(*) FROM blobs").Scan(&count))
 	require.Equal(t, b.rows, count)
+	require.NotContains(t, far.LogTail(200), "copied the state of another voter", "it fell behind, and skipped ahead")
 }
 
 func TestADistantVoterThatMissedManyShipmentsTakesThemAsOneCopy(t *testing.T) {

@@ -251,3 +251,17 @@ func TestANodeWithNoRoomToSetItsDataAsideWaitsForRoom(t *testing.T) {
 	require.NoError(t, giveBack())
 	r.awaitRecovered(loaded, full)
 }
+
+func TestDamagedDataMakesWayForACopyThatDoesNotFitBesideIt(t *testing.T) {
+	r := open(t, shape(fastPruning, voters(threeVoters...)))
+	small := r.Node("p1")
+	r.shrinkDisk(small, 100)
+	data := places{"edit", 1, 220_000}
+	loaded := r.atlas(r.Node("p3")).load(data)
+	r.awaitRecovered(loaded, small)
+	require.NoError(t, small.Stop())
+	require.NoError(t, os.WriteFile(filepath.Join(small.Data, "MANIFEST"), []byte("spoilt"), 0o600))
+	require.NoError(t, small.Start())
+	r.awaitRecovered(loaded, small)
+	require.NoError(t, data.scan(r.ctx, r.sql(small, "")))
+}

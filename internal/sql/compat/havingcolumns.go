@@ -2,6 +2,7 @@ package compat
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -143,10 +144,18 @@ func meaningInHaving(query *sqlparser.Select, name *sqlparser.ColName) sqlparser
 			return column
 		}
 	}
-	for _, key := range query.GroupBy { // which may be grouped under another name
-		if column, ok := resultCalled(query, key).(*sqlparser.ColName); ok && column.Name.Equal(name.Name) {
-			return column
+	var grouped *sqlparser.ColName
+	for _, key := range query.GroupBy { // which may be grouped under another name, or by its place
+		column, ok := withoutParentheses(resultOfKey(query, key)).(*sqlparser.ColName)
+		if !ok || !column.Name.Equal(name.Name) {
+			continue
+		} else if grouped != nil && !grouped.Equal(column) {
+			return nil
 		}
+		grouped = column
+	}
+	if grouped != nil {
+		return grouped
 	}
 	if result == nil {
 		return renamedColumn(query, name)
@@ -154,6 +163,23 @@ func meaningInHaving(query *sqlparser.Select, name *sqlparser.ColName) sqlparser
 		return nil
 	}
 	return result
+}
+
+// resultOfKey is nil unless a key of GROUP BY is a result's name or place.
+func resultOfKey(query *sqlparser.Select, key sqlparser.Expr) sqlparser.Expr {
+	number, ok := key.(*sqlparser.SQLVal)
+	if !ok || number.Type != sqlparser.IntVal {
+		return resultCalled(query, key)
+	}
+	place, _ := strconv.Atoi(string(number.Val))
+	for i, result := range query.SelectExprs {
+		if e, ok := result.(*sqlparser.AliasedExpr); !ok { // the places after a star are not known yet
+			break
+		} else if i+1 == place {
+			return e.Expr
+		}
+	}
+	return nil
 }
 
 // renamedColumn finds the only column of that name that is a result under another.

@@ -49,7 +49,10 @@ func TestHavingFindsAColumnThatIsAResultUnderAnotherName(t *testing.T) {
 		"CREATE TABLE t (id INT, a INT)", "CREATE TABLE u (id INT)", "INSERT INTO t VALUES (1, 2)", "INSERT INTO u VALUES (2)",
 	}, asked("SELECT a AS N, MIN(1) FROM t t1 JOIN u ON u.id = t1.a GROUP BY N HAVING MIN(u.id) <= a", "2,1"),
 		asked("SELECT 7 AS a, a AS b FROM t GROUP BY b HAVING a + 1 = 3", "7,2"),
-		asked("SELECT 7 AS a, t.a AS b FROM t GROUP BY b HAVING a = 7", ""))
+		asked("SELECT 7 AS a, t.a AS b FROM t GROUP BY b HAVING a = 7", ""),
+		asked("SELECT 7 AS a, a AS b FROM t GROUP BY 2 HAVING a = 2", "7,2"),
+		asked("SELECT (a) AS b, SUM(id) AS a FROM t GROUP BY b HAVING a > 1", "2,1"),
+		asked("SELECT t.id AS i, u.id AS j FROM t JOIN u ON u.id = t.a GROUP BY i, j HAVING id > 0", "error"))
 }
 
 func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {

@@ -11,23 +11,23 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
-// WholeParameters names the parameters of a planned statement that are amounts among integers, as in `total + ?`.
+// WholeParameters gives the types of the parameters of a planned statement that are amounts among integers, as in `total + ?`.
 // MySQL describes those as integers. A driver for JavaScript otherwise sends a DOUBLE, which makes one of the whole
 // expression, and a large value loses digits.
-func WholeParameters(ctx *sql.Context, root sql.Node) map[string]bool {
-	w := wholeParameters{ctx: ctx, found: make(map[string]bool)}
+func WholeParameters(ctx *sql.Context, root sql.Node) map[string]sql.Type {
+	w := wholeParameters{ctx: ctx, found: make(map[string]sql.Type)}
 	w.inPlan(root)
 	return w.found
 }
 
 type wholeParameters struct {
 	ctx   *sql.Context
-	found map[string]bool
+	found map[string]sql.Type
 }
 
 // amounts sums up the operands from which an expression has its type.
 type amounts struct {
-	hasWhole, hasOther bool
+	hasWhole, hasUnsigned, hasOther bool
 	// open are parameters with no other operand beside them, which take their type from further out.
 	open []string
 }
@@ -80,11 +80,21 @@ func (w wholeParameters) inEach(exprs []sql.Expression) {
 func (w wholeParameters) among(operands []sql.Expression) (all amounts) {
 	for _, operand := range operands {
 		one := w.amountsOf(operand)
-		all = amounts{all.hasWhole || one.hasWhole, all.hasOther || one.hasOther, append(all.open, one.open...)}
+		all = amounts{
+			all.hasWhole || one.hasWhole, all.hasUnsigned || one.hasUnsigned, all.hasOther || one.hasOther,
+			append(all.open, one.open...),
+		}
 	}
 	if all.hasWhole || all.hasOther {
 		for _, name := range all.open {
-			w.found[name] = !all.hasOther
+			switch {
+			case all.hasOther:
+				delete(w.found, name)
+			case all.hasUnsigned:
+				w.found[name] = types.Uint64
+			default:
+				w.found[name] = types.Int64
+			}
 		}
 		all.open = nil
 	}
@@ -103,7 +113,8 @@ func (w wholeParameters) amountsOf(e sql.Expression) amounts {
 	if !e.Resolved() || e.Type(w.ctx) == types.Null {
 		return amounts{}
 	}
-	return amounts{hasWhole: types.IsInteger(e.Type(w.ctx)), hasOther: !types.IsInteger(e.Type(w.ctx))}
+	whole := types.IsInteger(e.Type(w.ctx))
+	return amounts{hasWhole: whole, hasUnsigned: types.IsUnsigned(e.Type(w.ctx)) && !isConstant(w.ctx, e), hasOther: !whole}
 }
 
 // typedAlike splits an expression's children into those that are brought to one type, and the others. A parameter that

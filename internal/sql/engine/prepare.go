@@ -121,7 +121,7 @@ type Description struct {
 	// Fields are the columns of the result.
 	Fields []*querypb.Field
 	// whole has the parameters that are meant to be integers, by name.
-	whole map[string]bool
+	whole map[string]sql.Type
 }
 
 // Parameters describes each of the statement's parameters. Any of them may still be sent in any type.
@@ -129,8 +129,8 @@ func (d Description) Parameters(count int) []*querypb.Field {
 	anyType := &querypb.Field{Name: "?", Type: sqltypes.VarBinary}
 	parameters := slices.Repeat([]*querypb.Field{anyType}, count)
 	for i := range parameters {
-		if d.whole["v"+strconv.Itoa(i+1)] {
-			parameters[i] = &querypb.Field{Name: "?", Type: sqltypes.Int64}
+		if typ := d.whole["v"+strconv.Itoa(i+1)]; typ != nil {
+			parameters[i] = &querypb.Field{Name: "?", Type: typ.Type()}
 		}
 	}
 	return parameters

@@ -337,3 +337,18 @@ func TestAnErrorAfterBinaryRowsKeepsTheConnection(t *testing.T) {
 	assert.Contains(t, c.ask("SELECT IF(id < ?, id, hashof('nowhere')) FROM t", 900), "error 1049")
 	c.expect("SELECT COUNT(*) FROM t", "1024")
 }
+
+// A driver then sends a negative amount as a DOUBLE, and the sum may fall below zero.
+func TestAParameterBesideAnUnsignedColumnIsDescribedAsUnsigned(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	server.withTable().must("CREATE TABLE stock (id INT PRIMARY KEY, n INT UNSIGNED)")
+	c, _ := server.dialRaw(t, utf8mb4Collation)
+	require.Zero(t, c.ask(mysql.ComPrepare, "UPDATE db.stock SET n = GREATEST(n + ?, 0), id = id + ?")[0])
+	var unsigned []bool
+	definitions, _ := c.readToEnd()
+	for _, definition := range definitions {
+		const flagsFromEnd, unsignedFlag = 5, 32
+		unsigned = append(unsigned, definition[len(definition)-flagsFromEnd]&unsignedFlag != 0)
+	}
+	assert.Equal(t, []bool{true, false}, unsigned)
+}

@@ -81,6 +81,9 @@ func (tx *transaction) readAll() {
 		_, err := chunktest.Walk(tx.life, tx.view, targets...)
 		w.post(func() {
 			tx.whenAwake(func() {
+				if remote, lacksData := tx.view.(repo.RemoteView); lacksData {
+					remote.CountInHitRate()
+				}
 				tx.view.Release()
 				tx.open = slices.DeleteFunc(tx.open, func(other *transaction) bool { return other == tx })
 				tx.done, tx.err = true, err

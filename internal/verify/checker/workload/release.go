@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
@@ -163,11 +162,6 @@ func (l *release) checkAt(ctx context.Context, n *node, name string, random *ran
 		// The node never goes back, so one proof that it is current serves all the queries that follow.
 		if err := s.execAll("SELECT relaychain_position()", "SET @@relaychain_consistency = 'bounded'"); err != nil {
 			return err
-		}
-		if n.Role == status.Primary { // a voter would ask the majority again for each, unless they are one transaction
-			if _, err := s.begin(); err != nil {
-				return err
-			}
 		}
 		if err := l.lookUp(s, random); err != nil {
 			return err
