@@ -47,6 +47,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
 | 3 | fixed | [A damaged chunk is never mended on a follower that borrows its upstream, or whose relay has `keep`](repair-asks-only-listed.md) |
 | 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
+| 3 | fixed | [A follower is resynced although an entry has just brought it up to the floor](resync-overtaken-by-entry.md) |
 | 3 | fixed | [Temporary files and uploads take the last block of a node's disk](temporary-files-take-the-margin.md) |
 | 3 | fixed | [On an only primary, `verify` reports lost data for damaged garbage](verify-calls-garbage-lost.md) |
 | 3 | fixed | [A whole relay keeps chunks of a deleted branch in its cache](whole-relay-keeps-orphans-in-cache.md) |

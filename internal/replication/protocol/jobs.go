@@ -89,9 +89,13 @@ func (f *Follower) startJob(kind JobKind, u *upstream) {
 	})
 }
 
-// AcceptSnapshot refuses a snapshot that would not move log forward in its own history.
-func AcceptSnapshot(log Log, snapshot reflog.Head) error {
+// AcceptSnapshot refuses a snapshot that would not move log forward in its own history. It also refuses one that
+// was wanted at another position: an entry that was on its way then may have brought the node back to the log.
+func AcceptSnapshot(log Log, wantedAt reflog.Position, snapshot reflog.Head) error {
 	head := log.Head()
+	if head.Position != wantedAt {
+		return fmt.Errorf("a snapshot was wanted at position %d, and the node has reached %d", wantedAt, head.Position)
+	}
 	if snapshot.Position <= head.Position {
 		return fmt.Errorf("a snapshot at position %d is not ahead of %d", snapshot.Position, head.Position)
 	}

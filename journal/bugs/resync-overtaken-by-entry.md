@@ -1,0 +1,21 @@
+# A follower is resynced although an entry has just brought it up to the floor
+
+- **Root:** 1
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** the simulator, once, in a full run of CI at a2eff72: "replica40 was resynced from position 5, although the floor is 5".
+It did not repeat in a few dozen further runs, so the cause is from reading, and is not proved.
+
+**How it showed.** A node that could have gone on entry by entry took a snapshot. Its feed would show one marked resync in place of
+those entries. Nothing is lost.
+
+**Cause.** An entry is admitted under the core's lock, and applied outside it. Between the two, an offer with a higher floor can start a
+snapshot for the old position.
+
+**Fix.** Before a snapshot is taken, the node waits for the entry in hand. If it has moved, it decides again.
+
+**Test.** `TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt` in `internal/replication/follower` tests the rule, and needs code
+that came with the fix. No test forces the race; `TestManyReplicas` is unchanged.
+
+**Cost.** Such a node waits half a second before it tries another snapshot.
