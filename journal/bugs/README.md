@@ -26,6 +26,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
 | 3 | fixed | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
+| 3 | open | [A big `COMMIT` on a primary whose disk has just filled gets error 1105, and not 1297](full-disk-gives-unknown-error.md) |
 | 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
 | 3 | fixed | [On a small disk, `data/damaged` keeps a voter from ever copying afresh](kept-data-blocks-copy.md) |
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
