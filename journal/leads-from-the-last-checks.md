@@ -7,14 +7,12 @@ write or revived a branch. Their checker shares no code with the project's, and 
 |---|---|--:|--:|---|
 | General | cb104de | 29,545 | 107 | none |
 | Disks and pruning | a2eff72 | 17,484 | 74 | 2: [an error's number](bugs/full-disk-gives-unknown-error.md) |
-| Five voters, and links | a2eff72 | 26,551 | 98 | 1: the first lead below |
+| Five voters, and links | a2eff72 | 26,551 | 98 | 1: [a voter's read](bugs/voter-with-majority-reads-behind.md) |
 | Promotions and changes of voters | a2eff72 | 29,536 | 84 | none |
 | An upgrade from 9cc68fa | cb104de | 6,446 | 8 | none |
 
 These were seen or suspected, and have not been reproduced or mended.
 
-- Just after an election, a voter answered about 0.4 s behind, on a connection that had set its own bound of 1 s. It then answers by itself
-  while it is not current, as in 9cc68fa.
 - The first copy after a voter has emptied itself failed twice for want of room, and then passed. Its old files may still be open.
 - 1 of 64 pushes failed with a missing chunk at `min_history = 1s`.
 - `ROUND(?) + unsigned_column` with -4 gets error 1690, as in 9cc68fa. MySQL runs it.

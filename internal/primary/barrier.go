@@ -62,6 +62,14 @@ func (rs *rounds) provenAt() time.Time {
 	return rs.proven
 }
 
+// areOverdue reports whether a round has gone unconfirmed for longer than a read waits. Only that shows that the voter is
+// without a majority: one that knows no leader, or has no recent proof, may be a round trip away from both.
+func (rs *rounds) areOverdue() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return len(rs.waiting) > 0 && time.Since(rs.waiting[0].began) >= readPatience
+}
+
 // barrier returns once all that was confirmed before the call is applied here. No clock is trusted: a leader
 // hears from a majority every time.
 func (g *Group) barrier(ctx context.Context) error {

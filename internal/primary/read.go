@@ -20,7 +20,7 @@ func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 }
 
 func (g *Group) read(ctx context.Context, need repo.Need) (repo.View, error) {
-	if need.MaxStaleness > 0 && !g.standing().current && g.meets(need, need.MaxStaleness) {
+	if need.MaxStaleness > 0 && g.rounds.areOverdue() && g.meets(need, need.MaxStaleness) {
 		return g.store.View(), nil
 	}
 	if err := g.barrier(ctx); err != nil {

@@ -11,6 +11,30 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
+func TestAVoterWithAMajorityReadsTheLatestWhateverAgeAReadAccepts(t *testing.T) {
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	behind, main := others[0], leader.create("main", small)
+	r.agree(main)
+	for name, lapse := range map[string]func(){
+		"it has just lost its leader": func() { behind.tell(func() { behind.core.Lost(leader.name) }) },
+		"it was paused": func() {
+			behind.rounds.mu.Lock()
+			defer behind.rounds.mu.Unlock()
+			behind.rounds.proven = time.Now().Add(-time.Minute)
+		},
+	} {
+		behind.full.Store(true)
+		leader.edit(main, 1)
+		lapse()
+		behind.full.Store(false)
+		view, err := behind.Read(t.Context(), repo.Need{MaxStaleness: time.Hour})
+		require.NoError(t, err, name)
+		require.Equal(t, leader.store.Head(), view.Head(), name)
+		view.Release()
+	}
+}
+
 func TestAVoterWithoutAMajorityServesOnlyReadsThatAcceptItsAge(t *testing.T) {
 	r := newRig(t, 3, nil)
 	leader, others := r.roles()
@@ -44,4 +68,20 @@ func TestAVoterWithoutAMajorityServesOnlyReadsThatAcceptItsAge(t *testing.T) {
 		_, err := read(need)
 		require.ErrorIs(t, err, repo.ErrStale, "%+v", need)
 	}
+
+	r.await("the voter to give up on its majority", leader.rounds.areOverdue)
+	view, err = leader.Read(impatient{t.Context(), t}, repo.Need{MaxStaleness: time.Hour})
+	require.NoError(t, err)
+	view.Release()
+}
+
+// impatient fails the test if anything waits on it.
+type impatient struct {
+	context.Context
+	t *testing.T
+}
+
+func (c impatient) Done() <-chan struct{} {
+	c.t.Error("the read waited")
+	return c.Context.Done()
 }

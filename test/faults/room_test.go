@@ -151,6 +151,16 @@ func TestFullVotersRefuseWritesAndGoOnDeleting(t *testing.T) {
 	}
 }
 
+func TestAnImportThatDoesNotFitIsRefusedAsOneToTryElsewhere(t *testing.T) {
+	r := open(t, shape(fastPruning, voters("p1")))
+	r.shrinkDisk(r.Node("p1"), 60)
+	a := r.atlas(r.Node("p1"))
+	_, err := places{"big", 1, 700_000}.load(r.ctx, a.primary)
+	require.ErrorContains(t, err, "no space left on device")
+	require.EqualValues(t, codeStale, errorCode(err), err)
+	require.Equal(t, a.head(places{branch: "main"}), a.head(places{branch: "big"}))
+}
+
 // openWithHistory returns three voters whose log has megabytes that no ref reaches, and a relay that was away
 // meanwhile.
 func openWithHistory(t *testing.T) (r *rig, away *localcluster.Node, last checker.Position) {

@@ -80,6 +80,28 @@ func TestAfterWaitARemovedUserReadsNothingOnAReplicaThatIsCutOff(t *testing.T) {
 	assert.Equal(t, "place 1", valueOf(t, connect(t, replica.DSN("")), byHash), "the node knows its own accounts")
 }
 
+func TestUpToItsCapAStaleNodeAnswersTheClustersUsersByHashAndWithinTheirOwnBounds(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 0, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s", "max_staleness_cap": "3650d"}
+	primary := localtest.Up(t, topology).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	govern(t, primary, "user add tiles --role read-only")
+	replica, cut := joinThroughProxy(t, primary)
+	awaitPlaces(t, "1", replica.Node)
+	db := connectAs(t, "tiles", replica.Node, "atlas")
+	byHash := "SELECT name FROM `atlas/" + valueOf(t, db, "SELECT hashof('main')") + "`.places"
+
+	cut()
+	eventually(t, func(c *assert.CollectT) {
+		_, err := db.Exec("SELECT name FROM places")
+		assert.ErrorContains(c, err, "1297")
+	})
+	assert.Equal(t, "place 1", valueOf(t, db, byHash))
+	execAll(t, db, "SET @@relaychain_max_staleness = '7d'")
+	assert.Equal(t, "place 1", valueOf(t, db, "SELECT name FROM places"))
+}
+
 func TestAnOpenTransactionDoesNotOutlastANodesKnowledgeOfTheUsers(t *testing.T) {
 	t.Parallel()
 	topology := config.Standard(1, 0, 0)

@@ -2,10 +2,16 @@ package disk
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
 )
+
+// LacksRoom picks the errors that a full disk or a used-up quota causes.
+func LacksRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // CheckScratch fails with syscall.ENOSPC unless temporary files in dir may take so many more bytes. They leave a quarter
 // of the disk, up to a size, to the node's data: that covers the store's reserve and a voter's margin, without which

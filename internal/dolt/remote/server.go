@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
@@ -153,7 +154,7 @@ func codeOf(err error) codes.Code {
 		errors.Is(err, serial.ErrMalformed), errors.Is(err, serial.ErrUnsupported):
 		return codes.FailedPrecondition
 	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), errors.Is(err, repo.ErrUnknownOutcome),
-		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded), disk.LacksRoom(err):
 		return codes.Unavailable
 	}
 	return codes.Internal

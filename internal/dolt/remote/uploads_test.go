@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 )
@@ -16,4 +17,5 @@ func TestAnUploadThatWouldFillTheDiskIsRefusedBeforeItsFirstByte(t *testing.T) {
 	require.NoError(t, err)
 	_, err = newUploads(dir).store(int64(2*free), strings.NewReader(""))
 	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, codes.Unavailable, codeOf(err))
 }

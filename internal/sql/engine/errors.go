@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -61,7 +62,7 @@ func MySQLError(err error) *mysql.SQLError {
 	case errors.Is(err, repo.ErrUnknownOutcome):
 		return as(erDuringCommit, stateOutcomeUnknown, "; check whether it happened before you send it again, "+
 			"on this connection, or on this node with @@relaychain_consistency = 'latest'")
-	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable):
+	case errors.Is(err, repo.ErrStale), errors.Is(err, repo.ErrUnavailable), disk.LacksRoom(err):
 		return as(erTemporary, mysql.SSUnknownSQLState, "; it is safe to try again, here or on another node")
 	case is[*repo.ReadOnlyError](err), errors.Is(err, repo.ErrMirrored), errors.Is(err, vcs.ErrNotBranch):
 		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")

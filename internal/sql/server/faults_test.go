@@ -2,8 +2,10 @@ package server
 
 import (
 	"fmt"
+	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -72,6 +74,20 @@ func TestUnknownOutcomeIsNotRetried(t *testing.T) {
 	node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return repo.ErrUnavailable }})
 	c.refused("UPDATE t SET v = v + 1", 1297, "try again")
 	c.expect("SELECT v, relaychain_position() FROM t WHERE id = 1", "11,5")
+}
+
+func TestAFullDiskRefusesAWriteAsOneToTryAgain(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		full := &fs.PathError{Op: "write", Path: "1.pack", Err: cause}
+		node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return full }})
+		c.refused("UPDATE t SET v = v + 1", 1297, cause.Error())
+		c.refused("CALL dolt_branch('x')", 1297, cause.Error())
+		c.must("BEGIN", "UPDATE t SET v = v + 1")
+		c.refused("COMMIT", 1297, "rolled back")
+	}
+	c.expect("SELECT relaychain_position()", "3")
 }
 
 // The node fails every read but would take a write, as when a majority returns in the middle of a statement.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -76,7 +75,7 @@ func (k *Cursor) Add(batch *sqltypes.Result) error {
 	if disk.CheckScratch(k.space.disk, k.space.dir, int64(k.memory.Len())) != nil {
 		return ErrCursorSpace
 	}
-	if err := k.spill(); errors.Is(err, syscall.ENOSPC) {
+	if err := k.spill(); disk.LacksRoom(err) {
 		return ErrCursorSpace
 	} else if err != nil {
 		return fmt.Errorf("cannot keep the cursor's rows in a temporary file: %w", err)
