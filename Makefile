@@ -4,9 +4,14 @@ GOARCH  ?= $(shell go env GOARCH)
 TAGS    := -tags gms_pure_go -buildvcs=false
 RELEASE := relaychain-$(VERSION)-linux-$(GOARCH)
 GO_TEST ?= go test
-# Each package's tests use every core, and a cluster that is starved of them misses its deadlines.
+# A cluster that is starved of cores misses its deadlines. So few packages run at once, those that keep every core BUSY
+# have a turn of their own, and so do those that run whole CLUSTERS of processes.
 AT_ONCE ?= $(shell echo $$(($$(nproc) / 8 + 1)))
-CORE    := $(foreach folder,base model store replication primary,./internal/$(folder)/...)
+packages = $(shell go list $(TAGS) $(1))
+BUSY     = $(call packages,$(addprefix ./internal/,primary/consensus verify/sim sql/compat sql/enginetest sql/table))
+CLUSTERS = $(call packages,./test/faults)
+# The consensus has no goroutines, so it can have no data race.
+CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
 .PHONY: build test race planted lint demo release clean
@@ -15,11 +20,15 @@ build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/relaychain ./cmd/relaychain
 
 test:
-	$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m ./...
+	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(filter-out $(BUSY) $(CLUSTERS),$(call packages,./...))
+	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(BUSY)
+	@$(GO_TEST) $(TAGS) -timeout 30m $(CLUSTERS)
 
-# The race detector needs a C compiler.
+# The race detector needs a C compiler. By default it maps its shadow of each big allocation afresh, and with many tests
+# at once the page faults stall the whole process for seconds.
+race: export GORACE = clear_shadow_mmap_threshold=1073741824
 race:
-	CGO_ENABLED=1 $(GO_TEST) $(TAGS) -p $(AT_ONCE) -race -timeout 30m $(CORE)
+	@CGO_ENABLED=1 $(GO_TEST) $(TAGS) -p $(AT_ONCE) -parallel $(AT_ONCE) -race -timeout 30m $(CORE)
 
 planted:
 	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant sim,faults
