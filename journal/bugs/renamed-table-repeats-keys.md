@@ -2,24 +2,34 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** open
+- **State:** partly fixed
 
 **Found by** a model-run test of leads from earlier tests, at cffe5d5.
 
 **How it showed.** Main renamed `t` to `x`, and a branch did not. Both then generated 4 and 5. Once main had renamed it
-back, the rows of the two had the same keys. On one branch alone, no value came twice.
+back, the rows of the two had the same keys, and a merge took those that were equal in every column for one row. On one
+branch alone, no value came twice.
 
 **Cause.** There is one counter for each name of a table.
 
-**Fix.** None. Three were weighed, and none was built. A counter for each column's tag would not be shared with the
-voters of an earlier release. A record that `x` draws from the counter of `t` fails when two tables swap names. A range
-of `t`'s values that the rename sets aside only puts the repeat off.
+**Fix.** A merge loses no such row any more. It reads from history under which names each side has raised the table's
+next value. If those differ, any key that both sides added is a clash, even where the rows are equal.
 
-**Test.** `TestATableThatWasRenamedAndBackSharesNoKeyWithABranch` in `internal/sql/compat/mergedvalues_test.go`, an
-expected failure.
+The values can still repeat. These ways to prevent that were weighed, and none was built:
 
-**Cost.** None.
+- A counter for each column's tag would not be shared with the voters of an earlier release, nor have their ceilings.
+- A record in the log that the table with this name and tag draws from the counter of `t` would survive a swap of names.
+  But after `RENAME TABLE t TO old; CREATE TABLE t` the two would share a counter, and the new one would not count from 1
+  as in MySQL. Writing the record only while another branch has `t` misses a branch that is made later from an older
+  commit, and either way it misses a rename that comes from Dolt.
+- A range of `t`'s values that the rename sets aside only puts the repeat off.
+
+**Test.** `TestEqualRowsWithKeysFromTwoCountersAreNotTakenForOne` in `internal/sql/compat/mergehistory_test.go` fails
+without the fix. `TestATableThatWasRenamedAndBackSharesNoKeyWithABranch` in `mergedvalues_test.go` beside it shows the
+rest, as an expected failure.
+
+**Cost.** That of [reading the history](q13-merge-into-column-added-again.md). A row that was really added on both sides,
+as by a cherry-pick, also clashes in such a table.
 
 **Known issue.** While a table has different names on two branches, both can generate the same `AUTO_INCREMENT` values.
-Once the names agree again, a merge reports such rows as clashes, or takes them for one if they are equal in every
-column. Rename the table on all branches before inserting.
+A merge then refuses those rows as clashes. Rename the table on all branches before inserting.

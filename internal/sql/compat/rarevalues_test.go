@@ -115,17 +115,6 @@ func TestATextMadeOfADateHasTheConnectionsCollation(t *testing.T) {
 			"DAYNAME('2024-01-01') = 'monday', TIME_FORMAT('01:00', '%p') = 'am'", "1,1,1,1"))
 }
 
-func TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne(t *testing.T) {
-	compattest.Run(t, []string{
-		"CREATE TABLE t (id INT PRIMARY KEY, note VARCHAR(20))", "INSERT INTO t VALUES (1, NULL)",
-		"CALL dolt_branch('edit')", "ALTER TABLE t DROP COLUMN note", "ALTER TABLE t ADD COLUMN note VARCHAR(20)",
-		"UPDATE `db/edit`.t SET note = 'old column'",
-	}, compattest.Case{
-		Query: "CALL dolt_merge('edit')", Want: "error: merge refused", Refused: true,
-		OpenBug: "q13-merge-into-column-added-again",
-	})
-}
-
 func TestACopyOfATableWithAVirtualColumnKeepsItsChecks(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE a (id INT PRIMARY KEY, lanes INT, width INT AS (lanes * 3), CHECK (lanes < 9))",

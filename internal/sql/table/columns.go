@@ -86,7 +86,11 @@ func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, 
 		if newColumn == nil {
 			return nil
 		}
-		added, err := layout.NewColumn(ctx, newColumn, d.NewTag(t.name, newColumn))
+		tag, err := t.tagOfAdded(ctx, d, newColumn)
+		if err != nil {
+			return err
+		}
+		added, err := layout.NewColumn(ctx, newColumn, tag)
 		d.Columns = append(d.Columns, added)
 		return err
 	}
@@ -111,6 +115,20 @@ func (t *Table) changeColumn(ctx *sql.Context, d *layout.Definition, oldColumn, 
 	d.FitPrefixes(d.Columns[position].Tag, newColumn.Type)
 	d.Columns[position], err = layout.NewColumn(ctx, newColumn, d.Columns[position].Tag)
 	return err
+}
+
+// tagOfAdded passes over the tags that the table had in the last commit. A column that was dropped since then would
+// otherwise leave no trace in history.
+func (t *Table) tagOfAdded(ctx *sql.Context, d *layout.Definition, column *sql.Column) (uint64, error) {
+	committed, err := t.root.getFrom(ctx, t.root.base, t.name)
+	if err != nil && !isBadDefinition(err) {
+		return 0, err
+	}
+	taken := layout.Definition{Columns: d.Columns}
+	if committed != nil {
+		taken.Columns = slices.Concat(d.Columns, committed.layout.Definition().Columns)
+	}
+	return taken.NewTag(t.name, column), nil
 }
 
 func (t *Table) dropColumn(ctx *sql.Context, d *layout.Definition, position int) error {

@@ -37,8 +37,8 @@ func (w Winners) of(table string) Side {
 }
 
 // Merge is like the function in the mode MergeBranches, and settles the rows that clash.
-func (w Winners) Merge(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr) (chunk.Addr, error) {
-	m, err := newMerger(ctx, store, base, ours, theirs)
+func (w Winners) Merge(ctx *sql.Context, store Store, branches Branches) (chunk.Addr, error) {
+	m, err := newMerger(ctx, store, branches)
 	if err != nil {
 		return chunk.Addr{}, err
 	}
@@ -118,9 +118,9 @@ type RowVersion struct {
 // Conflicts yields the rows that would clash in one table, whose name must be as stored. If the table clashes
 // as a whole, as when both sides changed its schema, the error is a *ClashError.
 // The store takes only large values that merged.
-func Conflicts(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr, name string) iter.Seq2[Conflict, error] {
+func Conflicts(ctx *sql.Context, store Store, branches Branches, name string) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
-		m, err := newMerger(ctx, store, base, ours, theirs)
+		m, err := newMerger(ctx, store, branches)
 		if err == nil {
 			m.preview = func(conflict Conflict) bool { return yield(conflict, nil) }
 			err = m.mergeTable(ctx, name)

@@ -47,7 +47,7 @@ func (e *ClashError) Error() string {
 func (listed RowChanges) Merge(
 	ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr,
 ) (chunk.Addr, error) {
-	m, err := newMerger(ctx, store, base, ours, theirs)
+	m, err := newMerger(ctx, store, Branches{Base: base, Ours: ours, Theirs: theirs})
 	if err != nil {
 		return chunk.Addr{}, err
 	}
@@ -55,7 +55,7 @@ func (listed RowChanges) Merge(
 	return m.run(ctx)
 }
 
-func newMerger(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr) (*merger, error) {
+func newMerger(ctx *sql.Context, store Store, b Branches) (*merger, error) {
 	root, err := Open(ctx, store, chunk.Addr{})
 	if err != nil {
 		return nil, err
@@ -63,11 +63,11 @@ func newMerger(ctx *sql.Context, store Store, base, ours, theirs chunk.Addr) (*m
 	if err := root.makeWritable(); err != nil {
 		return nil, err
 	}
-	m := &merger{root: root}
+	m := &merger{root: root, branches: b}
 	var errs [3]error
-	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, base)
-	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, ours)
-	m.theirs, errs[2] = store.Cache.root(ctx, root.storage.Source, theirs)
+	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, b.Base)
+	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, b.Ours)
+	m.theirs, errs[2] = store.Cache.root(ctx, root.storage.Source, b.Theirs)
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
@@ -90,6 +90,7 @@ type merger struct {
 	root               *Root
 	mode               MergeMode
 	base, ours, theirs *rootValue
+	branches           Branches
 	listed             RowChanges
 	clashes            []string
 	winners            Winners
@@ -133,6 +134,9 @@ func (m *merger) merge(ctx *sql.Context) error {
 		if err := m.mergeTable(ctx, name); err != nil {
 			return err
 		}
+	}
+	if err := m.mergeSeemingUnchanged(ctx); err != nil {
+		return err
 	}
 	if err := m.refuseNamesakes(ctx, added); err != nil || len(m.clashes) > 0 {
 		return err
@@ -205,8 +209,11 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		}
 	}
 	base, ours, theirs := sides[0], sides[1], sides[2]
+	replacedByUs, replacedByThem := m.replaced(base, ours, theirs)
 	switch {
-	case sameContents(ours, base):
+	case sameContents(theirs, base) && replacedByThem == nil:
+		return nil
+	case sameContents(ours, base) && replacedByUs == nil:
 		m.root.set(name, theirs)
 		return nil
 	case name == fragmentTable && (base == nil || ours == nil || theirs == nil):
@@ -221,6 +228,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		if base, err = m.formerSelf(ctx, ours, theirs); err != nil {
 			return err
 		}
+		replacedByUs, replacedByThem = m.replaced(base, ours, theirs)
 	}
 	if m.mode == MergeBranches && sameContents(ours, theirs) {
 		if twice, err := m.addedTwice(ctx, name, base, ours); err != nil || !twice {
@@ -231,16 +239,19 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		return m.clash("table %s: both sides created it", name)
 	}
 	// The side that changed the schema is the one to edit.
-	swapped := ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr
+	swapped := ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr || replacedByThem != nil
 	if swapped {
-		ours, theirs = theirs, ours
+		ours, theirs, replacedByUs, replacedByThem = theirs, ours, replacedByThem, replacedByUs
 	}
 	if m.mode == Replay && ours.layout.Addr != base.layout.Addr {
 		return m.clash("table %s: one side changed its schema while the other changed the table", name)
-	} else if theirs.layout.Addr != base.layout.Addr && theirs.layout.Addr != ours.layout.Addr {
+	} else if theirs.layout.Addr != base.layout.Addr && theirs.layout.Addr != ours.layout.Addr || replacedByThem != nil {
 		return m.clash("table %s: both sides changed its schema", name)
 	}
-	return m.mergeRows(ctx, name, base, ours, theirs, swapped)
+	r := &rowMerger{
+		merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped, replacedByUs: replacedByUs,
+	}
+	return r.mergeRows(ctx)
 }
 
 // mergeFragments merges the table of views, which is absent from a side where it has no rows.
@@ -253,7 +264,8 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 	if base.layout.Addr != ours.layout.Addr || base.layout.Addr != theirs.layout.Addr {
 		return m.clash("table %s: the sides have it in the forms of different releases of Dolt", fragmentTable)
 	}
-	if err := m.mergeRows(ctx, fragmentTable, base, ours, theirs, false); err != nil {
+	r := &rowMerger{merger: m, name: fragmentTable, base: base, ours: ours, theirs: theirs}
+	if err := r.mergeRows(ctx); err != nil {
 		return err
 	}
 	merged, err := m.root.get(ctx, fragmentTable)

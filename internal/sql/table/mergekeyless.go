@@ -122,15 +122,18 @@ func (r *rowMerger) checkWinnable(ctx *sql.Context, loser *contents, base, lost 
 }
 
 // addedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,
-// equal rows that each side has added may be two rows. With a winner, either side's rows are the answer.
+// or with keys from two counters, equal rows that each side has added may be two rows. With a winner, either side's rows
+// are the answer.
 func (m *merger) addedTwice(ctx *sql.Context, name string, base, both *contents) (bool, error) {
 	switch {
-	case !both.layout.Keyless || m.winners.of(name) != 0:
+	case !both.layout.Keyless && !m.hadTwoCounters(both.layout) || m.winners.of(name) != 0:
 		return false, nil
 	case base == nil:
 		return true, nil
 	case base.layout.Keyless && extends(base.layout, both.layout):
 		return m.root.addsRows(ctx, base, both)
+	case !both.layout.Keyless && extends(base.layout, both.layout) && convertible(base.layout, both.layout):
+		return true, nil
 	}
 	return both.count > base.count, nil // the rows were rewritten, so only their number can be compared
 }

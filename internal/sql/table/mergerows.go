@@ -21,6 +21,8 @@ type rowMerger struct {
 	writer             *writer
 	// swapped says that ours and theirs have changed places, so that in a replay ours is the transaction.
 	swapped bool
+	// replacedByUs has the positions of the columns that ours has dropped and added again.
+	replacedByUs []int
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
@@ -36,7 +38,8 @@ type rowClash string
 
 func (c rowClash) Error() string { return string(c) }
 
-func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *contents, swapped bool) error {
+func (r *rowMerger) mergeRows(ctx *sql.Context) error {
+	m, name, base, ours, theirs := r.merger, r.name, r.base, r.ours, r.theirs
 	for _, side := range []*contents{ours, theirs} {
 		if reason, err := m.root.unmergeable(ctx, side); err != nil {
 			return err
@@ -44,14 +47,14 @@ func (m *merger) mergeRows(ctx *sql.Context, name string, base, ours, theirs *co
 			return m.clash("table %s: both sides changed it, and it has %s", name, reason)
 		}
 	}
-	if !convertible(base.layout, ours.layout) {
+	isInKey := func(position int) bool { return ours.layout.Columns[position].Place.InKey }
+	if !convertible(base.layout, ours.layout) || slices.ContainsFunc(r.replacedByUs, isInKey) {
 		return m.clash(
 			"table %s: one side changed its primary key or a column's type while the other changed the table", name)
 	}
 	if !extends(base.layout, theirs.layout) {
 		return m.clash("table %s: both sides rewrote it", name)
 	}
-	r := &rowMerger{merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped}
 	if err := r.editLargerChange(ctx); err != nil {
 		return err
 	}
@@ -95,7 +98,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
 		return err
 	}
-	if r.ours.layout.Addr != r.base.layout.Addr || r.theirs.layout.Addr != r.base.layout.Addr {
+	if r.ours.layout.Addr != r.base.layout.Addr || r.theirs.layout.Addr != r.base.layout.Addr || r.replacedByUs != nil {
 		return nil
 	}
 	ours, err := r.root.differ(ctx, r.base, r.ours)
@@ -236,6 +239,9 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err != nil {
 		return ours, merged, err
 	}
+	if err := r.refuseOldValues(ctx, base, ours, theirs); err != nil {
+		return ours, merged, err
+	}
 	replayed := theirs
 	if r.swapped {
 		replayed = ours
@@ -249,6 +255,8 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		merged = withCopies(replayed, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
 	case !identified || r.mode == Replay:
 		return ours, merged, rowClash("both sides changed it")
+	case !base.Exists() && r.hadTwoCounters(r.ours.layout):
+		return ours, merged, errKeyGeneratedTwice
 	case sameRow(ours, theirs):
 		return ours, ours, nil
 	case !ours.Exists() || !theirs.Exists():

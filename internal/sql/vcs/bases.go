@@ -15,9 +15,12 @@ import (
 type merging struct {
 	chunks chunk.ReadWriter
 	store  table.Store
+	walks  *[]*walk
 }
 
-func (c *change) merging() merging { return merging{c.staged(), c.store(c.proposal.Database)} }
+func (c *change) merging() merging {
+	return merging{c.staged(), c.store(c.proposal.Database), &c.walks}
+}
 
 func (m merging) source() tree.Source {
 	return tree.Source{Chunks: m.chunks, Cache: m.store.Cache.Nodes()}
@@ -45,7 +48,11 @@ func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, winne
 func (m merging) mergeOn(
 	ctx *sql.Context, base, ours, theirs *commit.Commit, winners table.Winners,
 ) (chunk.Addr, error) {
-	return winners.Merge(ctx, m.store, base.Root, ours.Root, theirs.Root)
+	branches, err := m.branches(ctx, base, ours, theirs)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	return winners.Merge(ctx, m.store, branches)
 }
 
 // joinBases makes a commit that no ref will reach.

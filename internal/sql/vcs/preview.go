@@ -19,6 +19,7 @@ import (
 type Preview struct {
 	Base, Ours, Theirs *commit.Commit
 	Store              table.Store
+	branches           table.Branches
 }
 
 // PreviewMerge prepares to merge theirs into ours, which are revisions relative to at.
@@ -33,7 +34,7 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 	}
 	room := &scratch{under: t.view, chunks: map[chunk.Addr][]byte{}}
 	// What the preview makes must stay out of the node's cache, which holds only what can be read again.
-	m := merging{chunks: room, store: table.Store{
+	m := merging{chunks: room, walks: new([]*walk), store: table.Store{
 		Cache: table.NewCache(previewCacheBytes), Chunks: room, Files: t.files,
 		Writable: func() (chunk.ReadWriter, error) { return room, nil },
 	}}
@@ -45,17 +46,21 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 	if err != nil {
 		return nil, fmt.Errorf("cannot merge the common ancestors of %s and %s: %w", ours, theirs, err)
 	}
-	return &Preview{Base: base, Ours: into.Commit, Theirs: from.Commit, Store: m.store}, nil
+	branches, err := m.branches(ctx, base, into.Commit, from.Commit)
+	if err != nil {
+		return nil, err
+	}
+	return &Preview{Base: base, Ours: into.Commit, Theirs: from.Commit, Store: m.store, branches: branches}, nil
 }
 
-// Tables yields the names of the tables that Theirs has changed since Base.
+// Tables yields the names of the tables that may clash.
 func (p *Preview) Tables(ctx context.Context) iter.Seq2[string, error] {
-	return table.ChangedTables(ctx, p.Store, p.Base.Root, p.Theirs.Root)
+	return p.branches.Tables(ctx, p.Store)
 }
 
 // Conflicts yields the rows of a table that the merge could not settle.
 func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[table.Conflict, error] {
-	return table.Conflicts(ctx, p.Store, p.Base.Root, p.Ours.Root, p.Theirs.Root, name)
+	return table.Conflicts(ctx, p.Store, p.branches, name)
 }
 
 const (
@@ -79,6 +84,16 @@ func (s *scratch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 		return data, nil
 	}
 	return s.under.Get(ctx, addr)
+}
+
+// IsCold implements chunk.Remote, so that a node which lacks history fetches it in few rounds.
+func (s *scratch) IsCold() bool { return chunk.Cold(s.under) != nil }
+
+// Prefetch implements chunk.Remote.
+func (s *scratch) Prefetch(addrs []chunk.Addr) {
+	if remote, isRemote := s.under.(chunk.Remote); isRemote {
+		remote.Prefetch(addrs)
+	}
 }
 
 func (s *scratch) Put(_ context.Context, data []byte) (chunk.Addr, error) {

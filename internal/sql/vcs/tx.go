@@ -123,6 +123,8 @@ type Tx struct {
 	unproven bool
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
+	// walks are what its merges have read of history.
+	walks []*walk
 }
 
 // Checkout is one revision of a database, as a transaction sees it.

@@ -1,0 +1,150 @@
+package compat_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+const (
+	dropNote   = "ALTER TABLE t DROP note"
+	addNote    = "ALTER TABLE t ADD note VARCHAR(20)"
+	addMemo    = "ALTER TABLE t ADD memo VARCHAR(20)"
+	renameMemo = "ALTER TABLE t RENAME COLUMN memo TO note"
+	editNote   = "UPDATE t SET note = 'old column' WHERE id = 1"
+	replaced   = "the other dropped that column and added one of the same name"
+)
+
+// forked is a history of two branches. Either their merge has a clash, or it gives the rows.
+type forked struct {
+	// The steps run in this order. The last are again on the branch of one.
+	one, other, last []string
+	clash, rows      string
+}
+
+// check merges the branches in both directions.
+func (f forked) check(t *testing.T, server *compattest.Server, base ...string) {
+	// Equal steps within one millisecond would otherwise be the very same commits.
+	f.one = slices.Concat(steps("CREATE TABLE apart (id INT)"), f.one)
+	for _, use := range [][2]string{{"USE db", "USE `db/edit`"}, {"USE `db/edit`", "USE db"}} {
+		conn, sides := server.Fresh(t), slices.Concat(use[:1], f.one, use[1:], f.other, use[:1], f.last)
+		conn.Must(t, slices.Concat(base, steps("CALL dolt_branch('edit')"), sides, steps("USE db"))...)
+		clashing := conn.Ask("SELECT COUNT(*) FROM dolt_preview_merge_conflicts_summary('main', 'edit')")
+		if answer := conn.Ask("CALL dolt_merge('edit')"); f.clash != "" {
+			assert.Contains(t, answer, f.clash, sides)
+			assert.Equal(t, "1", clashing, sides)
+		} else {
+			assert.Contains(t, answer, "merge successful", sides)
+			assert.Equal(t, "0", clashing, sides)
+			assert.Equal(t, f.rows, conn.Ask("SELECT * FROM t ORDER BY id"), sides)
+		}
+	}
+}
+
+func steps(statements ...string) []string { return statements }
+
+var notes = steps("CREATE TABLE t (id INT PRIMARY KEY, lanes INT, note VARCHAR(20))",
+	"INSERT INTO t VALUES (1, 1, NULL), (2, 1, NULL)")
+
+func TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, again := range [][]string{
+		{dropNote, addNote},
+		{"ALTER TABLE t DROP note, ADD note VARCHAR(20)"},
+		{"ALTER TABLE t DROP note, ADD note VARCHAR(20)", "ALTER TABLE t DROP note, ADD note VARCHAR(20)"},
+		{dropNote, "ALTER TABLE t ADD note VARCHAR(30)"},
+		{dropNote, addMemo, renameMemo},
+		{addMemo, dropNote, renameMemo, dropNote, addMemo, renameMemo},
+		{"RENAME TABLE t TO aside", "ALTER TABLE aside DROP note", "RENAME TABLE aside TO t", addNote},
+		{dropNote, "CALL dolt_commit('-am', 'drop')", addNote, "CALL dolt_commit('-am', 'add')"},
+		{dropNote, addNote, dropNote, "CALL dolt_revert('HEAD')"},
+	} {
+		for _, f := range []forked{
+			{other: steps(editNote), clash: replaced},
+			{other: steps("INSERT INTO t VALUES (3, 1, 'old column')"), clash: replaced},
+			{
+				other: steps("UPDATE t SET lanes = 2", "DELETE FROM t WHERE id = 2", "INSERT INTO t VALUES (3, 3, NULL)"),
+				rows:  "1,2,NULL; 3,3,NULL",
+			},
+		} {
+			f.one = again
+			f.check(t, server, notes...)
+		}
+	}
+	for _, f := range []forked{
+		{one: steps(dropNote, addNote, "UPDATE t SET lanes = 2"), other: steps(editNote), clash: replaced},
+		{one: steps(dropNote, addNote), other: steps(editNote, "CREATE INDEX k ON t (note)"), clash: "changed its schema"},
+		{
+			one:   steps(dropNote, addNote, "UPDATE t SET note = 'new'"),
+			other: steps("UPDATE t SET lanes = 2"), rows: "1,2,new; 2,2,new",
+		},
+	} {
+		f.check(t, server, notes...)
+	}
+}
+
+func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, f := range []forked{
+		{one: steps(dropNote, addNote), other: steps(dropNote, addNote, editNote)},
+		{one: steps(addMemo, "UPDATE t SET memo = note", dropNote, renameMemo), other: steps(editNote)},
+		{one: steps(dropNote, "CALL dolt_revert('HEAD')"), other: steps(editNote)},
+		{one: steps("ALTER TABLE t ADD x INT", "ALTER TABLE t DROP x"), other: steps(editNote)},
+		{one: steps("CREATE TABLE u LIKE t", "ALTER TABLE u DROP note"), other: steps(editNote)},
+	} {
+		f.rows = "1,1,old column; 2,1,NULL"
+		f.check(t, server, notes...)
+	}
+	// The branch that is merged in lacks the column only because it is older.
+	forked{
+		one: steps("CALL dolt_merge('old')"), other: steps("UPDATE t SET note = 'kept'"), rows: "1,2,kept",
+	}.check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, lanes INT)", "INSERT INTO t VALUES (1, 1)",
+		"CALL dolt_branch('old')", "UPDATE `db/old`.t SET lanes = 2", addNote)
+}
+
+func TestAWinnerSettlesAnEditOfAColumnThatWasAddedAgain(t *testing.T) {
+	server := compattest.Ours(t)
+	for winner, want := range map[string]string{"--ours": "NULL", "--theirs": "old column"} {
+		conn := server.Fresh(t)
+		conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", dropNote, addNote, "USE `db/edit`", editNote,
+			"USE db", fmt.Sprintf("CALL dolt_merge('edit', '%s')", winner)))...)
+		assert.Equal(t, want, conn.Ask("SELECT note FROM t WHERE id = 1"))
+	}
+}
+
+func TestAPickedEditStaysOutOfAColumnThatWasAddedAgain(t *testing.T) {
+	server := compattest.Ours(t)
+	const pick, onEdit, onMain = "CALL dolt_cherry_pick('edit')", "USE `db/edit`", "USE db"
+	for _, history := range [][]string{
+		{dropNote, addNote, onEdit, editNote, onMain, pick},
+		{onEdit, dropNote, addNote, editNote, onMain, pick},
+		{editNote, "UPDATE t SET note = NULL", "CALL dolt_tag('cleared')", dropNote, addNote, "CALL dolt_revert('cleared')"},
+	} {
+		conn, last := server.Fresh(t), len(history)-1
+		conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')"), history[:last])...)
+		assert.Contains(t, conn.Ask(history[last]), replaced, history)
+	}
+}
+
+func TestEqualRowsWithKeysFromTwoCountersAreNotTakenForOne(t *testing.T) {
+	server := compattest.Ours(t)
+	const (
+		away, back       = "RENAME TABLE t TO aside", "RENAME TABLE aside TO t"
+		intoT, intoAside = "INSERT INTO t (lanes) VALUES (1)", "INSERT INTO aside (lanes) VALUES (1)"
+		givenKey         = "INSERT INTO t VALUES (9, 1)"
+		twice            = "may have generated its key"
+	)
+	for _, f := range []forked{
+		{one: steps(away, intoAside), other: steps(intoT), last: steps(back), clash: twice},
+		{one: steps(away, intoAside), other: steps(intoT, givenKey), last: steps(back), clash: twice},
+		{one: steps(away, intoAside), other: steps(intoT, away), clash: twice},
+		{one: steps(away, back, givenKey), other: steps(givenKey), rows: "1,1; 9,1"},
+		{one: steps(away, intoAside, back), other: steps(givenKey), rows: "1,1; 2,1; 9,1"},
+	} {
+		f.check(t, server, "CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT, lanes INT)", "INSERT INTO t VALUES (1, 1)")
+	}
+}
