@@ -133,6 +133,10 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	if err := g.checkShown(ctx, join.Name, join.Shown, join.MAC); err != nil {
 		return 0, err
 	}
+	if err := g.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
+		return 0, err
+	}
+	join.Provenance = protocol.Provenance{} // the Raft log has no use for it
 	var refusal error
 	err := g.leading(func(t *term) { refusal = t.tracker.Admit(t.roster, join, t.now) })
 	if err != nil || refusal != nil {
@@ -140,6 +144,23 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	}
 	o := g.order(ctx, order{Join: &joinOrder{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
 	return o.start, o.err
+}
+
+// checkProvenance refuses what a relay says in the name of a follower that has not said it.
+func (g *Group) checkProvenance(name string, role status.Role, from protocol.Provenance, claim func() []byte) error {
+	var refusal error
+	if from.Relayed && len(from.Signature) > 0 {
+		refusal = g.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
+	}
+	if refusal == nil {
+		if err := g.leading(func(t *term) { refusal = t.tracker.Believe(t.roster, name, from) }); err != nil {
+			return err
+		}
+	}
+	if refusal != nil {
+		g.complain("ignoring what a relay says in another follower's name", refusal)
+	}
+	return refusal
 }
 
 // checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
@@ -187,7 +208,11 @@ func (l *leadership) queue(reports []protocol.Report) {
 }
 
 func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
-	isFalse := func(r protocol.Report) bool { return g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil }
+	isFalse := func(r protocol.Report) bool {
+		// An entry's MAC proves by itself that the group has lost the entry, whoever shows it.
+		return g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil ||
+			g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
+	}
 	reports = slices.DeleteFunc(reports, isFalse)
 	_ = g.leading(func(t *term) {
 		for _, report := range reports {

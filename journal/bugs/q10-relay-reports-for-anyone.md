@@ -2,20 +2,36 @@
 
 - **Root:** 3
 - **Grade:** 2
-- **State:** open
+- **State:** partly fixed
 
 **Found by** reasoning, in the journal of 9cc68fa.
 
 **How it showed.** Such reports can hold the floor, force resyncs, or keep followers from their names.
 
-**Cause.** Reports are not signed, and with `discover` any follower may lawfully report through any relay.
+**Cause.** Reports were not signed, and with `discover` any follower may lawfully report through any relay.
 
-**Fix.** None. It needs each follower to sign its reports and the leader to know every follower's key, which is a new
-protocol. `forget` of the relay ends it, and now outlasts restarts and promotions.
+**Fix.** A follower signs each report and join with its own key, and adds its certificate, so the leader needs no list of
+keys. Each node marks what it had from another than the named follower, and the leader checks the signature of what is
+marked. Once a follower has signed, the roster says so, and a marked message without a signature is refused. A voter of
+9cc68fa drops both the mark and the signature, so reports go on while the voters are upgraded.
 
-**Test.** `TestARelaySpeaksOnlyForTheNodesBelowIt` in `internal/replication/protocol`, an expected failure.
+| Other option | Why not |
+|---|---|
+| Believe a relay only about the nodes that list it | A follower borrows any relay, and it is the relay that says what a follower lists |
+| Demand a signature from every name | A follower of 9cc68fa that was away during the upgrade could not come back |
+| Sign the encoded report | A relay drops the fields of a later release, and followers are upgraded first |
+| Send the certificate only with the join | A running follower does not join again after a promotion, an upgrade of the leader or a renewal |
 
-**Cost.** None.
+**What is left.** A relay's word is taken for a name that has never signed, such as one that it makes up. That can hold the
+floor, as the relay can under its own name. A promoted relay or replica has no roster, so there a follower is protected
+from its first report on. A relay can withhold or repeat what passes through it. Entries and proofs are not signed.
 
-**Known issue.** Whoever steals a relay's key can report under other followers' names, and give a false history to those
-that dial it, until that relay is forgotten.
+**Test.** `TestARelayCannotSpeakForAFollowerThatSigns` in `internal/primary`, seen to fail without the fix, and
+`provenance_test.go` in `internal/replication/follower`. `TestARelayCannotMakeAFollowerUp` is the expected failure.
+
+**Cost.** A report grows by a certificate and a signature, and by a second certificate from a joined replica. The leader
+checks one signature a second for each follower below a relay. If the primaries are upgraded before a relay, against the
+documented order, an upgraded follower that has signed can no longer report or join through that relay.
+
+**Known issue.** Whoever steals a relay's key can give a false history to the followers that dial it, and can report for
+made-up followers or those that still run 9cc68fa. Forget that relay, and any names that it made up.

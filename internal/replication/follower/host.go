@@ -18,6 +18,11 @@ type host struct {
 }
 
 func (h host) Send(address string, m protocol.Up) {
+	for i := range m.Reports {
+		if report := &m.Reports[i]; report.Name == h.f.opts.Self.Name && !report.Relayed {
+			report.Signature = h.f.opts.Credentials.Vouch(report.Claim())
+		}
+	}
 	if l := h.f.links[address]; l != nil {
 		l.enqueue(m)
 	}
@@ -101,7 +106,9 @@ func (f *Follower) join(ctx context.Context, job protocol.Job) (start uint64, er
 	timeout := joinTimeout<<min(f.lateJoins, maxJoinDoublings) + f.opts.Credentials.Slack(job.Address)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: job.Join})
+	join := job.Join
+	join.Signature = f.opts.Credentials.Vouch(join.Claim())
+	start, err = joinMethod.Call(ctx, f.opts.Credentials, job.Address, upward[protocol.Join]{Request: join})
 	if ctx.Err() != nil {
 		f.lateJoins++
 	} else {

@@ -108,7 +108,9 @@ func (o *origin) Report(reports []protocol.Report) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, report := range reports {
-		o.reports[report.Name] = report
+		if report.Start >= o.reports[report.Name].Start {
+			o.reports[report.Name] = report
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 	})
 	joinMethod.Handle(server, func(ctx context.Context, caller peer.Identity, call joinCall) (uint64, error) {
 		join := call.Request
-		if err := protocol.MaySpeakFor(caller.Name, caller.Role, join.Name); err != nil {
+		if err := join.ComesFrom(caller.Name, caller.Role, join.Name); err != nil {
 			return 0, err
 		}
 		if join.Role == status.Primary || join.Name == caller.Name && join.Role != caller.Role {

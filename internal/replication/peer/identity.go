@@ -45,6 +45,7 @@ type Credentials struct {
 	lateness lateness
 	// unoffered has as its keys the offers that Lacks reports.
 	unoffered sync.Map
+	signers   signers
 }
 
 // Keys are the part of Credentials that may be replaced while a node runs.

@@ -33,7 +33,10 @@ func TestAnIssuerCanMakeOnlyTransientReplicas(t *testing.T) {
 	} {
 		cert, err := sign(nodeTemplate(id, nil), key.Public(), &issuer.signer)
 		require.NoError(t, err)
-		_, err = NewCredentials(released.Cert, append(cert, armor("CERTIFICATE", issuer.signer.Leaf.Raw)...), keyPEM)
+		made, err := NewCredentials(released.Cert, append(cert, armor("CERTIFICATE", issuer.signer.Leaf.Raw)...), keyPEM)
+		require.Equal(t, valid, err == nil, "%v: %v", id, err)
+		claim := []byte("a report")
+		err = primary.CheckVouched(id.Name, id.Role, claim, made.Vouch(claim))
 		require.Equal(t, valid, err == nil, "%v: %v", id, err)
 	}
 

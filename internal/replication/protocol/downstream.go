@@ -52,16 +52,17 @@ type Downstream struct {
 }
 
 // Receive takes the follower's subscription and probe from m. It refuses a replica that reports for another node,
-// and reports beyond the limits.
+// and reports beyond the limits. It notes in m which reports are not the follower's own.
 func (d *Downstream) Receive(now time.Duration, m Up) error {
 	if n := len(m.Reports); n > MaxReports || n > 1 && d.Role != status.Relay {
 		return fmt.Errorf("%s sent %d reports at once, which is over the limit for a %s", d.Name, n, d.Role)
 	}
-	for _, report := range m.Reports {
+	for i := range m.Reports {
+		report := &m.Reports[i]
 		if report.size() > maxReportSize {
 			return fmt.Errorf("%s sent a report over the limit of %d bytes", d.Name, maxReportSize)
 		}
-		if err := MaySpeakFor(d.Name, d.Role, report.Name); err != nil {
+		if err := report.ComesFrom(d.Name, d.Role, report.Name); err != nil {
 			return err
 		}
 	}
@@ -76,14 +77,6 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 	}
 	if m.Probe > d.echo {
 		d.echo, d.echoAt = m.Probe, now
-	}
-	return nil
-}
-
-// MaySpeakFor checks that a caller may report or join under a name. Only a relay has nodes below it.
-func MaySpeakFor(caller string, role status.Role, name string) error {
-	if role != status.Relay && name != caller {
-		return fmt.Errorf("%s is a %s, and may not speak for %q", caller, role, name)
 	}
 	return nil
 }

@@ -6,15 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
-
-func TestARelaySpeaksOnlyForTheNodesBelowIt(t *testing.T) {
-	knownbug.Open(t, "q10-relay-reports-for-anyone", func(t require.TestingT) {
-		require.Error(t, MaySpeakFor("relay-east", status.Relay, "replica-west"))
-	})
-}
 
 func TestOnlyLaterRulesReadmitARelay(t *testing.T) {
 	f := NewFollower(0, Config{

@@ -122,6 +122,7 @@ type Join struct {
 	// from a backup finds out that it has lost entries before it answers.
 	Shown reflog.Mark
 	MAC   reflog.MAC `cbor:"Seal"`
+	Provenance
 }
 
 // Reasons for which a Join is refused.
@@ -159,4 +160,5 @@ type Report struct {
 	// Leaving marks the last report of a process that is stopping, so that its successor need not wait.
 	Leaving bool
 	Status  status.Node
+	Provenance
 }

@@ -12,6 +12,8 @@ const (
 	// from below, its own upstream accepts too.
 	MaxReports    = 256
 	maxReportSize = 15 << 10
+	// signatureRoom is the part of maxReportSize that a node keeps for its signature and certificates.
+	signatureRoom = 4 << 10
 	// maxWaitingReports bounds the reports that a relay holds for its next tick. A dropped one is soon replaced.
 	maxWaitingReports = 64 * MaxReports
 	maxRivals         = 16
@@ -111,7 +113,8 @@ func (f *Follower) ownReport(via *upstream) Report {
 		}
 	}
 	// An oversized report loses some upstreams and problems. The node's own status still shows them all.
-	for node := &report.Status; report.size() > maxReportSize && len(node.Upstreams)+len(node.Problems) > 0; {
+	node := &report.Status
+	for report.size() > maxReportSize-signatureRoom && len(node.Upstreams)+len(node.Problems) > 0 {
 		node.Upstreams, node.Problems = node.Upstreams[:len(node.Upstreams)/2], node.Problems[:len(node.Problems)/2]
 	}
 	return report
@@ -122,7 +125,7 @@ func (r *Report) size() int {
 	const fixed, perItem = 768, 80
 	node := &r.Status
 	size := fixed + perItem*(len(r.Prefetched)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
-		len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) +
+		len(r.Signature) + len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) +
 		len(node.Peer) + len(node.SQL) + len(node.HTTP) + len(node.State)
 	for _, u := range node.Upstreams {
 		size += len(u.Address) + len(u.Name)

@@ -55,11 +55,13 @@ type Traits struct {
 	Home string `cbor:",omitempty"`
 	// StalenessLimit is how long it may answer reads once it is cut off.
 	StalenessLimit time.Duration `cbor:",omitempty"`
+	// Signs says that it has signed a report, so that no relay is believed about it without its signature.
+	Signs bool `cbor:",omitempty"`
 }
 
 // over returns t, with what only old knows.
 func (t Traits) over(old Traits) Traits {
-	return Traits{cmp.Or(t.Home, old.Home), cmp.Or(t.StalenessLimit, old.StalenessLimit)}
+	return Traits{cmp.Or(t.Home, old.Home), cmp.Or(t.StalenessLimit, old.StalenessLimit), t.Signs || old.Signs}
 }
 
 func withTraits(all map[string]Traits, name string, traits Traits) map[string]Traits {

@@ -30,6 +30,8 @@ type Tracker struct {
 	inherited  map[string]heard
 	latest     map[string]heard
 	admissions map[string]admission
+	// signers have signed a report or a Join in this term.
+	signers map[string]bool
 	// superseded has the processes that still report although they have lost their name. rivals has the processes whose
 	// Join was refused. twins has the names that two live processes are known to use.
 	superseded recent[protocol.Process]
@@ -80,14 +82,29 @@ type admission struct {
 // NewTracker starts a term.
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
-		since: now, counted: now, listening: now, missed: map[string]bool{},
+		since: now, counted: now, listening: now, missed: map[string]bool{}, signers: map[string]bool{},
 		inherited: map[string]heard{}, latest: map[string]heard{}, admissions: map[string]admission{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 	}
 }
 
-// Observe takes a follower's report. The caller has checked it with Contradiction, and has set Durable to zero if the
-// report is of another history.
+// Believe decides whether a report or a Join is of the follower that it names. The caller has verified the signature of
+// a relayed one. Release 9cc68fa signs nothing, so a relay's word is taken for a follower that has never signed.
+func (t *Tracker) Believe(r *Roster, name string, from protocol.Provenance) error {
+	switch {
+	case len(from.Signature) > 0:
+		if len(t.signers) < MaxMembers && !r.Rules.Forgets(name) {
+			t.signers[name] = true
+		}
+	case from.Relayed && (t.signers[name] || r.Traits[name].Signs):
+		return fmt.Errorf("a relay speaks for %s without its signature: upgrade every relay, and %[1]s if it has gone "+
+			"back to an earlier release. If all are upgraded, a relay's key is in other hands", name)
+	}
+	return nil
+}
+
+// Observe takes a follower's report. The caller has checked it with Believe and Contradiction, and has set Durable to
+// zero if the report is of another history.
 func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) {
 	member, _ := r.Member(report.Name)
 	last, known := t.latest[report.Name]
@@ -170,7 +187,8 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		if a.Start > member.Start || noted != member {
 			p.Advances = append(p.Advances, a)
 		}
-		if traits := last.traits().over(r.Traits[name]); traits != r.Traits[name] {
+		traits := last.traits().over(r.Traits[name]).over(Traits{Signs: t.signers[name]})
+		if traits != r.Traits[name] {
 			p.Traits = withTraits(p.Traits, name, traits)
 		}
 	}
@@ -183,6 +201,7 @@ func (t *Tracker) Drop(name string) {
 	delete(t.admissions, name)
 	delete(t.inherited, name)
 	delete(t.missed, name)
+	delete(t.signers, name)
 }
 
 // Resume restarts the count of time. Call it once a Progress command is applied: the command samples the log at that
