@@ -136,8 +136,8 @@ func (i *instance) orderPromotion(ctx context.Context, request httpapi.PromoteRe
 		return Promotion{}, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")
 	case request.Plan:
 		return i.planWith(ctx, i.store, request, i.group.PlanPromotion)
-	case httpapi.DoubtOf(ctx) != nil && (i.store.Head().Position == 0 || i.group.IsLed()):
-		// The node is merely behind, and may not know yet that this password has ended.
+	case httpapi.DoubtOf(ctx) != nil && (httpapi.IsImported(ctx) || i.store.Head().Position == 0 || i.group.IsLed()):
+		// The node may be merely behind or cut off, and not know yet that this password has ended.
 		return Promotion{}, httpapi.DoubtOf(ctx)
 	case request.AboveEpoch == nil || *request.AboveEpoch < epoch:
 		return Promotion{}, fmt.Errorf("above_epoch must be at least the node's own epoch, %d", epoch)

@@ -30,6 +30,8 @@ const notePromotion = "primary.promotion"
 // The values of notePromotion.
 const (
 	promotionBegun = "begun"
+	// restoreBegun stands for promotionBegun on a backup, which no longer looks like one when it is run again.
+	restoreBegun = "begun on a backup"
 	// promotionFounded lets the node start as a primary. A follower's certificate and configuration may still be old.
 	promotionFounded = "founded"
 )
@@ -110,7 +112,11 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 		return err
 	}
 	m.mayLack = true
-	if err := errors.Join(notePromotionStep(ctx, st, promotionBegun), m.replay(ctx, plan.tail)); err != nil {
+	begun := promotionBegun
+	if plan.isRestored(opts) {
+		begun = restoreBegun
+	}
+	if err := errors.Join(notePromotionStep(ctx, st, begun), m.replay(ctx, plan.tail)); err != nil {
 		return err
 	}
 	inDoubt := tail{commit: math.MaxUint64, entries: slices.DeleteFunc(slices.Clone(plan.tail.entries),
@@ -130,7 +136,7 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 			return err
 		}
 	}
-	if plan.isRestored(opts) {
+	if begun == restoreBegun {
 		if err := m.endTokens(ctx, opts.Filler); err != nil {
 			return err
 		}
@@ -138,12 +144,19 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 	return m.foundAlone(ctx, opts, plan.Dropped, floor)
 }
 
-// isRestored reports whether a primary has a backup, which has no Raft log, or a copy that is behind its milestone.
+// isRestored reports whether the node has a backup. On a primary that has no Raft log, or is a copy that is behind its
+// milestone.
 func (plan Promotion) isRestored(opts PromoteOptions) bool {
+	if string(opts.Store.Note(notePromotion)) == restoreBegun {
+		return true
+	}
+	if !opts.IsPrimary {
+		return opts.Store.IsSeed()
+	}
 	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
 	furthest, _ := readMilestone(opts.Milestone, opts.Cluster) // without one, a copy looks like a survivor
-	return opts.IsPrimary && (noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
-		plan.Log.Yields(LogEnd{Group: furthest.Group, Last: furthest.Applied}))
+	return noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
+		plan.Log.Yields(LogEnd{Group: furthest.Group, Last: furthest.Applied})
 }
 
 // endTokens is for a restored backup, which cannot know which of them have been revoked since.

@@ -9,6 +9,15 @@ import (
 	"github.com/relaychain/relaychain/internal/store/files"
 )
 
+// noteSeeded holds the position at which the data directory was made as a copy of another.
+const noteSeeded = "store.seeded"
+
+// IsSeed reports whether Seed made the store, and it has taken no entry since.
+func (s *Store) IsSeed() bool {
+	now := s.state.Load()
+	return now.notes[noteSeeded] != nil && decodePosition(now.notes[noteSeeded]) == now.head.Position
+}
+
 // Seed makes dir a data directory with the present state, notes included, hard-linking sealed files where the
 // filesystem allows. dir must hold no store yet.
 func (s *Store) Seed(ctx context.Context, dir string) (reflog.Head, error) {
@@ -89,6 +98,7 @@ func (s *Store) seal(ctx context.Context) (*catalog, *fileSet, error) {
 func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {
 	seeded := sealed.clone()
 	seeded.Partial = nil
+	seeded.Notes = withNotes(seeded.Notes, map[string][]byte{noteSeeded: encodePosition(seeded.Head.Position)})
 	for f := range seeded.files() {
 		if err := ctx.Err(); err != nil {
 			return err

@@ -21,6 +21,6 @@ The script also asks that a token which was revoked after the backup stays revok
 nothing that survives knows of the revocation. But a token is cheap to replace, so a restore now ends them all
 (`TestDecisionsOutlastTheLossOfAllPrimaries`, which had demanded that an unrevoked one outlasts a restore). An independent, model-run test then
 restored a plain copy, which has a Raft log; one that is behind its milestone counts too (`TestAPlainCopyOfAPrimaryBringsNoRevokedTokenBack`,
-seen to fail first). A promoted survivor keeps them, and so does a backup on a follower, which looks like one. So does a backup keep the tokens of 9cc68fa, which no log lists.
+seen to fail first). A promoted survivor keeps them, and so does a plain copy on a follower, which looks like one; a [seed does not](seed-on-relay-keeps-tokens.md). So does a backup keep the tokens of 9cc68fa, which no log lists.
 
 **Cost.** Entries of version 3, and positions of 16 digits, after a promotion. An earlier release cannot read them. A restore needs new tokens.

@@ -14,8 +14,7 @@ took its own accounts for every command, though only `promote` is of any use wit
 
 **Fix.** Such a primary takes no password for a command. The one exception is `promote` by its own account, and only if
 it has data and hears from no leader. An edit of the users checks its author again once it has the latest view. A
-primary that is cut off, and has data from before the removal, cannot be told from the last survivor, and still takes
-that `promote`. Taking the account out of the file ends that too.
+primary that is cut off, and has data from before the removal, was [mended later](removed-admin-promotes-cut-off-voter.md).
 
 **Test.** `TestAVoterWithoutDataHeedsNoPasswordThatMayHaveEnded` in `test/operations/decisions_test.go`. Seen to fail
 without the fix.

@@ -271,6 +271,41 @@ func TestAVoterWithoutDataHeedsNoPasswordThatMayHaveEnded(t *testing.T) {
 	require.NoError(t, errors.Join(via.Resume(), c.Node("primary-2").Resume()))
 }
 
+func TestACutOffVoterIsNotPromotedByAnAccountThatTheClusterCanEnd(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	via, late := c.Node("primary-1"), c.Node("primary-3")
+	cfg, err := config.Load(late.Config)
+	require.NoError(t, err)
+	addOwn := func(name string) {
+		require.Zero(t, runWith(t, userPassword, "user", "add", name, "--role", "admin", "--users", cfg.Users).code)
+	}
+	addOwn("ex")
+	exits(t, 0, "user", "import", "--node", via.HTTP, cfg.Users)
+	exits(t, 0, "wait", "--whole", "--node", via.HTTP)
+	require.NoError(t, errors.Join(late.Stop(), via.Stop(), c.Node("primary-2").Stop()))
+	addOwn("oncall")
+	require.NoError(t, late.Start())
+	var self status.Node
+	eventually(t, func(c *assert.CollectT) {
+		self, err = late.Client.Node(t.Context())
+		assert.NoError(c, err)
+	})
+
+	promoteAs := func(user string) error {
+		_, err := httpapi.Operate[httpapi.PromoteRequest](t.Context(), clientAs(t, user, late), "/v1/promote",
+			httpapi.PromoteRequest{AboveEpoch: &self.Epoch}, nil)
+		return err
+	}
+	require.ErrorContains(t, promoteAs("ex"), "cannot tell whether ex is still an admin")
+	_ = promoteAs("oncall") // the node may close the connection as it reopens
+	eventually(t, func(c *assert.CollectT) {
+		now, err := late.Client.Node(t.Context())
+		assert.NoError(c, err)
+		assert.Greater(c, now.Epoch, self.Epoch)
+	})
+}
+
 func TestAnImportedPasswordEndsInEveryFile(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 0, 1))
@@ -352,4 +387,17 @@ func TestAPlainCopyOfAPrimaryBringsNoRevokedTokenBack(t *testing.T) {
 	restore(t, primary, copied)
 	start(t, c, primary)
 	assert.Contains(t, tryJoin(t, 1, token.Token), "restore")
+}
+
+func TestABackupOnARelayBringsNoRevokedTokenBack(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 0))
+	primary, relay, backup := c.Node("primary-1"), c.Node("relay-1"), filepath.Join(t.TempDir(), "backup")
+	token := tokenOf(t, primary)
+	exits(t, 0, "seed", "--node", primary.HTTP, backup)
+	exits(t, 0, "forget", "--node", primary.HTTP, token.ID)
+	require.NoError(t, errors.Join(primary.Stop(), relay.Wipe(), os.CopyFS(relay.Data, os.DirFS(backup))))
+	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	start(t, c, relay)
+	assert.Empty(t, validTokens(t, relay))
 }

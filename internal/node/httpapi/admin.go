@@ -21,7 +21,7 @@ func (s *Server) HandleCommand(pattern string, handler http.Handler) {
 }
 
 // HandleRescue is HandleCommand for what must work without a majority. The node's own accounts are then let through,
-// and the handler must judge by DoubtOf.
+// and the handler must judge by DoubtOf and IsImported.
 func (s *Server) HandleRescue(pattern string, handler http.Handler) {
 	s.Handle(pattern, access.Admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, password, _ := r.BasicAuth()
@@ -29,11 +29,20 @@ func (s *Server) HandleRescue(pattern string, handler http.Handler) {
 			refuse(w, doubt)
 			return
 		}
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), importedKey{}, s.opts.Users.Imported(name))))
 	}))
 }
 
-type doubtKey struct{}
+type (
+	doubtKey    struct{}
+	importedKey struct{}
+)
+
+// IsImported reports whether the account of a request to a HandleRescue route is one that the cluster can end.
+func IsImported(ctx context.Context) bool {
+	imported, _ := ctx.Value(importedKey{}).(bool)
+	return imported
+}
 
 // DoubtOf returns why the node cannot be sure that the admin who made a request still is one, or nil.
 func DoubtOf(ctx context.Context) error {
@@ -48,8 +57,8 @@ func (s *Server) recheck(next http.Handler) http.Handler {
 		if password != "" && s.opts.CatchUp != nil { // no user of the cluster lacks a password
 			if err := s.opts.CatchUp(r.Context()); err != nil {
 				doubt := refusal(http.StatusServiceUnavailable, "this node cannot tell whether %s is still an admin "+
-					"(%v). Ask another primary; if the majority is lost, promote one that has data, with an account of "+
-					"its own users file", name, err)
+					"(%v). Ask another primary; if the majority is lost, promote one that has data: stop it and use "+
+					"--config, or use an account of its own users file that was never imported", name, err)
 				r = r.WithContext(context.WithValue(r.Context(), doubtKey{}, doubt))
 			}
 		}
