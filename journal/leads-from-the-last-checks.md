@@ -14,7 +14,6 @@ write or revived a branch. Their checker shares no code with the project's, and 
 These were seen or suspected, and have not been reproduced or mended.
 
 - The first copy after a voter has emptied itself failed twice for want of room, and then passed. Its old files may still be open.
-- 1 of 64 pushes failed with a missing chunk at `min_history = 1s`.
 - `ROUND(?) + unsigned_column` with -4 gets error 1690, as in 9cc68fa. MySQL runs it.
 - `JSON_OBJECT('v', AVG(q)) ... HAVING AVG(q) >= 0 ORDER BY AVG(q)` shows nine places, where MySQL and 9cc68fa show four.
   `SELECT AVG(q) INTO @w` keeps four, where MySQL keeps nine.

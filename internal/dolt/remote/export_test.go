@@ -19,3 +19,6 @@ func (s *Server) Allows(r *http.Request, at time.Time) bool {
 	_, allowed := s.signer.holder(r, at)
 	return allowed
 }
+
+// EndSessions lets go of all that served roots keep, and leaves the uploads as they are.
+func (s *Server) EndSessions() { s.sessions.dropWhere(func(*session) bool { return true }) }

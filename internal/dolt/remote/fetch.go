@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -38,6 +39,9 @@ type finder struct {
 	session  *session
 	// current is a view of the present. It is opened only for a chunk that the session's view lacks.
 	current repo.View
+	// others are all the database's sessions. They are taken only for a push that needs a chunk which is nowhere else.
+	others     []*session
+	takeOthers sync.Once
 }
 
 func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done func()) {
@@ -45,6 +49,7 @@ func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done fu
 	f = &finder{server: s, database: database, session: session}
 	return f, func() {
 		leave()
+		s.sessions.leaveAll(f.others)
 		if f.current != nil {
 			f.current.Release()
 		}
@@ -90,14 +95,26 @@ func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error
 	return packed, err
 }
 
-// keeps reports whether the session's view has a chunk that a push may build on. The client may have been told that it
-// is here, and a collection may have taken it from later views. A limited user is told of no chunk that no ref reaches.
-func (f *finder) keeps(rights *access.Rights, addr chunk.Addr) bool {
-	if f.session == nil || rights.Role < access.ReadOnly {
-		return false
+// keeper returns the view of a session that has a chunk which a push may build on, or nil. The client may have been
+// told that it is here, and a collection may have taken it from later views. That need not be the push's own session,
+// since Dolt reads the root again after a refused Commit, and does not ask again. A limited user is told of no chunk that
+// no ref reaches.
+func (f *finder) keeper(rights *access.Rights, addr chunk.Addr) repo.View {
+	if rights.Role < access.ReadOnly {
+		return nil
 	}
-	present, _ := f.session.view.Has(addr)
-	return present
+	if f.session != nil {
+		if present, _ := f.session.view.Has(addr); present {
+			return f.session.view
+		}
+	}
+	f.takeOthers.Do(func() { f.others = f.server.sessions.useAll(f.database) })
+	for _, s := range f.others {
+		if present, _ := s.view.Has(addr); present {
+			return s.view
+		}
+	}
+	return nil
 }
 
 // prefetch sends for chunks that are about to be found, if the node may lack them.

@@ -109,3 +109,16 @@ func TestAPushOutlastsTheCollectionOfWhatItWasToldIsHere(t *testing.T) {
 		c.expect(true, c.prepare(targets{topic: work}))
 	}
 }
+
+func TestAPushThatReadsTheRootAgainKeepsWhatItWasToldIsHere(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.commit(topic, "deleted meanwhile")
+	c := w.open("writer")
+	require.True(t, c.has(base))
+	work := dolttest.Commit(t, c, "work", base)
+	require.NoError(t, c.add())
+	w.deleteAndCollect(topic)
+	require.NoError(t, c.rebase())
+	c.expect(true, c.prepare(targets{topic: work}))
+	require.Equal(t, work, w.refs()[topic])
+}

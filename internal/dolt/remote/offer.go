@@ -89,7 +89,7 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 	rights := c.rights()
 	present := func(addr chunk.Addr) (bool, error) {
 		found, err := has(view, known, addr)
-		return found || finder.keeps(rights, addr), err
+		return found || finder.keeper(rights, addr) != nil, err
 	}
 	for _, file := range files {
 		if err := checkWhole(ctx, present, file); err != nil {

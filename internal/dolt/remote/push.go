@@ -108,9 +108,12 @@ func (p *push) apply(ctx context.Context) error {
 	finder, done := p.server.newFinder(p.database, p.oldRoot)
 	defer done()
 	write.Source = ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
-		if record, err = p.read(ctx, addr); chunk.IsMissing(err) && finder.keeps(p.rights, addr) {
+		if record, err = p.read(ctx, addr); !chunk.IsMissing(err) {
+			return record, err
+		}
+		if keeper := finder.keeper(p.rights, addr); keeper != nil {
 			record.Addr = addr
-			record.Data, err = finder.session.view.Get(ctx, addr)
+			record.Data, err = keeper.Get(ctx, addr)
 		}
 		return record, err
 	})
@@ -163,11 +166,13 @@ func (p *push) checkLineage(ctx context.Context, view repo.View, finder *finder,
 		if record, _, err = p.known.find(addr); !chunk.IsMissing(err) {
 			return record, err
 		}
-		if finder.keeps(p.rights, addr) {
-			record.Data, err = finder.session.view.Get(ctx, addr)
-		} else {
-			record.Data, err = view.Get(ctx, addr)
+		holder := view
+		if present, _ := view.Has(addr); !present {
+			if keeper := finder.keeper(p.rights, addr); keeper != nil {
+				holder = keeper
+			}
 		}
+		record.Data, err = holder.Get(ctx, addr)
 		return record, err
 	})
 	return commit.CheckLineage(ctx, tree.Source{Chunks: chunks}, (&reflog.Proposal{Updates: updates}).Targets(), view.Has)

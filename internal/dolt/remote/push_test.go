@@ -185,7 +185,8 @@ func TestAnUploadStopsCountingAsPresentOnceItIsNotWhole(t *testing.T) {
 	head := dolttest.Commit(t, c, "child", parent)
 	require.NoError(t, c.add())
 	w.deleteAndCollect(topic)
-	require.NoError(t, c.rebase()) // its earlier root would have kept the parent
+	w.Server().EndSessions() // its earlier root would have kept the parent
+	require.NoError(t, c.rebase())
 	_, err := c.prepare(targets{topic + "2": head})()
 	requireRefusal(t, err, codes.FailedPrecondition, "incomplete")
 	require.False(t, c.has(head))

@@ -113,6 +113,27 @@ func (ss *sessions) use(root chunk.Addr, idle time.Duration) (s *session, done f
 	}
 }
 
+// useAll returns the sessions of a database, which last until leaveAll. It prolongs none beyond that.
+func (ss *sessions) useAll(database string) (all []*session) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for _, s := range ss.byRoot {
+		if s.database == database {
+			s.users++
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+func (ss *sessions) leaveAll(all []*session) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	for _, s := range all {
+		s.leave()
+	}
+}
+
 func (s *session) leave() {
 	s.users--
 	if s.users == 0 {
