@@ -19,9 +19,8 @@ These were ruled out by reasoning; none was built or timed.
 
 ## What was built
 
-A point on a padded column becomes two spans: the trimmed text, after which the next column still narrows the search, and the few keys
-that add spaces to it. A new unique key seeks from one number of spaces that occurs to the next, which is one search where there are
-none. Pending edits can be searched only by whole keys, so they remember which paddings they have.
+A search for a point, or for the twins of a new unique key, seeks from one number of spaces that occurs to the next. After each, the next
+column still narrows the search. [Characters with several weights](characters-with-several-weights.md) are found in the same way.
 
 The price is that such an index is not in SQL's order. It cannot serve `ORDER BY`, a merge join or a fast lookup. That cost was not measured.
 

@@ -2,18 +2,41 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** partly fixed
 
 **Found by** a test of tables, merges and history, model-run, at 9cc68fa.
 
-**How it showed.** `WHERE name = 'Strasse'` misses `Straße` under `utf8mb4_0900_ai_ci`, and a unique key takes both.
+**How it showed.** `WHERE name = 'Strasse'` missed `Straße` under `utf8mb4_0900_ai_ci`, and a unique key took both.
 
 **Cause.** The engine and Dolt's keys give each character one weight. The order of stored keys is Dolt's format.
 
-**Fix.** None. [One was built and taken out](../characters-with-several-weights.md), as an index then gave other rows
-than a scan.
+**Fix.** Under `utf8mb4_0900_ai_ci` and the `unicode_ci` and `unicode_520_ci` collations, comparisons, groups, sorts, unique
+keys, foreign keys and locks go by MySQL's weights. Keys stay in Dolt's order, and a search
+[finds each spelling there](../characters-with-several-weights.md). A first try left indexes alone, and was taken out.
 
-**Test.** `TestACharacterMayWeighAsTwo` in `internal/sql/compat/rarevalues_test.go` shows it.
+The other collations need more than a table of characters: those of a language weigh some pairs as one letter, and those that
+heed accents compare in several passes. That was not built. A unique prefix key sees two spellings only if the prefix has
+all of both.
 
-**Known issue.** Under the Unicode collations `'ß'` does not equal `'ss'`, `'œ'` does not equal `'oe'`, and a combining
-accent counts, unlike in MySQL. Store and search one spelling.
+**Test.** `internal/sql/compat/expansions_test.go`, with 60 generated scripts that agreed with MySQL 9.6, of which 12 are
+kept; and `TestSearchesOfTheStoredOrderMissNoText` in `internal/sql/compat/textorder`.
+`TestACharacterMayWeighAsTwoInALanguagesCollation` shows what is left.
+
+**Cost.** Under these collations an index no longer serves `ORDER BY`, `MIN`, `MAX` or fast lookups, as was so already under
+those that pad. The default collation is not touched. One run on three shared cores, with 302,500 rows whose primary key is a
+text under `utf8mb4_0900_ai_ci`:
+
+| | Before | After |
+|---|--:|--:|
+| A lookup by the key | 0.07 ms | 0.4 ms |
+| A join of 10,000 rows by it | 0.12 s | 0.42 s |
+| `ORDER BY` it, with `LIMIT 1` | 1 ms | 1.9 s |
+| Inserting all rows | 1.9 s | 3.1 s |
+| The same, with a `ß` in each key | 1.9 s | 5.7 s |
+| The same under `utf8mb4_general_ci`, with a trailing space in each key | 2.9 s | 6.1 s |
+
+Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
+
+**Known issue.** Under the collation of a language, such as `utf8mb4_de_pb_0900_ai_ci`, and under the `_as_ci` and `_as_cs`
+ones, each character has one weight. So `'ü'` does not equal `'ue'`, `'ß'` does not equal `'ss'`, and a combining accent
+counts, unlike in MySQL. Use `utf8mb4_0900_ai_ci`, or store and search one spelling.

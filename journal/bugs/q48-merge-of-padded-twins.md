@@ -19,5 +19,6 @@ column. An `ALTER TABLE` that rewrites the table still fails, before it changes 
 **Cost.** None.
 
 **Known issue.** If Dolt or release 1252a5d has stored both `'a'` and `'a '` in a unique key under a padding collation,
+or Dolt or any earlier release both `'Maße'` and `'Masse'` under `utf8mb4_0900_ai_ci` or a `unicode_ci` collation,
 an `ALTER TABLE` that rewrites the table fails with error 1062, as does a merge that changes one of those rows in a
 table with a virtual column. Change one of the two values first.

@@ -74,7 +74,7 @@ const (
 	orderOfKinds
 	orderOfDigits
 	orderOfCollations
-	orderOfPadding
+	orderOfTexts
 	orderOfTags
 	// OrderOfSpeedUps is for hooks that change no answer, and so must see the nodes as they will run.
 	OrderOfSpeedUps

@@ -54,7 +54,7 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 	}
 	corrected, allSame := written, transform.SameTree
 	for _, correct := range []transform.ExprFunc{
-		castOperandsToBytes, planDatesOfExpression, fitConstants, exactIn, mendCollation, comparePadded,
+		castOperandsToBytes, planDatesOfExpression, fitConstants, exactIn, mendCollation, compareInTextOrder,
 	} {
 		next, same, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {

@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
 
 // The engine compiles a pattern only once unless it has a column, so one from an outer query or a variable never
@@ -51,7 +53,7 @@ func (m *patternMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	if m.pattern == nil || pattern != m.pattern.text || escape != m.pattern.escape {
 		collation, _ := m.CollationCoercibility(ctx)
-		next := &wildcards{pattern, escape, collation.CharacterSet().Encoder(), collation.Sorter()}
+		next := &wildcards{pattern, escape, collation.CharacterSet().Encoder(), textorder.Of(collation).CharacterWeights()}
 		if !next.isValid() {
 			invalid := sql.ErrCharSetInvalidString.New(collation.CharacterSet().Name(), pattern)
 			ctx.Warn(mysql.ERInvalidCharacterString, "%s", invalid.Error())

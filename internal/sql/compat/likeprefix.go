@@ -8,6 +8,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
 
 // The engine turns LIKE into a comparison with the pattern's text, backslashes included, and so misses the rows that an
@@ -59,23 +61,24 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 	column, isText := like.LeftChild.Type(ctx).(sql.StringType)
 	if !known || len(escape) != 1 || !utf8.ValidString(pattern) || !isText ||
 		!isOfType[*expression.GetField](like.LeftChild) ||
-		column.CharacterSet() != sql.CharacterSet_utf8mb4 && !(Pads(column) && isASCII(pattern)) {
+		column.CharacterSet() != sql.CharacterSet_utf8mb4 && !(OrdersUnlikeKeys(column) && isASCII(pattern)) {
 		return like
 	}
-	prefix := likePrefix(pattern, rune(escape[0]))
+	order := textorder.Of(column.Collation())
+	prefix := []rune(order.Respell(string(likePrefix(pattern, rune(escape[0])))))
 	if collation, _ := resolve(ctx, like.LeftChild, like.RightChild); len(prefix) == 0 || collation != column.Collation() {
 		return like
 	}
 	bound := func(text string) sql.Expression { return expression.NewLiteral(text, like.RightChild.Type(ctx)) }
 	var conditions []sql.Expression
 	start, found := string(prefix), true
-	if Pads(column) { // the prefix itself comes after the matches that go on with a tab
-		start, found = textBeside(prefix, column.Collation().Sorter(), -1)
+	if order.Pads() { // the prefix itself comes after the matches that go on with a tab
+		start, found = textBeside(prefix, column.Collation(), -1)
 	}
 	if found {
 		conditions = append(conditions, expression.NewGreaterThanOrEqual(like.LeftChild, bound(start)))
 	}
-	if end, found := textBeside(prefix, column.Collation().Sorter(), 1); found {
+	if end, found := textBeside(prefix, column.Collation(), 1); found {
 		conditions = append(conditions, expression.NewLessThan(like.LeftChild, bound(end)))
 	}
 	return expression.JoinAnd(append(conditions, like)...)
@@ -101,14 +104,16 @@ func likePrefix(pattern string, escape rune) (prefix []rune) {
 
 // textBeside finds a text that sorts closely after all that begin with prefix, or with the direction -1 before them.
 // It changes the last character that has a heavier or lighter one among its neighbours or in ASCII.
-func textBeside(prefix []rune, sorter sql.CollationSorter, direction int32) (text string, found bool) {
+func textBeside(prefix []rune, collation sql.CollationID, direction int32) (text string, found bool) {
 	const neighbours = 16
+	sorter, order := collation.Sorter(), textorder.Of(collation)
 	weight := func(r rune) int32 { return direction * sorter(r) }
 	for i := len(prefix) - 1; i >= 0 && sorter != nil; i-- {
 		var next rune
 		for _, span := range [][2]rune{{'!', utf8.RuneSelf}, {prefix[i] - neighbours, prefix[i] + neighbours}} {
 			for r := span[0]; r < span[1] && utf8.ValidRune(r); r++ {
-				if weight(r) > weight(prefix[i]) && (next == 0 || weight(r) < weight(next)) {
+				if weight(r) > weight(prefix[i]) && (next == 0 || weight(r) < weight(next)) &&
+					order.Respell(string(r)) == string(r) {
 					next = r
 				}
 			}

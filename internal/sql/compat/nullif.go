@@ -54,7 +54,7 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	}
 	left, right, same := namedPair(ctx)(value, n.RightChild)
 	if same == transform.SameTree {
-		left, right, same = paddedPairs(ctx, value, n.RightChild)
+		left, right, same = orderedPairs(ctx, value, n.RightChild)
 	}
 	if same == transform.SameTree {
 		left, right, same = fitPair(ctx)(left, right)

@@ -70,15 +70,35 @@ func TestTwinsOfTwoTransactionsClash(t *testing.T) {
 	assert.Contains(t, first.Ask("COMMIT"), "error 1213")
 }
 
-var paddingSeeds = flag.Int("padding-seeds", 12, "how many scripts about trailing spaces to compare with MySQL")
+var paddingSeeds = flag.Int("padding-seeds", 12, "how many scripts about the order of texts to compare with MySQL")
 
-// mysqlsPaddingDigest is of MySQL 9.6's answers to the scripts of the first 12 seeds.
-const mysqlsPaddingDigest = "e32fbdff296c9742"
+// textScripts says what the generated scripts are made of.
+type textScripts struct {
+	collations []string
+	// A text has one of the starts, and one of the ends.
+	starts, ends []string
+	// length is that of the column s, and prefix and uniquePrefix are those of keys.
+	length, prefix, uniquePrefix string
+	likes                        [2]string
+	// alike wraps a text so that equal ones are shown alike.
+	alike string
+	// digest is of MySQL 9.6's answers to the scripts of the first 12 seeds.
+	digest string
+}
 
 func TestPaddingAgainstMySQL(t *testing.T) {
+	textScripts{
+		collations: []string{"utf8mb4_general_ci", "utf8mb4_bin", "latin1_swedish_ci", "utf8mb3_general_ci", "latin1_bin"},
+		starts:     []string{"", "a", "a", "A", "b"}, ends: []string{"", "", " ", " ", "  ", `\t`, ` \t`, " b", "b "},
+		length: "5", prefix: "2", uniquePrefix: "(2)", likes: [2]string{"s LIKE 'b b%'", "s LIKE 'a %' AND s NOT LIKE '%\t'"},
+		alike: "LOWER(RTRIM(%s))", digest: "e32fbdff296c9742",
+	}.compare(t)
+}
+
+func (s textScripts) compare(t *testing.T) {
 	ours, judge, digest := compattest.Ours(t), compattest.MySQL(t), sha256.New()
 	for seed := range *paddingSeeds {
-		script := paddingScript(rand.New(rand.NewPCG(uint64(seed), 1)))
+		script := s.script(rand.New(rand.NewPCG(uint64(seed), 1)))
 		got := answersTo(t, ours, script)
 		if seed < 12 {
 			_, _ = fmt.Fprintf(digest, "%q", got)
@@ -93,7 +113,7 @@ func TestPaddingAgainstMySQL(t *testing.T) {
 			}
 		}
 	}
-	assert.Equal(t, mysqlsPaddingDigest, fmt.Sprintf("%.8x", digest.Sum(nil)), "compare with MySQL to see what differs")
+	assert.Equal(t, s.digest, fmt.Sprintf("%.8x", digest.Sum(nil)), "compare with MySQL to see what differs")
 }
 
 // answersTo keeps only the number of an error.
@@ -110,18 +130,18 @@ func answersTo(t *testing.T, server *compattest.Server, script []string) (answer
 	return answers
 }
 
-// paddingScript fills in its patterns: $ is a text, # a small number, and ~ a comparison.
-func paddingScript(random *rand.Rand) []string {
+// script fills in its patterns: $ is a text, # a small number, and ~ a comparison.
+func (s textScripts) script(random *rand.Rand) []string {
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-	collation := pick("utf8mb4_general_ci", "utf8mb4_bin", "latin1_swedish_ci", "utf8mb3_general_ci", "latin1_bin")
+	collation := pick(s.collations...)
 	index := func() string {
-		return pick("", ", KEY (s)", ", KEY (s, n)", ", KEY (n, s)", ", KEY (s, v)", ", KEY (s(2))")
+		return pick("", ", KEY (s)", ", KEY (s, n)", ", KEY (n, s)", ", KEY (s, v)", ", KEY (s("+s.prefix+"))")
 	}
-	const columns = "id INT, s VARCHAR(5) NOT NULL, v VARCHAR(9), n INT NOT NULL, "
+	columns := "id INT, s VARCHAR(" + s.length + ") NOT NULL, v VARCHAR(9), n INT NOT NULL, "
 	script := []string{
 		"CREATE TABLE t (" + columns + "PRIMARY KEY (id)" + index() + ") COLLATE " + collation,
 		"CREATE TABLE u (" + columns + pick("PRIMARY KEY (s)", "PRIMARY KEY (s, n)", "PRIMARY KEY (n, s)",
-			"PRIMARY KEY (id), UNIQUE (s, v)", "UNIQUE (v)", "PRIMARY KEY (id), UNIQUE (v(2))") +
+			"PRIMARY KEY (id), UNIQUE (s, v)", "UNIQUE (v)", "PRIMARY KEY (id), UNIQUE (v"+s.uniquePrefix+")") +
 			") COLLATE " + collation,
 	}
 	for id := range 30 {
@@ -134,8 +154,8 @@ func paddingScript(random *rand.Rand) []string {
 		condition := pick("s ~ $", "$ ~ s", "s ~ $ AND n ~ #", "s = $ AND n = #", "s ~ $ AND v ~ $", "s ~ $ AND s ~ $",
 			"s = $ OR s ~ $", "s IN ($, $, $)", "s NOT IN ($, $)", "s BETWEEN $ AND $",
 			"s NOT BETWEEN $ AND $", "s ~ v",
-			"(s, n) ~ ($, #)", "(s, n) IN (($, #), ($, #))", "s LIKE $", "s LIKE 'b b%'",
-			"s LIKE 'a %' AND s NOT LIKE '%\t'", "CONCAT(s, '') ~ $",
+			"(s, n) ~ ($, #)", "(s, n) IN (($, #), ($, #))", "s LIKE $", s.likes[0],
+			s.likes[1], "CONCAT(s, '') ~ $",
 			"s IN (SELECT v FROM u)", "s NOT IN (SELECT s FROM u WHERE n = #)",
 			"s >= ALL (SELECT s FROM u WHERE n = #)",
 			"EXISTS (SELECT 1 FROM u y WHERE y.s ~ x.s AND y.n = x.n)", "v IS NULL OR v ~ $", "NULLIF(s, $) IS NULL")
@@ -147,7 +167,7 @@ func paddingScript(random *rand.Rand) []string {
 			"SELECT MIN(id) FROM t GROUP BY s HAVING s ~ $ ORDER BY 1",
 			"SELECT COUNT(*) FROM (SELECT s FROM t "+pick("UNION", "INTERSECT", "EXCEPT")+" SELECT v FROM u) d",
 			"SELECT COUNT(*) FROM (SELECT DISTINCT s FROM t) d",
-			"SELECT LOWER(RTRIM("+pick("MIN", "MAX")+"(s))) FROM "+table,
+			"SELECT "+fmt.Sprintf(s.alike, pick("MIN", "MAX")+"(s)")+" FROM "+table,
 			"SELECT id, RANK() OVER (ORDER BY s), COUNT(*) OVER (PARTITION BY v) FROM t ORDER BY id",
 			"SELECT GROUP_CONCAT(id ORDER BY s, id) FROM t",
 			"SELECT STRCMP(s, v), FIELD(s, $, $), CASE s WHEN $ THEN 1 WHEN v THEN 2 END FROM t ORDER BY id",
@@ -162,8 +182,7 @@ func paddingScript(random *rand.Rand) []string {
 		for _, r := range pattern {
 			switch r {
 			case '$':
-				script[i] += "'" + pick("", "a", "a", "A", "b") +
-					pick("", "", " ", " ", "  ", `\t`, ` \t`, " b", "b ") + "'"
+				script[i] += "'" + pick(s.starts...) + pick(s.ends...) + "'"
 			case '#':
 				script[i] += pick("1", "2")
 			case '~':

@@ -8,12 +8,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
-func TestACharacterMayWeighAsTwo(t *testing.T) {
-	compattest.Run(t, nil, compattest.Case{
-		Query: "SELECT 'Straße' = 'Strasse' COLLATE utf8mb4_0900_ai_ci", Want: "1", OpenBug: "q12-sharp-s-is-not-ss",
-	})
-}
-
 func TestAStoredDocumentKeepsTheTypesOfItsValues(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (doc JSON)", "INSERT INTO t VALUES (JSON_OBJECT('day', DATE '2024-03-01', 'price', 2.5))",

@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
-	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
 
 // keyer turns rows into bytes that are equal exactly if = holds, or both are NULL, for each column.
@@ -27,8 +27,8 @@ type keyer struct {
 type keyColumn struct {
 	// weight is nil where only identical texts are equal.
 	weight sql.CollationSorter
-	// padding is set where trailing spaces do not count.
-	padding *padspace.Order
+	// order is set where equal texts may have different weights.
+	order *textorder.Order
 	// timeType is set for a time, which some functions give as text.
 	timeType sql.Type
 }
@@ -66,8 +66,8 @@ func (k *keyer) add(typ sql.Type) {
 	} else if types.IsTime(typ) {
 		column.timeType = typ
 	}
-	if Pads(typ) {
-		column.padding = new(padspace.Of(textCollation(typ)))
+	if OrdersUnlikeKeys(typ) {
+		column.order = new(textorder.Of(textCollation(typ)))
 	}
 	k.columns = append(k.columns, column)
 }
@@ -82,12 +82,12 @@ func (k *keyer) of(ctx *sql.Context, row sql.Row) (_ []byte, err error) {
 				return nil, err
 			}
 		}
-		if value != nil && column.padding != nil {
+		if value != nil && column.order != nil {
 			text, err := types.ConvertToString(ctx, value, types.LongText, nil)
 			if err != nil {
 				return nil, err
 			}
-			value = column.padding.Trim(text)
+			value = column.order.Plain(text)
 		}
 		if k.key, err = appendKey(ctx, k.key, value, column.weight); err != nil {
 			return nil, err

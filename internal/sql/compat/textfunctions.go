@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 	"unicode/utf8"
 
@@ -22,7 +23,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
-	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -385,9 +386,22 @@ func locating(sought, within int) func(*formulaArgs) any {
 		if collation != sql.Collation_binary && !utf8.ValidString(a.text(sought)) {
 			return a.fail(Unsupported("%s cannot seek bytes that are not UTF-8 in a text", a.call.name))
 		}
-		needle, haystack := weightsOf(a.text(sought), collation), weightsOf(a.text(within), collation)
-		for at := a.countOr(2, 1) - 1; at >= 0 && at+len(needle) <= len(haystack); at++ {
+		order, text := textorder.Of(collation), a.text(within)
+		respelt := order.Respell(text)
+		needle, haystack := weightsOf(order.Respell(a.text(sought)), collation), weightsOf(respelt, collation)
+		first := a.countOr(2, 1) - 1
+		var starts []int // of each character among the weights, unless each has one
+		if respelt != text && len(needle) > 0 {
+			if starts = respeltStarts(order, text); first < 0 || first >= len(starts) {
+				return 0
+			}
+			first = starts[first]
+		}
+		for at := first; at >= 0 && at+len(needle) <= len(haystack); at++ {
 			if slices.Equal(haystack[at:at+len(needle)], needle) {
+				if starts != nil { // as in MySQL, a match may begin inside a character, such as 's' in 'ß'
+					return sort.SearchInts(starts, at+1)
+				}
 				return at + 1
 			}
 			if at%1024 == 0 && a.ctx.Err() != nil {
@@ -398,10 +412,19 @@ func locating(sought, within int) func(*formulaArgs) any {
 	}
 }
 
+// respeltStarts gives, for each character of a text and for its end, the number of weights before it.
+func respeltStarts(order textorder.Order, text string) []int {
+	starts := []int{0}
+	for _, r := range text {
+		starts = append(starts, starts[len(starts)-1]+utf8.RuneCountInString(order.Respell(string(r))))
+	}
+	return starts
+}
+
 func (a *formulaArgs) compare(x, y string) int {
 	collation, _ := sharedCollation(a.ctx, a.call.args)
-	if padspace.Applies(collation) {
-		return padspace.Of(collation).Compare(x, y)
+	if textorder.Differs(collation) {
+		return textorder.Of(collation).Compare(x, y)
 	}
 	return slices.Compare(weightsOf(x, collation), weightsOf(y, collation))
 }

@@ -1,7 +1,6 @@
 package compat
 
 import (
-	"encoding/binary"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -9,11 +8,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
 
 // IsLenient reports whether different texts may be equal under the type.
-func IsLenient(typ sql.Type) bool { return weighsAlike(typ) || Pads(typ) }
+func IsLenient(typ sql.Type) bool { return weighsAlike(typ) || OrdersUnlikeKeys(typ) }
 
 // weighsAlike reports whether different characters may be equal under the type.
 func weighsAlike(typ sql.Type) bool {
@@ -73,12 +72,5 @@ func (w *weights) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	text, err := types.ConvertToString(ctx, value, types.LongText, nil)
-	key, weight := make([]byte, 0, 5*len(text)+1), w.of.Sorter()
-	if padspace.Applies(w.of) {
-		return padspace.Of(w.of).AppendKey(key, text), err
-	}
-	for _, r := range text {
-		key = binary.BigEndian.AppendUint32(key, uint32(weight(r)))
-	}
-	return key, err
+	return textorder.Of(w.of).AppendKey(make([]byte, 0, 5*len(text)+1), text), err
 }

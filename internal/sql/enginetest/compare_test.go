@@ -90,11 +90,11 @@ func (s scenario) soundInDolt(dolt asker) bool {
 		!strings.Contains(schema, "UNIQUE") && !strings.Contains(schema, "`(")
 }
 
-var padding = regexp.MustCompile(`general_ci|swedish_ci`)
+var unlikeDolt = regexp.MustCompile(`general_ci|swedish_ci|0900_ai_ci`)
 
-// unpadded takes out the texts that a padding collation compares otherwise than Dolt, which never pads.
+// unpadded takes out the texts that some collations compare otherwise than Dolt, which weighs every character.
 func (s scenario) unpadded(text string) string {
-	if !slices.ContainsFunc(slices.Concat(s.statements, s.branches[0], s.branches[1]), padding.MatchString) {
+	if !slices.ContainsFunc(slices.Concat(s.statements, s.branches[0], s.branches[1]), unlikeDolt.MatchString) {
 		return text
 	}
 	return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)

@@ -32,10 +32,10 @@ func isSortable(c layout.Codec) bool {
 	return types.IsNumber(c.Type) || isText(c) || c.Type.Type() == sqltypes.Date || c.Type.Type() == sqltypes.Datetime
 }
 
-// isText leaves out a text whose trailing spaces SQL ignores, since they count in the order of its fields.
+// isText leaves out a text that SQL orders otherwise than its fields are.
 func isText(c layout.Codec) bool {
 	text, ok := c.Type.(sql.StringType)
-	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 && !compat.Pads(c.Type)
+	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 && !compat.OrdersUnlikeKeys(c.Type)
 }
 
 // encode reports false for a literal that is not a value of its column's type.

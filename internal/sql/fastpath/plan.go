@@ -170,7 +170,7 @@ func (p *planner) bindItems() bool {
 func (p *planner) bindOrder() bool {
 	for _, by := range p.order {
 		c, ok := p.find(by.column)
-		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || compat.Pads(p.describe(c).Codec.Type) {
+		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || compat.OrdersUnlikeKeys(p.describe(c).Codec.Type) {
 			return false
 		}
 		p.load(c)

@@ -111,7 +111,7 @@ type queryGenerator struct {
 }
 
 func (g *queryGenerator) tables() (setup []string) {
-	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_0900_ai_ci,
+	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_es_0900_ai_ci,
 		code VARCHAR(4) %s NOT NULL,
 		size BIGINT UNSIGNED, height DOUBLE, price DECIMAL(6, 2), day DATE, label CHAR(24), note TEXT,
 		spot GEOMETRY NOT NULL SRID %d, `
@@ -126,7 +126,7 @@ func (g *queryGenerator) tables() (setup []string) {
 		var rows []string
 		for range 60 {
 			x, y := g.IntN(20), g.IntN(20)
-			// There is no ß, which MySQL's collation takes for two letters and Dolt's for one.
+			// There is no ß, which this collation takes for two letters in MySQL and for one here.
 			name := g.pick("'a'", "'A'", "'á'", "'b'", "'B '", "'ab'", "''", "'7'", "'z;?'")
 			shape := g.pick(fmt.Sprintf("POINT(%d %d)", x, y), fmt.Sprintf("LINESTRING(%d %d,%d.5 %d)", x, y, x+2, y+1))
 			rows = append(rows, fmt.Sprintf("(%d, %s, %s, '%s', %s, %s, %s, %s, '%s', '%s', ST_GeomFromText('%s', %d))",

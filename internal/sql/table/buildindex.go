@@ -90,18 +90,18 @@ func (b *indexBuilder) checkUnique(ctx *sql.Context, entries edits.Map) error {
 		})
 		return nil
 	})
-	if err := cmp.Or(err, cmp.Or(errs...)); err != nil || !hasPadding(b.index) {
+	if err := cmp.Or(err, cmp.Or(errs...)); err != nil || !edits.MayHaveTwins(b.index) {
 		return err
 	}
 	return b.checkTwins(ctx, entries, sorted)
 }
 
-// checkTwins reports keys that differ only in trailing spaces. Those need not be neighbours.
+// checkTwins reports keys that are equal but spelt otherwise. Those need not be neighbours.
 func (b *indexBuilder) checkTwins(ctx *sql.Context, entries edits.Map, sorted tree.Tree) error {
 	finder := edits.NewWriter(b.storage, b.index, entries, 0)
 	defer finder.Abandon()
 	return eachEntry(ctx, sorted, 0, sorted.Count(), func(entry layout.Row) error {
-		if b.index.HasNull(entry.Key) {
+		if b.index.HasNull(entry.Key) || edits.IsPlain(b.index, entry.Key) {
 			return nil
 		}
 		twin, err := finder.FindTwin(ctx, entry.Key, nil)

@@ -38,7 +38,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	read, same := swapTable(read, func(t *Table) bool {
 		l := t.currentLayout()
 		t.backwards = greatest
-		return !l.Keyless && l.Primary.IsOrdered() && !compat.Pads(column.Type(ctx)) &&
+		return !l.Keyless && l.Primary.IsOrdered() && !compat.OrdersUnlikeKeys(column.Type(ctx)) &&
 			strings.EqualFold(l.Columns[l.Primary.Declared[0]].Name, column.Name())
 	})
 	if same == transform.SameTree {

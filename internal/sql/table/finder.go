@@ -99,7 +99,7 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 			case entry.Exists():
 				yield(slices.Clone(f.end.rowKey(entry.Key)), nil)
 				return
-			case !hasPadding(f.end.index()): // or else the key may be stored with trailing spaces
+			case !edits.MayHaveTwins(f.end.index()): // or else the key may be stored in another spelling
 				return
 			}
 		}
@@ -134,7 +134,7 @@ type keySearch struct {
 
 func (s keySearch) addTo(reads *rangeSet) {
 	if s.end != nil {
-		reads.addPrefix(s.end.name, s.end.index(), s.end.order().AppendSortKey(nil, s.reference))
+		reads.addPrefix(s.end.name, s.end.index(), len(s.end.columns), s.reference)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -157,7 +158,9 @@ func liesIn(ctx *sql.Context, ranges map[string]KeyRanges, t *contents, c *coder
 				return false, err
 			}
 		}
-		if keys.contain(index.Order.AppendSortKey(nil, key)) {
+		// A search for a text is noted by its plain spelling, whichever spellings it found.
+		if keys.contain(index.Order.AppendSortKey(nil, key)) ||
+			keys.contain(index.Order.AppendSortKey(nil, edits.Plain(index, len(index.Fields), key))) {
 			return true, nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -140,4 +141,6 @@ func (ix *index) Order(ctx *sql.Context) sql.IndexOrder {
 	return sql.IndexOrderNone
 }
 
-func (ix *index) Reversible(*sql.Context) bool { return ix.index.IsOrdered() && !hasPadding(ix.index) }
+func (ix *index) Reversible(*sql.Context) bool {
+	return ix.index.IsOrdered() && !edits.MayHaveTwins(ix.index)
+}

@@ -164,7 +164,7 @@ func (e *end) stored() serial.ForeignKeyEnd {
 	return stored
 }
 
-// reference returns a row's values in the key's columns, without the trailing spaces that do not count.
+// reference returns a row's values in the key's columns, with each text in its plain spelling.
 // It is nil if there is no row, or one of them is NULL.
 func (e *end) reference(row layout.Row) tuple.Tuple {
 	if !row.Exists() {
@@ -180,7 +180,7 @@ func (e *end) reference(row layout.Row) tuple.Tuple {
 }
 
 func (e *end) referenceOf(fields [][]byte) tuple.Tuple {
-	return edits.Trimmed(e.index(), len(fields), tuple.Append(nil, fields...))
+	return edits.Plain(e.index(), len(fields), tuple.Append(nil, fields...))
 }
 
 // rowKey returns the key of the row that an entry of the end's index stands for.
@@ -201,13 +201,18 @@ func (e *end) search(
 			yield(nil, err)
 			return
 		}
-		twins, err := edits.Twins(ctx, t, e.index(), len(e.columns), reference)
+		fields := make([][]byte, len(e.columns))
+		for i := range fields {
+			fields[i] = reference.Field(i)
+		}
+		twins, err := edits.Twins(ctx, t, e.index(), fields)
 		for i := 0; i < len(twins) && err == nil; i++ {
-			place := func(key []byte) int { return e.order().Compare(key, twins[i]) }
+			place := func(key []byte) int { return edits.CompareStart(e.index(), key, twins[i]) }
 			var cursor *tree.Cursor
 			cursor, err = t.Seek(ctx, func(key []byte) (bool, error) { return place(key) >= 0, nil })
 			for ; err == nil && cursor.Valid() && place(cursor.Key()) == 0; err = cursor.Next(ctx) {
-				if !yield(cursor.Key(), nil) {
+				plain := edits.Plain(e.index(), len(fields), cursor.Key())
+				if e.order().Compare(plain, reference) == 0 && !yield(cursor.Key(), nil) {
 					return
 				}
 			}

@@ -141,7 +141,7 @@ func nearestValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, 
 	}
 	exact := types.IsInteger(given) || types.IsDecimal(given)
 	switch _, isText := value.(string); {
-	case types.IsTextOnly(typ) && isText && compat.Pads(typ):
+	case types.IsTextOnly(typ) && isText && compat.OrdersUnlikeKeys(typ):
 		return value, types.IsTextOnly(given)
 	case types.IsText(typ) && types.IsBinaryType(typ) && types.IsText(given):
 	case types.IsTextOnly(typ) && types.IsTextOnly(given) && !compat.IsLenient(typ):

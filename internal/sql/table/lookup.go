@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -90,7 +91,7 @@ func isEmptyRange(r sql.MySQLRange) bool {
 }
 
 func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]span, error) {
-	if len(ranges) > 1 && hasPadding(index) { // the engine takes 'a' and 'a ' in a list for different points
+	if len(ranges) > 1 && edits.MayHaveTwins(index) { // the engine takes 'a' and 'a ' in a list for different points
 		ranges = withoutRepeats(ctx, ranges)
 	}
 	spans := make([]span, 0, len(ranges))
@@ -110,7 +111,7 @@ func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]
 			}
 			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
 		}
-		if !index.HasPrefix && !hasPadding(index) {
+		if !index.HasPrefix && !edits.MayHaveTwins(index) {
 			spans = append(spans, newSpan(fields))
 			continue
 		}
@@ -147,7 +148,7 @@ func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow b
 }
 
 func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (edge, error) {
-	if text, ok := value.(string); ok && compat.Pads(codec.Type) { // which may be too long for the column
+	if text, ok := value.(string); ok && compat.OrdersUnlikeKeys(codec.Type) { // which may be too long for the column
 		return edge{field: textEdge(text).field, set: true, inclusive: inclusive}, nil
 	}
 	field, err := codec.Append(ctx, nil, nil, value)

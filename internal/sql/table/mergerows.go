@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -141,7 +142,7 @@ func (r *rowMerger) theirDifferences(ctx *sql.Context, yield func(tree.Differenc
 func (r *rowMerger) apply(ctx *sql.Context) error {
 	put := func(before, after layout.Row) error { return r.put(ctx, before, after) }
 	isUnique := func(ix *layout.Index) bool { return ix.Unique }
-	if !slices.ContainsFunc(r.ours.layout.Indexes, isUnique) && !hasPadding(r.ours.layout.Primary) {
+	if !slices.ContainsFunc(r.ours.layout.Indexes, isUnique) && !edits.MayHaveTwins(r.ours.layout.Primary) {
 		return r.eachChange(ctx, put)
 	}
 	// Rows may have swapped unique values. So all the old ones go before the first new one comes.

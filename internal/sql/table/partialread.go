@@ -29,7 +29,8 @@ func (r *Root) protectRows(table string, l *layout.Layout, index *layout.Index, 
 	p := &r.protection
 	rows.partial = nil
 	if r.readMode() != WritersReads || r.standsInFor != nil || isSystemTable(table) || !spansSortKeys(index) ||
-		len(p.partial) == maxPartialReads || len(rows.spans) != 1 || rows.spans[0].onlyKey(len(index.Declared)) != nil {
+		len(p.partial) == maxPartialReads || len(rows.spans) != 1 || rows.spans[0].spelt > 0 ||
+		rows.spans[0].onlyKey(len(index.Declared)) != nil {
 		r.protectRead(table, l, index, rows.spans)
 		return
 	}

@@ -69,7 +69,8 @@ func (r *Rows) cut(ctx *sql.Context) (_ *pieces, err error) {
 	if p.ahead = r.readAhead(&p.span); p.ahead != nil && ctx.Value(underLimit{}) == nil {
 		p.ahead.Least = tree.LongWindow
 	}
-	r.spans, r.cursor, r.scouted = r.spans[1:], nil, 0
+	p.span.spellings, r.scouted = nil, 0
+	r.finishSpan()
 	if p.tree, err = r.table.maps[r.position].Tree(ctx, r.storage, r.index); err != nil {
 		return nil, err
 	}

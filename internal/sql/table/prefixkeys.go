@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -24,7 +24,7 @@ func cutsText(field layout.KeyField) bool {
 	return field.Prefix > 0 && types.IsTextOnly(field.Codec.Type)
 }
 
-// prefixOf gives the characters of a row that a field stands for, without spaces that do not count.
+// prefixOf gives the characters of a row that a field stands for, in their plain spelling.
 func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row) ([]byte, error) {
 	column := &c.layout.Columns[field.Column]
 	var content []byte
@@ -42,8 +42,8 @@ func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row
 		}
 	}
 	content = firstCharacters(content, field.Prefix)
-	if compat.Pads(field.Codec.Type) {
-		content = bytes.TrimRight(content, " ")
+	if order, differs := edits.TextOrder(field); differs {
+		content = []byte(order.Plain(string(content)))
 	}
 	return content, nil
 }

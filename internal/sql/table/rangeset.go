@@ -2,6 +2,7 @@ package table
 
 import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -74,9 +75,10 @@ func (p *rangeSet) addSpans(table string, index *layout.Index, spans []span) {
 	}
 }
 
-// addPrefix adds the entries of an index whose sort keys begin in one way.
-func (p *rangeSet) addPrefix(table string, index *layout.Index, prefix []byte) {
-	if spansSortKeys(index) && !hasPadding(index) {
+// addPrefix adds the entries of an index whose first count fields equal those of key.
+func (p *rangeSet) addPrefix(table string, index *layout.Index, count int, key tuple.Tuple) {
+	if spansSortKeys(index) {
+		prefix := index.Order[:count].AppendSortKey(nil, edits.Plain(index, count, key))
 		p.add(table, index.Name, keysBetween(prefix, prefix))
 	} else {
 		p.addTable(table)

@@ -131,11 +131,19 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 
 // nextEntry returns the next entry of the first span, or the zero Row. It drops the span once that is finished.
 func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error) {
+	if s.spelt > 0 {
+		if err := r.spell(ctx, s); err != nil {
+			return layout.Row{}, err
+		}
+	}
 	if r.cursor != nil {
 		err = r.step(ctx)
 	} else if key := s.onlyKey(len(r.index.Fields)); key != nil && r.position == 0 {
-		r.spans = r.spans[1:]
-		return r.table.maps[0].Find(ctx, r.storage, r.index, key)
+		if entry, err = r.table.maps[0].Find(ctx, r.storage, r.index, key); entry.Exists() && !s.admits(entry.Key) {
+			entry = layout.Row{}
+		}
+		r.finishSpan()
+		return entry, err
 	} else {
 		if r.seen, err = 0, r.seek(ctx, s.locate); err == nil {
 			r.readAhead(s)
@@ -153,8 +161,17 @@ func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error
 			return layout.Row{Key: key, Value: r.cursor.Value()}, nil
 		}
 	}
-	r.spans, r.cursor = r.spans[1:], nil
+	r.finishSpan()
 	return layout.Row{}, err
+}
+
+// finishSpan goes on to the next spelling of the first span, or else to the next span.
+func (r *Rows) finishSpan() {
+	if r.cursor = nil; len(r.spans[0].spellings) > 0 {
+		r.spans[0].nextSpelling()
+	} else {
+		r.spans = r.spans[1:]
+	}
 }
 
 func (r *Rows) step(ctx *sql.Context) error {

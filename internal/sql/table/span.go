@@ -18,6 +18,10 @@ type span struct {
 	box *cellSearch
 	// recheck, if not nil, says that the keys are only candidates: a row must also lie in one of these ranges.
 	recheck []sql.MySQLRange
+	// spelt, if not zero, is how many leading points must yet be looked up in the index, since it may spell their texts
+	// otherwise. spellings are those that are left to read after the present one.
+	spelt     int
+	spellings [][][]byte
 	// key is room for onlyKey.
 	key tuple.Tuple
 }
@@ -28,8 +32,8 @@ type interval struct {
 	low, high edge
 	// runes, if not negative, is how much of a text field to compare.
 	runes int
-	// padded, if not nil, says that the interval has been widened from this one, which a text must also lie in.
-	padded *paddedInterval
+	// texts, if not nil, says that the interval has been widened from this one, which a text must also lie in.
+	texts *textInterval
 }
 
 // edge is an end of an interval. The zero edge is open; one that is set with no field is NULL.
@@ -102,7 +106,7 @@ func (s *span) admits(key tuple.Tuple) bool {
 	for i := range s.fields {
 		iv := &s.fields[i]
 		if i >= s.contiguous && iv.locate(key.Field(i)) != inside ||
-			iv.padded != nil && !iv.padded.holds(key.Field(i)) {
+			iv.texts != nil && !iv.texts.holds(key.Field(i)) {
 			return false
 		}
 	}
@@ -111,7 +115,7 @@ func (s *span) admits(key tuple.Tuple) bool {
 
 // onlyKey returns the key that the span consists of, if it fixes all of the count fields; otherwise nil.
 func (s *span) onlyKey(count int) tuple.Tuple {
-	if count == 0 || s.contiguous != count || !s.fields[count-1].isPoint() {
+	if count == 0 || s.spelt > 0 || s.contiguous != count || !s.fields[count-1].isPoint() {
 		return nil
 	}
 	fields := make([][]byte, 0, 4)

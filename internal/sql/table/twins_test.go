@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
 
 // withTwins makes a table as Dolt may: its unique key pads, and has both 'a' and 'a '.
@@ -20,7 +21,7 @@ func withTwins(f *fixture) chunk.Addr {
 	definition.Columns[1].SQLType = "varchar(9) COLLATE utf8mb4_bin"
 	padded.layout, err = definition.Build()
 	require.NoError(f, err)
-	require.True(f, hasPadding(padded.layout.Indexes[0]))
+	require.True(f, edits.MayHaveTwins(padded.layout.Indexes[0]))
 	s.set("t", padded)
 	return s.flush()
 }

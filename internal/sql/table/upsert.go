@@ -84,7 +84,7 @@ func (in *insertion) firstRival(ctx *sql.Context, values sql.Row) (sql.Row, erro
 	}
 	for _, ix := range free { // a row under such a key would have come first
 		if reads := in.editor.checkedReads(); reads != nil && through != nil && w.rankOf(ix.index) <= w.rankOf(through) {
-			reads.addPrefix(w.name, ix.index, ix.index.Order[:len(ix.index.Declared)].AppendSortKey(nil, ix.after))
+			reads.addPrefix(w.name, ix.index, len(ix.index.Declared), ix.after)
 		}
 	}
 	return w.coder.Decode(ctx, first)

@@ -41,8 +41,8 @@ type Map struct {
 	addr chunk.Addr
 	// Between statements, each of the runs in memory is at least twice the size of the next.
 	pending
-	// paddings has that of each key in the pending edits.
-	paddings []padding
+	// unplain marks the Plain of each other key in the pending edits of a unique index. Later versions add to it.
+	unplain keyMarks
 }
 
 // FromRoot returns the map whose root was embedded in another message.

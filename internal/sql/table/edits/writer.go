@@ -32,9 +32,9 @@ type Writer struct {
 	// err is the failure of a move, after which the entries are unknown.
 	err error
 
-	// padded is nil if the index cannot have twins. paddings is as in a Map.
-	padded   []paddedField
-	paddings []padding
+	// refusesTwins is set for a unique index that could get some. unplain is as in a Map.
+	refusesTwins bool
+	unplain      keyMarks
 
 	sortKey []byte
 }
@@ -54,14 +54,14 @@ func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writ
 	return &Writer{
 		storage: storage, index: index, limit: limit,
 		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
-		padded: uniquePadding(index), paddings: base.paddings,
+		refusesTwins: index.Unique && !index.HasLargeField && MayHaveTwins(index), unplain: base.unplain,
 	}
 }
 
 // Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
 func (w *Writer) Put(ctx context.Context, key, value tuple.Tuple) error {
-	if w.padded != nil {
-		w.notePadding(key)
+	if w.refusesTwins && !IsPlain(w.index, key) {
+		w.unplain.add(w.plainSortKey(key))
 	}
 	return w.add(ctx, tree.Edit{Key: key, Value: value})
 }
@@ -241,9 +241,10 @@ func (w *Writer) Finish() (Map, error) {
 	if err := w.await(); err != nil {
 		return Map{}, err
 	}
-	w.base.paddings = w.paddings
 	w.inherited = w.base.spilled
-	w.sortRecent()
+	if w.sortRecent(); !w.base.isEmpty() { // a settled map may be shared with other transactions
+		w.base.unplain = w.unplain
+	}
 	return w.base, nil
 }
 

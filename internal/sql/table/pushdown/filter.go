@@ -101,7 +101,7 @@ func ExactValue(ctx *sql.Context, typ sql.Type, literal *expression.Literal) (va
 	given := literal.Type(ctx)
 	if alike := types.IsInteger(typ) && types.IsInteger(given) ||
 		types.IsTextOnly(typ) && types.IsTextOnly(given); !alike ||
-		compat.Pads(typ) {
+		compat.OrdersUnlikeKeys(typ) {
 		return nil, false
 	}
 	value, inRange, err := typ.Convert(ctx, literal.Value())

@@ -11,43 +11,43 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
-	"github.com/relaychain/relaychain/internal/sql/compat/padspace"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
 
-// Under a PAD SPACE collation, such as utf8mb4_general_ci, MySQL compares texts as if spaces followed the shorter one.
-// The engine lets trailing spaces count under every collation.
+// The engine compares texts as their keys are stored: trailing spaces count, and each character has one weight. Under
+// most collations MySQL's order is another, which package textorder has.
 func init() {
 	register(Correction{
-		Name: "padding", Order: orderOfPadding, Plan: OverPlan(planPadding), PlansSimpleWrites: true,
-		Expression: comparePadded, Node: sortPadded,
+		Name: "textorder", Order: orderOfTexts, Plan: OverPlan(planTextOrder), PlansSimpleWrites: true,
+		Expression: compareInTextOrder, Node: sortInTextOrder,
 	})
 }
 
-// Pads reports whether the type is a text whose trailing spaces do not count.
-func Pads(typ sql.Type) bool {
+// OrdersUnlikeKeys reports whether the type is a text that SQL orders otherwise than the engine and stored keys do.
+func OrdersUnlikeKeys(typ sql.Type) bool {
 	text, ok := typ.(sql.StringType)
-	return ok && types.IsTextOnly(typ) && padspace.Applies(text.Collation())
+	return ok && types.IsTextOnly(typ) && textorder.Differs(text.Collation())
 }
 
-// paddedType is a type of text whose Compare pads.
-type paddedType struct{ types.StringType }
+// orderedText is a type of text whose Compare is MySQL's.
+type orderedText struct{ types.StringType }
 
 // comparing returns a type whose Compare is MySQL's.
 func comparing(typ sql.Type) sql.Type {
-	if text, ok := coerce.EngineText(typ); ok && Pads(typ) {
-		return paddedType{text}
+	if text, ok := coerce.EngineText(typ); ok && OrdersUnlikeKeys(typ) {
+		return orderedText{text}
 	}
 	return typ
 }
 
-func (t paddedType) Promote() sql.Type { return comparing(t.StringType.Promote()) }
+func (t orderedText) Promote() sql.Type { return comparing(t.StringType.Promote()) }
 
 // Convert takes a text of any length, since it may end a range without being a value of the column.
-func (t paddedType) Convert(ctx context.Context, value any) (any, sql.ConvertInRange, error) {
+func (t orderedText) Convert(ctx context.Context, value any) (any, sql.ConvertInRange, error) {
 	return types.LongText.Convert(ctx, value)
 }
 
-func (t paddedType) Compare(ctx context.Context, a, b any) (int, error) {
+func (t orderedText) Compare(ctx context.Context, a, b any) (int, error) {
 	if a == nil || b == nil {
 		return t.StringType.Compare(ctx, a, b)
 	}
@@ -56,30 +56,30 @@ func (t paddedType) Compare(ctx context.Context, a, b any) (int, error) {
 		return 0, err
 	}
 	right, err := types.ConvertToString(ctx, b, types.LongText, nil)
-	return padspace.Of(t.Collation()).Compare(left, right), err
+	return textorder.Of(t.Collation()).Compare(left, right), err
 }
 
-// comparePadded makes one comparison pad its texts. No index can serve the result.
-func comparePadded(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+// compareInTextOrder gives one comparison MySQL's order of texts. No index can serve the result.
+func compareInTextOrder(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
 		*expression.GreaterThan, *expression.GreaterThanOrEqual:
 		comparison := e.(expression.Comparer)
-		if left, right, same := paddedPairs(ctx, comparison.Left(), comparison.Right()); same == transform.NewTree {
-			padded, err := e.WithChildren(ctx, left, right)
-			return padded, same, err
+		if left, right, same := orderedPairs(ctx, comparison.Left(), comparison.Right()); same == transform.NewTree {
+			mended, err := e.WithChildren(ctx, left, right)
+			return mended, same, err
 		}
 	case *expression.Between:
-		return byParts(ctx, e, comparePadded, allOf, boundsOf(e))
+		return byParts(ctx, e, compareInTextOrder, allOf, boundsOf(e))
 	case *expression.InTuple, *expression.HashInTuple:
 		in := e.(expression.Comparer)
 		list, _ := in.Right().(expression.Tuple)
 		if mayHoldText(ctx, in.Left()) {
-			return byParts(ctx, e, comparePadded, anyOf, equalities(in.Left(), list))
+			return byParts(ctx, e, compareInTextOrder, anyOf, equalities(in.Left(), list))
 		}
 	case *expression.Case:
 		if e.Expr != nil {
-			return byBranches(ctx, e, comparePadded)
+			return byBranches(ctx, e, compareInTextOrder)
 		}
 	}
 	return e, transform.SameTree, nil
@@ -90,14 +90,14 @@ func mayHoldText(ctx *sql.Context, e sql.Expression) bool {
 	return types.IsTextOnly(typ) || types.IsTuple(typ) || coerce.IsMember(typ)
 }
 
-// paddedPairs is byWeights for just those texts that are compared under a collation that pads.
-func paddedPairs(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+// orderedPairs is byWeights for just those texts that are compared under a collation whose order differs.
+func orderedPairs(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 	return eachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 		a, b := memberAsText(ctx, left), memberAsText(ctx, right)
-		if !Pads(a.Type(ctx)) && !Pads(b.Type(ctx)) {
+		if !OrdersUnlikeKeys(a.Type(ctx)) && !OrdersUnlikeKeys(b.Type(ctx)) {
 			return left, right, transform.SameTree
 		}
-		if collation, _ := resolve(ctx, a, b); !padspace.Applies(collation) || !isText(ctx, a) || !isText(ctx, b) {
+		if collation, _ := resolve(ctx, a, b); !textorder.Differs(collation) || !isText(ctx, a) || !isText(ctx, b) {
 			return left, right, transform.SameTree
 		}
 		return byWeights(ctx, a, b)
@@ -111,7 +111,7 @@ func memberAsText(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return e
 }
 
-func sortPadded(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func sortInTextOrder(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch node.(type) {
 	case *plan.Sort, *plan.TopN:
 	default:
@@ -119,7 +119,7 @@ func sortPadded(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdenti
 	}
 	keys, same := slices.Clone(node.(sql.Expressioner).Expressions()), transform.SameTree
 	for i, key := range keys {
-		if typ := key.Type(ctx); Pads(typ) {
+		if typ := key.Type(ctx); OrdersUnlikeKeys(typ) {
 			keys[i], same = &weights{key, textCollation(typ)}, transform.NewTree
 		}
 	}
@@ -130,12 +130,12 @@ func sortPadded(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdenti
 	return node, same, err
 }
 
-// planPadding mends the comparisons that the optimizer would otherwise decide by itself.
-func planPadding(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	return transform.NodeWithOpaque(ctx, root, planPaddingOfNode)
+// planTextOrder mends the comparisons that the optimizer would otherwise decide by itself.
+func planTextOrder(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, planTextOrderOfNode)
 }
 
-func planPaddingOfNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func planTextOrderOfNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	if conditionsOf(ctx, node) == nil {
 		return node, transform.SameTree, nil
 	}
@@ -144,25 +144,25 @@ func planPaddingOfNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 			if !e.Resolved() || leftToAnIndex(ctx, e) {
 				return e, transform.SameTree, nil
 			}
-			return comparePadded(ctx, e)
+			return compareInTextOrder(ctx, e)
 		})
 }
 
-// leftToAnIndex holds for a comparison that the optimizer can only turn into a search, which pads, or a hash join. It
+// leftToAnIndex holds for a comparison that the optimizer can only turn into a search, which heeds the order, or a hash join. It
 // would fold one of constants, and join by ranges for an inequality of columns.
 func leftToAnIndex(ctx *sql.Context, e sql.Expression) bool {
-	var variables, padded int
+	var variables, ordered int
 	for _, operand := range e.Children() {
 		if isOfType[expression.Tuple](operand) && !isOfType[*expression.InTuple](e) {
 			return !isConstant(ctx, e)
 		}
 		if !isConstant(ctx, operand) {
 			variables++
-			if Pads(operand.Type(ctx)) || isOfType[expression.Tuple](operand) {
-				padded++
+			if OrdersUnlikeKeys(operand.Type(ctx)) || isOfType[expression.Tuple](operand) {
+				ordered++
 			}
 		}
 	}
 	isEquality := isOfType[*expression.Equals](e) || isOfType[*expression.NullSafeEquals](e)
-	return padded == variables && (variables == 1 || variables == 2 && isEquality)
+	return ordered == variables && (variables == 1 || variables == 2 && isEquality)
 }

@@ -1,0 +1,117 @@
+package compat_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+var expandingCollations = []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_unicode_520_ci"}
+
+func TestACharacterMayWeighAsTwoOrNothing(t *testing.T) {
+	for _, collation := range expandingCollations {
+		for _, keys := range []string{"", ", KEY (s)", ", KEY (s, id), KEY (x(40))"} {
+			cases := expansionCases()
+			for i := range cases {
+				cases[i].Query = strings.ReplaceAll(cases[i].Query, "@", "COLLATE "+collation)
+			}
+			compattest.Run(t, []string{
+				"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(6), x TEXT" + keys + ") COLLATE " + collation,
+				"INSERT INTO t (id, s) VALUES (1, 'maß'), (2, 'MASS'), (3, 'mast'), (4, 'ma\u0301ss'), (5, 'œ'), (6, 'oe')",
+				"UPDATE t SET x = s",
+			}, cases...)
+		}
+	}
+}
+
+func expansionCases() []compattest.Case {
+	return []compattest.Case{
+		asked("SELECT 'ß' = 'ss' @, 'ß' < 'st' @, 'ﬁ' <=> 'fi' @, STRCMP('ß', 'SS' @), 'a\u0301b' = 'a b' @", "1,1,1,0,0"),
+		asked("SELECT id FROM t WHERE id = 1 AND 'ß' = 'ss' @ AND 'ß' @ IN ('SS', 'x') AND s > CONCAT('MASR' @)", "1"),
+		asked("SELECT INSTR('maß' @, 'ss'), INSTR('mass' @, 'ß'), INSTR('ßb' @, 'b'), INSTR('ß' @, 's')", "3,3,2,1"),
+		asked("SELECT FIND_IN_SET('ss', 'a,ß' @), FIELD('ss' @, 'a', 'ß')", "2,2"),
+		asked("SELECT id FROM t WHERE s = 'mass' ORDER BY id", "1; 2; 4"),
+		asked("SELECT id FROM t WHERE id < 9 AND s = 'maß' ORDER BY id", "1; 2; 4"),
+		asked("SELECT id FROM t WHERE x = 'mass' ORDER BY id", "1; 2; 4"),
+		asked("SELECT id FROM t WHERE s < 'mast' ORDER BY id", "1; 2; 4"),
+		asked("SELECT id FROM t WHERE s IN ('oe', 'z', 'œ') ORDER BY id", "5; 6"),
+		asked("SELECT id FROM t WHERE s BETWEEN 'masr' AND 'mass' ORDER BY id", "1; 2; 4"),
+		asked("SELECT id FROM t WHERE s LIKE 'maß%' OR s LIKE 'o%' OR s LIKE 'ma s%' ORDER BY id", "1; 6"),
+		asked("SELECT CASE s WHEN 'mass' THEN 1 END, NULLIF(s, 'mass') FROM t WHERE id = 1", "1,NULL"),
+		asked("SELECT id FROM t ORDER BY s, id", "1; 2; 4; 3; 5; 6"),
+		asked("SELECT COUNT(*) n FROM t GROUP BY s ORDER BY n", "1; 2; 3"),
+		asked("SELECT COUNT(DISTINCT s), COUNT(DISTINCT x) FROM t", "3,3"),
+		asked("SELECT MAX(s) FROM t WHERE id < 4", "mast"),
+		asked("SELECT COUNT(*) FROM t a JOIN t b ON a.s = b.s", "14"),
+		afterWrite("DELETE FROM t WHERE s = 'MAß'", "SELECT id FROM t ORDER BY id", "3; 5; 6"),
+	}
+}
+
+func TestAKeyTakesOneSpelling(t *testing.T) {
+	const duplicate, orphan = "error: 1062", "error: 1452"
+	for _, collation := range expandingCollations {
+		compattest.Run(t, []string{
+			"CREATE TABLE p (s VARCHAR(9) PRIMARY KEY, u VARCHAR(9) UNIQUE, x TEXT, UNIQUE (x(40))) COLLATE " + collation,
+			"CREATE TABLE c (s VARCHAR(9), FOREIGN KEY (s) REFERENCES p (s) ON DELETE CASCADE) COLLATE " + collation,
+			"INSERT INTO p VALUES ('Straße', 'œuf', 'maß'), ('a\u0301b', 'e\u0301', NULL)",
+			"INSERT INTO c VALUES ('STRASSE'), ('straße'), ('ab')",
+		},
+			asked("INSERT INTO p (s) VALUES ('Strasse')", duplicate),
+			asked("INSERT INTO p (s, u) VALUES ('x', 'oeuf')", duplicate),
+			asked("INSERT INTO p (s, x) VALUES ('x', 'MASS')", duplicate),
+			asked("INSERT INTO p (s) VALUES ('ßs'), ('x'), ('sß')", duplicate),
+			asked("INSERT INTO p (s) VALUES ('ss'), ('x'), ('ß')", duplicate),
+			asked("UPDATE p SET u = 'é' WHERE s = 'strasse'", duplicate),
+			asked("INSERT INTO c VALUES ('a b')", orphan),
+			asked("SELECT u FROM p WHERE s = 'a b'", ""),
+			afterWrite("DELETE FROM c WHERE s = 'ab'", "ALTER TABLE c ADD UNIQUE (s)", duplicate),
+			afterWrite("DELETE FROM p WHERE s = 'strasse'", "SELECT s FROM c", "ab"),
+			afterWrite("UPDATE p SET u = 'oeuf' WHERE u = 'oeuf'", "SELECT u FROM p WHERE s > 'b'", "oeuf"),
+			afterWrite("INSERT INTO p (s) VALUES ('strasse') ON DUPLICATE KEY UPDATE u = 'new'",
+				"SELECT s FROM p WHERE u = 'new'", "Straße"),
+		)
+	}
+}
+
+func TestKoreanSyllablesEqualTheirLetters(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (s VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_0900_ai_ci",
+		"INSERT INTO t VALUES ('가나'), ('각'), ('김'), ('\u1102\u1161'), ('다')",
+	},
+		asked("SELECT s FROM t WHERE s IN ('\u1100\u1161나', '나', '가') ORDER BY s", "가나; \u1102\u1161"),
+		asked("SELECT s FROM t WHERE s LIKE '가%'", "가나"),
+		asked("SELECT COUNT(*) FROM t WHERE s BETWEEN '각' AND '나'", "3"))
+}
+
+func TestALockedTextIsLockedInEverySpelling(t *testing.T) {
+	for _, condition := range []string{"s = 'mass'", "s = 'maß'", "s BETWEEN 'masr' AND 'mast'"} {
+		for spelling, clashes := range map[string]bool{"maß": true, "mass": true, "\u00admass": true, "zebra": false} {
+			server := compattest.Ours(t)
+			first, second := server.Fresh(t), server.Connect(t)
+			first.Must(t, "CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9), KEY (s)) COLLATE utf8mb4_0900_ai_ci",
+				"BEGIN", "SELECT id FROM t WHERE "+condition+" FOR UPDATE", "INSERT INTO t VALUES (1, 'other')")
+			second.Must(t, fmt.Sprintf("INSERT INTO db.t VALUES (2, '%s')", spelling))
+			assert.Equal(t, clashes, strings.HasPrefix(first.Ask("COMMIT"), "error 1213"), "%s, %q", condition, spelling)
+		}
+	}
+}
+
+func TestExpansionsAgainstMySQL(t *testing.T) {
+	textScripts{
+		collations: expandingCollations,
+		starts:     []string{"", "s", "S", "ß", "ss", "\u00ads", "æ", "a"},
+		ends:       []string{"", "", "s", "ß", "t", "e", "e\u0301", "\u0301", " ", "\u0301s", `\t`},
+		length:     "9", prefix: "8", likes: [2]string{"s LIKE 'ß%'", "s LIKE 'ss%'"},
+		alike: "FIELD(%s, $, $, $, $, $, $)", digest: "0917cc174c6c1122",
+	}.compare(t)
+}
+
+func TestACharacterMayWeighAsTwoInALanguagesCollation(t *testing.T) {
+	compattest.Run(t, nil, compattest.Case{
+		Query: "SELECT 'Müller' = 'Mueller' COLLATE utf8mb4_de_pb_0900_ai_ci", Want: "1", OpenBug: "q12-sharp-s-is-not-ss",
+	})
+}

@@ -1,0 +1,119 @@
+package textorder
+
+import (
+	"slices"
+	"unicode/utf8"
+)
+
+// Seek returns the first of some texts, in the stored order, that does not come before the given one.
+type Seek func(from string) (text string, found bool, err error)
+
+// Spellings lists those of some stored texts that may equal the given one, in the stored order. It has all that do. It
+// may have others, where the stored order takes a character without weight for a space.
+//
+// From each text that it meets it leaps to the next that could be a spelling. So it seeks about once for each character
+// that tells the stored texts apart, however many ways there are to spell the text.
+func (o Order) Spellings(text string, seek Seek) (spellings []string, _ error) {
+	plain := o.Plain(text)
+	s := speller{o, []rune(plain), weightsOf(o.weight, plain)}
+	for from, more := s.completed("", []int{0}), true; more; {
+		stored, found, err := seek(from)
+		if !found || err != nil {
+			return spellings, err
+		}
+		steps := s.follow(stored)
+		if last := steps[len(steps)-1]; last.end == len(stored) && slices.Contains(last.places, len(s.runes)) {
+			spellings = append(spellings, stored)
+		}
+		from, more = s.after(stored, steps)
+	}
+	return spellings, nil
+}
+
+// speller matches stored texts with a plain one. A place is a number of the plain text's characters.
+type speller struct {
+	Order
+	runes   []rune
+	weights []int32
+}
+
+// step says which places the start of a stored text, up to the byte end, may stand for.
+type step struct {
+	end    int
+	places []int
+}
+
+// moves visits one character of each weight that can follow a place, with the place after it.
+func (s speller) moves(places []int, visit func(r rune, to int)) {
+	for _, at := range places {
+		if at < len(s.runes) {
+			visit(s.runes[at], at+1)
+		} else if s.pads {
+			visit(' ', at)
+		}
+		if s.expansions == nil {
+			continue
+		}
+		visit(weightless, at)
+		if rest := s.weights[at:]; len(rest) >= 2 {
+			for _, x := range s.expansions.byStart[[2]int32(rest)] {
+				if len(x.weights) <= len(rest) && slices.Equal(x.weights, rest[:len(x.weights)]) {
+					visit(x.character, at+len(x.weights))
+				}
+			}
+		}
+	}
+}
+
+// follow has a step for each start of a stored text that a spelling may have, from the empty one on.
+func (s speller) follow(stored string) []step {
+	steps, room := append(make([]step, 0, len(s.runes)+1), step{0, []int{0}}), make([]int, 0, len(s.runes))
+	for last := steps[0]; last.end < len(stored); steps = append(steps, last) {
+		r, size := utf8.DecodeRuneInString(stored[last.end:])
+		weight := s.weight(r)
+		room = room[len(room):]
+		s.moves(last.places, func(r rune, to int) {
+			if s.weight(r) == weight && !slices.Contains(room, to) {
+				room = append(room, to)
+			}
+		})
+		if len(room) == 0 {
+			break
+		}
+		last = step{last.end + size, room}
+	}
+	return steps
+}
+
+// after returns a text that comes after a stored one, and not after any later spelling.
+func (s speller) after(stored string, steps []step) (_ string, found bool) {
+	for _, step := range slices.Backward(steps) {
+		passed := int32(-1)
+		if step.end < len(stored) {
+			passed, _ = s.next(stored[step.end:])
+		}
+		var lightest rune
+		var places []int
+		s.moves(step.places, func(r rune, to int) {
+			switch weight := s.weight(r); {
+			case weight <= passed:
+			case places == nil || weight < s.weight(lightest):
+				lightest, places = r, []int{to}
+			case weight == s.weight(lightest):
+				places = append(places, to)
+			}
+		})
+		if places != nil {
+			return s.completed(stored[:step.end]+string(lightest), places), true
+		}
+	}
+	return "", false
+}
+
+// completed adds to the start of a spelling what must follow it.
+func (s speller) completed(start string, places []int) string {
+	if s.expansions != nil {
+		return start
+	}
+	return start + string(s.runes[places[0]:])
+}

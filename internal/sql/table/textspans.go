@@ -1,0 +1,142 @@
+package table
+
+import (
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Keys are stored in Dolt's order, in which trailing spaces always count and each character has one weight. Where a
+// column's collation has another order, a search covers more keys than its range, and tests each.
+
+// widenedSpans returns spans that hold the keys of all rows in the intervals, where an index cuts texts or has them
+// out of order.
+//
+// A text among the leading points stands for its spellings, after each of which the next field still narrows the
+// search. A range of texts after those points gives several spans. Any later field only filters.
+func widenedSpans(index *layout.Index, fields []interval) (spans []span) {
+	leading, spelt, stretched := true, 0, 0
+	var stretches []textorder.Stretch
+	for i, field := range index.Fields[:len(fields)] {
+		iv := &fields[i]
+		order, differs := edits.TextOrder(field)
+		if !differs || iv.low.field == nil && iv.high.field == nil {
+			if field.Prefix > 0 {
+				iv.widenToPrefix(field)
+			}
+			leading = leading && iv.isPoint()
+			continue
+		}
+		exact, depth := &textInterval{order, iv.low, iv.high}, field.Prefix/utf8.UTFMax
+		if field.Prefix == 0 { // or else the rows are tested instead
+			iv.texts, depth = exact, math.MaxInt
+		}
+		switch {
+		case leading && field.Prefix == 0 && exact.isPoint():
+			iv.low = textEdge(order.Plain(iv.low.text()))
+			iv.high, spelt = iv.low, i+1
+			continue
+		case leading && (iv.high.field != nil || !iv.high.set):
+			stretches, stretched = order.Stretches(exact.stretch(), depth), i
+		}
+		leading = false
+		iv.widenToAllTexts()
+	}
+	if stretches == nil {
+		spans = append(spans, newSpan(fields))
+	}
+	for i, stretch := range stretches {
+		narrow := slices.Clone(fields)
+		if i > 0 || stretch.Low != "" { // the first stretch keeps any NULLs
+			narrow[stretched].low = textEdge(stretch.Low)
+		}
+		if !stretch.Endless {
+			narrow[stretched].high = textEdge(stretch.High)
+		}
+		spans = append(spans, span{fields: narrow, contiguous: stretched + 1})
+	}
+	for i := range spans {
+		spans[i].spelt = spelt
+	}
+	return spans
+}
+
+// widenToAllTexts keeps only what an interval says of NULL.
+func (iv *interval) widenToAllTexts() {
+	if iv.low.field != nil {
+		iv.low = edge{set: true}
+	}
+	if iv.high.field != nil {
+		iv.high = edge{}
+	}
+}
+
+// textInterval is a range of texts in SQL's order.
+type textInterval struct {
+	order     textorder.Order
+	low, high edge
+}
+
+func (t *textInterval) isPoint() bool {
+	return t.low.field != nil && t.high.field != nil && t.low.inclusive && t.high.inclusive &&
+		t.order.Compare(t.low.text(), t.high.text()) == 0
+}
+
+func (t *textInterval) stretch() textorder.Stretch {
+	return textorder.Stretch{Low: t.low.text(), High: t.high.text(), Endless: t.high.field == nil}
+}
+
+// holds is true for NULL, which the widened interval has judged.
+func (t *textInterval) holds(field []byte) bool {
+	if field == nil {
+		return true
+	}
+	text := edge{field: field}.text()
+	within := func(e edge, side int) bool {
+		if e.field == nil {
+			return true
+		}
+		order := t.order.Compare(text, e.text())
+		return order == side || order == 0 && e.inclusive
+	}
+	return within(t.low, above) && within(t.high, below)
+}
+
+// spell gives a span the spellings that the index has of its leading points, and moves it to the first.
+func (r *Rows) spell(ctx *sql.Context, s *span) error {
+	t, err := r.table.maps[r.position].Tree(ctx, r.storage, r.index)
+	if err != nil {
+		return err
+	}
+	points := make([][]byte, s.spelt)
+	for i := range points {
+		points[i] = s.fields[i].low.field
+	}
+	spellings, err := edits.Twins(ctx, t, r.index, points)
+	if err == nil {
+		s.spelt, s.spellings = 0, spellings
+		s.nextSpelling()
+	}
+	return err
+}
+
+// nextSpelling leaves the intervals as they are for the span's copies.
+func (s *span) nextSpelling() {
+	s.fields = slices.Clone(s.fields)
+	for i, field := range s.spellings[0] {
+		s.fields[i].low.field, s.fields[i].high.field = field, field
+	}
+	s.spellings, s.key = s.spellings[1:], nil
+}
+
+func (e edge) text() string { return string(e.field[:max(len(e.field)-1, 0)]) }
+
+func textEdge(text string) edge {
+	return edge{field: append([]byte(text), 0), set: true, inclusive: true}
+}
