@@ -64,7 +64,7 @@ func (c *capture) take(ctx context.Context) ([]journal.Root, error) {
 
 // behind reports whether the journal is known to have more than the last round took.
 func (c *copier) behind() bool {
-	return c.capture != nil && (c.capture.ahead != nil || c.capture.tail.More())
+	return c.landedEarly || c.capture != nil && (c.capture.ahead != nil || c.capture.tail.More())
 }
 
 // replay takes the next roots of the journal.

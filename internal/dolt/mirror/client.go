@@ -31,9 +31,10 @@ import (
 
 const (
 	// A silent link shows only as a timeout. The first call for a root may have to wait for the source to make one.
-	callTimeout     = 30 * time.Second
-	pollTimeout     = 5 * time.Second
-	downloadTimeout = 2 * time.Minute
+	callTimeout = 30 * time.Second
+	pollTimeout = 5 * time.Second
+	// A download takes as long as its link needs, and fails only once it has stood still for stallTimeout.
+	stallTimeout = time.Minute
 
 	addrsPerCall        = 2048
 	concurrentCalls     = 4
@@ -89,7 +90,6 @@ func dial(u url.URL, contact *contact) (*client, error) {
 				ResponseHeaderTimeout: callTimeout, IdleConnTimeout: 30 * time.Second,
 			},
 			CheckRedirect: followRedirect,
-			Timeout:       downloadTimeout,
 		},
 	}
 	if u.User != nil {

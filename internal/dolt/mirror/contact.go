@@ -82,13 +82,13 @@ func (c *contact) tick(passed time.Duration) (lost time.Duration) {
 // heardReader takes every part of a download as an answer, however slow the link.
 type heardReader struct {
 	io.Reader
-	contact *contact
+	heard func()
 }
 
 func (r heardReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n > 0 {
-		r.contact.heard()
+		r.heard()
 	}
 	return n, err
 }

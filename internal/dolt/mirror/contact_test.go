@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,4 +98,32 @@ func TestACopyThatDiedWithItsVoterGivesTheDatabaseBack(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return len(g.Mirrors()) == 1 }, time.Minute, 5*time.Millisecond)
 	require.Contains(t, g.Mirrors(), "busy")
+}
+
+func TestAStaleMirrorStaysSoUntilItHasReplayedTheJournalThatACollectionBegan(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, false)
+	s.change(topic, s.dolt.main)
+	s.dolt.cut.Store(true)
+	s.voter.awaitStale(true)
+	s.dolt.collect()
+	s.dolt.set(targets{mainRef: s.dolt.commit("later")})
+	s.dolt.set(targets{topic: {}})
+
+	// The first entry takes the journal's first root, and the second is held up.
+	var entries atomic.Int64
+	held, resumed := make(chan struct{}), make(chan struct{})
+	s.voter.beforeSubmit.Store(new(func() {
+		if entries.Add(1) == 2 {
+			close(held)
+			_ = parallel.Await(s.Context(), resumed)
+		}
+	}))
+	s.dolt.cut.Store(false)
+	<-held
+	require.Contains(t, refsOf(t, s.voter), topic)
+	require.Never(t, func() bool { stale, _ := s.voter.mark(); return !stale }, maxStaleness/2, time.Millisecond)
+	close(resumed)
+	s.voter.awaitStale(false)
+	require.NotContains(t, refsOf(t, s.voter), topic)
 }

@@ -64,7 +64,9 @@ type copier struct {
 	// reached is a position at which the database had the refs of synced.
 	reached reflog.Position
 	// capture is nil unless the last round replayed the journal.
-	capture          *capture
+	capture *capture
+	// landedEarly says that the last round compared states at a root after which the journal goes on.
+	landedEarly      bool
 	shunJournalUntil time.Time
 	deleted          recentDeletes
 	// gap is the latest, and zero if there has been none.
@@ -118,6 +120,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 }
 
 func (c *copier) try(ctx context.Context) (Round, error) {
+	c.landedEarly = false
 	if c.store == nil {
 		opened, err := c.source.open(c.secret, c.contact)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
@@ -21,6 +22,8 @@ const (
 	maxGap      = 16 << 10
 	maxDownload = 2 << 20
 )
+
+var errStalled = errors.New("the source has stopped sending")
 
 // span is a stretch of a file that one request downloads, with the chunks that lie in it.
 type span struct {
@@ -124,17 +127,24 @@ func (c *client) send(request *http.Request) (*http.Response, error) {
 	return nil, err
 }
 
-func (c *client) read(request *http.Request, size uint64) (_ []byte, _ http.Header, err error) {
+// receive gives the body of a successful answer to consume. Every HTTP request goes through it, so that the wait
+// counts as the source's silence.
+func (c *client) receive(request *http.Request, consume func(body io.Reader) error) (_ http.Header, err error) {
 	defer c.contact.await()(&err)
-	response, err := c.send(request)
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	stalled := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
+	defer stalled.Stop()
+	sent := time.Now()
+	response, err := c.send(request.WithContext(ctx))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer response.Body.Close()
-	data := make([]byte, size)
-	if _, err := io.ReadFull(heardReader{response.Body, c.contact}, data); err != nil {
-		return nil, nil, transient{downloadFailed(request, err)}
+	c.pieces.noteAnswer(time.Since(sent))
+	if err := consume(heardReader{response.Body, func() { c.contact.heard(); stalled.Reset(stallTimeout) }}); err != nil {
+		return nil, transient{downloadFailed(request, err)}
 	}
 	_, _ = response.Body.Read(make([]byte, 1)) // seeing the end frees the connection for the next request
-	return data, response.Header, nil
+	return response.Header, nil
 }

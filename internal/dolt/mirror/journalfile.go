@@ -104,12 +104,11 @@ func (f *journalFile) AwaitSync(ctx context.Context) error {
 }
 
 func (f *journalFile) ask(ctx context.Context, start, end int64) ([]byte, int64, error) {
-	timeout := downloadTimeout
 	if end-start <= smallRead {
-		timeout = pollTimeout
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	data, header, err := f.readRange(ctx, f.url, uint64(start), uint64(end))
 	if err != nil {
 		return nil, 0, err

@@ -75,6 +75,7 @@ func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at 
 		}
 		ended := at.Last.Offset >= size || !tail.More()
 		if c.caution == refuseRestores && earliest.Offset != 0 && (ended || !unlisted) {
+			c.landedEarly = earliest.Offset < size
 			return cursor{First: at.First, Last: earliest}, nil
 		}
 		if ended {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
@@ -69,5 +70,10 @@ func (c *client) readPiece(ctx context.Context, address string, start, end uint6
 	if err != nil {
 		return nil, nil, err
 	}
-	return c.read(request, end-start)
+	data := make([]byte, end-start)
+	header, err := c.receive(request, func(body io.Reader) error {
+		_, err := io.ReadFull(body, data)
+		return err
+	})
+	return data, header, err
 }

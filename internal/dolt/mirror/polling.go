@@ -50,6 +50,9 @@ func (c *copier) syncedAt(began, last time.Time) time.Time {
 	if !c.behind() {
 		return began
 	}
+	if c.landedEarly {
+		return last
+	}
 	// A busy journal always has more, so the mirror measures when it passes a size that the journal had earlier.
 	if goal := &c.capture.goal; c.capture.last.Offset >= goal.size {
 		if goal.seen.After(last) {

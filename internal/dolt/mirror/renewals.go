@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -80,8 +81,6 @@ func (c *copier) skipped(ctx context.Context, was, at cursor) (seen interval, _ 
 }
 
 func (c *client) readFeed(ctx context.Context, after reflog.Position) (page feedPage, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	query := url.Values{"database": {c.path}, "after": {fmt.Sprint(uint64(after))}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.origin+"/v1/log?"+query.Encode(), nil)
 	if err != nil {
@@ -90,12 +89,8 @@ func (c *client) readFeed(ctx context.Context, after reflog.Position) (page feed
 	if c.authorization != "" {
 		request.Header.Set("Authorization", c.authorization)
 	}
-	response, err := c.send(request)
-	if err != nil {
-		return page, err
-	}
-	defer response.Body.Close()
-	return page, json.NewDecoder(response.Body).Decode(&page)
+	_, err = c.receive(request, func(body io.Reader) error { return json.NewDecoder(body).Decode(&page) })
+	return page, err
 }
 
 // renew has a write give a new incarnation to each ref that exists here and in next, but was deleted in between.

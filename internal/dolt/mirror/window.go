@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -14,12 +15,16 @@ const (
 	firstWindow = 2
 	quickPiece  = 500 * time.Millisecond
 	slowPiece   = 1500 * time.Millisecond
+	// freeTrips is how many round trips a piece needs on a new connection, however wide the link. They do not count.
+	freeTrips = 4
 )
 
 // window bounds the pieces that a client has under way. It is safe for concurrent use.
 type window struct {
 	mu         sync.Mutex
 	size, used int
+	// roundTrip is the shortest wait for an answer so far, and zero before the first.
+	roundTrip time.Duration
 	// freed is closed and replaced whenever a piece ends.
 	freed chan struct{}
 }
@@ -43,10 +48,16 @@ func (w *window) enter(ctx context.Context) error {
 	}
 }
 
+func (w *window) noteAnswer(after time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.roundTrip = min(cmp.Or(w.roundTrip, after), after)
+}
+
 func (w *window) leave(took time.Duration, failed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
+	switch took -= freeTrips * w.roundTrip; {
 	case failed || took > slowPiece:
 		w.size = max(w.size/2, 1)
 	case took < quickPiece && w.used >= w.size: // room that is not used shows nothing of the link
