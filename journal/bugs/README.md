@@ -20,13 +20,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [One damaged chunk under the last write keeps an only primary down, and `promote` cannot help](damaged-chunk-stops-only-primary.md) |
 | 2 | fixed | [A primary whose store cannot write takes writes until it chokes, and then all reads stop](failing-store-stops-all-reads.md) |
 | 2 | fixed | [A distant voter falls behind without end while commits of 400 kB are made](far-voter-falls-behind-imports.md) |
+| 2 | fixed | [Around an election, a voter that has a majority answers a connection with its own bound from an earlier position](voter-with-majority-reads-behind.md) |
 | 2 | fixed | [`wait --whole` passes for a follower that was just emptied](wait-whole-counts-wiped.md) |
 | 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
 | 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
 | 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
 | 3 | fixed | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
-| 3 | open | [A big `COMMIT` on a primary whose disk has just filled gets error 1105, and not 1297](full-disk-gives-unknown-error.md) |
+| 3 | fixed | [A big `COMMIT` on a primary whose disk has just filled gets error 1105, and not 1297](full-disk-gives-unknown-error.md) |
 | 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
 | 3 | fixed | [On a small disk, `data/damaged` keeps a voter from ever copying afresh](kept-data-blocks-copy.md) |
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
@@ -160,11 +161,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A mirror follows a restore that lost only a fast-forward and new branches](restore-undoes-release.md) |
 | 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
+| 2 | fixed | [A mirror that is blocked behind a big commit never grows stale](blocked-mirror-never-grows-stale.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
+| 2 | fixed | [A mirror stays fresh for three minutes if its source freezes during the read of its feed](frozen-source-keeps-mirror-fresh.md) |
 | 2 | fixed | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
+| 2 | fixed | [Over a late link a mirror never gets past a commit of 8 MB](late-link-stalls-mirror.md) |
 | 2 | fixed | [A pause that races `mirror --stop` or `--follow --yes` undoes the confirmed command](late-pause-undoes-command.md) |
 | 2 | fixed | [A mirror of another cluster takes a collection for a restore](mirror-pauses-after-outage.md) |
 | 2 | fixed | [On a slow link a mirror never gets past one big commit](mirror-pieces-choke-slow-link.md) |
+| 2 | fixed | [At 1 Mbit/s a mirror of another cluster never gets past one big commit](narrow-link-stalls-cluster-mirror.md) |
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
 | 2 | fixed | [A mirror of a cluster repeats a delete and a re-creation that a leader of 9cc68fa has copied](old-leader-repeats-recreation.md) |
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
@@ -174,10 +179,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
 | 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
+| 2 | fixed | [After a collection at Dolt, a stale mirror is served before it has caught up](stale-mirror-opens-before-catching-up.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
 | 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
+| 3 | fixed | [Each failed `mirror --follow` at the leader puts staleness off](failed-follow-resets-staleness.md) |
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
 | 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
+| 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
 | 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |

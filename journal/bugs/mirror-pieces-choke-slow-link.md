@@ -19,4 +19,4 @@ takes over 1.5 s or fails. A piece that fails is asked for again by itself.
 **Test.** `TestNoMorePiecesAreUnderWayThanTheLinkCarries` in `internal/dolt/mirror`, on a model of the link. The script
 passes.
 
-**Cost.** With a round trip of over 0.5 s, a read has only two pieces under way.
+**Cost.** A late link was [taken for a narrow one](late-link-stalls-mirror.md), until that was mended too.

@@ -108,6 +108,7 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 	}
 	after := before
 	if err == nil && request.Follow {
+		j.contact.ended(nil)
 		next := ownership{source: source, phase: following}
 		if request.Yes && owner.leaderCopies() {
 			next.note = fmt.Sprint("agreed at position ", round.Position)

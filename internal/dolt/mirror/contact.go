@@ -22,7 +22,7 @@ type contact struct {
 	// awaited counts the requests that are out, and silence is for how long some have been since the last answer.
 	awaited int
 	silence time.Duration
-	// failing lasts from a round that failed until one succeeds. failingFor is its age, and failedAfter was that at the
+	// failing lasts from a round that failed until one gets further. failingFor is its age, and failedAfter was that at the
 	// last failure: a long copy that follows a failure is no second one.
 	failing                 bool
 	failingFor, failedAfter time.Duration
@@ -46,6 +46,11 @@ func (c *contact) await() (done func(*error)) {
 }
 
 func (c *contact) heard() { c.change(func() { c.silence = 0 }) }
+
+func (c *contact) isFailing() (failing bool) {
+	c.change(func() { failing = c.failing })
+	return failing
+}
 
 // ended takes the outcome of a round.
 func (c *contact) ended(err error) {

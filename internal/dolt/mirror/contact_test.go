@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,11 @@ func TestAMirrorIsStaleWhileItsSourceIsOfNoUse(t *testing.T) {
 			resumed := make(chan struct{})
 			s.dolt.beforeAnswer.Store(new(func(r *http.Request) { _ = parallel.Await(r.Context(), resumed) }))
 			return func() { close(resumed) }
+		},
+		"a change after a big one is refused": func(s *story) func() {
+			s.voter.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return errors.New("protected") }})
+			s.dolt.set(targets{topic: s.dolt.commit(noise(0, 1<<20))})
+			return func() { s.voter.SetFaults(repotest.Faults{}) }
 		},
 		"it was restored": func(s *story) func() {
 			backup := s.dolt.backup()
@@ -126,4 +132,28 @@ func TestAStaleMirrorStaysSoUntilItHasReplayedTheJournalThatACollectionBegan(t *
 	close(resumed)
 	s.voter.awaitStale(false)
 	require.NotContains(t, refsOf(t, s.voter), topic)
+}
+
+func TestACommandThatFailsDoesNotPutStalenessOff(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, false)
+	s.voter.await(mirror.Following, "")
+	s.dolt.cut.Store(true)
+	require.Eventually(t, func() bool {
+		_, err := s.voter.copy(s.dolt.url(), true)
+		stale, _ := s.voter.mark()
+		return err != nil && stale
+	}, time.Minute, maxStaleness/4)
+}
+
+func TestAMirrorOfANodeThatServesWithoutProofGrowsStale(t *testing.T) {
+	t.Parallel()
+	s, g := clusterNode(t), newGroup(t)
+	v := g.start(t.TempDir(), nil)
+	v.insist(s.URL(atlas), true)
+	v.await(mirror.Following, "")
+	s.SetFaults(repotest.Faults{Unproven: true})
+	g.awaitStale(true)
+	s.SetFaults(repotest.Faults{})
+	g.awaitStale(false)
 }

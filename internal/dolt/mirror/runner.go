@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -53,6 +54,15 @@ type Runner struct {
 	mu sync.Mutex
 	// jobs has the copying that this node does now, at most one for a database.
 	jobs map[string]*job
+	// spells has, by database, what the last job leaves to the next, for as long as this node leads.
+	spells map[string]spell
+}
+
+// spell is how a source has served under one record. It outlasts a job, since a command that fails ends one too.
+type spell struct {
+	record        string
+	contact       *contact
+	began, synced time.Time
 }
 
 // job is a copier at work, with what others need to watch it and to stop it.
@@ -73,7 +83,7 @@ func NewRunner(opts Options) *Runner {
 	if opts.Configured == nil {
 		opts.Configured = func() map[string]string { return nil }
 	}
-	return &Runner{opts: opts, jobs: make(map[string]*job)}
+	return &Runner{opts: opts, jobs: make(map[string]*job), spells: make(map[string]spell)}
 }
 
 // Run follows the recorded sources whenever this node leads, until ctx ends.
@@ -98,6 +108,7 @@ func (r *Runner) Run(ctx context.Context) {
 				j.cancel()
 			}
 		}
+		maps.DeleteFunc(r.spells, func(database string, s spell) bool { return !leading || records[database] != s.record })
 		r.mu.Unlock()
 		for database, record := range records {
 			if c, err := parseOwnership(record); leading && err == nil && c.leaderCopies() {
@@ -143,11 +154,15 @@ func (r *Runner) begin(
 	if r.jobs[database] != nil {
 		return ctx, nil
 	}
-	j := &job{byLeader: byLeader, began: time.Now(), ended: make(chan struct{})}
-	j.status = Status{Database: database, Source: source.String(), State: Copying}
+	last := r.spells[database]
+	if last.contact == nil || last.record != record {
+		last = spell{contact: new(contact), began: time.Now()}
+	}
+	j := &job{byLeader: byLeader, began: last.began, ended: make(chan struct{})}
+	j.status = Status{Database: database, Source: source.String(), State: Copying, Synced: last.synced}
 	j.copier = copier{
 		node: r.opts.Node, cluster: r.opts.Cluster, database: database, source: source, record: record, lasting: byLeader,
-		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps), contact: new(contact),
+		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps), contact: last.contact,
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
@@ -161,6 +176,7 @@ func (r *Runner) end(j *job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.jobs, j.database)
+	r.spells[j.database] = spell{j.record, j.contact, j.began, j.update(func(*Status) {}).Synced}
 	close(j.ended)
 }
 
@@ -214,7 +230,9 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		if ctx.Err() != nil {
 			return
 		}
-		j.contact.ended(err)
+		if err != nil {
+			j.contact.ended(err)
+		}
 		if err == nil && j.caution == refuseLosses {
 			if err = r.release(ctx, j, ownership{source: j.source, phase: following}.record()); err == nil {
 				return // the new record has a job of its own
@@ -234,15 +252,19 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 			parallel.Sleep(ctx, retryDelay)
 			continue
 		}
+		before := j.update(func(*Status) {}).Synced
+		synced := j.syncedAt(began, before)
+		if j.contact.isFailing() && round.Changes == 0 && synced.Equal(before) {
+			continue // it is only reading again what came before the failure
+		}
 		if retryDelay > 0 {
 			logger.Info("a mirror has caught up again", "position", round.Position)
 		}
+		j.contact.ended(nil)
 		retryDelay = 0
 		j.update(func(s *Status) {
-			synced := s.Synced
 			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position}
-			s.Synced = j.syncedAt(began, synced)
-			s.Exact, s.Gap = round.Exact, j.gap
+			s.Synced, s.Exact, s.Gap = synced, round.Exact, j.gap
 			if round.Withheld != "" {
 				s.State, s.Error = Failing, round.Withheld
 			}

@@ -45,7 +45,7 @@ func (r *Runner) watch(ctx context.Context, database, record string, w watched) 
 	} else if owner.phase == paused {
 		w.pausedFor += superviseInterval
 		lost = w.pausedFor
-	} else if j := r.job(database); j != nil && j.byLeader && j.record == record {
+	} else if j := r.job(database); j != nil && j.record == record {
 		w.pausedFor, lost = 0, j.contact.tick(superviseInterval)
 		if synced := j.update(func(*Status) {}).Synced; !synced.IsZero() {
 			w.synced, current = synced, time.Since(synced) <= bound

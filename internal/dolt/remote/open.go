@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,8 +60,13 @@ func (s *Server) openDatabase(
 	}
 	// An admin may be about to give a lost source its work back.
 	rescues := !c.follows && c.rights().Within(database) == access.Admin
+	var unproven bool
 	if node, mirrors := s.opts.Node.(repo.Mirroring); mirrors && err == nil && !rescues {
-		_, err = node.CheckSource(view, database, repo.Need{})
+		unproven, err = node.CheckSource(view, database, repo.Need{})
+	}
+	// A mirror could pass no warning on to its readers.
+	if err == nil && c.follows && (unproven || view.Unproven()) {
+		err = fmt.Errorf("%w: serve_without_proof does not apply to a mirror of it", repo.ErrStale)
 	}
 	if err != nil {
 		view.Release()
