@@ -77,7 +77,7 @@ func TestALateLinkIsNotTakenForANarrowOne(t *testing.T) {
 
 func TestTheWaitForASourcesFeedCountsAsSilence(t *testing.T) {
 	slowLink{roundTrip: time.Hour}.over(t, func(t *testing.T, c *client) {
-		go func() { _, _ = c.readFeed(t.Context(), 0) }()
+		go func() { _, _ = c.readFeed(t.Context(), nil) }()
 		synctest.Wait()
 		require.Equal(t, time.Second, c.contact.tick(time.Second))
 	})

@@ -178,6 +178,8 @@ type source struct {
 	t                *testing.T
 	main             chunk.Addr
 	downloads, limit atomic.Int64
+	// floor is the position up to which its feed is pruned.
+	floor atomic.Uint64
 }
 
 func newSource(t *testing.T, origin string, branches int) *source {

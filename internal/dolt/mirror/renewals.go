@@ -52,12 +52,15 @@ func (c *copier) skipped(ctx context.Context, was, at cursor) (seen interval, _ 
 	}
 	seen.deleted = make(map[string]bool)
 	for after < at.Mark.Position {
-		page, err := withRetries(ctx, func() (feedPage, error) { return node.readFeed(ctx, after) })
+		page, err := node.readFeed(ctx, &after)
+		if errors.Is(err, httpStatus(http.StatusGone)) { // as the cursor of a quiet database often is
+			seen.changed = true
+			page, err = node.readFeed(ctx, nil)
+		}
 		switch code, _ := errors.AsType[httpStatus](err); {
 		case code == http.StatusNotFound: // a proxy may pass only Dolt's protocol
 			return seen, nil
 		case code == http.StatusGone:
-			seen.changed = true
 			return seen, nil
 		case err != nil:
 			return seen, err
@@ -80,8 +83,12 @@ func (c *copier) skipped(ctx context.Context, was, at cursor) (seen interval, _ 
 	return seen, nil
 }
 
-func (c *client) readFeed(ctx context.Context, after reflog.Position) (page feedPage, _ error) {
-	query := url.Values{"database": {c.path}, "after": {fmt.Sprint(uint64(after))}}
+// readFeed begins with the oldest event if after is nil.
+func (c *client) readFeed(ctx context.Context, after *reflog.Position) (page feedPage, _ error) {
+	query := url.Values{"database": {c.path}}
+	if after != nil {
+		query.Set("after", fmt.Sprint(uint64(*after)))
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.origin+"/v1/log?"+query.Encode(), nil)
 	if err != nil {
 		return page, err
@@ -89,8 +96,10 @@ func (c *client) readFeed(ctx context.Context, after reflog.Position) (page feed
 	if c.authorization != "" {
 		request.Header.Set("Authorization", c.authorization)
 	}
-	_, err = c.receive(request, func(body io.Reader) error { return json.NewDecoder(body).Decode(&page) })
-	return page, err
+	return withRetries(ctx, func() (page feedPage, err error) {
+		_, err = c.receive(request, func(body io.Reader) error { return json.NewDecoder(body).Decode(&page) })
+		return page, err
+	})
 }
 
 // renew has a write give a new incarnation to each ref that exists here and in next, but was deleted in between.

@@ -25,6 +25,12 @@ func (s *source) serveFeed() {
 			return true
 		}
 		after, _ := strconv.Atoi(r.URL.Query().Get("after"))
+		if floor := int(s.floor.Load()); !r.URL.Query().Has("after") {
+			after = floor
+		} else if after < floor {
+			w.WriteHeader(http.StatusGone)
+			return false
+		}
 		view, _ := s.Read(r.Context(), repo.Need{})
 		defer view.Release()
 		page := httpapi.LogPage{Next: reflog.Position(after)}
@@ -66,6 +72,23 @@ func TestARefThatAnotherClusterCreatedAgainIsANewIncarnation(t *testing.T) {
 		log = append(log, unseen.entry)
 		g.awaitLog(log...)
 	}
+}
+
+func TestAFeedThatIsPrunedPastTheCursorIsReadFromItsOldestEvent(t *testing.T) {
+	s, g := clusterNode(t), newGroup(t)
+	s.serveFeed()
+	v := g.start(t.TempDir(), nil)
+	v.insist(s.URL(atlas), true)
+	v.await(mirror.Following, "")
+	g.leader.Store(nil)
+	v.await(mirror.OnLeader, "")
+	remotetest.Point(t, s, "another", mainRef, s.main)
+	_, position := remotetest.Refs(t, s, atlas)
+	s.floor.Store(uint64(position))
+	remotetest.Point(t, s, atlas, topic, chunk.Addr{})
+	remotetest.Point(t, s, atlas, topic, s.main)
+	g.leader.Store(v)
+	g.awaitLog("delete topic, create topic, gap")
 }
 
 // A leader of 9cc68fa marks a gap, and leaves the cursor of another cluster where it is.
