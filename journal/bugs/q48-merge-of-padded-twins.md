@@ -2,23 +2,20 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a reading of the journal, and then a model-run test of merges, at 9cc68fa.
 
-**How it showed.** A change to another column of such a row gave "duplicate unique key".
+**How it showed.** A change to another column of such a row gave "duplicate unique key". So did an `ALTER TABLE` that
+rewrote the table, and an `UPDATE` of that row in a table without a primary key.
 
-**Cause.** The merge removes the row and inserts it again.
+**Cause.** Each of these removes the row and inserts it again, and a new row may have no twin.
 
-**Fix.** A merge leaves a row in place if its unique keys stay the same. That is not known of a table with a virtual
-column. An `ALTER TABLE` that rewrites the table still fails, before it changes anything.
+**Fix.** A merge leaves a row in place if its unique keys stay the same, and so does an `UPDATE`. A rewrite looks for no
+twins in a key whose columns keep their types and values. One that changes such a column tests it, as a new key is
+tested.
 
-**Test.** `TestAMergeChangesARowWhoseKeyHasATwin` in `internal/sql/table/twins_test.go`, which fails without the fix.
-`TestATableWithTwinsIsRewritten` shows the rest.
+**Test.** `TestAMergeChangesARowWhoseKeyHasATwin` and `TestATableWithTwinsIsRewritten` in
+`internal/sql/table/twins_test.go`, which fail without the fix.
 
 **Cost.** None.
-
-**Known issue.** If Dolt or release 1252a5d has stored both `'a'` and `'a '` in a unique key under a padding collation,
-or Dolt or any earlier release both `'Maße'` and `'Masse'` under `utf8mb4_0900_ai_ci` or a `unicode_ci` collation,
-an `ALTER TABLE` that rewrites the table fails with error 1062, as does a merge that changes one of those rows in a
-table with a virtual column. Change one of the two values first.

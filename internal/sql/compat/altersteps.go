@@ -14,27 +14,37 @@ func init() {
 	register(Correction{Name: "altersteps", Statement: refuseTangledClauses})
 }
 
-// AlterSteps cuts an ALTER TABLE into statements that the engine gets right, to be run in turn.
-func AlterSteps(alter *sqlparser.AlterTable) []*sqlparser.AlterTable {
-	var steps []*sqlparser.AlterTable
-	rest := *alter
-	rest.Statements = withCollationFirst(withColumnsDroppedLast(withConstraintClauses(withUniqueClauses(alter))))
-	for i := 1; i < len(rest.Statements); i++ {
-		if earlier := rest.Statements[:i]; needsNewPlan(earlier, rest.Statements[i]) {
-			step := rest
-			step.Statements, rest.Statements, i = earlier, rest.Statements[i:], 0
-			steps = append(steps, &step)
-		}
+// AlterSteps cuts an ALTER TABLE into statements that the engine gets right, to be run in turn. The early ones come
+// before a CONVERT TO. There is at least one of the others.
+func AlterSteps(alter *sqlparser.AlterTable, table Altered) (early, steps []*sqlparser.AlterTable) {
+	drops, clauses := table.doomedKeys(alter.Table, withConstraintClauses(withUniqueClauses(alter)))
+	renames, clauses := splitClauses(clauses, renamesTable)
+	clauses = withCollationFirst(table.withFormulasDroppedFirst(withColumnsDroppedLast(clauses)))
+	for _, run := range append(table.runs(alter.Table, withKeysAfterTheirColumns(clauses)), renames) {
+		steps = append(steps, plannedApart(alter, run)...)
 	}
-	return append(steps, &rest)
+	if steps == nil {
+		return nil, []*sqlparser.AlterTable{alter}
+	}
+	return plannedApart(alter, drops), steps
+}
+
+func plannedApart(alter *sqlparser.AlterTable, clauses []*sqlparser.DDL) (steps []*sqlparser.AlterTable) {
+	for len(clauses) > 0 {
+		count := 1
+		for count < len(clauses) && !needsNewPlan(clauses[:count], clauses[count]) {
+			count++
+		}
+		step := *alter
+		step.Statements, clauses = clauses[:count], clauses[count:]
+		steps = append(steps, &step)
+	}
+	return steps
 }
 
 // needsNewPlan plans each clause for the columns as they then are. Only a key stays with the AUTO_INCREMENT column
 // before it, which is not valid without one.
 func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
-	counts := func(c *sqlparser.DDL) bool {
-		return c.TableSpec != nil && len(c.TableSpec.Columns) > 0 && bool(c.TableSpec.Columns[0].Type.Autoincrement)
-	}
 	changesColumn := func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil }
 	adds := func(c *sqlparser.DDL) bool {
 		return c.ColumnAction == sqlparser.AddStr && c.TableSpec.Columns[0].Name.Equal(clause.Column)
@@ -42,10 +52,10 @@ func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
 	if clause.ColumnAction != sqlparser.AddStr && slices.ContainsFunc(earlier, adds) {
 		return false // for the engine to refuse, since the clause means a column that was there before
 	}
-	if slices.ContainsFunc(earlier, counts) {
+	if slices.ContainsFunc(earlier, definesCounter) {
 		return clause.IndexSpec == nil && slices.ContainsFunc(earlier, rearrangesColumns)
 	}
-	return slices.ContainsFunc(earlier, changesColumn) || changesColumn(clause) && !counts(clause)
+	return slices.ContainsFunc(earlier, changesColumn) || changesColumn(clause) && !definesCounter(clause)
 }
 
 func rearrangesColumns(clause *sqlparser.DDL) bool {
@@ -55,24 +65,15 @@ func rearrangesColumns(clause *sqlparser.DDL) bool {
 
 // withCollationFirst makes the table's new default hold for every column that the statement defines.
 func withCollationFirst(clauses []*sqlparser.DDL) []*sqlparser.DDL {
-	var first, others []*sqlparser.DDL
-	for _, clause := range clauses {
-		if clause.AlterCollationSpec != nil {
-			first = append(first, clause)
-		} else {
-			others = append(others, clause)
-		}
-	}
+	first, others := splitClauses(clauses, func(c *sqlparser.DDL) bool { return c.AlterCollationSpec != nil })
 	return append(first, others...)
 }
 
 // withColumnsDroppedLast lets a statement drop an index or a constraint after the column that it is on.
 func withColumnsDroppedLast(clauses []*sqlparser.DDL) []*sqlparser.DDL {
-	first := slices.IndexFunc(clauses, func(c *sqlparser.DDL) bool { return c.ColumnAction == sqlparser.DropStr })
+	first := slices.IndexFunc(clauses, dropsColumn)
 	for i := first + 1; first >= 0 && i < len(clauses); i++ {
-		clause := clauses[i]
-		if index := clause.IndexSpec; clause.ConstraintAction == sqlparser.DropStr ||
-			index != nil && index.Action == sqlparser.DropStr {
+		if clause := clauses[i]; dropsConstraint(clause) || dropsIndex(clause) {
 			clauses = slices.Insert(slices.Delete(clauses, i, i+1), first, clause)
 			first++
 		}
@@ -91,12 +92,8 @@ func withUniqueClauses(alter *sqlparser.AlterTable) (clauses []*sqlparser.DDL) {
 		}
 		plain, spec, column := *clause, *clause.TableSpec, *clause.TableSpec.Columns[0]
 		plain.TableSpec, spec.Columns, column.Type.KeyOpt = &spec, []*sqlparser.ColumnDefinition{&column}, keyOption("")
-		clauses = append(clauses, &plain, &sqlparser.DDL{
-			Action: sqlparser.AlterStr, Table: clause.Table, IndexSpec: &sqlparser.IndexSpec{
-				Action: sqlparser.CreateStr, Type: sqlparser.UniqueStr,
-				Fields: []*sqlparser.IndexField{{Column: column.Name}},
-			},
-		})
+		unique := sqlparser.IndexSpec{Action: sqlparser.CreateStr, Type: sqlparser.UniqueStr}
+		clauses = append(clauses, &plain, indexClause(clause.Table, unique, column.Name))
 	}
 	return clauses
 }
@@ -145,11 +142,7 @@ func refuseTangledClauses(statement sqlparser.Statement) (sqlparser.Statement, e
 			return nil, Unsupported("an ALTER TABLE cannot both give a column the name %s and change a column of that "+
 				"name; use two statements", clause.Column.String())
 		}
-		name := clause.ToColumn
-		if clause.ColumnAction == sqlparser.ChangeStr {
-			name = clause.TableSpec.Columns[0].Name
-		}
-		if !name.IsEmpty() && !name.Equal(clause.Column) {
+		if name := givenName(clause); !name.IsEmpty() && clause.ColumnAction != sqlparser.AddStr {
 			newNames = append(newNames, name)
 		}
 	}
@@ -158,14 +151,19 @@ func refuseTangledClauses(statement sqlparser.Statement) (sqlparser.Statement, e
 
 // AddedColumns names those that the session's statement adds, if it is an ALTER TABLE.
 func AddedColumns(ctx *sql.Context) (names []string) {
-	if session, ours := ctx.Session.(Session); ours {
-		if alter, ok := session.Statement().(*sqlparser.AlterTable); ok {
-			for _, clause := range alter.Statements {
-				if clause.ColumnAction == sqlparser.AddStr {
-					names = append(names, clause.TableSpec.Columns[0].Name.Lowered())
-				}
-			}
+	for _, clause := range alterClauses(ctx) {
+		if clause.ColumnAction == sqlparser.AddStr {
+			names = append(names, givenName(clause).Lowered())
 		}
 	}
 	return names
+}
+
+func alterClauses(ctx *sql.Context) []*sqlparser.DDL {
+	if session, ours := ctx.Session.(Session); ours {
+		if alter, ok := session.Statement().(*sqlparser.AlterTable); ok {
+			return alter.Statements
+		}
+	}
+	return nil
 }

@@ -89,6 +89,14 @@ func ImplicitDefault(typ sql.Type) any {
 	if types.IsEnum(typ) {
 		return uint16(1)
 	}
+	return EmptyValue(typ)
+}
+
+// EmptyValue is a type's zero. That of JSON is the document null.
+func EmptyValue(typ sql.Type) any {
+	if types.IsJSON(typ) {
+		return types.JSONDocument{}
+	}
 	return typ.Zero()
 }
 

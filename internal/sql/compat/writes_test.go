@@ -227,3 +227,29 @@ func TestASubqueryInValuesSeesTheEarlierRows(t *testing.T) {
 	conn.Must(t, "COMMIT")
 	assert.Equal(t, "1,1,NULL", conn.Ask(all))
 }
+
+func TestAnAssignmentSeesNoneThatIsWrittenAfterIt(t *testing.T) {
+	const (
+		update = "UPDATE card c JOIN account a ON a.id = c.account SET "
+		both   = "SELECT balance, amount, spare FROM account a JOIN card c ON a.id = c.account WHERE a.id = 2"
+	)
+	// MySQL's answer depends on the table with which its plan begins, and here that is account.
+	compattest.Run(t, []string{
+		"CREATE TABLE account (id INT PRIMARY KEY, balance INT)",
+		"CREATE TABLE card (id INT PRIMARY KEY, account INT, amount INT, spare INT, KEY (account))",
+		"INSERT INTO account VALUES (1, 100), (2, 100)", "INSERT INTO card VALUES (1, 1, 10, 0), (2, 2, 10, 0), (3, 1, 10, 0)",
+	},
+		afterWrite(update+"a.balance = a.balance + c.amount, c.amount = 0 WHERE a.id = 2", both, "110,0,0"),
+		afterWrite(update+"c.spare = 1, a.balance = a.balance + c.amount, c.amount = 0 WHERE a.id = 2", both, "110,0,1"),
+	)
+}
+
+func TestARequiredDocumentThatIsNotGivenIsNull(t *testing.T) {
+	const add, show = "ALTER TABLE t ADD meta JSON NOT NULL", "SELECT JSON_TYPE(meta), meta IS NULL FROM t ORDER BY id"
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)"},
+		afterWrites(show, "NULL,0", add),
+		afterWrites(show, "NULL,0; NULL,0", add, "INSERT IGNORE INTO t (id) VALUES (2)"),
+		afterWrites(show, "NULL,0; NULL,0", add, "INSERT IGNORE INTO t VALUES (2, NULL)"),
+		compattest.Case{Setup: []string{add}, Query: "INSERT INTO t (id) VALUES (2)", Want: "error: 1364"},
+	)
+}

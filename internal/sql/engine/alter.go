@@ -19,19 +19,38 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 		}
 	}
 	if alter, ok := s.current.meant.AST.(*sqlparser.AlterTable); ok {
-		if err := s.convertColumns(ctx, alter); err != nil {
+		last, err := s.alterUpToLastStep(ctx, alter)
+		if err != nil {
 			return nil, nil, err
 		}
-		steps := compat.AlterSteps(alter)
-		for _, step := range steps[:len(steps)-1] {
-			if err := s.runStep(ctx, step); err != nil {
-				return nil, nil, err
-			}
-		}
-		statement, bindings = Statement{Text: s.current.meant.Text, AST: steps[len(steps)-1]}, nil
+		statement, bindings = Statement{Text: s.current.meant.Text, AST: last}, nil
 	}
 	schema, rows, err := s.query(ctx, statement, bindings)
 	return schema, rows, asDropError(s.current.meant.AST, err)
+}
+
+// alterUpToLastStep returns the step that it has left.
+func (s executor) alterUpToLastStep(ctx *sql.Context, alter *sqlparser.AlterTable) (*sqlparser.AlterTable, error) {
+	altered := compat.Altered{Converts: s.current.meant.converts}
+	t, _ := s.tableNamed(ctx, alter.Table) // the engine reports a table that it cannot find or read
+	if stored, ok := t.(*table.Table); ok {
+		altered.Columns, altered.Unique = stored.Schema(ctx), stored.UniqueKeys()
+	}
+	early, steps := compat.AlterSteps(alter, altered)
+	for _, step := range early {
+		if err := s.runStep(ctx, step); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.convertColumns(ctx, alter); err != nil {
+		return nil, err
+	}
+	for _, step := range steps[:len(steps)-1] {
+		if err := s.runStep(ctx, step); err != nil {
+			return nil, err
+		}
+	}
+	return steps[len(steps)-1], nil
 }
 
 func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {

@@ -23,6 +23,9 @@ func init() {
 			"rename column v3 to v5, drop column v5", "RENAME COLUMN i TO iX, RENAME COLUMN iX TO i2",
 			"DEFAULT 'def' ON ERROR", `'{"c1":"abc"}', '$' COLUMNS(c1 INT PATH '$.c1' ERROR ON ERROR)`,
 		},
+		"it expects an error where MySQL indexes a column that a later clause adds": {
+			"alter table tbl_i add index(j), add column j int",
+		},
 		"it expects a JSON number where MySQL has a JSON text": {"rowid FOR ORDINALITY, ac VARCHAR(100)"},
 		"it expects the engine's wording of an overflow":       {"SELECT -t0.c0 FROM t0"},
 	})

@@ -87,6 +87,19 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 	})
 }
 
+// UniqueKeys names the columns of each unique index but the primary key, by the index's name.
+func (t *Table) UniqueKeys() map[string][]string {
+	l, keys := t.currentLayout(), make(map[string][]string)
+	for _, index := range l.Indexes {
+		for _, column := range index.Declared {
+			if index.Unique {
+				keys[index.Name] = append(keys[index.Name], l.Columns[column].Name)
+			}
+		}
+	}
+	return keys
+}
+
 // CreateIndex implements sql.IndexAlterableTable.
 func (t *Table) CreateIndex(ctx *sql.Context, wanted sql.IndexDef) error {
 	return t.alter(ctx, func(d *layout.Definition) error {

@@ -61,7 +61,7 @@ func emptyValue(column *layout.Column) any {
 	if types.IsGeometry(column.Codec.Type) {
 		return nil
 	}
-	return column.Codec.Type.Zero()
+	return compat.EmptyValue(column.Codec.Type)
 }
 
 // excuse turns the error about a value into a warning under IGNORE, provided that there is a nearest value.

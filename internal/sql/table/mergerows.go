@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -147,16 +148,10 @@ func (r *rowMerger) apply(ctx *sql.Context) error {
 	}
 	// Rows may have swapped unique values. So all the old ones go before the first new one comes.
 	// A row that keeps its keys stays: it could not come back beside a twin that Dolt has stored, as 'a ' is of 'a'.
-	stays := func(before, after layout.Row) bool {
-		return keepsEntry(r.ours.layout, r.ours.layout.Primary, before, after) &&
-			!slices.ContainsFunc(r.ours.layout.Indexes, func(ix *layout.Index) bool {
-				return ix.Unique && !keepsEntry(r.ours.layout, ix, before, after)
-			})
-	}
 	clashes := len(r.clashes)
 	err := r.eachChange(ctx, func(before, after layout.Row) error {
-		if stays(before, after) {
-			return nil
+		if stays, err := r.keepsKeys(ctx, before, after); stays || err != nil {
+			return err
 		}
 		return put(before, layout.Row{})
 	})
@@ -164,11 +159,32 @@ func (r *rowMerger) apply(ctx *sql.Context) error {
 		return err
 	}
 	return r.eachChange(ctx, func(before, after layout.Row) error {
-		if !stays(before, after) {
+		if stays, err := r.keepsKeys(ctx, before, after); err != nil {
+			return err
+		} else if !stays {
 			before = layout.Row{}
 		}
 		return put(before, after)
 	})
+}
+
+// keepsKeys reports whether a row has the same values in all unique keys after a change.
+func (r *rowMerger) keepsKeys(ctx *sql.Context, before, after layout.Row) (bool, error) {
+	l := r.ours.layout
+	if !before.Exists() || !after.Exists() || !l.Keyless && !bytes.Equal(before.Key, after.Key) {
+		return false, nil
+	}
+	for _, index := range l.Indexes {
+		if !index.Unique || keepsEntry(l, index, before, after) {
+			continue
+		}
+		was, wasErr := r.writer.coder.IndexKey(ctx, index, before, nil)
+		is, isErr := r.writer.coder.IndexKey(ctx, index, after, nil)
+		if err := cmp.Or(wasErr, isErr); err != nil || index.HasPrefix || index.Order[:len(index.Declared)].Compare(was, is) != 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // put is the writer's replace, for a row whose key may be taken: a merge computes generated keys anew.

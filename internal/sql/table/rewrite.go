@@ -84,7 +84,7 @@ func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.De
 	}
 	empty := emptyContents(l)
 	if l.AutoIncrement >= 0 {
-		empty.autoIncrement = table.autoIncrement
+		empty.autoIncrement = max(table.autoIncrement, compat.FirstKey(ctx))
 	}
 	r := &rewriter{table: t, old: newCoder(table.layout, t.name, &t.root.storage),
 		writer: t.root.newWriter(t.name, empty)}
@@ -138,8 +138,23 @@ func (r *rewriter) plan(ctx *sql.Context) (err error) {
 			r.changesValues, retyped = true, append(retyped, i)
 		}
 	}
-	r.computed, err = r.writer.coder.Outdated(ctx, fresh, retyped)
-	return err
+	if r.computed, err = r.writer.coder.Outdated(ctx, fresh, retyped); err != nil {
+		return err
+	}
+	changed := slices.Concat(r.computed, retyped)
+	r.writer.takesTwins = r.keepsKey(r.writer.table.layout.Primary, changed)
+	for _, ix := range r.writer.indexes {
+		ix.takesTwins = r.keepsKey(ix.index, changed)
+	}
+	return nil
+}
+
+// keepsKey reports whether an index gets the very values that a unique one had. Twins that Dolt stored there may stay.
+func (r *rewriter) keepsKey(index *layout.Index, changed []int) bool {
+	old, l := r.old.layout, r.writer.table.layout
+	isChanged := func(column int) bool { return slices.Contains(changed, column) }
+	isSame := func(was *layout.Index) bool { return was.Unique && slices.Equal(tagsOf(old, was), tagsOf(l, index)) }
+	return !slices.ContainsFunc(index.Declared, isChanged) && (isSame(old.Primary) || slices.ContainsFunc(old.Indexes, isSame))
 }
 
 func hasSameFormula(a, b layout.Column) bool {
@@ -195,13 +210,14 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 	return r.writer.insert(ctx, values)
 }
 
-// number gives a value to a column that becomes AUTO_INCREMENT, unless it has one. A new column counts from 1.
+// number gives a value to a column that becomes AUTO_INCREMENT, unless it has one. A new column counts from 1, or
+// from where the statement says.
 func (r *rewriter) number(ctx *sql.Context, values sql.Row) (err error) {
 	t, column := r.table, r.writer.coder.layout.AutoIncrement
 	key, isNegative := keyOf(values[column])
 	switch {
 	case r.sources[column] < 0:
-		key = r.copied
+		key = compat.FirstKey(ctx) + r.copied - 1
 	case isNegative:
 		return nil
 	case values[column] == nil || key == 0 && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):

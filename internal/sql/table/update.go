@@ -17,9 +17,23 @@ type updateTarget struct {
 	*target
 	assignments []assignment
 	columns     []int
-	// immediate is set if later assignments see its new values. As in MySQL, that holds only for the first table of a
-	// join, and only if it is not there twice.
+	// immediate is set if the assignments that are written later see its new values. As in MySQL, that holds only for
+	// the first table of a join, and only if it is not there twice.
 	immediate bool
+	// sees has, for each assignment, how many of the immediate target's are written before it.
+	sees []int
+}
+
+// stages has a found row as it was before each assignment of the immediate target. It is empty if that one's row
+// is not changed.
+type stages []sql.Row
+
+// after gives the row after so many assignments, or else last.
+func (s stages) after(count int, last sql.Row) sql.Row {
+	if count < len(s) {
+		return s[count]
+	}
+	return last
 }
 
 func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
@@ -38,8 +52,12 @@ func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
 	var info plan.UpdateInfo
 	err = s.eachRow(ctx, source.Child, func(found sql.Row) error {
 		row := found.Copy()
+		var earlier *stages
+		if len(targets) > 1 {
+			earlier = new(stages)
+		}
 		for _, t := range targets {
-			if err := s.updateRow(ctx, t, t.own(found), row, &info); err != nil {
+			if err := s.updateRow(ctx, t, t.own(found), row, earlier, &info); err != nil {
 				return err
 			}
 		}
@@ -56,6 +74,7 @@ func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
 func (s *statement) updateTargets(
 	ctx *sql.Context, node *plan.Update, source *plan.UpdateSource,
 ) (targets []*updateTarget, _ error) {
+	immediate := 0
 	for _, e := range source.UpdateExprs.ExplicitUpdateExprs() {
 		set := e.(*expression.SetField)
 		field, ok := set.LeftChild.(*expression.GetField)
@@ -77,7 +96,10 @@ func (s *statement) updateTargets(
 			return nil, err
 		}
 		t.assignments = append(t.assignments, a)
-		t.columns = columnsOf(t.assignments)
+		t.columns, t.sees = columnsOf(t.assignments), append(t.sees, immediate)
+		if t.immediate {
+			immediate++
+		}
 	}
 	slices.SortStableFunc(targets, func(a, b *updateTarget) int { return a.first - b.first })
 	return targets, refuseMovingTwice(targets)
@@ -106,7 +128,10 @@ func refuseMovingTwice(targets []*updateTarget) error {
 }
 
 // updateRow applies a target's assignments to the row before, which the statement has found as a part of row.
-func (s *statement) updateRow(ctx *sql.Context, t *updateTarget, before, row sql.Row, info *plan.UpdateInfo) error {
+// earlier is nil if there is one target.
+func (s *statement) updateRow(
+	ctx *sql.Context, t *updateTarget, before, row sql.Row, earlier *stages, info *plan.UpdateInfo,
+) error {
 	copies, err := t.meet(ctx, before)
 	if copies == 0 {
 		return err
@@ -124,8 +149,14 @@ func (s *statement) updateRow(ctx *sql.Context, t *updateTarget, before, row sql
 		info.Matched++
 		t.coder.rowNumber++
 		copy(after, before)
-		for _, a := range t.assignments {
-			if after[a.column], err = s.assigned(ctx, t.coder, a, row, after); err != nil {
+		for i, a := range t.assignments {
+			seen := row
+			if earlier != nil && t.immediate {
+				*earlier = append((*earlier)[:i], row.Copy())
+			} else if earlier != nil {
+				seen = earlier.after(t.sees[i], row)
+			}
+			if after[a.column], err = s.assigned(ctx, t.coder, a, seen, after); err != nil {
 				return err
 			}
 		}

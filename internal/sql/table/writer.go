@@ -29,6 +29,8 @@ type writer struct {
 	rows    *edits.Writer
 	indexes []*indexWriter
 	changed bool
+	// takesTwins lets in primary keys that differ only in trailing spaces.
+	takesTwins bool
 	// protector is told of each change. It is nil unless the writer is a statement's.
 	protector *Root
 
@@ -42,6 +44,8 @@ type indexWriter struct {
 	index *layout.Index
 	// before and after are the entries of the row being changed. They are empty where there is no row.
 	before, after tuple.Tuple
+	// takesTwins is as the writer's, for this index.
+	takesTwins bool
 }
 
 // noValue is the value of every entry of a secondary index.
@@ -130,21 +134,12 @@ func (w *writer) delete(ctx *sql.Context, values sql.Row) error {
 
 func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 	l := w.table.layout
-	if l.Keyless {
-		if err := w.delete(ctx, before); err != nil {
-			return err
-		}
-		refusal := w.insert(ctx, after)
-		if refusal != nil {
-			if err := w.insert(ctx, before); err != nil {
-				return err
-			}
-		}
-		return refusal
-	}
 	existing, err := w.stored(ctx, before)
 	if err != nil {
 		return err
+	}
+	if l.Keyless {
+		return w.updateKeyless(ctx, existing, before, after)
 	}
 	kept := layout.Kept{From: existing}
 	if existing.Exists() {
@@ -163,9 +158,34 @@ func (w *writer) update(ctx *sql.Context, before, after sql.Row) error {
 	return w.replace(ctx, existing, w.row)
 }
 
+// updateKeyless changes one copy of a row. A row that is alone of its kind before and after is changed in one step, so
+// that it keeps its unique keys: it could not come back beside a twin that Dolt has stored.
+func (w *writer) updateKeyless(ctx *sql.Context, existing layout.Row, before, after sql.Row) (err error) {
+	if copiesOf(existing) == 1 && slices.ContainsFunc(w.table.layout.Indexes, edits.MayHaveTwins) {
+		if w.row, err = w.coder.Encode(ctx, after, w.row); err != nil {
+			return err
+		}
+		if equal, err := w.rows.Find(ctx, w.row.Key); err != nil {
+			return err
+		} else if !equal.Exists() {
+			return w.replace(ctx, existing, w.row)
+		}
+	}
+	if err := w.delete(ctx, before); err != nil {
+		return err
+	}
+	refusal := w.insert(ctx, after)
+	if refusal != nil {
+		if err := w.insert(ctx, before); err != nil {
+			return err
+		}
+	}
+	return refusal
+}
+
 // replace swaps a stored row for another whose primary key is the same or free. Either may be the zero Row.
 func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
-	if after.Exists() && !bytes.Equal(before.Key, after.Key) {
+	if after.Exists() && !w.takesTwins && !bytes.Equal(before.Key, after.Key) {
 		if twin, err := w.rows.FindTwin(ctx, after.Key, before.Key); err != nil {
 			return err
 		} else if twin.Exists() {
@@ -282,7 +302,7 @@ func (w *writer) duplicateOf(ctx *sql.Context, ix *indexWriter, row, leaving lay
 // holderOf finds the row that has a unique key. It passes over a twin that is the entry before.
 func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted tuple.Tuple) (layout.Row, error) {
 	entry, err := ix.Find(ctx, wanted)
-	if err == nil && !entry.Exists() {
+	if err == nil && !entry.Exists() && !ix.takesTwins {
 		entry, err = ix.FindTwin(ctx, wanted, ix.before)
 	}
 	if err != nil || !entry.Exists() {
