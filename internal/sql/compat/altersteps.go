@@ -113,8 +113,10 @@ func withConstraintClauses(given []*sqlparser.DDL) (clauses []*sqlparser.DDL) {
 			})
 		}
 		column := clause.TableSpec.Columns[0]
-		if column.Type.Constraint != nil && clause.ConstraintAction == "" {
-			add(column.Type.Constraint)
+		if clause.ConstraintAction == "" {
+			for _, check := range clause.TableSpec.Constraints {
+				add(check)
+			}
 		}
 		if reference := column.Type.ForeignKeyDef; reference != nil {
 			key := *reference

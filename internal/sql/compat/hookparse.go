@@ -2,6 +2,7 @@ package compat
 
 import (
 	"context"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -80,6 +81,7 @@ func parseCorrected(
 	if err := refuseDroppedClauses(statement, text, options); err != nil {
 		return nil, err
 	}
+	listChecksOnce(statement)
 	if err := rewriteSyntax(&statement, applySyntaxHooks); err != nil {
 		return nil, err
 	}
@@ -88,6 +90,26 @@ func parseCorrected(
 		return ddl, err
 	}
 	return applyStatementHooks(statement)
+}
+
+// listChecksOnce leaves a column's check only among its table's constraints, where the parser has put it too. The hooks
+// would otherwise rewrite it twice.
+func listChecksOnce(statement sqlparser.Statement) {
+	switch statement := statement.(type) {
+	case *sqlparser.AlterTable:
+		for _, clause := range statement.Statements {
+			listChecksOnce(clause)
+		}
+	case *sqlparser.DDL:
+		if spec := statement.TableSpec; spec != nil {
+			for _, column := range spec.Columns {
+				if check := column.Type.Constraint; check != nil && !slices.Contains(spec.Constraints, check) {
+					spec.Constraints = append(spec.Constraints, check)
+				}
+				column.Type.Constraint = nil
+			}
+		}
+	}
 }
 
 // Inspect visits every node of a statement, including those that the parser's own walk passes over.

@@ -38,3 +38,15 @@ func TestAStoredExpressionKeepsItsMeaning(t *testing.T) {
 		refusedWrite("ALTER TABLE t ADD c TEXT AS (CHAR(200 USING latin1))"),
 	)
 }
+
+func TestTheCheckOfAColumnKeepsItsEscape(t *testing.T) {
+	const column = "v VARCHAR(9) CHECK (v LIKE 'a|_%' ESCAPE '|')"
+	for _, setup := range [][]string{
+		{"CREATE TABLE t (id INT PRIMARY KEY, " + column + ")"},
+		{"CREATE TABLE t (id INT PRIMARY KEY)", "ALTER TABLE t ADD " + column},
+		{"CREATE TABLE t (id INT PRIMARY KEY, v TEXT)", "ALTER TABLE t MODIFY " + column},
+		{"CREATE TABLE t (id INT PRIMARY KEY, w TEXT)", "ALTER TABLE t CHANGE w " + column},
+	} {
+		compattest.Run(t, setup, afterWrite("INSERT IGNORE INTO t VALUES (1, 'a_b'), (2, 'axb')", "SELECT id FROM t", "1"))
+	}
+}

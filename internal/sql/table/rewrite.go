@@ -152,7 +152,11 @@ func (r *rewriter) plan(ctx *sql.Context) (err error) {
 // keepsKey reports whether an index gets the very values that a unique one had. Twins that Dolt stored there may stay.
 func (r *rewriter) keepsKey(index *layout.Index, changed []int) bool {
 	old, l := r.old.layout, r.writer.table.layout
-	isChanged := func(column int) bool { return slices.Contains(changed, column) }
+	isChanged := func(column int) bool {
+		source := r.sources[column]
+		return source < 0 || slices.Contains(changed, column) ||
+			!old.Columns[source].Codec.Type.Equals(l.Columns[column].Codec.Type)
+	}
 	isSame := func(was *layout.Index) bool { return was.Unique && slices.Equal(tagsOf(old, was), tagsOf(l, index)) }
 	return !slices.ContainsFunc(index.Declared, isChanged) && (isSame(old.Primary) || slices.ContainsFunc(old.Indexes, isSame))
 }

@@ -54,6 +54,7 @@ func TestATableWithTwinsIsRewritten(t *testing.T) {
 		s.must("ALTER TABLE t ADD n INT DEFAULT 7 FIRST")
 		require.Equal(t, "7,1; 7,2", s.ask("SELECT n, id FROM t WHERE ref = 'a' ORDER BY id"), columns)
 		require.Contains(t, s.ask("INSERT INTO t (id, ref) VALUES (4, 'a  ')"), "duplicate", columns)
+		require.Contains(t, s.ask("ALTER TABLE t ADD UNIQUE (ref, n)"), "duplicate", columns)
 		require.Contains(t, s.ask("ALTER TABLE t MODIFY ref VARCHAR(9) COLLATE utf8mb4_unicode_ci"), "duplicate", columns)
 	}
 }

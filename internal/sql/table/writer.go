@@ -29,7 +29,7 @@ type writer struct {
 	rows    *edits.Writer
 	indexes []*indexWriter
 	changed bool
-	// takesTwins lets in primary keys that differ only in trailing spaces.
+	// takesTwins lets in primary keys that are equal but spelt otherwise.
 	takesTwins bool
 	// protector is told of each change. It is nil unless the writer is a statement's.
 	protector *Root
