@@ -13,9 +13,11 @@ those entries. Nothing is lost.
 **Cause.** An entry is admitted under the core's lock, and applied outside it. Between the two, an offer with a higher floor can start a
 snapshot for the old position.
 
-**Fix.** Before a snapshot is taken, the node waits for the entry in hand. If it has moved, it decides again.
+**Fix.** Before a snapshot is taken, the node waits for the entry in hand. If it has moved, it decides again. That first left
+a gap: the node read its position once to decide, and again to note where it had decided. It now notes the earlier reading.
 
 **Test.** `TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt` in `internal/replication/follower` tests the rule, and needs code
-that came with the fix. No test forces the race; `TestManyReplicas` is unchanged.
+that came with the fix. `TestNoSnapshotIsTakenOnceAnEntryInHandReachesTheFloor` in `internal/replication/protocol` lands the entry after each
+reading in turn, and failed for that gap. `TestManyReplicas` is unchanged.
 
 **Cost.** Such a node waits half a second before it tries another snapshot.

@@ -45,36 +45,39 @@ type jobState struct {
 }
 
 func (f *Follower) startJobs() {
+	// An entry may land at any moment. The head is read first, so that no job names a later one than was judged.
+	head := f.host.Head()
 	u := f.wayUp()
 	if u == nil || f.outlived != nil {
 		if forked := f.forkedUpstream(); forked != nil && f.start == 0 && f.outlived == nil {
-			f.startJob(JoinCluster, forked) // only so that a primary restored from a backup learns of this node's head
+			// This is only so that a primary restored from a backup learns of this node's head.
+			f.startJob(JoinCluster, forked, head)
 		}
 		return
 	}
 	switch {
 	case f.start == 0:
-		f.startJob(JoinCluster, u)
+		f.startJob(JoinCluster, u, head)
 	case f.useOf(u) == forSnapshot:
-		f.startJob(Snapshot, u)
+		f.startJob(Snapshot, u, head)
 	case !f.jobs[Snapshot].running && f.host.Oldest() > f.rules.Floor:
 		oldest := f.host.Oldest()
 		for _, source := range append([]*upstream{u}, f.upstreams...) {
 			if f.useOf(source) != useless && source.offer.Oldest < oldest && source.offer.Head.Position >= oldest {
-				f.startJob(Backfill, source)
+				f.startJob(Backfill, source, head)
 				break
 			}
 		}
 	}
 }
 
-func (f *Follower) startJob(kind JobKind, u *upstream) {
+func (f *Follower) startJob(kind JobKind, u *upstream, head reflog.Head) {
 	state := &f.jobs[kind]
 	if state.running || f.now < state.notBefore {
 		return
 	}
 	state.running = true
-	self, head := f.config.Self, f.host.Head()
+	self := f.config.Self
 	var described status.Node
 	if kind == JoinCluster {
 		f.host.Describe(&described)

@@ -64,3 +64,46 @@ func TestANodeBorrowsWhileItsUpstreamLacksTheLogThatItNeeds(t *testing.T) {
 		require.Equal(t, borrows, slices.Contains(f.Addresses(), "other"), "its log begins after %d", oldest)
 	}
 }
+
+// applyingHost has an entry in hand, which lands after some readings of its head.
+type applyingHost struct {
+	idleHost
+	readingsLeft int
+}
+
+func (h *applyingHost) Head() reflog.Head {
+	head := h.head
+	if h.readingsLeft--; h.readingsLeft == 0 {
+		h.head.Position++
+	}
+	return head
+}
+
+func TestNoSnapshotIsTakenOnceAnEntryInHandReachesTheFloor(t *testing.T) {
+	const floor = 5
+	snapshot := reflog.Head{Mark: reflog.Mark{Position: 10}}
+	for readings := 1; ; readings++ {
+		host := &applyingHost{}
+		host.head.Position = floor - 1
+		f := NewFollower(0, Config{
+			Self:     status.Self{Name: "replica", Role: status.Replica},
+			Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+		}, host)
+		f.Connected(0, "relay", "relay")
+		offer := Offer{Sequence: 1, Head: snapshot.Mark, Oldest: floor, Route: Route{Path: []string{"primary", "relay"}}}
+		f.Offered(0, "relay", offer)
+		f.Finished(0, host.jobs[0], 1, nil)
+
+		host.jobs, host.readingsLeft = nil, readings
+		offer.Sequence, offer.Route.Rules = 2, Rules{Version: 1, Floor: floor}
+		f.Offered(TickInterval, "relay", offer)
+		if host.readingsLeft > 0 { // the entry has landed between each two readings by now
+			require.Len(t, host.jobs, 1)
+			require.NoError(t, AcceptSnapshot(host, host.jobs[0].From, snapshot), "the node is still below the floor")
+			return
+		}
+		for _, job := range host.jobs {
+			require.Error(t, AcceptSnapshot(host, job.From, snapshot), "it landed after reading %d", readings)
+		}
+	}
+}
