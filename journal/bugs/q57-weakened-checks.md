@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -14,13 +14,14 @@ does not order.
 **Fix.** The engine's suite runs under the default `sql_mode`. Only its statements with a zero date get the engine's own.
 
 The simulator's flag `-order N` builds its tests with a runtime in which that number decides the order of goroutines, of the cases
-of a `select`, of timers and of maps. The same command then gave the same run, step for step, three times in three, one after the other. Three at once on three cores all
-differed, so something still depends on real time, and it was not found. Running one seed twice in one process did
-not: the runtime also draws numbers for caches that outlive a run. CI's own seeds keep Go's runtime, which preempts and runs in parallel, and
-so meets more orders. A failure there is looked for by trying orders, and then mostly replays.
+of a `select`, of timers and of maps. One command then gave the same counts of steps and events 48 times in 48, eight at once on six
+busy cores. CI's own seeds keep Go's runtime, which preempts and runs in parallel, and so meets more orders. A failure there is looked
+for by trying orders, and then replays. `-order` preempts nothing, so it cannot show a race that needs that.
 
-**Test.** `TestASeedReplaysInItsOrder` in `test/planted`, with `-plant replay`, which CI leaves out; and the suite itself, in `internal/sql/enginetest`.
+**Tries that failed.** At first every draw of the runtime came from the order's sequence, and three runs at once on three cores all
+differed. The runtime also draws when it finds one of its own locks taken, for its profiles and for its caches, and each such draw
+shifted all later ones. Only the draws that decide an order come from the sequence now.
+
+**Test.** `TestASeedReplaysInItsOrder` in `test/planted`, which `make planted` runs; and the suite itself, in `internal/sql/enginetest`.
 
 **Cost.** None.
-
-**Known issue.** A seed of the simulator replays exactly only with `-order`, and not always on busy cores.

@@ -12,8 +12,8 @@ import (
 
 // A failure that the simulator has shown in some order must come again, so its counts of steps and events must too.
 func TestASeedReplaysInItsOrder(t *testing.T) {
-	if !slices.Contains(strings.Split(*plant, ","), "replay") {
-		t.Skip("it needs -plant replay, and cores that nothing else uses")
+	if !slices.Contains(strings.Split(*plant, ","), "sim") {
+		t.Skip("it needs -plant sim, since it compiles everything again")
 	}
 	t.Parallel()
 	turns <- struct{}{}

@@ -21,7 +21,7 @@ import (
 // files as they are.
 
 var order = flag.Uint64("order", 0,
-	"if not 0, fixes the order of goroutines, so that the same command replays on idle cores; that compiles everything again")
+	"if not 0, fixes the order of goroutines, so that the same command replays; that compiles everything again")
 
 // orderedVariable is set in the process that has such a runtime.
 const orderedVariable = "RELAYCHAIN_TEST_ORDERED"
@@ -37,17 +37,19 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// runtimeEdits each put some code at the start of a function or a type, by file.
+// runtimeEdits each put some code after a line of the runtime, by file. Only the draws that decide an order come from
+// the bubble. The runtime also draws when it finds one of its own locks taken, which depends on its other threads.
 var runtimeEdits = map[string]map[string]string{
 	"synctest.go": {"type synctestBubble struct {": "draws uint64"},
 	"rand.go": {
-		"func rand() uint64 {":      "if b := getg().bubble; b != nil { return b.draw() }",
-		"func cheaprand() uint32 {": "if b := getg().bubble; b != nil { return uint32(b.draw()) }",
+		"func rand() uint64 {": "if b := getg().bubble; b != nil { return b.draw() }",
 		// These are the keys of the maps' hashes.
 		"func bootstrapRand() uint64 {": "if !mainStarted { return startup.draw() }",
 	},
-	"proc.go": {"func retake(now int64) uint32 {": "if true { return 0 } // nothing is preempted"},
-	"sema.go": {"func internal_sync_nanotime() int64 {": "if true { return 1 } // no mutex starves"},
+	"select.go": {"j := cheaprandn(uint32(norder + 1))": "j = uint32(rand() % uint64(norder+1))"},
+	"time.go":   {"t.rand = cheaprand()": "t.rand = uint32(rand())"},
+	"proc.go":   {"func retake(now int64) uint32 {": "if true { return 0 } // nothing is preempted"},
+	"sema.go":   {"func internal_sync_nanotime() int64 {": "if true { return 1 } // no mutex starves"},
 }
 
 // drawing is SplitMix64. The order is set by the linker.
