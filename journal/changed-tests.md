@@ -431,3 +431,18 @@ The verdicts are model-labelled, by a reader who made none of these changes, and
 Two of these were then undone. The check of a release is no longer one transaction on a voter; the three storms passed twice each
 with that, on twelve cores. The distant voter gets 40 commits again, and must take no copy. Neither has had a further reader, nor has
 the simulator's client, which now says that its read counts in the hit rate, as a query does.
+
+## What was still looser than at 9cc68fa
+
+A reader who had made none of the changes above took those that were called looser, or had had no second reader. The verdicts are
+model-labelled. What this reader changed has had no other.
+
+| Test | Verdict |
+|---|---|
+| `TestStorm` and `TestLossyStorm` | **Restored.** They have the lanes of 9cc68fa again. The storm with the rare lane is a test of its own, `TestRareOperationsInAStorm`, and `-rare` adds that lane to the other two. So CI no longer has rare operations on real packets. At CI's size the lane cost little: two runs judged 25,392 and 27,170 reads without it, and 27,104 and 24,945 with it |
+| "The record is conclusive" | **Restored** for feeds: an entry that a feed delivered beyond a gap fails, whoever gave it first. The new case fails with the old rule. Rows of the table may still lie beyond the feeds once the voters are lost, since lawful records have them |
+| The checker's forced moves and resets | As strict as is sound, and left. A move that changes nothing now gives a position, so the record cannot tell it from one that made an entry. Such a move passes only if the branch was at its target at that position, and at some moment of the call. At 9cc68fa one that changed nothing needed only the latter. New cases try a lost move at every position, and one move for two entries |
+| `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries` | **Restored** to an idle cluster with its defaults. The replica dies as soon as the leader has heard it, and the primary is stopped 10 s later. `TestAnIdleLeaderCommitsAMembersUpstreamAtItsNextTurn` holds the leader to the 5 s, in simulated time |
+| `TestALoopThroughDoltBringsNoBranchBack` | **Restored.** The case of one root is back, under the old leader and a new one. The case of three roots needed them written within 250 ms of real time; the server now holds late requests until they are |
+| `TestASeedReplaysInItsOrder` | **Restored** to `make planted`, since [the cause is found](bugs/q57-weakened-checks.md) |
+| The check of a release; the distant voter's 40 commits | As strict as before they were eased. Both passed on six shared cores |

@@ -55,7 +55,7 @@ func TestLossyStorm(t *testing.T) {
 	}
 	opts := stormWorkload(r)
 	opts.Login.Dial, opts.Releases.Dolt = network.DialContext, nil // Dolt's client cannot reach the nodes' hosts
-	storm(r, opts)
+	storm(r, opts, *rare)
 }
 
 // onPackets adds a proxy's conditions to a link. Packets cannot be cut or flipped, so those faults lose them in bursts.

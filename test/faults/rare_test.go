@@ -16,7 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
-// TestEachRareOperation goes once through what the storm does seldom, under its load. No other fault strikes a voter,
+// TestEachRareOperation goes once through the rare operations, under the storm's load. No other fault strikes a voter,
 // so nothing excuses the sound ones.
 func TestEachRareOperation(t *testing.T) {
 	r := stormRig(t, stormTopologyOf(3, cmp.Or(*relays, 2), cmp.Or(*replicas, 4)))

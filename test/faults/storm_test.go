@@ -34,6 +34,7 @@ var (
 	uplink     = flag.Int64("uplink", 40, "the MiB a second that each node of the storm can send")
 	undone     = flag.Int("undone", 300, "the branches that the storm's largest mistake deletes, and undo brings back")
 	stormHold  = flag.String("hold", "20s", "the storm's hold")
+	rare       = flag.Bool("rare", false, "add the rare operations to TestStorm and TestLossyStorm")
 )
 
 // The values of keep.
@@ -41,12 +42,21 @@ const keepAll, keepNone, keepSome = `["*"]`, `[]`, `["*/main", "*/edit-1*", "*/l
 
 // TestStorm is the nemesis on a cluster with its defaults for finding upstreams and siblings, capped links, and
 // followers that keep little. Commits of every size are in flight, many clients write to one branch, and refused reads
-// and writes are judged. Now and then comes one of the rare operations.
+// and writes are judged.
 func TestStorm(t *testing.T) {
 	r := stormRig(t, stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8)))
 	opts := stormWorkload(r)
 	opts.Mirror = r.mirror()
-	storm(r, opts)
+	storm(r, opts, *rare)
+}
+
+// TestRareOperationsInAStorm is apart from TestStorm because most of those operations count a voter out of the majority.
+// With the other lanes that loses the majority more often, and so excuses more refusals.
+func TestRareOperationsInAStorm(t *testing.T) {
+	r := stormRig(t, stormTopology(cmp.Or(*relays, 2), cmp.Or(*replicas, 8)))
+	opts := stormWorkload(r)
+	opts.Mirror = r.mirror()
+	storm(r, opts, true)
 }
 
 // stormRig has every node dial through a gateway, and starts none.
@@ -86,15 +96,18 @@ func (r *rig) mirror() *workload.Mirror {
 	return &workload.Mirror{Source: source.DB, Database: "source"}
 }
 
-func storm(r *rig, opts workload.Options) {
+func storm(r *rig, opts workload.Options, withRareOperations bool) {
 	r.churn(opts)
 	// The last lane on the voters takes the majority away, but seldom, since that excuses every refusal.
 	lanes := slices.Repeat([]lane{{status.Primary, 4 * time.Second}}, *voterCount/2)
 	lanes = append(lanes, lane{status.Primary, time.Minute}, lane{status.Relay, 2 * time.Second},
 		lane{status.Relay, 8 * time.Second})
 	lanes = append(lanes, slices.Repeat([]lane{{status.Replica, time.Second}}, 2+*replicas/15)...)
-	operator := programme{faults: rareOperations, rest: 20 * time.Second}
-	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes, operator)
+	var operators []programme
+	if withRareOperations {
+		operators = []programme{{faults: rareOperations, rest: 20 * time.Second}}
+	}
+	(&nemesis{rig: r}).rage(slices.Concat(faults, stormFaults), lanes, operators...)
 }
 
 func stormTopology(relays, replicas int) config.Topology {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -47,33 +48,27 @@ func TestOnlyQueriesCountInTheHitRate(t *testing.T) {
 
 func TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries(t *testing.T) {
 	t.Parallel()
-	topology := config.Standard(1, 1, 1)
-	topology.Settings = config.Overrides{"min_history": "1s"}
-	c := localtest.Up(t, topology)
+	c := localtest.Up(t, config.Standard(1, 1, 1))
 	primary, lost := c.Node("primary-1"), c.Node("replica-1")
-	upstreams := func(t require.TestingT) (names []string) {
+	member := func(t require.TestingT) status.Member {
 		seen, err := primary.Client.Status(context.Background())
 		require.NoError(t, err)
 		require.NotNil(t, seen.Cluster)
 		i := slices.IndexFunc(seen.Cluster.Nodes, func(m status.Member) bool { return m.Name == lost.Name })
 		require.GreaterOrEqual(t, i, 0)
-		for _, upstream := range seen.Cluster.Nodes[i].Upstreams {
+		return seen.Cluster.Nodes[i]
+	}
+	upstreams := func(t require.TestingT) (names []string) {
+		for _, upstream := range member(t).Upstreams {
 			names = append(names, upstream.Name)
 		}
 		return names
 	}
 	eventually(t, func(c *assert.CollectT) { assert.Contains(c, upstreams(c), "relay-1") })
-	// The leader commits what it has heard of the followers together with the floor.
-	addPlaces(t, primary, 1, 1)
-	written, err := primary.Client.Node(t.Context())
-	require.NoError(t, err)
-	eventually(t, func(c *assert.CollectT) {
-		node, err := primary.Client.Node(t.Context())
-		require.NoError(c, err)
-		assert.GreaterOrEqual(c, node.Floor, written.Position)
-	})
 	lost.Kill()
 	require.NoError(t, c.Node("relay-1").Stop())
+	// The leader proposes what it has heard within 5 s, though nothing is written. It gets as long again to commit that.
+	eventually(t, func(c *assert.CollectT) { assert.Greater(c, member(c).Age, 10*time.Second) })
 	require.NoError(t, primary.Stop())
 	start(t, c, primary)
 

@@ -1,6 +1,8 @@
 package mirror_test
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -15,22 +17,40 @@ const tracking = "refs/remotes/cluster/topic"
 // A Dolt server that replicates from a lagging replica of its own mirror creates again what was just deleted.
 func TestALoopThroughDoltBringsNoBranchBack(t *testing.T) {
 	for _, newLeader := range []bool{false, true} {
-		s := newStory(t, false)
-		s.change(topic, s.dolt.main)
-		s.change(topic, chunk.Addr{})
-		pull := func() {
-			for _, root := range []targets{{topic: s.dolt.main}, {tracking: s.dolt.main}, {tracking: {}}} {
-				s.dolt.set(root)
-				time.Sleep(10 * time.Millisecond) // the mirror may read each root by itself
-			}
+		for _, together := range []bool{false, true} {
+			t.Run(fmt.Sprintf("new leader %t, one root %t", newLeader, together), func(t *testing.T) {
+				s := newStory(t, false)
+				s.change(topic, s.dolt.main)
+				s.change(topic, chunk.Addr{})
+				roots := []targets{{topic: s.dolt.main}, {tracking: s.dolt.main}, {tracking: {}}}
+				if together {
+					roots = []targets{{topic: s.dolt.main, tracking: s.dolt.main}}
+				}
+				if newLeader {
+					require.True(t, s.pauses(func() { s.dolt.setInAMoment(roots) }))
+				} else {
+					s.dolt.setInAMoment(roots)
+				}
+				s.voter.await(mirror.Paused, "replicate from this cluster")
+				require.Equal(t, s.refs, refsOf(t, s.voter))
+			})
 		}
-		if newLeader {
-			require.True(t, s.pauses(pull))
-		} else {
-			pull()
+	}
+}
+
+// setInAMoment makes roots so far apart that a mirror may read each by itself. However slow the machine, a request that
+// comes 100 ms after the first root finds them all.
+func (d *fakeDolt) setInAMoment(roots []targets) {
+	began, done := time.Now(), make(chan struct{})
+	defer close(done)
+	d.beforeAnswer.Store(new(func(*http.Request) {
+		if time.Since(began) > 100*time.Millisecond {
+			<-done
 		}
-		s.voter.await(mirror.Paused, "replicate from this cluster")
-		require.Equal(t, s.refs, refsOf(t, s.voter))
+	}))
+	for _, root := range roots {
+		d.set(root)
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -101,3 +101,17 @@ func TestANewLeaderKnowsHowLongACutOffReplicaMayAnswer(t *testing.T) {
 		require.Empty(t, l.Traits, way)
 	}
 }
+
+func TestAnIdleLeaderCommitsAMembersUpstreamAtItsNextTurn(t *testing.T) {
+	l := newLeader(Limits{Hold: 96 * time.Hour, MinHistory: time.Hour})
+	require.LessOrEqual(t, l.Interval(), 5*time.Second)
+	web := l.mustJoin(t, "web", 1)
+	l.hear(protocol.Report{Process: web})
+	require.False(t, l.pass(100), "it has nothing else to commit")
+
+	home := []status.Upstream{{Name: "relay"}}
+	l.hear(protocol.Report{Process: web, Status: status.Node{Upstreams: home}})
+	l.pass(1)
+	members, _ := NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
+	require.Equal(t, home, members[0].Upstreams)
+}

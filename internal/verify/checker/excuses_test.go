@@ -101,3 +101,11 @@ func TestOnlyTheTableMayBeAheadOfTheFeedsWhenTheVotersAreLost(t *testing.T) {
 		require.Equal(t, c.violations, Judge(header, slices.Values(s.events())).Verdicts[Conclusive].Violations, c)
 	}
 }
+
+func TestAFeedsGapIsSeenAlthoughTheTableHadTheNextEntryFirst(t *testing.T) {
+	s := lawful()
+	s.add("table ahead", "r1", 100, Event{Delivery: &Delivery{After: 19, Position: 20, FromTable: true}})
+	s.entry("feed ahead", 101, 20)
+	s.add("loss", "p1", 102, Event{Fault: &Fault{EndsHistory: true}})
+	require.Equal(t, []Promise{Conclusive}, violated(Judge(header, slices.Values(s.events()))))
+}

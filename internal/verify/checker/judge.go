@@ -19,7 +19,9 @@ type judge struct {
 	writes []*Event
 	// delivered has the first account of each entry.
 	delivered map[Position]*Event
-	log       reference
+	// fed is the last entry that a change feed delivered, whether or not the table had it first.
+	fed Position
+	log reference
 	// rows has the content of each commit.
 	rows map[string]*rows
 	// tokens has the write that sent each token.
@@ -111,6 +113,9 @@ func (j *judge) learn(e *Event) {
 		j.show(e, d.Position)
 		if !d.Resync && j.delivered[d.Position] == nil {
 			j.delivered[d.Position] = e
+		}
+		if !d.Resync && !d.FromTable {
+			j.fed = max(j.fed, d.Position)
 		}
 	}
 }

@@ -70,10 +70,10 @@ func (j *judge) buildReference() {
 		j.replay(e)
 	}
 	j.Entries = int(j.log.end - j.log.start)
-	j.log.complete = true
-	for p, e := range j.delivered {
+	j.log.complete = j.fed <= j.log.end
+	for p := range j.delivered {
 		// The table leaves out other databases' entries. If the voters were lost, no feed may have had time for those.
-		j.log.complete = j.log.complete && (p <= j.log.end || j.cutShort && e.Delivery.FromTable)
+		j.log.complete = j.log.complete && (p <= j.log.end || j.cutShort)
 	}
 	j.check(Conclusive, j.log.complete, nil, "no feed delivered entry %d, so nothing after it was judged", j.log.end+1)
 	j.log.complete = j.log.complete && !j.cutShort
