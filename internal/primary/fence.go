@@ -19,7 +19,11 @@ func (g sequencer) Fence(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	// No table has this counter, so the order changes nothing, and every release knows it.
+	return g.orderNothing(ctx)
+}
+
+// orderNothing drops a counter that no table has, which every release knows how to do.
+func (g *Group) orderNothing(ctx context.Context) error {
 	return g.order(ctx, order{DropCounter: &repo.Counter{}}).err
 }
 

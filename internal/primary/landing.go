@@ -20,10 +20,12 @@ const landingPatience = time.Second
 
 // StillLanding implements follower.Source.
 func (g *Group) StillLanding(ctx context.Context) (bool, error) {
-	if leader := g.standing().Leader; leader != g.name {
-		if heard, known := g.rooms.of(leader); known && heard.Commands < commandLevel {
-			return false, errors.ErrUnsupported
-		}
+	s := g.standing()
+	if heard, known := g.rooms.of(s.Leader); known && heard.Commands < commandLevel {
+		return false, errors.ErrUnsupported
+	}
+	if s.isCutFrom(s.Leader) { // a command can take a detour, and lands after all that the leader has taken
+		return false, g.orderNothing(ctx)
 	}
 	return landingCall.ask(ctx, g, struct{}{})
 }

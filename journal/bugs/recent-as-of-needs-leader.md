@@ -12,11 +12,10 @@ after 20 s.
 **Cause.** The [wait for landing writes](as-of-time-changes-later.md) made every such read need the leader, and had a
 timeout of its own.
 
-**Fix.** The leader is asked for at most 3 s. Without an answer the node's proofs decide, as they did before. Both steps
-share the 10 s that a read may wait.
+**Fix.** Both steps share the 10 s that a read may wait, and the leader is asked for at most 5 s. A node needs no leader for a
+time that a later entry or an earlier answer covers. Letting the node's proofs decide for other times was tried and undone: a
+check of that fix saw the answer change after disks had stalled.
 
-**Test.** `TestAsOfATimeThatAProofCoversNeedsNoLeader` in `internal/sql/server/astime_test.go`, which fails without the
-fix.
+**Test.** `TestAsOfATimeNeedsNoLeaderOnlyOnceTheWritesOfThatTimeAreKnownToHaveLanded` in `internal/sql/server/astime_test.go`.
 
-**Cost.** Such a read can still take 3 s. If disks stall and the node then loses the leader, the answer can change
-later, as it could in 9cc68fa.
+**Cost.** A node that is cut off gives 1297 after 5 s for a time after its last entry, where 9cc68fa gave an answer that could change.

@@ -2,21 +2,28 @@ package repo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
-// landingWait bounds the wait for the leader's answer, which it gives within a second.
-const landingWait = 3 * time.Second
+const (
+	// landingWait covers an election or a change of upstream. The leader itself answers within a second.
+	landingWait  = 5 * time.Second
+	landingRetry = 100 * time.Millisecond
+)
 
 // Landings remembers the last time that the leader told a node that its writes had landed.
 type Landings struct{ last atomic.Pointer[landing] }
 
 type landing struct{ asked, answered time.Time }
 
-// Await takes the first step of a read that has TakenBy, and gives what the read then needs. If the leader is out of
-// reach, or a release on the way lacks the question, that is what it needed before: the node's bounds still decide.
+// Await takes the first step of a read that has TakenBy, and gives what the read then needs. A proof cannot stand in for
+// the leader's answer, since proofs go on while disks stall. It must do only if a release on the way lacks the question,
+// which stillLanding says with errors.ErrUnsupported.
 func (l *Landings) Await(
 	ctx context.Context, need Need, stillLanding func(context.Context) (bool, error),
 ) (Need, error) {
@@ -29,14 +36,20 @@ func (l *Landings) Await(
 	}
 	ctx, cancel := context.WithTimeout(ctx, landingWait)
 	defer cancel()
-	asked := time.Now()
-	still, err := stillLanding(ctx)
-	if still {
-		return need, fmt.Errorf("%w: the primaries are still saving a write from that time", ErrStale)
+	for {
+		asked := time.Now()
+		switch still, err := stillLanding(ctx); {
+		case still:
+			return need, fmt.Errorf("%w: the primaries are still saving a write from that time", ErrStale)
+		case err == nil:
+			l.last.Store(&landing{asked, time.Now()})
+			need.Latest = true
+			return need, nil
+		case errors.Is(err, errors.ErrUnsupported):
+			return need, nil
+		case !parallel.Sleep(ctx, landingRetry):
+			return need, fmt.Errorf("%w: the log has nothing after that time, and the leader cannot be asked whether "+
+				"it is still saving a write from then: %s", ErrStale, err.Error())
+		}
 	}
-	if err == nil {
-		l.last.Store(&landing{asked, time.Now()})
-		need.Latest = true
-	}
-	return need, nil
 }

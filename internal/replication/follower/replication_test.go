@@ -120,6 +120,21 @@ func TestAReadOfThePastHearsOfAWriteThatIsStillLanding(t *testing.T) {
 	}
 }
 
+func TestAReadOfThePastGoesByProofsOnlyWhereAnEarlierReleaseLacksTheQuestion(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.start("relay", status.Relay, o.address).address)
+	leaf.requireCurrent()
+	need := repo.Need{MaxStaleness: time.Hour, TakenBy: time.Now()}
+	o.lacksLanding.Store(true)
+	view, err := leaf.Read(t.Context(), need)
+	require.NoError(t, err)
+	view.Release()
+
+	o.stop()
+	_, err = leaf.Read(t.Context(), need)
+	require.ErrorIs(t, err, repo.ErrStale)
+}
+
 func TestRingCutFromThePrimaryMakesNoProof(t *testing.T) {
 	o := newOrigin(t)
 	a := o.start("a", status.Relay, o.address)

@@ -2,6 +2,7 @@ package follower_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -51,6 +52,7 @@ func openStore(t testing.TB, role status.Role) *store.Store {
 // origin stands in for the primary group: a store that the test writes to, and a Source that the test steers.
 type origin struct {
 	stillLanding atomic.Bool
+	lacksLanding atomic.Bool
 	t            testing.TB
 	cluster      peertest.Cluster
 	graph        *chunktest.Graph
@@ -95,7 +97,12 @@ func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
 }
 
-func (o *origin) StillLanding(context.Context) (bool, error) { return o.stillLanding.Load(), nil }
+func (o *origin) StillLanding(context.Context) (bool, error) {
+	if o.lacksLanding.Load() {
+		return false, errors.ErrUnsupported
+	}
+	return o.stillLanding.Load(), nil
+}
 
 func (o *origin) Join(context.Context, protocol.Join) (uint64, error) {
 	o.mu.Lock()

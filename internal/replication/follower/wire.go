@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"errors"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -47,6 +48,7 @@ var (
 	}
 	landingMethod = peer.Method[landingCall, bool]{
 		Name: "relaychain.landing.1", Servers: peer.Distributors, Callers: followService.Callers,
+		Refusals: []error{errors.ErrUnsupported},
 	}
 	clusterMethod = peer.Method[clusterCall, status.Cluster]{
 		Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers,

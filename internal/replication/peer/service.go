@@ -45,11 +45,13 @@ func (e *RemoteError) Is(target error) bool {
 	return slices.Contains(e.refusals, target) && strings.Contains(e.Message, target.Error())
 }
 
-// Dial connects to a service. The connection closes when ctx ends.
+// Dial connects to a service. The connection closes when ctx ends. If the node has no such service, the error wraps
+// errors.ErrUnsupported.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
 	stream, err := c.handshake(ctx, address, service, handshakeTimeout+c.Slack(address))
 	if offer := (offer{address, service.Name}); isNoSuchService(err) {
 		c.unoffered.Store(offer, true)
+		err = fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
 	} else if err == nil {
 		c.unoffered.Delete(offer)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -100,28 +101,44 @@ func TestAsOfARecentTimeWaitsForTheWritesThatAreLanding(t *testing.T) {
 	c.expect("SELECT id FROM t", "1; 2")
 }
 
-// leaderless has recent proofs, and can get no more.
+// leaderless has recent proofs. Once it is cut off it can get no more, and cannot ask the leader.
 type leaderless struct {
 	repo.Node
-	cut *atomic.Bool
+	landings *repo.Landings
+	cut      *atomic.Bool
 }
 
 func (n leaderless) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	unreached := func(context.Context) (bool, error) { return false, repo.ErrUnavailable }
-	need, err := new(repo.Landings).Await(ctx, need, unreached)
+	asking, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	need, err := n.landings.Await(asking, need, func(context.Context) (bool, error) {
+		if !n.cut.Load() {
+			return false, nil
+		}
+		giveUp()
+		return false, repo.ErrUnavailable
+	})
 	if err != nil || need.Latest && n.cut.Load() {
-		return nil, repo.ErrStale
+		return nil, cmp.Or(err, repo.ErrStale)
 	}
 	return n.Node.Read(ctx, need)
 }
 
-func TestAsOfATimeThatAProofCoversNeedsNoLeader(t *testing.T) {
-	node := leaderless{newNode(t), new(atomic.Bool)}
+func TestAsOfATimeNeedsNoLeaderOnlyOnceTheWritesOfThatTimeAreKnownToHaveLanded(t *testing.T) {
+	node := leaderless{newNode(t), new(repo.Landings), new(atomic.Bool)}
 	c := serve(t, Options{Node: node}).withTable()
-	query := "SELECT id FROM t AS OF " + c.moment()
+	passed := "SELECT id FROM t AS OF " + c.moment()
+	c.must("SELECT SLEEP(0.3)", "DELETE FROM t WHERE id = 2")
+	last := "SELECT id FROM t AS OF " + c.moment()
 	c.must("SELECT SLEEP(2.3)")
 	node.cut.Store(true)
-	c.expect(query, "1; 2")
+	c.expect(passed, "1; 2")
+	c.refused(last, 1297, "the leader cannot be asked")
+
+	node.cut.Store(false)
+	c.expect(last, "1")
+	node.cut.Store(true)
+	c.expect(last, "1")
 }
 
 // filledIn is a node that was resynced from position 4, and has since fetched the entries after position 6.

@@ -126,15 +126,13 @@ func (p past) checkReached(ctx context.Context) error {
 	if wait := time.Until(p.when) + landingTime; wait > 0 && !parallel.Sleep(ctx, wait) {
 		return ctx.Err()
 	}
-	// Any proof from after that will do, so an old time needs no round trip.
+	// Any proof from after that will do, so an old time needs no new one.
 	need := repo.Need{MaxStaleness: time.Since(p.when) - landingTime}
 	if need.MaxStaleness < 2*time.Second {
 		need = repo.Need{Latest: true}
 	}
-	// A recent one may have a write that is still on its way to a majority's disks.
-	if time.Since(p.when) < repo.MaxDisorder {
-		need.TakenBy = p.when.Add(landingTime)
-	}
+	// A write from before the time may still be on its way to a majority's disks, however long ago that was.
+	need.TakenBy = p.when.Add(landingTime)
 	latest, err := p.repo.node.Read(ctx, need)
 	if err != nil {
 		return err
