@@ -37,10 +37,11 @@ func (g *Group) hearFollowers(ctx context.Context) {
 
 // awaitsFollowers goes by the leader, which gets all reports. One that has been running for longer awaits nobody.
 func (g *Group) awaitsFollowers() (awaits bool) {
-	if len(g.roster().Members) == 0 {
+	if len(g.roster().Members) == 0 && g.store.Head().Position == 0 { // the cluster's first start
 		return false
 	}
-	if g.leading(func(t *term) { awaits = !t.tracker.HeardAll(t.roster) }) == nil {
+	// A roster that is empty may be from before the first follower joined.
+	if g.leading(func(t *term) { awaits = len(t.roster.Members) == 0 || !t.tracker.HeardAll(t.roster) }) == nil {
 		return awaits
 	}
 	news, _ := g.routing.news()

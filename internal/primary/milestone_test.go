@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -91,6 +92,19 @@ func TestTheMembersFromBeforeAReplacementFormNoGroup(t *testing.T) {
 	absent.start()
 	rolledBack.refuses()
 	absent.refuses()
+}
+
+// Its disk may be a copy from before the first one joined.
+func TestAGroupThatKnowsNoFollowerStillWaitsForOneAfterAColdStart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	n.stop()
+	started := time.Now()
+	n.start()
+	n.shows(main)
+	require.GreaterOrEqual(t, time.Since(started), hearingPatience)
 }
 
 func TestMachinesThatAreAllRolledBackWholeWait(t *testing.T) {

@@ -16,21 +16,24 @@ that entry, they wait for `promote`. If the configuration's directory is read-on
 and a voter that may write in neither place does not start. If the milestones are rolled back too, a running follower
 stops the group before it answers, since a cold start waits for the followers' reports. A tester found followers that
 came too late for that, because their dials had gone unanswered and the kernel repeats those ever more rarely. So a dial
-now begins a further attempt each second.
+now begins a further attempt each second. A group that knows no follower waits too, since its copy may be from before
+the first one joined.
 
 What is left has no fix. With every machine rolled back and every follower out of reach, each bit that the voters can see
 is as it was after an ordinary power loss at the time of the copy. A rule that refused the one would refuse the other,
-and so no cluster could start while a follower is down.
+and so no cluster could start while a follower is down. A copy with an empty log is in the same way a new cluster,
+and a machine that is put back with its memory is one that was paused.
 
 **Test.** `TestVotersThatAllHaveOldDisksWait` in `internal/primary`,
 `TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns` in `test/operations`, both seen to fail without the
-fix, and `TestAVoterKeepsItsMilestoneWhereItCanWriteOrDoesNotStart` in `internal/node`.
+fix, as was `TestAGroupThatKnowsNoFollowerStillWaitsForOneAfterAColdStart`, and
+`TestAVoterKeepsItsMilestoneWhereItCanWriteOrDoesNotStart` in `internal/node`.
 `TestAMachineThatComesBackIsReachedByALaterAttempt` in `internal/replication/peer` covers the dials.
 `TestMachinesThatAreAllRolledBackWholeWait` shows what is left.
 
 **Cost.** One small file is written each second in which the log grows. After a cold start, clients wait until every
-follower has reported, for at most 2 s.
+follower has reported, for at most 2 s. A cluster without followers waits the whole 2 s.
 
-**Known issue.** If the machines of all primaries are rolled back whole, they wait at most 2 s, and only for followers
-that had joined before the copy. Then they take writes on the old data until a follower that has more reaches them.
-Machines that are put back with their memory do not wait at all. Run `promote` after any such restore.
+**Known issue.** If the machines of all primaries are rolled back whole, they wait at most 2 s for followers. Then they
+take writes on the old data until a follower that has more reaches them. Machines that are put back with their memory,
+or to before their first write, do not wait at all. Run `promote` after any such restore.
