@@ -28,9 +28,12 @@ func (g *Group) redate(data []byte) []byte {
 	if late := now.Sub(timeOfWrite(data)); late <= maxLateness || late > repo.MaxDisorder {
 		return data
 	}
-	// An earlier release applies a write as it first saw it, and so would make another entry.
+	// An earlier release applies a write as it first saw it, and so would make another entry. A learner sees one before
+	// it is committed only as its origin, and so not while it is away.
 	for _, member := range g.core.Status().Members {
-		if heard, _ := g.rooms.of(member.Name); heard.Commands < commandLevel && member.Name != g.name {
+		_, inTouch := g.rooms.of(member.Name)
+		mayHaveSeen := !member.Learner || inTouch || !g.links.isDown(member.Name)
+		if mayHaveSeen && g.rooms.levelOf(member.Name) < commandLevel {
 			return data
 		}
 	}

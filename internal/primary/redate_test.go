@@ -10,46 +10,80 @@ import (
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
+// requireRedated sends a write from the voter that is 5 s late.
+func (n *node) requireRedated(from *branch) {
+	r, began := n.rig, time.Now()
+	update := reflog.Update{Name: "from-" + n.name, Target: from.state.Target}
+	data := (&write{
+		Proposal: &reflog.Proposal{Database: database, Updates: []reflog.Update{update}},
+		time:     began.Add(-5 * time.Second),
+	}).encode()
+	prepared, err := n.prepared.prepare(r.Context(), data)
+	require.NoError(r, err)
+	var release func()
+	o := n.execute(r.Context(), len(data), func(id consensus.ID) {
+		release = n.prepared.share(id, prepared)
+		n.core.Submit(data)
+	})
+	release()
+	require.NoError(r, o.err)
+	view := n.store.View()
+	defer view.Release()
+	for event, err := range view.Events(o.position - 1) {
+		require.NoError(r, err)
+		require.GreaterOrEqual(r, event.Time.UnixMicro(), began.UnixMicro())
+	}
+}
+
+// awaitPings returns once each of the voters has heard from each other that it knows the releases of all.
+func (r *rig) awaitPings(nodes ...*node) {
+	for _, n := range nodes {
+		for _, other := range nodes {
+			r.await("the voters to hear of each other's release", func() bool {
+				heard, _ := n.rooms.of(other.name)
+				return len(heard.Levels) == len(r.nodes)
+			})
+		}
+	}
+}
+
 func TestAWriteThatComesLateIsDatedByTheLeader(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
 	leader, others := r.roles()
 	main := leader.create("main", small)
 	r.agree(main)
-	for _, n := range r.nodes {
-		r.await("the voters to hear of each other's release", func() bool {
-			for _, other := range r.nodes {
-				if heard, _ := n.rooms.of(other.name); heard.Commands == 0 {
-					return false
-				}
-			}
-			return true
-		})
-	}
+	r.awaitPings(r.nodes...)
 	for _, origin := range []*node{leader, others[0]} {
-		update := reflog.Update{Name: "from-" + origin.name, Target: main.state.Target}
-		began := time.Now()
-		data := (&write{
-			Proposal: &reflog.Proposal{Database: database, Updates: []reflog.Update{update}},
-			time:     began.Add(-5 * time.Second),
-		}).encode()
-		prepared, err := origin.prepared.prepare(t.Context(), data)
-		require.NoError(t, err)
-		var release func()
-		o := origin.execute(t.Context(), len(data), func(id consensus.ID) {
-			release = origin.prepared.share(id, prepared)
-			origin.core.Submit(data)
-		})
-		release()
-		require.NoError(t, o.err)
-		view := origin.store.View()
-		for event, err := range view.Events(o.position - 1) {
-			require.NoError(t, err)
-			require.GreaterOrEqual(t, event.Time.UnixMicro(), began.UnixMicro())
-		}
-		view.Release()
+		origin.requireRedated(main)
 		r.agree(main)
 	}
+}
+
+func TestALateWriteIsDatedAnewThoughAMemberHasBeenAwaySinceBeforeTheOthersStarted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5, nil)
+	main, living := r.nodes[0].create("main", small), r.nodes[:4]
+	r.agree(main)
+	r.awaitPings(r.nodes...)
+	r.nodes[4].stop()
+	for _, n := range living {
+		n.stop()
+		n.start()
+		r.awaitReady(living...)
+		r.awaitPings(living...)
+	}
+	r.agree(main)
+	living[0].requireRedated(main)
+}
+
+func TestAVotersOwnWordOnItsReleaseOutranksHearsay(t *testing.T) {
+	var heard rooms
+	heard.note("p1", room{Commands: commandLevel, Levels: map[string]int{"p2": commandLevel}})
+	require.Equal(t, commandLevel, heard.levelOf("p2"))
+	require.Zero(t, heard.levelOf("p3"))
+	heard.note("p2", room{})
+	require.Zero(t, heard.levelOf("p2"))
 }
 
 func TestAWatchTravelsWithItsWrite(t *testing.T) {

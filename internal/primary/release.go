@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // commandLevel counts the releases that have added a kind of command, or changed what one does.
@@ -14,6 +15,29 @@ import (
 // history. So a command keeps its meaning for ever, and anything new is a new kind. That is proposed only after
 // checkUpgraded, so that the group goes on while its voters are restarted one by one.
 const commandLevel = 1
+
+// levelOf gives a voter's commandLevel by its own last word, or else by that of the others. It is zero if nobody knows.
+func (r *rooms) levelOf(name string) (level int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if own, heard := r.byName[name]; heard {
+		return own.Commands
+	}
+	for _, other := range r.byName {
+		level = max(level, other.Levels[name])
+	}
+	return level
+}
+
+func (r *rooms) levelsOf(members []consensus.Member) map[string]int {
+	levels := map[string]int{}
+	for _, member := range members {
+		if level := r.levelOf(member.Name); level > 0 {
+			levels[member.Name] = level
+		}
+	}
+	return levels
+}
 
 // checkUpgraded fails while a command of commandLevel would hold the group up. A voter of an earlier release waits at
 // such a command until it is upgraded. So one that was heard is left behind only while it is out of touch, and only on

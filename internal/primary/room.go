@@ -57,6 +57,9 @@ type room struct {
 	Floor reflog.Position
 	// Commands is the voter's commandLevel.
 	Commands int
+	// Levels has those of the members, as far as the voter has heard. It keeps that of an absent one known while the
+	// others restart in turn, and a group that starts from cold hears from all.
+	Levels map[string]int `cbor:",omitempty"`
 
 	at time.Time
 }
@@ -180,6 +183,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 			own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)
 		}
 		own.Floor, own.Saved = g.roster().Rules.Floor, g.observeSaved(&saved, s)
+		own.Levels = g.rooms.levelsOf(s.Members)
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
 		if g.isCramped(s) {

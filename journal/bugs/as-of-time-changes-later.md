@@ -25,7 +25,7 @@ fix; the others fail without their part of it.
 
 `TestAWriteThatWaitsForADiskIsDatedWhenItLands` in `internal/primary/fence_test.go` shows what is left.
 
-**Cost.** No format changes. Dating begins once the leader has heard from every voter that it runs this release, since
+**Cost.** No format changes. Dating begins once the leader has heard that every voter runs this release, since
 an earlier one applies a write as it first saw it. The question is a new service, `relaychain.landing.1`, and a read
 goes on without it through an earlier release. A node that is cut off refuses, after 5 s, a time that is later
 than both its last entry and its last call. Each such time costs a node one more call.

@@ -164,9 +164,12 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	return page, nil
 }
 
-// lacksLog tells a position that is gone from one that a follower has yet to fill in, after a snapshot.
+// lacksLog tells a position that is gone from one that the node has yet to fill in, after a snapshot. A primary is ready
+// only once it has all of the log that the voters in touch can give.
 func (s *Server) lacksLog(pruned *reflog.PrunedError) error {
-	if node := s.opts.Node.Status(); node.Role != status.Primary && pruned.After >= node.Floor {
+	node := s.opts.Node.Status()
+	soughtInVain := node.Role == status.Primary && node.State == status.Ready && pruned.After < node.Oldest
+	if pruned.After >= node.Floor && !soughtInVain {
 		return refusal(http.StatusServiceUnavailable, "this node has yet to fill in its log from position %d to %d",
 			pruned.After, pruned.Oldest)
 	}

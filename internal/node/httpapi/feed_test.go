@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -116,6 +117,7 @@ func TestALongPollEndsWithAChangeOfItsBranch(t *testing.T) {
 
 func TestAPrunedPositionIsGone(t *testing.T) {
 	f := newFixture(t, "127.0.0.1", false)
+	f.self.Store(&status.Node{Self: status.Self{Role: status.Primary}, State: status.Ready, Floor: 2, Oldest: 2})
 	f.create("a", "b", "c", "d", "e")
 	f.Resync(2, 3)
 	client := f.client(httpapi.Login{})

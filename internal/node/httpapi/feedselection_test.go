@@ -40,3 +40,22 @@ func TestAPositionAboveTheFloorIsNotCalledPrunedByAFollowerThatLacksIt(t *testin
 		assert.Equal(t, want, statusOf(err), after)
 	}
 }
+
+func TestAPrimaryCallsAPositionAboveTheFloorPrunedOnlyOnceItHasSoughtItInVain(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.create("a", "b", "c")
+	f.Prune()
+	for name, c := range map[string]struct {
+		state  status.State
+		oldest reflog.Position
+		want   int
+	}{
+		"it is copying the log":      {status.Copying, 3, http.StatusServiceUnavailable},
+		"it has just finished":       {status.Ready, 0, http.StatusServiceUnavailable},
+		"no voter in touch has more": {status.Ready, 3, http.StatusGone},
+	} {
+		f.self.Store(&status.Node{Self: status.Self{Role: status.Primary}, State: c.state, Oldest: c.oldest})
+		_, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{After: 2})
+		assert.Equal(t, c.want, statusOf(err), name)
+	}
+}
