@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** generated SQL against MySQL, before 9cc68fa.
 
@@ -21,6 +21,11 @@ texts, also through `IF`, `CASE` and their like (`bitliterals.go`). The mistakes
 would make 0 of `1/30000*100`, and change generated columns that are stored already, and that Dolt computes too.
 
 **Test.** `TestABitLiteralIsBytesUnlessANumberIsWanted` and `TestAQuotientKeepsItsFurtherPlaces` in
-`internal/sql/compat/rarevalues_test.go`. The second replaces a case that expected 0.9999.
+`internal/sql/compat/rarevalues_test.go`. The second has the example of the manual, and as an expected failure the 0.9999 of
+MySQL 9.6.
 
 **Cost.** None.
+
+**Known issue.** A quotient keeps its further places inside an expression, as MySQL's manual says and its version 9.6 does
+not. So `1/3*3` is 1.0000 here and 0.9999 there, and `1/30000*100` is 0.0033 here and 0 there. Write `ROUND(a / b, 4)` for the
+value of 9.6.

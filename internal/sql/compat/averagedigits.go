@@ -66,6 +66,9 @@ func keepAveragesWhole(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		for _, key := range n.OrderBy {
 			key.Expr = shownAverage(key.Expr)
 		}
+		if n.Into != nil && len(n.Into.Variables) > 0 && !n.QueryOpts.Distinct {
+			eachResult(n.SelectExprs, storedAverage)
+		}
 	case *sqlparser.SetVarExpr:
 		n.Expr = storedAverage(n.Expr)
 	case *sqlparser.Update:

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 func init() {
@@ -126,6 +127,10 @@ func (c computed) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expres
 		if column := c[e.Id()]; column.typ != nil &&
 			(!column.typ.Equals(e.Type(ctx)) || column.nullable && !e.IsNullable(ctx)) {
 			return withType(e, column.typ, column.nullable || e.IsNullable(ctx)), transform.NewTree, nil
+		}
+	case *expression.EnumToString:
+		if !types.IsEnum(e.Enum.Type(ctx)) { // since a set operation has made a text of it
+			return e.Enum, transform.NewTree, nil
 		}
 	case *plan.Subquery:
 		query, same, err := transform.NodeWithOpaque(ctx, e.Query, c.mendNode)

@@ -59,9 +59,12 @@ func fitConstants(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 		if row, _ := e.Left().(expression.Tuple); fitsConstants(ctx, e.Left()) ||
 			slices.ContainsFunc(row, func(e sql.Expression) bool { return fitsConstants(ctx, e) }) {
 			parts := equalities(e.Left(), list)
-			for i, item := range list { // among several, MySQL takes a number as it stands
-				if len(list) > 1 && types.IsYear(e.Left().Type(ctx)) && types.IsNumber(item.Type(ctx)) {
-					parts[i] = expression.NewEquals(converted{e.Left(), types.Float64}, item)
+			if len(list) > 1 && types.IsYear(e.Left().Type(ctx)) &&
+				slices.ContainsFunc(list, func(item sql.Expression) bool { return types.IsNumber(item.Type(ctx)) }) {
+				// With a number among several items, MySQL takes each as it stands.
+				parts = equalities(converted{e.Left(), types.Float64}, list)
+				if slices.ContainsFunc(list, func(item sql.Expression) bool { return isText(ctx, item) }) {
+					return anyOf(parts...), transform.NewTree, nil
 				}
 			}
 			return byParts(ctx, e, fitConstants, anyRowOf, parts)

@@ -66,7 +66,7 @@ func (p planner) measure(ctx *sql.Context, node sql.Node, conditions []sql.Expre
 	if index, keys := bestIndex(ctx, node, equalitiesOn(ctx, node, conditions)); index != nil && isWholeKey(index, keys) {
 		return size
 	}
-	read, err := p.chooseIndex(ctx, filteredBy(ctx, node, conditions))
+	read, err := p.readOnce(ctx, node, conditions)
 	if err != nil {
 		return size // the error comes again when the table is planned
 	}
@@ -138,7 +138,7 @@ type chain struct {
 func (t *joinTree) cheapestChain(ctx *sql.Context) ([]joinStep, error) {
 	var beginnings []chain
 	for _, m := range t.members {
-		if !m.optional {
+		if !m.optional && m.needs.Empty() {
 			step := t.stepTo(m, sql.ColSet{}, true)
 			size := m.size
 			if len(step.on) > 0 {

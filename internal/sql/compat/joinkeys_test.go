@@ -100,6 +100,22 @@ func TestALongListIsNotComparedWithEachRowNorWithItself(t *testing.T) {
 	}
 }
 
+func TestNoIndexIsReadWholeForEachItemOfAList(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY, k INT, g INT, v INT, KEY (k), KEY (g, k))", fill("t", "i, i, 0, 0", 100),
+		"CREATE TABLE u (x INT, y INT, v INT, PRIMARY KEY (x, y))", fill("u", "0, i, 0", 100),
+		"CREATE TABLE child (x INT, y INT, FOREIGN KEY (x, y) REFERENCES u (x, y) ON DELETE CASCADE)",
+		"INSERT INTO child VALUES (0, 1), (0, 7)")
+	for _, statement := range []string{"SELECT v FROM %s WHERE %s", "UPDATE %s SET v = 1 WHERE %s", "DELETE FROM %s WHERE %s"} {
+		search := fmt.Sprintf(statement, "t", "k IN (1, 2, 3, 4) OR k IS NULL")
+		assert.Contains(t, conn.Ask("EXPLAIN PLAN "+search), "index: [t.k]", search)
+		scan := fmt.Sprintf(statement, "u", "y IN (1, 2, 3, 4)")
+		assert.NotContains(t, conn.Ask("EXPLAIN PLAN "+scan), "index:", scan)
+		conn.Must(t, search, scan)
+	}
+	assert.Equal(t, "96,96,7", conn.Ask("SELECT (SELECT COUNT(*) FROM t), (SELECT COUNT(*) FROM u), y FROM child"))
+}
+
 func TestALongListOfRowsIsHashedWhateverItsColumnsAre(t *testing.T) {
 	const items = 1000
 	conn := compattest.Ours(t).Fresh(t)

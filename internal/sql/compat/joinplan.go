@@ -26,7 +26,7 @@ type joinMember struct {
 	node     sql.Node
 	columns  sql.ColSet
 	optional bool
-	// needs has the columns that must be there before an optional member.
+	// needs has the columns that must be there before the member.
 	needs sql.ColSet
 	// own has the conditions that need no other member and no parameter, and on the rest of an optional member's ON.
 	own, on []sql.Expression
@@ -158,6 +158,7 @@ func (t *joinTree) distribute(ctx *sql.Context, p planner, conditions []sql.Expr
 		}
 	}
 	written := conditions
+	t.followDrawnKeys(ctx, written)
 	hasChoice := slices.ContainsFunc(t.members[1:], func(m *joinMember) bool { return !m.optional })
 	t.equal = equalColumnsIn(ctx, written, required)
 	for _, m := range t.members {
@@ -207,6 +208,7 @@ func (t *joinTree) stepTo(m *joinMember, before sql.ColSet, first bool) joinStep
 }
 
 func (p planner) add(ctx *sql.Context, left sql.Node, step joinStep) (_ sql.Node, err error) {
+	left, step = drawKeys(ctx, left, step)
 	m, kind := step.member, plan.JoinTypeInner
 	if m.optional {
 		kind = plan.JoinTypeLeftOuter

@@ -15,19 +15,32 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-const amountFunction = "relaychain_amount"
+const amountFunction, roundedFunction = "relaychain_amount", "relaychain_rounded"
 
 // MySQL gives a parameter the type of the operand beside it, and the engine the type in which it was sent. Drivers send
 // exact amounts as texts, and a text among numbers is a DOUBLE, which loses their digits.
 func init() {
 	register(Correction{
 		Name: "parameters", Order: orderOfOperators - 1, Syntax: markAmounts,
-		Functions: []sql.Function{sql.FunctionN{Name: amountFunction, Fn: newAmount}},
+		Functions: []sql.Function{
+			sql.FunctionN{Name: amountFunction, Fn: newAmount}, sql.Function1{Name: roundedFunction, Fn: newRounded},
+		},
 	})
 }
 
 // choosingFunctions give one of their arguments.
 var choosingFunctions = []string{"greatest", "least", "coalesce", "ifnull", "nullif", "if"}
+
+// roundingFunctions take a parameter for a DECIMAL, which has a sign whatever it is then added to.
+var roundingFunctions = []string{"round", "truncate"}
+
+func newRounded(ctx *sql.Context, argument sql.Expression) sql.Expression {
+	if literal, isBound := argument.(*expression.Literal); isBound && types.IsInteger(literal.Type(ctx)) {
+		const digitsOfAnInteger = 20
+		return castTo(literal, types.MustCreateDecimalType(digitsOfAnInteger, 0))
+	}
+	return argument
+}
 
 func markAmounts(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	switch n := node.(type) {
@@ -53,6 +66,9 @@ func markAmounts(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		}
 		if slices.Contains(choosingFunctions, n.Name.Lowered()) {
 			markChoices(arguments)
+		}
+		if slices.Contains(roundingFunctions, n.Name.Lowered()) && len(arguments) > 0 && isParameter(*arguments[0]) {
+			*arguments[0] = apply(roundedFunction, *arguments[0])
 		}
 	case *sqlparser.CaseExpr:
 		results := []*sqlparser.Expr{&n.Else}

@@ -26,6 +26,7 @@ func TestABitLiteralIsBytesUnlessANumberIsWanted(t *testing.T) {
 // The manual of MySQL has this example. Its version 9.6 gives 0.57692308.
 func TestAQuotientKeepsItsFurtherPlaces(t *testing.T) {
 	assert.Equal(t, "0.60288653", compattest.Ours(t).Fresh(t).Ask("SELECT (14620 / 9432456) / (24250 / 9432456)"))
+	compattest.Run(t, nil, compattest.Case{Query: "SELECT 1/3*3", Want: "0.9999", OpenBug: "q50-rare-values-differ"})
 }
 
 func TestAQuotientIsComparedAsItIsShown(t *testing.T) {
@@ -64,6 +65,46 @@ func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {
 	)
 }
 
+// By chance, a row is among the first 1,000 of 2,000 in one draw of two. None of 60 draws is, once in 10^18 runs.
+func TestARandomOrderFavoursNoRows(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY)", fill("t", "i", 2000))
+	for _, key := range []string{"RAND()", "MD5(UUID())", "id < 0, (SELECT RAND())"} {
+		seen := map[string]bool{}
+		for range 60 {
+			seen[conn.Ask("SELECT id < 1000 FROM t ORDER BY "+key+" LIMIT 1")] = true
+		}
+		assert.Equal(t, map[string]bool{"0": true, "1": true}, seen, key)
+	}
+}
+
+func TestAJoinDrawsOneKeyForEachRow(t *testing.T) {
+	const count, on = "SELECT COUNT(b.id), COUNT(DISTINCT a.id), COUNT(DISTINCT b.id - a.id) FROM ", " b.id = a.id + FLOOR(RAND(1) * 3)"
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY)", fill("t", "i", 200)},
+		asked(count+"t a JOIN t b ON"+on+" WHERE a.id < 190", "190,190,3"),
+		asked(count+"t a LEFT JOIN t b ON"+on+" WHERE a.id < 190", "190,190,3"),
+		asked(count+"t a, t b WHERE a.id < 190 AND"+on, "190,190,3"))
+}
+
+func TestAListWithANumberTakesNoItemForAYear(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (y YEAR)", "INSERT INTO t VALUES (2020), (1999), (2000), (0)"},
+		asked("SELECT y + 0 FROM t WHERE y IN (20, 99, '00')", "0"),
+		asked("SELECT y FROM t WHERE y IN ('99', 2020)", "2020"),
+		asked("SELECT y FROM t WHERE y IN ('20', '99', '00') ORDER BY y", "1999; 2000; 2020"))
+}
+
+func TestARoundedParameterHasASign(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (n INT UNSIGNED)", "INSERT INTO t VALUES (1)"},
+		compattest.Case{Query: "SELECT ROUND(?) + n, TRUNCATE(?, 0) + n FROM t", Args: []any{-4, -4}, Want: "-3,-3"})
+}
+
+func TestACaseMayGiveAMemberFromAUnion(t *testing.T) {
+	const union = " FROM (SELECT * FROM t UNION ALL SELECT * FROM t) d"
+	compattest.Run(t, []string{"CREATE TABLE t (id INT, state ENUM('new', 'held'))", "INSERT INTO t VALUES (6, 'held')"},
+		asked("SELECT CASE id WHEN 1 THEN 'x' ELSE state END, CAST(state AS CHAR)"+union, "held,held; held,held"),
+		asked("SELECT id"+union+" GROUP BY id HAVING MAX(CASE id WHEN 6 THEN state ELSE 'x' END) = 'held'", "6"))
+}
+
 func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (id INT PRIMARY KEY, paved INT)", "INSERT INTO t VALUES (1, 1), (2, 0), (3, 0)",
@@ -86,6 +127,7 @@ func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {
 		asked("SELECT AVG(paved) OVER () * 1000 FROM t LIMIT 1", "333.3000"),
 		asked("SELECT DISTINCT AVG(paved) FROM t GROUP BY id ORDER BY AVG(paved)", "0.0000; 1.0000"),
 		afterWrite("INSERT INTO kept SELECT AVG(paved) FROM t", "SELECT * FROM kept", "0.333333333"),
+		afterWrite("SELECT AVG(paved) INTO @share FROM t", "SELECT @share", "0.333333333"),
 		afterWrite("SET @share = (SELECT AVG(paved) FROM t)", "SELECT @share", "0.333333333"),
 		afterWrite("INSERT INTO kept VALUES ((SELECT AVG(paved) FROM t))", "SELECT * FROM kept", "0.333333333"),
 	)

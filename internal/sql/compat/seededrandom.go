@@ -1,24 +1,17 @@
 package compat
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
-	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // The engine's RAND(seed) gives every row the same number, and another one than MySQL's first.
 func init() {
-	register(Correction{
-		Name: "seededrandom", Node: drawBeforeSorting,
-		Functions: []sql.Function{sql.FunctionN{Name: "rand", Fn: newRandom}},
-	})
+	register(Correction{Name: "seededrandom", Functions: []sql.Function{sql.FunctionN{Name: "rand", Fn: newRandom}}})
 }
 
 func newRandom(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
@@ -27,35 +20,6 @@ func newRandom(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error)
 		return call, err
 	}
 	return &seededRandom{Rand: call.(*function.Rand), repeats: isConstant(ctx, args[0])}, nil
-}
-
-// drawBeforeSorting gives each row its number once and in order. A sort would draw again for each comparison.
-func drawBeforeSorting(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	draws := func(e sql.Expression) bool { return hasPart(ctx, e, isOfType[*seededRandom]) }
-	_, sortsAll := node.(*plan.Sort)
-	_, sortsFirst := node.(*plan.TopN)
-	if !sortsAll && !sortsFirst || !slices.ContainsFunc(node.(sql.Expressioner).Expressions(), draws) {
-		return node, transform.SameTree, nil
-	}
-	var columns []sql.Expression
-	for i, column := range node.Schema(ctx) {
-		columns = append(columns,
-			expression.NewGetFieldWithTable(i, 0, column.Type, column.DatabaseSource, column.Source, column.Name, true))
-	}
-	keys := node.(sql.Expressioner).Expressions()
-	drawn := plan.NewProject(ctx, slices.Concat(columns, keys), node.Children()[0])
-	references := make([]sql.Expression, len(keys))
-	for i, key := range keys {
-		references[i] = key
-		if draws(key) {
-			references[i] = expression.NewGetField(len(columns)+i, key.Type(ctx), key.String(), true)
-		}
-	}
-	sorted, err := node.(sql.Expressioner).WithExpressions(ctx, references...)
-	if err == nil {
-		sorted, err = sorted.WithChildren(ctx, drawn)
-	}
-	return plan.NewProject(ctx, columns, sorted), transform.NewTree, err
 }
 
 // seededRandom goes through one sequence in a statement if its seed is a constant, and otherwise starts one each time.

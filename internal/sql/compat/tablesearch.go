@@ -30,7 +30,7 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 	fixed, others := partition(conditions, func(e sql.Expression) bool { return isOwn(ctx, e, columns) })
 	read := table
 	if len(fixed) > 0 {
-		if read, err = p.chooseIndex(ctx, filteredBy(ctx, table, fixed)); err != nil {
+		if read, err = p.readOnce(ctx, table, fixed); err != nil {
 			return nil, err
 		}
 		// Of a list of rows the engine leaves an OR for each, where the list itself is hashed.
@@ -49,6 +49,65 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 		by.state.reads, others, err = 0, conditions, by.searchFirst(ctx, table, index, keys)
 	}
 	return filteredBy(ctx, &keptTable{read, by}, others), err
+}
+
+// readOnce has the engine choose an index, but not one that it would read whole for each of many ranges, as it does
+// where the conditions leave the first column open.
+func (p planner) readOnce(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (sql.Node, error) {
+	var hidden []string
+	for {
+		read, err := p.chooseIndex(ctx, filteredBy(ctx, table, conditions))
+		if err != nil {
+			return nil, err
+		}
+		index := indexReadRepeatedly(ctx, read)
+		if index == "" || slices.Contains(hidden, index) {
+			if hidden == nil || !hasNode(read, isOfNodeType[*plan.IndexedTableAccess]) { // or the engine would choose it again
+				return read, nil
+			}
+			return hidingIndexes(ctx, read, nil)
+		}
+		hidden = append(hidden, index)
+		if table, err = hidingIndexes(ctx, table, hidden); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func hidingIndexes(ctx *sql.Context, node sql.Node, names []string) (sql.Node, error) {
+	swapped, same := SwapTable(node, func(table Table) Table { return table.WithoutIndexes(names) })
+	if same == transform.NewTree {
+		return swapped, nil
+	}
+	return mapChildren(ctx, node, func(ctx *sql.Context, child sql.Node) (sql.Node, error) {
+		return hidingIndexes(ctx, child, names)
+	})
+}
+
+// maxWholeReads of an index cost about as much as one of its table.
+const maxWholeReads = 3
+
+// indexReadRepeatedly returns its name, or "".
+func indexReadRepeatedly(ctx *sql.Context, read sql.Node) string {
+	for len(read.Children()) == 1 {
+		read = read.Children()[0]
+	}
+	search, ok := read.(*plan.IndexedTableAccess)
+	if !ok || !search.IsStatic() {
+		return ""
+	}
+	lookup, _, _ := search.GetLookup(ctx, nil) // an error comes again when the table is read
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	whole := 0
+	for _, r := range ranges {
+		if r[0].Type() == sql.RangeType_All {
+			whole++
+		}
+	}
+	if whole <= maxWholeReads {
+		return ""
+	}
+	return search.Index().ID()
 }
 
 func listsRows(condition sql.Expression) bool {

@@ -66,10 +66,11 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	if !hurried {
 		return nil
 	}
-	var sorts, involved bool
+	var sorts, involved, lists bool
 	transform.Inspect(statement, func(node sql.Node) bool {
 		sorts = sorts || takesFirstInOrder(node)
 		involved = involved || slices.ContainsFunc(conditionsOf(ctx, node), isInvolved)
+		lists = lists || listsForCompositeIndex(ctx, node)
 		return true
 	})
 	if !sorts && !involved {
@@ -79,7 +80,7 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	rules := []analyzer.RuleFunc{
 		OverPlan(carryCollations), ruleCalled(a, "simplifyFilters"), ruleCalled(a, "pushNotFilters"),
 	}
-	if sorts {
+	if sorts || lists {
 		rules = append(rules,
 			ruleCalled(a, "optimizeJoins"), ruleCalled(a, "replaceIdxSort"), ruleCalled(a, "insertTopNNodes"),
 			OverPlan(settleSearch))
@@ -93,6 +94,20 @@ func takesFirstInOrder(node sql.Node) bool {
 	return limited && hasNode(limit.Child, func(node sql.Node) bool {
 		_, sorts := node.(*plan.Sort)
 		return sorts
+	})
+}
+
+// listsForCompositeIndex picks a filter of which the engine might make ranges that leave an index's first column open.
+func listsForCompositeIndex(ctx *sql.Context, node sql.Node) bool {
+	filter, ok := node.(*plan.Filter)
+	if !ok || storedTableOf(filter.Child) == nil {
+		return false
+	}
+	lists := hasPart(ctx, filter.Expression, func(e sql.Expression) bool {
+		return isOfType[*expression.Or](e) || isOfType[*expression.InTuple](e)
+	})
+	return lists && slices.ContainsFunc(searchableIndexes(ctx, storedTableOf(filter.Child)), func(index sql.Index) bool {
+		return len(index.Expressions()) > 1
 	})
 }
 

@@ -48,7 +48,14 @@ func (t *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {
 	for _, secondary := range l.Indexes {
 		indexes = append(indexes, t.newIndex(l, secondary))
 	}
-	return indexes, nil
+	return slices.DeleteFunc(indexes, func(ix sql.Index) bool { return slices.Contains(t.hiddenIndexes, ix.ID()) }), nil
+}
+
+// WithoutIndexes implements compat.Table.
+func (t *Table) WithoutIndexes(names []string) compat.Table {
+	copied := *t
+	copied.hiddenIndexes = names
+	return &copied
 }
 
 // IndexedAccess implements sql.IndexAddressable. The lookup comes again with each read.

@@ -27,6 +27,8 @@ type Table struct {
 	unread []int
 	// hidesForeignKeys keeps them from the planner: see HideForeignKeys.
 	hidesForeignKeys bool
+	// hiddenIndexes are kept from the planner.
+	hiddenIndexes []string
 	// rewritten makes the table seem empty: see RewriteInserter.
 	rewritten bool
 
