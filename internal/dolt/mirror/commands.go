@@ -98,12 +98,12 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 			return Result{}, errUnclaimed
 		}
 	}
-	if err == nil {
-		round, err = j.round(running)
-	}
-	for err == nil && j.behind() {
-		earlier := round
-		round, err = j.round(running)
+	// A busy source always has more, so the command ends once the database has all that came before it.
+	for synced := (time.Time{}); err == nil && synced.IsZero(); {
+		earlier, began := round, time.Now()
+		if round, err = j.round(running); err == nil {
+			synced = j.syncedAt(began, synced)
+		}
 		round.Changes, round.Chunks = round.Changes+earlier.Changes, round.Chunks+earlier.Chunks
 	}
 	after := before

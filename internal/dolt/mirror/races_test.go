@@ -1,6 +1,8 @@
 package mirror_test
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,4 +123,23 @@ func TestADeposedLeadersCreationDoesNotOutliveALaterDelete(t *testing.T) {
 		deposed.await(mirror.OnLeader, "")
 		require.Equal(t, s.refs, refsOf(t, s.voter))
 	}
+}
+
+func TestFollowRunAgainEndsAlthoughTheSourceNeverRests(t *testing.T) {
+	s := newStory(t, false)
+	s.voter.await(mirror.Following, "")
+	s.voter.leader.Store(nil)
+	s.voter.await(mirror.OnLeader, "")
+	s.dolt.set(targets{draft: s.dolt.main})
+	// The source gains a root before each read of its journal.
+	var commits atomic.Int64
+	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+		if r.Method == http.MethodGet && commits.Load() < 1000 {
+			s.dolt.set(targets{topic: s.dolt.commit(fmt.Sprint(commits.Add(1)))})
+		}
+	}))
+	_, err := s.voter.copy(s.dolt.url(), true)
+	require.NoError(t, err)
+	require.Less(t, commits.Load(), int64(1000))
+	require.Contains(t, refsOf(t, s.voter), draft)
 }
