@@ -10,7 +10,8 @@
 
 **Cause.** A delete restarted the fill only if the entry brought kept targets, and only if there was a shipment to drop.
 
-**Fix.** The delete of any kept ref whose commit is absent restarts it, except during a first copy.
+**Fix.** The delete of any kept ref whose commit is absent restarts it, except during a first copy, and
+[within limits](deletes-starve-replica-fill.md).
 
 **Test.** `TestAReplicaThatKeepsSomeRefsGivesUpADeletedImportToo` in `internal/replication/follower`, seen to fail with
 the fix taken out. The script that first showed it passes.

@@ -58,7 +58,8 @@ func (f *Follower) supersede(entry *reflog.Entry) {
 		if change.Kind != reflog.Delete && change.Kind != reflog.Force || !f.store.Keeps().Has(change.Ref) {
 			continue
 		}
-		if f.transfer.Supersede(change.Ref) || change.Kind == reflog.Delete && f.isLoading(change.Old) {
+		unneeded := f.transfer.Supersede(change.Ref) || change.Kind == reflog.Delete && f.isLoading(change.Old)
+		if unneeded && f.abandonment.gone(change.Incarnation, f.transfer.Received()) {
 			f.restartFill()
 		}
 	}

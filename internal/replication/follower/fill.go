@@ -86,7 +86,7 @@ func (f *Follower) fillGaps(ctx context.Context) {
 }
 
 // watchFill raises a problem when the filling of a gap has made no progress for a while. The fill may be waiting inside
-// another node, in which case it never fails with an error.
+// another node, in which case it never fails with an error. It also restarts a fill whose restart was put off.
 func (f *Follower) watchFill(ctx context.Context) {
 	const patience = 5 * time.Second
 	stalled := &status.Problem{Kind: status.Incomplete, Detail: f.opts.Self.Name + " lacks data of a commit that " +
@@ -95,6 +95,9 @@ func (f *Follower) watchFill(ctx context.Context) {
 	for ctx.Err() == nil {
 		hadGap, whole, copied := f.store.HasGap(), f.store.WholeAt(), f.transfer.Copied()
 		parallel.Sleep(ctx, patience)
+		if f.abandonment.due(f.transfer.Received()) {
+			f.restartFill()
+		}
 		if hadGap && f.store.WholeAt() == whole && f.transfer.Copied() == copied {
 			f.fillFailure.CompareAndSwap(nil, stalled)
 		} else {
@@ -121,7 +124,9 @@ func (f *Follower) fill(ctx context.Context) error {
 	if err := f.transfer.Replay(ctx, gap.Until); err != nil {
 		return err
 	}
+	ended := f.abandonment.loading(gap.Until)
 	lease, err := f.transfer.Fill(ctx, gap.Targets)
+	ended(err == nil)
 	if err != nil {
 		f.salvage(ctx, gap.Targets, err)
 		return err

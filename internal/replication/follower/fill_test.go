@@ -2,6 +2,7 @@ package follower_test
 
 import (
 	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,4 +157,44 @@ func TestAnInterruptedShipmentGoesOnWhereItWas(t *testing.T) {
 	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) {
 		require.Less(right, leaf.Status().BytesReceived, size*9/10)
 	})
+}
+
+// gatedFormat holds up the hashing of leaves until open is closed, and calls reach for each.
+type gatedFormat struct {
+	chunktest.Format
+	reach func()
+	open  chan struct{}
+}
+
+func (g gatedFormat) Hash(data []byte) chunk.Addr {
+	if children, _ := g.Children(nil, data); len(children) == 0 {
+		g.reach()
+		<-g.open
+	}
+	return g.Format.Hash(data)
+}
+
+func TestDeletesOfOtherBranchesDoNotMakeAFillStartAgain(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	o.create("small", 1)
+	leaf.requireCurrent()
+	leaf.stop()
+	commit := o.graph.Tree(big)
+	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
+	o.set("main", commit.Root, nil)
+
+	reached, open := make(chan struct{}), make(chan struct{})
+	release := sync.OnceFunc(func() { close(open) })
+	defer release()
+	leaf.format = gatedFormat{reach: sync.OnceFunc(func() { close(reached) }), open: open}
+	leaf.run(o.address)
+	<-reached
+	o.set("bot", commit.Root, nil)
+	o.set("bot", chunk.Addr{}, nil)
+	o.set("last", commit.Root, nil)
+	eventually(t, func() bool { return leaf.store.Head().Mark == o.store.Head().Mark }, "the leaf shows the delete")
+	release()
+	leaf.requireCurrent()
+	require.Less(t, leaf.Status().BytesReceived, packedSize(commit)*6/5)
 }

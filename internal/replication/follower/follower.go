@@ -68,6 +68,7 @@ type Follower struct {
 	// fillFailure is why the gap cannot be filled.
 	fillFailure   atomic.Pointer[status.Problem]
 	interruptFill atomic.Pointer[context.CancelFunc]
+	abandonment   abandonment
 	// complaints keeps a failure that repeats from filling the log.
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which the latest proof satisfies max_staleness, so that reads need no lock.

@@ -201,6 +201,8 @@ type node struct {
 	store       *store.Store
 	address     string
 	stop        func()
+	// format, if set, is what the node's next run fetches chunks with.
+	format chunk.Format
 }
 
 func (o *origin) start(name string, role status.Role, upstreams ...string) *node {
@@ -216,9 +218,10 @@ func settings(upstreams ...string) follower.Settings {
 func (n *node) run(upstreams ...string) {
 	t := n.origin.t
 	cache := diskcache.New(t.TempDir(), 1<<30)
-	exchange := transfer.New(transfer.Options{
-		Credentials: n.credentials, Store: n.store, Format: chunktest.Format{}, Cache: cache,
-	})
+	if n.format == nil {
+		n.format = chunktest.Format{}
+	}
+	exchange := transfer.New(transfer.Options{Credentials: n.credentials, Store: n.store, Format: n.format, Cache: cache})
 	running := follower.NewFollower(follower.Options{
 		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role},
 		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{},

@@ -83,6 +83,7 @@ type Follower struct {
 
 	jobs      [jobKinds]jobState
 	freshness freshness
+	lapse     lapse
 	reports   reports
 	discovery discovery
 }
@@ -317,6 +318,7 @@ func (f *Follower) decide() {
 	if u := f.wayUp(); u != nil && u.offer.Route.Distributors != nil {
 		f.discovery.distributors = u.offer.Route.Distributors
 	}
+	f.checkLapse()
 	f.startJobs()
 	f.subscribe()
 	f.ask()

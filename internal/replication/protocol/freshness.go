@@ -59,7 +59,7 @@ func (f *freshness) unanswered() bool { return Ticket(f.last.ID) > f.Answered }
 // Freshness returns what the node has proved.
 func (f *Follower) Freshness() Freshness {
 	proved := f.freshness.Freshness
-	if !f.mayCopy() {
+	if onlyLapsed := f.lapse.rejoining && f.refusal == nil && f.outlived == nil; !f.mayCopy() && !onlyLapsed {
 		proved.Settled = 0
 	}
 	return proved
@@ -69,6 +69,7 @@ func (f *Follower) Freshness() Freshness {
 func (f *Follower) WantProof(now time.Duration) Ticket {
 	ticket := Ticket(f.freshness.last.ID + 1)
 	f.now, f.freshness.wanted = now, true
+	f.checkLapse()
 	f.ask()
 	return ticket
 }
@@ -87,6 +88,7 @@ func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 		return
 	}
 	state.Answered, state.Head, state.waitingSince = Ticket(proof.Ask.ID), proof.Head, now
+	f.lapse.contactAt = now
 	// Earlier proofs of a higher position are dropped. This one is both newer and easier to reach, and they may be of a
 	// history that never arrives.
 	state.unsettled = slices.DeleteFunc(state.unsettled, func(earlier Proof) bool {

@@ -12,13 +12,9 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
-// TransientSilence is how long a transient member may be silent before it leaves the roster. It outlasts a change of
-// upstream. A member that was only cut off comes back with its next report.
-const TransientSilence = 10 * time.Second
-
 func cureOfSilence(name string) string {
 	if status.Transient(name) {
-		return fmt.Sprintf("it joined with a token, so it leaves the cluster after %s", TransientSilence)
+		return fmt.Sprintf("it joined with a token, so it leaves the cluster after %s", protocol.TransientSilence)
 	}
 	return "if it is gone for good, forget it"
 }
@@ -61,7 +57,8 @@ func (t *Tracker) saidGoodbye(name string) bool {
 
 // gone reports whether a name is transient, and its process has stopped or has been silent for too long.
 func (t *Tracker) gone(name string, now time.Duration) bool {
-	return status.Transient(name) && (t.saidGoodbye(name) || now-max(t.heardAt(name), t.listening) >= TransientSilence)
+	return status.Transient(name) &&
+		(t.saidGoodbye(name) || now-max(t.heardAt(name), t.listening) >= protocol.TransientSilence)
 }
 
 // lingers reports whether a member that is gone may only be cut off, with a proof that still lets it answer reads. It
@@ -72,11 +69,17 @@ func (t *Tracker) lingers(r *Roster, name string, now time.Duration) bool {
 	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < limit+protocol.Silence
 }
 
-// Lingering names the members that Describe leaves out, but that could still answer reads.
+// Lingering names the followers that Describe leaves out, but that could still answer reads: members that are gone, and
+// those that have reported and wait for the next Progress to enrol them.
 func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	for _, m := range r.Members {
 		if t.gone(m.Name, now) && t.lingers(r, m.Name, now) {
 			names = append(names, m.Name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
+		if _, member := r.index(name); !member && !r.Rules.Forgets(name) && t.lingers(r, name, now) {
+			names = append(names, name)
 		}
 	}
 	return names

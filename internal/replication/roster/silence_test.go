@@ -62,6 +62,7 @@ func TestATransientMemberThatLivesStays(t *testing.T) {
 	l.pass(12)
 	require.Empty(t, l.Members)
 	l.hear(protocol.Report{Process: second})
+	require.Equal(t, []string{"web.a"}, l.tracker.Lingering(&l.Roster, l.now), "a wait counts it before it is enrolled")
 	l.pass(1)
 	require.Equal(t, []string{"web.a"}, l.shown(), "it was only cut off")
 }
