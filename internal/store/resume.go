@@ -73,6 +73,22 @@ func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
 	})
 }
 
+// Bequeath saves any stage for the next ResumeStage, unless a stage is saved already or may be about to be. Nothing may
+// use the stage meanwhile, and it must be closed next.
+func (st *Stage) Bequeath(ctx context.Context) error {
+	if st.resumable || st.Size() == 0 || !st.store.resuming.TryAcquire(1) {
+		return nil
+	}
+	st.mu.Lock()
+	st.resumable = true
+	st.mu.Unlock()
+	if st.store.HasSavedStage() {
+		return nil
+	}
+	_, err := st.Save(ctx)
+	return err
+}
+
 // HasSavedStage reports whether ResumeStage would begin with anything.
 func (s *Store) HasSavedStage() bool { return s.state.Load().saved.Partial != nil }
 

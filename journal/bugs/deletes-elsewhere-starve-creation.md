@@ -16,7 +16,9 @@ writer read the log. It needs one round of the voters without a delete.
 **Fix.** A mirror's entry swaps its cursor, which shuts out a late or repeated creation by itself, so it drops that
 condition. A push has nothing of the kind. Dropping the condition there would let a request whose outcome was unknown
 land after a delete. Looking up the deleted names when the command is applied would differ between voters that have
-pruned differently.
+pruned differently. Keeping the last delete for each of some hundred hashes of names would do, but it is new replicated
+state that voters of 9cc68fa drop, and voters that disagreed on it would make different entries. A fence that every
+creation swaps would make pushes starve each other instead.
 
 **Test.** `TestDeletesInOtherDatabasesDoNotHoldAMirrorUp` in `internal/dolt/mirror`, seen to fail without the fix, and
 `TestADeposedLeadersCreationDoesNotOutliveALaterDelete` beside it. `TestDeletesInOtherDatabasesDoNotHoldAPushUp` in

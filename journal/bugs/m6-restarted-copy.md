@@ -11,12 +11,16 @@
 **Cause.** For many commits, that of [m6-voter-snapshot-restart](m6-voter-snapshot-restart.md). With one, the log is
 short, so the node replays it and takes the commit's shipment, whose stage is not saved.
 
-**Fix.** A copy goes on from its last whole commit. Saving the stage of a shipment was not built: only one stage at a
-time can be saved, and several shipments arrive at once.
+**Fix.** A copy goes on from its last whole commit. A follower that is stopped saves the stage of one shipment whose entry
+it shows, and loads the rest by hash when it starts. The script passes: 315 MB are sent for 300.
 
-**Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` in `internal/replication/follower` shows what is left.
+**What is left.** A crash, a second shipment, and one whose entry has yet to come. Only one stage at a time can be saved. A
+shipment that held that place while it arrived would block the fill, which it may itself be waiting for.
 
-**Cost.** None.
+**Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` in `internal/replication/follower`, which was the expected failure.
+`TestAShipmentGoesOnAfterACrash` is the one for what is left.
 
-**Known issue.** A node that restarts while one recent big commit is arriving fetches that commit again from its start.
-Nothing is lost.
+**Cost.** Such a stop waits for that stage to be synced.
+
+**Known issue.** A node that crashes while a recent big commit is arriving, or is stopped before that commit's entry has
+come, fetches the commit again from its start. So it does for all but one of several. Nothing is lost.

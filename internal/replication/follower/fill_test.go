@@ -3,6 +3,7 @@ package follower_test
 import (
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -142,21 +143,49 @@ func TestAReplicaThatKeepsSomeRefsGivesUpADeletedImportToo(t *testing.T) {
 	require.Less(t, leaf.store.Stats().Chunks, uint64(100))
 }
 
-func TestAnInterruptedShipmentGoesOnWhereItWas(t *testing.T) {
+// countingFormat counts the chunks that it has hashed.
+type countingFormat struct {
+	chunktest.Format
+	hashed *atomic.Int64
+}
+
+func (c countingFormat) Hash(data []byte) chunk.Addr {
+	c.hashed.Add(1)
+	return c.Format.Hash(data)
+}
+
+// interruptShipment stops a replica that has a part of a big commit, and returns the share of the commit that its next
+// run fetches. Unless the stop is orderly, nothing that it saved while stopping is left.
+func interruptShipment(t *testing.T, orderly bool) (fetchedAgain float64) {
 	o := newOrigin(t)
 	leaf := o.start("leaf", status.Replica, o.address)
 	o.create("small", 1)
 	leaf.requireCurrent()
-	commit := o.graph.Tree(big)
-	finish, size := o.shipHalf(1, "import", commit), packedSize(commit)
-	eventually(t, func() bool { return leaf.Status().BytesReceived > size/4 }, "a part has come")
 	leaf.stop()
+	var hashed atomic.Int64
+	leaf.format = countingFormat{hashed: &hashed}
+	leaf.run(o.address)
+	commit := o.graph.Tree(big)
+	finish := o.shipHalf(1, "import", commit)
+	eventually(t, func() bool { return leaf.store.HasGap() && hashed.Load() > int64(len(commit.Chunks)/3) },
+		"a part has come")
+	leaf.stop()
+	if !orderly {
+		require.NoError(t, leaf.store.DropSavedStage(t.Context()))
+	}
 	finish()
 	leaf.run(o.address)
 	leaf.requireCurrent()
-	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) {
-		require.Less(right, leaf.Status().BytesReceived, size*9/10)
-	})
+	return float64(leaf.Status().BytesReceived) / float64(packedSize(commit))
+}
+
+func TestAnInterruptedShipmentGoesOnWhereItWas(t *testing.T) {
+	require.Less(t, interruptShipment(t, true), 0.9)
+}
+
+func TestAShipmentGoesOnAfterACrash(t *testing.T) {
+	fetchedAgain := interruptShipment(t, false)
+	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) { require.Less(right, fetchedAgain, 0.9) })
 }
 
 // gatedFormat holds up the hashing of leaves until open is closed, and calls reach for each.

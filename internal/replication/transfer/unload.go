@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -61,6 +62,8 @@ func (s *Shipment) startUnloading() *unloading {
 			hide = s.x.nearby.add(stage)
 			if u.roots, u.err = s.unpack(u.life, stage); u.err == nil {
 				lease, u.err = stage.Admit(u.life, u.roots)
+			} else if s.isWantedAfterRestart() {
+				_ = stage.Bequeath(context.WithoutCancel(u.life)) // otherwise the chunks are fetched again
 			}
 			<-places
 		}
@@ -76,6 +79,14 @@ func (s *Shipment) startUnloading() *unloading {
 		<-u.life.Done()
 	})
 	return u
+}
+
+// isWantedAfterRestart reports whether a follower is stopping that shows the shipment's entry, and so will load the rest
+// of that commit by hash when it starts.
+func (s *Shipment) isWantedAfterRestart() bool {
+	x, position := s.x, s.landedPosition()
+	return x.life.Err() != nil && x.role() != status.Primary &&
+		x.store.WholeAt() < position && position <= x.store.Head().Position
 }
 
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
