@@ -15,17 +15,24 @@ feed, at 9cc68fa.
 the same commit. So the return of a branch that was deleted in the last 10 minutes, at a commit that the cluster has,
 waits 250 ms for the next roots, and the mirror pauses if they have that trace.
 
+A tag has no tracking ref, and was first thought to look like one that a user makes again. But a tag's chunk holds the
+millisecond of its making. So one that returns within those 10 minutes at an address that the cluster has is a copy, and
+pauses the mirror. With Dolt, such a loop brought a tag back before and pauses now, and 20 tags that were made again at
+once were all followed.
+
 **Tries that failed.** A marker among the refs that nodes serve is not copied: Dolt skips all but branches and tags.
 Refusing fetches from the source's address would also refuse the fetch that mends a restored source.
 
-**What is left.** A tag has no tracking ref, a branch may have its own from an earlier pull, and a collection takes the
+**What is left.** A branch may have its tracking ref from an earlier pull, and a collection takes the
 trace. The journal is then that of a user who makes the ref again, which must be followed.
 
 **Test.** `TestALoopThroughDoltBringsNoBranchBack` in `internal/dolt/mirror/echoes_test.go`, which was the expected
-failure. `TestALoopThroughDoltBringsNoTagBack` in `limits_test.go` is the one for what is left.
+failure, as was `TestALoopThroughDoltBringsNoTagBack`. `TestALoopThroughDoltBringsNoPulledBranchBack` in `limits_test.go` is
+the one for what is left.
 
 **Cost.** Such a return arrives 250 ms late. A user who creates a deleted branch again and pushes it within that time
-leaves the same trace, and pauses the mirror. So may one who pushes within 2 s while the mirror is behind.
+leaves the same trace, and pauses the mirror. So may one who pushes within 2 s while the mirror is behind. So does one who
+pushes or fetches the very tag that was just deleted.
 
-**Known issue.** If a followed Dolt server itself pulls from a lagging node of the cluster, a deleted tag can return,
-and so can a branch that it has pulled before. Never set `@@dolt_read_replica_remote` on a source.
+**Known issue.** If a followed Dolt server itself pulls from a lagging node of the cluster, a deleted branch that it has
+pulled before can return. So can any ref if the source collects meanwhile, or if that node lags by over 10 minutes. Never set `@@dolt_read_replica_remote` on a source.

@@ -11,7 +11,8 @@
 **Cause.** A node answers from the log that it still has, and each prunes in its own time.
 
 **Fix.** None. Refusing at the floor would narrow it to the time that the floor takes to spread, and take away answers
-that are right.
+that are right. Nodes can agree exactly only if the floor is itself an entry of the log, which is a new kind of entry for every
+follower and feed. Neither answer is wrong: the rows are the commit's, and the error comes after `min_history`.
 
 **Test.** `TestNodesAgreeOnACommitBelowTheFloor` in `test/operations` shows it.
 

@@ -21,9 +21,10 @@ import (
 
 // A Dolt server that replicates from a lagging node of this cluster creates again what was just deleted. It leaves one
 // trace: a moment later it points a remote-tracking ref of that name at the same commit. So the return of a branch
-// waits for the roots that follow it.
+// waits for the roots that follow it. A tag needs no trace: its chunk holds the millisecond of its making, so one that
+// returns at a known address is a copy of the deleted one.
 const (
-	// echoAge is for how long after its delete a branch is watched.
+	// echoAge is for how long after its delete a ref is watched.
 	echoAge = 10 * time.Minute
 	// echoWait is the time that Dolt gets to write the tracking ref, and echoRoots how many roots may come first.
 	echoWait  = 250 * time.Millisecond
@@ -35,7 +36,7 @@ const (
 // ErrEcho pauses a mirror, before anything is changed.
 var ErrEcho = errors.New("the source seems to replicate from this cluster, as with @@dolt_read_replica_remote")
 
-// recentDeletes has the times at which a database's branches were deleted, for at least echoAge.
+// recentDeletes has the times at which a database's refs were deleted, for at least echoAge.
 type recentDeletes struct {
 	at map[string]time.Time
 	// seen is the position up to which the log was read.
@@ -97,16 +98,19 @@ func (b *batch) sequel(ctx context.Context, server *client) ([]journal.Root, err
 	}), nil
 }
 
-// checkEcho refuses the moves of a batch's first root if they bring back a branch that the source has from a remote.
+// checkEcho refuses the moves of a batch's first root if they bring back a ref that the source has from a remote.
 func (c *copier) checkEcho(ctx context.Context, view repo.View, b *batch, moves []ingest.Move) error {
 	for _, move := range moves {
-		name, isBranch := strings.CutPrefix(move.Ref, refname.BranchPrefix)
-		if !isBranch || !move.From.IsZero() {
+		if !move.From.IsZero() {
 			continue
 		}
+		name, _ := refname.Short(move.Ref)
 		known, err := view.Has(move.To)
 		if known {
 			known, err = c.deleted.has(view, reflog.Ref{Database: c.database, Name: move.Ref})
+		}
+		if known && err == nil && refname.IsTag(move.Ref) {
+			return fmt.Errorf("%w: it has a copy of the deleted tag '%.100s' back", ErrEcho, name)
 		}
 		var tracking string
 		if known && err == nil {

@@ -6,21 +6,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
-	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// Dolt replicates a tag without a tracking ref, so the journal is that of a user who makes the tag again.
-func TestALoopThroughDoltBringsNoTagBack(t *testing.T) {
-	const release = "refs/tags/v1"
+// Dolt leaves no trace if the branch's tracking ref is still there from an earlier pull.
+func TestALoopThroughDoltBringsNoPulledBranchBack(t *testing.T) {
 	s := newStory(t, false)
-	tag, err := s.dolt.chunks.Put(t.Context(), (&serial.Tag{Commit: s.dolt.main}).Encode())
-	require.NoError(t, err)
-	s.change(release, tag)
-	s.change(release, chunk.Addr{})
-	s.dolt.set(targets{release: tag})
+	s.dolt.set(targets{tracking: s.dolt.main})
+	s.change(topic, s.dolt.main)
+	s.change(topic, chunk.Addr{})
+	s.dolt.set(targets{topic: s.dolt.main})
 	paused := s.voter.pausesOrLeaves(s.refs)
 	knownbug.Open(t, "q33-loop-through-dolt", func(t require.TestingT) { require.True(t, paused) })
 }
