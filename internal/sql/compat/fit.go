@@ -208,6 +208,9 @@ func (d Destination) fitBits(ctx *sql.Context, value any, from sql.Type) (_ any,
 func (d Destination) fitText(ctx *sql.Context, value any, from sql.Type) (_ any, err error) {
 	column, binary := d.Type.(sql.StringType), coerce.IsBinary(d.Type)
 	var text string
+	if single, isSingle := value.(float32); isSingle {
+		value, from = singleText(single, column.MaxCharacterLength()), types.LongText
+	}
 	switch data, isBytes := value.([]byte); {
 	case isBytes && binary && int64(len(data)) <= column.MaxByteLength():
 		return d.converted(ctx, data)
@@ -217,6 +220,11 @@ func (d Destination) fitText(ctx *sql.Context, value any, from sql.Type) (_ any,
 		text, err = coerce.Text(ctx, value, types.Uint64)
 	default:
 		text, err = coerce.Text(ctx, value, from)
+		if charset := column.CharacterSet(); coerce.IsBinary(from) && charset.MaxLength() == 1 {
+			if decoded, valid := charset.Encoder().Decode([]byte(text)); valid { // the bytes are copied as they are
+				text = string(decoded)
+			}
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -247,6 +255,16 @@ func (d Destination) fitText(ctx *sql.Context, value any, from sql.Type) (_ any,
 		}
 	}
 	return stored, err
+}
+
+// singleText gives a FLOAT that is stored in a text all the digits of its DOUBLE, or as many as there is room for.
+func singleText(single float32, room int64) string {
+	const most, fewest = 16, 6
+	text := coerce.FloatText(float64(single), -1)
+	for digits := most; digits >= fewest && int64(len(text)) > room; digits-- {
+		text = coerce.FloatText(float64(single), digits)
+	}
+	return text
 }
 
 // maxShownText bounds what an error repeats of a text.

@@ -82,6 +82,49 @@ func TestAFormulaMeansWhatItDoesInAQuery(t *testing.T) {
 	)
 }
 
+func TestAFloatIsComparedAndSpeltToItsDeclaredPlaces(t *testing.T) {
+	for _, key := range []string{"", ", KEY (price)"} {
+		compattest.Run(t, []string{
+			"CREATE TABLE t (id INT PRIMARY KEY, price FLOAT(8,2), lng FLOAT(10,6), d DOUBLE(8,2), exact DECIMAL(8,2), " +
+				"plain FLOAT, s VARCHAR(30), short VARCHAR(10)" + key + ")",
+			"INSERT INTO t (id, price, lng, d, exact, plain) VALUES (1, 19.99, 151.209290, 0.1, 19.99, 19.99), " +
+				"(2, 0.1, 48.856613, 0.2, 5, 1234567)",
+			"CREATE VIEW v AS SELECT id, price AS cost FROM t",
+		},
+			asked("SELECT id FROM t WHERE price = 19.99 AND 19.99 <= price AND price IN (19.99)", "1"),
+			compattest.Case{Query: "SELECT id FROM t WHERE price = ?", Args: []any{19.99}, Want: "1"},
+			asked("SELECT id FROM v WHERE cost >= 19.99", "1"),
+			asked("SELECT id FROM t o WHERE EXISTS (SELECT 1 FROM t WHERE price = 19.99 AND id = o.id)", "1"),
+			asked("SELECT a.id FROM t a JOIN t b ON a.price = b.exact", "1"),
+			asked("SELECT price * 3 = 59.97, COALESCE(price, 0) = 19.99, price = plain FROM t WHERE id = 1", "1,1,1"),
+			asked("SELECT price = 19.994, price = 19.99e0, plain = 19.99 FROM t WHERE id = 1", "0,0,0"),
+			asked("SELECT SUM(d) = 0.3, SUM(price), MAX(price) = 19.99 FROM t HAVING SUM(d) = 0.3", "1,20.09,1"),
+			asked("SELECT CONCAT(lng, ' ', price), CAST(d AS CHAR), COALESCE(price, 'x') FROM t WHERE id = 2",
+				"48.856613 0.10,0.20,0.10"),
+			asked("SELECT GROUP_CONCAT(lng ORDER BY lng) FROM t", "48.856613,151.209290"),
+			afterWrite("DELETE FROM t WHERE price < 19.99", "SELECT id FROM t", "1"),
+			afterWrite("ALTER TABLE t MODIFY lng VARCHAR(30)", "SELECT lng FROM t ORDER BY id", "151.209290; 48.856613"),
+			afterWrite("UPDATE t SET s = plain, short = lng", "SELECT s, short FROM t ORDER BY id",
+				"19.989999771118164,151.20929; 1234567,48.8566132"),
+		)
+	}
+}
+
+func TestArithmeticShowsAFloatsDeclaredPlaces(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (price FLOAT(8,2))", "INSERT INTO t VALUES (19.99)"},
+		compattest.Case{Query: "SELECT price * 3 FROM t", Want: "59.97", OpenBug: "float-with-places-cut-to-six-digits"})
+}
+
+func TestBytesAreCopiedIntoATextOfSingleBytes(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (l VARCHAR(20) CHARACTER SET latin1, b VARBINARY(40))", "INSERT INTO t VALUES ('cafÃ©', NULL)",
+		"UPDATE t SET b = l",
+	},
+		afterWrite("UPDATE t SET l = b", "SELECT l FROM t", "cafÃ©"),
+		afterWrite("UPDATE t SET l = UNHEX('C3A9')", "SELECT HEX(l) FROM t", "C3A9"),
+		afterWrite("INSERT INTO t (l) VALUES (0xE9), ('é')", "SELECT l FROM t WHERE b IS NULL", "é; é"))
+}
+
 func TestANumberKeepsToWhatItsColumnDeclares(t *testing.T) {
 	compattest.Corrects(t, []string{
 		"CREATE TABLE t (d DECIMAL(8,2) UNSIGNED, f DOUBLE UNSIGNED, price DOUBLE(8,2), plain DOUBLE)",

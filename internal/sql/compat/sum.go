@@ -127,7 +127,9 @@ func (s *floatSum) Eval(*sql.Context) (any, error) {
 		return nil, nil
 	case s.average:
 		return s.sum / float64(s.terms), nil
-	default:
-		return s.sum, nil
 	}
+	if column, declaresPlaces := s.of.(summed); declaresPlaces {
+		return coerce.AsWritten(s.sum, column.places), nil
+	}
+	return s.sum, nil
 }

@@ -191,7 +191,11 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 		if values[i] = old[source]; from.SQLType == to.SQLType {
 			continue
 		}
-		if values[i], err = compat.Modified(ctx, values[i], from.Codec.Type, to.Name, to.Codec.Type); err != nil {
+		typ := from.Codec.Type
+		if text, declared := from.Bounds.Text(values[i]); declared && types.IsText(to.Codec.Type) {
+			values[i], typ = text, types.LongText
+		}
+		if values[i], err = compat.Modified(ctx, values[i], typ, to.Name, to.Codec.Type); err != nil {
 			return err
 		}
 		if values[i], err = to.Bounds.Fit(values[i], to.Codec.Type); err != nil {

@@ -47,6 +47,9 @@ func BoundsOf(column *sql.Column) Bounds {
 
 // Places gives the digits and the places of a FLOAT or a DOUBLE that declares them.
 func (b Bounds) Places() (digits, places int, declared bool) {
+	if b == "" {
+		return 0, 0, false
+	}
 	_, err := fmt.Sscanf(string(b), "(%d,%d)", &digits, &places)
 	return digits, places, err == nil
 }
@@ -72,8 +75,8 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 	isNegative := f < 0
 	if digits, places, declared := b.Places(); declared {
 		unit := math.Pow10(places)
-		f = asWritten(math.Floor(f)+math.RoundToEven((f-math.Floor(f))*unit)/unit, places)
-		greatest = asWritten(math.Pow10(digits-places)-1/unit, places)
+		f = AsWritten(math.Floor(f)+math.RoundToEven((f-math.Floor(f))*unit)/unit, places)
+		greatest = AsWritten(math.Pow10(digits-places)-1/unit, places)
 		least = -greatest
 	}
 	if unsigned {
@@ -89,9 +92,21 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 	return f, err
 }
 
-// asWritten gives the double that a number's text with so many places means. MySQL's rounding may end one step beside
+// Text gives a value with the places that its column declares, if that does.
+func (b Bounds) Text(value any) (_ string, declared bool) {
+	_, places, declared := b.Places()
+	switch f := value.(type) {
+	case float32:
+		return b.Text(float64(f))
+	case float64:
+		return strconv.FormatFloat(f, 'f', places, 64), declared
+	}
+	return "", false
+}
+
+// AsWritten gives the double that a number's text with so many places means. MySQL's rounding may end one step beside
 // it, which MySQL hides by printing only those places.
-func asWritten(f float64, places int) float64 {
+func AsWritten(f float64, places int) float64 {
 	f, _ = strconv.ParseFloat(strconv.FormatFloat(f, 'f', places, 64), 64)
 	return f
 }

@@ -1,0 +1,26 @@
+# 19.99 in a `FLOAT(8,2)` does not equal 19.99
+
+- **Root:** 7
+- **Grade:** 2
+- **State:** fixed
+
+**Found by** an independent, model-run test of types, at 41a8bc77.
+
+**How it showed.** `WHERE price = 19.99` missed it, and `DELETE ... WHERE price < 19.99` removed it. A `SUM` of 0.10 and
+0.20 was not 0.3. 9cc68fa does the same.
+
+**Cause.** MySQL compares a value with declared places to those places. Here they counted [only when it was
+written](number-attributes-ignored.md).
+
+**Fix.** The places are followed from a table's columns through derived tables, sums, differences, products, choices,
+`SUM`, `MIN` and `MAX` (`compat/floatplaces.go`). A constant becomes the value that the column would hold, so an index
+still serves. As in MySQL, `BETWEEN`, a list of several items and a constant such as `19.99e0` compare exactly. Unlike
+there, such a constant counts as a parameter in a statement that has parameters, and `NULLIF`, a quotient, an `AVG` and
+a column from a `UNION` or from an outer query compare exactly.
+
+To read each such column as a `DOUBLE` was rejected. It would change what is copied to a `DOUBLE` or a shape, and make
+the column unequal to a plain `FLOAT`.
+
+**Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`.
+
+**Cost.** None.
