@@ -3,6 +3,8 @@ package primary
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 func (r *rig) keepMilestones() {
@@ -155,4 +158,18 @@ func TestAVoterThatWasPromotedByMistakeRejoinsItsGroupEmpty(t *testing.T) {
 	n.stop()
 	n.start()
 	r.agree(main)
+}
+
+func TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, nil).nodes[0]
+	n.stop()
+	opts := n.promoteOptions(n.openStore())
+	opts.Milestone, opts.Cluster = filepath.Join(t.TempDir(), "reached"), n.credentials.Cluster
+	ahead := consensus.Group{Epoch: uint64(time.Now().Add(time.Hour).UnixMicro()), ID: 1}
+	recorded, err := json.Marshal(milestone{Cluster: opts.Cluster, Group: ahead})
+	require.NoError(t, errors.Join(err, os.WriteFile(opts.Milestone, recorded, 0o600)))
+	head, err := Promote(t.Context(), opts)
+	require.NoError(t, errors.Join(err, opts.Store.Close()))
+	require.Greater(t, head.Epoch.Number, ahead.Epoch)
 }

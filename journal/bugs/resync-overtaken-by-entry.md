@@ -16,8 +16,9 @@ snapshot for the old position.
 **Fix.** Before a snapshot is taken, the node waits for the entry in hand. If it has moved, it decides again. That first left
 a gap: the node read its position once to decide, and again to note where it had decided. It now notes the earlier reading.
 
-**Test.** `TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt` in `internal/replication/follower` tests the rule, and needs code
-that came with the fix. `TestNoSnapshotIsTakenOnceAnEntryInHandReachesTheFloor` in `internal/replication/protocol` lands the entry after each
+**Test.** `TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt` in `internal/replication/follower` holds an entry between
+the two steps while the snapshot's job runs, and was seen to fail without the wait and without the check of the position.
+`TestNoSnapshotIsTakenOnceAnEntryInHandReachesTheFloor` in `internal/replication/protocol` lands the entry after each
 reading in turn, and failed for that gap. `TestManyReplicas` is unchanged.
 
 **Cost.** Such a node waits half a second before it tries another snapshot.

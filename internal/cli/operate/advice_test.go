@@ -113,3 +113,14 @@ func TestAVoterThatCannotSayWhatItsRaftLogHasIsNotPassedOver(t *testing.T) {
 		assert.ErrorContains(t, followerAt(13).planAmong(t, survivors...).Objection(), "no space left")
 	}
 }
+
+// A running voter's memory may know of more commits than the disk from which it is then promoted.
+func TestTheOrderToPromoteNamesTheEntryThatThePlanCalledConfirmed(t *testing.T) {
+	assert.Contains(t, voterAt("voter", 13, 2).planAmong(t).request.Shown, reflog.Mark{Position: 11})
+}
+
+func TestANewEpochBeginsAboveEveryPositionThatASurvivorHas(t *testing.T) {
+	const aheadOfEveryClock = 1 << 52
+	plan := followerAt(11).planAmong(t, followerAt(aheadOfEveryClock).survivor())
+	assert.EqualValues(t, aheadOfEveryClock, *plan.request.AboveEpoch)
+}

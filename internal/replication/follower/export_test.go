@@ -1,0 +1,14 @@
+package follower
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// TakeSnapshot runs the job that the core would start on finding the node below the floor at a position.
+func (f *Follower) TakeSnapshot(ctx context.Context, address string, from reflog.Position) error {
+	_, err := f.do(ctx, protocol.Job{Kind: protocol.Snapshot, Address: address, From: from})
+	return err
+}
