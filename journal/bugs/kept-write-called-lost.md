@@ -21,6 +21,7 @@ write there, which is [i2-promoted-old-leader](i2-promoted-old-leader.md), and n
 a follower that did not answer, and has such a write, stops at a fork: it mixes nothing, and the plan says so.
 
 **Test.** `TestAPromotionKeepsThePositionThatItsPlanNames` and the `promote` helper in `internal/primary`, and
-`TestAPlanTellsWritesInDoubtFromPositionsThatAreKept` in `internal/cli/operate`.
+`TestAPlanTellsWritesInDoubtFromPositionsThatAreKept` and `TestTheOrderToPromoteNamesTheEntryThatThePlanCalledConfirmed` in
+`internal/cli/operate`. The first and the last were seen to fail without their parts of the fix.
 
 **Cost.** None.

@@ -18,6 +18,6 @@ confirmed entry, and so left voter against voter to the numbers.
 
 **Test.** `TestADeposedLeadersUncommittedWritesAreNoReasonToPromoteIt` and
 `TestVotersWithWritesInDoubtAreComparedAsInAnElection` in `internal/cli/operate`, and
-`TestTheLogOfADeposedLeaderYieldsToAShorterOneOfALaterTerm` in `internal/primary`.
+`TestTheLogOfADeposedLeaderYieldsToAShorterOneOfALaterTerm` in `internal/primary`. Each was seen to fail without its part.
 
 **Cost.** One more plan at such a voter.

@@ -14,6 +14,6 @@ and refused that user with 503. The plan said that no node had more, and the bra
 **Fix.** A voter that answers and gives no plan counts as not asked, so `promote` refuses and says why. The plan has a
 minute of its own.
 
-**Test.** `TestAVoterThatCannotSayWhatItsRaftLogHasIsNotPassedOver` in `internal/cli/operate`.
+**Test.** `TestAVoterThatCannotSayWhatItsRaftLogHasIsNotPassedOver` in `internal/cli/operate`, seen to fail without the fix.
 
 **Cost.** A surviving voter of 9cc68fa makes no plans, so a promotion beside one needs `--force`.

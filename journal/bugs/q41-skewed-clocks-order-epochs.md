@@ -25,7 +25,9 @@ later. So any rule that lets B win in the second case lets the replaced B win in
 
 The group that stops loses nothing and answers nothing, and a second promotion keeps all that it had.
 
-**Test.** `TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock` in `test/operations`.
+**Test.** `TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock` in `test/operations`,
+`TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock` in `internal/primary` and
+`TestANewEpochBeginsAboveEveryPositionThatASurvivorHas` in `internal/cli/operate`, each seen to fail without its bound.
 `TestTheLaterOfTwoUnrelatedPromotionsWinsWhateverTheClocks` in `internal/model/reflog` shows what is left.
 
 **Cost.** None.

@@ -121,6 +121,6 @@ func TestTheOrderToPromoteNamesTheEntryThatThePlanCalledConfirmed(t *testing.T) 
 
 func TestANewEpochBeginsAboveEveryPositionThatASurvivorHas(t *testing.T) {
 	const aheadOfEveryClock = 1 << 52
-	plan := followerAt(11).planAmong(t, followerAt(aheadOfEveryClock).survivor())
+	plan := voterAt("voter", 11, 2).planAmong(t, followerAt(aheadOfEveryClock).survivor())
 	assert.EqualValues(t, aheadOfEveryClock, *plan.request.AboveEpoch)
 }

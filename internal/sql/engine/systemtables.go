@@ -236,7 +236,8 @@ func (s scan) changes() rows {
 	}
 }
 
-// changesIn yields the database's changes in (after, last].
+// changesIn yields the database's changes in (after, last]. It fails if last lies within a jump, whose mark and net
+// changes have a later position.
 func (s scan) changesIn(after, last reflog.Position) rows {
 	return func(yield func(sql.Row, error) bool) {
 		if after >= last {
@@ -248,6 +249,9 @@ func (s scan) changesIn(after, last reflog.Position) rows {
 				return
 			}
 			if event.Position > last {
+				if event.Resync && event.After < last {
+					yield(nil, &reflog.PrunedError{After: event.After, Oldest: event.Position})
+				}
 				return
 			}
 			for _, row := range s.rowsOf(event) {

@@ -49,6 +49,34 @@ func TestAsOfATimeThatTheTransactionHasNotReachedIsRefused(t *testing.T) {
 	c.refused("SELECT id FROM t AS OF '2999-01-01'", 1049, "in the future")
 }
 
+func TestARangeOfTheLogThatEndsWithinAResyncIsRefused(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must("CALL dolt_branch('gone')", "CALL dolt_branch('-D', 'gone')", "CALL dolt_branch('a')", "CALL dolt_branch('b')")
+	node.Resync(0, 4)
+	for _, order := range []string{"", " ORDER BY position DESC"} {
+		for _, bounds := range []string{"BETWEEN 4 AND 6", "= 5", "<= 6"} {
+			c.refused("SELECT kind FROM relaychain_log WHERE position "+bounds+order, 1105, "after position 4")
+		}
+		c.expect("SELECT kind FROM relaychain_log WHERE position = 4"+order, "create")
+		require.Contains(t, c.ask("SELECT kind FROM relaychain_log WHERE position BETWEEN 4 AND 7"+order), "resync")
+	}
+}
+
+func TestAsOfAPrunedTimeIsRefusedThoughTheBranchIsYoungerThanTheLog(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must("CALL dolt_branch('release')", "DELETE FROM `db/release`.t WHERE id = 2")
+	pruned := c.moment()
+	c.must("CALL dolt_branch('-D', 'release')")
+	node.Prune()
+	kept := c.moment()
+	c.must("CALL dolt_branch('release')")
+	c.refused("SELECT id FROM `db/release`.t AS OF "+pruned, 1049, "does not go back that far")
+	c.expect("SELECT id FROM `db/release`.t AS OF "+kept, "1; 2")
+	c.expect("SELECT id FROM `db/release~0`.t AS OF "+pruned, "1; 2")
+}
+
 // lagging gives its next read a view that was opened earlier.
 type lagging struct {
 	repo.Node

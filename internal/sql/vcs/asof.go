@@ -67,11 +67,12 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 	// A node that has just been copied knows only the present, which NOW() gives to the second.
 	covered = covered ||
 		start == p.view.Head().Position && p.view.PrunedUntil().IsZero() && time.Since(p.when) < time.Second
-	answer := func(addr chunk.Addr) (chunk.Addr, bool, error) {
+	// Even a branch that was created later may have had a namesake in the part of the log that is gone.
+	answer := func(addr chunk.Addr, existed bool) (chunk.Addr, bool, error) {
 		if !covered {
 			return chunk.Addr{}, false, p.unknown("this node's log does not go back that far")
 		}
-		return addr, true, nil
+		return addr, existed, nil
 	}
 	// elsewhere has the commits that other refs were given just after the time.
 	elsewhere := make(map[chunk.Addr]bool)
@@ -98,14 +99,14 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 			case c.Kind != reflog.Create && c.Incarnation != p.branch.Incarnation:
 				return chunk.Addr{}, false, p.unknown("it was deleted and created again since")
 			case c.Kind == reflog.Create && c.Incarnation != p.branch.Incarnation:
-				return p.branch.Target, false, nil
+				return answer(p.branch.Target, false)
 			case c.Kind == reflog.Create:
-				return c.New, false, nil
+				return answer(c.New, false)
 			case !elsewhere[c.New] && p.isDated(ctx, c.New, p.when):
 				// A commit's date is a moment before its entry's. That date, as dolt_log shows it, means the commit.
-				return answer(c.New)
+				return answer(c.New, true)
 			default:
-				return answer(c.Old)
+				return answer(c.Old, true)
 			}
 		}
 	}
@@ -114,7 +115,7 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 			return chunk.Addr{}, false, err
 		}
 	}
-	return answer(p.branch.Target)
+	return answer(p.branch.Target, true)
 }
 
 // checkReached fails unless the transaction's position includes every change that the branch had by the time.
