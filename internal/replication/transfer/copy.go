@@ -247,12 +247,15 @@ func (c *copier) entriesAfter(position reflog.Position) uint64 {
 	return head.Holes().Count(position, head.Position)
 }
 
-// takeCopy requests and stores one copy, and reports whether another would help. It is no error if the source gives
-// none.
+// takeCopy requests and stores one copy, and reports whether another would help. It is no error if a source gives
+// none, but it is one to have no source.
 func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
 	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
-	if len(wants) == 0 || len(from) == 0 {
+	if len(wants) == 0 {
 		return false, nil
+	}
+	if len(from) == 0 {
+		return false, errOutage // a load by hash that began now would go on once there is a source, in place of the copy
 	}
 	var s *Shipment
 	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
