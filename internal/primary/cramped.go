@@ -7,9 +7,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// ErrCramped ends a voter that has room for the others' data only in place of its own. Every other voter has all that
+// ErrCramped ends a voter that has room for the others' data only in place of its own. A majority without it has all that
 // it has, so its directory is to be emptied.
-var ErrCramped = errors.New("a snapshot fits only in place of this voter's old data, all of which the others have")
+var ErrCramped = errors.New("a snapshot fits only in place of this voter's old data, all of which a majority has")
 
 // crampedTries is how many snapshots must fail first, since a collection between two may be all that it takes.
 const crampedTries = 3
@@ -41,11 +41,14 @@ func (g *Group) isCramped(s standing) bool {
 		g.rooms.haveSaved(s.Voters(), g.name, LogEnd{Group: s.Group, Last: s.Last})
 }
 
-// haveSaved reports whether all voters but one are a majority, and have saved all that a log may have committed.
+// haveSaved reports whether a majority without one voter has saved all that its log may have committed. The rest must be
+// in touch, but may be cramped too: two would otherwise wait for each other.
 func (r *rooms) haveSaved(voters []string, except string, log LogEnd) bool {
-	others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == except })
-	return len(others) > len(voters)/2 && !slices.ContainsFunc(others, func(name string) bool {
-		found, known := r.of(name)
-		return !known || found.Saved != log && !log.Yields(found.Saved)
+	isSilent := func(name string) bool {
+		_, known := r.of(name)
+		return !known && name != except
+	}
+	return !slices.ContainsFunc(voters, isSilent) && r.haveMajority(voters, except, func(other room) bool {
+		return other.Saved == log || log.Yields(other.Saved)
 	})
 }

@@ -86,3 +86,17 @@ func TestAVoterGivesUpItsDataOnlyIfAllOthersHaveSavedIt(t *testing.T) {
 		require.Equal(t, want, r.haveSaved(voters, "c", own), saved)
 	}
 }
+
+func TestTwoCrampedVotersOfFiveDoNotWaitForEachOther(t *testing.T) {
+	own := LogEnd{Group: consensus.Group{ID: 1}, Last: consensus.Point{Term: 2, Index: 10}}
+	var r rooms
+	voters := []string{"a", "b", "c", "cramped", "own"}
+	for _, name := range []string{"a", "b", "c", "own"} {
+		r.note(name, room{Saved: own})
+	}
+	require.False(t, r.haveSaved(voters, "own", own), "one is silent")
+	r.note("cramped", room{})
+	require.True(t, r.haveSaved(voters, "own", own))
+	r.note("c", room{})
+	require.False(t, r.haveSaved(voters, "own", own), "two others of five are no majority")
+}

@@ -12,7 +12,7 @@ after 20 s.
 **Cause.** The [wait for landing writes](as-of-time-changes-later.md) made every such read need the leader, and had a
 timeout of its own.
 
-**Fix.** Both steps share the 10 s that a read may wait, and the leader is asked for at most 5 s. A node needs no leader for a
+**Fix.** The read ends when the question fails: after 5 s of errors, or 10 s of silence. A node needs no leader for a
 time that a later entry or an earlier answer covers. Letting the node's proofs decide for other times was tried and undone: a
 check of that fix saw the answer change after disks had stalled.
 

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	// landingWait covers an election or a change of upstream. The leader itself answers within a second.
-	landingWait  = 5 * time.Second
-	landingRetry = 100 * time.Millisecond
+	// A read waits for landingWait. Its question lives on, since each hop costs some round trips and a distant node
+	// would otherwise never have an answer.
+	landingWait  = 10 * time.Second
+	questionLife = time.Minute
+	// retryFor covers an election or a change of upstream.
+	retryFor      = 5 * time.Second
+	retryInterval = 100 * time.Millisecond
 )
 
 // Landings remembers the last time that the leader told a node that its writes had landed.
@@ -34,22 +38,47 @@ func (l *Landings) Await(
 		need.MaxStaleness = min(need.MaxStaleness, max(time.Since(last.answered), 1))
 		return need, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, landingWait)
-	defer cancel()
-	for {
+	asking, stop := context.WithTimeout(context.WithoutCancel(ctx), questionLife)
+	answer := make(chan error, 1)
+	go func() {
+		defer stop()
+		answer <- l.ask(asking, stillLanding)
+	}()
+	var err error
+	select {
+	case err = <-answer:
+	case <-ctx.Done():
+		stop()
+		err = leaderUnasked(ctx.Err())
+	case <-time.After(landingWait):
+		err = leaderUnasked(errors.New("it has yet to answer"))
+	}
+	if errors.Is(err, errors.ErrUnsupported) {
+		return need, nil
+	}
+	need.Latest = true
+	return need, err
+}
+
+// ask notes an answer that all has landed, whether or not a read still waits for it.
+func (l *Landings) ask(ctx context.Context, stillLanding func(context.Context) (bool, error)) error {
+	for began := time.Now(); ; {
 		asked := time.Now()
 		switch still, err := stillLanding(ctx); {
 		case still:
-			return need, fmt.Errorf("%w: the primaries are still saving a write from that time", ErrStale)
+			return fmt.Errorf("%w: the primaries are still saving a write from that time", ErrStale)
 		case err == nil:
 			l.last.Store(&landing{asked, time.Now()})
-			need.Latest = true
-			return need, nil
+			return nil
 		case errors.Is(err, errors.ErrUnsupported):
-			return need, nil
-		case !parallel.Sleep(ctx, landingRetry):
-			return need, fmt.Errorf("%w: the log has nothing after that time, and the leader cannot be asked whether "+
-				"it is still saving a write from then: %s", ErrStale, err.Error())
+			return err
+		case time.Since(began) >= retryFor || !parallel.Sleep(ctx, retryInterval):
+			return leaderUnasked(err)
 		}
 	}
+}
+
+func leaderUnasked(cause error) error {
+	return fmt.Errorf("%w: the log has nothing after that time, and the leader cannot be asked whether it is still "+
+		"saving a write from then: %s", ErrStale, cause.Error())
 }

@@ -19,11 +19,6 @@ const maxReadWait = 10 * time.Second
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	if !need.TakenBy.IsZero() { // both steps share one wait
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxReadWait)
-		defer cancel()
-	}
 	need, err := f.landings.Await(ctx, need, f.StillLanding)
 	if err != nil {
 		return nil, err
