@@ -14,5 +14,4 @@ write or revived a branch. Their checker shares no code with the project's, and 
 These were seen or suspected, and have not been reproduced or mended.
 
 - The first copy after a voter has emptied itself failed twice for want of room, and then passed. Its old files may still be open.
-- A view that a dropped column has broken seems to vanish from `information_schema.views`.
 - With five voters whose links form a star, big commits fail.

@@ -11,3 +11,4 @@ in `bugs/`.
 | The same `ALTER` of a type on both sides leaves a table unmergeable | The merge is refused before it changes anything, as documented. The case of a table that Dolt altered was not tried |
 | `REPLACE` of two rows counts 2; `VALUES(c)` of an omitted column; `DROP COLUMN c, DROP INDEX k`; `DELETE` with an alias; `CREATE TABLE t AS (SELECT ...)`; columns named `copy` or `now`; `N'abc'` | All answer as in MySQL |
 | `DESC` in an index is dropped | `SHOW CREATE TABLE` leaves it out. Dolt's format has no descending index |
+| A stored procedure that names its own database reads main from a branch | It reads the revision in which it was found: in queries, cursors, conditions and `SET`, on a branch or a tag, also under `EXECUTE`. Tried at 41a8bc7 |

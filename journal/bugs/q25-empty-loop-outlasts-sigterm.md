@@ -12,8 +12,8 @@
 **Cause.** go-mysql-server's interpreter never looks at its context, and we could stop it only when it evaluated
 something.
 
-**Fix.** A call runs the procedure with a condition before each jump, which our runner answers itself
-(`internal/sql/engine/procedureloops.go`).
+**Fix.** [Our own interpreter](procedure-variables-have-no-type.md) looks at the context in each round of a loop
+(`internal/sql/engine/procedureflow.go`).
 
 **Test.** `TestALoopThatEvaluatesNothingCanBeKilled` in `internal/sql/server/stopping_test.go`. It was seen to fail
 without the fix.

@@ -99,7 +99,11 @@ func TestABrokenViewIsShownAndDropped(t *testing.T) {
 	conn.Must(t, "CREATE VIEW v AS SELECT a.* FROM items JOIN archive a USING (cost)", "ALTER TABLE items DROP cost")
 	assert.Contains(t, conn.Ask("SELECT * FROM v"), "error 1356")
 	assert.Contains(t, conn.Ask("SHOW CREATE VIEW v"), "SELECT a.`id`, a.`price`, a.`cost` FROM items")
-	conn.Must(t, "DROP TABLE archive")
+	assert.Contains(t, conn.Ask("SELECT table_name, view_definition FROM information_schema.views"), "v,SELECT a.`id`")
+	assert.Contains(t, conn.Ask("SHOW FULL TABLES"), "v,VIEW")
+	conn.Must(t, "DROP TABLE archive", "CREATE VIEW sound AS SELECT id FROM items")
+	assert.Equal(t, "sound,db; v,db", conn.Ask("SELECT table_name, table_schema FROM information_schema.views ORDER BY 1"))
+	assert.Equal(t, "1", conn.Ask("SELECT COUNT(DISTINCT definer, security_type, check_option) FROM information_schema.views"))
 	assert.Contains(t, conn.Ask("SHOW CREATE VIEW v"), "USING (cost)")
 	conn.Must(t, "DROP VIEW v")
 }

@@ -149,7 +149,7 @@ func (s *Session) openAsWritten(
 	case *sqlparser.SQLVal:
 		return d.openAsOf(ctx, string(asOf.Val))
 	case *sqlparser.ColName:
-		if name := asOf.String(); asOf.StoredProcVal == nil && !strings.HasPrefix(name, "@") {
+		if name := asOf.String(); !strings.HasPrefix(name, "@") {
 			return d.openAsOf(ctx, name)
 		}
 	}

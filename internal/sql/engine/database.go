@@ -130,6 +130,8 @@ func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql
 	t, found, err := information_schema.NewInformationSchemaDatabase().GetTableInsensitive(ctx, name)
 	if listing, ok := t.(*information_schema.InformationSchemaTable); ok && isAboutUsers(listing.Name()) {
 		listing.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil }
+	} else if ok && listing.Name() == information_schema.ViewsTableName {
+		listing.Reader = withBrokenViews(listing.Reader)
 	}
 	return t, found, err
 }

@@ -145,7 +145,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		if db := node.Database(); db != nil {
 			s.current.callDatabase = db.Name()
 		}
-		if _, running := node.Runner.(procedureRunner); !running && node.Procedure.ExternalProc == nil {
+		if node.Procedure.ExternalProc == nil {
 			return executor{s}.callStored(ctx, node, row)
 		}
 	case *plan.CreateUser, *plan.AlterUser, *plan.RenameUser, *plan.DropUser, *plan.CreateRole, *plan.DropRole,

@@ -329,8 +329,6 @@ type statementState struct {
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().
 	callDatabase string
-	// procedureParams are those of the stored procedure that the statement calls, by their lower-case names.
-	procedureParams map[string]*sql.StoredProcParam
 	// previews marks a statement that is only looked at: see toPreview.
 	previews bool
 	// incidental marks a statement that runs beside the client's transaction, in one of its own: see runsAside.

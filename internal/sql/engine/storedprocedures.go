@@ -1,139 +1,284 @@
 package engine
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
 )
+
+// A procedure that came from Dolt runs here, and not in the engine's interpreter, which gives a variable no type and
+// runs only some handlers. It may only read, whatever the node and the user may do, so it needs no rights of its own.
 
 func (st *statementState) isCall() bool {
 	_, isCall := st.meant.AST.(*sqlparser.Call)
 	return isCall
 }
 
-// procedureRunner runs the statements of a procedure that came from Dolt, for the engine's interpreter. It runs only
-// those that read, whatever the node and the user may do, so a procedure needs no rights of its own.
-type procedureRunner struct {
+// procedureRun is one call of a stored procedure.
+type procedureRun struct {
 	session executor
-	call    *sql.Context
-	// targets has the clause of each SELECT ... INTO. The interpreter removes it, and forgets to put it back.
-	targets    map[*sqlparser.Select]*sqlparser.Into
-	checkpoint *sqlparser.Select
+	ctx     *sql.Context
+	// queries has those that have run, by the address of the syntax that each was made from.
+	queries map[queryKey]*procedureQuery
+	// result is that of the last query without INTO. The client gets no other.
+	result *resultSet
 }
 
-// abort is a panic that ends a procedure. The procedure's own handlers could swallow an error, and then a refused
-// write would seem to have happened, and a loop could outlive KILL.
-type abort struct{ cause error }
+type resultSet struct {
+	schema sql.Schema
+	rows   []sql.Row
+}
 
 // callStored runs a procedure to its end, with its own database as the current one.
-func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (_ sql.RowIter, err error) {
+func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (sql.RowIter, error) {
 	if node.AsOf() != nil {
 		return nil, compat.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
 	}
-	runner, procedure, database := node.Runner, node.Procedure, s.GetCurrentDatabase()
-	defer func() {
-		node.Runner, node.Procedure = runner, procedure
-		s.SetCurrentDatabase(database)
-		switch cause := recover().(type) {
-		case nil:
-		case abort:
-			err = cause.cause
-		default:
-			panic(cause)
-		}
-	}()
-	targets := make(map[*sqlparser.Select]*sqlparser.Into)
-	for _, operation := range node.GetStatements() {
-		if query, isQuery := operation.PrimaryData.(*sqlparser.Select); isQuery && query.Into != nil {
-			targets[query] = query.Into
-		}
+	procedure, err := s.parseProcedure(ctx, node)
+	if err != nil {
+		return nil, err
 	}
-	checkpoint := newCheckpoint()
-	node.Runner, node.Procedure = procedureRunner{s, ctx, targets, checkpoint}, new(*procedure)
-	node.Procedure.Ops = withCheckpoints(procedure.Ops, checkpoint)
+	parameters, err := bindParameters(ctx, procedure, node, row)
+	if err != nil {
+		return nil, err
+	}
+	defer s.SetCurrentDatabase(s.GetCurrentDatabase())
 	s.SetCurrentDatabase(node.Database().Name())
 	s.current.share.Gathers()
-	return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, node, row)
-}
-
-func (r procedureRunner) QueryWithBindings(
-	_ *sql.Context, _ string, ast sqlparser.Statement, _ Bindings, _ *sql.QueryFlags,
-) (sql.Schema, sql.RowIter, *sql.QueryFlags, error) {
-	if err := r.call.Err(); err != nil {
-		panic(abort{err})
+	run := &procedureRun{
+		session: s, ctx: ctx, queries: make(map[queryKey]*procedureQuery),
+		result: &resultSet{types.OkResultSchema, []sql.Row{{types.NewOkResult(0)}}},
 	}
-	if ast == r.checkpoint {
-		return nil, sql.RowsToRowIter(sql.Row{true}), nil, nil
+	if err := run.statements(parameters, sqlparser.Statements{procedure.Body}); err != nil {
+		if ended, unhandled := err.(fatal); unhandled { //nolint:errorlint // it is never wrapped
+			err = ended.cause
+		}
+		return nil, err
 	}
-	if !onlyReads(ast) {
-		panic(abort{compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; "+
-			"it has: %.80s",
-			sqlparser.String(ast))})
-	}
-	compat.ReadAtHome(ast, r.session.GetCurrentDatabase())
-	schema, rows, err := r.session.query(r.call, Statement{AST: ast}, nil)
-	if query, isQuery := ast.(*sqlparser.Select); isQuery && r.targets[query] != nil {
-		query.Into = r.targets[query]
-		if err == nil {
-			rows, err = singleRow(r.call, rows)
+	for i, parameter := range procedure.Params {
+		if given, ok := node.Params[i].(*expression.UserVar); ok && isWritten(parameter) {
+			v := parameters.variable(parameter.Name)
+			if err := ctx.SetUserVariable(ctx, given.Name, v.value, v.typ); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return schema, rows, nil, err
+	node.SetSchema(run.result.schema)
+	return sql.RowsToRowIter(run.result.rows...), nil
 }
 
-// singleRow checks the result of a SELECT ... INTO. With any other count, the interpreter would start over, for ever.
-func singleRow(ctx *sql.Context, rows sql.RowIter) (sql.RowIter, error) {
-	found, err := sql.RowIterToRows(ctx, &firstRows{RowIter: rows, left: 2})
+// parseProcedure gives syntax that is this call's own to change.
+func (s executor) parseProcedure(ctx *sql.Context, node *plan.Call) (*sqlparser.ProcedureSpec, error) {
+	stored, found, err := described{database: database{node.Database().Name()}}.GetStoredProcedure(ctx, node.Name)
+	if !found {
+		return nil, cmp.Or[error](err, sql.ErrStoredProcedureDoesNotExist.New(node.Name))
+	}
+	options := sql.NewSqlModeFromString(stored.SqlMode).ParserOptions()
+	parsed, text, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, stored.CreateStatement, ';', false, options)
+	if create, ok := parsed.(*sqlparser.DDL); ok && create.ProcedureSpec != nil {
+		compat.NameResults(create.ProcedureSpec.Body, text)
+		return create.ProcedureSpec, err
+	}
+	return nil, cmp.Or(err, compat.Unsupported("the definition of %s is not that of a procedure", node.Name))
+}
+
+func isWritten(parameter sqlparser.ProcedureParam) bool {
+	return parameter.Direction != sqlparser.ProcedureParamDirection_In
+}
+
+// bindParameters makes the outermost block.
+func bindParameters(ctx *sql.Context, procedure *sqlparser.ProcedureSpec, node *plan.Call, row sql.Row) (*block, error) {
+	if len(node.Params) != len(procedure.Params) {
+		return nil, sql.ErrCallIncorrectParameterCount.New(node.Name, len(procedure.Params), len(node.Params))
+	}
+	outermost := newBlock(nil)
+	for i, parameter := range procedure.Params {
+		typ, err := compat.DeclaredType(&parameter.Type)
+		if err != nil {
+			return nil, err
+		}
+		v, given := &procedureVariable{name: parameter.Name, typ: typ}, node.Params[i]
+		outermost.variables[strings.ToLower(parameter.Name)] = v
+		if _, isVariable := given.(*expression.UserVar); !isVariable && isWritten(parameter) {
+			const erNotVariable = 1414
+			return nil, mysql.NewSQLError(erNotVariable, "42000", "argument %d of %s must be a variable", i+1, node.Name)
+		}
+		if parameter.Direction == sqlparser.ProcedureParamDirection_Out {
+			continue
+		}
+		value, err := given.Eval(ctx, row)
+		if err == nil {
+			err = v.set(ctx, value, compat.SourceType(ctx, given))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return outermost, nil
+}
+
+func errOnlyReads(statement sqlparser.Statement) error {
+	return compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; it has: %.80s",
+		sqlparser.String(statement))
+}
+
+// queryKey is the statement, or the place of the expression, that a query stands for.
+type queryKey struct {
+	statement  sqlparser.Statement
+	expression *sqlparser.Expr
+}
+
+// procedureQuery is a statement with places for the values of variables.
+type procedureQuery struct {
+	statement sqlparser.Statement
+	places    []compat.Placeholder
+	// into names the variables that take its row.
+	into []string
+}
+
+// prepare is for a SELECT, or for a SET of one user variable.
+func (r *procedureRun) prepare(in *block, statement sqlparser.Statement) (q *procedureQuery, err error) {
+	q = &procedureQuery{statement: statement}
+	if compat.HasLockingRead(statement) {
+		return nil, errOnlyReads(statement)
+	}
+	compat.ReadAtHome(statement, r.session.GetCurrentDatabase())
+	switch s := statement.(type) {
+	case *sqlparser.Set:
+		q.places, err = compat.PlaceVariables(&s.Exprs[0].Expr, in.typeOf)
+		return q, err
+	case *sqlparser.Select:
+		q.takeInto(&s.Into)
+	case *sqlparser.SetOp:
+		q.takeInto(&s.Into)
+	}
+	q.places, err = compat.PlaceVariables(&q.statement, in.typeOf)
+	return q, err
+}
+
+func (q *procedureQuery) takeInto(into **sqlparser.Into) {
+	if *into != nil && len((*into).Variables) > 0 {
+		for _, name := range (*into).Variables {
+			q.into = append(q.into, name.String())
+		}
+		*into = nil
+	}
+}
+
+// query runs the statement that build gives, which it asks for once.
+func (r *procedureRun) query(
+	in *block, key queryKey, build func() (sqlparser.Statement, error),
+) (*procedureQuery, *resultSet, error) {
+	q := r.queries[key]
+	if q == nil {
+		statement, err := build()
+		if err == nil {
+			q, err = r.prepare(in, statement)
+		}
+		if err != nil {
+			return nil, nil, fatal{err} // the syntax may be half changed
+		}
+		r.queries[key] = q
+	}
+	for _, place := range q.places {
+		v := in.variable(place.Variable)
+		literal, err := compat.LiteralOf(r.ctx, v.value, v.typ)
+		if err != nil {
+			return nil, nil, err
+		}
+		place.Fill(literal)
+	}
+	schema, rows, err := r.session.query(r.ctx, Statement{AST: q.statement}, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	if q.into != nil {
+		rows = &firstRows{RowIter: rows, left: 2}
+	}
+	all, err := sql.RowIterToRows(r.ctx, rows)
+	return q, &resultSet{schema, all}, err
+}
+
+func (r *procedureRun) selected(in *block, statement sqlparser.SelectStatement) (*procedureQuery, *resultSet, error) {
+	return r.query(in, queryKey{statement: statement}, func() (sqlparser.Statement, error) { return statement, nil })
+}
+
+func (r *procedureRun) selectStatement(in *block, statement sqlparser.SelectStatement) error {
+	q, found, err := r.selected(in, statement)
 	switch {
 	case err != nil:
-		return nil, err
-	case len(found) == 0:
-		return nil, expression.FetchEOF
-	case len(found) > 1:
-		return nil, sql.ErrMoreThanOneRow.New()
+		return err
+	case q.into == nil:
+		r.result = found
+		return nil
+	case len(found.rows) > 1:
+		return sql.ErrMoreThanOneRow.New()
+	case len(found.schema) != len(q.into):
+		return sql.ErrColumnNumberDoesNotMatch.New()
+	case len(found.rows) == 0:
+		return errNoData
 	}
-	return sql.RowsToRowIter(found...), nil
+	return in.assign(r.ctx, q.into, found.schema, found.rows[0])
 }
 
-func onlyReads(ast sqlparser.Statement) bool {
-	switch ast := ast.(type) {
-	case sqlparser.SelectStatement:
-		return !compat.HasLockingRead(ast)
-	case *sqlparser.Set:
-		isSystem := func(e *sqlparser.SetVarExpr) bool { return e.Scope != sqlparser.SetScope_User }
-		return !slices.ContainsFunc(ast.Exprs, isSystem)
-	}
-	return false
+// evaluate gives a result of one row and one column.
+func (r *procedureRun) evaluate(in *block, e *sqlparser.Expr) (*resultSet, error) {
+	_, found, err := r.query(in, queryKey{expression: e}, func() (sqlparser.Statement, error) { return selectOf(*e), nil })
+	return found, err
 }
 
-// NewStoredProcParam implements sql.Session. The engine's would keep a parameter for as long as the session, where it
-// would hide the columns of that name from all later procedures.
-func (s *Session) NewStoredProcParam(name string, param *sql.StoredProcParam) *sql.StoredProcParam {
-	if s.current.procedureParams == nil {
-		s.current.procedureParams = make(map[string]*sql.StoredProcParam)
+// choose evaluates compat.Choice, and gives -1 for NULL. There is at least one value.
+func (r *procedureRun) choose(in *block, subject sqlparser.Expr, values ...*sqlparser.Expr) (int, error) {
+	_, found, err := r.query(in, queryKey{expression: values[0]}, func() (sqlparser.Statement, error) {
+		var all []sqlparser.Expr
+		for _, value := range values {
+			all = append(all, *value)
+		}
+		choice, err := compat.Choice(subject, all...)
+		return selectOf(choice), err
+	})
+	if err != nil || found.rows[0][0] == nil {
+		return -1, err
 	}
-	s.current.procedureParams[strings.ToLower(name)] = param
-	return param
+	number, _, err := types.Int32.Convert(r.ctx, found.rows[0][0])
+	chosen, _ := number.(int32)
+	return int(chosen), err
 }
 
-// GetStoredProcParam implements sql.Session.
-func (s *Session) GetStoredProcParam(name string) *sql.StoredProcParam {
-	return s.current.procedureParams[strings.ToLower(name)]
-}
-
-// SetStoredProcParam implements sql.Session.
-func (s *Session) SetStoredProcParam(name string, value any) error {
-	param := s.GetStoredProcParam(name)
-	if param == nil {
-		return fmt.Errorf("the procedure has no variable %s", name)
+func (r *procedureRun) set(in *block, statement *sqlparser.Set) error {
+	isOwn := func(e *sqlparser.SetVarExpr) bool {
+		return e.Scope == sqlparser.SetScope_None && in.variable(e.Name.String()) != nil
 	}
-	param.SetValue(value)
+	if slices.ContainsFunc(statement.Exprs,
+		func(e *sqlparser.SetVarExpr) bool { return e.Scope != sqlparser.SetScope_User && !isOwn(e) }) {
+		return errOnlyReads(statement)
+	}
+	for _, e := range statement.Exprs {
+		var found *resultSet
+		var err error
+		if !isOwn(e) {
+			alone := func() (sqlparser.Statement, error) { return &sqlparser.Set{Exprs: sqlparser.SetVarExprs{e}}, nil }
+			_, _, err = r.query(in, queryKey{expression: &e.Expr}, alone)
+		} else if found, err = r.evaluate(in, &e.Expr); err == nil {
+			err = in.assign(r.ctx, []string{e.Name.String()}, found.schema, found.rows[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// NewStoredProcParam implements sql.Session. The engine's would keep a parameter for as long as the session.
+func (*Session) NewStoredProcParam(_ string, param *sql.StoredProcParam) *sql.StoredProcParam {
+	return param
 }

@@ -1,0 +1,157 @@
+package compat
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+)
+
+// Placeholder is where a statement of a stored procedure reads a variable. Fill gives it a literal for the next run.
+type Placeholder struct {
+	Variable string
+	Fill     func(literal sqlparser.Expr)
+}
+
+// PlaceVariables replaces each bare name to which typeOf gives a type. As in MySQL, a variable hides a column.
+func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.Type) (places []Placeholder, _ error) {
+	made := make(map[*sqlparser.ParenExpr]sqlparser.ColIdent)
+	asLiteral := func(place *sqlparser.Expr) { // for a clause that takes no expression
+		if outer, ok := (*place).(*sqlparser.ParenExpr); ok && !made[outer].IsEmpty() {
+			places = append(places, Placeholder{made[outer].Lowered(), func(literal sqlparser.Expr) { *place = literal }})
+		}
+	}
+	err := rewriteSyntax(root, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+		switch n := node.(type) {
+		case *sqlparser.ColName:
+			if bareName(n) == nil || typeOf(n.Name.Lowered()) == nil {
+				break
+			}
+			inner := &sqlparser.ParenExpr{Expr: &sqlparser.NullVal{}}
+			typed, err := castToType(inner, typeOf(n.Name.Lowered()))
+			outer := &sqlparser.ParenExpr{Expr: typed}
+			made[outer] = n.Name
+			places = append(places, Placeholder{n.Name.Lowered(), func(literal sqlparser.Expr) { inner.Expr = literal }})
+			return outer, err
+		case *sqlparser.Select:
+			for _, result := range plainResults(n) {
+				if outer, ok := result.Expr.(*sqlparser.ParenExpr); ok && result.InputExpression == "" {
+					result.InputExpression = made[outer].String()
+				}
+			}
+		case *sqlparser.Limit:
+			asLiteral(&n.Offset)
+			asLiteral(&n.Rowcount)
+		case *sqlparser.AliasedTableExpr:
+			if n.AsOf != nil {
+				asLiteral(&n.AsOf.Time)
+			}
+		}
+		return node, nil
+	})
+	return places, err
+}
+
+// NameResults names the computed results of a procedure's queries by their text, which has no variable's value in it.
+func NameResults(body sqlparser.Statement, text string) {
+	Inspect(body, func(node sqlparser.SQLNode) {
+		if query, ok := node.(*sqlparser.Select); ok {
+			for _, result := range plainResults(query) {
+				_, isColumn := result.Expr.(*sqlparser.ColName)
+				_, isLiteral := result.Expr.(*sqlparser.SQLVal)
+				if from, to := result.StartParsePos, result.EndParsePos; !isColumn && !isLiteral &&
+					result.InputExpression == "" && from < to && to <= len(text) {
+					result.InputExpression = strings.TrimSpace(text[from:to])
+					result.InputExpression = withoutLeadingComma(result)
+				}
+			}
+		}
+	})
+}
+
+// plainResults lists the results of a query that have no alias.
+func plainResults(query *sqlparser.Select) (results []*sqlparser.AliasedExpr) {
+	for _, e := range query.SelectExprs {
+		if result, ok := e.(*sqlparser.AliasedExpr); ok && result.As.IsEmpty() {
+			results = append(results, result)
+		}
+	}
+	return results
+}
+
+// castToType casts a literal, unless its own type will do.
+func castToType(literal sqlparser.Expr, typ sql.Type) (sqlparser.Expr, error) {
+	var target string
+	switch {
+	case types.IsGeometry(typ) || typ.Type() == sqltypes.Vector:
+		return literal, Unsupported("a stored procedure cannot have a variable of type %s", typ)
+	case types.IsUnsigned(typ) || types.IsBit(typ) || types.IsYear(typ):
+		target = "UNSIGNED"
+	case types.IsInteger(typ):
+		target = "SIGNED"
+	case types.IsFloat(typ):
+		target = "DOUBLE"
+	case types.IsDateType(typ):
+		target = "DATE"
+	case types.IsTime(typ):
+		target = fmt.Sprintf("DATETIME(%d)", typ.(sql.DatetimeType).Precision())
+	case types.IsDecimal(typ) || types.IsJSON(typ) || coerce.IsTimespan(typ):
+		target = typ.String()
+	default:
+		return literal, nil
+	}
+	query, err := NewParser(sql.NewMysqlParser()).ParseSimple("SELECT CAST(variable_ AS " + target + ")")
+	if err != nil {
+		return literal, err
+	}
+	cast := query.(*sqlparser.Select).SelectExprs[0].(*sqlparser.AliasedExpr).Expr
+	err = rewriteSyntax(&cast, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+		if bareName(node) != nil {
+			return literal, nil
+		}
+		return node, nil
+	})
+	return cast, err
+}
+
+// DeclaredType is that of a variable or a parameter.
+func DeclaredType(declared *sqlparser.ColumnType) (sql.Type, error) {
+	if strings.EqualFold(declared.Type, "time") && declared.Length == nil {
+		return coerce.WholeTime, nil
+	}
+	return types.ColumnTypeToType(declared)
+}
+
+// LiteralOf spells a value that its type holds, for a Placeholder.
+func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error) {
+	if value == nil {
+		return &sqlparser.NullVal{}, nil
+	}
+	if types.IsInteger(typ) || types.IsBit(typ) || types.IsYear(typ) {
+		return sqlparser.NewIntVal(fmt.Append(nil, value)), nil
+	}
+	text, err := coerce.Text(ctx, value, typ)
+	if types.IsBinaryType(typ) && !types.IsJSON(typ) {
+		return sqlparser.NewHexVal(fmt.Appendf(nil, "%X", text)), err
+	}
+	return sqlparser.NewStrVal([]byte(text)), err
+}
+
+// Choice is an expression for the number, from 0, of the first of some values that equals subject, or that is true if
+// subject is nil. It is NULL if there is none.
+func Choice(subject sqlparser.Expr, values ...sqlparser.Expr) (sqlparser.Expr, error) {
+	choice := &sqlparser.CaseExpr{Expr: subject}
+	for i, value := range values {
+		choice.Whens = append(choice.Whens, &sqlparser.When{Cond: value, Val: sqlparser.NewIntVal(fmt.Append(nil, i))})
+	}
+	corrected, err := applySyntaxHooks(choice)
+	if err != nil {
+		return nil, err
+	}
+	return corrected.(sqlparser.Expr), nil
+}
