@@ -12,3 +12,5 @@ in `bugs/`.
 | `REPLACE` of two rows counts 2; `VALUES(c)` of an omitted column; `DROP COLUMN c, DROP INDEX k`; `DELETE` with an alias; `CREATE TABLE t AS (SELECT ...)`; columns named `copy` or `now`; `N'abc'` | All answer as in MySQL |
 | `DESC` in an index is dropped | `SHOW CREATE TABLE` leaves it out. Dolt's format has no descending index |
 | A stored procedure that names its own database reads main from a branch | It reads the revision in which it was found: in queries, cursors, conditions and `SET`, on a branch or a tag, also under `EXECUTE`. Tried at 41a8bc7 |
+| `UPDATE t SET v = v + 1, o = v WHERE id IN (subquery)` stores the new `v` | It does, as without the subquery. MySQL stores the old or the new one, by its plan. Tried at 41a8bc7 |
+| `LOAD DATA` fails when `IGNORE n LINES` ends inside a quoted newline | Lines are counted as in MySQL. The rest of that record then fails the load, as documented, where MySQL stores zeros. Tried at 41a8bc7 |

@@ -21,7 +21,8 @@ literal of its type.
 Correcting the engine's from outside was weighed. Values could be converted as its queries return them, but it does not
 say which variable a handler's statement assigns, and nothing outside it can make it run a handler's block.
 
-**Test.** Those in `internal/sql/server/procedures_test.go`, whose answers are MySQL's. Each fails without the fix.
+**Test.** Those in `internal/sql/server/procedures_test.go`, whose answers are MySQL's. Without the fix two
+fail, and that of handlers never ends.
 
 **Cost.** A procedure that counts on Dolt's zero in a variable without a default now finds NULL, as it would in MySQL. A
 cursor reads all its rows when it is opened. A variable of a spatial or vector type gets error 1235.

@@ -18,6 +18,7 @@ qualified names (`compat/resolvenames.go`). So is the query of a view, each time
 (`engine/views.go`), which mends the views that Dolt or an earlier release has stored too.
 
 **Test.** `TestAJoinWithUsingShowsEachColumnInItsPlace` in `internal/sql/compat/names_test.go`, and
-`TestAViewResolvesNamesAsAStatementDoes` in `views_test.go` beside it. Both fail without the fix.
+`TestAViewFromDoltShowsEachColumnOfAJoinWithUsingInItsPlace` in `internal/sql/server/described_test.go`. Both fail
+without the fix.
 
 **Cost.** The tables of such a statement or view are looked up twice.

@@ -187,7 +187,9 @@ func (d Destination) nearestMembers(ctx *sql.Context, value any) any {
 }
 
 func (d Destination) fitBits(ctx *sql.Context, value any, from sql.Type) (_ any, err error) {
-	if coerce.IsMember(from) || types.IsJSON(from) || isMoment(from) {
+	if coerce.IsMember(from) {
+		value, err = coerce.FitNumber(ctx, value, from, types.Uint64)
+	} else if types.IsJSON(from) || isMoment(from) {
 		value, err = coerce.Text(ctx, value, from)
 	} else if types.IsFloat(from) {
 		value, err = coerce.WholePart(ctx, value, from)
@@ -286,6 +288,15 @@ func cutText(text string, column sql.StringType) string {
 		}
 	}
 	return text[:end]
+}
+
+// ComparingAsSQL gives a copy of a schema whose texts compare as they do in a statement.
+func ComparingAsSQL(schema sql.Schema) sql.Schema {
+	schema = schema.Copy()
+	for _, column := range schema {
+		column.Type = comparing(column.Type)
+	}
+	return schema
 }
 
 // ComparingExactly gives a type whose texts compare by code point.

@@ -54,3 +54,12 @@ func TestVariablesThatClientsAskAbout(t *testing.T) {
 		compattest.Case{Query: "SET SQL_SAFE_UPDATES=1,SQL_SELECT_LIMIT=1000,MAX_JOIN_SIZE=1000000", Want: ""},
 	)
 }
+
+func TestAHintMayNameThePrimaryKey(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, v INT, KEY k (v))", "INSERT INTO t VALUES (1, 1)"},
+		asked("SELECT v FROM t FORCE INDEX (PRIMARY) WHERE id > 0", "1"),
+		asked("SELECT v FROM t a USE INDEX (k, primary) WHERE id > 0", "1"),
+		asked("SELECT v FROM t IGNORE INDEX (PRIMARY) WHERE id = 1", "1"),
+		afterWrite("UPDATE t FORCE INDEX (PRIMARY) SET v = 2 WHERE id = 1", "SELECT v FROM t", "2"),
+	)
+}

@@ -253,3 +253,20 @@ func TestARequiredDocumentThatIsNotGivenIsNull(t *testing.T) {
 		compattest.Case{Setup: []string{add}, Query: "INSERT INTO t (id) VALUES (2)", Want: "error: 1364"},
 	)
 }
+
+func TestAMemberIsANumberInAColumnOfBits(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (e ENUM('a', 'b'), s SET('a', 'b'), x BIT(16), y BIT(16))", "INSERT INTO t (e, s) VALUES ('b', 'a,b')",
+	}, afterWrite("UPDATE t SET x = e, y = s", "SELECT x + 0, y + 0 FROM t", "2,3"))
+}
+
+func TestARowRefersToItselfUnderItsCollation(t *testing.T) {
+	const all = "SELECT id FROM t"
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id VARCHAR(5) PRIMARY KEY, up VARCHAR(5), FOREIGN KEY (up) REFERENCES t (id)) COLLATE utf8mb4_general_ci",
+	},
+		afterWrite("INSERT INTO t VALUES ('a', 'A ')", all, "a"),
+		afterWrite("INSERT INTO t VALUES ('a', NULL), ('b', 'a ')", all+" ORDER BY id", "a; b"),
+		failingWrite("INSERT INTO t VALUES ('a', 'b ')", "1452"),
+	)
+}

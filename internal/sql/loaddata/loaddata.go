@@ -90,6 +90,7 @@ func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, er
 
 func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 	schema := r.node.DestSch
+	var defaulted []int
 	for _, set := range ast.SetExprs {
 		column := schema.IndexOfColName(set.Name.Name.String())
 		if column < 0 || slices.ContainsFunc(r.assignments, func(a assignment) bool { return a.column == column }) {
@@ -97,6 +98,10 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 		}
 		if schema[column].Generated != nil {
 			return sql.ErrGeneratedColumnValue.New(schema[column].Name, schema[column].Source)
+		}
+		if own, isDefault := set.Expr.(*sqlparser.Default); isDefault && own.ColName == "" {
+			defaulted = append(defaulted, column) // which a column gets if it is given no value
+			continue
 		}
 		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
 		if err != nil {
@@ -124,6 +129,10 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 	}
 	for column := range schema {
 		isRead := func(t target) bool { return t.variable == "" && t.column == column }
+		if slices.Contains(defaulted, column) && slices.ContainsFunc(r.targets, isRead) {
+			return compat.Unsupported("LOAD DATA cannot both read %s and SET it to DEFAULT; send its field to a variable",
+				schema[column].Name)
+		}
 		if len(r.assignments) > 0 && !slices.ContainsFunc(r.targets, isRead) {
 			r.unread = append(r.unread, column)
 		}

@@ -60,3 +60,11 @@ func TestAnUnreadableTableFailsAloneAndCanBeDropped(t *testing.T) {
 	c.must("DELETE FROM atlas.audit", "DROP TABLE IF EXISTS atlas.g")
 	c.expect("SHOW TABLES FROM atlas", "audit; t")
 }
+
+// Dolt keeps the stars of a view, so they are resolved at each read.
+func TestAViewFromDoltShowsEachColumnOfAJoinWithUsingInItsPlace(t *testing.T) {
+	c := serveStore(t, "testdata/starred").connect("atlas")
+	c.expect("SELECT * FROM whole", "7,2,3,1")
+	c.expect("SELECT * FROM own", "1,7,2,3")
+	c.expect("SELECT * FROM first_table", "2,3,7")
+}

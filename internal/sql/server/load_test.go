@@ -143,3 +143,12 @@ func TestLoadThatIsCutOffLoadsNothing(t *testing.T) {
 		c.expect("SELECT id FROM t", "1; 2; 3")
 	}
 }
+
+func TestLoadDataSetsAColumnToItsDefault(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE TABLE l (id INT PRIMARY KEY, x INT DEFAULT 7, y INT)")
+	mysql.RegisterReaderHandler("defaults", func() io.Reader { return strings.NewReader("1\t5\n") })
+	c.refused("LOAD DATA LOCAL INFILE 'Reader::defaults' INTO TABLE l (id, x) SET x = DEFAULT", 1235, "variable")
+	c.must("LOAD DATA LOCAL INFILE 'Reader::defaults' INTO TABLE l (id, @v) SET x = DEFAULT, y = @v")
+	c.expect("SELECT * FROM l", "1,7,5")
+}

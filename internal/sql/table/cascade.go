@@ -115,7 +115,7 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 			return err
 		}
 		if isSelfReferential(key) {
-			reference.SelfCols = positionsByName(schema)
+			reference.SelfCols, reference.RowMapper.SourceSch = positionsByName(schema), compat.ComparingAsSQL(schema)
 		}
 		e.rules.References = append(e.rules.References, reference)
 	}
