@@ -26,7 +26,7 @@ func TestViewsWithinViewsShareOneDepth(t *testing.T) {
 			strings.Repeat(" OR id = 0", 300),
 		"CREATE VIEW plain AS SELECT id FROM t", "CREATE VIEW sound AS SELECT id FROM plain")
 	c.refused("SELECT * FROM chosen", 1105, "too deep.*contains itself")
-	c.expect("SELECT table_name FROM information_schema.views ORDER BY 1", "plain; sound")
+	c.expect("SELECT table_name FROM information_schema.views ORDER BY 1", "chosen; plain; sound")
 
 	// Views beside each other do not add up.
 	c.must("CREATE VIEW wide AS SELECT id FROM t WHERE id = 1" + strings.Repeat(" OR v = 0", 200))

@@ -163,6 +163,8 @@ func TestStoredProceduresOnlyRead(t *testing.T) {
 	c.must("CALL total(@sum)")
 	c.expect("SELECT @sum", "11")
 	c.expect("CALL named(?)", "5", 5)
+	assert.Equal(t, "label: 5", c.labelled("CALL named(5)")) // Dolt names a variable's column by its value
+	assert.Equal(t, "s: 13", c.labelled("CALL walk()"))
 	c.expect("CALL labels(5)", "5,e") // the earlier call's parameter does not hide the column
 	c.expect("CALL sums()", "9007199254740993")
 	c.expect("CALL alike()", "0,1")
