@@ -18,5 +18,4 @@ ended the failure.
 **Test.** A case of `TestAMirrorIsStaleWhileItsSourceIsOfNoUse` in `internal/dolt/mirror`. The script that showed it
 passes.
 
-**Cost.** A blocked mirror still reads that part of the journal again, once a second. After an outage the status says
-`failing` until the first change has arrived.
+**Cost.** At first it made [two short cuts count as one long failure](two-blips-make-copying-mirror-stale.md).

@@ -37,20 +37,30 @@ type capture struct {
 	}
 }
 
+// bookmark is where the last round that succeeded left a capture. Only a change of a ref moves the database's cursor,
+// so without it each failure would have a big commit read again from its start.
+type bookmark struct {
+	cursor cursor
+	last   journal.Root
+	place  journal.Place
+}
+
 type journalPart struct {
 	roots  []journal.Root
 	chunks []journal.Record
+	end    journal.Place
 	err    error
 }
 
 func (c *capture) read(ctx context.Context) *journalPart {
 	part := new(journalPart)
 	part.roots, part.err = c.tail.Next(ctx, func(r journal.Record) { part.chunks = append(part.chunks, r) })
+	part.end = c.tail.Reached()
 	return part
 }
 
-// take returns the next roots, and keeps their chunks.
-func (c *capture) take(ctx context.Context) ([]journal.Root, error) {
+// take returns the next part, and keeps its chunks.
+func (c *capture) take(ctx context.Context) (*journalPart, error) {
 	part := c.ahead
 	c.ahead = nil
 	if part == nil {
@@ -59,7 +69,7 @@ func (c *capture) take(ctx context.Context) ([]journal.Root, error) {
 	for _, record := range part.chunks {
 		c.chunks.keep(record)
 	}
-	return part.roots, part.err
+	return part, part.err
 }
 
 // behind reports whether the journal is known to have more than the last round took.
@@ -74,10 +84,11 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 			return round, err
 		}
 	}
-	roots, err := c.capture.take(ctx)
+	part, err := c.capture.take(ctx)
 	if err != nil {
 		return round, err
 	}
+	roots := part.roots
 	if len(roots) > 0 {
 		var reading sync.WaitGroup
 		reading.Go(func() { c.capture.ahead = c.capture.read(ctx) })
@@ -93,6 +104,7 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 		}
 		round.Changes, round.Chunks = round.Changes+changed.Changes, round.Chunks+changed.Chunks
 	}
+	c.bookmark = bookmark{c.capture.cursor, c.capture.last, part.end}
 	round.Position, round.Withheld, round.Exact = c.reached, describeWithheld(c.synced.withheld), true
 	return round, nil
 }
@@ -112,8 +124,15 @@ func (c *copier) resume(ctx context.Context) error {
 	if !isServer || !at.hasPlace() {
 		return errLostTrack
 	}
-	tail := journal.NewTail(&journalFile{client: server}, at.Last.Place)
-	if err := tail.Check(ctx); err != nil {
+	if !c.bookmark.cursor.equal(at) {
+		c.bookmark = bookmark{at, at.Last, at.Last.Place}
+	}
+	tail := journal.NewTail(&journalFile{client: server}, c.bookmark.place)
+	err = tail.Check(ctx)
+	if errors.Is(err, journal.ErrReplaced) && c.bookmark.place.Offset > at.Last.Offset {
+		c.bookmark = bookmark{} // the source may have lost only bytes that it had not synced
+		return c.resume(ctx)
+	} else if err != nil {
 		return err
 	}
 	next, err := c.load(ctx, c.store, at.Last.Addr)
@@ -131,7 +150,7 @@ func (c *copier) resume(ctx context.Context) error {
 		return err
 	}
 	c.synced, c.reached = next, next.position
-	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at, last: at.Last}
+	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at, last: c.bookmark.last}
 	return nil
 }
 

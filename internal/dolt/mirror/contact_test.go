@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -156,4 +157,27 @@ func TestAMirrorOfANodeThatServesWithoutProofGrowsStale(t *testing.T) {
 	g.awaitStale(true)
 	s.SetFaults(repotest.Faults{})
 	g.awaitStale(false)
+}
+
+func TestAMirrorGetsThroughALongJournalOverALinkThatKeepsBreaking(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, false)
+	s.voter.await(mirror.Following, "")
+	s.voter.leader.Store(nil)
+	s.voter.await(mirror.OnLeader, "")
+	s.dolt.edit(func(k *disk) {
+		for len(k.journal) < 30<<20 {
+			k.journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.journal)
+		}
+	})
+	s.dolt.set(targets{topic: s.dolt.main})
+	// A download is refused after each 12 MiB or so, which fails its round.
+	var downloads atomic.Int64
+	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+		if r.Method == http.MethodGet && downloads.Add(1)%200 == 0 {
+			r.Header.Set("If-Match", `"another"`)
+		}
+	}))
+	s.voter.leader.Store(s.voter)
+	s.voter.awaitLog("create topic")
 }

@@ -64,7 +64,8 @@ type copier struct {
 	// reached is a position at which the database had the refs of synced.
 	reached reflog.Position
 	// capture is nil unless the last round replayed the journal.
-	capture *capture
+	capture  *capture
+	bookmark bookmark
 	// landedEarly says that the last round compared states at a root after which the journal goes on.
 	landedEarly      bool
 	shunJournalUntil time.Time

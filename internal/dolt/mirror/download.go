@@ -85,10 +85,21 @@ func (c *client) get(ctx context.Context, address string, start, end uint64) ([]
 	if end <= start || end-start > tablefile.MaxRecordSize {
 		return nil, fmt.Errorf("%w: a chunk is said to lie from byte %d to %d", serial.ErrMalformed, start, end)
 	}
-	return withRetries(ctx, func() ([]byte, error) {
-		data, _, err := c.readRange(ctx, address, start, end)
-		return data, err
-	})
+	var data []byte
+	for start < end {
+		more, err := withRetries(ctx, func() ([]byte, error) {
+			more, _, err := c.readRange(ctx, address, start, end)
+			if len(more) > 0 { // if it broke off, the rest is asked for next
+				err = nil
+			}
+			return more, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		data, start = append(data, more...), start+uint64(len(more))
+	}
+	return data, nil
 }
 
 func rangeRequest(ctx context.Context, address string, start, end uint64) (*http.Request, error) {

@@ -1,8 +1,11 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"testing"
@@ -80,5 +83,29 @@ func TestTheWaitForASourcesFeedCountsAsSilence(t *testing.T) {
 		go func() { _, _ = c.readFeed(t.Context(), nil) }()
 		synctest.Wait()
 		require.Equal(t, time.Second, c.contact.tick(time.Second))
+	})
+}
+
+// breakingLink serves a file, and breaks each answer off after some bytes.
+type breakingLink struct {
+	file  []byte
+	after int
+}
+
+func (l breakingLink) RoundTrip(request *http.Request) (*http.Response, error) {
+	var first, last int
+	_, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	sent := bytes.NewReader(l.file[first:min(first+l.after, last+1)])
+	return &http.Response{StatusCode: http.StatusPartialContent, Body: io.NopCloser(sent)}, err
+}
+
+func TestADownloadGoesOnFromWhereItBrokeOff(t *testing.T) {
+	file := make([]byte, maxDownload)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(file)
+	slowLink{}.over(t, func(t *testing.T, c *client) {
+		c.http.Transport, c.isNode = breakingLink{file, 10_000}, true
+		got, err := c.get(t.Context(), c.origin, 7, maxDownload)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(file[7:], got))
 	})
 }

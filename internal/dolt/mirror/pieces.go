@@ -23,7 +23,8 @@ const (
 
 var errFileChanged = errors.New("a file of the source was replaced during its download")
 
-// readRange downloads the bytes from start up to end. The header is that of the last piece.
+// readRange downloads the bytes from start up to end. The header is that of the last piece. With an error
+// it may return the first of the bytes.
 func (c *client) readRange(ctx context.Context, address string, start, end uint64) ([]byte, http.Header, error) {
 	if end-start <= maxPiece || c.isNode {
 		return c.readPiece(ctx, address, start, end)
@@ -70,10 +71,10 @@ func (c *client) readPiece(ctx context.Context, address string, start, end uint6
 	if err != nil {
 		return nil, nil, err
 	}
-	data := make([]byte, end-start)
-	header, err := c.receive(request, func(body io.Reader) error {
-		_, err := io.ReadFull(body, data)
+	data, arrived := make([]byte, end-start), 0
+	header, err := c.receive(request, func(body io.Reader) (err error) {
+		arrived, err = io.ReadFull(body, data)
 		return err
 	})
-	return data, header, err
+	return data[:arrived], header, err
 }

@@ -225,7 +225,7 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 	var lastRoot chunk.Addr
 	lastChange := time.Now()
 	for {
-		began := time.Now()
+		began, read := time.Now(), j.bookmark.place.Offset
 		round, err := j.round(ctx)
 		if ctx.Err() != nil {
 			return
@@ -254,8 +254,8 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 		}
 		before := j.update(func(*Status) {}).Synced
 		synced := j.syncedAt(began, before)
-		if j.contact.isFailing() && round.Changes == 0 && synced.Equal(before) {
-			continue // it is only reading again what came before the failure
+		if j.contact.isFailing() && round.Changes == 0 && synced.Equal(before) && j.bookmark.place.Offset <= read {
+			continue // it has got no further than before the failure
 		}
 		if retryDelay > 0 {
 			logger.Info("a mirror has caught up again", "position", round.Position)

@@ -69,6 +69,9 @@ func (t *Tail) Check(ctx context.Context) error {
 	return err
 }
 
+// Reached is the place up to which Next has given all roots.
+func (t *Tail) Reached() Place { return t.at }
+
 // Size is that of the journal when it was last read.
 func (t *Tail) Size() int64 { return t.size }
 
