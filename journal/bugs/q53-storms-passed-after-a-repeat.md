@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** open
+- **State:** partly fixed
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -11,10 +11,13 @@ offsets afterwards.
 
 **Cause.** Both causes were inferred.
 
-**Fix.** Neither run has been repeated. The one on real machines needs many of them.
+**Fix.** The storm with five voters was run once more, at 168a394 on six cores, and passed at the first try: `TestStorm` with
+`-duration 3m -voters 5 -relays 2 -replicas 12 -largest 40 -seed 2`, and with Dolt. Under 235 faults it judged 125,839 reads and 10,174
+writes for availability, and found no violation of any promise. All 19 disks were verified. The run on real machines needs 49 of them,
+and was not repeated.
 
-**Test.** None: these are runs to make, and no behaviour to assert.
+**Test.** None can fail every time. No wrong behaviour is known: what is missing is a run, and one machine has no second clock.
 
 **Cost.** None.
 
-**Known issue.** The long storm with five voters, and the one on real machines, have not been repeated on this release.
+**Known issue.** The storm on real machines has not been repeated on this release.

@@ -19,7 +19,12 @@ under the storm's load now takes three of the six places for clusters, and all o
 machine is starved was weighed and left out. The harness cannot tell a foreign load from a node that spins, so that would hide such a node.
 The promises have limits in seconds, and no test of real processes can hold them without a processor.
 
-**Test.** The same tests.
+At 160 seeds, `TestTablesAgainstDolt` now stops earlier, at seed 55. Dolt takes an upsert there that matches two rows by two keys,
+and [we refuse it](upsert-picks-key-by-name.md). The test was not taught to pass over that, since it cannot tell whether the refusal is due.
+
+**Test.** The same tests. The fault tests other than the storms passed two or three times each with six clusters on six cores, beside
+other tests, and the storms once or twice each on those cores alone. No expected failure is possible: to make one fail every time
+the test must take the processor from its nodes, and the right behaviour is then the failure.
 
 **Cost.** None.
 

@@ -10,9 +10,12 @@
 
 **Cause.** Overload was not told from a fault. That work is not in the product.
 
-**Fix.** The storm with 240 replicas has not been run on this program with cores to spare.
+**Fix.** The storm with 240 replicas has not been run on this program with cores to spare. It kept 32 cores at a load of
+550 to 790, so a run on fewer would only repeat the overload. One with 12 replicas and five voters
+[had no violation](q53-storms-passed-after-a-repeat.md) on six cores.
 
-**Test.** `TestStorm` runs at a small size in CI.
+**Test.** `TestStorm` runs at a small size in CI. No test can fail every time for this: the violations were of another program, and
+none is known in this one. A test that starved the nodes would fail, but would show nothing about them.
 
 **Cost.** None.
 
