@@ -174,7 +174,7 @@ func TestAPatternForgetsJoinedReplicasThatHaveStoppedAndNoLaterOnes(t *testing.T
 	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
 	addPlaces(t, primary, 1, 1)
 	token, stopped := tokenOf(t, primary).Token, t.TempDir()
-	exits(t, 0, "join", "--no-serve", "--dir", stopped, "--name", "web", token)
+	joinForLater(t, stopped, "--name", "web", token)
 	exits(t, 0, "forget", "--node", primary.HTTP, "web.*")
 	old := join(t, stopped)
 	eventually(t, func(c *assert.CollectT) {

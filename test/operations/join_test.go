@@ -48,6 +48,21 @@ func join(t *testing.T, dir string, args ...string) joined {
 	return j
 }
 
+// withHeldPorts adds ports that this process holds to the arguments of a join. Those that a replica picks for itself
+// are open to every other test while it is down.
+func withHeldPorts(t *testing.T, args ...string) []string {
+	a, err := localcluster.FreePorts()
+	require.NoError(t, err)
+	return append(args, fmt.Sprint("--peer-port=", a.PeerPort), fmt.Sprint("--sql-port=", a.SQLPort),
+		fmt.Sprint("--http-port=", a.HTTPPort))
+}
+
+// joinForLater writes the files of a replica that join will start.
+func joinForLater(t *testing.T, dir string, args ...string) {
+	t.Helper()
+	exits(t, 0, append([]string{"join", "--no-serve", "--dir", dir}, withHeldPorts(t, args...)...)...)
+}
+
 func tokenOf(t *testing.T, n *localcluster.Node, flags ...string) httpapi.IssuedToken {
 	return asJSON[httpapi.IssuedToken](t, 0, append([]string{"token", "--node", n.HTTP}, flags...)...)
 }
@@ -70,8 +85,8 @@ func TestFiftyReplicasJoinAndLeaveNoTrace(t *testing.T) {
 	primary := c.Node("primary-1")
 	addPlaces(t, primary, 1, 2)
 	token := tokenOf(t, c.Node("replica-1")).Token
-	var replicas []joined
-	for range 50 {
+	replicas := []joined{join(t, t.TempDir(), withHeldPorts(t, "--name", "replica-1", token)...)} // it will come back
+	for len(replicas) < 50 {
 		replicas = append(replicas, join(t, t.TempDir(), "--name", "replica-1", token))
 	}
 	for _, r := range replicas {

@@ -23,7 +23,7 @@ func TestAJoinedReplicaStartsAgainAtAnotherAddress(t *testing.T) {
 	t.Parallel()
 	primary, dir := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1"), t.TempDir()
 	addPlaces(t, primary, 1, 1)
-	exits(t, 0, "join", "--dir", dir, "--no-serve", tokenOf(t, primary).Token)
+	joinForLater(t, dir, tokenOf(t, primary).Token)
 	path := filepath.Join(dir, provision.ConfigName)
 	cfg, err := config.Read(path)
 	require.NoError(t, err)

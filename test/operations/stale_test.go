@@ -49,7 +49,7 @@ func joinThroughProxy(t *testing.T, primary *localcluster.Node) (replica joined,
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = proxy.Close() })
 	dir := t.TempDir()
-	exits(t, 0, "join", "--dir", dir, "--no-serve", "--set", "discover=false", tokenOf(t, primary).Token)
+	joinForLater(t, dir, "--set", "discover=false", tokenOf(t, primary).Token)
 	path := filepath.Join(dir, provision.ConfigName)
 	cfg, err := config.Read(path)
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package localcluster_test
 import (
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,6 +41,22 @@ func TestClustersShareNoPortsWhileTheirNodesAreDown(t *testing.T) {
 			assert.Less(t, configOf(t, n).HTTPPort, 32768)
 		}
 	}
+}
+
+func TestCallersThatAskAtOnceGetDifferentPorts(t *testing.T) {
+	var taken sync.Map
+	var asking sync.WaitGroup
+	for range 100 {
+		asking.Go(func() {
+			a, err := localcluster.FreePorts()
+			assert.NoError(t, err)
+			for _, port := range []int{a.PeerPort, a.SQLPort, a.HTTPPort} {
+				_, twice := taken.LoadOrStore(port, true)
+				assert.False(t, twice, port)
+			}
+		})
+	}
+	asking.Wait()
 }
 
 func TestResumingKeepsEditsAndTakesNewSettings(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/node/config"
 )
@@ -86,6 +87,13 @@ func (p *ports) release() {
 }
 
 // FreePorts returns a loopback address whose ports no local cluster will take while this process runs.
-func FreePorts() (config.Address, error) { return ownPorts.take() }
+func FreePorts() (config.Address, error) {
+	ownPorts.Lock()
+	defer ownPorts.Unlock()
+	return ownPorts.take()
+}
 
-var ownPorts ports
+var ownPorts struct {
+	sync.Mutex
+	ports
+}

@@ -3,7 +3,6 @@ package testbed
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strconv"
@@ -50,12 +49,10 @@ func (all servers) Processes() (processes []Process) {
 	return processes
 }
 
+// freePort stays free until a server listens on it, unlike one that the kernel chooses.
 func freePort() (int, error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return 0, err
-	}
-	return free.Addr().(*net.TCPAddr).Port, free.Close()
+	free, err := localcluster.FreePorts()
+	return free.SQLPort, err
 }
 
 // start adds a server once its command listens on the port. It leaves nothing running if it fails.
