@@ -210,6 +210,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	server.Handle(linkService, g.links.serve)
 	server.Handle(announceService, g.serveAnnouncement)
 	server.Handle(spreadService, g.serveSpread)
+	server.Handle(onwardService, g.serveOnward)
 	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)

@@ -47,15 +47,15 @@ func (st *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
 // spreadTo returns once a voter has all that roots reach.
 func (g *Group) spreadTo(ctx context.Context, name string, roots []chunk.Addr) error {
 	for some := range slices.Chunk(roots, repo.MaxSpread) {
-		if err := g.askToPull(ctx, name, some); err != nil {
+		if err := askToPull(ctx, g, name, spreadService, some); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (g *Group) askToPull(ctx context.Context, name string, roots []chunk.Addr) error {
-	conn, err := g.links.dial(ctx, name, spreadService)
+func askToPull[Roots any](ctx context.Context, g *Group, name string, service peer.Service, roots Roots) error {
+	conn, err := g.links.dial(ctx, name, service)
 	if err != nil {
 		return err
 	}

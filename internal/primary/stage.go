@@ -104,7 +104,14 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	shipment := g.transfer.Ship(notice)
 	retract := g.announce(notice)
 	admitted := make(chan struct{})
+	s := g.standing()
 	others := g.askVoters(func(ctx context.Context, name string) error {
+		if s.needsLeaderToReach(name) {
+			if err := parallel.Await(ctx, admitted); err != nil {
+				return err
+			}
+			return g.spreadByWayOf(ctx, s.Leader, name, p.Targets())
+		}
 		if err := g.announceTo(ctx, name, notice); !errors.Is(err, errNoShipment) {
 			return err
 		}
