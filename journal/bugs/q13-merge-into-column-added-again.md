@@ -27,7 +27,8 @@ Other ways, which were weighed and not built:
   and no longer merge.
 
 History that no longer has the drop cannot tell of it: after a squash or an amend, or in one commit of Dolt's that both
-drops and adds, the change is the same as an `UPDATE` of the column, and merges as that.
+drops and adds, the change is the same as an `UPDATE` of the column, and merges as that. A table that is dropped and
+created again merges as a `DELETE` and an `INSERT`, so that one which is loaded from a dump still merges.
 
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne` and its neighbours in
 `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`.

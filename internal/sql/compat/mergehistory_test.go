@@ -62,6 +62,7 @@ func TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne(t *testing.T) {
 		{"RENAME TABLE t TO aside", "ALTER TABLE aside DROP note", "RENAME TABLE aside TO t", addNote},
 		{dropNote, "CALL dolt_commit('-am', 'drop')", addNote, "CALL dolt_commit('-am', 'add')"},
 		{dropNote, addNote, dropNote, "CALL dolt_revert('HEAD')"},
+		{dropNote, addNote, "UPDATE t SET lanes = 5", "CALL dolt_revert('HEAD')"},
 	} {
 		for _, f := range []forked{
 			{other: steps(editNote), clash: replaced},
@@ -92,6 +93,7 @@ func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
 	for _, f := range []forked{
 		{one: steps(dropNote, addNote), other: steps(dropNote, addNote, editNote)},
 		{one: steps(addMemo, "UPDATE t SET memo = note", dropNote, renameMemo), other: steps(editNote)},
+		{one: steps(dropNote, addNote, "CALL dolt_revert('HEAD', 'HEAD~1')"), other: steps(editNote)},
 		{one: steps(dropNote, "CALL dolt_revert('HEAD')"), other: steps(editNote)},
 		{one: steps("ALTER TABLE t ADD x INT", "ALTER TABLE t DROP x"), other: steps(editNote)},
 		{one: steps("CREATE TABLE u LIKE t", "ALTER TABLE u DROP note"), other: steps(editNote)},
@@ -104,6 +106,44 @@ func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
 		one: steps("CALL dolt_merge('old')"), other: steps("UPDATE t SET note = 'kept'"), rows: "1,2,kept",
 	}.check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, lanes INT)", "INSERT INTO t VALUES (1, 1)",
 		"CALL dolt_branch('old')", "UPDATE `db/old`.t SET lanes = 2", addNote)
+}
+
+func TestOnlyADropThatStillCountsMakesAColumnAnother(t *testing.T) {
+	server := compattest.Ours(t)
+	filled := slices.Concat(notes, steps("UPDATE t SET note = 'a'", "CALL dolt_commit('-am', 'filled')"))
+	forked{
+		one:   steps(dropNote, addNote, "CALL dolt_commit('-am', 'migration')", "CALL dolt_revert('HEAD')"),
+		other: steps(editNote), rows: "1,1,old column; 2,1,a",
+	}.check(t, server, filled...)
+	forked{
+		one: steps("ALTER TABLE archive DROP note"), other: steps(editNote), rows: "1,1,old column; 2,1,NULL",
+	}.check(t, server, slices.Concat(notes[:1], steps("RENAME TABLE t TO archive"), notes)...)
+}
+
+func TestAColumnThatBothSidesAddedAgainKeepsWhatEachFilledIn(t *testing.T) {
+	server := compattest.Ours(t)
+	again := func(fill ...string) []string { return slices.Concat(steps(dropNote, addNote), fill) }
+	for _, f := range []forked{
+		{one: again("UPDATE t SET note = 'a'"), other: again(), rows: "1,1,a; 2,1,a"},
+		{one: again("UPDATE t SET note = 'a' WHERE id = 1"), other: again("UPDATE t SET note = 'b' WHERE id = 2"), rows: "1,1,a; 2,1,b"},
+		{one: again("UPDATE t SET note = 'a'"), other: again("UPDATE t SET note = 'b'"), clash: "both sides changed note"},
+	} {
+		f.check(t, server, slices.Concat(notes, steps("UPDATE t SET note = 'a'"))...)
+	}
+}
+
+func TestAnEditIsPickedIntoAColumnThatCameTheSameWay(t *testing.T) {
+	server := compattest.Ours(t)
+	const onEdit, onMain, pick = "USE `db/edit`", "USE db", "CALL dolt_cherry_pick('edit')"
+	for _, history := range [][]string{
+		{onEdit, dropNote, addNote, "UPDATE t SET note = 'a'", onMain, "CALL dolt_merge('--squash', 'edit')"},
+		{onEdit, dropNote, onMain, pick, onEdit, addNote, onMain, pick},
+	} {
+		conn := server.Fresh(t)
+		conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", "CREATE TABLE apart (id INT)"), history,
+			steps(onEdit, editNote, onMain, pick))...)
+		assert.Equal(t, "old column", conn.Ask("SELECT note FROM t WHERE id = 1"), history)
+	}
 }
 
 func TestAWinnerSettlesAnEditOfAColumnThatWasAddedAgain(t *testing.T) {
@@ -121,7 +161,6 @@ func TestAPickedEditStaysOutOfAColumnThatWasAddedAgain(t *testing.T) {
 	const pick, onEdit, onMain = "CALL dolt_cherry_pick('edit')", "USE `db/edit`", "USE db"
 	for _, history := range [][]string{
 		{dropNote, addNote, onEdit, editNote, onMain, pick},
-		{onEdit, dropNote, addNote, editNote, onMain, pick},
 		{editNote, "UPDATE t SET note = NULL", "CALL dolt_tag('cleared')", dropNote, addNote, "CALL dolt_revert('cleared')"},
 	} {
 		conn, last := server.Fresh(t), len(history)-1

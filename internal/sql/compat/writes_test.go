@@ -244,6 +244,21 @@ func TestAnAssignmentSeesNoneThatIsWrittenAfterIt(t *testing.T) {
 	)
 }
 
+func TestEachPartnerOfARowSeesItsNewValues(t *testing.T) {
+	const update, rates = "UPDATE orders o JOIN line l ON l.ord = o.id SET ", "SELECT rate, was FROM line ORDER BY id"
+	compattest.Run(t, []string{
+		"CREATE TABLE orders (id INT PRIMARY KEY, rate INT, other INT)", "INSERT INTO orders VALUES (1, 10, 1)",
+		"CREATE TABLE line (id INT PRIMARY KEY, ord INT, rate INT, was INT, KEY (ord))",
+		"INSERT INTO line VALUES (1, 1, 0, 0), (2, 1, 0, 0), (3, 1, 0, 0)",
+	},
+		afterWrite(update+"o.rate = o.rate + 10, l.rate = o.rate WHERE o.id = 1", rates, "20,0; 20,0; 20,0"),
+		compattest.Case{
+			Setup: []string{update + "o.rate = 20, l.rate = o.rate, l.was = o.other, o.other = 2 WHERE o.id = 1"},
+			Query: rates, Want: "20,1; 20,1; 20,1", Refused: true, // MySQL shows the later assignment too
+		},
+	)
+}
+
 func TestARequiredDocumentThatIsNotGivenIsNull(t *testing.T) {
 	const add, show = "ALTER TABLE t ADD meta JSON NOT NULL", "SELECT JSON_TYPE(meta), meta IS NULL FROM t ORDER BY id"
 	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY)", "INSERT INTO t VALUES (1)"},

@@ -208,8 +208,12 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 			return err
 		}
 	}
-	base, ours, theirs := sides[0], sides[1], sides[2]
-	replacedByUs, replacedByThem := m.replaced(base, ours, theirs)
+	ours, theirs := sides[1], sides[2]
+	base, err := m.withoutOldValues(ctx, name, sides[0], ours, theirs)
+	if err != nil {
+		return err
+	}
+	replacedByUs, replacedByThem := m.replaced(name, base, ours, theirs)
 	switch {
 	case sameContents(theirs, base) && replacedByThem == nil:
 		return nil
@@ -224,11 +228,13 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		return m.clash("table %s: one side dropped it and the other changed it", name)
 	}
 	if base == nil && m.mode == MergeBranches {
-		var err error
-		if base, err = m.formerSelf(ctx, ours, theirs); err != nil {
+		if base, err = m.formerSelf(ctx, ours, theirs); err == nil {
+			base, err = m.withoutOldValues(ctx, name, base, ours, theirs)
+		}
+		if err != nil {
 			return err
 		}
-		replacedByUs, replacedByThem = m.replaced(base, ours, theirs)
+		replacedByUs, replacedByThem = m.replaced(name, base, ours, theirs)
 	}
 	if m.mode == MergeBranches && sameContents(ours, theirs) {
 		if twice, err := m.addedTwice(ctx, name, base, ours); err != nil || !twice {

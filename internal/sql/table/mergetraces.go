@@ -39,7 +39,7 @@ func (b Branches) Tables(ctx context.Context, store Store) iter.Seq2[string, err
 // the same bytes as the base.
 func (b Branches) seemingUnchanged(ctx context.Context, store Store) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		if len(b.ByThem.drops) == 0 {
+		if !b.ByThem.hasDrops() {
 			return
 		}
 		base, theirs, err := openBoth(ctx, store, b.Base, b.Theirs)
@@ -71,28 +71,72 @@ func (m *merger) mergeSeemingUnchanged(ctx *sql.Context) error {
 }
 
 // replacedColumns lists the positions in one side's table of the columns that only that side has dropped and added again.
-func replacedColumns(base, side *contents, bySide, byOther Traces) (positions []int) {
-	if base == nil || side == nil {
-		return nil
-	}
+func replacedColumns(name string, base, side *contents, bySide, byOther Traces) (positions []int) {
 	for i, column := range base.layout.Columns {
-		if bySide.drops[column.Tag] == 0 || byOther.drops[column.Tag] != 0 {
+		if !bySide.lost(name, column.Tag) || byOther.lost(name, column.Tag) {
 			continue
 		}
 		at := sameColumn(base.layout, i, side.layout)
-		if at >= 0 && !side.layout.Columns[at].Generated && !bySide.succeeds(side.layout.Columns[at].Tag, column.Tag) {
+		if at >= 0 && !side.layout.Columns[at].Generated && !bySide.succeeds(name, side.layout.Columns[at].Tag, column.Tag) {
 			positions = append(positions, at)
 		}
 	}
 	return positions
 }
 
-// replaced is replacedColumns for both sides. Nothing is in doubt if either has dropped the table.
-func (m *merger) replaced(base, ours, theirs *contents) (byUs, byThem []int) {
-	if ours == nil || theirs == nil {
+// replaced is replacedColumns for both sides. Nothing is in doubt unless all three have the table.
+func (m *merger) replaced(name string, base, ours, theirs *contents) (byUs, byThem []int) {
+	if base == nil || ours == nil || theirs == nil {
 		return nil, nil
 	}
-	return replacedColumns(base, ours, m.branches.ByUs, m.branches.ByThem), replacedColumns(base, theirs, m.branches.ByThem, m.branches.ByUs)
+	us, them := m.branches.ByUs, m.branches.ByThem
+	return replacedColumns(name, base, ours, us, them), replacedColumns(name, base, theirs, them, us)
+}
+
+// withoutOldValues gives a base in which each column that both sides have dropped and added again has its default, as
+// it had when they began to fill it. A value that a side has written anew may otherwise look untouched.
+func (m *merger) withoutOldValues(ctx *sql.Context, name string, base, ours, theirs *contents) (*contents, error) {
+	if base == nil || ours == nil || theirs == nil || sameContents(ours, theirs) {
+		return base, nil
+	}
+	var positions []int
+	for i, column := range base.layout.Columns {
+		if m.branches.ByUs.lost(name, column.Tag) && m.branches.ByThem.lost(name, column.Tag) && !column.Generated &&
+			!column.Place.InKey && sameColumn(base.layout, i, ours.layout) >= 0 && sameColumn(base.layout, i, theirs.layout) >= 0 {
+			positions = append(positions, i)
+		}
+	}
+	if positions == nil {
+		return base, nil
+	}
+	rows, err := base.maps[0].Tree(ctx, &m.root.storage, base.layout.Primary)
+	if err != nil {
+		return nil, err
+	}
+	w := m.root.newWriter(name, emptyContents(base.layout))
+	defer w.abandon()
+	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
+		copies := uint64(1)
+		if base.layout.Keyless {
+			copies = copiesOf(row)
+		}
+		reset, err := withDefaults(ctx, w.coder, row, positions)
+		for ; copies > 0 && err == nil; copies-- {
+			err = w.insertEncoded(ctx, reset)
+		}
+		return err
+	})
+	if isRowClash(err) {
+		return nil, &ClashError{Clashes: []string{"table " + name + ": both sides rewrote it"}}
+	} else if err != nil {
+		return nil, err
+	}
+	reset, err := w.finish()
+	if err != nil {
+		return nil, err
+	}
+	reset.autoIncrement = base.autoIncrement
+	return reset.store(ctx, &m.root.storage)
 }
 
 // refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.
@@ -101,7 +145,7 @@ func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.
 		return nil
 	}
 	if !base.Exists() {
-		if base, err = r.withDefaults(ctx, theirs, r.replacedByUs); err != nil {
+		if base, err = withDefaults(ctx, r.writer.coder, theirs, r.replacedByUs); err != nil {
 			return err
 		}
 	}
@@ -121,8 +165,7 @@ func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.
 }
 
 // withDefaults gives a row as it would be if the columns at some positions had been added to it.
-func (r *rowMerger) withDefaults(ctx *sql.Context, row layout.Row, positions []int) (layout.Row, error) {
-	coder := r.writer.coder
+func withDefaults(ctx *sql.Context, coder *coder, row layout.Row, positions []int) (layout.Row, error) {
 	values, err := coder.Decode(ctx, row)
 	if err != nil {
 		return row, err

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,22 +10,51 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Traces is what some commits did that matters to a merge, and that the tables they end in need not show.
-// The zero Traces has none.
+// The zero Traces has none. Its names of tables are in lower case.
 type Traces struct {
-	// drops counts, by tag, how often a column left a table that stayed, less how often that was reverted.
-	// No count is zero.
-	drops map[uint64]int
-	// outlived pairs each dropped column with those that its table had before the drop and after it.
-	outlived set[columnPair]
+	events []columnEvent
+	// renames leads from each name that a table gave up to its next.
+	renames set[[2]string]
 	// counters has those from which the commits may have generated keys.
 	counters set[counterOf]
 }
 
-type columnPair struct{ dropped, kept uint64 }
+// Step is one commit, seen from one of its parents.
+type Step struct {
+	From, To chunk.Addr
+	Height   uint64
+	IsRevert bool
+}
+
+type eventKind int
+
+const (
+	dropped eventKind = iota
+	added
+	// reverted is of no one column: a revert has changed the table.
+	reverted
+)
+
+// columnEvent is about a column of a table that stayed.
+type columnEvent struct {
+	kind  eventKind
+	table string
+	tag   uint64
+	step  Step
+	// before and after are the table on both sides of the step.
+	before, after chunk.Addr
+	// kept has the tags of the columns that outlived a drop.
+	kept []uint64
+}
+
+// counterOf is the counter of an AUTO_INCREMENT column while its table has a name.
+type counterOf struct {
+	tag   uint64
+	table string
+}
 
 // set may be nil.
 type set[T comparable] map[T]bool
@@ -36,22 +66,14 @@ func (s *set[T]) add(member T) {
 	(*s)[member] = true
 }
 
-// counterOf is the counter of an AUTO_INCREMENT column while its table has a name, which is in lower case.
-type counterOf struct {
-	tag   uint64
-	table string
-}
-
 // IsEmpty reports whether there are none.
-func (t *Traces) IsEmpty() bool { return len(t.drops)+len(t.counters) == 0 }
+func (t *Traces) IsEmpty() bool { return len(t.events)+len(t.renames)+len(t.counters) == 0 }
 
 // Add takes in those of other commits.
 func (t *Traces) Add(other Traces) {
-	for tag, count := range other.drops {
-		t.countDrops(tag, count)
-	}
-	for pair := range other.outlived {
-		t.outlived.add(pair)
+	t.events = append(t.events, other.events...)
+	for rename := range other.renames {
+		t.renames.add(rename)
 	}
 	for counter := range other.counters {
 		t.counters.add(counter)
@@ -60,82 +82,149 @@ func (t *Traces) Add(other Traces) {
 
 // KeepCommon leaves only those that other has too.
 func (t *Traces) KeepCommon(other Traces) {
-	maps.DeleteFunc(t.drops, func(tag uint64, count int) bool { return other.drops[tag] != count })
-	maps.DeleteFunc(t.outlived, func(pair columnPair, _ bool) bool { return !other.outlived[pair] })
+	t.events = slices.DeleteFunc(t.events, func(e columnEvent) bool {
+		return !slices.ContainsFunc(other.events,
+			func(o columnEvent) bool { return o.kind == e.kind && o.table == e.table && o.tag == e.tag })
+	})
+	maps.DeleteFunc(t.renames, func(rename [2]string, _ bool) bool { return !other.renames[rename] })
 	maps.DeleteFunc(t.counters, func(counter counterOf, _ bool) bool { return !other.counters[counter] })
 }
 
-// Across joins the traces of two lines of history that fork, into those of the way from the end of one to the end of the
-// other. A column that both have dropped and added again is the same new one.
-func Across(one, other Traces) (way Traces) {
-	way.Add(one)
-	way.Add(other)
-	maps.DeleteFunc(way.drops, func(tag uint64, _ int) bool { return one.drops[tag] > 0 && other.drops[tag] > 0 })
+// Across gives the traces of a side as seen from a base that is not its ancestor. A column that both have gained since
+// their lines of history forked is the same new one.
+func Across(side, base Traces) (way Traces) {
+	way.Add(side)
+	way.events = slices.DeleteFunc(way.events, func(e columnEvent) bool {
+		return slices.ContainsFunc(base.events, func(b columnEvent) bool { return b.kind == added && b.tag == e.tag })
+	})
+	way.Add(Traces{counters: base.counters})
 	return way
 }
 
-func (t *Traces) countDrops(tag uint64, count int) {
-	if t.drops == nil {
-		t.drops = make(map[uint64]int)
-	}
-	if t.drops[tag] += count; t.drops[tag] == 0 {
-		delete(t.drops, tag)
-	}
+func (t *Traces) hasDrops() bool {
+	return slices.ContainsFunc(t.events, func(e columnEvent) bool { return e.kind == dropped })
 }
 
-// noteDrops compares two layouts of one table.
-func (t *Traces) noteDrops(old, later *layout.Layout, isRevert bool) {
-	for _, column := range old.Columns {
-		if later.ColumnByTag(column.Tag) >= 0 {
-			continue
-		}
-		t.countDrops(column.Tag, 1)
-		for _, other := range old.Columns {
-			if later.ColumnByTag(other.Tag) >= 0 {
-				t.outlived.add(columnPair{column.Tag, other.Tag})
+// eventsOf lists in their order those of a column, in the table that has a name in the end. Another table may have the
+// same tags, if it was created under a name that this one had.
+func (t *Traces) eventsOf(table string, tag uint64) (events []columnEvent) {
+	if !slices.ContainsFunc(t.events, func(e columnEvent) bool { return e.kind == dropped && e.tag == tag }) {
+		return nil
+	}
+	names := set[string]{strings.ToLower(table): true}
+	for known := 0; known < len(names); {
+		known = len(names)
+		for rename := range t.renames {
+			if names[rename[1]] {
+				names.add(rename[0])
 			}
 		}
 	}
-	for _, column := range later.Columns {
-		if isRevert && old.ColumnByTag(column.Tag) < 0 {
-			t.countDrops(column.Tag, -1)
+	for _, e := range t.events {
+		if names[e.table] && (e.tag == tag || e.kind == reverted) {
+			events = append(events, e)
 		}
 	}
+	slices.SortStableFunc(events, func(a, b columnEvent) int { return cmp.Compare(a.step.Height, b.step.Height) })
+	return events
+}
+
+// lost reports whether a column that was there before the commits is not the one with its tag after them.
+// A revert brings back the column that was dropped last, and so does one that makes the table what it was before the drop.
+func (t *Traces) lost(table string, tag uint64) bool {
+	const original, absent, another = 0, 1, 2
+	now, gone := original, []int(nil)
+	var whole chunk.Addr
+	for _, e := range t.eventsOf(table, tag) {
+		switch {
+		case e.kind == dropped && now == original:
+			now, gone, whole = absent, append(gone, now), e.before
+		case e.kind == dropped && now == another && !e.step.IsRevert:
+			now, gone = absent, append(gone, now)
+		case e.kind == dropped:
+			now = absent
+		case e.kind == added && now == absent && e.step.IsRevert && len(gone) > 0:
+			now, gone = gone[len(gone)-1], gone[:len(gone)-1]
+		case e.kind == added && now == absent:
+			if now = another; e.after == whole { // the two columns look alike, so the table's bytes prove nothing
+				whole = chunk.Addr{}
+			}
+		case e.kind == reverted && e.after == whole:
+			now = original
+		}
+	}
+	return now != original
 }
 
 // succeeds reports whether a column stood beside a dropped one, as a copy of it does that then takes its name.
-func (t *Traces) succeeds(tag, dropped uint64) bool {
-	return t.outlived[columnPair{dropped, tag}] && t.drops[tag] == 0
+func (t *Traces) succeeds(table string, tag, former uint64) bool {
+	stoodBeside := func(e columnEvent) bool { return slices.Contains(e.kept, tag) }
+	return slices.ContainsFunc(t.eventsOf(table, former), stoodBeside) && !t.lost(table, tag)
 }
 
-// TracesOf compares the root values before and after a commit. A column that a revert adds is the one that was dropped.
-// It passes over the tables whose definitions cannot be read.
-func TracesOf(ctx context.Context, store Store, from, to chunk.Addr, isRevert bool) (traces Traces, _ error) {
-	was, is, err := changedContents(ctx, store, from, to)
+// TracesOf passes over the tables whose definitions cannot be read.
+func TracesOf(ctx context.Context, store Store, step Step) (traces Traces, _ error) {
+	was, is, err := changedContents(ctx, store, step.From, step.To)
 	for name, later := range is {
-		old := formerOf(name, was, is)
-		if l := later.layout; l.AutoIncrement >= 0 && mayHaveDrawn(old, later, old != was[name]) {
-			traces.counters.add(counterOf{l.Columns[l.AutoIncrement].Tag, strings.ToLower(name)})
+		formerName, old := formerOf(name, was, is)
+		table := strings.ToLower(name)
+		if l := later.layout; l.AutoIncrement >= 0 && mayHaveDrawn(old, later, formerName != name) {
+			traces.counters.add(counterOf{l.Columns[l.AutoIncrement].Tag, table})
 		}
-		if old != nil && old.layout.Addr != later.layout.Addr {
-			traces.noteDrops(old.layout, later.layout, isRevert)
+		if old == nil {
+			continue
 		}
+		if formerName != name {
+			traces.renames.add([2]string{strings.ToLower(formerName), table})
+		}
+		traces.noteColumns(columnEvent{table: table, step: step, before: old.addr, after: later.addr}, old, later)
 	}
 	return traces, err
 }
 
+// noteColumns compares two versions of a table, which e is about.
+func (t *Traces) noteColumns(e columnEvent, old, later *contents) {
+	note := func(kind eventKind, tags, kept []uint64) {
+		for _, tag := range tags {
+			e.kind, e.tag, e.kept = kind, tag, kept
+			t.events = append(t.events, e)
+		}
+	}
+	if old.layout.Addr != later.layout.Addr {
+		kept, gone := splitTags(old, later)
+		_, fresh := splitTags(later, old)
+		note(dropped, gone, kept)
+		note(added, fresh, nil)
+	}
+	if e.step.IsRevert {
+		note(reverted, []uint64{0}, nil)
+	}
+}
+
+// splitTags divides those of a table's columns by whether another has them.
+func splitTags(table, other *contents) (shared, own []uint64) {
+	for _, column := range table.layout.Columns {
+		if other.layout.ColumnByTag(column.Tag) >= 0 {
+			shared = append(shared, column.Tag)
+		} else {
+			own = append(own, column.Tag)
+		}
+	}
+	return shared, own
+}
+
 // formerOf finds what a changed table was before, under its name or under one that it has given up, or nil.
-func formerOf(name string, was, is map[string]*contents) *contents {
+func formerOf(name string, was, is map[string]*contents) (string, *contents) {
 	related := func(a, b *contents) bool { return a != nil && b != nil && shareTag(a.layout, b.layout) }
 	if related(was[name], is[name]) {
-		return was[name]
+		return name, was[name]
 	}
 	for _, other := range slices.Sorted(maps.Keys(was)) {
 		if related(was[other], is[name]) && !related(was[other], is[other]) {
-			return was[other]
+			return other, was[other]
 		}
 	}
-	return nil
+	return "", nil
 }
 
 // mayHaveDrawn reports whether a commit may have generated a key. A rename raises the next value by itself.

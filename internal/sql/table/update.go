@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -22,6 +23,9 @@ type updateTarget struct {
 	immediate bool
 	// sees has, for each assignment, how many of the immediate target's are written before it.
 	sees []int
+	// given has, by a row's key, its stages and last its new values, for the other targets to read when the join gives
+	// that row again. It is nil unless this is the immediate target, and they read what it assigns.
+	given map[string][]sql.Row
 }
 
 // stages has a found row as it was before each assignment of the immediate target. It is empty if that one's row
@@ -57,7 +61,11 @@ func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
 			earlier = new(stages)
 		}
 		for _, t := range targets {
-			if err := s.updateRow(ctx, t, t.own(found), row, earlier, &info); err != nil {
+			update := s.updateRow
+			if t.given != nil {
+				update = s.updateAndShow
+			}
+			if err := update(ctx, t, t.own(found), row, earlier, &info); err != nil {
 				return err
 			}
 		}
@@ -102,7 +110,57 @@ func (s *statement) updateTargets(
 		}
 	}
 	slices.SortStableFunc(targets, func(a, b *updateTarget) int { return a.first - b.first })
+	if len(targets) > 1 && targets[0].immediate && targets[0].isReadBy(ctx, targets[1:]) {
+		targets[0].given = make(map[string][]sql.Row)
+	}
 	return targets, refuseMovingTwice(targets)
+}
+
+// isReadBy reports whether assignments to other tables may read the new values of this one.
+func (t *updateTarget) isReadBy(ctx *sql.Context, others []*updateTarget) bool {
+	reads := func(_ *sql.Context, e sql.Expression) bool {
+		if field, ok := e.(*expression.GetField); ok && strings.EqualFold(field.Table(), t.alias) {
+			column := t.coder.layout.ColumnByName(field.Name())
+			return column < 0 || slices.Contains(t.columns, column) || t.coder.layout.Columns[column].Generated
+		}
+		_, isSubquery := e.(*plan.Subquery)
+		return isSubquery
+	}
+	for _, other := range others {
+		for i, a := range other.assignments {
+			if other.sees[i] > 0 && a.value != nil && transform.InspectExpr(ctx, a.value, reads) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// updateAndShow is updateRow for a target with given, which also shows its new values beside its later partners.
+func (s *statement) updateAndShow(
+	ctx *sql.Context, t *updateTarget, before, row sql.Row, earlier *stages, info *plan.UpdateInfo,
+) error {
+	if l := t.coder.layout; !l.Keyless && before[l.Primary.Declared[0]] == nil { // an outer join has no row
+		return nil
+	}
+	key, err := t.editor.keyOf(ctx, before)
+	if err != nil {
+		return err
+	}
+	if given, met := t.given[string(key)]; met {
+		for _, stage := range given {
+			copy(t.own(row), stage)
+			*earlier = append(*earlier, row.Copy())
+		}
+		return nil
+	}
+	if err := s.updateRow(ctx, t, before, row, earlier, info); err != nil {
+		return err
+	}
+	for _, stage := range append(*earlier, row) {
+		t.given[string(key)] = append(t.given[string(key)], t.own(stage).Copy())
+	}
+	return nil
 }
 
 // refuseMovingTwice is for a table that is changed under two names, whose rows must stay where the other finds them.

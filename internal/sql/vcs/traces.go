@@ -84,7 +84,9 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (own table.Trac
 		if err != nil {
 			return own, err
 		}
-		found, err := table.TracesOf(ctx, store, parent.Root, c.Root, strings.HasPrefix(c.Message, revertPrefix+`"`))
+		found, err := table.TracesOf(ctx, store, table.Step{
+			From: parent.Root, To: c.Root, Height: c.Height, IsRevert: strings.HasPrefix(c.Message, revertPrefix+`"`),
+		})
 		if err != nil {
 			return own, err
 		}
