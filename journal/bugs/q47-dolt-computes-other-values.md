@@ -11,8 +11,12 @@ checks of a table with a virtual column.
 
 **Cause.** Those are Dolt's own computations. A push is taken as the commits that it has, and their rows are not tested.
 
-**Fix.** None yet. Testing every pushed row would take a diff and the SQL engine in the path of each push. A mirror could not
-refuse such a commit and stay equal to its source.
+**Fix.** None, and none was built. What Dolt computes in its own clone cannot be changed from here. A pushed row cannot be
+corrected, since its commit's hash covers it, so all that a node could do is refuse the push. That has a place, where
+[a push that erases a column's attributes](dolt-index-strips-unsigned.md) is refused, but it would do more harm than the
+bug. A Dolt server that replicates by `@@dolt_replicate_to_remote`, or `dolt backup sync`, looks like any other push.
+One such row in a database of Dolt's own would be in each later push too, and Dolt only logs their failure, so the copy
+would stop following for good. A mirror could not refuse at all and stay equal to its source.
 
 **Test.** `TestARowThatComesFromDoltKeepsItsTablesChecks` in `internal/sql/server`, an expected failure. Dolt 2.3.0 was seen to
 push such a row.
