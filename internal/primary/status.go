@@ -166,6 +166,9 @@ func (g *Group) describe(ctx context.Context, _ struct{}) (status.Cluster, error
 		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), append(problems, g.retentionProblems(voters)...)
 		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
 		cluster.Lingering = t.tracker.Lingering(t.roster, t.now)
+		if g.mayHaveUnknownReplicas(t, self) {
+			cluster.Lingering = append(cluster.Lingering, "any replica that joined before the promotion")
+		}
 		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), g.describeTransfers(t)
 		if err := g.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
@@ -181,6 +184,14 @@ func (g *Group) describe(ctx context.Context, _ struct{}) (status.Cluster, error
 		}
 	})
 	return cluster, err
+}
+
+// mayHaveUnknownReplicas reports whether one that came by a token could still answer on a proof of the lost primaries. A
+// promoted follower has no record of those. The epoch's number is the time of its promotion, which also came before
+// this term.
+func (g *Group) mayHaveUnknownReplicas(t *term, self status.Node) bool {
+	sincePromotion := max(time.Since(time.UnixMicro(int64(self.Epoch))), time.Since(t.began))
+	return len(g.Decided().Tokens) > 0 && sincePromotion < self.StalenessLimit
 }
 
 func (g *Group) describeTransfers(t *term) (transfers []status.Transfer) {

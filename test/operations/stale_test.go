@@ -125,3 +125,18 @@ func TestAnOpenTransactionDoesNotOutlastANodesKnowledgeOfTheUsers(t *testing.T) 
 	execAll(t, removed, "ROLLBACK")
 	assert.Equal(t, "place 1", valueOf(t, own, "SELECT name FROM places"), "the node knows its own accounts")
 }
+
+func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 0)
+	topology.Settings = config.Overrides{"max_staleness": "15s"}
+	c := localtest.Up(t, topology)
+	addPlaces(t, c.Node("primary-1"), 1, 1)
+	replica, _ := joinThroughProxy(t, c.Node("primary-1")) // its only upstream is about to be lost
+	awaitPlaces(t, "1", replica.Node)
+
+	relay := relayTakesOver(t, c)
+	addPlaces(t, relay, 2, 2)
+	exits(t, 0, "wait", "--node", relay.HTTP)
+	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")
+}
