@@ -135,6 +135,7 @@ func (c *copier) resume(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	c.noteAim(cursor{First: at.First, Last: journal.Root{Place: journal.Place{Offset: tail.Size()}}})
 	next, err := c.load(ctx, c.store, at.Last.Addr)
 	if err != nil {
 		return err

@@ -38,6 +38,9 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if c.lasting && c.caution == refuseRestores && at.isBehind(was) {
 		return Round{}, fmt.Errorf("%w: at position %d, not %d", errBehind, at.Mark.Position, was.Mark.Position)
 	}
+	if at.Cluster != "" {
+		c.noteAim(at)
+	}
 	write, err := c.plan(ctx, view, next, was, at)
 	if err != nil {
 		return Round{}, err

@@ -46,6 +46,9 @@ type copier struct {
 	// lasting says that the database is to follow the source, and is not just copied once.
 	lasting bool
 	caution caution
+	// repeats says that this is a command beside a leader that follows the source already. Only that has an aim.
+	repeats bool
+	aim     *cursor
 	source  Source
 	// record is the database's ownership, without which the group takes no entry from this copier.
 	record      string
@@ -109,7 +112,10 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 	for {
 		round, err := c.try(ctx)
 		if errors.Is(err, ingest.ErrChanged) || errors.Is(err, ingest.ErrUnseen) {
-			c.capture = nil
+			c.capture, c.landedEarly = nil, false
+			if round, reached := c.reachedAim(ctx); reached {
+				return round, nil
+			}
 			continue // a former leader's last entry came in between
 		}
 		if err != nil {

@@ -50,6 +50,7 @@ type group struct {
 	// around, if set, is given each replacement of an ownership to run. beforeSubmit comes before each entry.
 	around       atomic.Pointer[func(record string, decide func())]
 	beforeSubmit atomic.Pointer[func()]
+	afterRead    atomic.Pointer[func(context.Context)]
 
 	mu      sync.Mutex
 	records map[string]string
@@ -141,6 +142,13 @@ func (g *group) set(database, source string) {
 	if source == "" {
 		delete(g.records, database)
 	}
+}
+
+func (g *group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if after := g.afterRead.Load(); after != nil {
+		defer (*after)(ctx)
+	}
+	return g.Node.Read(ctx, need)
 }
 
 func (g *group) Submit(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (reflog.Position, error) {

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -143,3 +144,25 @@ func TestFollowRunAgainEndsAlthoughTheSourceNeverRests(t *testing.T) {
 	require.Less(t, commits.Load(), int64(1000))
 	require.Contains(t, refsOf(t, s.voter), draft)
 }
+
+func TestFollowRunAgainEndsAlthoughTheLeaderIsAlwaysAhead(t *testing.T) {
+	s := newStory(t, false)
+	g := s.voter.group
+	other := s.voter
+	leader := g.start(t.TempDir(), nil)
+	leader.await(mirror.Following, "")
+	other.await(mirror.OnLeader, "")
+	// After each of the command's looks at the database, the leader copies one more commit.
+	var commits atomic.Int64
+	g.afterRead.Store(new(func(ctx context.Context) {
+		if ctx.Value(commandKey{}) != nil && commits.Load() < 100 {
+			s.change(topic, s.dolt.commit(fmt.Sprint(commits.Add(1))))
+		}
+	}))
+	request := mirror.Request{Database: atlas, Source: s.dolt.url(), Follow: true}
+	_, err := other.Copy(context.WithValue(t.Context(), commandKey{}, true), request, func(uint64, uint64) {})
+	require.NoError(t, err)
+	require.Less(t, commits.Load(), int64(100))
+}
+
+type commandKey struct{}

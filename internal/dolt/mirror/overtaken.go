@@ -1,0 +1,38 @@
+package mirror
+
+import (
+	"context"
+
+	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// The leader goes on copying while another voter repeats `mirror --follow`, and may make every entry first. The command
+// has then succeeded once the leader has brought the database as far as the source was when the command reached it.
+
+// noteAim takes a state of the source, of which only the place or the mark counts. The first one stays for as long
+// as its journal does.
+func (c *copier) noteAim(seen cursor) {
+	if c.repeats && (c.aim == nil || !sameRoot(c.aim.First, seen.First)) {
+		c.aim = &seen
+	}
+}
+
+// reachedAim reports whether another copier has done this one's work, and gives the round that stands for it.
+func (c *copier) reachedAim(ctx context.Context) (_ Round, reached bool) {
+	if c.aim == nil {
+		return Round{}, false
+	}
+	view, err := c.node.Read(ctx, repo.Need{Latest: true})
+	if err != nil {
+		return Round{}, false // the next try reports it
+	}
+	defer view.Release()
+	at, err := readJSON[cursor](ctx, view, c.database, property.Cursor)
+	if c.aim.hasPlace() {
+		reached = sameRoot(at.First, c.aim.First) && at.Last.Offset >= c.aim.Last.Offset
+	} else {
+		reached = at.continues(*c.aim)
+	}
+	return Round{Position: view.Head().Position, Exact: at.hasPlace()}, reached && err == nil
+}
