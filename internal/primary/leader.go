@@ -153,7 +153,7 @@ func (g *Group) checkProvenance(name string, role status.Role, from protocol.Pro
 		refusal = g.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
 	}
 	if refusal == nil {
-		if err := g.leading(func(t *term) { refusal = t.tracker.Believe(t.roster, name, from) }); err != nil {
+		if err := g.leading(func(t *term) { refusal = t.tracker.Believe(t.roster, name, role, from) }); err != nil {
 			return err
 		}
 	}

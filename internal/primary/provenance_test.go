@@ -89,6 +89,30 @@ func TestARelayCannotSpeakForAFollowerThatSigns(t *testing.T) {
 	require.Greater(t, start, follower.Start)
 }
 
+func TestSignaturesAreDemandedOnlyOnceEveryRelayPassesThemOn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n, _ := r.roles()
+	follower, err := n.join("r1", 1, "here")
+	require.NoError(t, err)
+	require.True(t, n.believes(follower.relayed(r.authority.Node(t, "r1", status.Replica))))
+
+	old := protocol.Join{Name: "old", Role: status.Relay, Instance: 1, Provenance: protocol.Provenance{Relayed: true}}
+	_, err = n.Join(t.Context(), old)
+	require.ErrorContains(t, err, "signature", "a relay cannot make up one that drops signatures")
+	require.False(t, n.believes(follower.relayed(nil)))
+
+	old.Relayed = false
+	_, err = n.Join(t.Context(), old)
+	require.NoError(t, err)
+	require.True(t, n.believes(follower.relayed(nil)))
+
+	old.Signature = r.authority.Node(t, "old", status.Relay).Vouch(old.Claim())
+	_, err = n.Join(t.Context(), old)
+	require.NoError(t, err)
+	require.False(t, n.believes(follower.relayed(nil)))
+}
+
 func TestARelayCannotMakeAFollowerUp(t *testing.T) {
 	t.Parallel()
 	n, _ := newRig(t, 1, nil).roles()

@@ -13,7 +13,8 @@
 **Fix.** A follower signs each report and join with its own key, and adds its certificate, so the leader needs no list of
 keys. Each node marks what it had from another than the named follower, and the leader checks the signature of what is
 marked. Once a follower has signed, the roster says so, and a marked message without a signature is refused. A voter of
-9cc68fa drops both the mark and the signature, so reports go on while the voters are upgraded.
+9cc68fa drops both the mark and the signature, so reports go on while the voters are upgraded. A relay of
+9cc68fa drops signatures too, so none is demanded [while such a relay is a member](old-relay-silences-upgraded-replica.md).
 
 | Other option | Why not |
 |---|---|
@@ -22,7 +23,7 @@ marked. Once a follower has signed, the roster says so, and a marked message wit
 | Sign the encoded report | A relay drops the fields of a later release, and followers are upgraded first |
 | Send the certificate only with the join | A running follower does not join again after a promotion, an upgrade of the leader or a renewal |
 
-**What is left.** A relay's word is taken for a name that has never signed, such as one that it makes up. That can hold the
+**What is left.** A relay's word is taken for a replica that has never signed, such as one that it makes up. That can hold the
 floor, as the relay can under its own name. A promoted relay or replica has no roster, so there a follower is protected
 from its first report on. A relay can withhold or repeat what passes through it. Entries and proofs are not signed.
 
@@ -30,8 +31,7 @@ from its first report on. A relay can withhold or repeat what passes through it.
 `provenance_test.go` in `internal/replication/follower`. `TestARelayCannotMakeAFollowerUp` is the expected failure.
 
 **Cost.** A report grows by a certificate and a signature, and by a second certificate from a joined replica. The leader
-checks one signature a second for each follower below a relay. If the primaries are upgraded before a relay, against the
-documented order, an upgraded follower that has signed can no longer report or join through that relay.
+checks one signature a second for each follower below a relay.
 
 **Known issue.** Whoever steals a relay's key can give a false history to the followers that dial it, and can report for
-made-up followers or those that still run 9cc68fa. Forget that relay, and any names that it made up.
+made-up replicas, for those that still run 9cc68fa, and for any follower until all relays are upgraded. Forget that relay, and any names that it made up.

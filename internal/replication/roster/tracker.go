@@ -89,16 +89,19 @@ func NewTracker(now time.Duration) *Tracker {
 }
 
 // Believe decides whether a report or a Join is of the follower that it names. The caller has verified the signature of
-// a relayed one. Release 9cc68fa signs nothing, so a relay's word is taken for a follower that has never signed.
-func (t *Tracker) Believe(r *Roster, name string, from protocol.Provenance) error {
+// a relayed one. Release 9cc68fa signs nothing, and its relays drop signatures. So a relay's word is taken for a replica
+// that has never signed, and for anybody while some relay has never signed. No relay's word can make up such a one.
+func (t *Tracker) Believe(r *Roster, name string, role status.Role, from protocol.Provenance) error {
+	signs := func(name string) bool { return t.signers[name] || r.Traits[name].Signs }
+	dropsSignatures := func(m Member) bool { return m.Role == status.Relay && !signs(m.Name) }
 	switch {
 	case len(from.Signature) > 0:
 		if len(t.signers) < MaxMembers && !r.Rules.Forgets(name) {
 			t.signers[name] = true
 		}
-	case from.Relayed && (t.signers[name] || r.Traits[name].Signs):
-		return fmt.Errorf("a relay speaks for %s without its signature: upgrade every relay, and %[1]s if it has gone "+
-			"back to an earlier release. If all are upgraded, a relay's key is in other hands", name)
+	case from.Relayed && (signs(name) || role == status.Relay) && !slices.ContainsFunc(r.Members, dropsSignatures):
+		return fmt.Errorf("a relay speaks for %s without its signature. Upgrade any follower that runs an earlier "+
+			"release. If there is none, a relay's key is in other hands", name)
 	}
 	return nil
 }
