@@ -134,6 +134,7 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 		return 0, err
 	}
 	if err := g.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
+		g.complainOfProvenance(err)
 		return 0, err
 	}
 	join.Provenance = protocol.Provenance{} // the Raft log has no use for it
@@ -157,10 +158,13 @@ func (g *Group) checkProvenance(name string, role status.Role, from protocol.Pro
 			return err
 		}
 	}
-	if refusal != nil {
-		g.complain("ignoring what a relay says in another follower's name", refusal)
-	}
 	return refusal
+}
+
+func (g *Group) complainOfProvenance(err error) {
+	if err != nil && !errors.Is(err, errNotLeader) {
+		g.complain("ignoring what a relay says in another follower's name", err)
+	}
 }
 
 // checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
@@ -210,8 +214,15 @@ func (l *leadership) queue(reports []protocol.Report) {
 func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
 	isFalse := func(r protocol.Report) bool {
 		// An entry's MAC proves by itself that the group has lost the entry, whoever shows it.
-		return g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil ||
-			g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
+		if g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil {
+			return true
+		}
+		err := g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim)
+		// The last reports of a process from before an upgrade may be overtaken by its successor's Join.
+		if err != nil && (len(r.Signature) > 0 || g.roster().Traits[r.Name].Signs) {
+			g.complainOfProvenance(err)
+		}
+		return err != nil
 	}
 	reports = slices.DeleteFunc(reports, isFalse)
 	_ = g.leading(func(t *term) {
