@@ -103,10 +103,8 @@ func (f *finder) keeper(rights *access.Rights, addr chunk.Addr) repo.View {
 	if rights.Role < access.ReadOnly {
 		return nil
 	}
-	if f.session != nil {
-		if present, _ := f.session.view.Has(addr); present {
-			return f.session.view
-		}
+	if f.ownSessionKeeps(rights, addr) {
+		return f.session.view
 	}
 	f.takeOthers.Do(func() { f.others = f.server.sessions.useAll(f.database) })
 	for _, s := range f.others {
@@ -115,6 +113,15 @@ func (f *finder) keeper(rights *access.Rights, addr chunk.Addr) repo.View {
 		}
 	}
 	return nil
+}
+
+// ownSessionKeeps is the part of keeper that a client may be promised, since its own requests keep that session alive.
+func (f *finder) ownSessionKeeps(rights *access.Rights, addr chunk.Addr) bool {
+	if f.session == nil || rights.Role < access.ReadOnly {
+		return false
+	}
+	present, _ := f.session.view.Has(addr)
+	return present
 }
 
 // prefetch sends for chunks that are about to be found, if the node may lack them.

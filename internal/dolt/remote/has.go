@@ -35,6 +35,9 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 	if err != nil {
 		return nil, err
 	}
+	rights := c.rights()
+	finder, done := s.newFinder(request.Path, s.sessions.rootOf(c.on(request.Path)))
+	defer done()
 	for i, addr := range addrs {
 		if present[i], err = has(view, files, addr); err != nil {
 			return nil, err
@@ -42,6 +45,9 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 			uploaded, _ := files.holder(addr)
 			present[i] = !withheld[addr] || uploaded != nil
 			continue
+		}
+		if present[i] = finder.ownSessionKeeps(rights, addr); present[i] {
+			continue // Dolt gives up if a collection changes the answer during a push
 		}
 		if data, err := s.rootStore.Get(ctx, addr); err == nil {
 			if kind := serial.KindOf(data); kind == serial.KindCommit || kind == serial.KindTag {

@@ -122,3 +122,14 @@ func TestAPushThatReadsTheRootAgainKeepsWhatItWasToldIsHere(t *testing.T) {
 	c.expect(true, c.prepare(targets{topic: work}))
 	require.Equal(t, work, w.refs()[topic])
 }
+
+func TestAChunkThatAPushWasToldIsHereStaysSo(t *testing.T) {
+	w := newWorld(t, 0)
+	garbage := w.commit(topic, "deleted long ago")
+	w.point(topic, chunk.Addr{})
+	c := w.open("writer")
+	require.True(t, c.has(garbage))
+	w.hidden.Store(&map[chunk.Addr]bool{garbage: true})
+	require.True(t, c.has(garbage), "Dolt asks again when it writes the map of refs")
+	c.expect(true, c.prepare(targets{topic: garbage}))
+}
