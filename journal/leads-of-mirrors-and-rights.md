@@ -6,4 +6,4 @@
 | `mirror` at a late voter uses old ownership | Read, not run. A command with a password first catches up, and [every claim is now a compare-and-swap](bugs/late-pause-undoes-command.md) |
 | A removed, imported admin runs `undo` or `mirror --stop` at a lagging voter | Run on the program, with the commands sent to a voter that had missed the removal, 3 s before it reached the others. Both were refused, and `mirror --follow` too, like [the other commands](bugs/removed-admin-acts-at-emptied-voter.md) |
 | The Dolt remote's handlers and HTTP operations do not recover from a panic | Read, not run. Both run under `parallel.Contain` |
-| A mirror is paused for a loop that is none | Run with Dolt: a branch and a tag were each deleted and made again 20 times in quick succession, and every change was followed. [The cases that do pause](bugs/q33-loop-through-dolt.md) are known |
+| A mirror is paused for a loop that is none | Run with Dolt: a branch and a tag were each deleted and made again 20 times in quick succession, and every change was followed, also under a fixed `DOLT_COMMITTER_DATE`. [The cases that do pause](bugs/q33-loop-through-dolt.md) are known |
