@@ -14,9 +14,9 @@ written](number-attributes-ignored.md).
 
 **Fix.** The places are followed from a table's columns through derived tables, sums, differences, products, choices,
 `SUM`, `MIN` and `MAX` (`compat/floatplaces.go`). A constant becomes the value that the column would hold, so an index
-still serves. As in MySQL, `BETWEEN`, a list of several items and a constant such as `19.99e0` compare exactly. Unlike
-there, such a constant counts as a parameter in a statement that has parameters, and `NULLIF`, a quotient, an `AVG` and
-a column from a `UNION` or from an outer query compare exactly.
+still serves. As in MySQL, `BETWEEN` and a list of several
+items compare exactly. Unlike there, so do `NULLIF`, a quotient, an `AVG`, a row `IN` a subquery, and a column from a
+`UNION`.
 
 To read each such column as a `DOUBLE` was rejected. It would change what is copied to a `DOUBLE` or a shape, and make
 the column unequal to a plain `FLOAT`.

@@ -13,6 +13,7 @@
 **Fix.** The name stands for the only result that is such a column (`renamedColumn` in `havingcolumns.go`).
 If it is grouped under its other name, it goes before an alias, as in MySQL. Seed 500748 had the alias's value there.
 
-**Test.** `TestHavingFindsAColumnThatIsAResultUnderAnotherName` in `internal/sql/compat/rarevalues_test.go`.
+**Test.** `TestHavingFindsAColumnThatIsAResultUnderAnotherName` in `internal/sql/compat/rarevalues_test.go`. It was seen
+to fail without each of the two rules.
 
 **Cost.** None.

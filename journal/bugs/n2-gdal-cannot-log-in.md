@@ -14,6 +14,10 @@
 would have to be a new setting that is off by default. On loopback alone it would need no setting, but would still take back
 the promise that SQL takes a password only over TLS, and would not help a desktop.
 
+No setting of the client helps either. GDAL's driver reads no option file and asks for no TLS. Debian's `ogr2ogr` 3.6.2 was
+refused alike with its own client library and with conda-forge's MariaDB Connector/C 3.4.8 in its place. So each fix gives up
+that promise.
+
 **Test.** `TestAClientWithoutTLSCanGiveItsPasswordOnLoopback` in `internal/sql/server`, an expected failure.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **How it showed.** A few in 10,000 subqueries, and ten in 225,000 spatial expressions, differ and are read by hand.
 
-**Cause.** MySQL 9.6 is wrong too, so a difference does not say whose fault it is. Four runs of fresh seeds avoided
+**Cause.** MySQL 9.6 is wrong too, so a difference does not say whose fault it is. Six runs of fresh seeds avoided
 nothing. A model read each silent difference.
 
 | Seeds | Build | Statements | Silent differences | Ours | Refused in 1,000 |
@@ -17,23 +17,29 @@ nothing. A model read each silent difference.
 | 300001 to 300600 | 86dff0f3 | 90,047 | 2 | 0 | 0.59 |
 | 400001 to 401000 | a3a30bb0 | 149,995 | 6 | [1](min-of-interleaved-ranges.md) | 0.39 |
 | 500001 to 501000 | f689b0f7 | 150,512 | 8 | [1](having-misses-renamed-column.md) | 0.43 |
+| 600001 to 600600 | 41a8bc77 | 89,596 | 4 | 0 | 0.56 |
+| 700001 to 701000 | ba63629a | 149,315 | 10 | 0 | 0.39 |
 
 Of five earlier seeds, [243](member-from-window-sorts-by-number.md) and
 [7056](date-text-ignores-connection-collation.md) were ours, 55 and 8115 were MySQL's, and 3085 no longer differs.
 
 MySQL matches NULLs for `a = b AND a <=> b`, loses the order of a `WITH` that is joined to itself, goes by an `ENUM`'s
 number when `MIN` uses an index, misorders `IN` with `ORDER BY ... DESC LIMIT`, keeps the last row's aggregate in a
-correlated subquery, and loses rows or aggregates in a side of a `UNION`.
+correlated subquery, and loses rows, aggregates or a `DISTINCT` in a side of a `UNION`. It drops the `DISTINCT` of an
+`EXISTS` that has an `OFFSET`, finds a constant on the empty side of a `LEFT JOIN`, compares `NULLIF` of a date as a text,
+and misorders groups by a key with an `EXISTS`.
 
-**Fix.** Our four faults are mended. No run was made after the last of them, and the spatial runs were not repeated. Two
-statements of the last run, seeds 500057 and 500194, were stopped after 5 s on loaded cores, where MySQL took less than
-1 s. They were not traced.
+**Fix.** Our four wrong answers are mended, and the two later runs had none. They showed
+[an internal error](case-of-member-from-union.md), which is mended, and in seeds 600304 and 600486 a `HAVING` that gets
+error 1146, which is not. The spatial runs were not repeated. Seeds 500057, 500194, 600137 and one of the last run each
+have a statement that was stopped after 5 s on loaded cores. They were not traced.
 
-**Test.** Each fault has its own. `TestEveryPlanAnswersAsNestedScansDo` judges joins and subqueries without MySQL. No
-test shows the two slow statements.
+**Test.** Each fault has its own. `TestEveryPlanAnswersAsNestedScansDo` judges joins and subqueries without MySQL. `TestHavingFindsAJoinedTableBesideASubqueryThatHasItsOwn`
+in `internal/sql/compat/rarevalues_test.go` shows the refusal. No test shows the slow statements.
 
 **Cost.** None.
 
-**Known issue.** About one generated statement in 150,000 has had a wrong answer through a fault of ours. Those are
-mended, but more may remain. About as many take seconds on small tables, such as a `LATERAL` table in a correlated
-subquery. `max_execution_time` stops them.
+**Known issue.** About one generated statement in 350,000 has had a wrong answer through a fault of ours. Those are
+mended, but more may remain. One in 100,000 takes seconds on small tables, such as a `LATERAL` table in a correlated
+subquery; `max_execution_time` stops it. A `HAVING` that has both an aggregate of a joined table and the alias of a
+subquery with its own `HAVING` may get error 1146; test it outside a derived table.

@@ -77,6 +77,18 @@ func TestAKeyTakesOneSpelling(t *testing.T) {
 	}
 }
 
+func TestAKeyThatOnlyTheStoredOrderTakesForAnotherOverwritesNothing(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", "UNIQUE"} {
+		var cases []compattest.Case
+		for _, write := range []string{"REPLACE INTO t VALUES (?, 2)", "INSERT INTO t VALUES (?, 2) ON DUPLICATE KEY UPDATE n = 2"} {
+			cases = append(cases, compattest.Case{Query: write, Args: []any{"Rene\u0301Lee"}, Want: "error: 1235", Refused: true})
+		}
+		compattest.Run(t, []string{
+			"CREATE TABLE t (s VARCHAR(9) " + key + ", n INT) COLLATE utf8mb4_unicode_ci", "INSERT INTO t VALUES ('Rene Lee', 1)",
+		}, cases...)
+	}
+}
+
 func TestKoreanSyllablesEqualTheirLetters(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (s VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_0900_ai_ci",

@@ -2,8 +2,10 @@ package compat
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -55,17 +57,46 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		}
 	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
 		*plan.UpdateSource:
-		if len(p) == 0 {
-			break
+		if len(p) > 0 || slices.ContainsFunc(expressionsOf(n), func(e sql.Expression) bool {
+			return hasPart(ctx, e, isOfType[*plan.Subquery])
+		}) {
+			return p.mendExpressions(ctx, n)
 		}
-		for _, e := range expressionsOf(n) {
-			if named, ok := e.(sql.IdExpression); ok {
-				p.note(ctx, named.Id(), e)
-			}
-		}
-		return keepingIDs(ctx, n, p.mendExpression)
 	}
 	return node, transform.SameTree, nil
+}
+
+func (p floatPlaces) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	isCondition := isOfNodeType[*plan.Filter](node) || isOfNodeType[*plan.JoinNode](node)
+	node, same, err := keepingIDs(ctx, node, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if query, ok := e.(*plan.Subquery); ok {
+			body, same, err := transform.NodeWithOpaque(ctx, query.Query, p.mendNode)
+			if same == transform.SameTree || err != nil {
+				return e, transform.SameTree, err
+			}
+			return query.WithQuery(body), same, nil
+		}
+		if in, ok := e.(*expression.InTuple); ok && len(p) > 0 && len(in.Right().Children()) == 1 {
+			if _, known := p.ofFloat(ctx, in.Left()); known { // a longer list is compared exactly
+				e = expression.NewEquals(in.Left(), in.Right().Children()[0])
+			}
+		}
+		if isCondition && len(p) > 0 {
+			if fitted, same, err := p.fitCondition(ctx, e); same == transform.NewTree {
+				return fitted, same, err
+			}
+		}
+		return p.mendExpression(ctx, e)
+	})
+	if err != nil {
+		return nil, same, err
+	}
+	for _, e := range expressionsOf(node) {
+		if named, ok := e.(sql.IdExpression); ok && len(p) > 0 {
+			p.note(ctx, named.Id(), e)
+		}
+	}
+	return node, same, nil
 }
 
 func (p floatPlaces) note(ctx *sql.Context, id sql.ColumnId, e sql.Expression) {
@@ -111,6 +142,10 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 	case *expression.GetField:
 		column, known := p[e.Id()]
 		return column.places, known
+	case *plan.Subquery:
+		if result := onlyResult(ctx, e); result != nil {
+			return p.of(ctx, result)
+		}
 	case summed:
 		return e.places, true
 	case *expression.Alias, *expression.DistinctExpression, *cast:
@@ -145,20 +180,18 @@ var (
 )
 
 func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if !e.Resolved() {
+	if len(p) == 0 || !e.Resolved() {
 		return e, transform.SameTree, nil
 	}
 	switch n := e.(type) {
+	case *plan.InSubquery, anyComparison:
+		return p.comparedWithRows(ctx, e)
 	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
 		*expression.GreaterThan, *expression.GreaterThanOrEqual:
 		sides := e.Children()
 		if left, right, same := eachPair(sides[0], sides[1], p.comparedPair(ctx)); same == transform.NewTree {
 			compared, err := e.WithChildren(ctx, left, right)
 			return compared, same, err
-		}
-	case *expression.InTuple:
-		if list, _ := n.Right().(expression.Tuple); len(list) == 1 { // a longer one is compared exactly
-			return byParts(ctx, e, p.mendExpression, anyOf, equalities(n.Left(), list))
 		}
 	case typedAggregate:
 		if children := slices.Clone(e.Children()); isOfType[*aggregation.Sum](n.Aggregation) && p.isStored(children[0]) {
@@ -216,49 +249,108 @@ func (p floatPlaces) comparedPair(ctx *sql.Context) pairChange {
 func (p floatPlaces) compared(
 	ctx *sql.Context, float, other sql.Expression,
 ) (_, _ sql.Expression, _ transform.TreeIdentity) {
-	own, _ := p.of(ctx, float)
-	places, known := p.of(ctx, other)
-	if !known && !(isOfType[*expression.Literal](other) && hasParameters(ctx)) { // a parameter takes the float's type
-		return float, other, transform.SameTree
-	}
+	places, needed := p.placesToCompare(ctx, float, other)
 	switch {
+	case !needed:
 	case p.isStored(float) && isFixed(ctx, other):
-		if nearest := storedFor(ctx, other, float.Type(ctx), max(own, places)); nearest != nil {
-			return float, nearest, transform.NewTree
+		if nearest, exact := storedFor(ctx, float, other); coerce.AsWritten(nearest, places) == coerce.AsWritten(exact, places) &&
+			nearest != exact {
+			return float, expression.NewLiteral(nearest, types.Float64), transform.NewTree
 		}
-	case p.isStored(float) && p.isStored(other) && places == own && float.Type(ctx) == other.Type(ctx): // rounded alike
 	default:
-		places = max(own, places)
 		return withPlaces{float, places, types.Float64}, withPlaces{other, places, types.Float64}, transform.NewTree
 	}
 	return float, other, transform.SameTree
 }
 
-func hasParameters(ctx *sql.Context) (found bool) {
-	if session, ok := ctx.Session.(Session); ok {
-		_, found = session.Statement().(*sqlparser.Execute)
-		eachSyntaxNode(session.Statement(), func(value *sqlparser.SQLVal) { found = found || isParameter(value) })
+// placesToCompare is not needed if the two are compared as they are.
+func (p floatPlaces) placesToCompare(ctx *sql.Context, a, b sql.Expression) (places int, needed bool) {
+	ofA, knownA := p.of(ctx, a)
+	ofB, knownB := p.of(ctx, b)
+	if !knownA || !knownB || !types.IsFloat(a.Type(ctx)) && !types.IsFloat(b.Type(ctx)) {
+		return 0, false
 	}
-	return found
+	roundedAlike := p.isStored(a) && p.isStored(b) && ofA == ofB && a.Type(ctx) == b.Type(ctx)
+	return max(ofA, ofB), !roundedAlike
 }
 
-// storedFor gives what a FLOAT column holds for a constant, by which its index can be searched. It is nil if that is
-// the constant itself, or differs from it within the places.
-func storedFor(ctx *sql.Context, constant sql.Expression, column sql.Type, places int) sql.Expression {
+// fitCondition makes a FLOAT of any constant that is compared with such a column, as MySQL does in a condition.
+func (p floatPlaces) fitCondition(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if !isSimpleComparison(e) || !e.Resolved() {
+		return e, transform.SameTree, nil
+	}
+	sides := slices.Clone(e.Children())
+	for i, constant := range sides {
+		if column := sides[1-i]; p.isStored(column) && isFixed(ctx, constant) {
+			if nearest, exact := storedFor(ctx, column, constant); nearest != exact {
+				sides[i] = expression.NewLiteral(nearest, types.Float64)
+				fitted, err := e.WithChildren(ctx, sides...)
+				return fitted, transform.NewTree, err
+			}
+		}
+	}
+	return e, transform.SameTree, nil
+}
+
+func isSimpleComparison(e sql.Expression) bool {
+	switch e.(type) {
+	case *expression.Equals, *expression.NullSafeEquals, *expression.LessThan, *expression.LessThanOrEqual,
+		*expression.GreaterThan, *expression.GreaterThanOrEqual:
+		return true
+	}
+	return false
+}
+
+// storedFor gives what a FLOAT column holds for a constant, and the constant. They are equal for any other column, and
+// for a constant that is no number.
+func storedFor(ctx *sql.Context, column, constant sql.Expression) (nearest, exact float64) {
+	typ := constant.Type(ctx)
+	if column.Type(ctx) != types.Float32 || !types.IsNumber(typ) && !types.IsTextOnly(typ) {
+		return 0, 0
+	}
 	value, err := constant.Eval(ctx, nil)
-	if value == nil || err != nil || column != types.Float32 {
-		return nil
+	if value == nil || err != nil {
+		return 0, 0
 	}
-	number, err := coerce.NumberOf(ctx, value, constant.Type(ctx))
-	if err != nil {
-		return nil
+	text, err := coerce.Text(ctx, value, typ)
+	if single, isSingle := value.(float32); isSingle {
+		return float64(single), float64(single)
 	}
-	exact := number.Float(ctx)
-	stored := float64(float32(exact))
-	if stored == exact || coerce.AsWritten(stored, places) != coerce.AsWritten(exact, places) {
-		return nil
+	exact, unreadable := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	if err != nil || unreadable != nil || !(math.Abs(exact) <= math.MaxFloat32) {
+		return 0, 0
 	}
-	return expression.NewLiteral(stored, types.Float64)
+	return float64(float32(exact)), exact
+}
+
+// onlyResult is nil unless a subquery has one column. Of one that no expression gives, it has only the type.
+func onlyResult(ctx *sql.Context, query *plan.Subquery) sql.Expression {
+	if results := selectList(query.Query); len(results) == 1 && !hasNode(query.Query, isOfNodeType[*plan.SetOp]) {
+		return withoutAlias(results[0])
+	}
+	if schema := query.Query.Schema(ctx); len(schema) == 1 {
+		return columnAt{0, schema[0]}
+	}
+	return nil
+}
+
+// comparedWithRows is for IN, ANY and ALL. The sought value is the first child of each, and the subquery the last.
+func (p floatPlaces) comparedWithRows(ctx *sql.Context, test sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	query, _ := subqueryOf(test)
+	if query == nil || onlyResult(ctx, query) == nil {
+		return test, transform.SameTree, nil
+	}
+	children := slices.Clone(test.Children())
+	places, needed := p.placesToCompare(ctx, children[0], onlyResult(ctx, query))
+	if !needed {
+		return test, transform.SameTree, nil
+	}
+	column := query.Query.Schema(ctx)[0]
+	rounded := expression.NewAlias(ctx, column.Name, withPlaces{columnAt{0, column}, places, types.Float64})
+	children[0] = withPlaces{children[0], places, types.Float64}
+	children[len(children)-1] = query.WithQuery(plan.NewProject(ctx, []sql.Expression{rounded}, query.Query))
+	test, err := test.WithChildren(ctx, children...)
+	return test, transform.NewTree, err
 }
 
 // withPlaces is a number with so many places, as a text or as a DOUBLE.

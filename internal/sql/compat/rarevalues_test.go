@@ -43,11 +43,22 @@ func TestHavingFindsAColumnThatIsAResultUnderAnotherName(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (id INT, a INT)", "CREATE TABLE u (id INT)", "INSERT INTO t VALUES (1, 2)", "INSERT INTO u VALUES (2)",
 	}, asked("SELECT a AS N, MIN(1) FROM t t1 JOIN u ON u.id = t1.a GROUP BY N HAVING MIN(u.id) <= a", "2,1"),
+		asked("SELECT u.id AS N FROM t JOIN u ON u.id = t.a HAVING id = 2", "2"),
 		asked("SELECT 7 AS a, a AS b FROM t GROUP BY b HAVING a + 1 = 3", "7,2"),
 		asked("SELECT 7 AS a, t.a AS b FROM t GROUP BY b HAVING a = 7", ""),
 		asked("SELECT 7 AS a, a AS b FROM t GROUP BY 2 HAVING a = 2", "7,2"),
 		asked("SELECT (a) AS b, SUM(id) AS a FROM t GROUP BY b HAVING a > 1", "2,1"),
 		asked("SELECT t.id AS i, u.id AS j FROM t JOIN u ON u.id = t.a GROUP BY i, j HAVING id > 0", "error"))
+}
+
+func TestHavingFindsAJoinedTableBesideASubqueryThatHasItsOwn(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT)", "CREATE TABLE u (id INT, cost INT)", "INSERT INTO t VALUES (1)", "INSERT INTO u VALUES (1, 5)",
+	}, compattest.Case{
+		Query: "SELECT (SELECT MAX(id) FROM t HAVING MAX(id) > 0) AS top FROM t JOIN u ON t.id = u.id " +
+			"HAVING (top > 0 AND MIN(u.id + u.cost) = 6)",
+		Want: "1", OpenBug: "q51-generated-runs-differ",
+	})
 }
 
 func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {
@@ -103,6 +114,15 @@ func TestACaseMayGiveAMemberFromAUnion(t *testing.T) {
 	compattest.Run(t, []string{"CREATE TABLE t (id INT, state ENUM('new', 'held'))", "INSERT INTO t VALUES (6, 'held')"},
 		asked("SELECT CASE id WHEN 1 THEN 'x' ELSE state END, CAST(state AS CHAR)"+union, "held,held; held,held"),
 		asked("SELECT id"+union+" GROUP BY id HAVING MAX(CASE id WHEN 6 THEN state ELSE 'x' END) = 'held'", "6"))
+}
+
+func TestANullBesideADocumentInARowIsUnknown(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (n INT, doc JSON)", "INSERT INTO t VALUES (1, NULL), (2, '5')"},
+		asked("SELECT (doc, n) = (5, 1), (doc, n) <> (5, 2), (n, doc) <= (2, 5), (doc, n) < (5, 3) FROM t ORDER BY n",
+			"NULL,1,1,NULL; 0,0,1,1"),
+		asked("SELECT (doc, n) <=> (NULL, 1), (n, doc) > (1, 4), (n, doc) IN ((1, 5), (2, 5)) FROM t ORDER BY n",
+			"1,NULL,NULL; 0,1,1"),
+		afterWrite("DELETE FROM t WHERE (n, doc) NOT IN ((1, 5), (3, 5))", "SELECT n FROM t", "1"))
 }
 
 func TestAnAverageIsRoundedOnlyWhereItIsShown(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -163,6 +164,9 @@ func (e *enforcer) action(ctx *sql.Context, l *link) (action plan.ForeignKeyRefA
 	mapper, err := e.mapper(ctx, l.parent, l.child, changesChildren)
 	if err != nil {
 		return action, err
+	}
+	if index := l.parent.index(); l.parent.isUniqueIn(index) && edits.MayHaveTwins(index) {
+		mapper.Updater.(*finder).parents = &finder{enforcer: e, end: l.parent}
 	}
 	action = plan.ForeignKeyRefActionData{RowMapper: &mapper, Editor: &child.rules, ForeignKey: key}
 	action.ChildParentMapping, err = plan.GetChildParentMapping(e.table.Schema(ctx), child.table.Schema(ctx), key)

@@ -24,6 +24,8 @@ type finder struct {
 	// readsRows is false if the engine only asks whether there is a row.
 	readsRows bool
 	coder     *coder
+	// parents is nil unless this finds children, under a key in which the parents may have twins.
+	parents *finder
 
 	snapshot edits.Map
 	// written has the keys of rows by the sort keys of their references. It is nil while there is no snapshot.
@@ -138,8 +140,23 @@ func (s keySearch) addTo(reads *rangeSet) {
 	}
 }
 
-// rows lists the rows that have a reference. The table may change between two of them.
-func (f *finder) rows(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[sql.Row, error] {
+// belongsToTwin reports whether a child is spelt as another parent is than the one with the sought key. Dolt, and
+// earlier releases, let both spellings into a unique key, and gave each its own children.
+func (f *finder) belongsToTwin(ctx *sql.Context, child layout.Row, sought tuple.Tuple) (bool, error) {
+	if f.parents == nil {
+		return false, nil
+	}
+	spelt := f.end.spelling(child)
+	if f.end.order().Compare(spelt, sought) == 0 {
+		return false, nil
+	}
+	twin, err := f.parents.find(ctx, f.parents.end.position, spelt)
+	return twin.Exists(), err
+}
+
+// rows lists the rows that have a key, in any spelling. The table may change between two of them.
+func (f *finder) rows(ctx *sql.Context, sought tuple.Tuple) iter.Seq2[sql.Row, error] {
+	reference := f.end.referenceOf(sought)
 	f.cascade.lastSearch = keySearch{&f.end, reference}
 	if root := f.table.root; root.readMode() >= SerializableReads {
 		f.cascade.lastSearch.addTo(&root.protection.rangeSet)
@@ -155,6 +172,12 @@ func (f *finder) rows(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[sql.Row
 				return
 			}
 			if present := f.end.reference(row); present == nil || f.end.order().Compare(present, reference) != 0 {
+				continue
+			}
+			if others, err := f.belongsToTwin(ctx, row, sought); err != nil {
+				yield(nil, err)
+				return
+			} else if others {
 				continue
 			}
 			copies := uint64(1)
@@ -189,10 +212,10 @@ func (f *finder) IndexedAccess(*sql.Context, sql.IndexLookup) sql.IndexedTable {
 // found is one search of a finder, as the table, and then the rows, that the engine expects.
 type found struct {
 	sql.Table
-	finder    *finder
-	reference tuple.Tuple
-	next      func() (sql.Row, error, bool)
-	stop      func()
+	finder *finder
+	sought tuple.Tuple
+	next   func() (sql.Row, error, bool)
+	stop   func()
 }
 
 func (s *found) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.PartitionIter, error) {
@@ -209,16 +232,16 @@ func (s *found) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 		}
 		fields[i] = field
 	}
-	s.reference = s.finder.end.referenceOf(fields)
+	s.sought = tuple.Append(nil, fields...)
 	return &partition{}, nil
 }
 
 func (s *found) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
 	if s.finder.readsRows {
-		s.next, s.stop = iter.Pull2(s.finder.rows(ctx, s.reference))
+		s.next, s.stop = iter.Pull2(s.finder.rows(ctx, s.sought))
 		return s, nil
 	}
-	for row, err := range s.finder.rows(ctx, s.reference) {
+	for row, err := range s.finder.rows(ctx, s.sought) {
 		return sql.RowsToRowIter(row), err
 	}
 	return sql.RowsToRowIter(), nil

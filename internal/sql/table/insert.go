@@ -292,6 +292,9 @@ func rivalOf(err error) (rival sql.UniqueKeyError, found bool) {
 
 // displace deletes a row that is in a REPLACE's way. MySQL does not count one that it could leave as it was.
 func (in *insertion) displace(ctx *sql.Context, rival, values sql.Row) error {
+	if err := in.editor.writer.refuseTwinned(ctx, rival); err != nil {
+		return err
+	}
 	if err := in.editor.Delete(ctx, rival); err != nil {
 		return err
 	}

@@ -167,6 +167,14 @@ func (e *end) stored() serial.ForeignKeyEnd {
 // reference returns a row's values in the key's columns, with each text in its plain spelling.
 // It is nil if there is no row, or one of them is NULL.
 func (e *end) reference(row layout.Row) tuple.Tuple {
+	if spelt := e.spelling(row); spelt != nil {
+		return e.referenceOf(spelt)
+	}
+	return nil
+}
+
+// spelling is reference with each text as the row has it.
+func (e *end) spelling(row layout.Row) tuple.Tuple {
 	if !row.Exists() {
 		return nil
 	}
@@ -176,11 +184,11 @@ func (e *end) reference(row layout.Row) tuple.Tuple {
 			return nil
 		}
 	}
-	return e.referenceOf(fields)
+	return tuple.Append(nil, fields...)
 }
 
-func (e *end) referenceOf(fields [][]byte) tuple.Tuple {
-	return edits.Plain(e.index(), len(fields), tuple.Append(nil, fields...))
+func (e *end) referenceOf(spelt tuple.Tuple) tuple.Tuple {
+	return edits.Plain(e.index(), len(e.columns), spelt)
 }
 
 // rowKey returns the key of the row that an entry of the end's index stands for.

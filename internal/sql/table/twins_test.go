@@ -35,6 +35,30 @@ func withTwins(f *fixture, columns string) chunk.Addr {
 	return s.flush()
 }
 
+func TestAWriteToARowLeavesItsTwinAndThatOnesChildren(t *testing.T) {
+	f := newFixture(t)
+	base := f.commit(withTwins(f, tablesWithTwins[0]),
+		"CREATE TABLE child (id INT PRIMARY KEY, ref VARCHAR(9) COLLATE utf8mb4_bin, "+
+			"FOREIGN KEY (ref) REFERENCES t (ref) ON DELETE CASCADE ON UPDATE CASCADE)",
+		"INSERT INTO child VALUES (1, 'a'), (2, 'a '), (3, 'c ')")
+	for write, children := range map[string]string{
+		"DELETE FROM t WHERE id = 1":            "2,a ; 3,c ",
+		"DELETE FROM t WHERE id > 1":            "1,a",
+		"DELETE FROM t WHERE id < 3":            "3,c ",
+		"UPDATE t SET ref = 'b' WHERE id = 1":   "1,b; 2,a ; 3,c ",
+		"UPDATE t SET ref = 'b' WHERE id = 2":   "1,a; 2,b; 3,c ",
+		"REPLACE INTO t VALUES (3, 'other', 1)": "1,a; 2,a ",
+	} {
+		s := f.open(base)
+		s.hidesForeignKeys = true
+		s.must(write)
+		require.Equal(t, children, s.ask("SELECT * FROM child ORDER BY id"), write)
+	}
+	s := f.open(base)
+	s.hidesForeignKeys = true
+	require.Contains(t, s.ask("REPLACE INTO t VALUES (1, 'a', 7)"), "would remove two rows")
+}
+
 func TestAMergeChangesARowWhoseKeyHasATwin(t *testing.T) {
 	for _, columns := range tablesWithTwins {
 		f := newFixture(t)

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -97,7 +98,8 @@ func (w *writer) insertEncoded(ctx *sql.Context, row layout.Row) error {
 	case w.table.layout.Keyless:
 		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)+1))
 	default:
-		return w.duplicate(ctx, w.table.layout.Primary, existing)
+		primary := w.table.layout.Primary
+		return cmp.Or(w.refuseLookAlike(primary, row.Key, existing.Key), w.duplicate(ctx, primary, existing))
 	}
 }
 
@@ -304,6 +306,8 @@ func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted tuple.Tuple)
 	entry, err := ix.Find(ctx, wanted)
 	if err == nil && !entry.Exists() && !ix.takesTwins {
 		entry, err = ix.FindTwin(ctx, wanted, ix.before)
+	} else if entry.Exists() {
+		err = w.refuseLookAlike(ix.index, wanted, entry.Key)
 	}
 	if err != nil || !entry.Exists() {
 		return layout.Row{}, err

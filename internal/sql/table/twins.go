@@ -1,0 +1,56 @@
+package table
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Where SQL and the stored order disagree about which keys are equal, a REPLACE or an upsert could destroy a row that
+// was not meant. Such a write is refused, by an error that does not look like a duplicate.
+
+// refuseLookAlike is for a new key that the stored order takes for an old one, although SQL does not. Under unicode_ci
+// it gives a combining accent the weight of a space.
+func (w *writer) refuseLookAlike(index *layout.Index, key, stored tuple.Tuple) error {
+	if index.HasPrefix || index.HasLargeField || !edits.MayHaveTwins(index) {
+		return nil
+	}
+	count := len(index.Declared)
+	if index.Order[:count].Compare(edits.Plain(index, count, key), edits.Plain(index, count, stored)) == 0 {
+		return nil
+	}
+	return compat.Unsupported("key %s of %s cannot tell a combining accent or a control character from the space that "+
+		"another row has in its place; store texts in NFC, or use utf8mb4_0900_ai_ci", index.Name, w.name)
+}
+
+// refuseTwinned is for a row that a REPLACE would remove. If it has a twin, that would be in the way next.
+func (w *writer) refuseTwinned(ctx *sql.Context, values sql.Row) error {
+	l := w.table.layout
+	for _, ix := range append([]*indexWriter{{Writer: w.rows, index: l.Primary}}, w.indexes...) {
+		if !ix.index.Unique || !edits.MayHaveTwins(ix.index) {
+			continue
+		}
+		row, err := w.stored(ctx, values)
+		if !row.Exists() {
+			return err
+		}
+		key := row.Key
+		if !ix.index.Primary {
+			if key, err = w.coder.IndexKey(ctx, ix.index, row, nil); err != nil {
+				return err
+			} else if ix.index.HasNull(key) {
+				continue
+			}
+		}
+		if twin, err := ix.FindTwin(ctx, key, nil); err != nil {
+			return err
+		} else if twin.Exists() {
+			return compat.Unsupported("REPLACE would remove two rows of %s that are spelt differently and equal under "+
+				"key %s; UPDATE the one that is meant", w.name, ix.index.Name)
+		}
+	}
+	return nil
+}
