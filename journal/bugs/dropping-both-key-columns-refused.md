@@ -18,8 +18,7 @@ column, goes before its values change. A generated column goes before its inputs
 have their names, and the table's own rename is last. An `AUTO_INCREMENT` column has an interim index until its key is
 there.
 
-Moving every `DROP INDEX` to the front was not done: a foreign key or an `AUTO_INCREMENT` column may need the index
-until an earlier clause has run.
+The order has since become one of fixed phases: see [the later bug](counter-and-key-in-one-alter-refused.md).
 
 **Test.** `TestAnAlterIsJudgedByTheTableThatItEndsIn` and `TestAnAlterKeepsTheIndexesThatForeignKeysNeed` in
 `internal/sql/compat/alterorder_test.go`, which fail without the fix.

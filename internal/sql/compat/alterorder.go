@@ -1,12 +1,11 @@
 package compat
 
 import (
-	"maps"
+	"context"
 	"slices"
 	"strconv"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -16,10 +15,17 @@ import (
 // Altered is the table of an ALTER TABLE as it is before. It is zero if there is no such table.
 type Altered struct {
 	Columns sql.Schema
-	// Unique has the columns of each unique index but the primary key, by its name.
-	Unique map[string][]string
-	// Converts is set if the statement has CONVERT TO.
-	Converts bool
+	// Keys are its indexes, the primary key among them.
+	Keys []TableKey
+	// Links are the ends that foreign keys have in it.
+	Links []TableKey
+}
+
+// TableKey is an index, or one end of a foreign key.
+type TableKey struct {
+	Name            string
+	Columns         []string
+	Primary, Unique bool
 }
 
 func (a Altered) column(name string) sql.Column {
@@ -41,6 +47,20 @@ func renamesTable(c *sqlparser.DDL) bool    { return c.Action == sqlparser.Renam
 
 func dropsPrimaryKey(c *sqlparser.DDL) bool {
 	return dropsIndex(c) && c.IndexSpec.Type == sqlparser.PrimaryStr
+}
+
+func dropsOtherIndex(c *sqlparser.DDL) bool { return dropsIndex(c) && !dropsPrimaryKey(c) }
+
+func addsConstraint(c *sqlparser.DDL) bool {
+	return c.ConstraintAction == sqlparser.AddStr && c.ColumnAction == ""
+}
+
+func definesPrimaryKey(c *sqlparser.DDL) bool {
+	return c.TableSpec != nil && len(c.TableSpec.Columns) > 0 && c.TableSpec.Columns[0].Type.KeyOpt == primaryKeyOption()
+}
+
+func addsPrimaryKey(c *sqlparser.DDL) bool {
+	return addsIndex(c) && c.IndexSpec.Type == sqlparser.PrimaryStr || definesPrimaryKey(c)
 }
 
 func definesCounter(c *sqlparser.DDL) bool {
@@ -85,42 +105,71 @@ func splitClauses(clauses []*sqlparser.DDL, picks func(*sqlparser.DDL) bool) (pi
 	return picked, others
 }
 
-// doomedKeys takes out the drops of the unique indexes that go with the statement and whose values it changes, which
-// would be tested in vain. An index goes if a clause drops it, or if all its columns go.
-func (a Altered) doomedKeys(table sqlparser.TableName, clauses []*sqlparser.DDL) (drops, others []*sqlparser.DDL) {
-	anyOn := func(column string, is func(*sqlparser.DDL) bool) bool {
-		return slices.ContainsFunc(clauses, func(c *sqlparser.DDL) bool { return c.Column.EqualString(column) && is(c) })
-	}
-	changes := func(column string) bool {
-		return a.Converts || anyOn(column, func(c *sqlparser.DDL) bool { return c.ColumnAction != "" })
-	}
-	counts := func(column string) bool { return a.column(column).AutoIncrement }
-	stays := func(column string) bool {
-		return !anyOn(column, dropsColumn) ||
-			slices.ContainsFunc(clauses, func(c *sqlparser.DDL) bool { return givenName(c).EqualString(column) })
-	}
-	others = slices.Clone(clauses)
-	for _, name := range slices.Sorted(maps.Keys(a.Unique)) {
-		columns := a.Unique[name]
-		if slices.ContainsFunc(columns, counts) || !slices.ContainsFunc(columns, changes) {
-			continue
-		}
-		drop := slices.IndexFunc(others, func(c *sqlparser.DDL) bool {
-			return dropsIndex(c) && !dropsPrimaryKey(c) && c.IndexSpec.ToName.EqualString(name)
-		})
+// phases are the clauses of a statement by their kinds, in the order in which they run.
+type phases struct {
+	constraintDrops, indexDrops, primaryDrops []*sqlparser.DDL
+	// changes are those of the columns and of the table's options.
+	changes                       []*sqlparser.DDL
+	indexes, constraints, renames []*sqlparser.DDL
+}
+
+func (a Altered) phases(table sqlparser.TableName, clauses []*sqlparser.DDL) (p phases) {
+	p.constraintDrops, clauses = splitClauses(clauses, dropsConstraint)
+	p.indexDrops, clauses = splitClauses(clauses, dropsOtherIndex)
+	p.primaryDrops, clauses = splitClauses(clauses, dropsPrimaryKey)
+	p.indexes, clauses = splitClauses(clauses, addsIndex)
+	p.constraints, clauses = splitClauses(clauses, addsConstraint)
+	p.renames, clauses = splitClauses(clauses, renamesTable)
+	p.changes = withCollationFirst(a.withFormulasDroppedFirst(clauses))
+	// A unique key that loses all its columns goes first, so that what is left of it on the way is not tested.
+	for _, key := range a.Keys {
 		switch {
-		case drop < 0 && len(columns) > 1 && !slices.ContainsFunc(columns, stays):
-			drops = append(drops, dropIndexClause(table, name))
-		case drop >= 0 && !slices.ContainsFunc(others[:drop], addsIndex): // which a foreign key may need in its place
-			drops = append(drops, others[drop])
-			others = slices.Delete(others, drop, drop+1)
+		case p.drops(key) || slices.ContainsFunc(key.Columns, p.keepsColumn):
+		case key.Primary:
+			p.primaryDrops = append(p.primaryDrops,
+				indexClause(table, sqlparser.IndexSpec{Action: sqlparser.DropStr, Type: sqlparser.PrimaryStr}))
+		case key.Unique && len(key.Columns) > 1:
+			p.indexDrops = append(p.indexDrops, dropIndexClause(table, key.Name))
 		}
 	}
-	if drops == nil {
-		return nil, clauses
+	return p
+}
+
+func (p phases) adds(kind func(*sqlparser.DDL) bool) bool {
+	return slices.ContainsFunc(p.changes, kind) || slices.ContainsFunc(p.indexes, kind)
+}
+
+func (p phases) drops(key TableKey) bool {
+	if key.Primary {
+		return len(p.primaryDrops) > 0
 	}
-	constraints, others := splitClauses(others, dropsConstraint)
-	return append(constraints, drops...), others
+	return slices.ContainsFunc(p.indexDrops, func(c *sqlparser.DDL) bool { return c.IndexSpec.ToName.EqualString(key.Name) })
+}
+
+// refuseSecondPrimaryKey is for PRIMARY KEY in a column's definition, with which the engine would change the key that is
+// there. It may repeat what is so already.
+func (a Altered) refuseSecondPrimaryKey(p phases) error {
+	defining, _ := splitClauses(p.changes, definesPrimaryKey)
+	isSecond := len(defining) > 1
+	for _, key := range a.Keys {
+		if key.Primary && !p.drops(key) && len(defining) == 1 {
+			isSecond = len(key.Columns) > 1 || !defining[0].Column.EqualString(key.Columns[0])
+		}
+	}
+	if isSecond {
+		return sql.ErrMultiplePrimaryKeysDefined.New()
+	}
+	return nil
+}
+
+func (p phases) dropsColumn(name string) bool {
+	return slices.ContainsFunc(p.changes, func(c *sqlparser.DDL) bool { return dropsColumn(c) && c.Column.EqualString(name) })
+}
+
+// keepsColumn reports whether a column stays, or another gets its name.
+func (p phases) keepsColumn(name string) bool {
+	return !p.dropsColumn(name) ||
+		slices.ContainsFunc(p.changes, func(c *sqlparser.DDL) bool { return givenName(c).EqualString(name) })
 }
 
 // withFormulasDroppedFirst drops a generated column before those that it may read.
@@ -138,126 +187,20 @@ func (a Altered) withFormulasDroppedFirst(clauses []*sqlparser.DDL) []*sqlparser
 	return slices.Concat(clauses[:first], formulas, others)
 }
 
-// withKeysAfterTheirColumns lets a new index mean the columns that have its names after the statement.
-func withKeysAfterTheirColumns(clauses []*sqlparser.DDL) []*sqlparser.DDL {
-	var ordered, waiting []*sqlparser.DDL
-	for i, clause := range clauses {
-		var ready []*sqlparser.DDL
-		waiting, ready = splitClauses(append(waiting, clause), func(key *sqlparser.DDL) bool {
-			return addsIndex(key) && slices.ContainsFunc(clauses[i+1:], func(later *sqlparser.DDL) bool {
-				name := givenName(later)
-				return !name.IsEmpty() && slices.ContainsFunc(key.IndexSpec.Fields,
-					func(field *sqlparser.IndexField) bool { return field.Column.Equal(name) })
-			})
-		})
-		keys, others := splitClauses(ready, addsIndex)
-		ordered = slices.Concat(ordered, others, keys)
-	}
-	return ordered
+type firstKey struct{}
+
+// WithFirstKey sets FirstKey for a statement that names none.
+func WithFirstKey(ctx *sql.Context, first uint64) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, firstKey{}, first))
 }
 
-// interimIndex is on an AUTO_INCREMENT column, which must have an index at each step, until a later clause has made one.
-const interimIndex = "relaychain interim"
-
-// runs cuts the clauses where an interim index must come and go.
-func (a Altered) runs(table sqlparser.TableName, clauses []*sqlparser.DDL) [][]*sqlparser.DDL {
-	gap := a.gapForNewColumn(table, clauses)
-	for _, other := range []keyGap{a.gapForOldCounter(clauses), a.gapForNewCounter(clauses)} {
-		if !gap.isClosed() {
-			gap = other
-		}
-	}
-	if !gap.isClosed() {
-		return [][]*sqlparser.DDL{clauses}
-	}
-	interim := sqlparser.IndexSpec{Action: sqlparser.CreateStr, ToName: sqlparser.NewColIdent(interimIndex)}
-	return [][]*sqlparser.DDL{
-		gap.before, append(gap.adding, indexClause(table, interim, gap.column)), gap.after[:1], gap.after[1:],
-		{dropIndexClause(table, interimIndex)},
-	}
-}
-
-// keyGap is a place among the clauses after which an AUTO_INCREMENT column would lack an index.
-type keyGap struct {
-	// adding has the clause that adds the column there, if it is new.
-	before, adding, after []*sqlparser.DDL
-	// column is its name at that place, and last its name in the end.
-	column, last sqlparser.ColIdent
-}
-
-// isClosed reports whether a later clause makes the index. It is false for the zero keyGap.
-func (g keyGap) isClosed() bool {
-	return slices.ContainsFunc(g.after,
-		func(c *sqlparser.DDL) bool { return addsIndex(c) && c.IndexSpec.Fields[0].Column.Equal(g.last) })
-}
-
-// gapForNewColumn adds an AUTO_INCREMENT column before the primary key goes, so that it numbers the rows in that order.
-func (a Altered) gapForNewColumn(table sqlparser.TableName, clauses []*sqlparser.DDL) keyGap {
-	drop := slices.IndexFunc(clauses, dropsPrimaryKey)
-	if drop < 0 {
-		return keyGap{}
-	}
-	after := slices.Clone(clauses[drop:])
-	at := a.newCounterIn(after)
-	if at < 0 {
-		return keyGap{}
-	}
-	plain, spec, column := *after[at], *after[at].TableSpec, *after[at].TableSpec.Columns[0]
-	plain.TableSpec, spec.Columns = &spec, []*sqlparser.ColumnDefinition{&column}
-	if column.Type.KeyOpt == primaryKeyOption() {
-		column.Type.KeyOpt, column.Type.NotNull = keyOption(""), true
-		after[at] = indexClause(table, sqlparser.IndexSpec{Action: sqlparser.CreateStr, Type: sqlparser.PrimaryStr}, column.Name)
-	} else {
-		after = slices.Delete(after, at, at+1)
-	}
-	return keyGap{clauses[:drop], []*sqlparser.DDL{&plain}, after, column.Name, column.Name}
-}
-
-// gapForOldCounter is for an AUTO_INCREMENT column that stays as it is while the primary key goes.
-func (a Altered) gapForOldCounter(clauses []*sqlparser.DDL) keyGap {
-	drop := slices.IndexFunc(clauses, dropsPrimaryKey)
-	at := slices.IndexFunc(a.Columns, func(c *sql.Column) bool { return c.AutoIncrement })
-	if drop < 0 || at < 0 {
-		return keyGap{}
-	}
-	column := sqlparser.NewColIdent(a.Columns[at].Name)
-	if slices.ContainsFunc(clauses, func(c *sqlparser.DDL) bool { return c.Column.Equal(column) }) {
-		return keyGap{}
-	}
-	return keyGap{before: clauses[:drop], after: clauses[drop:], column: column, last: column}
-}
-
-// gapForNewCounter is for a column that becomes AUTO_INCREMENT.
-func (a Altered) gapForNewCounter(clauses []*sqlparser.DDL) keyGap {
-	at := slices.IndexFunc(clauses, definesCounter)
-	if at < 0 || clauses[at].ColumnAction == sqlparser.AddStr || !types.IsInteger(a.column(clauses[at].Column.String()).Type) {
-		return keyGap{}
-	}
-	clause := clauses[at]
-	return keyGap{before: clauses[:at], after: clauses[at:], column: clause.Column, last: clause.TableSpec.Columns[0].Name}
-}
-
-// newCounterIn finds a clause that adds an AUTO_INCREMENT column, if that can run before the others, or gives -1.
-func (a Altered) newCounterIn(clauses []*sqlparser.DDL) int {
-	at := slices.IndexFunc(clauses, definesCounter)
-	if at < 0 || clauses[at].ColumnAction != sqlparser.AddStr || slices.ContainsFunc(clauses[:at],
-		func(c *sqlparser.DDL) bool {
-			isInTheWay := c.Column.Equal(givenName(clauses[at])) || a.column(c.Column.String()).AutoIncrement
-			return c.ColumnAction != "" && (!dropsColumn(c) || isInTheWay)
-		}) {
-		return -1
-	}
-	return at
-}
-
-// FirstKey is the value of the clause AUTO_INCREMENT = n in the session's statement, if that is an ALTER TABLE, or 1.
+// FirstKey is where a new AUTO_INCREMENT column begins. That is the n of an ALTER TABLE's clause AUTO_INCREMENT = n.
 func FirstKey(ctx *sql.Context) uint64 {
-	first := uint64(1)
+	first, _ := ctx.Value(firstKey{}).(uint64)
 	for _, clause := range alterClauses(ctx) {
 		if clause.AutoIncSpec != nil {
-			given, _ := strconv.ParseUint(sqlparser.String(clause.AutoIncSpec.Value), 10, 64)
-			first = max(given, 1)
+			first, _ = strconv.ParseUint(sqlparser.String(clause.AutoIncSpec.Value), 10, 64)
 		}
 	}
-	return first
+	return max(first, 1)
 }

@@ -50,6 +50,24 @@ func TestAnAlterKeepsTheIndexesThatForeignKeysNeed(t *testing.T) {
 			Query: "INSERT INTO t (id, a) VALUES (3, 9)", Want: "error: 1452", Refused: true,
 		},
 		compattest.Case{Query: "ALTER TABLE t DROP a, DROP b", Want: "error"},
+		altered("DROP INDEX k, ADD INDEX i (a)", keysOfT, "i,a; PRIMARY,id"),
+		altered("DROP INDEX k, ADD INDEX k (a, id)", keysOfT, "k,a; k,id; PRIMARY,id"),
+		altered("ADD INDEX k (a), DROP INDEX k", keysOfT, "k,a; PRIMARY,id"),
+		altered("DROP INDEX k, DROP PRIMARY KEY, ADD PRIMARY KEY (a, id)", keysOfT, "PRIMARY,a; PRIMARY,id"),
+		altered("DROP INDEX k, DROP FOREIGN KEY f", keysOfT, "PRIMARY,id"),
+		altered("MODIFY a BIGINT, DROP FOREIGN KEY f", "SELECT a FROM t ORDER BY 1", "1; 2"),
+		altered("ADD CONSTRAINT g FOREIGN KEY (x) REFERENCES p (id), ADD x INT, ADD INDEX i (x)",
+			keysOfT, "i,x; k,a; k,b; PRIMARY,id"),
+		altered("ADD CHECK (x > 0), ADD x INT DEFAULT 1", "SELECT x FROM t", "1; 1"),
+		compattest.Case{Query: "ALTER TABLE t DROP INDEX k, ADD INDEX i (b, a)", Want: "error: 1553"},
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t DROP INDEX k, ADD INDEX i (a)"},
+			Query: "DELETE FROM p WHERE id = 2", Want: "error: 1451", Refused: true,
+		},
+		compattest.Case{
+			Setup: []string{"ALTER TABLE p DROP PRIMARY KEY, ADD PRIMARY KEY (n), ADD UNIQUE (id)"},
+			Query: "INSERT INTO t VALUES (3, 9, 1)", Want: "error: 1452", Refused: true,
+		},
 	)
 }
 
@@ -80,5 +98,42 @@ func TestANewKeyNumbersTheRowsInTheOrderOfTheOldOne(t *testing.T) {
 		},
 		altered("DROP PRIMARY KEY, CHANGE day id INT AUTO_INCREMENT, ADD PRIMARY KEY (id, v)", keysOfT, "PRIMARY,id; PRIMARY,v"),
 		compattest.Case{Query: "ALTER TABLE t DROP PRIMARY KEY, ADD id INT AUTO_INCREMENT", Want: "error: 1075"},
+	)
+}
+
+func TestAnAlterMovesAKeyToOrFromAnAutoIncrementColumn(t *testing.T) {
+	const byX = "SELECT GROUP_CONCAT(v ORDER BY x SEPARATOR ''), MIN(x) FROM t"
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT, a INT NOT NULL, v CHAR(1) NOT NULL, n INT)",
+		"INSERT INTO t (a, v) VALUES (6, 'a'), (5, 'b'), (4, 'c'), (3, 'd'), (2, 'e'), (1, 'f')",
+	},
+		altered("DROP PRIMARY KEY, DROP id, ADD PRIMARY KEY (a, v)", keysOfT, "PRIMARY,a; PRIMARY,v"),
+		altered("DROP id, ADD PRIMARY KEY (a)", keysOfT, "PRIMARY,a"),
+		altered("DROP id", "SELECT * FROM t WHERE a = 1", "1,f,NULL"),
+		altered("DROP PRIMARY KEY, MODIFY id INT NOT NULL, ADD PRIMARY KEY (a)", keysOfT, "PRIMARY,a"),
+		altered("ADD PRIMARY KEY (a), MODIFY id INT NULL, DROP PRIMARY KEY", keysOfT, "PRIMARY,a"),
+		altered("DROP PRIMARY KEY, MODIFY id BIGINT AUTO_INCREMENT, ADD PRIMARY KEY (id, a)", keysOfT, "PRIMARY,id; PRIMARY,a"),
+		altered("DROP PRIMARY KEY, CHANGE id x INT AUTO_INCREMENT PRIMARY KEY", byX, "abcdef,1"),
+		altered("DROP PRIMARY KEY, DROP id, ADD x INT AUTO_INCREMENT PRIMARY KEY", byX, "abcdef,1"),
+		altered("DROP PRIMARY KEY, ADD x INT AUTO_INCREMENT PRIMARY KEY, MODIFY id INT", byX, "abcdef,7"),
+		altered("DROP PRIMARY KEY, CHANGE id old INT, ADD id INT AUTO_INCREMENT PRIMARY KEY FIRST",
+			"SELECT * FROM t WHERE a < 3 ORDER BY a", "12,6,1,f,NULL; 11,5,2,e,NULL"),
+		altered("DROP PRIMARY KEY, CHANGE n x INT AUTO_INCREMENT PRIMARY KEY, MODIFY id INT", byX, "abcdef,7"),
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t DROP id", "ALTER TABLE t MODIFY a INT AUTO_INCREMENT PRIMARY KEY"},
+			Query: keysOfT, Want: "PRIMARY,a",
+		},
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t DROP PRIMARY KEY, ADD INDEX i (id)", "ALTER TABLE t DROP INDEX i, ADD UNIQUE j (id)"},
+			Query: keysOfT, Want: "j,id",
+		},
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t DROP PRIMARY KEY, ADD INDEX i (id)"},
+			Query: "ALTER TABLE t DROP INDEX i", Want: "error: 1075",
+		},
+		compattest.Case{Query: "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (a)", Want: "error: 1075"},
+		compattest.Case{Query: "ALTER TABLE t ADD x INT AUTO_INCREMENT UNIQUE", Want: "error: 1075"},
+		compattest.Case{Query: "ALTER TABLE t MODIFY id INT, ADD x INT AUTO_INCREMENT PRIMARY KEY", Want: "error: 1068"},
+		compattest.Case{Query: "ALTER TABLE t MODIFY a INT PRIMARY KEY", Want: "error: 1068"},
 	)
 }

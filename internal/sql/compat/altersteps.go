@@ -14,19 +14,42 @@ func init() {
 	register(Correction{Name: "altersteps", Statement: refuseTangledClauses})
 }
 
-// AlterSteps cuts an ALTER TABLE into statements that the engine gets right, to be run in turn. The early ones come
-// before a CONVERT TO. There is at least one of the others.
-func AlterSteps(alter *sqlparser.AlterTable, table Altered) (early, steps []*sqlparser.AlterTable) {
-	drops, clauses := table.doomedKeys(alter.Table, withConstraintClauses(withUniqueClauses(alter)))
-	renames, clauses := splitClauses(clauses, renamesTable)
-	clauses = withCollationFirst(table.withFormulasDroppedFirst(withColumnsDroppedLast(clauses)))
-	for _, run := range append(table.runs(alter.Table, withKeysAfterTheirColumns(clauses)), renames) {
-		steps = append(steps, plannedApart(alter, run)...)
+// AlterPlan is an ALTER TABLE as statements that the engine gets right, to be run in turn.
+type AlterPlan struct {
+	// EndsCounter is set if the AUTO_INCREMENT column must first become a plain one.
+	EndsCounter bool
+	// CountsOn is set if that column stays. A new AUTO_INCREMENT column then begins where it has stopped.
+	CountsOn bool
+	// Early come before a CONVERT TO, and Late after it. Together they are at least one.
+	Early, Late []*sqlparser.AlterTable
+}
+
+// AlterSteps cuts an ALTER TABLE into steps.
+func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
+	p := table.phases(alter.Table, withConstraintClauses(withUniqueClauses(alter)))
+	if err := table.refuseSecondPrimaryKey(p); err != nil {
+		return AlterPlan{}, err
 	}
-	if steps == nil {
-		return nil, []*sqlparser.AlterTable{alter}
+	counter, _ := table.counter()
+	in := &interims{table: alter.Table}
+	standIns := table.standIns(p, in)
+	forCounter, changes := table.withNewCounter(p, in)
+	steps := func(runs ...[]*sqlparser.DDL) (steps []*sqlparser.AlterTable) {
+		for _, run := range runs {
+			steps = append(steps, plannedApart(alter, run)...)
+		}
+		return steps
 	}
-	return plannedApart(alter, drops), steps
+	plan := AlterPlan{
+		EndsCounter: table.endsCounter(p),
+		CountsOn:    !p.dropsColumn(counter),
+		Early:       steps(p.constraintDrops, standIns, p.indexDrops, forCounter, p.primaryDrops),
+		Late:        steps(changes, p.indexes, in.drops, p.constraints, p.renames),
+	}
+	if plan.Early == nil && plan.Late == nil {
+		plan.Late = []*sqlparser.AlterTable{alter}
+	}
+	return plan, nil
 }
 
 func plannedApart(alter *sqlparser.AlterTable, clauses []*sqlparser.DDL) (steps []*sqlparser.AlterTable) {
@@ -42,8 +65,8 @@ func plannedApart(alter *sqlparser.AlterTable, clauses []*sqlparser.DDL) (steps 
 	return steps
 }
 
-// needsNewPlan plans each clause for the columns as they then are. Only a key stays with the AUTO_INCREMENT column
-// before it, which is not valid without one.
+// needsNewPlan plans each clause for the columns as they then are. Only its index and its first value stay with an
+// AUTO_INCREMENT column, which is not valid without an index.
 func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
 	changesColumn := func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil }
 	adds := func(c *sqlparser.DDL) bool {
@@ -52,33 +75,16 @@ func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
 	if clause.ColumnAction != sqlparser.AddStr && slices.ContainsFunc(earlier, adds) {
 		return false // for the engine to refuse, since the clause means a column that was there before
 	}
-	if slices.ContainsFunc(earlier, definesCounter) {
-		return clause.IndexSpec == nil && slices.ContainsFunc(earlier, rearrangesColumns)
+	if last := earlier[len(earlier)-1]; definesCounter(last) && (addsIndex(clause) || clause.AutoIncSpec != nil) {
+		return false
 	}
-	return slices.ContainsFunc(earlier, changesColumn) || changesColumn(clause) && !definesCounter(clause)
-}
-
-func rearrangesColumns(clause *sqlparser.DDL) bool {
-	return clause.ColumnOrder != nil ||
-		slices.Contains([]string{sqlparser.RenameStr, sqlparser.ChangeStr, sqlparser.DropStr}, clause.ColumnAction)
+	return slices.ContainsFunc(earlier, changesColumn) || changesColumn(clause)
 }
 
 // withCollationFirst makes the table's new default hold for every column that the statement defines.
 func withCollationFirst(clauses []*sqlparser.DDL) []*sqlparser.DDL {
 	first, others := splitClauses(clauses, func(c *sqlparser.DDL) bool { return c.AlterCollationSpec != nil })
 	return append(first, others...)
-}
-
-// withColumnsDroppedLast lets a statement drop an index or a constraint after the column that it is on.
-func withColumnsDroppedLast(clauses []*sqlparser.DDL) []*sqlparser.DDL {
-	first := slices.IndexFunc(clauses, dropsColumn)
-	for i := first + 1; first >= 0 && i < len(clauses); i++ {
-		if clause := clauses[i]; dropsConstraint(clause) || dropsIndex(clause) {
-			clauses = slices.Insert(slices.Delete(clauses, i, i+1), first, clause)
-			first++
-		}
-	}
-	return clauses
 }
 
 // withUniqueClauses moves the word UNIQUE from a column's definition to a clause of its own. The engine would give the

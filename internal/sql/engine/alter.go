@@ -19,8 +19,9 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 		}
 	}
 	if alter, ok := s.current.meant.AST.(*sqlparser.AlterTable); ok {
-		last, err := s.alterUpToLastStep(ctx, alter)
-		if err != nil {
+		var last *sqlparser.AlterTable
+		var err error
+		if ctx, last, err = s.alterUpToLastStep(ctx, alter); err != nil {
 			return nil, nil, err
 		}
 		statement, bindings = Statement{Text: s.current.meant.Text, AST: last}, nil
@@ -29,28 +30,45 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 	return schema, rows, asDropError(s.current.meant.AST, err)
 }
 
-// alterUpToLastStep returns the step that it has left.
-func (s executor) alterUpToLastStep(ctx *sql.Context, alter *sqlparser.AlterTable) (*sqlparser.AlterTable, error) {
-	altered := compat.Altered{Converts: s.current.meant.converts}
+// alterUpToLastStep returns the step that it has left, and the context for it.
+func (s executor) alterUpToLastStep(
+	ctx *sql.Context, alter *sqlparser.AlterTable,
+) (_ *sql.Context, _ *sqlparser.AlterTable, err error) {
+	var altered compat.Altered
 	t, _ := s.tableNamed(ctx, alter.Table) // the engine reports a table that it cannot find or read
-	if stored, ok := t.(*table.Table); ok {
-		altered.Columns, altered.Unique = stored.Schema(ctx), stored.UniqueKeys()
-	}
-	early, steps := compat.AlterSteps(alter, altered)
-	for _, step := range early {
-		if err := s.runStep(ctx, step); err != nil {
-			return nil, err
+	stored, isStored := t.(*table.Table)
+	if isStored {
+		if altered, err = stored.AsAltered(ctx); err != nil {
+			return nil, nil, err
 		}
 	}
-	if err := s.convertColumns(ctx, alter); err != nil {
-		return nil, err
+	plan, err := compat.AlterSteps(alter, altered)
+	if err != nil {
+		return nil, nil, err
 	}
-	for _, step := range steps[:len(steps)-1] {
-		if err := s.runStep(ctx, step); err != nil {
-			return nil, err
+	if plan.EndsCounter {
+		next, err := stored.EndCounter(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		if plan.CountsOn {
+			ctx = compat.WithFirstKey(ctx, next)
 		}
 	}
-	return steps[len(steps)-1], nil
+	steps := slices.Concat(plan.Early, plan.Late)
+	for i, step := range steps {
+		if i == len(plan.Early) { // a CONVERT TO is among the late ones
+			if err := s.convertColumns(ctx, alter); err != nil {
+				return nil, nil, err
+			}
+		}
+		if i < len(steps)-1 {
+			if err := s.runStep(ctx, step); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	return ctx, steps[len(steps)-1], nil
 }
 
 func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {

@@ -26,6 +26,9 @@ func init() {
 		"it expects an error where MySQL indexes a column that a later clause adds": {
 			"alter table tbl_i add index(j), add column j int",
 		},
+		"it expects a statement to drop the primary key that it adds, for which MySQL has error 1091": {
+			"ALTER TABLE t1 ADD PRIMARY KEY (pk, v), DROP PRIMARY KEY",
+		},
 		"it expects a JSON number where MySQL has a JSON text": {"rowid FOR ORDINALITY, ac VARCHAR(100)"},
 		"it expects the engine's wording of an overflow":       {"SELECT -t0.c0 FROM t0"},
 	})

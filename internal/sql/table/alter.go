@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -87,17 +88,51 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 	})
 }
 
-// UniqueKeys names the columns of each unique index but the primary key, by the index's name.
-func (t *Table) UniqueKeys() map[string][]string {
-	l, keys := t.currentLayout(), make(map[string][]string)
-	for _, index := range l.Indexes {
+// AsAltered describes the table for the planning of an ALTER TABLE.
+func (t *Table) AsAltered(ctx *sql.Context) (compat.Altered, error) {
+	l, altered := t.currentLayout(), compat.Altered{Columns: t.Schema(ctx)}
+	for _, index := range append([]*layout.Index{l.Primary}, l.Indexes...) {
+		key := compat.TableKey{Name: index.Name, Primary: index == l.Primary, Unique: index.Unique}
 		for _, column := range index.Declared {
-			if index.Unique {
-				keys[index.Name] = append(keys[index.Name], l.Columns[column].Name)
+			key.Columns = append(key.Columns, l.Columns[column].Name)
+		}
+		if key.Columns != nil {
+			altered.Keys = append(altered.Keys, key)
+		}
+	}
+	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
+	for _, key := range keys {
+		for _, end := range []serial.ForeignKeyEnd{key.Child, key.Parent} {
+			if !strings.EqualFold(end.Table, t.name) {
+				continue
+			}
+			if e, err := t.root.end(ctx, key.Name, end); err == nil && e.table != nil { // or else it has no index to lose
+				altered.Links = append(altered.Links, compat.TableKey{Name: key.Name, Columns: e.stored().Columns})
 			}
 		}
 	}
-	return keys
+	return altered, err
+}
+
+// EndCounter makes the AUTO_INCREMENT column a plain one. It returns a value above all that the column has had.
+func (t *Table) EndCounter(ctx *sql.Context) (next uint64, _ error) {
+	table, err := t.writable(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return table.autoIncrement, t.alter(ctx, func(d *layout.Definition) error {
+		for i := range d.Columns {
+			d.Columns[i].AutoIncrement = false
+		}
+		return nil
+	})
+}
+
+// indexesCounter reports whether a key starts with an AUTO_INCREMENT column.
+func indexesCounter(d *layout.Definition) bool {
+	at := slices.IndexFunc(d.Columns, func(c serial.Column) bool { return c.AutoIncrement })
+	leads := func(tags []uint64) bool { return at >= 0 && len(tags) > 0 && tags[0] == d.Columns[at].Tag }
+	return leads(d.PrimaryKey) || slices.ContainsFunc(d.Indexes, func(index layout.IndexDefinition) bool { return leads(index.Tags) })
 }
 
 // CreateIndex implements sql.IndexAlterableTable.
@@ -157,7 +192,10 @@ func (t *Table) DropIndex(ctx *sql.Context, name string) error {
 		if i < 0 {
 			return sql.ErrIndexNotFound.New(name)
 		}
-		d.Indexes = slices.Delete(d.Indexes, i, i+1)
+		wasIndexed := indexesCounter(d)
+		if d.Indexes = slices.Delete(d.Indexes, i, i+1); wasIndexed && !indexesCounter(d) {
+			return sql.ErrWrongAutoKey.New()
+		}
 		return nil
 	})
 }

@@ -119,10 +119,14 @@ type rewriter struct {
 	changesValues bool
 	// numbers is set if a column becomes AUTO_INCREMENT.
 	numbers bool
-	copied  uint64
+	// oldPlace and newPlace are the positions of compat.PlaceColumn, or -1.
+	oldPlace, newPlace int
+	copied             uint64
 }
 
 func (r *rewriter) plan(ctx *sql.Context) (err error) {
+	r.oldPlace = r.old.layout.ColumnByName(compat.PlaceColumn)
+	r.newPlace = r.writer.coder.layout.ColumnByName(compat.PlaceColumn)
 	var fresh, retyped []int
 	for i, column := range r.writer.coder.layout.Columns {
 		source := r.old.layout.ColumnByTag(column.Tag)
@@ -203,12 +207,15 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 		}
 	}
 	if r.numbers {
-		if err := r.number(ctx, values); err != nil {
+		if err := r.number(ctx, values, r.place(old)); err != nil {
 			return err
 		}
 	}
 	if err := c.Compute(ctx, values, r.computed); err != nil {
 		return err
+	}
+	if r.newPlace >= 0 && r.oldPlace < 0 {
+		values[r.newPlace] = r.copied
 	}
 	if r.changesValues {
 		if err := c.testChecks(ctx, values); err != nil {
@@ -218,14 +225,23 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 	return r.writer.insert(ctx, values)
 }
 
+// place counts from 1 in the order that the rows had before the statement.
+func (r *rewriter) place(old sql.Row) uint64 {
+	if r.oldPlace < 0 {
+		return r.copied
+	}
+	place, _ := keyOf(old[r.oldPlace])
+	return place
+}
+
 // number gives a value to a column that becomes AUTO_INCREMENT, unless it has one. A new column counts from 1, or
 // from where the statement says.
-func (r *rewriter) number(ctx *sql.Context, values sql.Row) (err error) {
+func (r *rewriter) number(ctx *sql.Context, values sql.Row, place uint64) (err error) {
 	t, column := r.table, r.writer.coder.layout.AutoIncrement
 	key, isNegative := keyOf(values[column])
 	switch {
 	case r.sources[column] < 0:
-		key = compat.FirstKey(ctx) + r.copied - 1
+		key = compat.FirstKey(ctx) + place - 1
 	case isNegative:
 		return nil
 	case values[column] == nil || key == 0 && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):
