@@ -9,9 +9,9 @@ on both, showed the other cases.
 
 **How it showed.** `MODIFY id INT AUTO_INCREMENT PRIMARY KEY` and `DROP PRIMARY KEY, DROP id, ADD PRIMARY KEY (a, b)`
 got error 1075. `DROP INDEX a, ADD INDEX b` got 1553 where a foreign key could use either. Also refused were a
-constraint written before its column, a change of type written before the drop of its foreign key, and the drop of a
-primary key's only column. In the other direction, `ADD x INT AUTO_INCREMENT PRIMARY KEY` was accepted beside a primary
-key, and an `AUTO_INCREMENT` column could lose its last index.
+constraint written before its column, a change of type written before the drop of its foreign key, the drop of a primary
+key's only column, and `DROP INDEX` with the name `PRIMARY`. In the other direction, `ADD x INT AUTO_INCREMENT PRIMARY
+KEY` was accepted beside a primary key, and an `AUTO_INCREMENT` column could lose its last index.
 
 **Cause.** The clauses run one after another, and each table on the way had to be valid. The
 [first fix](dropping-both-key-columns-refused.md) moved clauses only in the patterns that it knew.

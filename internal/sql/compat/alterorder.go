@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -19,6 +20,8 @@ type Altered struct {
 	Keys []TableKey
 	// Links are the ends that foreign keys have in it.
 	Links []TableKey
+	// Checks are the names of its checks.
+	Checks []string
 }
 
 // TableKey is an index, or one end of a foreign key.
@@ -93,6 +96,13 @@ func dropIndexClause(table sqlparser.TableName, name string) *sqlparser.DDL {
 	return indexClause(table, sqlparser.IndexSpec{Action: sqlparser.DropStr, ToName: sqlparser.NewColIdent(name)})
 }
 
+func (key TableKey) dropClause(table sqlparser.TableName) *sqlparser.DDL {
+	if key.Primary {
+		return indexClause(table, sqlparser.IndexSpec{Action: sqlparser.DropStr, Type: sqlparser.PrimaryStr})
+	}
+	return dropIndexClause(table, key.Name)
+}
+
 // splitClauses keeps the order within both parts.
 func splitClauses(clauses []*sqlparser.DDL, picks func(*sqlparser.DDL) bool) (picked, others []*sqlparser.DDL) {
 	for _, clause := range clauses {
@@ -114,7 +124,7 @@ type phases struct {
 }
 
 func (a Altered) phases(table sqlparser.TableName, clauses []*sqlparser.DDL) (p phases) {
-	p.constraintDrops, clauses = splitClauses(clauses, dropsConstraint)
+	p.constraintDrops, clauses = splitClauses(a.withPlainKeyDrops(clauses), dropsConstraint)
 	p.indexDrops, clauses = splitClauses(clauses, dropsOtherIndex)
 	p.primaryDrops, clauses = splitClauses(clauses, dropsPrimaryKey)
 	p.indexes, clauses = splitClauses(clauses, addsIndex)
@@ -126,13 +136,32 @@ func (a Altered) phases(table sqlparser.TableName, clauses []*sqlparser.DDL) (p 
 		switch {
 		case p.drops(key) || slices.ContainsFunc(key.Columns, p.keepsColumn):
 		case key.Primary:
-			p.primaryDrops = append(p.primaryDrops,
-				indexClause(table, sqlparser.IndexSpec{Action: sqlparser.DropStr, Type: sqlparser.PrimaryStr}))
+			p.primaryDrops = append(p.primaryDrops, key.dropClause(table))
 		case key.Unique && len(key.Columns) > 1:
-			p.indexDrops = append(p.indexDrops, dropIndexClause(table, key.Name))
+			p.indexDrops = append(p.indexDrops, key.dropClause(table))
 		}
 	}
 	return p
+}
+
+// withPlainKeyDrops gives one spelling to the drop of a key: DROP CONSTRAINT can mean a unique one, and DROP INDEX the
+// primary one.
+func (a Altered) withPlainKeyDrops(clauses []*sqlparser.DDL) []*sqlparser.DDL {
+	clauses = slices.Clone(clauses)
+	for i, c := range clauses {
+		for _, key := range a.Keys {
+			isNamesake := func(name string) bool { return strings.EqualFold(name, key.Name) }
+			asIndex := key.Primary && dropsIndex(c) && isNamesake(c.IndexSpec.ToName.String())
+			asConstraint := key.Unique && dropsConstraint(c) && c.TableSpec.Constraints[0].Details == nil &&
+				isNamesake(c.TableSpec.Constraints[0].Name) && !slices.ContainsFunc(a.Checks, isNamesake) &&
+				!slices.ContainsFunc(a.Links, func(link TableKey) bool { return isNamesake(link.Name) })
+			if asIndex || asConstraint {
+				clauses[i] = key.dropClause(c.Table)
+				clauses[i].Auth = c.Auth
+			}
+		}
+	}
+	return clauses
 }
 
 func (p phases) adds(kind func(*sqlparser.DDL) bool) bool {

@@ -52,6 +52,8 @@ func TestAnAlterKeepsTheIndexesThatForeignKeysNeed(t *testing.T) {
 		compattest.Case{Query: "ALTER TABLE t DROP a, DROP b", Want: "error"},
 		altered("DROP INDEX k, ADD INDEX i (a)", keysOfT, "i,a; PRIMARY,id"),
 		altered("DROP INDEX k, ADD INDEX k (a, id)", keysOfT, "k,a; k,id; PRIMARY,id"),
+		altered("DROP CONSTRAINT k, ADD CONSTRAINT k UNIQUE (a)", keysOfT, "k,a; PRIMARY,id"),
+		altered("DROP INDEX `PRIMARY`, ADD PRIMARY KEY (id, a)", keysOfT, "k,a; k,b; PRIMARY,id; PRIMARY,a"),
 		altered("ADD INDEX k (a), DROP INDEX k", keysOfT, "k,a; PRIMARY,id"),
 		altered("DROP INDEX k, DROP PRIMARY KEY, ADD PRIMARY KEY (a, id)", keysOfT, "PRIMARY,a; PRIMARY,id"),
 		altered("DROP INDEX k, DROP FOREIGN KEY f", keysOfT, "PRIMARY,id"),

@@ -100,6 +100,9 @@ func (t *Table) AsAltered(ctx *sql.Context) (compat.Altered, error) {
 			altered.Keys = append(altered.Keys, key)
 		}
 	}
+	for _, check := range l.Message.Checks {
+		altered.Checks = append(altered.Checks, check.Name)
+	}
 	keys, err := t.root.loadForeignKeys(ctx, t.root.foreignKeys)
 	for _, key := range keys {
 		for _, end := range []serial.ForeignKeyEnd{key.Child, key.Parent} {
