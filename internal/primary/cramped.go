@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // ErrCramped ends a voter that has room for the others' data only in place of its own. A majority without it has all that
@@ -38,7 +39,18 @@ func (g *Group) observeSaved(l *savedLog, s standing) LogEnd {
 func (g *Group) isCramped(s standing) bool {
 	tries := max(g.copying.failedThoughFitting(s.current), g.applying.failedThoughFitting(s.current))
 	return tries >= crampedTries && !s.Blank && s.Leader != "" && g.wouldFit(s.Leader) &&
-		g.rooms.haveSaved(s.Voters(), g.name, LogEnd{Group: s.Group, Last: s.Last})
+		g.rooms.haveSaved(s.Voters(), g.name, s.toBeSavedByOthers())
+}
+
+// toBeSavedByOthers is the end of the voter's log, and beyond all that it may itself have reported as saved. So voters
+// cannot empty themselves on each other's word, however late their reports: of those with the longest log, at least one
+// counts only voters that keep their data.
+func (s standing) toBeSavedByOthers() LogEnd {
+	end := LogEnd{Group: s.Group, Last: s.Last}
+	if !s.Applied.Before(s.Last) {
+		end.Last = consensus.Point{Term: s.Applied.Term, Index: s.Applied.Index + 1}
+	}
+	return end
 }
 
 // haveSaved reports whether a majority without one voter has saved all that its log may have committed. The rest must be

@@ -87,6 +87,20 @@ func TestAVoterGivesUpItsDataOnlyIfAllOthersHaveSavedIt(t *testing.T) {
 	}
 }
 
+func TestVotersDoNotEmptyThemselvesOnEachOthersLateReports(t *testing.T) {
+	var s standing
+	s.Group, s.Last = consensus.Group{ID: 1}, consensus.Point{Term: 2, Index: 10}
+	var r rooms
+	voters := []string{"a", "b", "c", "d", "own"}
+	for _, name := range voters {
+		r.note(name, room{Saved: LogEnd{Group: s.Group, Last: s.Last}})
+	}
+	s.Applied = s.Last
+	require.False(t, r.haveSaved(voters, "own", s.toBeSavedByOthers()), "they may be counting on this one")
+	s.Applied.Index--
+	require.True(t, r.haveSaved(voters, "own", s.toBeSavedByOthers()), "it has never reported that much")
+}
+
 func TestTwoCrampedVotersOfFiveDoNotWaitForEachOther(t *testing.T) {
 	own := LogEnd{Group: consensus.Group{ID: 1}, Last: consensus.Point{Term: 2, Index: 10}}
 	var r rooms

@@ -12,8 +12,10 @@ them on disks of 100 MB.
 **Cause.** Each emptied itself only while every other voter was ready.
 
 **Fix.** It is enough that all are in touch, and that a majority without it is ready and has saved all that its Raft log has. So what
-it acknowledged stays on a majority, however many empty themselves. With three or four voters the rule is as it was.
+it acknowledged stays on a majority, however many empty themselves. A report may be late, and its sender cramped by
+now, so the others must also have more than this voter has applied. Take those that empty themselves and have the longest log. If one
+counts another, that other had applied all of that log, and so counts only voters with a longer one, which keep their data.
 
-**Test.** `TestTwoCrampedVotersOfFiveDoNotWaitForEachOther` in `internal/primary`. The five processes now recover.
+**Test.** `TestTwoCrampedVotersOfFiveDoNotWaitForEachOther` and `TestVotersDoNotEmptyThemselvesOnEachOthersLateReports` in `internal/primary`. The five processes now recover.
 
 **Cost.** None.
