@@ -31,6 +31,9 @@ Three statements that MySQL 9.6 refuses are accepted: one that repeats `PRIMARY 
 takes `AUTO_INCREMENT` from a column that a foreign key refers to, and one that leaves such a column with an index that
 is not unique on it alone.
 
+Still refused, before anything changes: the drop of one column of a primary key of several, and a `MODIFY` that spells an
+`AUTO_INCREMENT` column in another letter case while its primary key is replaced.
+
 **Test.** `TestAnAlterMovesAKeyToOrFromAnAutoIncrementColumn` and `TestAnAlterKeepsTheIndexesThatForeignKeysNeed` in
 `internal/sql/compat/alterorder_test.go`, which fail without the fix.
 

@@ -18,14 +18,12 @@ import (
 
 const likeEscape = `\`
 
-// rewriteLikes rewrites each LIKE in a condition.
-func rewriteLikes(
-	ctx *sql.Context, condition sql.Expression, rewrite func(*sql.Context, *expression.Like) sql.Expression,
-) (sql.Expression, error) {
+// withEscapesSpeltOut is spellOutEscape for each LIKE in a condition.
+func withEscapesSpeltOut(ctx *sql.Context, condition sql.Expression) (sql.Expression, error) {
 	rewritten, _, err := transform.Expr(ctx, condition,
 		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 			if like, ok := e.(*expression.Like); ok {
-				return rewrite(ctx, like), transform.NewTree, nil
+				return spellOutEscape(ctx, like), transform.NewTree, nil
 			}
 			return e, transform.SameTree, nil
 		})
@@ -49,6 +47,39 @@ func spellOutEscape(ctx *sql.Context, like *expression.Like) sql.Expression {
 		return like
 	}
 	return expression.NewLike(like.LeftChild, like.RightChild, expression.NewLiteral(likeEscape, types.LongText))
+}
+
+// maxJoinedRanges bounds the LIKEs that are searched for together. The engine compares each pair of ranges, and cannot
+// be stopped in that.
+const maxJoinedRanges = 1024
+
+// withLikeRanges gives each LIKE its range. Those joined by OR get one condition of all their ranges, since the engine
+// searches no index for an OR that has anything else in it. A match lies in its own range, so the value is the same.
+func withLikeRanges(ctx *sql.Context, condition sql.Expression) (sql.Expression, error) {
+	// counts has the conditions made here, with ranges on the left and so many LIKEs on the right.
+	counts := make(map[*expression.And]int)
+	ranged, _, err := transform.Expr(ctx, condition,
+		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			rewritten, count := sql.Expression(nil), 1
+			switch e := e.(type) {
+			case *expression.Like:
+				rewritten = withinPrefix(ctx, e)
+			case *expression.Or:
+				left, _ := e.LeftChild.(*expression.And)
+				right, _ := e.RightChild.(*expression.And)
+				if count = counts[left] + counts[right]; counts[left] > 0 && counts[right] > 0 && count <= maxJoinedRanges {
+					rewritten = expression.NewAnd(expression.NewOr(left.LeftChild, right.LeftChild),
+						expression.NewOr(left.RightChild, right.RightChild))
+				}
+			}
+			and, ok := rewritten.(*expression.And)
+			if !ok {
+				return e, transform.SameTree, nil
+			}
+			counts[and] = count
+			return and, transform.NewTree, nil
+		})
+	return ranged, err
 }
 
 // withinPrefix adds the range that holds all matches, for an index to be searched by.

@@ -30,7 +30,7 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 				if join, joins := node.(*plan.JoinNode); conditionsOf(ctx, node) == nil || joins && isPlanned(join) {
 					return node, transform.SameTree, nil
 				}
-				condition, err := rewriteLikes(ctx, expressionsOf(node)[0], spellOutEscape)
+				condition, err := withEscapesSpeltOut(ctx, expressionsOf(node)[0])
 				if err == nil {
 					condition, _, err = hideCollate.in(ctx, condition)
 				}
@@ -43,7 +43,7 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 				case nil:
 				case *plan.Filter:
 					if condition, _, err = showCollate.in(ctx, alone.Expression); err == nil {
-						condition, err = rewriteLikes(ctx, condition, withinPrefix)
+						condition, err = withLikeRanges(ctx, condition)
 					}
 				case *plan.EmptyTable:
 					condition = expression.NewFalse()
