@@ -13,5 +13,5 @@ write or revived a branch. Their checker shares no code with the project's, and 
 
 These were seen or suspected, and have not been reproduced or mended.
 
-- The first copy after a voter has emptied itself failed twice for want of room, and then passed. In the further runs that were read the
-  first copy passed, and afterwards only one small file without a name was open.
+- The first copy after a voter has emptied itself failed twice for want of room, and then passed. In six further runs the
+  first copy passed. In the one whose files were listed, only a spool of 2 MB was open without a name.
