@@ -445,4 +445,5 @@ model-labelled. What this reader changed has had no other.
 | `TestALostReplicaKeepsItsPlaceThroughARestartOfAllPrimaries` | **Restored** to an idle cluster with its defaults. The replica dies as soon as the leader has heard it, and the primary is stopped 10 s later. `TestAnIdleLeaderCommitsAMembersUpstreamAtItsNextTurn` holds the leader to the 5 s, in simulated time |
 | `TestALoopThroughDoltBringsNoBranchBack` | **Restored.** The case of one root is back, under the old leader and a new one. The case of three roots needed them written within 250 ms of real time; the server now holds late requests until they are |
 | `TestASeedReplaysInItsOrder` | **Restored** to `make planted`, since [the cause is found](bugs/q57-weakened-checks.md) |
+| `TestAWholeRelayCollectsWhatItHasPassedOn` | It failed once on crowded cores, since the relay no longer had the chunk, or not yet. It had turned the relay's own passes off just before, and one could still be due; that cause is from reading. They are now off from the start, and the test waits until the relay gives the chunk. One collection must remove it, as before |
 | The check of a release; the distant voter's 40 commits | As strict as before they were eased. Both passed on six shared cores |

@@ -19,6 +19,10 @@ under the storm's load now takes three of the six places for clusters, and all o
 machine is starved was weighed and left out. The harness cannot tell a foreign load from a node that spins, so that would hide such a node.
 The promises have limits in seconds, and no test of real processes can hold them without a processor.
 
+`TestSiblingsShareInSpiteOfOneThatFails` and `TestSiblingsShareInSpiteOfOneThatStops` failed in one of two runs under the race detector,
+beside four fault clusters and other tests on six cores. The upstream sent 5 to 7 copies, where they allow under 4. The likely cause is that
+starved siblings are slower than the upstream, so that replicas rightly turn to it. Their bounds were left.
+
 At 160 seeds, `TestTablesAgainstDolt` now stops earlier, at seed 55. Dolt takes an upsert there that matches two rows by two keys,
 and [we refuse it](upsert-picks-key-by-name.md). The test was not taught to pass over that, since it cannot tell whether the refusal is due.
 
@@ -28,4 +32,5 @@ the test must take the processor from its nodes, and the right behaviour is then
 
 **Cost.** None.
 
-**Known issue.** On a machine that starves its nodes, a fault test can fail for a write that runs out of time.
+**Known issue.** On a machine that starves its nodes, a fault test can fail for a write that runs out of time, and a test of
+siblings for the copies that the upstream sends.
