@@ -18,6 +18,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`verify --config` on a crashed voter deletes the chunks of a confirmed commit](verify-collects-confirmed-commit.md) |
 | 2 | fixed | [One unreadable sector in the index stops an only primary, though parity covers it](bad-sector-in-index.md) |
 | 2 | fixed | [One damaged chunk under the last write keeps an only primary down, and `promote` cannot help](damaged-chunk-stops-only-primary.md) |
+| 2 | fixed | [While branches are deleted, a restarted replica never gets an import](deletes-starve-replica-fill.md) |
 | 2 | fixed | [A primary whose store cannot write takes writes until it chokes, and then all reads stop](failing-store-stops-all-reads.md) |
 | 2 | fixed | [A distant voter falls behind without end while commits of 400 kB are made](far-voter-falls-behind-imports.md) |
 | 2 | fixed | [Around an election, a voter that has a majority answers a connection with its own bound from an earlier position](voter-with-majority-reads-behind.md) |
@@ -49,8 +50,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
 | 3 | fixed | [A damaged chunk is never mended on a follower that borrows its upstream, or whose relay has `keep`](repair-asks-only-listed.md) |
 | 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
+| 3 | fixed | [A relay that is restarted in its first copy loads all the rest by hash](restarted-copy-goes-by-hash.md) |
 | 3 | fixed | [A follower is resynced although an entry has just brought it up to the floor](resync-overtaken-by-entry.md) |
 | 3 | fixed | [Temporary files and uploads take the last block of a node's disk](temporary-files-take-the-margin.md) |
+| 3 | fixed | [Two voters of five that have no room for a snapshot wait for each other for ever](two-cramped-voters-wait.md) |
 | 3 | fixed | [On an only primary, `verify` reports lost data for damaged garbage](verify-calls-garbage-lost.md) |
 | 3 | fixed | [A whole relay keeps chunks of a deleted branch in its cache](whole-relay-keeps-orphans-in-cache.md) |
 
@@ -82,9 +85,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | partly fixed | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
 | 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
 | 2 | fixed | [`seed` of a removed voter exits with 0](seed-of-a-removed-voter.md) |
+| 2 | fixed | [A backup that is promoted on a relay brings a revoked token back](seed-on-relay-keeps-tokens.md) |
 | 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
 | 2 | fixed | [A stored view with a date literal or `LIKE 'a\_%'` cannot be read](stored-view-unreadable.md) |
 | 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
+| 2 | fixed | [After a follower is promoted, `wait` passes while a joined replica still serves the old state](wait-misses-joined-after-promotion.md) |
 | 2 | fixed | [After a restore, `wait --whole` passes with "0 of 0" while no follower has the data](wait-passes-after-restore.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
@@ -130,14 +135,17 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A narrower grant says "Done" and changes nothing](j8-narrower-grant.md) |
 | 2 | fixed | [In a rush of first logins, right passwords get "Access denied"](login-rush-wrong-password.md) |
 | 2 | fixed | [A forgotten pattern covers a joined replica that was promoted](pattern-forgets-promoted-primary.md) |
-| 2 | open | [A relay's key can report under any follower's name](q10-relay-reports-for-anyone.md) |
+| 2 | partly fixed | [A relay's key can report under any follower's name](q10-relay-reports-for-anyone.md) |
 | 2 | fixed | [A replica keeps following a forgotten relay that it lists](q9-forgotten-relay-still-used.md) |
+| 2 | fixed | [A removed, imported admin promotes a primary that is cut off](removed-admin-promotes-cut-off-voter.md) |
 | 2 | fixed | [A user who is shut out keeps its named locks](shut-out-user-keeps-named-lock.md) |
 | 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
 | 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
+| 2 | fixed | [`wait` passes while a joined replica that has just come back serves a deleted branch](wait-misses-returned-replica.md) |
 | 3 | fixed | [A user with grants cannot push or fetch while other branches are being deleted](delete-elsewhere-fails-limited-push.md) |
 | 3 | fixed | [A second `user import` brings back a removed admin, with the password that had ended](import-revives-removed-admin.md) |
 | 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
+| 3 | fixed | [A relay that missed the upgrade silences the upgraded replicas below it](old-relay-silences-upgraded-replica.md) |
 | 3 | fixed | [A limited user's lawful push is refused](q30-lawful-push-refused.md) |
 | 3 | fixed | [With `discover = false`, a replica may never go back to a readmitted relay](readmitted-relay-stays-shunned.md) |
 | 3 | fixed | [A removed admin lists the present users and tokens at an emptied primary](removed-admin-lists-users-at-emptied-voter.md) |
@@ -162,7 +170,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
 | 2 | fixed | [A mirror that is blocked behind a big commit never grows stale](blocked-mirror-never-grows-stale.md) |
+| 2 | fixed | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
+| 2 | fixed | [`mirror --follow`, run again at a primary that does not lead, never ends while Dolt is busy](follow-again-at-other-voter-never-ends.md) |
+| 2 | fixed | [A repeated `mirror --follow` of another cluster says that it is equal too early](follow-again-ends-too-early.md) |
+| 2 | fixed | [`mirror --follow`, run again, never ends while Dolt is busy](follow-again-never-ends.md) |
+| 2 | fixed | [A repeated `mirror --follow --yes` never ends while Dolt is busy](follow-yes-again-never-ends.md) |
 | 2 | fixed | [A mirror stays fresh for three minutes if its source freezes during the read of its feed](frozen-source-keeps-mirror-fresh.md) |
 | 2 | fixed | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
 | 2 | fixed | [Over a late link a mirror never gets past a commit of 8 MB](late-link-stalls-mirror.md) |
@@ -180,19 +193,23 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
 | 2 | fixed | [After a collection at Dolt, a stale mirror is served before it has caught up](stale-mirror-opens-before-catching-up.md) |
+| 3 | fixed | [A mirror never gets a big commit over a link that breaks now and then](breaking-link-starves-mirror.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
 | 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
 | 3 | fixed | [Each failed `mirror --follow` at the leader puts staleness off](failed-follow-resets-staleness.md) |
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
 | 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
 | 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
+| 3 | fixed | [A push fails if a collection takes the commit that it was told is here](push-loses-head-to-collection.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
 | 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
+| 3 | fixed | [After a restart, the mirror of another cluster's quiet database misses a delete and a re-creation](quiet-mirror-misses-recreation.md) |
 | 3 | fixed | [A refused push makes a lawful push of the same commit fail](refused-push-drops-anothers-upload.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
 | 3 | fixed | [A stale mirror fails `information_schema` in databases whose names contain its own](stale-mirror-fails-namesakes.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
+| 3 | fixed | [Two short cuts make a mirror that is busy copying stale](two-blips-make-copying-mirror-stale.md) |
 | 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
 
 ## 5. The life of a transaction
@@ -244,6 +261,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 1 | fixed | [UPDATE of a table with an alias loses its ORDER BY, and with LIMIT changes the wrong rows](aliased-update-loses-order.md) |
 | 1 | fixed | [A BIGINT key sent as a text also matches its neighbours, and DELETE removes their rows](bigint-as-text-matches-neighbours.md) |
+| 1 | fixed | [Deleting the parent `'Maße'` cascades to the children of the parent `'Masse'`](cascade-takes-twins-children.md) |
 | 1 | fixed | [A join of four tables with commas drops a condition of the WHERE, so a DELETE removes rows that do not match](comma-join-drops-condition.md) |
 | 1 | fixed | [A comment for a later version of MySQL, or for MariaDB, is run, and can delete rows](comment-for-later-version-is-run.md) |
 | 1 | fixed | [DELETE from one partition empties the whole table](delete-partition-empties-table.md) |
@@ -270,8 +288,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A VALUES table clamps its numbers to the type of the first row, so a batch updates the wrong row](values-rows-clamped.md) |
 | 1 | fixed | [A WITH takes the place of a table of the same name in another database or branch](with-hides-qualified-table.md) |
 | 1 | fixed | [After a WITH, an UPDATE or a DELETE of one table reads and writes the wrong columns](with-shifts-columns-of-a-write.md) |
+| 2 | fixed | [Under `unicode_ci` an upsert overwrites a row that has a space where the new one has a combining accent](accent-in-key-taken-for-space.md) |
 | 2 | fixed | [Two ranks whose windows differ only in the case of a text give the same numbers](alike-ranks-merged.md) |
+| 2 | fixed | [`SELECT AVG(q) INTO @w` keeps four places](average-into-variable-rounded.md) |
 | 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
+| 2 | fixed | [A view that a dropped column has broken vanishes from `information_schema.views`](broken-view-is-unlisted.md) |
+| 2 | fixed | [A merge loses the values that one side filled into a column which both dropped and added again](column-readded-on-both-loses-fill.md) |
 | 2 | fixed | [`DATE_FORMAT`, `MONTHNAME` and `DAYNAME` ignore the connection's collation](date-text-ignores-connection-collation.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
@@ -296,20 +318,22 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
+| 2 | fixed | [A NULL in a `JSON` column counts as a value in a comparison of rows](null-document-in-row-is-known.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
 | 2 | fixed | [`NULLIF(AVG(x), 0)` shows nine places](nullif-shows-hidden-places.md) |
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
 | 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
-| 2 | open | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
-| 2 | open | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
+| 2 | partly fixed | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
+| 2 | fixed | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
 | 2 | fixed | [`CREATE TABLE ... LIKE` drops the checks of a table that has a virtual column](q14-like-drops-checks.md) |
 | 2 | fixed | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
 | 2 | not repeated | [An index on an expression of a `TIMESTAMP` may differ from a scan outside UTC](q16-index-on-day-of-timestamp.md) |
 | 2 | fixed | [`MIN` and `MAX` of a `TIMESTAMP` go by the wall clock in the hour that a zone repeats](q17-max-in-repeated-hour.md) |
 | 2 | open | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
-| 2 | partly fixed | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
-| 2 | fixed | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
+| 2 | fixed | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
+| 2 | partly fixed | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
 | 2 | fixed | [A simple `CASE`, `BETWEEN` and `GROUP BY` evaluate `RAND()` several times for one row](random-group-and-case-drawn-twice.md) |
+| 2 | fixed | [`ORDER BY RAND() LIMIT 1` gives one of the last few rows](random-order-favours-last-rows.md) |
 | 2 | fixed | [A random sample in a derived table or a `WITH` is drawn again for each row or use](random-sample-drawn-again.md) |
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
@@ -329,13 +353,22 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
 | 2 | fixed | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
 | 2 | fixed | [`information_schema` leaves out the views of other databases than the current one](views-of-other-databases-unlisted.md) |
+| 2 | fixed | [`year_column IN (20, '00')` takes the text for a year](year-in-mixed-list.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
 | 3 | fixed | [`> ALL (SELECT AVG(...))` is refused](all-of-averages-refused.md) |
+| 3 | fixed | [A `CASE` that gives an `ENUM` from a `UNION` fails with an internal error](case-of-member-from-union.md) |
+| 3 | fixed | [Dropping a column of a renamed table makes merges of its successor clash](drop-in-archive-blocks-merge.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [`HAVING` on a column that is a result under another name is refused in a join](having-misses-renamed-column.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
+| 3 | fixed | [A join on `id + FLOOR(RAND() * n)` draws for each pair of rows](join-draws-key-for-each-pair.md) |
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
+| 3 | fixed | [`LIKE` prefixes joined by `OR` are each tested on every row](like-prefixes-joined-by-or-scan.md) |
+| 3 | fixed | [A list beside an `OR` reads a whole index for each of its items](list-reads-index-for-each-item.md) |
+| 3 | fixed | [A cherry-pick is refused for a column that only its own branch once dropped](picked-column-blocks-next-pick.md) |
 | 3 | partly fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
+| 3 | fixed | [Edits of a column still clash after its drop and its new add were reverted](reverted-readd-still-clashes.md) |
+| 3 | fixed | [`ROUND(?) + unsigned_column` is refused for a negative sum](rounded-parameter-loses-sign.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
 | 3 | fixed | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
 | 3 | fixed | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
@@ -376,6 +409,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [BINARY of a DATE has a time added, and BINARY of a TIME is NULL, so an exact comparison finds no row](binary-of-date-is-wrong.md) |
 | 2 | fixed | [A literal of bits is stored in a column of texts or bytes as its decimal digits](bit-literal-stored-as-digits.md) |
 | 2 | fixed | [An empty text or a dash is stored as 0 in a column of numbers, in strict mode and with no warning](blank-text-stored-as-zero.md) |
+| 2 | fixed | [Bytes that are written to a `latin1` column are read as UTF-8 if they can be](bytes-into-latin1-are-guessed.md) |
 | 2 | fixed | [A CHAR that is filled by a default or a generation expression keeps its trailing spaces, so searches miss it and a unique key takes a duplicate](char-default-keeps-spaces.md) |
 | 2 | fixed | [COALESCE(NULL, col), as in `SET col = COALESCE(?, col)` with a NULL parameter, clamps a BIT to 2^31-1, adds a time to a DATE, and fails on TIME and binary columns](coalesce-null-first-changes-value.md) |
 | 2 | fixed | [CREATE TABLE IF NOT EXISTS ... SELECT inserts its rows into a table that exists](create-if-not-exists-select-inserts.md) |
@@ -384,6 +418,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump leaves out a view's list of column names, so the restored view gives other columns under those names; and it cuts WITH CHECK OPTION to `with`](dump-loses-view-column-names.md) |
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
+| 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
+| 2 | partly fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
+| 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
 | 2 | fixed | [A generated value depends on the collation of the connection that writes or merges the row](formula-follows-connection-collation.md) |
 | 2 | fixed | [IF() over a JSON column turns NULL into the JSON value null, so SET j = IF(c, x, j) changes the rows that it should leave alone](if-turns-null-into-json-null.md) |
 | 2 | fixed | [INSERT computes generated columns, defaults and checks from the values before they are fitted to their columns](insert-computes-from-unstored-values.md) |
@@ -392,16 +429,21 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [INVISIBLE is accepted and ignored, so `SELECT *` gives the column and an INSERT without a list of columns fails](invisible-column-is-shown.md) |
 | 2 | fixed | [A BOOLEAN or TINYINT(1) column is described with length 4, so JDBC gives an Integer and not a Boolean](jdbc-boolean-is-integer.md) |
 | 2 | fixed | [A DELETE with a join reports the pairs of the join as its deleted rows](joined-delete-counts-pairs.md) |
+| 2 | fixed | [A joined `UPDATE` shows the first table's new value to only one of its partners](joined-update-feeds-only-first-child.md) |
+| 2 | fixed | [A joined `UPDATE` that copies a value and then clears it copies the cleared value](joined-update-moves-zero.md) |
 | 2 | fixed | [A joined UPDATE writes `updated_at` in the table that it only reads, and not in the one that it changes](joined-update-stamps-other-table.md) |
 | 2 | fixed | [A JSON null is stored as 0 in an INT in strict mode, and CAST of a JSON 1.5 to SIGNED cuts where MySQL rounds](json-number-to-integer-differs.md) |
 | 2 | fixed | [A table is dumped with mariadb-dump, and the dump is loaded again](k8-dump-round-trip.md) |
 | 2 | fixed | [Without a primary key, an UPDATE fails with a nil pointer if a row with a large value needs no change](keyless-update-panics.md) |
 | 2 | fixed | [A latin1 client gets JSON as UTF-8 bytes, and writing it back stores garbled text](latin1-json-not-recoded.md) |
 | 2 | fixed | [LOAD DATA stores the file's value in a stored generated column](load-stores-generated-column.md) |
+| 2 | fixed | [An `ENUM` or a `SET` that is copied to a `BIT` column stores the bytes of its name](member-in-bits-stores-name.md) |
+| 2 | fixed | [`DROP PRIMARY KEY, ADD id AUTO_INCREMENT PRIMARY KEY` numbers the rows in a scrambled order](new-key-numbers-rows-by-hash.md) |
 | 2 | fixed | [NULLIF of a TIME never equals a text, and always equals 0, so NULLIF(t, 0) wipes every time](nullif-of-time-is-wrong.md) |
 | 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
 | 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
-| 2 | open | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
+| 2 | fixed | [A stored procedure's variables lose their values, and some of its handlers never run](procedure-variables-have-no-type.md) |
+| 2 | partly fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
@@ -410,13 +452,20 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Three writes store other values than MySQL's, with no error](written-values-differ.md) |
 | 2 | fixed | [FOUND_ROWS(), the matched rows of an UPDATE, and ROW_COUNT() are wrong for common statements](wrong-row-counts.md) |
 | 2 | fixed | [The text '0000' is stored in a YEAR column as 2000](zero-year-stored-as-2000.md) |
+| 3 | fixed | [`ADD COLUMN ... JSON NOT NULL` fails on a table that has a row](added-json-not-null-refused.md) |
 | 3 | fixed | [A BLOB's default is sent as raw bytes in text columns, and Django's later migrations of that table crash](binary-default-breaks-introspection.md) |
 | 3 | fixed | [With sql_mode = '', an empty text for a number or an AUTO_INCREMENT key gets 1366; 9cc68fa and MySQL store 0 or the next key (regression of ccab689)](blank-text-refused-without-strict-mode.md) |
+| 3 | fixed | [A column's own `CHECK` with `LIKE ... ESCAPE` is refused](column-check-with-escape-refused.md) |
+| 3 | fixed | [An `ALTER TABLE` that moves a key of an `AUTO_INCREMENT` column or of a foreign key is refused](counter-and-key-in-one-alter-refused.md) |
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
+| 3 | fixed | [An `ALTER TABLE` is refused for a fault that exists only between two of its clauses](dropping-both-key-columns-refused.md) |
 | 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
+| 3 | fixed | [`FORCE INDEX (PRIMARY)` is a syntax error](hint-of-primary-refused.md) |
 | 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
+| 3 | fixed | [`LOAD DATA ... SET x = DEFAULT` fails](load-cannot-set-default.md) |
 | 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
+| 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
 | 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
 | 3 | fixed | [CREATE VIEW fails with "unable to get sub statement" if anything follows it in a multi-statement query](view-in-script-is-refused.md) |
@@ -437,6 +486,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A merge turns a branch's values into NULL after main replaced the column by one of the same name](merge-drops-replaced-columns-values.md) |
 | 1 | fixed | [A merge that computes a generated primary key anew overwrites the row that has that key, and corrupts the table's indexes](merge-overwrites-row-of-generated-key.md) |
 | 1 | fixed | [A merge of two changes to one JSON object rounds every decimal in it to a double](merge-rounds-json-decimals.md) |
+| 2 | fixed | [While one member of the group is away, `AS OF` a past time can change its answer](absent-voter-stops-redating.md) |
+| 2 | fixed | [`AS OF` a pruned time gives another branch's rows once a deleted name is used again](as-of-forgets-pruned-delete.md) |
 | 2 | partly fixed | [A write that waits out a fault is dated seconds before it lands: AS OF a past time changes its answer, and undo to that time keeps the write](as-of-time-changes-later.md) |
 | 2 | fixed | [SET GLOBAL character_set_results garbles ENUM and SET values in that node's row feed](feed-follows-global-charset.md) |
 | 2 | fixed | [One infinite or NaN number stops the row feed for good, on every node](feed-stops-at-infinity.md) |
@@ -448,16 +499,19 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A view that names its own database reads main, in a release and on a branch](k4-view-of-a-release.md) |
 | 2 | fixed | [dolt_diff_t lists a change twice after a commit that owns earlier writes](k7-change-listed-twice.md) |
 | 2 | fixed | [The feed misses the values of a virtual column, and accepts a filter that can never match](k9-feed-misses-rows.md) |
+| 2 | fixed | [A range of `relaychain_log` that ends inside a resync leaves changes out, with no mark](log-range-hides-resync.md) |
 | 2 | fixed | [A merge stores a row whose formula or check divides by zero, which `INSERT` refuses](merge-divides-by-zero.md) |
 | 2 | fixed | [A merge gives a branch's new rows the number 0, the place (0, 0) or the date 0000-00-00 in a column that main requires](merge-invents-values.md) |
 | 2 | fixed | [A merge shifts a `TIMESTAMP` default in a repeated hour](merge-shifts-timestamp-default.md) |
 | 2 | fixed | [A new replica is ready, and tells a consumer of the feed that a current position "was pruned"](new-replica-says-pruned.md) |
+| 2 | fixed | [A primary that has caught up by a snapshot tells a consumer of the feed that a current position "was pruned"](refilling-voter-says-pruned.md) |
 | 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
 | 3 | fixed | [After main adds a column with DEFAULT CURRENT_TIMESTAMP, every row that a branch deleted clashes](added-timestamp-makes-deletes-clash.md) |
 | 3 | fixed | [A fast lookup `AS OF` a recent time on a follower gives error 1815](as-of-retry-panics.md) |
 | 3 | fixed | [If one side drops the only view and the other adds another, the merge is refused](dropping-last-view-blocks-merge.md) |
+| 3 | fixed | [A distant replica can never answer `AS OF` a time on a quiet database](far-replica-never-answers-as-of.md) |
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
 | 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
 | 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
@@ -525,6 +579,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
+| 3 | fixed | [A voter that reaches only the leader of five cannot make a big commit](star-fails-big-commits.md) |
 | 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
 | 3 | fixed | [A cut-off replica that does not keep main refuses a connection to the plain database](use-needs-main.md) |
 
@@ -551,14 +606,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [After all primaries restart, a lost region alerts under no name](q44-lost-region-has-no-name.md) |
 | 3 | not repeated | [The manual's claim that a sync holds up no query was unmeasured](q45-sync-holds-up-queries.md) |
 | 3 | not repeated | [Full voters once refused writes for 6 s with no finding](q52-refused-writes-without-a-finding.md) |
-| 3 | open | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
+| 3 | partly fixed | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
 | 3 | partly fixed | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | fixed | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
-| 3 | partly fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
+| 3 | fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
+| 3 | fixed | [Tests fail now and then because another test has taken a stopped replica's ports](stopped-replicas-lose-their-ports.md) |
 | 3 | fixed | [The tests of power loss fail now and then on a shared machine](t1-power-loss-tests-fail-beside-other-mounts.md) |
 | 3 | open | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
 | 3 | not repeated | [The unreleased mend of an interrupted first copy failed in CI](t3-first-copy-starts-again.md) |

@@ -16,6 +16,7 @@ the mirror was healthy.
 command reached it. Stopping the leader for the command was left out: the mirror must outlive the command's node.
 
 **Test.** `TestFollowRunAgainEndsAlthoughTheLeaderIsAlwaysAhead` in `internal/dolt/mirror`. The script that showed it
-passes. No test has another cluster as the source.
+passes. That first
+try [ended too early](follow-again-ends-too-early.md) for another cluster.
 
 **Cost.** None.

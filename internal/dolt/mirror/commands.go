@@ -89,7 +89,7 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 	} else if owner.phase != following {
 		j.caution = refuseLosses
 	}
-	j.repeats = j.caution == refuseRestores
+	j.repeats = owner.phase == following
 	report := j.progress
 	j.progress = func(done, known uint64) { report(done, known); progress(done, known) }
 

@@ -38,7 +38,9 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if c.lasting && c.caution == refuseRestores && at.isBehind(was) {
 		return Round{}, fmt.Errorf("%w: at position %d, not %d", errBehind, at.Mark.Position, was.Mark.Position)
 	}
-	if at.Cluster != "" {
+	// No leader follows a source backwards, so that is left to the command.
+	further := sameRoot(at.First, was.First) && at.Last.Offset >= was.Last.Offset
+	if at.Cluster != "" && !at.isBehind(was) || at.hasPlace() && further && !c.landedEarly {
 		c.noteAim(at)
 	}
 	write, err := c.plan(ctx, view, next, was, at)

@@ -32,7 +32,7 @@ func (c *copier) reachedAim(ctx context.Context) (_ Round, reached bool) {
 	if c.aim.hasPlace() {
 		reached = sameRoot(at.First, c.aim.First) && at.Last.Offset >= c.aim.Last.Offset
 	} else {
-		reached = at.continues(*c.aim)
+		reached = at.continues(*c.aim) && !at.isBehind(*c.aim)
 	}
 	return Round{Position: view.Head().Position, Exact: at.hasPlace()}, reached && err == nil
 }

@@ -146,6 +146,11 @@ func TestFollowRunAgainEndsAlthoughTheSourceNeverRests(t *testing.T) {
 }
 
 func TestFollowRunAgainEndsAlthoughTheLeaderIsAlwaysAhead(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { followBehindTheLeader(t, false) })
+	t.Run("with consent", func(t *testing.T) { followBehindTheLeader(t, true) })
+}
+
+func followBehindTheLeader(t *testing.T, yes bool) {
 	s := newStory(t, false)
 	g := s.voter.group
 	other := s.voter
@@ -159,10 +164,35 @@ func TestFollowRunAgainEndsAlthoughTheLeaderIsAlwaysAhead(t *testing.T) {
 			s.change(topic, s.dolt.commit(fmt.Sprint(commits.Add(1))))
 		}
 	}))
-	request := mirror.Request{Database: atlas, Source: s.dolt.url(), Follow: true}
+	request := mirror.Request{Database: atlas, Source: s.dolt.url(), Follow: true, Yes: yes}
 	_, err := other.Copy(context.WithValue(t.Context(), commandKey{}, true), request, func(uint64, uint64) {})
 	require.NoError(t, err)
 	require.Less(t, commits.Load(), int64(100))
 }
 
 type commandKey struct{}
+
+func TestFollowRunAgainIsNotEndedByALeaderThatHasOnlyAnEarlierState(t *testing.T) {
+	s, g := clusterNode(t), newGroup(t)
+	other := g.start(t.TempDir(), nil)
+	other.insist(s.URL(atlas), true)
+	other.await(mirror.Following, "")
+	g.leader.Store(nil)
+	other.await(mirror.OnLeader, "")
+	s.commit(mainRef, "earlier")
+	// Once the command has its view, another copies the source. That changes again before the command asks it.
+	var reads atomic.Int64
+	g.afterRead.Store(new(func(ctx context.Context) {
+		if ctx.Value(commandKey{}) != nil && reads.Add(1) == 2 { // the first looks for a place in a journal
+			leader := g.start(t.TempDir(), nil)
+			leader.await(mirror.Following, "")
+			g.leader.Store(nil)
+			leader.await(mirror.OnLeader, "")
+			s.commit(mainRef, "later")
+		}
+	}))
+	request := mirror.Request{Database: atlas, Source: s.URL(atlas), Follow: true}
+	_, err := other.Copy(context.WithValue(t.Context(), commandKey{}, true), request, func(uint64, uint64) {})
+	require.NoError(t, err)
+	require.Equal(t, refsOf(t, s), refsOf(t, g))
+}
