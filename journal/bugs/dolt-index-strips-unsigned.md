@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** fixed
+- **State:** open
 
 **Found by** an independent, model-run test of writes and schema changes beside MySQL 9.6, at 41a8bc7.
 
@@ -12,16 +12,17 @@
 **Cause.** [Those attributes](number-attributes-ignored.md) are the end of a column's stored type, which Dolt prints
 anew whenever it writes a schema.
 
-**Fix.** A push is refused if a column of a table has lost them since the commit that the new head shares with its
-branch, or with the default branch if the branch is new (`internal/dolt/remote/attributes.go`). Putting them back is not
-possible, since a push is taken as the commits that it has. Only tables that were made or changed here can have them, so
-no database of Dolt's own is refused.
+**Fix.** None. The pushed commits cannot be corrected, since their hashes cover the schema. One try refused a push in
+which a column had lost its attributes since the merge base. It was undone, because it
+[refused everyday pushes](push-guard-refuses-everyday-pushes.md): Dolt also writes the schema in each three-way merge of
+a table's rows, so any refusal stops two writers who pull and push. Not tried: a commit of the node's own after the push
+that puts the attributes back. It would move the branch under the pusher, and could not tell an erasure from a wanted change.
 
-Not covered: a table that Dolt also renamed, a push that creates the database, and a mirror. A `TIME` becomes `TIME(6)`
-in the same way; that loses no value and refuses none, and is accepted.
+**Test.** `TestAPushKeepsTheAttributesOfANumber` in `internal/dolt/remote/attributes_test.go`, an expected failure.
 
-**Test.** `TestAPushKeepsTheAttributesOfANumber` in `internal/dolt/remote/attributes_test.go`, which fails without the
-fix.
+**Cost.** None.
 
-**Cost.** The schema of such a table cannot be changed in Dolt. Each push reads a merge base, and the schemas of the
-tables that it changes.
+**Known issue.** When Dolt alters, merges, reverts, cherry-picks or truncates a table in a clone (a `dolt pull` may merge),
+it erases `UNSIGNED` from the table's `DECIMAL`, `FLOAT` and `DOUBLE` columns and the places of a `DOUBLE(8,2)`, and makes
+each `TIME` a `TIME(6)`. After a push, those columns silently take negative or unrounded values. Use `CHECK (price >= 0)`
+and `DECIMAL` in tables that Dolt writes, or `MODIFY` the columns again through RelayChain's SQL after the push.

@@ -12,9 +12,9 @@ checks of a table with a virtual column.
 **Cause.** Those are Dolt's own computations. A push is taken as the commits that it has, and their rows are not tested.
 
 **Fix.** None, and none was built. What Dolt computes in its own clone cannot be changed from here. A pushed row cannot be
-corrected, since its commit's hash covers it, so all that a node could do is refuse the push. That has a place, where
-[a push that erases a column's attributes](dolt-index-strips-unsigned.md) is refused, but it would do more harm than the
-bug. A Dolt server that replicates by `@@dolt_replicate_to_remote`, or `dolt backup sync`, looks like any other push.
+corrected, since its commit's hash covers it, so all that a node could do is refuse the push. That would do more harm than the
+bug, as it did for [a push that erases a column's attributes](dolt-index-strips-unsigned.md).
+A Dolt server that replicates by `@@dolt_replicate_to_remote`, or `dolt backup sync`, looks like any other push.
 One such row in a database of Dolt's own would be in each later push too, and Dolt only logs their failure, so the copy
 would stop following for good. A mirror could not refuse at all and stay equal to its source.
 

@@ -118,7 +118,7 @@ func (p *push) apply(ctx context.Context) error {
 		return record, err
 	})
 	write.Withheld = func(addr chunk.Addr) (bool, error) { return p.mustBring(ctx, view, finder, addr) }
-	write.Approve = func(updates []reflog.Update) error { return p.approve(ctx, view, finder, updates) }
+	write.Approve = func(updates []reflog.Update) error { return p.checkLineage(ctx, view, finder, updates) }
 	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
 	if position, err := write.Check(view); position != 0 || err != nil {
 		return err
@@ -160,8 +160,8 @@ func (p *push) checkRights(view repo.View, moves []ingest.Move) error {
 	return nil
 }
 
-// approve first keeps a push from passing for a move forward, or opening a commit, by a false list of ancestors.
-func (p *push) approve(ctx context.Context, view repo.View, finder *finder, updates []reflog.Update) error {
+// checkLineage keeps a push from passing for a move forward, or opening a commit, by a false list of ancestors.
+func (p *push) checkLineage(ctx context.Context, view repo.View, finder *finder, updates []reflog.Update) error {
 	chunks := ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
 		if record, _, err = p.known.find(addr); !chunk.IsMissing(err) {
 			return record, err
@@ -175,11 +175,7 @@ func (p *push) approve(ctx context.Context, view repo.View, finder *finder, upda
 		record.Data, err = holder.Get(ctx, addr)
 		return record, err
 	})
-	source := tree.Source{Chunks: chunks}
-	if err := commit.CheckLineage(ctx, source, (&reflog.Proposal{Updates: updates}).Targets(), view.Has); err != nil {
-		return err
-	}
-	return checkAttributes(ctx, view, source, p.database, updates)
+	return commit.CheckLineage(ctx, tree.Source{Chunks: chunks}, (&reflog.Proposal{Updates: updates}).Targets(), view.Has)
 }
 
 // moves are the differences in branches and tags. Working sets, remote refs and the like are not carried.
