@@ -90,14 +90,18 @@ func (s scenario) soundInDolt(dolt asker) bool {
 		!strings.Contains(schema, "UNIQUE") && !strings.Contains(schema, "`(")
 }
 
-var unlikeDolt = regexp.MustCompile(`general_ci|swedish_ci|0900_ai_ci`)
+var padding, ignoringNUL = regexp.MustCompile(`general_ci|swedish_ci`), regexp.MustCompile(`0900_ai_ci`)
 
 // unpadded takes out the texts that some collations compare otherwise than Dolt, which weighs every character.
 func (s scenario) unpadded(text string) string {
-	if !slices.ContainsFunc(slices.Concat(s.statements, s.branches[0], s.branches[1]), unlikeDolt.MatchString) {
-		return text
+	all := slices.Concat(s.statements, s.branches[0], s.branches[1])
+	switch {
+	case slices.ContainsFunc(all, padding.MatchString):
+		return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)
+	case slices.ContainsFunc(all, ignoringNUL.MatchString):
+		return strings.ReplaceAll(text, `'a\0b'`, "'a-b'")
 	}
-	return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)
+	return text
 }
 
 // replay runs statements on Dolt and on ours, which must accept and refuse the same ones.

@@ -21,21 +21,28 @@ import (
 func TestOperatorsAnswerAsTheEngineDoes(t *testing.T) {
 	seeds, _ := strconv.ParseUint(os.Getenv("RELAYCHAIN_TEST_SEEDS"), 10, 64)
 	for seed := range max(seeds, 2) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if os.Getenv("RELAYCHAIN_TEST_MYSQL") == "" {
-				t.Parallel()
-			}
-			compareOperators(t, seed)
-		})
+		// Of a collation in which a character may weigh as two, the direct path leaves more to the engine.
+		for collation, leastDirect := range map[string]uint64{
+			"utf8mb4_es_0900_ai_ci": operatorStatements / 4, "utf8mb4_0900_ai_ci": operatorStatements / 5,
+		} {
+			t.Run(fmt.Sprint(seed, "/", collation), func(t *testing.T) {
+				if os.Getenv("RELAYCHAIN_TEST_MYSQL") == "" {
+					t.Parallel()
+				}
+				compareOperators(t, seed, collation, leastDirect)
+			})
+		}
 	}
 }
 
-func compareOperators(t *testing.T, seed uint64) {
+const operatorStatements = 1500
+
+func compareOperators(t *testing.T, seed uint64, collation string, leastDirect uint64) {
 	node := newNode(t)
 	fast := serve(t, Options{Node: fillingNode{node}, CacheBytes: []int64{0, 16 << 10}[seed%2]})
 	full := serve(t, Options{Node: node, engineOnly: true})
 	g := queryGenerator{generator: generator{Rand: rand.New(rand.NewPCG(seed, 7))}}
-	setup := g.tables()
+	setup := g.tables(collation)
 	c := fast.withTable()
 	c.must(setup...)
 	c.must("CALL dolt_branch('Old')", "DELETE FROM `db/Old`.t0 WHERE id % 3 = 0",
@@ -43,8 +50,7 @@ func compareOperators(t *testing.T, seed uint64) {
 	judge := judgeWith(t, setup)
 	a, fromFast := record(fast)
 	b, fromFull := record(full)
-	const statements = 1500
-	for i := range statements {
+	for i := range operatorStatements {
 		if i%100 == 0 {
 			edits := g.edits()
 			a.must(edits...)
@@ -69,8 +75,8 @@ func compareOperators(t *testing.T, seed uint64) {
 		require.Equal(t, want, got, "%s %v", query, args)
 		require.Equal(t, wantBytes, gotBytes, "%s %v", query, args)
 	}
-	t.Logf("%d of %d statements went direct", fast.Stats().Direct, statements)
-	require.Greater(t, fast.Stats().Direct, uint64(statements/4))
+	t.Logf("%d of %d statements went direct", fast.Stats().Direct, operatorStatements)
+	require.Greater(t, fast.Stats().Direct, leastDirect)
 }
 
 // differsInMySQL matches a LIMIT, which may keep other rows there, a branch, and a table's name in another letter case.
@@ -110,8 +116,8 @@ type queryGenerator struct {
 	aliases []string
 }
 
-func (g *queryGenerator) tables() (setup []string) {
-	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE utf8mb4_es_0900_ai_ci,
+func (g *queryGenerator) tables(collation string) (setup []string) {
+	const columns = `(id INT NOT NULL, tile INT, name VARCHAR(4) COLLATE %s,
 		code VARCHAR(4) %s NOT NULL,
 		size BIGINT UNSIGNED, height DOUBLE, price DECIMAL(6, 2), day DATE, label CHAR(24), note TEXT,
 		spot GEOMETRY NOT NULL SRID %d, `
@@ -122,11 +128,11 @@ func (g *queryGenerator) tables() (setup []string) {
 	} {
 		srid := []int{0, 4326, 0}[table]
 		padded := []string{"", "COLLATE utf8mb4_general_ci", ""}[table]
-		setup = append(setup, fmt.Sprintf("CREATE TABLE t%d "+columns+keys, table, padded, srid))
+		setup = append(setup, fmt.Sprintf("CREATE TABLE t%d "+columns+keys, table, collation, padded, srid))
 		var rows []string
 		for range 60 {
 			x, y := g.IntN(20), g.IntN(20)
-			// There is no ß, which this collation takes for two letters in MySQL and for one here.
+			// There is no ß, which the Spanish collation takes for two letters in MySQL and for one here.
 			name := g.pick("'a'", "'A'", "'á'", "'b'", "'B '", "'ab'", "''", "'7'", "'z;?'")
 			shape := g.pick(fmt.Sprintf("POINT(%d %d)", x, y), fmt.Sprintf("LINESTRING(%d %d,%d.5 %d)", x, y, x+2, y+1))
 			rows = append(rows, fmt.Sprintf("(%d, %s, %s, '%s', %s, %s, %s, %s, '%s', '%s', ST_GeomFromText('%s', %d))",
