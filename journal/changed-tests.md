@@ -447,3 +447,26 @@ model-labelled. What this reader changed has had no other.
 | `TestASeedReplaysInItsOrder` | **Restored** to `make planted`, since [the cause is found](bugs/q57-weakened-checks.md) |
 | `TestAWholeRelayCollectsWhatItHasPassedOn` | It failed once on crowded cores, since the relay no longer had the chunk, or not yet. It had turned the relay's own passes off just before, and one could still be due; that cause is from reading. They are now off from the start, and the test waits until the relay gives the chunk. One collection must remove it, as before |
 | The check of a release; the distant voter's 40 commits | As strict as before they were eased. Both passed on six shared cores |
+
+## The changes since `41a8bc77`
+
+Every removed or changed line of a test, of `internal/verify` and of the `Makefile` was read by a model that did not write them, those
+of the section above too. The verdicts are model-labelled. MySQL's answers were taken from the authors, and not asked again. The three
+restorations have had no other reader.
+
+| Change | Verdict |
+|---|---|
+| `TestOperatorsAnswerAsTheEngineDoes` took the Spanish collation for `utf8mb4_0900_ai_ci` | **Weaker, and restored.** The reason is true: only 345 and 324 of 1,500 statements now go direct under the latter. But those were no longer compared. Both collations run: the Spanish one must send a quarter direct, as before, and the other a fifth |
+| Beside Dolt, tables with `utf8mb4_0900_ai_ci` lose the text with a NUL | Sound for the NUL, which Dolt weighs. **They also lost the text with a trailing space**, for no reason. It is back, and agrees |
+| `TestATableWithTwinsIsRewritten`, an expected failure before | Stricter, but **it had dropped the statement that failed**, a `MODIFY`. That is back, for all five tables |
+| Four recorded queries of `TestStoresThatDoltWrote` are compared with a scan | Slightly weaker, and left: both sides are now ours. Dolt's answers to them are not MySQL's |
+| `make race` leaves out the consensus, and runs one test at a time on a small machine; `make test` has three turns | **Easier conditions, the same assertions.** The consensus starts no goroutine. `make test` still runs every package |
+| Two more skips of the engine's suite; two `CALL`s moved out of Dolt's recorded answers; a broken view is listed | Sound. Each has an exact case elsewhere, or follows the new rule |
+| `AS OF` a time without a leader | Follows the new rule, which refuses more. An answer is still demanded where a later entry or an earlier answer covers the time |
+| `TestAWholeRelayCollectsWhatItHasPassedOn` waits for the chunk | As strict. The relay must give the chunk, where any answer but "no copy" was enough, and one collection must remove it |
+| The overtaken snapshot, the interrupted shipment, the late write, the upload that is not whole, the pruned position | As strict or stricter: the setup changed, and no bound. That a snapshot is accepted is now checked in `protocol` |
+| The expected failures of a relay's reports, a tag in a loop, `ß` and a column that is added again | They became plain tests. What is left of the first three has an expected failure of its own |
+| The restorations of the section above; ports that are held for stopped replicas | As strict or stricter |
+
+The new tests were read for sleeps, short timeouts and checks straight after asynchronous work, and none needed a change. Most of those
+that run on the real clock were repeated 5 to 15 times, four packages at once on three cores, without a failure.

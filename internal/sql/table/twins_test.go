@@ -75,6 +75,7 @@ func TestATableWithTwinsIsRewritten(t *testing.T) {
 	for _, columns := range tablesWithTwins {
 		f := newFixture(t)
 		s := f.open(withTwins(f, columns))
+		s.must("ALTER TABLE t MODIFY lanes VARCHAR(9)")
 		s.must("ALTER TABLE t ADD n INT DEFAULT 7 FIRST")
 		require.Equal(t, "7,1; 7,2", s.ask("SELECT n, id FROM t WHERE ref = 'a' ORDER BY id"), columns)
 		require.Contains(t, s.ask("INSERT INTO t (id, ref) VALUES (4, 'a  ')"), "duplicate", columns)
