@@ -466,6 +466,7 @@ restorations have had no other reader.
 | `TestAWholeRelayCollectsWhatItHasPassedOn` waits for the chunk | As strict. The relay must give the chunk, where any answer but "no copy" was enough, and one collection must remove it |
 | The overtaken snapshot, the interrupted shipment, the late write, the upload that is not whole, the pruned position | As strict or stricter: the setup changed, and no bound. That a snapshot is accepted is now checked in `protocol` |
 | The expected failures of a relay's reports, a tag in a loop, `ß` and a column that is added again | They became plain tests. What is left of the first three has an expected failure of its own |
+| `TestAPushKeepsTheAttributesOfANumber` became an expected failure | Follows the product: [its guard was removed](bugs/push-guard-refuses-everyday-pushes.md), and the bug is open again. No release had the guard or the test |
 | The restorations of the section above; ports that are held for stopped replicas | As strict or stricter |
 
 The new tests were read for sleeps, short timeouts and checks straight after asynchronous work, and none needed a change. Most of those
