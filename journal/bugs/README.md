@@ -170,7 +170,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
 | 2 | fixed | [A mirror that is blocked behind a big commit never grows stale](blocked-mirror-never-grows-stale.md) |
-| 2 | fixed | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
+| 2 | open | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
 | 2 | fixed | [`mirror --follow`, run again at a primary that does not lead, never ends while Dolt is busy](follow-again-at-other-voter-never-ends.md) |
 | 2 | fixed | [A repeated `mirror --follow` of another cluster says that it is equal too early](follow-again-ends-too-early.md) |
@@ -186,6 +186,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
 | 2 | fixed | [A mirror of a cluster repeats a delete and a re-creation that a leader of 9cc68fa has copied](old-leader-repeats-recreation.md) |
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
+| 2 | fixed | [The guard of a number's attributes refuses everyday pushes, and misses some erasures](push-guard-refuses-everyday-pushes.md) |
 | 2 | open | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
 | 2 | partly fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
 | 2 | partly fixed | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
