@@ -15,8 +15,7 @@ written](number-attributes-ignored.md).
 **Fix.** The places are followed from a table's columns through derived tables, sums, differences, products, choices,
 `SUM`, `MIN` and `MAX` (`compat/floatplaces.go`). A constant becomes the value that the column would hold, so an index
 still serves. As in MySQL, `BETWEEN` and a list of several
-items compare exactly. Unlike there, so do `NULLIF`, a quotient, an `AVG`, a row `IN` a subquery, and a column from a
-`UNION`.
+items compare exactly. Rows, `NULLIF`, quotients and a `UNION` have [their own entry](float-places-count-truncated.md).
 
 To read each such column as a `DOUBLE` was rejected. It would change what is copied to a `DOUBLE` or a shape, and make
 the column unequal to a plain `FLOAT`.

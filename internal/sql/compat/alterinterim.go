@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
@@ -22,16 +23,49 @@ type interims struct {
 	table sqlparser.TableName
 	// drops take it all away again.
 	drops []*sqlparser.DDL
+	// indexes are those that have been made.
+	indexes []TableKey
 }
 
 func (in *interims) index(columns ...string) *sqlparser.DDL {
 	name := fmt.Sprint("relaychain interim ", len(in.drops)+1)
 	in.drops = append(in.drops, dropIndexClause(in.table, name))
+	in.indexes = append(in.indexes, TableKey{Name: name, Columns: columns})
 	var fields []sqlparser.ColIdent
 	for _, column := range columns {
 		fields = append(fields, sqlparser.NewColIdent(column))
 	}
 	return indexClause(in.table, sqlparser.IndexSpec{Action: sqlparser.CreateStr, ToName: sqlparser.NewColIdent(name)}, fields...)
+}
+
+// replacedBy leads from the name of each interim index to that of the dropped one that it stands for.
+func (a Altered) replacedBy(p phases, in *interims) map[string]string {
+	names := map[string]string{}
+	for _, interim := range in.indexes {
+		if at := slices.IndexFunc(a.Keys, func(key TableKey) bool {
+			return p.drops(key) && key.startsWith(interim.Columns)
+		}); at >= 0 {
+			names[interim.Name] = a.Keys[at].Name
+		}
+	}
+	return names
+}
+
+// Restate makes the error of a step name the index that the statement drops, and not the interim one.
+func (p AlterPlan) Restate(err error) error {
+	const numberIndexNeeded = 1553
+	if sql.ErrForeignKeyDropIndex.Is(err) {
+		for interim, dropped := range p.replaced {
+			if before, after, found := strings.Cut(err.Error(), "`"+interim+"`"); found {
+				return mysql.NewSQLError(numberIndexNeeded, mysql.SSUnknownSQLState, "%s`%s`%s", before, dropped, after)
+			}
+		}
+	}
+	return err
+}
+
+func (key TableKey) startsWith(columns []string) bool {
+	return len(key.Columns) >= len(columns) && slices.EqualFunc(key.Columns[:len(columns)], columns, strings.EqualFold)
 }
 
 func (in *interims) places() (add, drop *sqlparser.DDL) {
@@ -65,8 +99,7 @@ func (a Altered) endsCounter(p phases) bool {
 // awaitsIndex reports whether only an index that the statement adds can be the one that starts with some columns.
 func (a Altered) awaitsIndex(p phases, columns ...string) bool {
 	return (p.adds(addsIndex) || p.adds(addsPrimaryKey)) && !slices.ContainsFunc(a.Keys, func(key TableKey) bool {
-		return !p.drops(key) && len(key.Columns) >= len(columns) &&
-			slices.EqualFunc(key.Columns[:len(columns)], columns, strings.EqualFold)
+		return !p.drops(key) && key.startsWith(columns)
 	})
 }
 

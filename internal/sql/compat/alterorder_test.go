@@ -62,6 +62,8 @@ func TestAnAlterKeepsTheIndexesThatForeignKeysNeed(t *testing.T) {
 			keysOfT, "i,x; k,a; k,b; PRIMARY,id"),
 		altered("ADD CHECK (x > 0), ADD x INT DEFAULT 1", "SELECT x FROM t", "1; 1"),
 		compattest.Case{Query: "ALTER TABLE t DROP INDEX k, ADD INDEX i (b, a)", Want: "error: 1553"},
+		compattest.Case{Query: "ALTER TABLE t DROP INDEX k, ADD INDEX i (b, a)", Want: "error: index: `k`", Refused: true},
+		compattest.Case{Query: "ALTER TABLE t DROP INDEX k, ADD INDEX i (b), RENAME TO u", Want: "error: index: `k`", Refused: true},
 		compattest.Case{
 			Setup: []string{"ALTER TABLE t DROP INDEX k, ADD INDEX i (a)"},
 			Query: "DELETE FROM p WHERE id = 2", Want: "error: 1451", Refused: true,

@@ -22,6 +22,8 @@ type AlterPlan struct {
 	CountsOn bool
 	// Early come before a CONVERT TO, and Late after it. Together they are at least one.
 	Early, Late []*sqlparser.AlterTable
+
+	replaced map[string]string
 }
 
 // AlterSteps cuts an ALTER TABLE into steps.
@@ -45,6 +47,7 @@ func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
 		CountsOn:    !p.dropsColumn(counter),
 		Early:       steps(p.constraintDrops, standIns, p.indexDrops, forCounter, p.primaryDrops),
 		Late:        steps(changes, p.indexes, in.drops, p.constraints, p.renames),
+		replaced:    table.replacedBy(p, in),
 	}
 	if plan.Early == nil && plan.Late == nil {
 		plan.Late = []*sqlparser.AlterTable{alter}

@@ -109,11 +109,49 @@ func TestAFloatIsComparedAndSpeltToItsDeclaredPlaces(t *testing.T) {
 			asked("SELECT CONCAT(lng, ' ', price), CAST(d AS CHAR), COALESCE(price, 'x') FROM t WHERE id = 2",
 				"48.856613 0.10,0.20,0.10"),
 			asked("SELECT GROUP_CONCAT(lng ORDER BY lng) FROM t", "48.856613,151.209290"),
+			asked("SELECT id FROM t WHERE (price, id) IN ((19.99, 1))", "1"),
+			asked("SELECT id FROM t WHERE (price, id) IN (SELECT exact, id FROM t)", "1"),
+			asked("SELECT id FROM t WHERE (id, exact) NOT IN (SELECT id, price FROM t)", "2"),
+			asked("SELECT id FROM t o WHERE (id, price) IN (SELECT id, exact FROM t WHERE id = o.id)", "1"),
+			asked("SELECT id, (price, id) IN (SELECT exact, NULL FROM t) FROM t ORDER BY id", "1,NULL; 2,0"),
+			asked("SELECT id FROM (SELECT id, price FROM t UNION ALL SELECT id, price FROM t) q WHERE price = 19.99", "1; 1"),
+			asked("SELECT id FROM (SELECT id, price FROM t UNION SELECT 3, price FROM t UNION SELECT 4, lng FROM t) q "+
+				"WHERE price = 19.99 ORDER BY id", "1; 3"),
+			asked("SELECT id FROM (SELECT id, price FROM t UNION ALL SELECT 3, d FROM t) q WHERE price = 0.1 ORDER BY id", "2; 3"),
+			asked("SELECT NULLIF(price, 19.99), NULLIF(exact, price), NULLIF(price, 19.994), NULLIF(price, 1) = 19.99 "+
+				"FROM t WHERE id = 1", "NULL,NULL,19.99,1"),
+			asked("SELECT NULLIF(exact, price), NULLIF(id, price), NULLIF(price, NULL) = 0.1, NULLIF('0.2', d) FROM t WHERE id = 2",
+				"5.00,2,1,NULL"),
+			asked("SELECT id, CONCAT(price / 2) FROM t WHERE price / 2 = 9.995 AND price / 2 <> 9.99", "1,9.995000"),
 			afterWrite("DELETE FROM t WHERE price < 19.99", "SELECT id FROM t", "1"),
 			afterWrite("ALTER TABLE t MODIFY lng VARCHAR(30)", "SELECT lng FROM t ORDER BY id", "151.209290; 48.856613"),
 			afterWrite("UPDATE t SET s = plain, short = lng", "SELECT s, short FROM t ORDER BY id",
 				"19.989999771118164,151.20929; 1234567,48.8566132"),
 		)
+	}
+}
+
+func TestAFloatWithPlacesIsRoundedAsACount(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (r FLOAT(3,1), d DOUBLE(4,2))", "INSERT INTO t VALUES (4.8, 1.6)"},
+		asked("SELECT REPEAT('*', r), LENGTH(SPACE(r)), LPAD(r, r, '0'), RPAD(d, r, '*') FROM t", "*****,5,004.8,1.60*"),
+		asked("SELECT LEFT('abcdefg', r), RIGHT('abcdefg', d), SUBSTRING('abcdefg', d, r), INSERT('abcdefg', d, r, d) FROM t",
+			"abcde,fg,bcdef,a1.60g"),
+		asked("SELECT SUBSTRING_INDEX('a.b.c', '.', d), ELT(d, r, d), MAKE_SET(d, r, d), INET_NTOA(r), FORMAT(r, d) FROM t",
+			"a.b,1.60,1.60,0.0.0.5,4.80"),
+		asked("SELECT REGEXP_SUBSTR('abcdefg', '.', r), REGEXP_REPLACE('abcdefg', '.', 'x', r) FROM t", "e,abcdxxx"),
+	)
+}
+
+func TestAFloatsPlacesHoldInAnAverageAndBesideADecimal(t *testing.T) {
+	for _, query := range []string{
+		"SELECT AVG(price) = 19.99 FROM t",
+		"SELECT 19.99 IN (SELECT price FROM t UNION SELECT price FROM t)",
+		"SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5) q WHERE price = 19.99",
+		"SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99",
+		"SELECT COUNT(*) FROM (SELECT * FROM (SELECT price FROM t UNION SELECT price FROM t) p) q WHERE price = 19.99",
+	} {
+		compattest.Run(t, []string{"CREATE TABLE t (price FLOAT(8,2))", "INSERT INTO t VALUES (19.99)"},
+			compattest.Case{Query: query, Want: "1", OpenBug: "float-places-count-truncated"})
 	}
 }
 

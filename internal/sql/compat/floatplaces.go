@@ -50,10 +50,7 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		}
 	case *plan.SubqueryAlias:
 		if len(p) > 0 {
-			fields, results := fieldsOf(ctx, n), selectList(n.Child)
-			for i := 0; i < len(fields) && len(fields) == len(results) && !hasNode(n, isOfNodeType[*plan.SetOp]); i++ {
-				p.note(ctx, columnID(fields[i]), results[i])
-			}
+			p.noteDerived(ctx, fieldsOf(ctx, n), selectLists(ctx, n.Child))
 		}
 	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
 		*plan.UpdateSource:
@@ -77,7 +74,10 @@ func (p floatPlaces) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node,
 			return query.WithQuery(body), same, nil
 		}
 		if in, ok := e.(*expression.InTuple); ok && len(p) > 0 && len(in.Right().Children()) == 1 {
-			if _, known := p.ofFloat(ctx, in.Left()); known { // a longer list is compared exactly
+			if slices.ContainsFunc(columnsOfRow(in.Left()), func(column sql.Expression) bool {
+				_, known := p.ofFloat(ctx, column)
+				return known
+			}) { // a longer list is compared exactly
 				e = expression.NewEquals(in.Left(), in.Right().Children()[0])
 			}
 		}
@@ -103,6 +103,36 @@ func (p floatPlaces) note(ctx *sql.Context, id sql.ColumnId, e sql.Expression) {
 	if places, known := p.ofFloat(ctx, e); known && id != 0 {
 		p[id] = placedColumn{places, p.isStored(withoutAlias(e))}
 	}
+}
+
+// noteDerived gives places to each column that is a float with places in all the queries of a derived table.
+func (p floatPlaces) noteDerived(ctx *sql.Context, fields []sql.Expression, lists [][]sql.Expression) {
+	if slices.ContainsFunc(lists, func(list []sql.Expression) bool { return len(list) != len(fields) }) {
+		return
+	}
+	for i, field := range fields {
+		first, known := p.ofFloat(ctx, lists[0][i])
+		column := placedColumn{first, true}
+		for _, list := range lists {
+			places, ownKnown := p.ofFloat(ctx, list[i])
+			alike := places == first && ownKnown && list[i].Type(ctx) == field.Type(ctx)
+			column = placedColumn{max(column.places, places), column.stored && alike && p.isStored(withoutAlias(list[i]))}
+			known = known && ownKnown
+		}
+		if known && columnID(field) != 0 {
+			p[columnID(field)] = column
+		}
+	}
+}
+
+// selectLists has one list for each query of a set operation, or for a single query. One that is not known is nil.
+func selectLists(ctx *sql.Context, node sql.Node) [][]sql.Expression {
+	if op, ok := node.(*plan.SetOp); ok {
+		return append(selectLists(ctx, withoutCasts(ctx, op.Left())), selectLists(ctx, withoutCasts(ctx, op.Right()))...)
+	} else if hasNode(node, isOfNodeType[*plan.SetOp]) {
+		return [][]sql.Expression{nil}
+	}
+	return [][]sql.Expression{selectList(node)}
 }
 
 func (p floatPlaces) isStored(e sql.Expression) bool {
@@ -137,14 +167,16 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 	case !types.IsFloat(typ):
 		return 0, false
 	}
+	const mostPlaces = 30
 	var operands []sql.Expression
+	further := 0
 	switch e := e.(type) {
 	case *expression.GetField:
 		column, known := p[e.Id()]
 		return column.places, known
 	case *plan.Subquery:
-		if result := onlyResult(ctx, e); result != nil {
-			return p.of(ctx, result)
+		if results := resultsOfQuery(ctx, e); len(results) == 1 {
+			return p.of(ctx, results[0])
 		}
 	case summed:
 		return e.places, true
@@ -156,11 +188,15 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		}
 	case *expression.Case:
 		operands = resultsOfCase(e)
+	case nullIf:
+		operands = e.Children()[:1]
 	case sql.FunctionExpression:
 		if e.FunctionName() == "if" {
 			operands = e.Children()[1:]
 		} else if slices.Contains(placeKeepingFunctions, e.FunctionName()) {
 			operands = e.Children()
+		} else if e.FunctionName() == operators[sqlparser.DivStr].names {
+			operands, further = e.Children(), quotientPlaces
 		}
 	}
 	for _, operand := range operands {
@@ -170,12 +206,12 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		}
 		places = max(places, own)
 	}
-	return places, len(operands) > 0
+	return places + further, len(operands) > 0 && places+further <= mostPlaces
 }
 
 // These functions give a text, but take their arguments as numbers. The others count the characters of a text.
 var (
-	textsOfNumbers = []string{"format", "hex", "bin", "oct", "conv", "char", "elt", "make_set", "export_set"}
+	textsOfNumbers = []string{"hex", "bin", "oct", "conv", "char"}
 	textMeasures   = []string{"length", "octet_length", "char_length", "character_length"}
 )
 
@@ -205,6 +241,10 @@ func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Exp
 		}
 	case *aggregation.GroupConcat:
 		return p.withTexts(ctx, e, len(e.Children())-len(n.OutputExpressions()))
+	case nullIf:
+		if places, needed := p.placesToCompare(ctx, n.LeftChild, n.RightChild); needed {
+			return newNullIf(ctx, n.LeftChild, withPlaces{n.RightChild, places, types.Float64}), transform.NewTree, nil
+		}
 	case *expression.Like:
 		return p.withTexts(ctx, e, 0)
 	case sql.WindowAdaptableExpression:
@@ -217,13 +257,14 @@ func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Exp
 	return e, transform.SameTree, nil
 }
 
-// withTexts makes texts of the children that have places, from one of them on.
+// withTexts makes texts of the children that have places, from one of them on. A count or a position stays a number.
 func (p floatPlaces) withTexts(
 	ctx *sql.Context, e sql.Expression, first int,
 ) (sql.Expression, transform.TreeIdentity, error) {
 	children, same := slices.Clone(e.Children()), transform.SameTree
+	call, isCall := e.(sql.FunctionExpression)
 	for i := first; i < len(children); i++ {
-		if places, known := p.ofFloat(ctx, children[i]); known {
+		if places, known := p.ofFloat(ctx, children[i]); known && !(isCall && takesNumberAt(call.FunctionName(), i)) {
 			children[i], same = withPlaces{children[i], places, types.LongText}, transform.NewTree
 		}
 	}
@@ -261,6 +302,14 @@ func (p floatPlaces) compared(
 		return withPlaces{float, places, types.Float64}, withPlaces{other, places, types.Float64}, transform.NewTree
 	}
 	return float, other, transform.SameTree
+}
+
+// roundedPair rounds a value as the one is that it is compared with. NULLIF needs its own value unrounded too.
+func roundedPair(value, other sql.Expression) (_, _ sql.Expression, _ transform.TreeIdentity) {
+	if rounded, ok := other.(withPlaces); ok {
+		return withPlaces{value, rounded.places, rounded.typ}, other, transform.NewTree
+	}
+	return value, other, transform.SameTree
 }
 
 // placesToCompare is not needed if the two are compared as they are.
@@ -323,32 +372,47 @@ func storedFor(ctx *sql.Context, column, constant sql.Expression) (nearest, exac
 	return float64(float32(exact)), exact
 }
 
-// onlyResult is nil unless a subquery has one column. Of one that no expression gives, it has only the type.
-func onlyResult(ctx *sql.Context, query *plan.Subquery) sql.Expression {
-	if results := selectList(query.Query); len(results) == 1 && !hasNode(query.Query, isOfNodeType[*plan.SetOp]) {
-		return withoutAlias(results[0])
+// resultsOfQuery has only the types of the columns that no expression gives.
+func resultsOfQuery(ctx *sql.Context, query *plan.Subquery) (results []sql.Expression) {
+	if list := selectList(query.Query); len(list) > 0 && !hasNode(query.Query, isOfNodeType[*plan.SetOp]) {
+		for _, result := range list {
+			results = append(results, withoutAlias(result))
+		}
+		return results
 	}
-	if schema := query.Query.Schema(ctx); len(schema) == 1 {
-		return columnAt{0, schema[0]}
+	for i, column := range query.Query.Schema(ctx) {
+		results = append(results, columnAt{i, column})
 	}
-	return nil
+	return results
 }
 
 // comparedWithRows is for IN, ANY and ALL. The sought value is the first child of each, and the subquery the last.
 func (p floatPlaces) comparedWithRows(ctx *sql.Context, test sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	query, _ := subqueryOf(test)
-	if query == nil || onlyResult(ctx, query) == nil {
+	if query == nil {
 		return test, transform.SameTree, nil
 	}
-	children := slices.Clone(test.Children())
-	places, needed := p.placesToCompare(ctx, children[0], onlyResult(ctx, query))
-	if !needed {
+	children, schema := slices.Clone(test.Children()), query.Query.Schema(ctx)
+	sought, results := slices.Clone(columnsOfRow(children[0])), resultsOfQuery(ctx, query)
+	if len(sought) != len(results) || len(sought) != len(schema) {
 		return test, transform.SameTree, nil
 	}
-	column := query.Query.Schema(ctx)[0]
-	rounded := expression.NewAlias(ctx, column.Name, withPlaces{columnAt{0, column}, places, types.Float64})
-	children[0] = withPlaces{children[0], places, types.Float64}
-	children[len(children)-1] = query.WithQuery(plan.NewProject(ctx, []sql.Expression{rounded}, query.Query))
+	rounded, same := make([]sql.Expression, len(sought)), transform.SameTree
+	for i, column := range schema {
+		var value sql.Expression = columnAt{i, column}
+		if places, needed := p.placesToCompare(ctx, sought[i], results[i]); needed {
+			sought[i], value = withPlaces{sought[i], places, types.Float64}, withPlaces{value, places, types.Float64}
+			same = transform.NewTree
+		}
+		rounded[i] = expression.NewAlias(ctx, column.Name, value)
+	}
+	if same == transform.SameTree {
+		return test, same, nil
+	}
+	if children[0] = sought[0]; len(sought) > 1 {
+		children[0] = expression.Tuple(sought)
+	}
+	children[len(children)-1] = query.WithQuery(plan.NewProject(ctx, rounded, query.Query))
 	test, err := test.WithChildren(ctx, children...)
 	return test, transform.NewTree, err
 }

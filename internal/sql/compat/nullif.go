@@ -52,7 +52,10 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 		value = evaluated{value, result}
 	}
-	left, right, same := namedPair(ctx)(value, n.RightChild)
+	left, right, same := roundedPair(value, n.RightChild)
+	if same == transform.SameTree {
+		left, right, same = namedPair(ctx)(value, n.RightChild)
+	}
 	if same == transform.SameTree {
 		left, right, same = orderedPairs(ctx, value, n.RightChild)
 	}

@@ -62,7 +62,12 @@ var takesNumbers = strings.Fields(`abs sign ceil ceiling floor round truncate po
 var numberPositions = map[string][]int{
 	"export_set": {0, 4}, "make_set": {0}, "elt": {0}, "left": {1}, "right": {1}, "repeat": {1}, "lpad": {1},
 	"rpad": {1}, "insert": {1, 2}, "locate": {2}, "substring_index": {2}, "mid": {1, 2}, "substring": {1, 2},
-	"substr": {1, 2},
+	"substr": {1, 2}, "regexp_substr": {2, 3}, "regexp_replace": {3, 4},
+}
+
+func takesNumberAt(function string, position int) bool {
+	return realFunctions[function] != nil || slices.Contains(takesNumbers, function) ||
+		slices.Contains(numberPositions[function], position)
 }
 
 func passHexAsNumbers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
@@ -71,9 +76,8 @@ func passHexAsNumbers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		return node, nil
 	}
 	name := call.Name.Lowered()
-	all := realFunctions[name] != nil || slices.Contains(takesNumbers, name)
 	for i, argument := range call.Exprs {
-		if argument, ok := argument.(*sqlparser.AliasedExpr); ok && (all || slices.Contains(numberPositions[name], i)) {
+		if argument, ok := argument.(*sqlparser.AliasedExpr); ok && takesNumberAt(name, i) {
 			argument.Expr = hexAsNumber(argument.Expr)
 		}
 	}

@@ -19,21 +19,14 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 		}
 	}
 	if alter, ok := s.current.meant.AST.(*sqlparser.AlterTable); ok {
-		var last *sqlparser.AlterTable
-		var err error
-		if ctx, last, err = s.alterUpToLastStep(ctx, alter); err != nil {
-			return nil, nil, err
-		}
-		statement, bindings = Statement{Text: s.current.meant.Text, AST: last}, nil
+		return s.alter(ctx, alter)
 	}
 	schema, rows, err := s.query(ctx, statement, bindings)
 	return schema, rows, asDropError(s.current.meant.AST, err)
 }
 
-// alterUpToLastStep returns the step that it has left, and the context for it.
-func (s executor) alterUpToLastStep(
-	ctx *sql.Context, alter *sqlparser.AlterTable,
-) (_ *sql.Context, _ *sqlparser.AlterTable, err error) {
+// alter runs all steps but the last, which it begins.
+func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Schema, _ sql.RowIter, err error) {
 	var altered compat.Altered
 	t, _ := s.tableNamed(ctx, alter.Table) // the engine reports a table that it cannot find or read
 	stored, isStored := t.(*table.Table)
@@ -64,11 +57,12 @@ func (s executor) alterUpToLastStep(
 		}
 		if i < len(steps)-1 {
 			if err := s.runStep(ctx, step); err != nil {
-				return nil, nil, err
+				return nil, nil, plan.Restate(err)
 			}
 		}
 	}
-	return ctx, steps[len(steps)-1], nil
+	schema, rows, err := s.query(ctx, Statement{Text: s.current.meant.Text, AST: steps[len(steps)-1]}, nil)
+	return schema, rows, plan.Restate(err)
 }
 
 func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {

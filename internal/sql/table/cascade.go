@@ -43,6 +43,9 @@ type enforcer struct {
 	finders []*finder
 	// hasMovedRows is set once an action has changed the key of a row.
 	hasMovedRows bool
+	// updatedFrom is the row that was last updated, as it was before, and updatedKey is the key that it has now.
+	updatedFrom sql.Row
+	updatedKey  []byte
 }
 
 // enforcerOf returns nil if nothing is to be enforced on a table.
@@ -322,6 +325,7 @@ func (e *enforcer) Update(ctx *sql.Context, before, after sql.Row) error {
 	}
 	e.cascade.edits++
 	e.tellFinders()
+	e.updatedFrom, e.updatedKey = before, append(e.updatedKey[:0], e.writer.row.Key...)
 	l := e.writer.table.layout
 	e.hasMovedRows = e.hasMovedRows || isCascaded && (l.Keyless || !slices.Equal(e.writer.key, e.writer.row.Key))
 	return e.recheckSelfReferences(ctx, before, after)

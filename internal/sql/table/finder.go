@@ -151,7 +151,29 @@ func (f *finder) belongsToTwin(ctx *sql.Context, child layout.Row, sought tuple.
 		return false, nil
 	}
 	twin, err := f.parents.find(ctx, f.parents.end.position, spelt)
-	return twin.Exists(), err
+	if err != nil || !twin.Exists() {
+		return false, err
+	}
+	isItself, err := f.parents.wasRespelt(ctx, twin, sought)
+	return !isItself, err
+}
+
+// wasRespelt reports whether an entry is that of the row which an update has just taken from the sought key. The
+// actions of an update run after it, when the parent already has its new spelling.
+func (f *finder) wasRespelt(ctx *sql.Context, entry layout.Row, sought tuple.Tuple) (_ bool, err error) {
+	if f.updatedFrom == nil || !slices.Equal(f.end.rowKey(entry.Key), f.updatedKey) {
+		return false, nil
+	}
+	fields := make([][]byte, len(f.end.columns))
+	for i, column := range f.end.columns {
+		if f.updatedFrom[column] == nil {
+			return false, nil
+		}
+		if fields[i], err = f.end.column(i).Codec.Append(ctx, nil, nil, f.updatedFrom[column]); err != nil {
+			return false, err
+		}
+	}
+	return f.end.order().Compare(tuple.Append(nil, fields...), sought) == 0, nil
 }
 
 // rows lists the rows that have a key, in any spelling. The table may change between two of them.
