@@ -86,6 +86,9 @@ func parseCorrected(
 		return nil, err
 	}
 	if ddl, isDDL := statement.(*sqlparser.DDL); isDDL && ddl.ProcedureSpec != nil && ddl.ProcedureSpec.Body != nil {
+		if err := rewriteSyntax(&ddl.ProcedureSpec.Body, splitAssignments); err != nil {
+			return nil, err
+		}
 		ddl.ProcedureSpec.Body, err = applyStatementHooks(ddl.ProcedureSpec.Body)
 		return ddl, err
 	}

@@ -3,6 +3,7 @@ package compat_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -129,6 +130,28 @@ func TestAColumnThatBothSidesAddedAgainKeepsWhatEachFilledIn(t *testing.T) {
 		{one: again("UPDATE t SET note = 'a'"), other: again("UPDATE t SET note = 'b'"), clash: "both sides changed note"},
 	} {
 		f.check(t, server, slices.Concat(notes, steps("UPDATE t SET note = 'a'"))...)
+	}
+}
+
+func TestAColumnThatBothSidesAddedAgainStartsFromItsNewDefault(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, d := range []struct{ was, is, oldDefault, newDefault string }{
+		{"INT DEFAULT 0", "INT DEFAULT 5", "0", "5"},
+		{"INT", "INT DEFAULT 5", "NULL", "5"},
+		{"INT NOT NULL", "INT", "0", "NULL"},
+		{"INT", "INT NOT NULL", "1", "0"},
+		{"INT DEFAULT 0", "INT DEFAULT 5, ADD more INT", "0,NULL", "5,NULL"},
+	} {
+		again := func(write string) []string { return steps("ALTER TABLE t DROP d", "ALTER TABLE t ADD d "+d.is, write) }
+		written, _, _ := strings.Cut(d.oldDefault, ",")
+		for _, f := range []forked{
+			{one: again("UPDATE t SET d = " + written + " WHERE id = 1"), rows: "1,1," + d.oldDefault + "; 2,2," + d.newDefault},
+			{one: again("DELETE FROM t WHERE id = 1"), rows: "2,2," + d.newDefault},
+		} {
+			f.other = again("UPDATE t SET n = 2 WHERE id = 2")
+			f.check(t, server, "CREATE TABLE t (id INT PRIMARY KEY, n INT, d "+d.was+")",
+				"INSERT IGNORE INTO t VALUES (1, 1, 3), (2, 1, NULL)")
+		}
 	}
 }
 

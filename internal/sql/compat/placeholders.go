@@ -21,9 +21,14 @@ type Placeholder struct {
 // PlaceVariables replaces each bare name to which typeOf gives a type. As in MySQL, a variable hides a column.
 func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.Type) (places []Placeholder, _ error) {
 	made := make(map[*sqlparser.ParenExpr]sqlparser.ColIdent)
-	asLiteral := func(place *sqlparser.Expr) { // for a clause that takes no expression
+	asLiteral := func(place *sqlparser.Expr, forNull sqlparser.Expr) { // for a clause that takes no expression
 		if outer, ok := (*place).(*sqlparser.ParenExpr); ok && !made[outer].IsEmpty() {
-			places = append(places, Placeholder{made[outer].Lowered(), func(literal sqlparser.Expr) { *place = literal }})
+			places = append(places, Placeholder{made[outer].Lowered(), func(literal sqlparser.Expr) {
+				if _, isNull := literal.(*sqlparser.NullVal); isNull {
+					literal = forNull
+				}
+				*place = literal
+			}})
 		}
 	}
 	err := rewriteSyntax(root, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
@@ -45,16 +50,36 @@ func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.T
 				}
 			}
 		case *sqlparser.Limit:
-			asLiteral(&n.Offset)
-			asLiteral(&n.Rowcount)
+			asLiteral(&n.Offset, sqlparser.NewIntVal([]byte("0")))
+			asLiteral(&n.Rowcount, sqlparser.NewIntVal([]byte("0")))
+		case *sqlparser.FuncExpr:
+			if name := n.Name.Lowered(); (name == "lag" || name == "lead") && len(n.Exprs) > 1 {
+				if offset, ok := n.Exprs[1].(*sqlparser.AliasedExpr); ok {
+					asLiteral(&offset.Expr, &sqlparser.NullVal{})
+				}
+			}
 		case *sqlparser.AliasedTableExpr:
 			if n.AsOf != nil {
-				asLiteral(&n.AsOf.Time)
+				asLiteral(&n.AsOf.Time, &sqlparser.NullVal{})
 			}
 		}
 		return node, nil
 	})
 	return places, err
+}
+
+// splitAssignments makes a block of each SET of several variables in a procedure. MySQL too runs them as statements of
+// their own, and the engine's planner panics on them.
+func splitAssignments(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	set, ok := node.(*sqlparser.Set)
+	if !ok || len(set.Exprs) < 2 {
+		return node, nil
+	}
+	block := &sqlparser.BeginEndBlock{}
+	for _, e := range set.Exprs {
+		block.Statements = append(block.Statements, &sqlparser.Set{Exprs: sqlparser.SetVarExprs{e}})
+	}
+	return block, nil
 }
 
 // NameResults names the computed results of a procedure's queries by their text, which has no variable's value in it.
@@ -94,6 +119,8 @@ func castToType(literal sqlparser.Expr, typ sql.Type) (sqlparser.Expr, error) {
 		target = "UNSIGNED"
 	case types.IsInteger(typ):
 		target = "SIGNED"
+	case typ.Type() == sqltypes.Float32:
+		target = "FLOAT"
 	case types.IsFloat(typ):
 		target = "DOUBLE"
 	case types.IsDateType(typ):
@@ -134,6 +161,9 @@ func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error
 	}
 	if types.IsInteger(typ) || types.IsBit(typ) || types.IsYear(typ) {
 		return sqlparser.NewIntVal(fmt.Append(nil, value)), nil
+	}
+	if single, ok := value.(float32); ok { // whose own text has only six digits
+		value, typ = float64(single), types.Float64
 	}
 	text, err := coerce.Text(ctx, value, typ)
 	if types.IsBinaryType(typ) && !types.IsJSON(typ) {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -197,6 +196,7 @@ func (r *procedureRun) query(
 		}
 		place.Fill(literal)
 	}
+	r.ctx.SetQueryTime(sql.Now()) // NOW() is the start of each statement, not of the CALL
 	schema, rows, err := r.session.query(r.ctx, Statement{AST: q.statement}, nil)
 	if err != nil {
 		return nil, nil, err
@@ -254,28 +254,21 @@ func (r *procedureRun) choose(in *block, subject sqlparser.Expr, values ...*sqlp
 	return int(chosen), err
 }
 
+// set has one assignment, since the parser makes a block of several.
 func (r *procedureRun) set(in *block, statement *sqlparser.Set) error {
-	isOwn := func(e *sqlparser.SetVarExpr) bool {
-		return e.Scope == sqlparser.SetScope_None && in.variable(e.Name.String()) != nil
+	e := statement.Exprs[0]
+	if e.Scope == sqlparser.SetScope_User {
+		_, _, err := r.query(in, queryKey{statement: statement}, func() (sqlparser.Statement, error) { return statement, nil })
+		return err
 	}
-	if slices.ContainsFunc(statement.Exprs,
-		func(e *sqlparser.SetVarExpr) bool { return e.Scope != sqlparser.SetScope_User && !isOwn(e) }) {
+	if e.Scope != sqlparser.SetScope_None || in.variable(e.Name.String()) == nil {
 		return errOnlyReads(statement)
 	}
-	for _, e := range statement.Exprs {
-		var found *resultSet
-		var err error
-		if !isOwn(e) {
-			alone := func() (sqlparser.Statement, error) { return &sqlparser.Set{Exprs: sqlparser.SetVarExprs{e}}, nil }
-			_, _, err = r.query(in, queryKey{expression: &e.Expr}, alone)
-		} else if found, err = r.evaluate(in, &e.Expr); err == nil {
-			err = in.assign(r.ctx, []string{e.Name.String()}, found.schema, found.rows[0])
-		}
-		if err != nil {
-			return err
-		}
+	found, err := r.evaluate(in, &e.Expr)
+	if err != nil {
+		return err
 	}
-	return nil
+	return in.assign(r.ctx, []string{e.Name.String()}, found.schema, found.rows[0])
 }
 
 // NewStoredProcParam implements sql.Session. The engine's would keep a parameter for as long as the session.

@@ -1,6 +1,12 @@
 package server
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+)
 
 // The answers are those of MySQL 9.6 to the same procedures.
 
@@ -43,4 +49,29 @@ func TestAProcedureThatNamesItsDatabaseReadsItsRevision(t *testing.T) {
 	c.expect("EXECUTE p", "3,3")
 	c.must("CALL dolt_checkout('edit')")
 	c.expect("EXECUTE p", "2,2")
+}
+
+func TestAProceduresFloatKeepsAllItsDigits(t *testing.T) {
+	withProcedures(t).expect("CALL floats()", "500001.25,1.1,1,0")
+}
+
+func TestAProceduresVariableCountsRows(t *testing.T) {
+	c := withProcedures(t)
+	c.expect("CALL neighbours(1)", "NULL,2,1; 1,3,1; 2,1,1")
+	c.expect("CALL neighbours(2)", "NULL,3,1; NULL,2,1; 1,2,2")
+	c.expect("CALL page(1, NULL)", "1")
+	c.expect("CALL page(NULL, 1)", "")
+}
+
+func TestEachStatementOfAProcedureHasItsOwnTime(t *testing.T) {
+	withProcedures(t).expect("CALL clock()", "1,1,1")
+}
+
+func TestAProcedureSetsSeveralVariablesInTurn(t *testing.T) {
+	withProcedures(t).expect("CALL several()", "13,13,7,1")
+}
+
+func TestAProceduresEnumHasItsNumber(t *testing.T) {
+	got := withProcedures(t).ask("CALL members()")
+	knownbug.Open(t, "procedure-rare-answers-differ", func(t require.TestingT) { require.Equal(t, "m,2,1", got) })
 }

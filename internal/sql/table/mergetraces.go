@@ -113,7 +113,8 @@ func (m *merger) withoutOldValues(ctx *sql.Context, name string, base, ours, the
 	if err != nil {
 		return nil, err
 	}
-	w := m.root.newWriter(name, emptyContents(base.layout))
+	target, positions := m.withNewDefaults(base.layout, ours.layout, theirs.layout, positions)
+	w := m.root.newWriter(name, emptyContents(target))
 	defer w.abandon()
 	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
 		copies := uint64(1)
@@ -137,6 +138,24 @@ func (m *merger) withoutOldValues(ctx *sql.Context, name string, base, ours, the
 	}
 	reset.autoIncrement = base.autoIncrement
 	return reset.store(ctx, &m.root.storage)
+}
+
+// withNewDefaults gives the layout whose defaults the columns at some positions of base started from, and their
+// positions in it. That is the sides' own, if they agree on it and it reads the rows of base.
+func (m *merger) withNewDefaults(base, ours, theirs *layout.Layout, positions []int) (*layout.Layout, []int) {
+	if m.mode == Replay || ours.Addr != theirs.Addr || !convertible(base, ours) || !extends(base, ours) {
+		return base, positions
+	}
+	moved, differs := make([]int, len(positions)), false
+	for i, position := range positions {
+		moved[i] = sameColumn(base, position, ours)
+		was, is := base.Columns[position], ours.Columns[moved[i]]
+		differs = differs || was.Default != is.Default || was.Nullable != is.Nullable
+	}
+	if !differs {
+		return base, positions
+	}
+	return ours, moved
 }
 
 // refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.

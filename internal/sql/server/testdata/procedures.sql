@@ -97,5 +97,32 @@ CREATE PROCEDURE at_home() BEGIN
   DECLARE n INT DEFAULT (SELECT COUNT(*) FROM atlas.t);
   SELECT n, MAX(atlas.t.id) FROM atlas.t;
 END //
+CREATE PROCEDURE floats() BEGIN
+  DECLARE total, small FLOAT DEFAULT 0;
+  SET total = total + 500000.25; SET total = total + 1; SET small = 1.1;
+  SELECT total + 0, small, small = CAST(1.1 AS FLOAT), small = 1.1;
+END //
+CREATE PROCEDURE neighbours(n INT) BEGIN
+  SELECT LAG(id, n) OVER (ORDER BY id), LEAD(id, n, n) OVER (ORDER BY id), NTILE(n) OVER (ORDER BY id) FROM t ORDER BY id;
+END //
+CREATE PROCEDURE page(size INT, skipped INT) BEGIN SELECT id FROM t ORDER BY id LIMIT size OFFSET skipped; END //
+CREATE PROCEDURE clock() BEGIN
+  DECLARE start_, between_ DATETIME(6) DEFAULT NOW(6);
+  DECLARE slept INT;
+  SELECT SLEEP(0.001) INTO slept;
+  SET between_ = SYSDATE(6);
+  SELECT NOW(6) > start_, NOW(6) >= between_, NOW(6) = (SELECT NOW(6));
+END //
+CREATE PROCEDURE several() BEGIN
+  DECLARE a, b, c TINYINT;
+  SET a = 1, @seen = a, b = a + 1;
+  IF b = 2 THEN SET a = a + b, b = a; END IF;
+  BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET a = a + 10, b = b + 10; SET c = 300, c = 7; END;
+  SELECT a, b, c, @seen;
+END //
+CREATE PROCEDURE members() BEGIN
+  DECLARE size ENUM('s', 'm') DEFAULT 'm';
+  SELECT size, size + 0, size = 2;
+END //
 DELIMITER ;
 CALL dolt_commit('-Am', 'procedures');
