@@ -49,7 +49,9 @@ type copier struct {
 	// repeats says that this is a command beside a leader that follows the source already. Only that has an aim.
 	repeats bool
 	aim     *cursor
-	source  Source
+	// overtakenBy has the cursors that such a command found when it had to begin again.
+	overtakenBy []cursor
+	source      Source
 	// record is the database's ownership, without which the group takes no entry from this copier.
 	record      string
 	secret      []byte

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -20,7 +21,7 @@ func (c *copier) noteAim(seen cursor) {
 
 // reachedAim reports whether another copier has done this one's work, and gives the round that stands for it.
 func (c *copier) reachedAim(ctx context.Context) (_ Round, reached bool) {
-	if c.aim == nil {
+	if !c.repeats {
 		return Round{}, false
 	}
 	view, err := c.node.Read(ctx, repo.Need{Latest: true})
@@ -29,10 +30,22 @@ func (c *copier) reachedAim(ctx context.Context) (_ Round, reached bool) {
 	}
 	defer view.Release()
 	at, err := readJSON[cursor](ctx, view, c.database, property.Cursor)
-	if c.aim.hasPlace() {
+	if err != nil {
+		return Round{}, false
+	}
+	if !slices.ContainsFunc(c.overtakenBy, at.equal) {
+		c.overtakenBy = append(c.overtakenBy, at)
+	}
+	switch {
+	case !at.hasPlace() && at.Cluster == "":
+		// Such states have no order. But the leader looks at the source after it has read the cursor, and the second of
+		// these was written during the command. So the third is of a later look.
+		reached = len(c.overtakenBy) >= 3
+	case c.aim == nil:
+	case c.aim.hasPlace():
 		reached = sameRoot(at.First, c.aim.First) && at.Last.Offset >= c.aim.Last.Offset
-	} else {
+	default:
 		reached = at.continues(*c.aim) && !at.isBehind(*c.aim)
 	}
-	return Round{Position: view.Head().Position, Exact: at.hasPlace()}, reached && err == nil
+	return Round{Position: view.Head().Position, Exact: at.hasPlace()}, reached
 }

@@ -146,13 +146,13 @@ func TestFollowRunAgainEndsAlthoughTheSourceNeverRests(t *testing.T) {
 }
 
 func TestFollowRunAgainEndsAlthoughTheLeaderIsAlwaysAhead(t *testing.T) {
-	t.Run("plain", func(t *testing.T) { followBehindTheLeader(t, false) })
-	t.Run("with consent", func(t *testing.T) { followBehindTheLeader(t, true) })
+	t.Run("plain", func(t *testing.T) { followBehindTheLeader(newStory(t, false), false) })
+	t.Run("without a journal", func(t *testing.T) { followBehindTheLeader(newStory(t, true), false) })
+	t.Run("with consent", func(t *testing.T) { followBehindTheLeader(newStory(t, false), true) })
 }
 
-func followBehindTheLeader(t *testing.T, yes bool) {
-	s := newStory(t, false)
-	g := s.voter.group
+func followBehindTheLeader(s *story, yes bool) {
+	t, g := s.T, s.voter.group
 	other := s.voter
 	leader := g.start(t.TempDir(), nil)
 	leader.await(mirror.Following, "")
