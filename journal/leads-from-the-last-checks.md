@@ -1,7 +1,8 @@
 # Leads from the last checks
 
-Independent, model-run checks between cb104de and a2eff72 recorded clients' requests under faults, each run once. None lost a confirmed
-write or revived a branch. Their checker shares no code with the project's, and has not been shown to catch planted faults.
+Independent, model-run checks between cb104de and 0f6684d recorded clients' requests under faults, each run once.
+None lost a confirmed
+write or revived a branch. Their checker shares no code with the project's, and caught all of 15 records that were spoilt on purpose.
 
 | Storm | Commit | Requests | Faults | Violations |
 |---|---|--:|--:|---|
@@ -10,8 +11,23 @@ write or revived a branch. Their checker shares no code with the project's, and 
 | Five voters, and links | a2eff72 | 26,551 | 98 | 1: [a voter's read](bugs/voter-with-majority-reads-behind.md) |
 | Promotions and changes of voters | a2eff72 | 29,536 | 84 | none |
 | An upgrade from 9cc68fa | cb104de | 6,446 | 8 | none |
+| Eight, with short histories, a relay 90 s behind, diamonds, cycles and full disks | 41a8bc7, 168a394 | 140,298 | 686 | 7: that error's number; error 1114, as documented; two nodes that restarted behind the late relay and were not ready in 60 s; three answers of 503 from the feed |
+| General | e0a7603 | 11,199 | 68 | none |
+| Promotions | 2e55413 | 20,909 | 96 | 1: `AS OF` a time was refused without a leader, as it now is |
+| Five voters, and huge commits | 623bebb | 18,090 | 71 | 1: 503 from the feed of a replica that was filling in its log |
+| A relay's promotion, with 52 s of load | 0f6684d | 11,310 | 32 | none |
 
 These were seen or suspected, and have not been reproduced or mended.
 
 - The first copy after a voter has emptied itself failed twice for want of room, and then passed. In six further runs the
   first copy passed. In the one whose files were listed, only a spool of 2 MB was open without a name.
+  A voter with 60 MB of data on a disk of 100 MB was seen to report no space for up to a minute before it recovered.
+- `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
+  crowded cores.
+- A repeated `mirror --follow` exits with 1 if Dolt collects meanwhile.
+- A table's alias that equals the name of a stale mirror once failed a query of `information_schema`.
+- A prepared `CALL` with a placeholder for an `OUT` parameter gets error 1414. 9cc68fa ran it, and dropped the value.
+- A joined `UPDATE` that reads a parent's column before it assigns it gets the old value. MySQL gave the new one.
+- With both a cascading and a restricting foreign key on one column, a `DELETE` is refused that MySQL allows by default.
+- 70,000 warnings by `SIGNAL` in one `CALL` took over 12 s. A list of 4,900 values beside another indexed condition takes 1 to 4 s.
+- What signed reports cost on a narrow uplink, or with thousands of followers, is not measured.

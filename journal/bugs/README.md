@@ -337,6 +337,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A simple `CASE`, `BETWEEN` and `GROUP BY` evaluate `RAND()` several times for one row](random-group-and-case-drawn-twice.md) |
 | 2 | fixed | [`ORDER BY RAND() LIMIT 1` gives one of the last few rows](random-order-favours-last-rows.md) |
 | 2 | fixed | [A random sample in a derived table or a `WITH` is drawn again for each row or use](random-sample-drawn-again.md) |
+| 2 | fixed | [A merge loses a write to a column that both sides added again with another default](readded-column-with-new-default-loses-write.md) |
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
 | 2 | fixed | [The name of a result begins with the comma before it](result-named-with-its-comma.md) |
@@ -367,6 +368,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
 | 3 | fixed | [`LIKE` prefixes joined by `OR` are each tested on every row](like-prefixes-joined-by-or-scan.md) |
 | 3 | fixed | [A list beside an `OR` reads a whole index for each of its items](list-reads-index-for-each-item.md) |
+| 3 | fixed | [An `UPDATE` that respells a parent's key runs no action for a child with the new spelling](parent-taken-for-its-own-twin.md) |
 | 3 | fixed | [A cherry-pick is refused for a column that only its own branch once dropped](picked-column-blocks-next-pick.md) |
 | 3 | partly fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [Edits of a column still clash after its drop and its new add were reverted](reverted-readd-still-clashes.md) |
@@ -420,6 +422,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump leaves out a view's list of column names, so the restored view gives other columns under those names; and it cuts WITH CHECK OPTION to `with`](dump-loses-view-column-names.md) |
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
+| 2 | partly fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
 | 2 | partly fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
@@ -444,6 +447,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [NULLIF of a TIME never equals a text, and always equals 0, so NULLIF(t, 0) wipes every time](nullif-of-time-is-wrong.md) |
 | 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
 | 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
+| 2 | fixed | [`NOW()` stands still in a stored procedure](procedure-clock-stands-still.md) |
+| 2 | fixed | [Each read of a procedure's `FLOAT` variable rounds it to six digits](procedure-float-cut-to-six-digits.md) |
+| 2 | open | [Some rare constructs in a stored procedure answer unlike MySQL](procedure-rare-answers-differ.md) |
 | 2 | fixed | [A stored procedure's variables lose their values, and some of its handlers never run](procedure-variables-have-no-type.md) |
 | 2 | partly fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
@@ -455,6 +461,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [FOUND_ROWS(), the matched rows of an UPDATE, and ROW_COUNT() are wrong for common statements](wrong-row-counts.md) |
 | 2 | fixed | [The text '0000' is stored in a YEAR column as 2000](zero-year-stored-as-2000.md) |
 | 3 | fixed | [`ADD COLUMN ... JSON NOT NULL` fails on a table that has a row](added-json-not-null-refused.md) |
+| 3 | fixed | [`ALTER TABLE t ADD (y INT, z INT)` gets a syntax error](alter-add-list-refused.md) |
 | 3 | fixed | [A BLOB's default is sent as raw bytes in text columns, and Django's later migrations of that table crash](binary-default-breaks-introspection.md) |
 | 3 | fixed | [With sql_mode = '', an empty text for a number or an AUTO_INCREMENT key gets 1366; 9cc68fa and MySQL store 0 or the next key (regression of ccab689)](blank-text-refused-without-strict-mode.md) |
 | 3 | fixed | [A column's own `CHECK` with `LIKE ... ESCAPE` is refused](column-check-with-escape-refused.md) |
@@ -462,11 +469,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
 | 3 | fixed | [An `ALTER TABLE` is refused for a fault that exists only between two of its clauses](dropping-both-key-columns-refused.md) |
 | 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
+| 3 | fixed | [Error 1553 names the index `relaychain interim 1`](error-names-interim-index.md) |
 | 3 | fixed | [`FORCE INDEX (PRIMARY)` is a syntax error](hint-of-primary-refused.md) |
 | 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
 | 3 | fixed | [`LOAD DATA ... SET x = DEFAULT` fails](load-cannot-set-default.md) |
 | 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
+| 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
+| 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
 | 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
