@@ -24,7 +24,6 @@ These were seen or suspected, and have not been reproduced or mended.
   A voter with 60 MB of data on a disk of 100 MB was seen to report no space for up to a minute before it recovered.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
-- A repeated `mirror --follow` exits with 1 if Dolt collects meanwhile.
 - A table's alias that equals the name of a stale mirror once failed a query of `information_schema`.
 - A prepared `CALL` with a placeholder for an `OUT` parameter gets error 1414. 9cc68fa ran it, and dropped the value.
 - A joined `UPDATE` that reads a parent's column before it assigns it gets the old value. MySQL gave the new one.
