@@ -16,10 +16,10 @@
 **Cause.** Dolt prints a schema anew in each three-way merge of a table. The guard also compared only the head with the
 merge base, and paired tables by name.
 
-**Fix.** The guard is removed, and [the erasure](dolt-index-strips-unsigned.md) is open again, the third way with it.
+**Fix.** The guard is removed, and [the erasure](dolt-index-strips-unsigned.md) is prevented in another way.
 Comparing each new commit with its parents would mend the last two ways, but not the first.
 
-**Test.** `TestAPushKeepsTheAttributesOfANumber` in `internal/dolt/remote/attributes_test.go` fails if such a push is
+**Test.** `TestAPushMayPrintAColumnsTypeAnew` in `internal/dolt/remote/attributes_test.go` fails if such a push is
 refused again.
 
-**Cost.** The erasure is silent.
+**Cost.** None.

@@ -68,7 +68,7 @@ func dropFullTextOf(ctx *sql.Context, node sql.Node, isChosen func(name string) 
 			next.maps, used = append(next.maps, table.maps[1+i]), append(used, index.FullTextInfo.Tables[:]...)
 		}
 	}
-	if next.layout, err = layout.Parse(message.Encode()); err != nil {
+	if next.layout, err = layout.FromMessage(message); err != nil {
 		return false, err
 	}
 	for _, name := range unused {

@@ -99,7 +99,7 @@ func (f Footprint) Check(ctx *sql.Context, store Store, base, head chunk.Addr) e
 		case err != nil:
 			return err
 		case sameContents(from, to):
-		case from == nil || to == nil || from.layout.Addr != to.layout.Addr:
+		case from == nil || to == nil || from.layout.ID != to.layout.ID:
 			return &ClashError{Clashes: []string{"table " + name + ": another transaction changed its schema"}}
 		default:
 			if err := after.checkRanges(ctx, name, f[name], from, to); err != nil {

@@ -245,13 +245,13 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		return m.clash("table %s: both sides created it", name)
 	}
 	// The side that changed the schema is the one to edit.
-	swapped := ours.layout.Addr == base.layout.Addr && theirs.layout.Addr != base.layout.Addr || replacedByThem != nil
+	swapped := ours.layout.ID == base.layout.ID && theirs.layout.ID != base.layout.ID || replacedByThem != nil
 	if swapped {
 		ours, theirs, replacedByUs, replacedByThem = theirs, ours, replacedByThem, replacedByUs
 	}
-	if m.mode == Replay && ours.layout.Addr != base.layout.Addr {
+	if m.mode == Replay && ours.layout.ID != base.layout.ID {
 		return m.clash("table %s: one side changed its schema while the other changed the table", name)
-	} else if theirs.layout.Addr != base.layout.Addr && theirs.layout.Addr != ours.layout.Addr || replacedByThem != nil {
+	} else if theirs.layout.ID != base.layout.ID && theirs.layout.ID != ours.layout.ID || replacedByThem != nil {
 		return m.clash("table %s: both sides changed its schema", name)
 	}
 	r := &rowMerger{
@@ -267,7 +267,7 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 	}
 	empty := emptyContents(cmp.Or(ours, theirs, base).layout)
 	base, ours, theirs = cmp.Or(base, empty), cmp.Or(ours, empty), cmp.Or(theirs, empty)
-	if base.layout.Addr != ours.layout.Addr || base.layout.Addr != theirs.layout.Addr {
+	if base.layout.ID != ours.layout.ID || base.layout.ID != theirs.layout.ID {
 		return m.clash("table %s: the sides have it in the forms of different releases of Dolt", fragmentTable)
 	}
 	r := &rowMerger{merger: m, name: fragmentTable, base: base, ours: ours, theirs: theirs}

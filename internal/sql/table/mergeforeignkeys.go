@@ -166,7 +166,7 @@ func (m *merger) findOrphans(ctx *sql.Context, l *link) error {
 }
 
 func (e *end) hasLayoutOf(other end) bool {
-	return e.table != nil && other.table != nil && e.table.layout.Addr == other.table.layout.Addr
+	return e.table != nil && other.table != nil && e.table.layout.ID == other.table.layout.ID
 }
 
 // settle makes a table of the result searchable.

@@ -26,7 +26,7 @@ func sameColumn(l *layout.Layout, position int, other *layout.Layout) int {
 
 // convertible reports whether rows of one layout keep their identity and their values in another.
 func convertible(from, to *layout.Layout) bool {
-	if from.Addr == to.Addr {
+	if from.ID == to.ID {
 		return true
 	}
 	for i, was := range from.Columns {
@@ -97,7 +97,7 @@ func (m *merger) formerSelf(ctx context.Context, ours, theirs *contents) (*conte
 		return nil, err
 	case len(ourNames) == 1:
 		return m.root.getFrom(ctx, m.base, ourNames[0])
-	case ours.layout.Addr != theirs.layout.Addr:
+	case ours.layout.ID != theirs.layout.ID:
 		return nil, nil
 	}
 	return emptyContents(ours.layout), nil

@@ -65,7 +65,7 @@ func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 	defer r.writer.abandon()
 	r.coders = map[*layout.Layout]*coder{}
 	for _, l := range []*layout.Layout{base.layout, theirs.layout} {
-		if l.Addr != ours.layout.Addr {
+		if l.ID != ours.layout.ID {
 			r.coders[l] = newCoder(l, name, &m.root.storage)
 		}
 	}
@@ -100,7 +100,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
 		return err
 	}
-	if r.ours.layout.Addr != r.base.layout.Addr || r.theirs.layout.Addr != r.base.layout.Addr || r.replacedByUs != nil {
+	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || r.replacedByUs != nil {
 		return nil
 	}
 	ours, err := r.root.differ(ctx, r.base, r.ours)

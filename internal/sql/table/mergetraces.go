@@ -143,7 +143,7 @@ func (m *merger) withoutOldValues(ctx *sql.Context, name string, base, ours, the
 // withNewDefaults gives the layout whose defaults the columns at some positions of base started from, and their
 // positions in it. That is the sides' own, if they agree on it and it reads the rows of base.
 func (m *merger) withNewDefaults(base, ours, theirs *layout.Layout, positions []int) (*layout.Layout, []int) {
-	if m.mode == Replay || ours.Addr != theirs.Addr || !convertible(base, ours) || !extends(base, ours) {
+	if m.mode == Replay || ours.ID != theirs.ID || !convertible(base, ours) || !extends(base, ours) {
 		return base, positions
 	}
 	moved, differs := make([]int, len(positions)), false

@@ -216,7 +216,7 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 		r.protection.undoable.addRow(name, l.Primary, key)
 	}
 	written := r.protection.written[name]
-	if written == nil || written.layout.Addr != l.Addr {
+	if written == nil || written.layout.ID != l.ID {
 		if r.protection.written == nil {
 			r.protection.written = make(map[string]*writtenKeys)
 		}
@@ -231,7 +231,7 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 	original := before
 	if !first && (before.Exists() || written.removed) {
 		base, err := r.getFrom(ctx, r.base, name)
-		if err != nil || base == nil || base.layout.Addr != l.Addr { // then any other change of the table clashes
+		if err != nil || base == nil || base.layout.ID != l.ID { // then any other change of the table clashes
 			return err
 		}
 		if original, err = base.maps[0].Find(ctx, &r.storage, l.Primary, key); err != nil {

@@ -40,7 +40,7 @@ func ListRowChanges(ctx context.Context, store Store, base, changed chunk.Addr) 
 		if err != nil {
 			return nil, err
 		}
-		if from == nil || to == nil || from.layout.Addr != to.layout.Addr {
+		if from == nil || to == nil || from.layout.ID != to.layout.ID {
 			continue
 		}
 		differ, err := after.differ(ctx, from, to)

@@ -89,13 +89,13 @@ func (r *Root) diffSide(ctx context.Context, name string) (DiffSide, error) {
 
 // SchemaChanged is also true of a table that was created or dropped.
 func (d *Diff) SchemaChanged() bool {
-	return d.From.Layout == nil || d.To.Layout == nil || d.From.Layout.Addr != d.To.Layout.Addr
+	return d.From.Layout == nil || d.To.Layout == nil || d.From.Layout.ID != d.To.Layout.ID
 }
 
 // Likeness says whether rows can be paired by their keys, and whether equal bytes are then equal rows.
 func (d *Diff) Likeness() tree.Likeness {
 	from, to := d.From.Layout, d.To.Layout
-	if from == nil || to == nil || from.Addr == to.Addr {
+	if from == nil || to == nil || from.ID == to.ID {
 		return tree.SameEntries
 	}
 	switch {

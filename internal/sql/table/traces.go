@@ -190,7 +190,7 @@ func (t *Traces) noteColumns(e columnEvent, old, later *contents) {
 			t.events = append(t.events, e)
 		}
 	}
-	if old.layout.Addr != later.layout.Addr {
+	if old.layout.ID != later.layout.ID {
 		kept, gone := splitTags(old, later)
 		_, fresh := splitTags(later, old)
 		note(dropped, gone, kept)

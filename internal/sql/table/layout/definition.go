@@ -170,7 +170,7 @@ func (d *Definition) Build() (*Layout, error) {
 	}
 	slices.SortFunc(message.Indexes, func(a, b serial.Index) int { return strings.Compare(a.Name, b.Name) })
 
-	l, err := Parse(message.Encode())
+	l, err := FromMessage(*message)
 	if err != nil {
 		return nil, err
 	}

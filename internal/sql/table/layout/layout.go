@@ -27,8 +27,11 @@ const (
 
 // Layout is a decoded schema. It is immutable, and shared by all tables and transactions with that schema.
 type Layout struct {
-	Addr    chunk.Addr
-	Bytes   []byte
+	// Addr is the address of Bytes, which are the schema as it is stored.
+	Addr  chunk.Addr
+	Bytes []byte
+	// ID is the same for schemas that differ only in how they store the types that Dolt cannot print.
+	ID      chunk.Addr
 	Message *serial.Schema
 
 	Columns []Column
@@ -94,6 +97,9 @@ func Parse(data []byte) (*Layout, error) {
 		return nil, err
 	}
 	l := &Layout{Addr: serial.Format{}.Hash(data), Bytes: data, Message: message, AutoIncrement: -1}
+	if l.ID = l.Addr; removeNotes(message) {
+		l.ID = serial.Format{}.Hash(message.Encode())
+	}
 	count := len(message.Columns)
 	if count >= 2 && message.Columns[count-2].Hidden && message.Columns[count-2].Name == keylessID {
 		l.Keyless, count = true, count-2

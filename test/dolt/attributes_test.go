@@ -1,0 +1,82 @@
+package dolt_test
+
+import (
+	"database/sql"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+const declaredTypes = "decimal(8,2) unsigned/net, double(8,2)/, float unsigned/, time/"
+
+// cloneOfPrices gives a database whose one table has types that Dolt cannot print, and a clone of it.
+func cloneOfPrices(t *testing.T) (*sql.DB, dolttest.Dolt) {
+	dolt, primary := dolttest.NewDolt(t), localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	run(t, connect(t, primary, ""), "CREATE DATABASE shop")
+	db := connect(t, primary, "shop")
+	run(t, db, "CREATE TABLE prices (id INT PRIMARY KEY, price DECIMAL(8,2) UNSIGNED COMMENT 'net', "+
+		"weight DOUBLE(8,2), share FLOAT UNSIGNED, opens TIME)", "INSERT INTO prices VALUES (1, 1, 1, 1, '09:00')")
+	cfg, err := config.Load(primary.Config)
+	require.NoError(t, err)
+	dolt = dolt.With("SSL_CERT_FILE=" + cfg.Authority)
+	dolt.Run("clone", "https://"+primary.HTTP+"/shop")
+	return db, dolt.In("shop")
+}
+
+func typesOf(t *testing.T, db *sql.DB) (types string) {
+	require.NoError(t, db.QueryRowContext(t.Context(),
+		"SELECT GROUP_CONCAT(column_type, '/', column_comment ORDER BY ordinal_position SEPARATOR ', ') "+
+			"FROM information_schema.columns WHERE table_schema = 'shop' AND ordinal_position BETWEEN 2 AND 5").Scan(&types))
+	return types
+}
+
+func commitPullAndPush(dolt dolttest.Dolt, statements string) {
+	dolt.Query(statements + "; CALL dolt_commit('--allow-empty', '-Am', 'In the clone')")
+	dolt.Run("pull", "--no-edit", "origin", "main")
+	dolt.Run("push", "origin", "main")
+}
+
+func TestTypesOutlastWhatDoltDoesToTheirTable(t *testing.T) {
+	db, dolt := cloneOfPrices(t)
+	run(t, db, "CALL dolt_branch('edit')", "ALTER TABLE `shop/edit`.prices ADD note INT", "INSERT INTO prices (id) VALUES (2)")
+	commitPullAndPush(dolt, "INSERT INTO prices (id) VALUES (3)")
+	assert.Equal(t, declaredTypes, typesOf(t, db), "after a merge in the clone")
+	run(t, db, "CALL dolt_merge('edit')") // only one side has changed the schema
+	dolt.Run("pull", "origin", "main")
+
+	for _, statements := range []string{
+		"CREATE INDEX by_price ON prices (price)",
+		"ALTER TABLE prices DROP note",
+		"ALTER TABLE prices MODIFY id BIGINT",
+		"ALTER TABLE prices RENAME COLUMN price TO cost",
+		"ALTER TABLE prices ALTER weight SET DEFAULT 2",
+		"DELETE FROM prices WHERE id = 2; CALL dolt_commit('-am', 'a'); DELETE FROM prices WHERE id = 3; " +
+			"CALL dolt_commit('-am', 'b'); CALL dolt_revert('HEAD~1')",
+		"TRUNCATE prices",
+		"CREATE TABLE offers LIKE prices; DROP TABLE prices",
+		"RENAME TABLE offers TO prices",
+	} {
+		commitPullAndPush(dolt, statements)
+		assert.Equal(t, declaredTypes, typesOf(t, db), statements)
+	}
+	_, err := db.ExecContext(t.Context(), "INSERT INTO prices (id, cost) VALUES (4, -15)")
+	require.ErrorContains(t, err, "1264")
+
+	commitPullAndPush(dolt, "ALTER TABLE prices MODIFY cost DECIMAL(8,2), MODIFY opens TIME(6)")
+	assert.Equal(t, "decimal(8,2)/, double(8,2)/, float unsigned/, time(6)/", typesOf(t, db), "declared anew in the clone")
+}
+
+// To Dolt's merge, two columns that differ only in their comments are equal, and it keeps its own.
+func TestAChangeOfAnAttributeOutlastsAMergeInAClone(t *testing.T) {
+	db, dolt := cloneOfPrices(t)
+	run(t, db, "ALTER TABLE prices MODIFY weight DOUBLE(8,3)")
+	commitPullAndPush(dolt, "INSERT INTO prices (id) VALUES (3)")
+	types := typesOf(t, db)
+	knownbug.Open(t, "dolt-index-strips-unsigned", func(t require.TestingT) { require.Contains(t, types, "double(8,3)") })
+}
