@@ -34,5 +34,5 @@ seeds, and passed 700 once.
 ## What it costs
 
 A join with neither an equality nor two bounds tests every pair. Two large tables are joined by searches or a hash table where they were
-merged. `EXISTS` runs for each outer row, through an index or a hash table. Hints for joins are ignored. None of this
-was measured.
+merged. `EXISTS` runs for each outer row, through an index or a hash table. Hints for joins are ignored.
+[What the fixes cost](what-the-fixes-cost.md#joins-and-subqueries) has the times.

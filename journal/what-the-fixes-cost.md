@@ -18,4 +18,22 @@ No run had a violation, a refused read or a failure.
 
 Reads per core are about a quarter lower, in every run. The cause was not traced. The host was contended in all three runs of the newer
 program, and the older one's most contended run had as much lag, so these runs say nothing sure about lag or writes: a tail that is
-several times longer is not ruled out. What the slower plans of joins cost was not measured here.
+several times longer is not ruled out.
+
+## Joins and subqueries
+
+66 statements of the kinds that a shop sends ran once each on 9cc68fa, 49d003f and MySQL 9.6. The tables had 20,000 customers, 100,000 orders,
+200,000 items and 5,000 products, under `utf8mb4_0900_ai_ci`. They shared three cores on a busy machine, so only a factor of two or more
+means anything. 49d003f gave MySQL's answer to all 65 that MySQL finished in 15 s. These are the large differences, in ms:
+
+| Statement | MySQL | 9cc68fa | 49d003f |
+|---|--:|--:|--:|
+| All orders joined to their items, by the primary keys | 626 | 186 | 482 |
+| All four tables joined and grouped | 1,430 | 913 | 2,163 |
+| Each customer's latest order, by a left join of orders to later orders | 2,353 | 864 | 2,437 |
+| One customer, left joined to a join in parentheses | 1 | 118 | 608 |
+| The process's first `LIKE 'u1234%'` on an index; the next ones take 1 | 1 | 1 | 321 |
+| All four tables joined, for one customer | 1 | 538 | 2 |
+| 2,000 keys in a list, joined | 13 | 156 | 23 |
+| A join on one of two equalities | 380 | 1,363, and wrong | 81 |
+| A recursive walk of 20,000 rows | 79 | over 15,000 | 227 |

@@ -628,6 +628,6 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
 | 3 | fixed | [Tests fail now and then because another test has taken a stopped replica's ports](stopped-replicas-lose-their-ports.md) |
 | 3 | fixed | [The tests of power loss fail now and then on a shared machine](t1-power-loss-tests-fail-beside-other-mounts.md) |
-| 3 | open | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
+| 3 | not repeated | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
 | 3 | not repeated | [The unreleased mend of an interrupted first copy failed in CI](t3-first-copy-starts-again.md) |
 | 3 | fixed | [The project's tests starve each other, and a different one fails now and then](tests-starve-each-other.md) |

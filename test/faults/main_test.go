@@ -17,7 +17,7 @@ import (
 
 var (
 	full = flag.Bool("full", false,
-		"run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones")
+		"run the scenarios at full size: 90 s of lag, 216,000 changes, two million tombstones, 240 replicas")
 	keep   = flag.String("keep", "", "a directory to hold each test's cluster and record, which are then not removed")
 	clocks = flag.Bool("clocks", false,
 		"build nodes whose wall clock a test can move; that compiles the standard library again")
