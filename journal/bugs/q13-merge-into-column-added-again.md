@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** a test of tables, merges and history, model-run, at 9cc68fa.
 
@@ -26,12 +26,23 @@ Other ways, which were weighed and not built:
 - A count of drops in the log, for `NewTag` to include. Two branches that run the same migration would get different tags
   and no longer merge.
 
-History that no longer has the drop cannot tell of it: after a squash or an amend, or in one commit of Dolt's that both
-drops and adds, the change is the same as an `UPDATE` of the column, and merges as that. A table that is dropped and
-created again merges as a `DELETE` and an `INSERT`, so that one which is loaded from a dump still merges.
+A squash, and a cherry-pick of a range, hid the drop again, and the edit then went silently into the new column. Such a
+commit now names the column in a line of its message (`internal/sql/vcs/foldeddrops.go`), which counts as a drop and outlasts
+an amend or a further pick. Giving the column another tag there was weighed: the squashed branch would keep the old tag, and
+its next change of schema would clash.
 
-**Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne` and its neighbours in
-`internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`.
+**What is left.** One commit of Dolt's that both drops and adds a column has the bytes of an `UPDATE`: with Dolt 2.3.0,
+`dolt_hashof_table` is the same before and after the two statements if the column was empty. No fix is possible for that. A table
+that is dropped and created again merges as a `DELETE` and an `INSERT`. That is meant: to take each of its columns for a new
+one would make every edit clash with a table that was loaded from its own dump.
+
+**Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
+neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`. There,
+`TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne` is the expected failure.
 
 **Cost.** A merge takes time for each commit since its base: 0.26 s in all for 20,000 one-row commits, with the chunks in
 memory. A merge that is tried again, and then keeps other writers off the branch, reads only the commits that overtook it.
+
+**Known issue.** If one commit of Dolt's drops a column and adds it again, or the whole table is dropped and created again, a merge
+takes the new column for the old one, and may put another branch's edits into it. In Dolt, commit between the two statements and do
+not squash them, or give the new column another name.

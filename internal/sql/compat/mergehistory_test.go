@@ -89,6 +89,62 @@ func TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne(t *testing.T) {
 	}
 }
 
+func TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne(t *testing.T) {
+	server := compattest.Ours(t)
+	const squash, onEdit, onMain = "CALL dolt_merge('--squash', 'work', '-m', 'Migrate')", "USE `db/edit`", "USE db"
+	for _, fold := range [][]string{
+		{squash},
+		{squash, "CALL dolt_commit('--amend', '-m', 'Renamed')"},
+		{"CALL dolt_cherry_pick('main..work')"},
+		{"CALL dolt_branch('stage')", "USE `db/stage`", squash, onMain, "CALL dolt_cherry_pick('stage', '-m', 'Again')"},
+		{"CALL dolt_branch('stage')", "USE `db/stage`", squash, onMain, "CALL dolt_merge('--squash', 'stage')"},
+	} {
+		for _, work := range [][]string{
+			{dropNote, addNote, "UPDATE t SET lanes = 2 WHERE id = 2"},
+			{dropNote, addNote, "CREATE TABLE u (id INT)"},
+			{"RENAME TABLE t TO aside", "ALTER TABLE aside DROP note", "RENAME TABLE aside TO t", addNote, "DELETE FROM t WHERE id = 2"},
+		} {
+			conn := server.Fresh(t)
+			history := slices.Concat(steps("CALL dolt_branch('edit')", "CALL dolt_checkout('-b', 'work')"), work,
+				steps("CALL dolt_checkout('main')"), fold, steps(onEdit, "UPDATE t SET lanes = 3 WHERE id = 1", onMain,
+					"CALL dolt_merge('edit')", onEdit, editNote, onMain))
+			conn.Must(t, slices.Concat(notes, history)...)
+			assert.Contains(t, conn.Ask("CALL dolt_merge('edit')"), replaced, history)
+		}
+	}
+}
+
+func TestASquashNamesOnlyADropThatStillCounts(t *testing.T) {
+	server := compattest.Ours(t)
+	const squash, fill = "CALL dolt_merge('--squash', 'work', '-m', 'Migrate')", "UPDATE t SET lanes = 2 WHERE id = 2"
+	const named = "Migrate\n\nDropped and added again: column \"note\" of table \"t\""
+	for _, c := range []struct {
+		work, after []string
+		message     string
+	}{
+		{work: steps(fill), message: "Migrate"},
+		{work: steps(dropNote, "CALL dolt_revert('HEAD')", fill), message: "Migrate"},
+		{work: steps(addMemo, "ALTER TABLE t DROP memo", addMemo), message: "Migrate"},
+		{work: steps(dropNote, addNote, fill), after: steps("CALL dolt_revert('HEAD')"), message: named},
+	} {
+		conn := server.Fresh(t)
+		conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", "CALL dolt_checkout('-b', 'work')"), c.work,
+			steps("CALL dolt_checkout('main')", squash))...)
+		assert.Equal(t, c.message, conn.Ask("SELECT message FROM dolt_log LIMIT 1"), c.work)
+		conn.Must(t, slices.Concat(c.after, steps("USE `db/edit`", editNote, "USE db", "CALL dolt_merge('edit')"))...)
+		assert.Equal(t, "old column", conn.Ask("SELECT note FROM t WHERE id = 1"), c.work)
+	}
+}
+
+// A branch that goes on after its squash, and is squashed again, has the same new column as the branch that took it.
+func TestASecondSquashTakesEditsOfTheColumnThatTheFirstBrought(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	const squash, onWork, onMain = "CALL dolt_merge('--squash', 'work')", "USE `db/work`", "USE db"
+	conn.Must(t, slices.Concat(notes, steps("UPDATE t SET note = 'a'", "CALL dolt_branch('work')", onWork, dropNote, addNote,
+		onMain, squash, "UPDATE t SET note = 'main' WHERE id = 1", onWork, "UPDATE t SET note = 'a' WHERE id = 2", onMain, squash))...)
+	assert.Equal(t, "main; a", conn.Ask("SELECT note FROM t ORDER BY id"))
+}
+
 func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {
 	server := compattest.Ours(t)
 	for _, f := range []forked{

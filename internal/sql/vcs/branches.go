@@ -208,14 +208,15 @@ func (c *change) merge(ctx *sql.Context, ours, theirs *commit.Commit, options Me
 	if err != nil {
 		return Outcome{}, refuseClash(err)
 	}
-	parents := []*commit.Commit{ours, theirs}
-	if options.Squash {
-		if root == ours.Root {
-			return Outcome{Head: ours.Addr}, nil
-		}
-		parents = parents[:1]
+	var made *commit.Commit
+	switch {
+	case !options.Squash:
+		made, err = commit.Write(ctx, c.stage, c.repo.nodes, root, options.Meta, ours, theirs)
+	case root == ours.Root:
+		return Outcome{Head: ours.Addr}, nil
+	default:
+		made, err = c.merging().fold(ctx, base, ours, theirs, root, options.Meta)
 	}
-	made, err := commit.Write(ctx, c.stage, c.repo.nodes, root, options.Meta, parents...)
 	if err != nil {
 		return Outcome{}, err
 	}

@@ -70,6 +70,9 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	}
 	d := t.draft(c, root)
 	d.Meta, d.amend = options.Meta, options.Amend
+	if d.amend {
+		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))
+	}
 	d.Adoption = adopted
 	if err := cmp.Or(t.confirmEarly(ctx), t.owner.MayLand(ctx)); err != nil {
 		return Outcome{}, err

@@ -137,7 +137,7 @@ func (c *change) pick(ctx *sql.Context, head, from, to *commit.Commit, options P
 	if root == head.Root && !options.AllowEmpty {
 		return nil, errors.New("no changes were made, nothing to commit")
 	}
-	return commit.Write(ctx, c.staged(), c.repo.nodes, root, options.Meta, head)
+	return c.merging().fold(ctx, from, head, to, root, options.Meta)
 }
 
 func refuseClash(err error) error {

@@ -76,19 +76,30 @@ func (m merging) walkToContinue(ctx context.Context, since, head *commit.Commit)
 	return found, nil
 }
 
+// historyStore also reads the commits that are only staged.
+func (m merging) historyStore() table.Store {
+	return table.Store{Cache: m.store.Cache, Chunks: m.chunks}
+}
+
 // tracesOf gives those that a commit made itself, and did not take from one of its parents.
 func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (own table.Traces, _ error) {
-	store := table.Store{Cache: m.store.Cache, Chunks: m.chunks} // the commit may be one that is only staged
+	store, addedAgain := m.historyStore(), addedAgainIn(c.Message)
 	for i, addr := range c.Parents {
 		parent, err := commit.Load(ctx, m.chunks, addr)
 		if err != nil {
 			return own, err
 		}
-		found, err := table.TracesOf(ctx, store, table.Step{
+		step := table.Step{
 			From: parent.Root, To: c.Root, Height: c.Height, IsRevert: strings.HasPrefix(c.Message, revertPrefix+`"`),
-		})
+		}
+		found, err := table.TracesOf(ctx, store, step)
 		if err != nil {
 			return own, err
+		}
+		for _, column := range addedAgain {
+			if err := cmp.Or(found.NoteAddedAgain(ctx, store, step, column), ctx.Err()); err != nil {
+				return own, err
+			}
 		}
 		if i > 0 {
 			found.KeepCommon(own)

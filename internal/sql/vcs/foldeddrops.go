@@ -1,0 +1,59 @@
+package vcs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// addedAgainLine is a line of a commit's message. It tells later merges of a drop that the commit's tables do not show.
+const addedAgainLine = "Dropped and added again: column %q of table %q"
+
+// addedAgainIn reads those lines of a message.
+func addedAgainIn(message string) (columns []table.ColumnName) {
+	start, _, _ := strings.Cut(addedAgainLine, "%")
+	seen := make(map[table.ColumnName]bool)
+	for line := range strings.Lines(message) {
+		if !strings.HasPrefix(line, start) {
+			continue
+		}
+		var name table.ColumnName
+		if _, err := fmt.Sscanf(line, addedAgainLine, &name.Column, &name.Table); err == nil && !seen[name] {
+			columns, seen[name] = append(columns, name), true
+		}
+	}
+	return columns
+}
+
+// withAddedAgain adds the lines that a message lacks.
+func withAddedAgain(message string, columns []table.ColumnName) string {
+	named, separator := addedAgainIn(message), "\n\n"
+	for _, name := range columns {
+		if !slices.Contains(named, name) {
+			message += separator + fmt.Sprintf(addedAgainLine, name.Column, name.Table)
+			separator = "\n"
+		}
+	}
+	return message
+}
+
+// fold commits on ours a root value that has the changes from base to theirs, without the commits that made them.
+func (m merging) fold(
+	ctx context.Context, base, ours, theirs *commit.Commit, root chunk.Addr, meta commit.Meta,
+) (*commit.Commit, error) {
+	branches, err := m.branches(ctx, base, ours, theirs)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := branches.AddedAgain(ctx, m.historyStore(), root)
+	if err != nil {
+		return nil, err
+	}
+	meta.Message = withAddedAgain(meta.Message, columns)
+	return commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, ours)
+}
