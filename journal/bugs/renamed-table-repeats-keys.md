@@ -15,7 +15,12 @@ branch alone, no value came twice.
 **Fix.** A merge loses no such row any more. It reads from history under which names each side has raised the table's
 next value. If those differ, any key that both sides added is a clash, even where the rows are equal.
 
-The values can still repeat. These ways to prevent that were weighed, and none was built:
+A draw also passes over the values that the table has on any branch under another name (`internal/sql/table/othernames.go`). It
+knows the table by its column's tag, so this holds for a rename from Dolt too. It looks only at a branch that lacks the name, and
+there only at the names that its own branch lacks, so that after `RENAME TABLE t TO old; CREATE TABLE t` the new one counts from 1.
+
+A value that is not committed yet is on no branch, so it can still repeat. Only one counter for both names would prevent that.
+These ways to have one were weighed, and none was built:
 
 - A counter for each column's tag would not be shared with the voters of an earlier release, nor have their ceilings.
 - A record in the log that the table with this name and tag draws from the counter of `t` would survive a swap of names.
@@ -25,11 +30,13 @@ The values can still repeat. These ways to prevent that were weighed, and none w
 - A range of `t`'s values that the rename sets aside only puts the repeat off.
 
 **Test.** `TestEqualRowsWithKeysFromTwoCountersAreNotTakenForOne` in `internal/sql/compat/mergehistory_test.go` fails
-without the fix. `TestATableThatWasRenamedAndBackSharesNoKeyWithABranch` in `mergedvalues_test.go` beside it shows the
-rest, as an expected failure.
+without the fix. So does `TestATableWithTwoNamesGeneratesNoKeyTwice` in `renamedkeys_test.go` beside it.
+`TestOverlappingInsertsUnderTwoNamesGenerateNoKeyTwice` shows the rest, as an expected failure.
 
 **Cost.** That of [reading the history](q13-merge-into-column-added-again.md). A row that was really added on both sides,
-as by a cherry-pick, also clashes in such a table.
+as by a cherry-pick, also clashes in such a table. A draw reads the tables that only another branch has, if that branch has
+moved and lacks the name.
 
-**Known issue.** While a table has different names on two branches, both can generate the same `AUTO_INCREMENT` values.
-A merge then refuses those rows as clashes. Rename the table on all branches before inserting.
+**Known issue.** While a table has different names on two branches, transactions that overlap can generate the same `AUTO_INCREMENT`
+value on both. So can any, if one of the branches has given the other's name to a second table. A merge then refuses those rows as clashes.
+Rename the table on all branches before inserting.

@@ -40,13 +40,3 @@ func TestAFormulaIgnoresTheCollationOfTheConnection(t *testing.T) {
 		"INSERT INTO t (a, b) VALUES (2, 2)")
 	assert.Equal(t, "0; 0", conn.Ask("SELECT g FROM t"))
 }
-
-func TestATableThatWasRenamedAndBackSharesNoKeyWithABranch(t *testing.T) {
-	compattest.Run(t, []string{
-		"CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT)", "CALL dolt_branch('edit')", "RENAME TABLE t TO aside",
-		"INSERT INTO aside () VALUES ()", "INSERT INTO `db/edit`.t () VALUES ()", "RENAME TABLE aside TO t",
-	}, compattest.Case{
-		Query: "SELECT COUNT(*) FROM t a JOIN `db/edit`.t b USING (id)", Want: "0", Refused: true,
-		OpenBug: "renamed-table-repeats-keys",
-	})
-}

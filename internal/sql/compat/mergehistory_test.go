@@ -251,8 +251,9 @@ func TestAPickedEditStaysOutOfAColumnThatWasAddedAgain(t *testing.T) {
 func TestEqualRowsWithKeysFromTwoCountersAreNotTakenForOne(t *testing.T) {
 	server := compattest.Ours(t)
 	const (
-		away, back       = "RENAME TABLE t TO aside", "RENAME TABLE aside TO t"
-		intoT, intoAside = "INSERT INTO t (lanes) VALUES (1)", "INSERT INTO aside (lanes) VALUES (1)"
+		away, back = "RENAME TABLE t TO aside", "RENAME TABLE aside TO t"
+		// These are the keys that two transactions at once would generate.
+		intoT, intoAside = "INSERT INTO t VALUES (2, 1)", "INSERT INTO aside VALUES (2, 1)"
 		givenKey         = "INSERT INTO t VALUES (9, 1)"
 		twice            = "may have generated its key"
 	)

@@ -18,8 +18,9 @@ import (
 
 // Counters gives out the AUTO_INCREMENT values of one database. Tables of one name share a counter, on all branches.
 type Counters interface {
-	// Draw returns the first of some consecutive values that nobody else is given.
-	Draw(ctx context.Context, want Draw) (uint64, error)
+	// Draw returns the first of some consecutive values that nobody else is given. They are above those that the table
+	// has on any branch, also under another name.
+	Draw(ctx context.Context, want Draw, renamed *Renamed) (uint64, error)
 	// GiveBack returns the unused end of a draw.
 	GiveBack(table string, from, to uint64)
 	// Skip passes over the values below next, as a client has chosen one itself.
@@ -84,7 +85,11 @@ func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
 	if d.next >= d.end || d.gap() >= d.end-d.next {
 		d.rows = max(d.rows, 1)
 		want := Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit}
-		first, err := t.root.store.Counters.Draw(ctx, want)
+		var renamed *Renamed
+		if l := table.layout; l.AutoIncrement >= 0 {
+			renamed = &Renamed{root: t.root, tag: l.Columns[l.AutoIncrement].Tag}
+		}
+		first, err := t.root.store.Counters.Draw(ctx, want, renamed)
 		if err != nil {
 			return 0, err
 		}
@@ -115,9 +120,10 @@ func seriesOf(ctx *sql.Context) (step, offset uint64) {
 	return step, offset
 }
 
-// NextAutoIncrement is above the values that a table, named in any letter case, has had. It is zero if there is no such
-// table. It does not need the table's schema to be readable.
-func (c Commit) NextAutoIncrement(ctx context.Context, name string) (uint64, error) {
+// NextAutoIncrement is above the values that a table, named in any letter case, has had. If there is none of that name,
+// renamed looks for it under others, unless that is nil. It is zero if there is no such table. It does not need the table's
+// schema to be readable.
+func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Renamed) (uint64, error) {
 	source := tree.Source{Chunks: c.Chunks, Cache: c.Cache.nodes}
 	head, err := commit.Load(ctx, c.Chunks, c.Addr)
 	if err != nil {
@@ -134,8 +140,11 @@ func (c Commit) NextAutoIncrement(ctx context.Context, name string) (uint64, err
 				return 0, err
 			}
 			if stored := string(entry.Key); strings.EqualFold(stored, name) {
-				return c.NextAutoIncrement(ctx, stored)
+				return c.NextAutoIncrement(ctx, stored, nil)
 			}
+		}
+		if renamed != nil {
+			return renamed.nextAmong(ctx, c.Chunks, root.Tables)
 		}
 	}
 	if err != nil || addr.IsZero() {

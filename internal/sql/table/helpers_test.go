@@ -43,7 +43,7 @@ func newFixture(t testing.TB) *fixture {
 // counters are those of a lone node, for one goroutine.
 type counters map[string]uint64
 
-func (c counters) Draw(_ context.Context, want Draw) (uint64, error) {
+func (c counters) Draw(_ context.Context, want Draw, _ *Renamed) (uint64, error) {
 	first := max(c[want.Table], want.AtLeast)
 	c[want.Table] = first + want.Count
 	return first, nil

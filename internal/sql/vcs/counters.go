@@ -106,8 +106,8 @@ func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 
 // errUsedUp says that the counter itself is past the column's values, and not some branch.
 var errUsedUp = errors.New("the counter is used up")
 
-func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
-	first, err := c.draw(ctx, want)
+func (c counters) Draw(ctx context.Context, want table.Draw, renamed *table.Renamed) (uint64, error) {
+	first, err := c.draw(ctx, want, renamed)
 	if errors.Is(err, errUsedUp) {
 		if err := c.recordSpent(ctx, want.Table); err != nil {
 			return 0, err
@@ -116,7 +116,7 @@ func (c counters) Draw(ctx context.Context, want table.Draw) (uint64, error) {
 			return 0, cmp.Or[error](err, table.ErrCounterExhausted)
 		}
 		c.tx.repo.supplies.forget(c.name(want.Table))
-		if first, err = c.draw(ctx, want); errors.Is(err, errUsedUp) {
+		if first, err = c.draw(ctx, want, renamed); errors.Is(err, errUsedUp) {
 			err = table.ErrCounterExhausted
 		}
 	}
@@ -133,7 +133,7 @@ func (c counters) lockFor(want table.Draw) (*supply, repo.Counter) {
 	return s, counter
 }
 
-func (c counters) draw(ctx context.Context, want table.Draw) (uint64, error) {
+func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Renamed) (uint64, error) {
 	s, counter := c.lockFor(want)
 	seen := s.seen
 	// A new range starts above the counter, which may have been checked much more recently.
@@ -142,7 +142,7 @@ func (c counters) draw(ctx context.Context, want table.Draw) (uint64, error) {
 		s.next = max(s.next, counter.Next)
 	}
 	s.mu.Unlock()
-	stored, err := c.nextStored(ctx, want.Table, seen)
+	stored, err := c.nextStored(ctx, want.Table, renamed, seen)
 	if err != nil {
 		return 0, err
 	}
@@ -318,7 +318,7 @@ func (c counters) nextStoredAt(ctx context.Context, view repo.View, name string)
 		if err != nil {
 			return 0, err
 		}
-		next, err := c.nextAt(ctx, view, branch.Target, name)
+		next, err := c.nextAt(ctx, view, branch.Target, name, nil)
 		if err != nil {
 			return 0, err
 		}

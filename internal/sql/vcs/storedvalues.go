@@ -16,13 +16,15 @@ import (
 )
 
 // nextStored is above the values that a table has had on any branch that has moved since a position.
-func (c counters) nextStored(ctx context.Context, name string, since reflog.Position) (next uint64, _ error) {
+func (c counters) nextStored(
+	ctx context.Context, name string, renamed *table.Renamed, since reflog.Position,
+) (next uint64, _ error) {
 	heads, err := c.headsMoved(ctx, since)
 	if err != nil {
 		return 0, err
 	}
 	for head := range heads {
-		stored, err := c.nextAt(ctx, c.tx.view, head, name)
+		stored, err := c.nextAt(ctx, c.tx.view, head, name, renamed)
 		if err != nil {
 			return 0, err
 		}
@@ -31,8 +33,10 @@ func (c counters) nextStored(ctx context.Context, name string, since reflog.Posi
 	return next, nil
 }
 
-func (c counters) nextAt(ctx context.Context, view repo.View, head chunk.Addr, name string) (uint64, error) {
-	next, err := table.Commit{Cache: c.tx.repo.tables, Chunks: view, Addr: head}.NextAutoIncrement(ctx, name)
+func (c counters) nextAt(
+	ctx context.Context, view repo.View, head chunk.Addr, name string, renamed *table.Renamed,
+) (uint64, error) {
+	next, err := table.Commit{Cache: c.tx.repo.tables, Chunks: view, Addr: head}.NextAutoIncrement(ctx, name, renamed)
 	if errors.Is(err, serial.ErrMalformed) { // a push brought it, and no value can ever be read or merged from it
 		return 0, nil
 	}
