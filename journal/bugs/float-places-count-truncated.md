@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to SQL.
 
@@ -14,15 +14,16 @@ through a `UNION`, by `NULLIF`, or as a quotient.
 function that gives a text, and a text is cut where a number is rounded. The places were not followed through the others.
 
 **Fix.** An argument that the function takes as a number stays one, by the table that hexadecimal literals use
-(`takesNumberAt`). The places are followed through rows, `NULLIF`, quotients, and a derived table that is a `UNION` of
-such floats (`compat/floatplaces.go`).
+(`takesNumberAt`). The places are followed through rows, `NULLIF`, quotients, remainders, `AVG` and window functions
+(`compat/floatplaces.go`). One function gives the places of any query's columns, for derived tables, subqueries and the
+statement's result alike. A set operation, a recursion and `CREATE TABLE ... SELECT` round to them, since MySQL keeps
+their rows in a table (`compat/floatresults.go`). The engine dropped a projection that only rounds, so that 59.97 was
+not `IN (SELECT price * 3 ...)` either.
 
-**Test.** `TestAFloatWithPlacesIsRoundedAsACount` and `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in
-`internal/sql/compat/fit_test.go`. `TestAFloatsPlacesHoldInAnAverageAndBesideADecimal` shows what is left, for which no
-fix has been tried.
+A `UNION` with a plain `DOUBLE` has no places. MySQL still finds 19.99 there if it can move the condition into the
+`UNION`, and not if that has a `LIMIT`. We give the second answer for both.
+
+**Test.** `TestAFloatWithPlacesIsRoundedAsACount` in `internal/sql/compat/fit_test.go`, and
+`TestAFloatsPlacesHoldInAggregatesAndSetOperations` in `internal/sql/compat/floatresults_test.go`.
 
 **Cost.** None.
-
-**Known issue.** A `FLOAT(M,D)` is compared with all its digits, so that 19.99 does not equal 19.99, after `AVG`, in a
-`UNION` with another kind of number, and in a `UNION` that is the subquery of an `IN` or lies two derived tables deep.
-`ROUND` it before the comparison, or use a `DECIMAL`.

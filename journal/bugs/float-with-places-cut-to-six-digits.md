@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of types, at 41a8bc77.
 
@@ -13,16 +13,18 @@
 expression.
 
 **Fix.** Such a value is spelt with its places in functions of texts, `GROUP_CONCAT` and `ALTER TABLE`
-(`compat/floatplaces.go`). A `FLOAT` that is written to a text column keeps as many digits as there is room for. A
-computed result is not rounded, since the plan does not say whether it will be shown or stored, and MySQL stores all its
-digits.
+(`compat/floatplaces.go`). A `FLOAT` that is written to a text column keeps as many digits as there is room for.
 
-**Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`.
-`TestArithmeticShowsAFloatsDeclaredPlaces` shows what is left.
+A computed result was at first left with all its digits, since the plan does not say whether it will be shown or stored:
+19.99 times 3 was 59.96999931335449. Now, as in MySQL, its places go into the description of the result's column, and only
+a row of the text protocol is rounded to them (`compat/floatresults.go`, `wire/replies.go`). A prepared statement, a
+variable and a column get all digits. So a `SUM` is no longer rounded by itself. A stored value is still sent as it is,
+since Dolt may have written further places, which a dump would lose.
 
-**Cost.** None.
+Checks and generated columns follow the same rule. `CHECK (p >= 0.01)` had refused 0.01.
 
-**Known issue.** A result that is computed from a `FLOAT(M,D)` or a `DOUBLE(M,D)` is shown with all its digits, so 19.99
-times 3 is 59.96999931335449, where MySQL shows 59.97. Beside a text in a `UNION`, and as a
-text in a generated column, such a `FLOAT` has six digits. `ROUND`
-the result, or use a `DECIMAL`.
+**Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`, and
+`internal/sql/compat/floatresults_test.go`.
+
+**Cost.** A virtual column that compares or spells such a float may now have another value. If it is indexed, a write of
+such a row is refused, as is any whose key Dolt would compute otherwise.

@@ -21,6 +21,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // Correction mends one fault. All its hooks are optional, and a statement passes them in the order of the fields.
@@ -48,7 +50,7 @@ type Correction struct {
 	// WrapFunction may put something around any function, after all Functions are in place.
 	WrapFunction func(sql.Function) sql.Function
 
-	// Plan rewrites a whole plan before the optimizer, and is repeated until it changes nothing. The engine hurries a
+	// Plan rewrites a whole plan before the optimizer, and sees each subquery again. The engine hurries a
 	// simple INSERT, UPDATE or DELETE of one table past it, unless PlansSimpleWrites is set.
 	Plan              analyzer.RuleFunc
 	PlansSimpleWrites bool
@@ -150,6 +152,8 @@ type Session interface {
 	Statement() sqlparser.Statement
 	// RestateView is given each stored view that the planner parses. It may change the syntax, which is used once.
 	RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error
+	// NoteResultBounds is told the places to show for each column of the query that is being planned.
+	NoteResultBounds(bounds []coerce.Bounds)
 }
 
 // Unsupported is the error that refuses a construct.

@@ -93,9 +93,16 @@ func copyCorrectedColumns(
 			return nil, transform.SameTree, err
 		}
 	}
-	selected := selectList(query)
+	places := floatPlaces{}
+	if query, _, err = transform.NodeWithOpaque(ctx, query, places.mendNode); err != nil {
+		return nil, transform.SameTree, err
+	}
+	selected, bounds := selectList(query), places.boundsOfResults(ctx, query, true)
 	for i, corrected := range query.Schema(ctx) {
 		columns[i].Type, columns[i].Nullable = corrected.Type, corrected.Nullable
+		if bounds[i] != "" {
+			columns[i].Extra = string(bounds[i])
+		}
 		if i < len(selected) {
 			columns[i].Type = storedType(ctx, selected[i], corrected.Type)
 		}

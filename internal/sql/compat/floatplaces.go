@@ -8,8 +8,10 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -22,7 +24,7 @@ import (
 // exact one, or with another of its kind, to those places, and gives it just those as a text. The engine's types have no
 // room for them, so they are followed here from a table's columns.
 func init() {
-	register(Correction{Name: "floatplaces", Order: -5, Plan: OverPlan(heedFloatPlaces), PlansSimpleWrites: true})
+	register(Correction{Name: "floatplaces", Order: -5, Plan: heedFloatPlaces, PlansSimpleWrites: true})
 }
 
 // floatPlaces has those of each column that the nodes visited so far give.
@@ -34,8 +36,16 @@ type placedColumn struct {
 	stored bool
 }
 
-func heedFloatPlaces(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	return transform.NodeWithOpaque(ctx, root, floatPlaces{}.mendNode)
+func heedFloatPlaces(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	p := floatPlaces{}
+	root, same, err := transform.NodeWithOpaque(ctx, root, p.mendNode)
+	if session, ours := ctx.Session.(Session); ours && err == nil && len(p) > 0 && scope.IsEmpty() &&
+		scope.RecursionDepth() == 0 {
+		session.NoteResultBounds(p.boundsOfResults(ctx, root, false))
+	}
+	return root, same, err
 }
 
 func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -50,7 +60,15 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		}
 	case *plan.SubqueryAlias:
 		if len(p) > 0 {
-			p.noteDerived(ctx, fieldsOf(ctx, n), selectLists(ctx, n.Child))
+			p.noteDerived(ctx, n, p.resultsOf(ctx, n.Child))
+		}
+	case *plan.SetOp:
+		if len(p) > 0 {
+			return p.roundSides(ctx, n)
+		}
+	case *plan.RecursiveCte:
+		if len(p) > 0 {
+			return p.roundRecursion(ctx, n)
 		}
 	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
 		*plan.UpdateSource:
@@ -73,14 +91,7 @@ func (p floatPlaces) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node,
 			}
 			return query.WithQuery(body), same, nil
 		}
-		if in, ok := e.(*expression.InTuple); ok && len(p) > 0 && len(in.Right().Children()) == 1 {
-			if slices.ContainsFunc(columnsOfRow(in.Left()), func(column sql.Expression) bool {
-				_, known := p.ofFloat(ctx, column)
-				return known
-			}) { // a longer list is compared exactly
-				e = expression.NewEquals(in.Left(), in.Right().Children()[0])
-			}
-		}
+		e = p.asEquality(ctx, e)
 		if isCondition && len(p) > 0 {
 			if fitted, same, err := p.fitCondition(ctx, e); same == transform.NewTree {
 				return fitted, same, err
@@ -99,43 +110,45 @@ func (p floatPlaces) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node,
 	return node, same, nil
 }
 
+// asEquality restates a list of one item, and a range of one value, as MySQL does. Any other is compared exactly.
+func (p floatPlaces) asEquality(ctx *sql.Context, e sql.Expression) sql.Expression {
+	hasPlaces := func(operand sql.Expression) bool {
+		_, known := p.ofFloat(ctx, operand)
+		return known
+	}
+	switch test := e.(type) {
+	case *expression.InTuple:
+		if len(p) > 0 && len(test.Right().Children()) == 1 && slices.ContainsFunc(columnsOfRow(test.Left()), hasPlaces) {
+			return expression.NewEquals(test.Left(), test.Right().Children()[0])
+		}
+	case *expression.Between:
+		if len(p) > 0 && hasPlaces(test.Val) && isFixed(ctx, test.Lower) && isFixed(ctx, test.Upper) {
+			if equal, _ := expression.NewEquals(test.Lower, test.Upper).Eval(ctx, nil); equal == true {
+				return expression.NewEquals(test.Val, test.Lower)
+			}
+		}
+	}
+	return e
+}
+
 func (p floatPlaces) note(ctx *sql.Context, id sql.ColumnId, e sql.Expression) {
 	if places, known := p.ofFloat(ctx, e); known && id != 0 {
 		p[id] = placedColumn{places, p.isStored(withoutAlias(e))}
 	}
 }
 
-// noteDerived gives places to each column that is a float with places in all the queries of a derived table.
-func (p floatPlaces) noteDerived(ctx *sql.Context, fields []sql.Expression, lists [][]sql.Expression) {
-	if slices.ContainsFunc(lists, func(list []sql.Expression) bool { return len(list) != len(fields) }) {
-		return
-	}
-	for i, field := range fields {
-		first, known := p.ofFloat(ctx, lists[0][i])
-		column := placedColumn{first, true}
-		for _, list := range lists {
-			places, ownKnown := p.ofFloat(ctx, list[i])
-			alike := places == first && ownKnown && list[i].Type(ctx) == field.Type(ctx)
-			column = placedColumn{max(column.places, places), column.stored && alike && p.isStored(withoutAlias(list[i]))}
-			known = known && ownKnown
-		}
-		if known && columnID(field) != 0 {
-			p[columnID(field)] = column
+func (p floatPlaces) noteDerived(ctx *sql.Context, table plan.TableIdNode, results []sql.Expression) {
+	if fields := fieldsOf(ctx, table); len(fields) == len(results) {
+		for i, field := range fields {
+			p.note(ctx, columnID(field), results[i])
 		}
 	}
-}
-
-// selectLists has one list for each query of a set operation, or for a single query. One that is not known is nil.
-func selectLists(ctx *sql.Context, node sql.Node) [][]sql.Expression {
-	if op, ok := node.(*plan.SetOp); ok {
-		return append(selectLists(ctx, withoutCasts(ctx, op.Left())), selectLists(ctx, withoutCasts(ctx, op.Right()))...)
-	} else if hasNode(node, isOfNodeType[*plan.SetOp]) {
-		return [][]sql.Expression{nil}
-	}
-	return [][]sql.Expression{selectList(node)}
 }
 
 func (p floatPlaces) isStored(e sql.Expression) bool {
+	if result, ok := e.(placedResult); ok {
+		return result.stored
+	}
 	field, ok := e.(*expression.GetField)
 	return ok && p[field.Id()].stored
 }
@@ -149,7 +162,8 @@ func (p floatPlaces) ofFloat(ctx *sql.Context, e sql.Expression) (places int, kn
 
 // placeKeepingFunctions have the most places of their arguments.
 var placeKeepingFunctions = []string{
-	"abs", "coalesce", "ifnull", "greatest", "least", negationFunction,
+	"abs", "coalesce", "ifnull", "greatest", "least", "any_value", "mod", averageFunction, negationFunction,
+	operators[sqlparser.ModStr].names,
 	operators[sqlparser.PlusStr].names, operators[sqlparser.MinusStr].names, operators[sqlparser.MultStr].names,
 }
 
@@ -158,13 +172,15 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 	if !e.Resolved() {
 		return 0, false
 	}
-	switch typ := e.Type(ctx); {
-	case types.IsInteger(typ), typ == types.Null:
+	if exact, ok := e.(allDigits); ok {
+		e = exact.Expression
+	}
+	if typ := e.Type(ctx); typ == types.Null {
 		return 0, true
-	case types.IsDecimal(typ):
+	} else if coerce.ClassOf(typ) != coerce.Approximate {
 		exact, known := coerce.Places(typ)
 		return int(exact), known
-	case !types.IsFloat(typ):
+	} else if !types.IsFloat(typ) {
 		return 0, false
 	}
 	const mostPlaces = 30
@@ -175,17 +191,19 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		column, known := p[e.Id()]
 		return column.places, known
 	case *plan.Subquery:
-		if results := resultsOfQuery(ctx, e); len(results) == 1 {
+		if results := p.resultsOf(ctx, e.Query); len(results) == 1 {
 			return p.of(ctx, results[0])
 		}
-	case summed:
+	case placedResult:
 		return e.places, true
-	case *expression.Alias, *expression.DistinctExpression, *cast:
+	case *expression.Alias, *expression.DistinctExpression, *cast, tagged:
 		operands = e.Children()
 	case typedAggregate:
-		if !isOfType[*aggregation.Avg](e.Aggregation) {
-			operands = e.Children()[:1]
+		if operands = e.Children()[:1]; isOfType[*aggregation.Avg](e.Aggregation) {
+			further = averageDigits
 		}
+	case *window.Lag, *window.Lead, *window.FirstValue, *window.LastValue:
+		operands = e.Children()[e.(sql.WindowAdaptableExpression).Window().ExpressionsLen():]
 	case *expression.Case:
 		operands = resultsOfCase(e)
 	case nullIf:
@@ -209,10 +227,11 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 	return places + further, len(operands) > 0 && places+further <= mostPlaces
 }
 
-// These functions give a text, but take their arguments as numbers. The others count the characters of a text.
+// These functions give a text, but take their arguments as numbers. The others give something else of a text.
 var (
 	textsOfNumbers = []string{"hex", "bin", "oct", "conv", "char"}
-	textMeasures   = []string{"length", "octet_length", "char_length", "character_length"}
+	textMeasures   = strings.Fields(`length octet_length bit_length char_length character_length crc32 locate position instr
+		strcmp find_in_set regexp_like regexp_instr`)
 )
 
 func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
@@ -228,12 +247,6 @@ func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Exp
 		if left, right, same := eachPair(sides[0], sides[1], p.comparedPair(ctx)); same == transform.NewTree {
 			compared, err := e.WithChildren(ctx, left, right)
 			return compared, same, err
-		}
-	case typedAggregate:
-		if children := slices.Clone(e.Children()); isOfType[*aggregation.Sum](n.Aggregation) && p.isStored(children[0]) {
-			children[0] = summed{children[0], p[columnID(children[0])].places}
-			sum, err := e.WithChildren(ctx, children...)
-			return sum, transform.NewTree, err
 		}
 	case *cast:
 		if types.IsText(n.typ) {
@@ -258,13 +271,15 @@ func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Exp
 }
 
 // withTexts makes texts of the children that have places, from one of them on. A count or a position stays a number.
+// MySQL spells an average with all its digits.
 func (p floatPlaces) withTexts(
 	ctx *sql.Context, e sql.Expression, first int,
 ) (sql.Expression, transform.TreeIdentity, error) {
 	children, same := slices.Clone(e.Children()), transform.SameTree
 	call, isCall := e.(sql.FunctionExpression)
 	for i := first; i < len(children); i++ {
-		if places, known := p.ofFloat(ctx, children[i]); known && !(isCall && takesNumberAt(call.FunctionName(), i)) {
+		if places, known := p.ofFloat(ctx, children[i]); known && averageIn(children[i]) == nil &&
+			!(isCall && takesNumberAt(call.FunctionName(), i)) {
 			children[i], same = withPlaces{children[i], places, types.LongText}, transform.NewTree
 		}
 	}
@@ -372,20 +387,6 @@ func storedFor(ctx *sql.Context, column, constant sql.Expression) (nearest, exac
 	return float64(float32(exact)), exact
 }
 
-// resultsOfQuery has only the types of the columns that no expression gives.
-func resultsOfQuery(ctx *sql.Context, query *plan.Subquery) (results []sql.Expression) {
-	if list := selectList(query.Query); len(list) > 0 && !hasNode(query.Query, isOfNodeType[*plan.SetOp]) {
-		for _, result := range list {
-			results = append(results, withoutAlias(result))
-		}
-		return results
-	}
-	for i, column := range query.Query.Schema(ctx) {
-		results = append(results, columnAt{i, column})
-	}
-	return results
-}
-
 // comparedWithRows is for IN, ANY and ALL. The sought value is the first child of each, and the subquery the last.
 func (p floatPlaces) comparedWithRows(ctx *sql.Context, test sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	query, _ := subqueryOf(test)
@@ -393,7 +394,7 @@ func (p floatPlaces) comparedWithRows(ctx *sql.Context, test sql.Expression) (sq
 		return test, transform.SameTree, nil
 	}
 	children, schema := slices.Clone(test.Children()), query.Query.Schema(ctx)
-	sought, results := slices.Clone(columnsOfRow(children[0])), resultsOfQuery(ctx, query)
+	sought, results := slices.Clone(columnsOfRow(children[0])), p.resultsOf(ctx, query.Query)
 	if len(sought) != len(results) || len(sought) != len(schema) {
 		return test, transform.SameTree, nil
 	}
@@ -457,16 +458,4 @@ func (t withPlaces) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return coerce.AsWritten(number.Float(ctx), t.places), nil
 	}
 	return strconv.FormatFloat(number.Float(ctx), 'f', t.places, 64), nil
-}
-
-// summed marks a column whose SUM is rounded to its places.
-type summed struct {
-	sql.Expression
-	places int
-}
-
-func (s summed) Children() []sql.Expression { return []sql.Expression{s.Expression} }
-
-func (s summed) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return summed{children[0], s.places}, nil
 }

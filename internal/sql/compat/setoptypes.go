@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 )
 
 // mendSetOp gives the columns of a UNION, INTERSECT or EXCEPT the types that MySQL does. Where the sides differ, the
@@ -26,7 +28,7 @@ func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transfo
 	}) {
 		cast := make([]sql.Node, len(sides))
 		for i, s := range sides {
-			cast[i] = s.castTo(ctx, common, len(sides))
+			cast[i] = s.castTo(ctx, common, len(sides), nil)
 		}
 		mended, err := withSides(ctx, op, &cast)
 		if err != nil {
@@ -104,6 +106,19 @@ func commonTypes(sides []side) (common []sql.Type) {
 type sideColumn struct {
 	columnAt
 	among int
+	// rounding is withPlaces of the column, for a float that the union keeps to so many places, and otherwise nil.
+	rounding sql.Expression
+}
+
+func (c sideColumn) Type(ctx *sql.Context) sql.Type {
+	return cmp.Or[sql.Expression](c.rounding, c.columnAt).Type(ctx)
+}
+
+func (c sideColumn) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if c.rounding != nil {
+		return c.rounding.Eval(ctx, row)
+	}
+	return c.columnAt.Eval(ctx, row)
 }
 
 func (c sideColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
@@ -163,12 +178,17 @@ func (s side) gives(ctx *sql.Context, types []sql.Type) bool {
 	return slices.EqualFunc(s.given.Schema(ctx), types, func(c *sql.Column, t sql.Type) bool { return c.Type.Equals(t) })
 }
 
-func (s side) castTo(ctx *sql.Context, types []sql.Type, among int) sql.Node {
+// castTo also rounds the columns whose positions are in places.
+func (s side) castTo(ctx *sql.Context, to []sql.Type, among int, places map[int]int) sql.Node {
 	var results []sql.Expression
 	for i, column := range s.query.Schema(ctx) {
-		result := sql.Expression(sideColumn{columnAt{i, column}, among})
-		if !column.Type.Equals(types[i]) {
-			result = castTo(result, types[i])
+		own := sideColumn{columnAt: columnAt{i, column}, among: among}
+		if kept, rounded := places[i]; rounded {
+			own.rounding = withPlaces{own.columnAt, kept, types.Float64}
+		}
+		result := sql.Expression(own)
+		if !column.Type.Equals(to[i]) {
+			result = castTo(result, to[i])
 		}
 		results = append(results, expression.NewAlias(ctx, column.Name, result))
 	}

@@ -128,8 +128,5 @@ func (s *floatSum) Eval(*sql.Context) (any, error) {
 	case s.average:
 		return s.sum / float64(s.terms), nil
 	}
-	if column, declaresPlaces := s.of.(summed); declaresPlaces {
-		return coerce.AsWritten(s.sum, column.places), nil
-	}
 	return s.sum, nil
 }

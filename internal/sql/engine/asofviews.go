@@ -17,7 +17,7 @@ import (
 
 // query has the engine plan a statement, and start it.
 func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
-	s.current.columnNames = nil
+	s.current.columnNames, s.current.resultBounds = nil, nil
 	statement, err := s.settleView(ctx, statement)
 	if err != nil {
 		return nil, nil, err
@@ -28,6 +28,9 @@ func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings
 		return nil, nil, err
 	}
 	schema, rows, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
+	if _, calls := statement.AST.(*sqlparser.Call); !calls { // whose result is that of a query which has passed here
+		schema = s.current.withResultBounds(schema)
+	}
 	return schema, rows, err
 }
 

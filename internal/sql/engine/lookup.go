@@ -240,5 +240,5 @@ func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	if err != nil || len(s.Warnings()) != warnings {
 		return nil, fastpath.ErrDeclined
 	}
-	return s.current.fields(ctx, node.Schema(ctx)), nil
+	return s.current.fields(ctx, s.current.withResultBounds(node.Schema(ctx))), nil
 }

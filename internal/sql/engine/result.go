@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -14,6 +15,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 )
 
@@ -129,6 +131,28 @@ func (st *statementState) okResult(ctx *sql.Context, ok types.OkResult) *sqltype
 	return result
 }
 
+// NoteResultBounds implements compat.Session.
+func (s *Session) NoteResultBounds(bounds []coerce.Bounds) { s.current.resultBounds = bounds }
+
+// withResultBounds gives the schema of the query that has just been planned the bounds that were noted for it, and no
+// others.
+func (st *statementState) withResultBounds(schema sql.Schema) sql.Schema {
+	bounds := st.resultBounds
+	if st.resultBounds = nil; len(bounds) != len(schema) {
+		if !slices.ContainsFunc(schema, func(column *sql.Column) bool { return coerce.BoundsOf(column) != "" }) {
+			return schema
+		}
+		bounds = make([]coerce.Bounds, len(schema))
+	}
+	schema = schema.Copy()
+	for i, column := range schema {
+		if types.IsFloat(column.Type) {
+			column.Extra = string(bounds[i])
+		}
+	}
+	return schema
+}
+
 // fields describes columns as the protocol does.
 func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	fields, origins := make([]*querypb.Field, len(schema)), st.origins()
@@ -159,6 +183,9 @@ func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb
 		}
 		if types.IsFloat(column.Type) {
 			field.Decimals = anyDecimals
+			if _, places, declared := coerce.BoundsOf(column).Places(); declared {
+				field.Decimals = uint32(places) //nolint:gosec // at most 30
+			}
 		}
 		fields[i] = field
 	}

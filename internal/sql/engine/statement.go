@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -323,6 +324,8 @@ type statementState struct {
 	viewNames map[string]sqlparser.TableName
 	// columnNames has those of each table that the present query has planned only to find them.
 	columnNames map[string][]string
+	// resultBounds has the places of the computed floats among the columns of the query that has just been planned.
+	resultBounds []coerce.Bounds
 	// namesTable marks a statement for which the planner has found a stored table.
 	namesTable bool
 	// commit ends the transaction with the statement, whatever @@autocommit says.

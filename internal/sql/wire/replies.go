@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"strconv"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -89,9 +90,11 @@ func (c *Conn) WritePrepared(id uint32, parameters, fields []*querypb.Field) {
 func (c *Conn) WriteTextRows(batch *sqltypes.Result) error {
 	for _, row := range batch.Rows {
 		p := c.compose()
-		for _, value := range row {
+		for i, value := range row {
 			if value.IsNull() {
 				p.byte(nullValue)
+			} else if value.IsFloat() {
+				p.countedBytes(withDecimals(value, batch.Fields[i].Decimals))
 			} else {
 				p.countedBytes(value.Raw())
 			}
@@ -99,6 +102,23 @@ func (c *Conn) WriteTextRows(batch *sqltypes.Result) error {
 		c.send(p)
 	}
 	return c.failure
+}
+
+// withDecimals spells a float with the places of its column, if that has a fixed number. A binary row has all its digits.
+func withDecimals(float sqltypes.Value, decimals uint32) []byte {
+	const mostDecimals = 30
+	if decimals > mostDecimals {
+		return float.Raw()
+	}
+	bits := 64
+	if float.Type() == sqltypes.Float32 {
+		bits = 32
+	}
+	f, err := strconv.ParseFloat(float.ToString(), bits)
+	if err != nil {
+		return float.Raw()
+	}
+	return strconv.AppendFloat(nil, f, 'f', int(decimals), 64)
 }
 
 // WriteBinaryRows sends rows in answer to COM_STMT_EXECUTE.
