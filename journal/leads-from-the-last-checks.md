@@ -25,8 +25,7 @@ These were seen or suspected, and have not been reproduced or mended.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
 - A table's alias that equals the name of a stale mirror once failed a query of `information_schema`.
-- A prepared `CALL` with a placeholder for an `OUT` parameter gets error 1414. 9cc68fa ran it, and dropped the value.
 - A joined `UPDATE` that reads a parent's column before it assigns it gets the old value. MySQL gave the new one.
 - With both a cascading and a restricting foreign key on one column, a `DELETE` is refused that MySQL allows by default.
-- 70,000 warnings by `SIGNAL` in one `CALL` took over 12 s. A list of 4,900 values beside another indexed condition takes 1 to 4 s.
+- A list of 4,900 values beside another indexed condition takes 1 to 4 s.
 - What signed reports cost on a narrow uplink, or with thousands of followers, is not measured.

@@ -2,25 +2,29 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
-**Found by** an independent, model-run test of stored procedures beside MySQL 9.6, after cac4094b.
+**Found by** an independent, model-run test of stored procedures beside MySQL 9.6, after cac4094b. A comparison of 110
+more procedures found the neighbours.
 
-**How it showed.** For an `ENUM` variable that holds its second member, `v + 0` and `v = 2` give 0. The known issue
-lists four more differences.
+**How it showed.** For an `ENUM` variable that holds its second member, `v + 0` and `v = 2` gave 0. A `BIT` variable was a
+number in results. An `IF` or `SET` made `FOUND_ROWS()` 1, and so did the `CALL` itself. In `HAVING`, an alias hid a
+variable. No handler caught an error in `DECLARE ... DEFAULT`. A variable's collation was ignored, an assignment that
+failed kept the old value, and a `SELECT ... INTO` without a row was an error.
 
-**Cause.** A variable is read as a literal, which for an `ENUM` is its text and for a `BIT` its number. Conditions and
-assignments run as queries, which `FOUND_ROWS()` counts. An error in a declaration ends the call. The cause in `HAVING`
-was not looked for.
+**Cause.** A variable was read as a literal, which has no such type. Conditions and assignments run as queries. The
+correction of `HAVING` replaced names while it parsed, before variables were looked for.
 
-**Fix.** None, and none was tried. An `ENUM` needs a typed value in the syntax, which no cast gives.
+**Fix.** Names of variables are marked before any correction (`compat/procedurevariables.go`). A value whose type no
+literal has enters the syntax as an expression. The engine takes `'2'` for the second member of a constant `ENUM`, so a
+comparison gets the name or the number. Only a procedure's own queries change the counts. Each variable of a declaration
+is assigned on its own, as by `SET`.
 
-**Test.** `TestAProceduresEnumHasItsNumber` in `internal/sql/server/procedures_test.go`, an expected failure. The other
-four have no test.
+A text variable still yields to a column's collation. MySQL would let a database's `_bin` win over a column that ignores
+case, but a Dolt database is `_bin` by default, whatever its tables were declared with, and Dolt goes by the column.
+
+**Test.** In `internal/sql/server/procedures_test.go`: `TestAProceduresEnumHasItsNameAndItsNumber`,
+`TestAProceduresTextHasItsCollation`, `TestOnlyAProceduresQueriesCountRows`, `TestAProceduresVariableHidesAnAlias` and
+`TestAnAssignmentThatFailsGoesToTheHandlerAndLeavesNull`.
 
 **Cost.** None.
-
-**Known issue.** In a stored procedure, an `ENUM` variable is only its text, so `v + 0` and `v = 2` give 0, and a `BIT`
-variable is a number in results. An `IF` or `SET` between a `SELECT` and `FOUND_ROWS()` makes that 1. In `HAVING`, an
-alias hides a variable of its name. No handler catches an error in `DECLARE ... DEFAULT`. Compare an `ENUM` by its text,
-read `FOUND_ROWS()` at once, name aliases unlike variables, and assign with `SET`.

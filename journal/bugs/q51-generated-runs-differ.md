@@ -31,15 +31,17 @@ and misorders groups by a key with an `EXISTS`.
 
 **Fix.** Our four wrong answers are mended, and the two later runs had none. They showed
 [an internal error](case-of-member-from-union.md), which is mended, and in seeds 600304 and 600486 a `HAVING` that gets
-error 1146, which is not. The spatial runs were not repeated. Seeds 500057, 500194, 600137 and one of the last run each
+error 1146. That condition was left to the engine, since it named a subquery with a `HAVING` of its own. Such a subquery
+is now written out if it is small, and an `AND` in parentheses is split. The spatial runs were not repeated. Seeds 500057, 500194, 600137 and one of the last run each
 have a statement that was stopped after 5 s on loaded cores. They were not traced.
 
 **Test.** Each fault has its own. `TestEveryPlanAnswersAsNestedScansDo` judges joins and subqueries without MySQL. `TestHavingFindsAJoinedTableBesideASubqueryThatHasItsOwn`
-in `internal/sql/compat/rarevalues_test.go` shows the refusal. No test shows the slow statements.
+in `internal/sql/compat/rarevalues_test.go` shows that, and the refusal that is left. No test shows the slow statements.
 
 **Cost.** None.
 
 **Known issue.** About one generated statement in 350,000 has had a wrong answer through a fault of ours. Those are
 mended, but more may remain. One in 100,000 takes seconds on small tables, such as a `LATERAL` table in a correlated
-subquery; `max_execution_time` stops it. A `HAVING` that has both an aggregate of a joined table and the alias of a
-subquery with its own `HAVING` may get error 1146; test it outside a derived table.
+subquery; `max_execution_time` stops it. A condition of `HAVING` may get error 1146 if it has both an aggregate of a
+joined table and the alias of a random value or an outer query's column without its table. Name that table, or test the
+alias outside a derived table.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -63,7 +64,7 @@ func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 }
 
 func splitConditions(condition sqlparser.Expr) []sqlparser.Expr {
-	if both, ok := condition.(*sqlparser.AndExpr); ok {
+	if both, ok := withoutParentheses(condition).(*sqlparser.AndExpr); ok {
 		return append(splitConditions(both.Left), splitConditions(both.Right)...)
 	}
 	return []sqlparser.Expr{condition}
@@ -199,15 +200,16 @@ func renamedColumn(query *sqlparser.Select, name *sqlparser.ColName) (found sqlp
 	return found
 }
 
-// isRepeatable reports whether a copy of some expressions gives the same values. It is false for a subquery that has
-// copies of its own, since those would double with each level.
+// isRepeatable reports whether a copy of some expressions gives the same values. It is false for a large subquery that
+// has copies of its own, since those would double with each level.
 func isRepeatable(exprs sqlparser.SQLNode) bool {
-	repeatable := true
+	const nodesOfSmall = 400
+	repeatable, small := true, sync.OnceValue(func() bool { return nodesIn(exprs) <= nodesOfSmall })
 	walkSyntax(exprs, func(node sqlparser.SQLNode) bool {
 		if call, ok := node.(*sqlparser.FuncExpr); ok {
 			name := call.Name.Lowered()
 			repeatable = repeatable && call.Over == nil && !slices.Contains(volatileFunctions, name) &&
-				name != havingFunction
+				(name != havingFunction || small())
 		}
 		return repeatable
 	})

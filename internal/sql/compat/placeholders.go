@@ -18,7 +18,7 @@ type Placeholder struct {
 	Fill     func(literal sqlparser.Expr)
 }
 
-// PlaceVariables replaces each bare name to which typeOf gives a type. As in MySQL, a variable hides a column.
+// PlaceVariables replaces each name that NewProcedureParser has found to be a variable's.
 func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.Type) (places []Placeholder, _ error) {
 	made := make(map[*sqlparser.ParenExpr]sqlparser.ColIdent)
 	asLiteral := func(place *sqlparser.Expr, forNull sqlparser.Expr) { // for a clause that takes no expression
@@ -34,7 +34,7 @@ func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.T
 	err := rewriteSyntax(root, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		switch n := node.(type) {
 		case *sqlparser.ColName:
-			if bareName(n) == nil || typeOf(n.Name.Lowered()) == nil {
+			if n.Qualifier != ofProcedure || typeOf(n.Name.Lowered()) == nil {
 				break
 			}
 			inner := &sqlparser.ParenExpr{Expr: &sqlparser.NullVal{}}
@@ -115,7 +115,7 @@ func castToType(literal sqlparser.Expr, typ sql.Type) (sqlparser.Expr, error) {
 	switch {
 	case types.IsGeometry(typ) || typ.Type() == sqltypes.Vector:
 		return literal, Unsupported("a stored procedure cannot have a variable of type %s", typ)
-	case types.IsUnsigned(typ) || types.IsBit(typ) || types.IsYear(typ):
+	case types.IsUnsigned(typ) || types.IsYear(typ):
 		target = "UNSIGNED"
 	case types.IsInteger(typ):
 		target = "SIGNED"
@@ -146,20 +146,27 @@ func castToType(literal sqlparser.Expr, typ sql.Type) (sqlparser.Expr, error) {
 	return cast, err
 }
 
-// DeclaredType is that of a variable or a parameter.
-func DeclaredType(declared *sqlparser.ColumnType) (sql.Type, error) {
+// DeclaredType is that of a variable or a parameter. A text has its database's collation unless it names another.
+func DeclaredType(declared *sqlparser.ColumnType, ofDatabase sql.CollationID) (sql.Type, error) {
 	if strings.EqualFold(declared.Type, "time") && declared.Length == nil {
 		return coerce.WholeTime, nil
 	}
-	return types.ColumnTypeToType(declared)
+	typ, err := types.ColumnTypeToType(declared)
+	if collated, ok := typ.(sql.TypeWithCollation); ok && collated.Collation() == sql.Collation_Unspecified {
+		return collated.WithNewCollation(ofDatabase)
+	}
+	return typ, err
 }
 
 // LiteralOf spells a value that its type holds, for a Placeholder.
 func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error) {
+	if coerce.IsMember(typ) || types.IsBit(typ) {
+		return sqlparser.InjectedExpr{Expression: &heldValue{value, typ}}, nil
+	}
 	if value == nil {
 		return &sqlparser.NullVal{}, nil
 	}
-	if types.IsInteger(typ) || types.IsBit(typ) || types.IsYear(typ) {
+	if types.IsInteger(typ) || types.IsYear(typ) {
 		return sqlparser.NewIntVal(fmt.Append(nil, value)), nil
 	}
 	if single, ok := value.(float32); ok { // whose own text has only six digits
@@ -168,6 +175,9 @@ func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error
 	text, err := coerce.Text(ctx, value, typ)
 	if types.IsBinaryType(typ) && !types.IsJSON(typ) {
 		return sqlparser.NewHexVal(fmt.Appendf(nil, "%X", text)), err
+	}
+	if types.IsTextOnly(typ) && textCollation(typ) != ctx.GetCollation() {
+		return sqlparser.InjectedExpr{Expression: &heldValue{text, types.CreateLongText(textCollation(typ))}}, err
 	}
 	return sqlparser.NewStrVal([]byte(text)), err
 }

@@ -52,13 +52,16 @@ func TestHavingFindsAColumnThatIsAResultUnderAnotherName(t *testing.T) {
 }
 
 func TestHavingFindsAJoinedTableBesideASubqueryThatHasItsOwn(t *testing.T) {
+	const top = "SELECT (SELECT MAX(id) FROM t HAVING MAX(id) > 0) AS top FROM t JOIN u ON t.id = u.id "
 	compattest.Run(t, []string{
 		"CREATE TABLE t (id INT)", "CREATE TABLE u (id INT, cost INT)", "INSERT INTO t VALUES (1)", "INSERT INTO u VALUES (1, 5)",
-	}, compattest.Case{
-		Query: "SELECT (SELECT MAX(id) FROM t HAVING MAX(id) > 0) AS top FROM t JOIN u ON t.id = u.id " +
-			"HAVING (top > 0 AND MIN(u.id + u.cost) = 6)",
-		Want: "1", OpenBug: "q51-generated-runs-differ",
-	})
+	},
+		asked(top+"HAVING (top > 0 AND MIN(u.id + u.cost) = 6)", "1"), asked(top+"HAVING top + MIN(u.id + u.cost) = 7", "1"),
+		asked("SELECT FLOOR(RAND()) AS r FROM t JOIN u HAVING (r = 0 AND MIN(u.id + u.cost) = 6)", "0"),
+		compattest.Case{
+			Query: "SELECT FLOOR(RAND()) AS r FROM t JOIN u HAVING r + MIN(u.id + u.cost) = 6",
+			Want:  "0", OpenBug: "q51-generated-runs-differ",
+		})
 }
 
 func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 )
 
 // A user variable takes its type from the Go value, in which an ENUM is a number and a DATE has a time. In MySQL it
-// holds these as texts.
+// holds these as texts, and a BIT column as a number.
 func init() {
 	register(Correction{Name: "uservariables", Order: 150, Plan: OverPlan(storeTextsInVariables)})
 }
@@ -49,6 +49,18 @@ func storeTextsInVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform
 func asHeldByVariable(ctx *sql.Context, value sql.Expression) sql.Expression {
 	if typ := value.Type(ctx); coerce.IsMember(typ) || isMoment(typ) || types.IsJSON(typ) {
 		return castTo(value, types.LongText)
+	} else if types.IsBit(typ) {
+		return castTo(value, types.Uint64)
 	}
 	return value
+}
+
+// SetUserVariable stores a value as SET would.
+func SetUserVariable(ctx *sql.Context, name string, value any, typ sql.Type) error {
+	held := asHeldByVariable(ctx, &heldValue{value, typ})
+	value, err := held.Eval(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return ctx.SetUserVariable(ctx, name, value, held.Type(ctx))
 }

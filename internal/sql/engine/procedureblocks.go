@@ -1,10 +1,10 @@
 package engine
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -14,6 +14,7 @@ import (
 // block has what one run of a BEGIN ... END has declared, by names in lower case.
 type block struct {
 	outer      *block
+	statements sqlparser.Statements
 	variables  map[string]*procedureVariable
 	cursors    map[string]*cursor
 	conditions map[string]*sqlparser.DeclareCondition
@@ -58,7 +59,7 @@ func (b *block) typeOf(name string) sql.Type {
 func (b *block) assign(ctx *sql.Context, names []string, schema sql.Schema, row sql.Row) (err error) {
 	for i, name := range names {
 		if users, isUsers := strings.CutPrefix(name, "@"); isUsers {
-			err = ctx.SetUserVariable(ctx, users, row[i], schema[i].Type)
+			err = compat.SetUserVariable(ctx, users, row[i], schema[i].Type)
 		} else if v := b.variable(name); v != nil {
 			err = v.set(ctx, row[i], compat.SourceTypeOf(schema[i]))
 		} else {
@@ -78,11 +79,23 @@ type procedureVariable struct {
 	value any
 }
 
-// set converts a value as a column of the variable's type would.
+// set converts a value as a column of the variable's type would. One that does not fit leaves NULL.
 func (v *procedureVariable) set(ctx *sql.Context, value any, from sql.Type) error {
 	fitted, err := compat.Destination{Name: v.name, Type: v.typ, Row: 1}.Fit(ctx, value, from)
-	if err == nil {
+	if v.value = nil; err == nil {
 		v.value = fitted
+	}
+	return err
+}
+
+// compute gives a variable the value of an expression. As in MySQL an error leaves NULL, unless a table is missing.
+func (r *procedureRun) compute(in *block, v *procedureVariable, e *sqlparser.Expr) error {
+	found, err := r.evaluate(in, e)
+	if err == nil {
+		return v.set(r.ctx, found.rows[0][0], compat.SourceTypeOf(found.schema[0]))
+	}
+	if MySQLError(err).Num != mysql.ERNoSuchTable {
+		v.value = nil
 	}
 	return err
 }
@@ -101,23 +114,22 @@ func (r *procedureRun) declare(in *block, statement *sqlparser.Declare) error {
 	return nil
 }
 
+// declareVariables computes the default anew for each, and gives each failure to the handlers of the outer blocks.
 func (r *procedureRun) declareVariables(in *block, declaration *sqlparser.DeclareVariables) error {
-	typ, err := compat.DeclaredType(&declaration.VarType)
+	typ, err := compat.DeclaredType(&declaration.VarType, r.collation)
 	if err != nil {
 		return fatal{err}
 	}
-	initial := &resultSet{sql.Schema{{Type: types.Null}}, []sql.Row{{nil}}}
-	if declaration.VarType.Default != nil {
-		if initial, err = r.evaluate(in, &declaration.VarType.Default); err != nil {
-			return fatal{err} // the statements that follow would read a variable that is not there
-		}
-	}
+	added := make(map[string]*procedureVariable) // which the default does not see
 	for _, name := range declaration.Names {
-		in.variables[name.Lowered()] = &procedureVariable{name: name.String(), typ: typ}
-		if err := in.assign(r.ctx, []string{name.String()}, initial.schema, initial.rows[0]); err != nil {
-			return fatal{err}
+		v := &procedureVariable{name: name.String(), typ: typ}
+		if added[name.Lowered()] = v; declaration.VarType.Default != nil {
+			if err := r.handle(in, r.compute(in, v, &declaration.VarType.Default)); err != nil {
+				return err
+			}
 		}
 	}
+	maps.Copy(in.variables, added)
 	return nil
 }
 

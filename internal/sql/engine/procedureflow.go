@@ -24,11 +24,7 @@ func (r *procedureRun) statements(in *block, all sqlparser.Statements) error {
 		return fatal{err}
 	}
 	for _, statement := range all {
-		err := r.statement(in, statement)
-		if err != nil && !is[jump](err) && !is[fatal](err) {
-			err = r.handle(in, err)
-		}
-		if err != nil {
+		if err := r.handle(in, r.statement(in, statement)); err != nil {
 			return err
 		}
 	}
@@ -61,6 +57,7 @@ func (r *procedureRun) flow(in *block, statement sqlparser.Statement) error {
 	switch s := statement.(type) {
 	case *sqlparser.BeginEndBlock:
 		inner := newBlock(in)
+		inner.statements = s.Statements
 		err := r.statements(inner, s.Statements)
 		if j, ok := errors.AsType[jump](err); ok && (j.exits == inner || j.isTo(s.Label) && !j.iterates) {
 			return nil

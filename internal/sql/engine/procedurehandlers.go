@@ -26,6 +26,11 @@ const erNoData = 1329
 
 var errNoData = mysql.NewSQLError(erNoData, classNotFound+"000", "no data: no row was fetched or selected")
 
+// warning is a condition after which a procedure goes on, if no handler takes it.
+type warning struct{ error }
+
+func (w warning) Unwrap() error { return w.error }
+
 // fatal ends a procedure, whatever handlers it has.
 type fatal struct{ cause error }
 
@@ -34,6 +39,9 @@ func (f fatal) Error() string { return f.cause.Error() }
 // handle runs the handler for a statement's error. It returns nil if the next statement is to run.
 // No handler gets a refusal or a fault of the node: a write would then seem to have happened, or a read to be complete.
 func (r *procedureRun) handle(in *block, err error) error {
+	if err == nil || is[jump](err) || is[fatal](err) {
+		return err
+	}
 	condition := MySQLError(err)
 	uncatchable := []int{mysql.ERNotSupportedYet, mysql.ERQueryInterrupted, erTemporary, erInternal, limits.ErrMemory.Num}
 	if r.ctx.Err() != nil || slices.Contains(uncatchable, condition.Num) {
@@ -57,7 +65,13 @@ func (r *procedureRun) handle(in *block, err error) error {
 				return err
 			}
 			return jump{exits: b}
+		} else if b.willHandle(kind) { // MySQL chooses that handler, and then finds that it is not there yet
+			break
 		}
+	}
+	if is[warning](err) {
+		r.ctx.Warn(condition.Num, "%s", condition.Message)
+		return nil
 	}
 	return fatal{err}
 }
@@ -65,12 +79,23 @@ func (r *procedureRun) handle(in *block, err error) error {
 // handlerFor finds the block's own handler of a kind, or nil.
 func (b *block) handlerFor(kind sqlparser.DeclareHandlerConditionValue) *sqlparser.DeclareHandler {
 	for _, handler := range b.handlers {
-		if slices.ContainsFunc(handler.ConditionValues,
-			func(value sqlparser.DeclareHandlerCondition) bool { return value.ValueType == kind }) {
+		if isFor(handler, kind) {
 			return handler
 		}
 	}
 	return nil
+}
+
+func (b *block) willHandle(kind sqlparser.DeclareHandlerConditionValue) bool {
+	return slices.ContainsFunc(b.statements, func(statement sqlparser.Statement) bool {
+		declaration, ok := statement.(*sqlparser.Declare)
+		return ok && declaration.Handler != nil && isFor(declaration.Handler, kind)
+	})
+}
+
+func isFor(handler *sqlparser.DeclareHandler, kind sqlparser.DeclareHandlerConditionValue) bool {
+	return slices.ContainsFunc(handler.ConditionValues,
+		func(value sqlparser.DeclareHandlerCondition) bool { return value.ValueType == kind })
 }
 
 // addHandler takes the kinds that Dolt can define.

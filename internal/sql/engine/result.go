@@ -73,6 +73,7 @@ func bind(params Params) (Bindings, error) {
 	return bindings, nil
 }
 
+// encode makes a single batch if send is nil.
 func (st *statementState) encode(
 	ctx *sql.Context, schema sql.Schema, rows sql.RowIter, send func(*sqltypes.Result) error,
 ) (*sqltypes.Result, error) {
@@ -106,7 +107,8 @@ func (st *statementState) encode(
 				}
 			}
 		}
-		if batch.Rows = append(batch.Rows, values); size < fastpath.BatchBytes && len(batch.Rows) < fastpath.BatchRows {
+		if batch.Rows = append(batch.Rows, values); send == nil ||
+			size < fastpath.BatchBytes && len(batch.Rows) < fastpath.BatchRows {
 			continue
 		}
 		if err := errors.Join(ctx.Err(), send(batch)); err != nil {

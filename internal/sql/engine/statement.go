@@ -10,6 +10,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -107,6 +108,10 @@ func (s executor) execute(
 	if err != nil {
 		return nil, nil, err
 	}
+	if s.current.isCall() { // whose count is that of the procedure's last query, and not of the rows that are sent
+		found := &ctx.GetLastQueryInfo().FoundRows
+		defer found.Store(found.Load())
+	}
 	defer func() { err = cmp.Or(err, iter.Close(ctx)) }()
 	if s.current.namesTable && hasRows(schema) && !s.current.isShow() {
 		s.tx.NoteQuery()
@@ -169,6 +174,9 @@ func (s *Session) enter(statement Statement, why purpose) error {
 	s.current = statementState{
 		rights: s.client.Rights(), text: statement.Text, meant: s.prepared.meant(statement), previews: why == toPreview,
 		before: tracesOf(s.GetLastQueryInfo()),
+	}
+	if execute, ok := statement.AST.(*sqlparser.Execute); ok {
+		s.current.using = execute.VarList
 	}
 	s.times.StartStatement()
 	if err := s.checkRights(); err != nil {
@@ -311,6 +319,10 @@ type statementState struct {
 	text   string
 	// meant is the statement, or for EXECUTE the prepared one. It is empty on the fast path.
 	meant Statement
+	// using has the variables that an EXECUTE gives for the placeholders.
+	using []string
+	// outputs is for TakeOutputs.
+	outputs *sqltypes.Result
 	// revisions are the names of the form `database/revision` that the statement uses.
 	revisions []string
 	// params are set only for a fast lookup.

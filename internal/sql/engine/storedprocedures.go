@@ -2,16 +2,14 @@ package engine
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
-	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
 // A procedure that came from Dolt runs here, and not in the engine's interpreter, which gives a variable no type and
@@ -26,6 +24,8 @@ func (st *statementState) isCall() bool {
 type procedureRun struct {
 	session executor
 	ctx     *sql.Context
+	// collation is that of the procedure's database.
+	collation sql.CollationID
 	// queries has those that have run, by the address of the syntax that each was made from.
 	queries map[queryKey]*procedureQuery
 	// result is that of the last query without INTO. The client gets no other.
@@ -46,30 +46,26 @@ func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (sq
 	if err != nil {
 		return nil, err
 	}
-	parameters, err := bindParameters(ctx, procedure, node, row)
+	run := &procedureRun{
+		session: s, ctx: ctx, collation: database{node.Database().Name()}.GetCollation(ctx),
+		queries: make(map[queryKey]*procedureQuery),
+		result:  &resultSet{types.OkResultSchema, []sql.Row{{types.NewOkResult(0)}}},
+	}
+	parameters, err := run.bindParameters(procedure, node, row)
 	if err != nil {
 		return nil, err
 	}
 	defer s.SetCurrentDatabase(s.GetCurrentDatabase())
 	s.SetCurrentDatabase(node.Database().Name())
 	s.current.share.Gathers()
-	run := &procedureRun{
-		session: s, ctx: ctx, queries: make(map[queryKey]*procedureQuery),
-		result: &resultSet{types.OkResultSchema, []sql.Row{{types.NewOkResult(0)}}},
-	}
 	if err := run.statements(parameters, sqlparser.Statements{procedure.Body}); err != nil {
 		if ended, unhandled := err.(fatal); unhandled { //nolint:errorlint // it is never wrapped
 			err = ended.cause
 		}
 		return nil, err
 	}
-	for i, parameter := range procedure.Params {
-		if given, ok := node.Params[i].(*expression.UserVar); ok && isWritten(parameter) {
-			v := parameters.variable(parameter.Name)
-			if err := ctx.SetUserVariable(ctx, given.Name, v.value, v.typ); err != nil {
-				return nil, err
-			}
-		}
+	if err := run.giveParameters(procedure, node, parameters); err != nil {
+		return nil, err
 	}
 	node.SetSchema(run.result.schema)
 	return sql.RowsToRowIter(run.result.rows...), nil
@@ -82,47 +78,13 @@ func (s executor) parseProcedure(ctx *sql.Context, node *plan.Call) (*sqlparser.
 		return nil, cmp.Or[error](err, sql.ErrStoredProcedureDoesNotExist.New(node.Name))
 	}
 	options := sql.NewSqlModeFromString(stored.SqlMode).ParserOptions()
-	parsed, text, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, stored.CreateStatement, ';', false, options)
+	parsed, text, _, err := compat.NewProcedureParser(limits.NewParser()).
+		ParseWithOptions(ctx.Context, stored.CreateStatement, ';', false, options)
 	if create, ok := parsed.(*sqlparser.DDL); ok && create.ProcedureSpec != nil {
 		compat.NameResults(create.ProcedureSpec.Body, text)
 		return create.ProcedureSpec, err
 	}
 	return nil, cmp.Or(err, compat.Unsupported("the definition of %s is not that of a procedure", node.Name))
-}
-
-func isWritten(parameter sqlparser.ProcedureParam) bool {
-	return parameter.Direction != sqlparser.ProcedureParamDirection_In
-}
-
-// bindParameters makes the outermost block.
-func bindParameters(ctx *sql.Context, procedure *sqlparser.ProcedureSpec, node *plan.Call, row sql.Row) (*block, error) {
-	if len(node.Params) != len(procedure.Params) {
-		return nil, sql.ErrCallIncorrectParameterCount.New(node.Name, len(procedure.Params), len(node.Params))
-	}
-	outermost := newBlock(nil)
-	for i, parameter := range procedure.Params {
-		typ, err := compat.DeclaredType(&parameter.Type)
-		if err != nil {
-			return nil, err
-		}
-		v, given := &procedureVariable{name: parameter.Name, typ: typ}, node.Params[i]
-		outermost.variables[strings.ToLower(parameter.Name)] = v
-		if _, isVariable := given.(*expression.UserVar); !isVariable && isWritten(parameter) {
-			const erNotVariable = 1414
-			return nil, mysql.NewSQLError(erNotVariable, "42000", "argument %d of %s must be a variable", i+1, node.Name)
-		}
-		if parameter.Direction == sqlparser.ProcedureParamDirection_Out {
-			continue
-		}
-		value, err := given.Eval(ctx, row)
-		if err == nil {
-			err = v.set(ctx, value, compat.SourceType(ctx, given))
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return outermost, nil
 }
 
 func errOnlyReads(statement sqlparser.Statement) error {
@@ -196,6 +158,11 @@ func (r *procedureRun) query(
 		}
 		place.Fill(literal)
 	}
+	if _, selects := key.statement.(sqlparser.SelectStatement); !selects {
+		info := r.ctx.GetLastQueryInfo() // which only a statement of the procedure's own may change
+		defer info.FoundRows.Store(info.FoundRows.Load())
+		defer info.RowCount.Store(info.RowCount.Load())
+	}
 	r.ctx.SetQueryTime(sql.Now()) // NOW() is the start of each statement, not of the CALL
 	schema, rows, err := r.session.query(r.ctx, Statement{AST: q.statement}, nil)
 	if err != nil {
@@ -220,14 +187,17 @@ func (r *procedureRun) selectStatement(in *block, statement sqlparser.SelectStat
 	case q.into == nil:
 		r.result = found
 		return nil
-	case len(found.rows) > 1:
-		return sql.ErrMoreThanOneRow.New()
 	case len(found.schema) != len(q.into):
 		return sql.ErrColumnNumberDoesNotMatch.New()
-	case len(found.rows) == 0:
-		return errNoData
 	}
-	return in.assign(r.ctx, q.into, found.schema, found.rows[0])
+	r.ctx.GetLastQueryInfo().RowCount.Store(int64(len(found.rows)))
+	if len(found.rows) == 0 {
+		return warning{errNoData}
+	}
+	if err = in.assign(r.ctx, q.into, found.schema, found.rows[0]); err == nil && len(found.rows) > 1 {
+		return sql.ErrMoreThanOneRow.New()
+	}
+	return err
 }
 
 // evaluate gives a result of one row and one column.
@@ -259,16 +229,13 @@ func (r *procedureRun) set(in *block, statement *sqlparser.Set) error {
 	e := statement.Exprs[0]
 	if e.Scope == sqlparser.SetScope_User {
 		_, _, err := r.query(in, queryKey{statement: statement}, func() (sqlparser.Statement, error) { return statement, nil })
+		r.ctx.GetLastQueryInfo().RowCount.Store(0)
 		return err
 	}
 	if e.Scope != sqlparser.SetScope_None || in.variable(e.Name.String()) == nil {
 		return errOnlyReads(statement)
 	}
-	found, err := r.evaluate(in, &e.Expr)
-	if err != nil {
-		return err
-	}
-	return in.assign(r.ctx, []string{e.Name.String()}, found.schema, found.rows[0])
+	return r.compute(in, in.variable(e.Name.String()), &e.Expr)
 }
 
 // NewStoredProcParam implements sql.Session. The engine's would keep a parameter for as long as the session.

@@ -76,6 +76,10 @@ func (c *client) answer(r request) (rest string, err error) {
 		defer reply.Recycle()
 	}
 	c.leaving = c.session.Released()
+	// As in MySQL, a client that cannot take several results of a prepared statement gets no OUT parameters.
+	if outputs := c.session.TakeOutputs(); outputs != nil && reply == nil && c.conn.Has(wire.CapabilityPreparedResults) {
+		return "", out.finishCall(last, outputs)
+	}
 	c.setStatus(rest != "" && !c.leaving)
 	return rest, out.finish(last)
 }
@@ -187,6 +191,24 @@ func (r *results) finish(last *sqltypes.Result) error {
 		conn.WriteEnd(warnings)
 	}
 	return nil
+}
+
+// finishCall is finish for a prepared CALL, whose OUT parameters follow as a result of their own, and then an OK.
+func (r *results) finishCall(last, outputs *sqltypes.Result) error {
+	const statusOutParameters = 0x1000
+	r.client.setStatus(true)
+	if len(last.Fields) > 0 {
+		if err := r.finish(last); err != nil {
+			return err
+		}
+	}
+	r.client.conn.Status |= statusOutParameters
+	r.described = false
+	if err := r.finish(outputs); err != nil {
+		return err
+	}
+	r.client.setStatus(false)
+	return r.finish(&sqltypes.Result{})
 }
 
 func (r *results) stop() {

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/sql/wire"
 )
 
 // The answers are those of MySQL 9.6 to the same procedures.
@@ -71,7 +73,61 @@ func TestAProcedureSetsSeveralVariablesInTurn(t *testing.T) {
 	withProcedures(t).expect("CALL several()", "13,13,7,1")
 }
 
-func TestAProceduresEnumHasItsNumber(t *testing.T) {
-	got := withProcedures(t).ask("CALL members()")
-	knownbug.Open(t, "procedure-rare-answers-differ", func(t require.TestingT) { require.Equal(t, "m,2,1", got) })
+func TestAProceduresEnumHasItsNameAndItsNumber(t *testing.T) {
+	c := withProcedures(t)
+	c.expect("CALL members()", "m,2,1,2,5,2,A,65,0,0,1,3")
+	c.must("CALL member_out(@size, @bits)")
+	c.expect("SELECT @size, @size + 0, @bits", "m,0,65")
+}
+
+func TestAProceduresTextHasItsCollation(t *testing.T) {
+	c := withProcedures(t)
+	c.expect("CALL collated('A')", "1,0,0")
+	c.must("ALTER DATABASE atlas COLLATE utf8mb4_0900_ai_ci")
+	c.expect("CALL collated('A')", "1,1,0")
+}
+
+func TestOnlyAProceduresQueriesCountRows(t *testing.T) {
+	c := withProcedures(t)
+	c.expect("CALL counts()", "3,0,NULL")
+	c.expect("SELECT FOUND_ROWS()", "2")
+}
+
+func TestAProceduresVariableHidesAnAlias(t *testing.T) {
+	withProcedures(t).expect("CALL hides(1)", "2,2; 3,3")
+}
+
+func TestAnAssignmentThatFailsGoesToTheHandlerAndLeavesNull(t *testing.T) {
+	c := withProcedures(t)
+	c.expect("CALL fails()", ".....,5,NULL,1,NULL,NULL,0")
+	c.refused("CALL fails_early()", 1264, "")
+}
+
+func TestExecuteGivesOutParametersToItsVariables(t *testing.T) {
+	c := withProcedures(t)
+	c.must("SET @x = 2, @z = 7", "PREPARE p FROM 'CALL outputs(?, @y, ?)'", "EXECUTE p USING @x, @z")
+	c.expect("SELECT @x, @y, @z", "2.5,2020-01-02,NULL")
+}
+
+func TestAPreparedCallSendsItsOutParameters(t *testing.T) {
+	const plain, more, out = mysql.ServerStatusAutocommit, mysql.ServerMoreResultsExists, 0x1000
+	server := serveStore(t, "testdata/procedures")
+	server.connect("").must("CREATE DATABASE IF NOT EXISTS db")
+	c, _ := server.dialRawWith(t, utf8mb4Collation, wire.CapabilityPreparedResults)
+	id := c.prepare("CALL atlas.twice(?)")
+	result := func(first string) string {
+		require.Equal(t, "\x01", first)
+		c.readToEnd()
+		rows, status := c.readToEnd()
+		return fmt.Sprintf("%q %x", rows, status)
+	}
+	for _, n := range []uint32{21, 4} {
+		const oneInteger = "\x00\x01\x03\x00" // no NULL, and a type
+		first := c.ask(mysql.ComStmtExecute, id+"\x00"+number(1)+oneInteger+number(n))
+		require.Equal(t, fmt.Sprintf("%q %x", []string{"\x00\x00\x04done"}, plain|more), result(first))
+		require.Equal(t, fmt.Sprintf("%q %x", []string{"\x00\x00" + number(2*n)}, plain|more|out), result(c.read()))
+		require.Equal(t, okAndAutocommit, c.read())
+	}
+	require.Equal(t, "\x011", c.query("SELECT 1"))
+	server.connect("atlas").expect("CALL twice(?)", "done", 21) // Go's driver asks for one result only
 }

@@ -36,6 +36,10 @@ const (
 )
 
 func (s testServer) dialRaw(t *testing.T, collation byte) (c rawClient, answer string) {
+	return s.dialRawWith(t, collation, 0)
+}
+
+func (s testServer) dialRawWith(t *testing.T, collation byte, moreCapabilities uint32) (c rawClient, answer string) {
 	conn, err := net.Dial("tcp", s.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
@@ -44,7 +48,8 @@ func (s testServer) dialRaw(t *testing.T, collation byte) (c rawClient, answer s
 	c.read()
 	const capabilities = mysql.CapabilityClientProtocol41 | mysql.CapabilityClientSecureConnection |
 		mysql.CapabilityClientConnectWithDB
-	c.write(1, number(capabilities)+number(0)+string([]byte{collation})+string(make([]byte, 23))+"root\x00\x00db\x00")
+	c.write(1, number(capabilities|moreCapabilities)+number(0)+
+		string([]byte{collation})+string(make([]byte, 23))+"root\x00\x00db\x00")
 	return c, c.read()
 }
 

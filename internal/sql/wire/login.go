@@ -30,8 +30,11 @@ const (
 		mysql.CapabilityClientProtocol41 | mysql.CapabilityClientTransactions | mysql.CapabilityClientSecureConnection |
 		mysql.CapabilityClientMultiStatements | mysql.CapabilityClientMultiResults | mysql.CapabilityClientPluginAuth |
 		mysql.CapabilityClientConnAttr | mysql.CapabilityClientPluginAuthLenencClientData |
-		mysql.CapabilityClientDeprecateEOF
+		mysql.CapabilityClientDeprecateEOF | CapabilityPreparedResults
 )
+
+// CapabilityPreparedResults is CLIENT_PS_MULTI_RESULTS: a prepared statement may have several results.
+const CapabilityPreparedResults = 1 << 18
 
 // ErrPasswordWithoutTLS is for a client that has a password, and no safe way to send it.
 var ErrPasswordWithoutTLS = errors.New("a password is accepted only over TLS")

@@ -122,7 +122,47 @@ CREATE PROCEDURE several() BEGIN
 END //
 CREATE PROCEDURE members() BEGIN
   DECLARE size ENUM('s', 'm') DEFAULT 'm';
-  SELECT size, size + 0, size = 2;
+  DECLARE tags SET('b', 'c', 'a') DEFAULT 'a,b';
+  DECLARE bits BIT(8) DEFAULT 65;
+  DECLARE place INT DEFAULT size;
+  SELECT size, size + 0, size = 2, place, tags + 0, FIND_IN_SET('a', tags), bits, bits + 0,
+    SUM(CONCAT(id) = size), SUM(CONCAT(id) IN (size, tags)), SUM(id = size), COUNT(NULLIF(CONCAT(id), size)) FROM t;
 END //
+CREATE PROCEDURE member_out(OUT size ENUM('s', 'm'), OUT bits BIT(8)) BEGIN SET size = 2; SET bits = 65; END //
+CREATE PROCEDURE collated(word VARCHAR(9)) BEGIN
+  DECLARE loose VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_0900_ai_ci DEFAULT word;
+  SELECT loose = 'a', word = 'a', (SELECT COUNT(*) FROM t WHERE name = word);
+END //
+CREATE PROCEDURE counts() BEGIN
+  DECLARE x, found, changed INT;
+  SELECT SQL_CALC_FOUND_ROWS id FROM t LIMIT 1;
+  IF EXISTS (SELECT 1 FROM t WHERE id = 1) THEN SET @x = 1; END IF;
+  SET found = FOUND_ROWS();
+  SELECT id INTO x FROM t WHERE id = 9;
+  SET changed = ROW_COUNT();
+  SELECT SQL_CALC_FOUND_ROWS found, changed, x FROM t WHERE id > 1 LIMIT 1;
+END //
+CREATE PROCEDURE hides(n INT) BEGIN
+  BEGIN DECLARE total INT DEFAULT 0; END;
+  SELECT id AS n, SUM(id) AS total FROM t GROUP BY id HAVING n = 1 AND total > 1 ORDER BY id;
+END //
+CREATE PROCEDURE fails() BEGIN
+  DECLARE steps TEXT DEFAULT '';
+  DECLARE kept, lost, first_ TINYINT DEFAULT 5;
+  DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET steps = CONCAT(steps, '.');
+  SET kept = (SELECT id FROM missing);
+  SET lost = 300;
+  SELECT id INTO first_ FROM t ORDER BY id;
+  BEGIN
+    DECLARE a, b TINYINT DEFAULT 300;
+    DECLARE c, d CHAR(36) DEFAULT UUID();
+    SELECT steps, kept, lost, first_, a, b, c = d;
+  END;
+END //
+CREATE PROCEDURE fails_early() BEGIN
+  DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @handled = 1;
+  BEGIN DECLARE a TINYINT DEFAULT 300; DECLARE CONTINUE HANDLER FOR SQLEXCEPTION SET @handled = 2; END;
+END //
+CREATE PROCEDURE twice(INOUT n INT) BEGIN SET n = 2 * n; SELECT 'done'; END //
 DELIMITER ;
 CALL dolt_commit('-Am', 'procedures');
