@@ -14,7 +14,7 @@ cuts counted as one long failure.
 
 **Fix.** A round that gets further in the journal than any before also ends a failure.
 
-**Test.** The script that showed it passes. `TestAMirrorGetsThroughALongJournalOverALinkThatKeepsBreaking` in
-`internal/dolt/mirror` covers the progress, and not the mark.
+**Test.** `TestTwoFailuresWithProgressBetweenThemAreNotOneOutage` in `internal/dolt/mirror`, seen to fail without the fix. The
+script that showed it passes.
 
 **Cost.** None.

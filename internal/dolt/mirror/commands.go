@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -19,6 +22,9 @@ const releaseTimeout = 10 * time.Second
 
 // maxCopyTries bounds how often a command begins again because the leader has changed the mirror's record.
 const maxCopyTries = 3
+
+// maxCollections bounds how often a command goes on after what may have been a collection, and may as well be damage.
+const maxCollections = 5
 
 // errUnclaimed ends a try that has done nothing yet.
 var errUnclaimed = fmt.Errorf("cannot claim the database: %w", decision.ErrMirrorChanged)
@@ -99,13 +105,8 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 			return Result{}, errUnclaimed
 		}
 	}
-	// A busy source always has more, so the command ends once the database has all that came before it.
-	for synced := (time.Time{}); err == nil && synced.IsZero(); {
-		earlier, began := round, time.Now()
-		if round, err = j.round(running); err == nil {
-			synced = j.syncedAt(began, synced)
-		}
-		round.Changes, round.Chunks = round.Changes+earlier.Changes, round.Chunks+earlier.Chunks
+	if err == nil {
+		round, err = j.catchUp(running)
 	}
 	after := before
 	if err == nil && request.Follow {
@@ -133,6 +134,31 @@ func (r *Runner) copy(ctx context.Context, request Request, progress func(done, 
 		Database: database, Source: source.String(), Following: request.Follow, Round: round,
 		Duration: time.Since(started),
 	}, nil
+}
+
+// catchUp ends once the database has all that the source had before, since a busy source always has more.
+func (c *copier) catchUp(ctx context.Context) (total Round, _ error) {
+	for collections := 0; ; {
+		began := time.Now()
+		round, err := c.round(ctx)
+		if mayBeCollection(err) && collections < maxCollections {
+			collections++
+			continue
+		} else if err != nil {
+			return total, err
+		}
+		round.Changes, round.Chunks = round.Changes+total.Changes, round.Chunks+total.Chunks
+		if total = round; !c.syncedAt(began, time.Time{}).IsZero() {
+			return total, nil
+		}
+	}
+}
+
+// mayBeCollection reports whether a round failed as one does when the source replaces its files: they are gone, other
+// bytes lie in a chunk's place, or the root that was being copied is no longer kept. The next round looks afresh.
+func mayBeCollection(err error) bool {
+	return isRefusal(err) || chunk.IsMissing(err) || errors.Is(err, journal.ErrReplaced) ||
+		errors.Is(err, errFileChanged) || errors.Is(err, serial.ErrMalformed)
 }
 
 // takeOver begins a command's job. It first stops any job that is following the database's source.

@@ -1,7 +1,9 @@
 package mirror_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -179,5 +181,59 @@ func TestAMirrorGetsThroughALongJournalOverALinkThatKeepsBreaking(t *testing.T) 
 		}
 	}))
 	s.voter.leader.Store(s.voter)
+	s.voter.awaitLog("create topic")
+}
+
+func TestTwoFailuresWithProgressBetweenThemAreNotOneOutage(t *testing.T) {
+	t.Parallel()
+	const part = 8 << 20 // what one round reads of a journal
+	s := newStory(t, false)
+	s.voter.await(mirror.Following, "")
+	s.voter.leader.Store(nil)
+	s.voter.await(mirror.OnLeader, "")
+	padTo := func(size int) {
+		s.dolt.edit(func(k *disk) {
+			for len(k.journal) < size {
+				k.journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.journal)
+			}
+		})
+	}
+	padTo(part * 3 / 2)
+	s.dolt.set(targets{}) // a root that changes no ref
+	padTo(part * 4)
+	s.dolt.set(targets{topic: s.dolt.main})
+
+	// One download fails in the journal's first part, and one in its fourth.
+	var failures atomic.Int64
+	var inSecondPart atomic.Bool
+	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+		var offset int64
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &offset) // a call has no range
+		inSecondPart.CompareAndSwap(false, offset > part*5/4)
+		if offset > part/2 && failures.CompareAndSwap(0, 1) || offset > part*7/2 && failures.CompareAndSwap(1, 2) {
+			r.Header.Set("If-Match", `"another"`)
+		}
+	}))
+	// The mirror is held up in its own cluster: at that root, and before its one entry.
+	held, resumed := make(chan struct{}), make(chan struct{})
+	holdOnce := sync.OnceFunc(func() { close(held); _ = parallel.Await(s.Context(), resumed) })
+	s.voter.afterRead.Store(new(func(context.Context) {
+		if inSecondPart.Load() {
+			holdOnce()
+		}
+	}))
+	submitting, submit := make(chan struct{}), make(chan struct{})
+	s.voter.beforeSubmit.Store(new(sync.OnceFunc(func() { close(submitting); _ = parallel.Await(s.Context(), submit) })))
+	wasMarked := func() bool { _, times := s.voter.mark(); return times > 0 }
+
+	s.voter.leader.Store(s.voter)
+	<-held
+	require.EqualValues(t, 1, failures.Load())
+	require.Never(t, wasMarked, 2*maxStaleness, 10*time.Millisecond)
+	close(resumed)
+	<-submitting
+	require.EqualValues(t, 2, failures.Load())
+	require.Never(t, wasMarked, maxStaleness/2, 10*time.Millisecond)
+	close(submit)
 	s.voter.awaitLog("create topic")
 }
