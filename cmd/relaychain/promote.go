@@ -19,7 +19,7 @@ type promoteCmd struct {
 	remote
 	Config   configFile `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
 	Dir      string     `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
-	Survivor []string   `placeholder:"HOST:PORT" help:"Another node to ask what it has. May be repeated."`
+	Survivor []string   `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
 	Yes      bool       `help:"Act. Without it, the plan is shown and nothing changes."`
 	Force    bool       `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
 }
@@ -41,7 +41,7 @@ func (c *promoteCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if stopped, ok := candidate.(operate.Stopped); ok {
-		return atomicfile.KeepOwner(stopped.Node.Config().Data, func() error { return c.promote(ctx, candidate) })
+		return atomicfile.KeepOwnerOfAll(stopped.Node.Config().Data, func() error { return c.promote(ctx, candidate) })
 	}
 	return c.promote(ctx, candidate)
 }

@@ -48,7 +48,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil || c.Check {
 		return err
 	}
-	return atomicfile.KeepOwner(n.Config().Data, func() error { return n.Run(ctx) })
+	return atomicfile.KeepOwnerOfAll(n.Config().Data, func() error { return n.Run(ctx) })
 }
 
 func tuneRuntime(settings config.Live) {

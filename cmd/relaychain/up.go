@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
 
@@ -73,8 +74,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr,
 			"\nSome nodes are not ready yet. To see why: relaychain status --node %s\n", cluster.Nodes()[0].HTTP)
 	})
-	err = cluster.StartWatched(ctx, func(n *localcluster.Node, forgotten bool) {
-		if forgotten {
+	err = cluster.StartWatched(ctx, func(n *localcluster.Node, shutOut bool) {
+		if shutOut && n.Role == status.Primary {
+			fmt.Fprintf(os.Stderr, "\n%s is no voter, and answers no reads until: relaychain voter add %[1]s %s\n",
+				n.Name, n.Peer)
+		} else if shutOut {
 			fmt.Fprintf(os.Stderr, "\n%s was forgotten, and answers no reads until: relaychain forget --undo %[1]s\n", n.Name)
 		}
 		_ = bar.Add(1)

@@ -64,7 +64,11 @@ func (c *verifyCmd) verify(ctx context.Context, progress func(httpapi.Progress))
 			return store.Verified{}, err
 		}
 		var verified store.Verified
-		err = atomicfile.KeepOwner(cmp.Or(c.Data, n.Config().Data), func() (err error) {
+		keepOwner := atomicfile.KeepOwnerOfAll
+		if c.Data != "" { // a slip may name any directory
+			keepOwner = atomicfile.KeepOwner
+		}
+		err = keepOwner(cmp.Or(c.Data, n.Config().Data), func() (err error) {
 			verified, err = n.VerifyStopped(ctx, c.Data, progress)
 			return err
 		})

@@ -34,7 +34,7 @@ type Promotion struct {
 	Foreign []reflog.Mark `json:"foreign"`
 	// Unfinished is set if refs are lost because the node never finished its first copy, or a resync.
 	Unfinished bool `json:"unfinished,omitempty"`
-	// Damage says why writes may be missing from the Raft log.
+	// Damage says why writes may be missing from the Raft log, or from the store.
 	Damage string `json:"damage,omitempty"`
 	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
 	Others bool `json:"others"`
@@ -125,6 +125,8 @@ func planPromotion(ctx context.Context, opts PromoteOptions, read tailReader) (p
 	}
 	if plan.tail.damage != nil {
 		plan.Damage = plan.tail.damage.Error()
+	} else if err := st.CheckLengths(); err != nil {
+		plan.Damage = err.Error()
 	}
 	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.checkpoint.Members))
 	if opts.Fetch != nil {

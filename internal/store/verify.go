@@ -60,6 +60,22 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	return v.result, nil
 }
 
+// CheckLengths fails if a file is shorter than the store knows it to be, as a copy that was interrupted leaves it.
+// Unlike Verify it takes no time for the size of the data.
+func (s *Store) CheckLengths() error {
+	view := s.View()
+	defer view.Release()
+	if view.released.Load() {
+		return ErrClosed
+	}
+	for f, size := range view.state.saved.files() {
+		if err := f.Fill(make([]byte, 1), size-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type verifier struct {
 	view     *View
 	progress func(done, total uint64)

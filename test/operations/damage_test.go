@@ -102,6 +102,23 @@ func TestADirectoryWithoutAStoreIsNoBackup(t *testing.T) {
 	assert.Contains(t, exits(t, 1, "promote", "--config", primary.Config, "--yes"), "has no data")
 }
 
+func TestABackupThatWasCutShortIsNotPromoted(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 3)
+	backup := backUp(t, primary)
+	for _, kind := range []string{"pack", "log", "index", "refs"} {
+		require.NoError(t, errors.Join(primary.Wipe(), os.CopyFS(primary.Data, os.DirFS(backup))))
+		paths, _ := filepath.Glob(filepath.Join(primary.Data, "*."+kind))
+		require.NotEmpty(t, paths, kind)
+		info, err := os.Stat(paths[0])
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(paths[0], info.Size()/2))
+		assert.Contains(t, exits(t, 1, "promote", "--config", primary.Config, "--yes"), filepath.Base(paths[0]))
+	}
+}
+
 func TestAReplicaRepairsThroughARelayThatKeepsNothing(t *testing.T) {
 	t.Parallel()
 	topology := config.Standard(1, 1, 1)

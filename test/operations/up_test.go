@@ -101,3 +101,19 @@ func TestResumingDoesNotWaitForAForgottenNode(t *testing.T) {
 		assert.Equal(t, n.Name == "replica-1", forgotten)
 	}))
 }
+
+func TestResumingDoesNotWaitForARemovedVoter(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	removed := c.Node("primary-1")
+	require.NoError(t, removed.Stop()) // so it never learns of its removal
+	exits(t, 0, "voter", "remove", "--node", c.Node("primary-2").HTTP, removed.Name)
+	for _, n := range c.Nodes() {
+		require.NoError(t, n.Stop())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	require.NoError(t, c.StartWatched(ctx, func(n *localcluster.Node, shutOut bool) {
+		assert.Equal(t, n == removed, shutOut, n.Name)
+	}))
+}

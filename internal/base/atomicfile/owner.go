@@ -48,7 +48,21 @@ func inherit(temp *os.File, path string, perm fs.FileMode) error {
 
 // KeepOwner runs work, which writes under dir. If root does so in a directory of another account, that account gets
 // all that work created, whether or not it succeeded. A dir that does not exist yet counts as its parent's.
+// What was root's before, such as the authority's key, stays so.
 func KeepOwner(dir string, work func() error) error {
+	return keepOwner(dir, func(fs.FileInfo) bool { return true }, work)
+}
+
+// KeepOwnerOfAll is KeepOwner for a directory in which nothing is meant to be root's. So the account also gets what a
+// command left that was killed, but no file that has a name elsewhere too.
+func KeepOwnerOfAll(dir string, work func() error) error {
+	return keepOwner(dir, func(info fs.FileInfo) bool {
+		return !info.IsDir() && info.Sys().(*syscall.Stat_t).Nlink > 1
+	}, work)
+}
+
+// keepOwner asks staysRoots about each file that was root's before the work.
+func keepOwner(dir string, staysRoots func(fs.FileInfo) bool, work func() error) error {
 	if os.Geteuid() != rootID {
 		return work()
 	}
@@ -61,18 +75,17 @@ func KeepOwner(dir string, work func() error) error {
 	if err != nil || ownerOf(info).user == rootID {
 		return work()
 	}
-	// What was root's before, such as the authority's key, stays so.
-	kept := make(map[string]bool)
-	err = forRootsFiles(dir, func(_ *os.Root, name string) error {
-		kept[name] = true
+	existed := make(map[string]bool)
+	err = forRootsFiles(dir, func(_ *os.Root, name string, _ fs.FileInfo) error {
+		existed[name] = true
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	workErr := work()
-	return errors.Join(workErr, forRootsFiles(dir, func(tree *os.Root, name string) error {
-		if kept[name] {
+	return errors.Join(workErr, forRootsFiles(dir, func(tree *os.Root, name string, file fs.FileInfo) error {
+		if existed[name] && staysRoots(file) {
 			return nil
 		}
 		return tree.Lchown(name, ownerOf(info).user, ownerOf(info).group)
@@ -80,7 +93,7 @@ func KeepOwner(dir string, work func() error) error {
 }
 
 // forRootsFiles visits what root owns under dir. No link leads it outside.
-func forRootsFiles(dir string, visit func(tree *os.Root, name string) error) error {
+func forRootsFiles(dir string, visit func(tree *os.Root, name string, info fs.FileInfo) error) error {
 	tree, err := os.OpenRoot(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -91,7 +104,7 @@ func forRootsFiles(dir string, visit func(tree *os.Root, name string) error) err
 	return fs.WalkDir(tree.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
 		info, statErr := tree.Lstat(name)
 		if err = errors.Join(err, statErr); err == nil && ownerOf(info).user == rootID {
-			err = visit(tree, name)
+			err = visit(tree, name, info)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil // a running node has just removed it

@@ -51,3 +51,19 @@ func TestRootLeavesFilesToTheirOwner(t *testing.T) {
 	assert.Equal(t, node, ownerOf(stat(t, at("data/pack"))))
 	assert.Equal(t, rootID, ownerOf(stat(t, at("key"))).user)
 }
+
+func TestRootGivesBackWhatAKilledCommandLeftInADataDirectory(t *testing.T) {
+	if os.Geteuid() != rootID {
+		t.Skip("only root can give a file away")
+	}
+	dir, elsewhere, node := t.TempDir(), filepath.Join(t.TempDir(), "key"), owner{4001, 4002}
+	at := func(name string) string { return filepath.Join(dir, name) }
+	require.NoError(t, errors.Join(
+		os.Chown(dir, node.user, node.group), os.Mkdir(at("raft"), 0o700), os.WriteFile(at("raft/log"), nil, 0o600),
+		os.WriteFile(elsewhere, nil, 0o600), os.Link(elsewhere, at("link")),
+	))
+	require.NoError(t, KeepOwnerOfAll(dir, func() error { return nil }))
+	assert.Equal(t, node, ownerOf(stat(t, at("raft"))))
+	assert.Equal(t, node, ownerOf(stat(t, at("raft/log"))))
+	assert.Equal(t, rootID, ownerOf(stat(t, elsewhere)).user)
+}

@@ -320,19 +320,33 @@ func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 	return c.start(ctx, (*Node).WaitReady, nodes)
 }
 
-// StartWatched starts all nodes, and tells settled of each that is ready, or that never will be since it was forgotten.
-func (c *Cluster) StartWatched(ctx context.Context, settled func(n *Node, forgotten bool)) error {
+// StartWatched starts all nodes, and tells settled of each that is ready, or that never will be since it is shut out:
+// a follower that was forgotten, or a primary that is no longer in the group.
+func (c *Cluster) StartWatched(ctx context.Context, settled func(n *Node, shutOut bool)) error {
 	return c.start(ctx, func(n *Node, ctx context.Context) error {
-		forgotten := false
+		shutOut := false
 		err := n.waitReadyOr(ctx, func() bool {
-			forgotten = n.isForgotten(ctx)
-			return forgotten
+			shutOut = n.isForgotten(ctx) || c.wasRemoved(ctx, n)
+			return shutOut
 		})
 		if err == nil {
-			settled(n, forgotten)
+			settled(n, shutOut)
 		}
 		return err
 	}, nil)
+}
+
+// wasRemoved reports whether a primary is missing from a group that works. It asks the others, since one that was
+// down at its removal does not know. A relay may have been promoted.
+func (c *Cluster) wasRemoved(ctx context.Context, n *Node) bool {
+	isMember := func(m status.Member) bool { return m.Name == n.Name && m.Suffrage != "" }
+	return n.Role == status.Primary && slices.ContainsFunc(c.Nodes(status.Primary, status.Relay), func(other *Node) bool {
+		if other == n || other.Client.Ready(ctx) != nil {
+			return false
+		}
+		s, err := other.Client.Status(ctx)
+		return err == nil && s.Cluster != nil && !s.Cluster.Unconfirmed && !slices.ContainsFunc(s.Cluster.Nodes, isMember)
+	})
 }
 
 func (c *Cluster) start(ctx context.Context, wait func(*Node, context.Context) error, nodes []*Node) error {

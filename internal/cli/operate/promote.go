@@ -46,7 +46,7 @@ type Promotion struct {
 	Dropped []string `json:"dropped"`
 	// LostRefs are moved back or deleted, because no node that answered could give their commits.
 	LostRefs []primary.LostRef `json:"lost_refs"`
-	// Damage says why writes may be missing from the node's Raft log.
+	// Damage says why writes may be missing from the node's Raft log, or from its store.
 	Damage string `json:"damage,omitempty"`
 	// SetAside is the path of the data that the node had before it found damage.
 	SetAside string `json:"set_aside,omitempty"`

@@ -3,6 +3,9 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -90,7 +93,7 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	defer cancel()
 	answer, err := client.Status(brief)
 	if err != nil {
-		s.Error, s.Unasked = err.Error(), !httpapi.Temporary(err)
+		s.Error, s.Unasked = err.Error(), !s.isDown(err)
 		return
 	}
 	*s = survivorOf(answer)
@@ -106,6 +109,17 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	}
 	s.learn(plan.Promotion)
 	s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
+}
+
+// isDown reports whether the failure of a question means that the node is silent. Whatever else fails, such as a port
+// that speaks another protocol, may be a slip of the operator's. So may a name that is unknown, unless it is from the
+// node's own configuration, which also gave its role.
+func (s *Survivor) isDown(err error) bool {
+	if _, unknown := errors.AsType[*net.DNSError](err); unknown {
+		return s.role != ""
+	}
+	failed, isNetwork := errors.AsType[*net.OpError](err)
+	return isNetwork && failed.Op == "dial" || errors.Is(err, context.DeadlineExceeded) || os.IsTimeout(err)
 }
 
 // learn takes what a node's own plan says that it has.

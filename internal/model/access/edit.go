@@ -65,17 +65,24 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 		added = append(added, protection)
 	}
 	// An imported password is an account's first. Later ones are not recorded, so that daily changes leave nothing.
-	if a := p.accounts[e.User]; (e.Action == SetPassword || e.Action == RemoveUser) && e.Hash != a.hash &&
-		(e.Imported || !p.hasEndings[e.User]) {
-		added = append(added, endedFact(e.User, a))
+	changed := changedPrefix + e.User
+	if a := p.accounts[e.User]; (e.Action == SetPassword || e.Action == RemoveUser) && e.Hash != a.hash {
+		if e.Imported || !p.facts[changed].Exists() {
+			added = append(added, endedFact(e.User, a))
+		}
+		if e.Action == SetPassword {
+			added = append(added, changed)
+		}
 	}
 	granted := grant(p.Users()[e.User][e.Pattern], e.Pattern)
 	return func(fact string) bool {
 		switch e.Action {
+		case AddUser: // a leader of an earlier release removes a user without this fact
+			return fact == changed
 		case SetPassword:
 			return strings.HasPrefix(fact, passwords)
 		case RemoveUser:
-			return strings.HasPrefix(fact, passwords) || strings.HasPrefix(fact, grants)
+			return strings.HasPrefix(fact, passwords) || strings.HasPrefix(fact, grants) || fact == changed
 		case Grant, Revoke:
 			return fact == granted
 		}

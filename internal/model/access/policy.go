@@ -18,6 +18,7 @@ import (
 //	properties/grant/NAME/ROLE/PATTERN
 //	properties/protected/PATTERN
 //	properties/ended/NAME/DIGEST    a password that was changed or removed, and that a node's own file may have
+//	properties/changed/NAME         the account no longer has its first password
 //
 // Names have two advantages over chunks. Every node has all refs, whichever chunks it lacks, and no chunk that a client
 // could ask for holds a password's hash. The refs' targets mean nothing. Each change renews versionRef, so its
@@ -28,6 +29,7 @@ const (
 	grantPrefix     = reflog.PropertyPrefix + "grant/"
 	protectedPrefix = reflog.PropertyPrefix + "protected/"
 	endedPrefix     = reflog.PropertyPrefix + "ended/"
+	changedPrefix   = reflog.PropertyPrefix + "changed/"
 )
 
 // Policy is the cluster's users and protected refs at one position. It is never changed.

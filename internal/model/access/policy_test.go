@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -148,5 +149,26 @@ func TestEditsAgreeWithAPlainModel(t *testing.T) {
 		require.Equal(t, valid, g.edit(e) == nil, e)
 		require.Equal(t, users, g.policy().Users(), e)
 		require.ElementsMatch(t, slices.Collect(maps.Keys(protected)), g.policy().Protected, e)
+	}
+}
+
+// Any account may have been imported, also under a name that was used before.
+func TestTheFirstPasswordOfEveryAccountEnds(t *testing.T) {
+	g := newGroup(t)
+	hashed := func() string {
+		hash, err := bcrypt.GenerateFromPassword([]byte("a password"), bcrypt.MinCost)
+		require.NoError(t, err)
+		return string(hash)
+	}
+	for _, changes := range []int{0, 0, 1, 0, 20, 1} {
+		first, facts := Edit{Action: AddUser, User: "eve", Hash: hashed()}, len(g.policy().facts)
+		require.NoError(t, g.edit(first))
+		require.NoError(t, g.edit(Edit{Action: SetPassword, User: "eve", Hash: first.Hash}))
+		for range changes {
+			require.NoError(t, g.edit(Edit{Action: SetPassword, User: "eve", Hash: hashed()}))
+		}
+		require.NoError(t, g.edit(Edit{Action: RemoveUser, User: "eve"}))
+		require.ErrorIs(t, g.edit(first), ErrEnded)
+		require.Len(t, g.policy().facts, max(facts, 1)+1, "later passwords leave nothing behind")
 	}
 }

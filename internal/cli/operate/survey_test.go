@@ -1,0 +1,51 @@
+package operate
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+// greeting is a port that says something to whoever connects, and hangs up.
+func greeting(t *testing.T, text string) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_, _ = io.WriteString(conn, text)
+			_ = conn.Close()
+		}
+	}()
+	return listener
+}
+
+func TestOnlyANodeThatIsSilentCountsAsDown(t *testing.T) {
+	mayRun := func(address string, login httpapi.Login) bool {
+		survivors, err := Survey(t.Context(), "", []string{address}, login)
+		require.NoError(t, err)
+		require.NotEmpty(t, survivors[0].Error)
+		return survivors[0].Unasked
+	}
+	assert.True(t, mayRun(greeting(t, "J\x00\x00\x00\x0a8.0.33\x00").Addr().String(), httpapi.Login{}), "the SQL port")
+	assert.True(t, mayRun(greeting(t, "").Addr().String(), httpapi.Login{}), "the peer port")
+	assert.True(t, mayRun(answering(t, http.StatusServiceUnavailable, "busy").URL, httpapi.Login{}), "a busy node")
+
+	failing := func(cause error) httpapi.Login {
+		return httpapi.Login{Dial: func(context.Context, string, string) (net.Conn, error) {
+			return nil, &net.OpError{Op: "dial", Err: cause}
+		}}
+	}
+	assert.True(t, mayRun("localhost:7400", failing(&net.DNSError{IsNotFound: true})), "a misspelt name")
+	assert.False(t, mayRun("localhost:7400", failing(syscall.ECONNREFUSED)), "a dead process")
+	assert.False(t, mayRun("localhost:7400", failing(os.ErrDeadlineExceeded)), "a dead machine")
+}
