@@ -38,6 +38,8 @@ type Promotion struct {
 	Damage string `json:"damage,omitempty"`
 	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
 	Others bool `json:"others"`
+	// Followers names those of the others that are in its roster. Only a voter has one.
+	Followers []string `json:"followers,omitempty"`
 
 	// tail's commit also covers the writes that another node shows.
 	tail tail
@@ -236,7 +238,12 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 		}
 	}
 	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
-	plan.Others = noLog == nil && (len(m.checkpoint.Members) > 1 || len(m.state.Load().roster.Members) > 0)
+	if noLog == nil {
+		for _, follower := range m.state.Load().roster.Members {
+			plan.Followers = append(plan.Followers, follower.Name)
+		}
+		plan.Others = len(m.checkpoint.Members) > 1 || len(plan.Followers) > 0
+	}
 	if st.HasGap() {
 		_, plan.Lost, err = (&salvage{store: st, format: opts.Format}).loss()
 		plan.Unfinished = len(plan.Lost) > 0 && st.WholeAt() == 0

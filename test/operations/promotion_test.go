@@ -268,3 +268,20 @@ func TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock(t *testing.T)
 	require.NoError(t, c.Dir().RecordEpoch(ahead))
 	assert.Greater(t, promote("relay-2"), ahead)
 }
+
+func TestPromoteAsksForAReplicaThatJoinedWithAToken(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	web := join(t, t.TempDir(), withHeldPorts(t, "--name", "web", tokenOf(t, primary).Token)...)
+	awaitMembers(t, primary, 2)
+	require.NoError(t, primary.Stop())
+	other, err := c.Add(config.Member{Name: "never-started", Role: status.Replica, Upstreams: []string{primary.Name}})
+	require.NoError(t, err)
+	require.Zero(t, other[0].PID())
+
+	promote := []string{"promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes"}
+	assert.Contains(t, exits(t, 1, promote...), web.Name+" was not asked")
+	exits(t, 0, append(promote, "--survivor", web.HTTP)...)
+}

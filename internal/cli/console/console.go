@@ -114,6 +114,9 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		fmt.Fprintf(w, "Some of those may be running. %s could not be asked: %s\n",
 			plain(unasked.Name), plain(unasked.Error))
 	}
+	if len(p.Unnamed) > 0 {
+		fmt.Fprintf(w, "Anything later that only these have is lost; they were not asked: %s\n", Names(p.Unnamed))
+	}
 	if p.Leader != "" {
 		fmt.Fprintf(w, "The primary group still works, led by %s.\n", plain(p.Leader))
 	}

@@ -50,6 +50,8 @@ type Promotion struct {
 	Damage string `json:"damage,omitempty"`
 	// SetAside is the path of the data that the node had before it found damage.
 	SetAside string `json:"set_aside,omitempty"`
+	// Unnamed lists the followers that were not asked, since neither the directory nor an address led to them.
+	Unnamed []string `json:"unnamed,omitempty"`
 	// Leader names a leader that still works.
 	Leader    string     `json:"leader,omitempty"`
 	Survivors []Survivor `json:"survivors"`
@@ -76,9 +78,11 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		hasOthers: self.Others, unfinished: self.Unfinished, request: request,
 	}
+	plan.self.Name = self.Name
 	plan.self.learn(self.Promotion.Promotion)
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	all := append(slices.Clone(plan.Survivors), plan.self)
+	plan.Unnamed = unnamed(all)
 	var above uint64
 	for _, s := range all {
 		above, plan.Leader = max(above, s.Epoch, uint64(s.Position)), cmp.Or(plan.Leader, s.Leader)
@@ -192,6 +196,10 @@ func (p Promotion) Objection() error {
 	if s, found := p.Unasked(); found {
 		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force",
 			s.Name, s.Error)
+	}
+	if len(p.Unnamed) > 0 {
+		return fmt.Errorf("%s was not asked, and may have more; name each such follower with --survivor, or use --force",
+			p.Unnamed[0])
 	}
 	return nil
 }

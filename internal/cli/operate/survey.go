@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -48,6 +49,8 @@ type Survivor struct {
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
 	doubtful reflog.Mark
 	log      primary.LogEnd
+	// followers are those in a voter's roster.
+	followers []string
 	// lacks, if it is set, asks whether those writes lead past another entry than a given one.
 	lacks func(context.Context, reflog.Mark) bool
 }
@@ -125,7 +128,7 @@ func (s *Survivor) isDown(err error) bool {
 // learn takes what a node's own plan says that it has.
 func (s *Survivor) learn(plan primary.Promotion) {
 	s.Epoch, s.Position = plan.Head.Epoch.Number, plan.Head.Position
-	s.head, s.doubtful, s.log = plan.Confirmed, plan.Head, plan.Log
+	s.head, s.doubtful, s.log, s.followers = plan.Confirmed, plan.Head, plan.Log, plan.Followers
 }
 
 // logLacks is false unless a voter says so, since its writes may be confirmed ones.
@@ -182,4 +185,19 @@ func survivorOf(answer httpapi.Status) Survivor {
 		s.Leader = answer.Cluster.Leader
 	}
 	return s
+}
+
+// unnamed lists the followers that a voter among nodes knows of, and that are not among them. One that joined with a
+// token is in no directory.
+func unnamed(nodes []Survivor) []string {
+	names := map[string]bool{}
+	for _, s := range nodes {
+		for _, follower := range s.followers {
+			names[follower] = true
+		}
+	}
+	for _, s := range nodes {
+		delete(names, s.Name)
+	}
+	return slices.Sorted(maps.Keys(names))
 }
