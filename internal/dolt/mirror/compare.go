@@ -103,15 +103,23 @@ func (c *copier) plan(
 	} else if recorded.Text != origins {
 		write.Properties[property.Origins] = origins
 	}
+	var putOff []reflog.Update
+	if judged := c.synced != nil && c.synced.root == next.root; c.lasting && !judged {
+		putOff = putOffDeletes(next.withheld)
+	}
+	approve := func(updates []reflog.Update) error {
+		switch updates = slices.Concat(updates, putOff); c.caution {
+		case refuseRestores:
+			return c.checkRestored(ctx, view, next, was, at, updates)
+		case refuseLosses:
+			return checkLosses(view, c.database, updates)
+		}
+		return nil
+	}
 	if len(write.Moves) == 0 {
-		return write, nil
+		return write, approve(nil)
 	}
-	switch c.caution {
-	case refuseRestores:
-		write.Approve = func(updates []reflog.Update) error { return c.checkRestored(ctx, view, next, was, at, updates) }
-	case refuseLosses:
-		write.Approve = func(updates []reflog.Update) error { return checkLosses(view, c.database, updates) }
-	}
+	write.Approve = approve
 	return write, checkRelated(ctx, view, c.database, c.store, write.Moves, next.withheld)
 }
 

@@ -20,6 +20,9 @@ var ErrWouldLose = errors.New("the copy would undo what the database has here, s
 
 // checkLosses refuses updates that delete a ref, take commits from one, or may bring a deleted one back.
 func checkLosses(view repo.View, database string, updates []reflog.Update) error {
+	if len(updates) == 0 {
+		return nil
+	}
 	// What a dropped database had is no loss to a new one.
 	if exists, err := ingest.Exists(view, database); err != nil || !exists {
 		return err

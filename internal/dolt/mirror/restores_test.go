@@ -133,12 +133,55 @@ func TestADefaultBranchThatARestoreLostIsNoLaterWork(t *testing.T) {
 	backup := s.dolt.backup()
 	s.change(mainRef, s.dolt.commit("lost"))
 	s.change(topic, s.dolt.main)
-	remotetest.Set(t, s.voter, atlas, func(stage chunk.ReadWriter) targets {
-		update, err := property.DefaultBranch.Change(t.Context(), stage, property.Value{}, topic)
-		require.NoError(t, err)
+	s.voter.chooseDefault(topic)
+	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+}
+
+func (g *group) chooseDefault(ref string) {
+	remotetest.Set(g.t, g, atlas, func(stage chunk.ReadWriter) targets {
+		update, err := property.DefaultBranch.Change(g.t.Context(), stage, property.Value{}, ref)
+		require.NoError(g.t, err)
 		return targets{update.Name: update.Target}
 	})
+}
+
+func TestARestoreThatLostOnlyTheDefaultBranchPausesTheMirror(t *testing.T) {
+	s := newStory(t, false)
+	backup := s.dolt.backup()
+	s.change(topic, s.dolt.commit("lost"))
+	s.voter.chooseDefault(topic)
 	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+}
+
+func TestADefaultBranchThatTheSourceLacksIsALossToALastingMirror(t *testing.T) {
+	for _, sourceHasMoved := range []bool{false, true} {
+		d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
+		v.insist(d.url(), false)
+		remotetest.Point(t, v, atlas, topic, d.main)
+		v.chooseDefault(topic)
+		if sourceHasMoved {
+			d.set(targets{mainRef: d.commit("later")})
+		}
+		_, err := v.copy(d.url(), true)
+		require.ErrorIs(t, err, mirror.ErrWouldLose)
+		require.ErrorContains(t, err, "delete branch 'topic'")
+
+		v = v.start(t.TempDir(), map[string]string{atlas: d.url()})
+		v.await(mirror.Paused, "delete branch 'topic'")
+		require.Equal(t, targets{mainRef: d.main, topic: d.main}, refsOf(t, v))
+		v.insist(d.url(), true)
+		v.await(mirror.Failing, "stays here as the default")
+	}
+}
+
+func TestASingleCopyLeavesADefaultBranchThatTheSourceLacks(t *testing.T) {
+	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
+	v.insist(d.url(), false)
+	remotetest.Point(t, v, atlas, topic, d.main)
+	v.chooseDefault(topic)
+	result, err := v.copy(d.url(), false)
+	require.NoError(t, err)
+	require.Contains(t, result.Withheld, "stays here as the default")
 }
 
 func TestADeleteThatLedBackToAnEarlierRootIsRememberedBeyondTheLog(t *testing.T) {

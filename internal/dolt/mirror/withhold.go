@@ -13,7 +13,11 @@ import (
 )
 
 // withheld is a change at the source that the log would refuse.
-type withheld struct{ ref, reason string }
+type withheld struct {
+	ref, reason string
+	// stays is the state here of a ref whose delete is withheld.
+	stays reflog.State
+}
 
 // withhold takes out the moves that the log would refuse, so that they do not hold up all the others.
 func withhold(
@@ -35,20 +39,20 @@ func withhold(
 	for _, move := range moves {
 		name, _ := refname.Short(move.Ref)
 		if move.To.IsZero() && move.Ref == main.Name {
-			held = append(held, withheld{move.Ref,
-				fmt.Sprintf("the source has no branch '%s', which stays here as the default; "+
+			held = append(held, withheld{ref: move.Ref, stays: main.State,
+				reason: fmt.Sprintf("the source has no branch '%s', which stays here as the default; "+
 					"choose another with CALL relaychain_default_branch(BRANCH)", name)})
 			continue
 		}
 		if move.From.IsZero() {
 			if err := refname.Check(name); err != nil {
-				held = append(held, withheld{move.Ref, fmt.Sprintf("a ref of the source is left out, since %v", err)})
+				held = append(held, withheld{ref: move.Ref, reason: fmt.Sprintf("a ref of the source is left out, since %v", err)})
 				continue
 			}
 			err := spellings.Add(move.Ref)
 			if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
-				held = append(held, withheld{move.Ref,
-					fmt.Sprintf("the source's branch '%s' is left out, since it differs "+
+				held = append(held, withheld{ref: move.Ref,
+					reason: fmt.Sprintf("the source's branch '%s' is left out, since it differs "+
 						"from '%s' in letter case alone; rename one there", name, twin.Twin)})
 				continue
 			} else if err != nil {
@@ -58,6 +62,17 @@ func withhold(
 		allowed = append(allowed, move)
 	}
 	return allowed, held, nil
+}
+
+// putOffDeletes gives the withheld deletes as updates. A lasting mirror makes them as soon as it can, or forces the ref once
+// the source has that name again, and asks nobody then.
+func putOffDeletes(held []withheld) (deletes []reflog.Update) {
+	for _, h := range held {
+		if h.stays.Exists() {
+			deletes = append(deletes, reflog.Update{Name: h.ref, Expect: h.stays})
+		}
+	}
+	return deletes
 }
 
 func describeWithheld(held []withheld) string {
