@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"reflect"
 	"testing"
 	"time"
 
@@ -106,7 +107,7 @@ func TestAVoterRecoversByItself(t *testing.T) {
 				leader.edit(main, 20)
 				r.agree(main)
 				if configure != nil {
-					r.await("compaction", func() bool { return leader.store.Durable().Mark == leader.store.Head().Mark })
+					r.await("compaction", func() bool { return reflect.DeepEqual(leader.store.Durable(), leader.store.Head()) })
 				}
 				n.stop()
 				n.restartFrom(disk(t, n, old))
@@ -192,7 +193,7 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 			}
 			late.start()
 			r.await("the voter to catch up", func() bool {
-				level := late.store.Head().Mark == leader.store.Head().Mark
+				level := reflect.DeepEqual(late.store.Head(), leader.store.Head())
 				leader.edit(main, 2)
 				return level && !late.standing().Copying
 			})

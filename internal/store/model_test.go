@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync"
@@ -187,7 +188,7 @@ func positionNote(position reflog.Position) map[string][]byte {
 
 // applyNext brings only the chunks that the store says it misses, as a follower does.
 func (m *model) applyNext() {
-	if m.Head().Mark == m.origin.head().Mark {
+	if reflect.DeepEqual(m.Head(), m.origin.head()) {
 		m.extendOrigin()
 	}
 	record := m.origin.records[m.Head().Position]

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -235,7 +236,7 @@ func TestFullDiskBlocksApplyAndRecoversByItself(t *testing.T) {
 	f.requireSound()
 
 	full.Store(false)
-	hasRecovered := func() bool { return f.Durable().Mark == f.Head().Mark && f.Stats().Failure == nil }
+	hasRecovered := func() bool { return reflect.DeepEqual(f.Durable(), f.Head()) && f.Stats().Failure == nil }
 	require.Eventually(t, hasRecovered, patience, time.Millisecond)
 	f.push("a", f.origin.Tree(smallTree))
 	f.reopen()

@@ -101,6 +101,7 @@ func TestThePrimaryJudgesAWriteByThePolicyAtItsPosition(t *testing.T) {
 
 	require.NoError(t, g.edit(Edit{Action: RemoveUser, User: "bot"}))
 	assert.ErrorIs(t, g.write(bot, "refs/heads/bots/1", reflog.Move), ErrDenied)
+	assert.ErrorIs(t, g.edit(Edit{Action: AddUser, User: "bot", Hash: hash, Role: Admin}), ErrEnded)
 	require.NoError(t, g.edit(Edit{Action: AddUser, User: "bot", Hash: hashOf(t, "secret"), Role: Admin}))
 	assert.ErrorIs(t, g.write(bot, "refs/heads/bots/1", reflog.Move), ErrDenied, "the namesake is another account")
 }

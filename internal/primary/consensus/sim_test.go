@@ -61,11 +61,24 @@ func (w *world) outage() time.Duration {
 	return time.Duration(w.random.Int64N(int64(pick(w, 50*time.Millisecond, time.Second, 4*time.Second))))
 }
 
+// nextFault draws a case of faults.
+func (w *world) nextFault() int {
+	const firstOfLinks, kindsOfLinks, kinds = 11, 2, 15
+	if w.badLinks {
+		return w.random.IntN(kinds)
+	}
+	kind := w.random.IntN(kinds - kindsOfLinks)
+	if kind >= firstOfLinks {
+		kind += kindsOfLinks
+	}
+	return kind
+}
+
 func (w *world) faults() {
 	if w.healed {
 		return
 	}
-	switch n := w.victim(); w.random.IntN(15) {
+	switch n := w.victim(); w.nextFault() {
 	case 0, 1:
 		w.restart(n, w.outage())
 	case 2:
@@ -241,14 +254,18 @@ func simulate(seed uint64, adjust func(*scenario)) (w *world, failure string) {
 	return w, ""
 }
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulateSeeds(t, false) }
+
+func TestSimulationWithBadLinks(t *testing.T) { simulateSeeds(t, true) }
+
+func simulateSeeds(t *testing.T, badLinks bool) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	reached, count := map[string]int{}, uint64(runtime.GOMAXPROCS(0))
 	for worker := range count {
 		workers.Go(func() {
 			for seed := *firstSeed + worker; seed < *firstSeed+*seeds && !t.Failed(); seed += count {
-				w, failure := simulate(seed, nil)
+				w, failure := simulate(seed, func(s *scenario) { s.badLinks = badLinks })
 				assert.Empty(t, failure, "-seed %d -seeds 1: at %s in %+v", seed, w.now, w.scenario)
 				mu.Lock()
 				for path, times := range w.reached {
@@ -270,23 +287,26 @@ func TestSimulation(t *testing.T) {
 
 func TestASeedRepeats(t *testing.T) {
 	for seed := range uint64(5) {
-		first, _ := simulate(seed, nil)
-		second, _ := simulate(seed, nil)
-		require.Equal(t, first.events.Added(), second.events.Added())
-		require.Equal(t, first.states, second.states)
+		for _, adjust := range []func(*scenario){nil, func(s *scenario) { s.badLinks = true }} {
+			first, _ := simulate(seed, adjust)
+			second, _ := simulate(seed, adjust)
+			require.Equal(t, first.events.Added(), second.events.Added())
+			require.Equal(t, first.states, second.states)
+		}
 	}
 }
 
 func TestTheSimulationCatchesPlantedBugs(t *testing.T) {
-	for _, bug := range []string{
+	ofLinks := []string{"keep a slow leader", "take no detour", "keep a half-cut leader"}
+	for _, bug := range append([]string{
 		"trust the disk", "vote without catching up", "acknowledge before the sync", "acknowledge without the data",
 		"a leader reads alone", "forget what was proposed", "resend into a new term at once",
-		"keep a slow leader", "take no detour", "keep a half-cut leader",
-	} {
+	}, ofLinks...) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
+			plant := func(s *scenario) { s.bug, s.badLinks = bug, slices.Contains(ofLinks, bug) }
 			for seed := range uint64(500) {
-				if _, failure := simulate(seed, func(s *scenario) { s.bug = bug }); failure != "" {
+				if _, failure := simulate(seed, plant); failure != "" {
 					t.Logf("seed %d: %.100s", seed, failure)
 					return
 				}

@@ -47,6 +47,8 @@ type scenario struct {
 	slowFailure time.Duration
 	// filler is added to the bytes of each swap.
 	filler int
+	// badLinks adds late links and single cut ones to the faults, of which the others then have a smaller share.
+	badLinks bool
 	// bug names a planted fault.
 	bug string
 }

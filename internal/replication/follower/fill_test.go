@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"reflect"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -96,7 +97,7 @@ func TestCommitsBehindAnImportNeedNoSecondFetch(t *testing.T) {
 		o.ship(notice, commit)
 		o.set("b", commit.Root, nil, notice.Reference)
 	}
-	eventually(t, func() bool { return leaf.store.Head().Mark == o.store.Head().Mark }, "the leaf shows it all")
+	eventually(t, func() bool { return reflect.DeepEqual(leaf.store.Head(), o.store.Head()) }, "the leaf shows it all")
 
 	// Nothing can be had by hash any more.
 	require.NoError(t, o.store.Keep(t.Context(), keeping()))
@@ -222,7 +223,7 @@ func TestDeletesOfOtherBranchesDoNotMakeAFillStartAgain(t *testing.T) {
 	o.set("bot", commit.Root, nil)
 	o.set("bot", chunk.Addr{}, nil)
 	o.set("last", commit.Root, nil)
-	eventually(t, func() bool { return leaf.store.Head().Mark == o.store.Head().Mark }, "the leaf shows the delete")
+	eventually(t, func() bool { return reflect.DeepEqual(leaf.store.Head(), o.store.Head()) }, "the leaf shows the delete")
 	release()
 	leaf.requireCurrent()
 	require.Less(t, leaf.Status().BytesReceived, packedSize(commit)*6/5)

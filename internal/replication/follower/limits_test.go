@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -160,7 +161,7 @@ func TestHugeEntriesCrossLinksSnapshotsAndBackfills(t *testing.T) {
 	o.steer(func(r *protocol.Route) { r.Rules.Floor = 1 })
 	collect(t, o.store, 1)
 	late := o.start("late", status.Relay, o.address)
-	eventually(t, func() bool { return late.store.Head().Mark == o.store.Head().Mark }, "the late relay takes a snapshot")
+	eventually(t, func() bool { return reflect.DeepEqual(late.store.Head(), o.store.Head()) }, "the late relay takes a snapshot")
 	apply(&reflog.Proposal{Database: "many", Scope: reflog.DropDatabase})
 	leaf.requireCurrent()
 	late.requireCurrent()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -256,7 +257,7 @@ func (n *node) requireShown() {
 	t := n.origin.t
 	t.Helper()
 	head := n.origin.store.Head()
-	eventually(t, func() bool { return n.store.Head().Mark == head.Mark && n.Status().State == status.Ready },
+	eventually(t, func() bool { return reflect.DeepEqual(n.store.Head(), head) && n.Status().State == status.Ready },
 		n.credentials.Name+" catches up")
 	view, err := n.Read(t.Context(), repo.Need{})
 	require.NoError(t, err)

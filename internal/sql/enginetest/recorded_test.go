@@ -1,6 +1,7 @@
 package enginetest
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -52,14 +53,14 @@ func recordStore(t *testing.T, dir, env string) {
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "answers.tsv"), []byte(answers.String()), 0o600))
 }
 
-// withoutNUL has the recorded queries that meet 'a\0b' under a collation which ignores the NUL, as Dolt does not. Each
-// must give what a scan does that takes the NUL out by itself.
-var withoutNUL = map[string]string{
-	"SELECT * FROM t15 WHERE c2 < 'ab'":   "c2",
-	"SELECT * FROM t19 WHERE c2 < 'ab'":   "c2",
-	"SELECT c1 FROM t24 WHERE c1 <> 'ab'": "c1",
+// fromMySQL has the recorded queries that meet 'a\0b' under a collation which ignores the NUL, as Dolt does not. The
+// digests are of MySQL 9.6's answers over Dolt's rows, in tables without the primary keys, which those rows break there.
+var fromMySQL = map[string]string{
+	"SELECT * FROM t15 WHERE c2 < 'ab'":   "9\tde1aed45",
+	"SELECT * FROM t19 WHERE c2 < 'ab'":   "29\t36460a34",
+	"SELECT c1 FROM t24 WHERE c1 <> 'ab'": "97\tedb1c5c0",
 
-	"SELECT * FROM t18 WHERE c4 = 'ab' AND c3 >= 1844674407.3709551616": "c4",
+	"SELECT * FROM t18 WHERE c4 = 'ab' AND c3 >= 1844674407.3709551616": "3\tedb70f18",
 }
 
 func TestStoresThatDoltWrote(t *testing.T) {
@@ -74,10 +75,7 @@ func TestStoresThatDoltWrote(t *testing.T) {
 			require.Greater(t, len(recorded), 10*recordedSeeds)
 			for _, line := range recorded {
 				query, want, _ := strings.Cut(line, "\t")
-				if column, differs := withoutNUL[query]; differs {
-					want = digest(d, strings.Replace(query, "WHERE "+column, "WHERE REPLACE("+column+`, '\0', '')`, 1))
-				}
-				assert.Equal(t, want, digest(d, query), query)
+				assert.Equal(t, cmp.Or(fromMySQL[query], want), digest(d, query), query)
 			}
 			checkFeatures(t, d)
 		})

@@ -47,16 +47,11 @@ var skipped = map[string][]string{
 		"unix_timestamp(timestamp_col), unix_timestamp(datetime_col)", "'+00:00', @@session.time_zone))",
 		"unix_timestamp(dt0)", "select unix_timestamp(d), substring(", "select c1 % 2, c2 % 2",
 		"select 20 % c1, 20 % c2",
-		"greatest(a, b, c), least(a, b, c)", "union select * from (select 1, NULL) b(x,y)",
-		"NULL AS archived_directly",
+		"greatest(a, b, c), least(a, b, c)",
 	},
 	"it expects another verdict of ONLY_FULL_GROUP_BY than MySQL's": {
 		"select s from mytable group by s order by i", "from db1.t1 join db2.t2 group by",
 		"select col2-100 as col0 from tab2 group by col0 having",
-	},
-	"it expects a view to keep its *, which is spelt out as in MySQL": {
-		"from information_schema.views where table_schema = 'mydb' order by table_name", "SHOW CREATE TABLE myview",
-		"SHOW CREATE VIEW myview", "SHOW CREATE VIEW returns stored definition regardless of underlying object state",
 	},
 	"it expects an error for an ORDER BY in parentheses, which MySQL ignores": {
 		"select i from b order by 1 desc) union select j from a order by 1 asc",

@@ -97,14 +97,13 @@ func TestSuite(t *testing.T) {
 	ignoreWordsOfWarnings()
 	expectWhatMySQLShows()
 	expectRoundedQuotients()
-	ignoreMethodsOfJoins()
+	expectOurJoins()
+	expectSpeltOutViews()
+	expectNullToKeepAUnionsType()
 	dropUnsupported(&queries.OnUpdateExprScripts)
 	dropUnsupported(&queries.JsonScripts)
 	suite.SpatialIndexTests = slices.DeleteFunc(suite.SpatialIndexTests, func(test suite.SpatialIndexPlanTest) bool {
 		return (&skipper{}).SkipQueryTest(fmt.Sprint(test))
-	})
-	queries.ViewTests = slices.DeleteFunc(queries.ViewTests, func(test queries.QueryTest) bool {
-		return (&skipper{}).SkipQueryTest(test.Query)
 	})
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		t.Run(name, func(t *testing.T) { parts[name](t, &harness{}) })
@@ -150,13 +149,61 @@ func ignoreWordsOfWarnings() {
 	}
 }
 
-// ignoreMethodsOfJoins leaves the rows of a join to be compared. Our planner ignores hints and has no merge join, and
-// does not search an index whose lookups scan the table.
-func ignoreMethodsOfJoins() {
+// expectOurJoins leaves the rows of a join and its indexes to be compared. Our planner ignores hints and has no merge
+// join, and does not search an index whose lookups scan the table.
+func expectOurJoins() {
 	for _, script := range slices.Concat(queries.IndexPrefixQueries, queries.IndexedExpressionsScriptTests) {
-		for i, assertion := range script.Assertions {
-			if assertion.JoinTypes != nil || slices.Contains(assertion.ExpectedIndexes, "idx_category") {
-				script.Assertions[i].JoinTypes, script.Assertions[i].ExpectedIndexes = nil, nil
+		for i := range script.Assertions {
+			assertion := &script.Assertions[i]
+			assertion.JoinTypes = nil
+			assertion.ExpectedIndexes = slices.DeleteFunc(assertion.ExpectedIndexes, func(index string) bool {
+				return index == "idx_category" || index == "k1" && strings.HasSuffix(assertion.Query, "t.col1 = j2.col1;")
+			})
+		}
+	}
+}
+
+// expectSpeltOutViews puts columns in place of the * in a view's definition, as MySQL does.
+func expectSpeltOutViews() {
+	spellOut := func(query string, rows []sql.Row) {
+		if !strings.HasPrefix(query, "SHOW CREATE") && !strings.Contains(query, "information_schema.views") {
+			return
+		}
+		for _, row := range rows {
+			for i, cell := range row {
+				if text, isText := cell.(string); isText {
+					row[i] = starsOfViews.Replace(text)
+				}
+			}
+		}
+	}
+	for _, test := range slices.Concat(queries.QueryTests, queries.ViewTests) {
+		spellOut(test.Query, test.Expected)
+	}
+	for _, script := range slices.Concat(queries.InfoSchemaScripts, queries.ViewScripts) {
+		for _, assertion := range script.Assertions {
+			spellOut(assertion.Query, assertion.Expected)
+		}
+	}
+}
+
+var starsOfViews = strings.NewReplacer(
+	"* FROM mytable", "`mytable`.`i`, `mytable`.`s` FROM mytable",
+	"* FROM myview", "`myview`.`i`, `myview`.`s` FROM myview",
+	"`v` AS SELECT * FROM t", "`v` AS SELECT `t`.`pk`, `t`.`c1` FROM t",
+)
+
+// expectNullToKeepAUnionsType restates two answers in which the engine lets a NULL widen its column.
+func expectNullToKeepAUnionsType() {
+	for _, test := range queries.QueryTests {
+		if strings.Contains(test.Query, "(select 1, 1) a(x,y) union select * from (select 1, NULL)") {
+			test.ExpectedColumns[1].Type = test.ExpectedColumns[0].Type
+		}
+	}
+	for _, script := range queries.ScriptTests {
+		for _, assertion := range script.Assertions {
+			if strings.Contains(assertion.Query, "NULL AS archived_directly") {
+				assertion.Expected[0][4] = uint64(0) // a BIT
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +56,7 @@ func (w *world) requireRecords(want map[string]int) {
 // requireShownWithin makes a small change, which n must show in time.
 func (w *world) requireShownWithin(n *node, limit time.Duration) {
 	w.primary.set("main", w.graph.Tree(shape))
-	if w.runFor(limit); n.process.store.Head().Mark != w.primary.store.Head().Mark {
+	if w.runFor(limit); !reflect.DeepEqual(n.process.store.Head(), w.primary.store.Head()) {
 		w.fail("%s does not show a change after %s: %+v", n.Name, limit, n.process.follower.Status())
 	}
 }

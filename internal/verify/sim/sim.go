@@ -72,9 +72,8 @@ func Random(seed uint64) Scenario {
 		CollectGap: seconds(3, 30), LongestFault: seconds(10, 150),
 		Loss: share(), Duplication: share(), Reordering: share(),
 		Rate: 50_000 << r.IntN(6), Shipping: 0.1, Bare: 0.05, LosesVoters: seed%3 == 0,
-		Promotions: int(seed % 4),
-		Discover:   r.IntN(2) == 0,
-		Feeds:      []int{0, 0, 1, 4}[r.IntN(4)],
+		Discover: r.IntN(2) == 0,
+		Feeds:    []int{0, 0, 1, 4}[r.IntN(4)],
 	}
 }
 

@@ -60,11 +60,28 @@ func TestRandomClustersKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestRandomClustersKeepEveryPromiseThroughPromotions(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		scenario := sim.Random(seed)
+		if scenario.Promotions = int(seed % 4); scenario.Promotions == 0 {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(seeded *testing.T) {
+			seeded.Parallel()
+			if !t.Failed() {
+				_, err := sim.Run(seeded, scenario)
+				assert.NoError(seeded, err)
+			}
+		})
+	}
+}
+
 func TestASeedFixesTheFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		scenario := sim.Random(seed)
 		scenario.Duration, scenario.LongestFault = time.Minute, 10*time.Second
+		scenario.Promotions = int(seed)
 		first, err := sim.Run(t, scenario)
 		require.NoError(t, err)
 		second, err := sim.Run(t, scenario)
