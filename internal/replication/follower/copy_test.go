@@ -27,8 +27,11 @@ func (o *origin) edit(name string, root chunk.Addr, commits int) chunk.Addr {
 	return root
 }
 
+// diskBytes counts the whole index, which making a seed writes out. After a sync alone, the disk has the part that
+// chanced to be there at the last checkpoint.
 func (n *node) diskBytes() float64 {
-	require.NoError(n.origin.t, n.store.Sync(n.origin.t.Context()))
+	_, err := n.store.SeedAsItIs(n.origin.t.Context(), n.origin.t.TempDir())
+	require.NoError(n.origin.t, err)
 	return float64(n.store.Stats().DiskBytes)
 }
 
