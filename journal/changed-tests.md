@@ -459,7 +459,7 @@ restorations have had no other reader.
 | `TestOperatorsAnswerAsTheEngineDoes` took the Spanish collation for `utf8mb4_0900_ai_ci` | **Weaker, and restored.** The reason is true: only 345 and 324 of 1,500 statements now go direct under the latter. But those were no longer compared. Both collations run: the Spanish one must send a quarter direct, as before, and the other a fifth |
 | Beside Dolt, tables with `utf8mb4_0900_ai_ci` lose the text with a NUL | Sound for the NUL, which Dolt weighs. **They also lost the text with a trailing space**, for no reason. It is back, and agrees |
 | `TestATableWithTwinsIsRewritten`, an expected failure before | Stricter, but **it had dropped the statement that failed**, a `MODIFY`. That is back, for all five tables |
-| Four recorded queries of `TestStoresThatDoltWrote` are compared with a scan | Slightly weaker, and left: both sides are now ours. Dolt's answers to them are not MySQL's |
+| Four recorded queries of `TestStoresThatDoltWrote` are compared with a scan | Slightly weaker: both sides were ours. They now have MySQL's answers, as the next section says |
 | `make race` leaves out the consensus, and runs one test at a time on a small machine; `make test` has three turns | **Easier conditions, the same assertions.** The consensus starts no goroutine. `make test` still runs every package |
 | Two more skips of the engine's suite; two `CALL`s moved out of Dolt's recorded answers; a broken view is listed | Sound. Each has an exact case elsewhere, or follows the new rule |
 | `AS OF` a time without a leader | Follows the new rule, which refuses more. An answer is still demanded where a later entry or an earlier answer covers the time |
@@ -471,3 +471,68 @@ restorations have had no other reader.
 
 The new tests were read for sleeps, short timeouts and checks straight after asynchronous work, and none needed a change. Most of those
 that run on the real clock were repeated 5 to 15 times, four packages at once on three cores, without a failure.
+
+## Every released test against `9cc68fa`
+
+The whole difference from the release was read, file by file, by a model that wrote none of it: each test, fixture and checker that
+lost a line, what was inserted into released tests, and the restorations of the two sections above. The verdicts are model-labelled.
+The changed SQL answers of the engine's suite were asked of MySQL 9.6 again, and held. `.ci/run` is unchanged, and no test file is gone.
+The three restorations of the last section are sound. Those of this one have had no other reader.
+
+### Restored
+
+| Test | What had been given up | Now |
+|---|---|---|
+| The Raft simulation | Two new kinds of fault changed the draw, so every seed had other faults, and the old kinds fewer | `TestSimulation` and the seven released planted bugs draw as released. `TestSimulationWithBadLinks` has the new mix |
+| `TestRandomClustersKeepEveryPromise` | 75 of its 100 seeds had promotions, each of which deposes the leader | None has. Those 75 run again with them, in a test of their own |
+| Eight comparisons of heads, in `store`, `primary`, `follower` and `sim` | A head gained a slice, so only its mark was compared, and not its digest, tombstone or MAC | The whole head |
+| Four recorded queries of `TestStoresThatDoltWrote` | Both sides were ours | Fixed digests from MySQL, over the rows that Dolt gave. Two tables went there without their primary key, in which MySQL sees twins |
+| The suite's cases of a view's `*` | Skipped, with the definers, the security types and a whole script on broken views | They run, and expect the columns spelt out |
+| The suite's unions with a `NULL` | Three queries were skipped, two of them for one column's type | They run, with that type restated. For `1` beside `NULL` it is `TINYINT`, as for `1` alone; MySQL has `INT` for both |
+| The suite's joins | No index was compared wherever a method was named | Only three queries expect one index fewer. The others compare as released |
+| `TestThePrimaryJudgesAWriteByThePolicyAtItsPosition` | The namesake with the very same hash was no longer tried | It is, and must be refused |
+
+### Replaced, since it was wrong
+
+`TestACopyCostsWhatFollowingDid` failed 5 runs in 25 on crowded cores. It measured disks after a sync, which writes no index. The live
+replica had 6 KB of its 702 KB there, and a copy whatever had come by its last checkpoint, 444 KB or more. So the ratio was from 1.08
+to 1.12 by chance, against a bound of 1.1; at `9cc68fa` it reached 1.097 in 12 runs. Each store now writes its whole index first, and
+the ratio was from 0.940 to 0.943 in 15 runs. The bounds are lower to match: 0.955 leaves a copy's packs and log 45 KB to grow, where
+1.1 left up to 53 KB, and 1.04 leaves a resync less than 1.3 did.
+
+### Still looser than at the release
+
+| What | Why |
+|---|---|
+| Fewer packages and clusters run at once, `make race` runs fewer tests at once and not the consensus, and the test of many refs runs alone | No limit, seed or assertion changed, but the load that was there by accident is gone. The tests judge availability, which a node without a processor lacks |
+| The checker lets the table's rows lie beyond the feeds once the voters are lost, and matches a forced move by its target and position | Lawful records need both |
+| `TestARestoredPrimaryIsCaught` also removes the milestone | With it the primary waits, and the fork cannot be made. `TestVotersThatAllHaveOldDisksWait` has that case, within one process |
+| Under `utf8mb4_0900_ai_ci` a fifth of the operators' statements must go direct, not a quarter; and beside Dolt no text has a NUL | That collation now has MySQL's order. All statements are still compared |
+| The suite no longer compares the methods of joins | The planner is ours |
+| Seven queries of the suite are skipped: four on `ONLY_FULL_GROUP_BY`, an inner `ORDER BY` and two `ALTER`s | MySQL contradicts the suite on them. Of two that differ only in qualified names, one was asked |
+| Beside Dolt, a write that we refuse over a unique prefix is not sent to Dolt; some defaults, and a key beside a virtual column, are shown as Dolt shows them | The refusal must be due. Package `compat` has MySQL's forms |
+
+### Each file that lost lines
+
+| Files | Verdict |
+|---|---|
+| `Makefile`; `faults/main`, `rig`, `lossy`; `primary/huge` | Fewer at once, above. Otherwise the same |
+| `faults/faults`, `nemesis`, `storm`, `links` | Stricter: fewer excuses. The released lanes have the same faults, seeds and lengths. The workload has more kinds of client, and none fewer |
+| `faults/promotion`, `promotion_storm` | Follow the rule that an epoch's positions begin at its number, and demand more |
+| `faults/collection`; `planted/planted`; `bench/testbed/server.go` | The same check or bug, on changed signatures; a port that stays free |
+| `checker/available.go`, its test, `events.go`, `judge.go`, `reads.go`, `record.go` | Stricter: writes and `wait` are judged, and damage excuses one spell, not all later reads |
+| `checker/linearizable.go`, `writes.go`, `reference.go` | Forced moves and the table's rows, above |
+| `checker/workload`: `access.go`, `bank.go`, `inspect.go`, `node.go`, `run.go`, `tickets.go`, `write.go` | Additions and moves. Every released client and last check still runs |
+| `sim`: `check.go`, `converge.go`, `holds.go`, `primary.go`, `truth.go` | The same checks, for positions with holes. Only a node on an abandoned history is excused, and it must answer nobody |
+| `sim/sim.go`, `sim`, `feeds`; `consensus/sim`, `sim_node`, `sim_world` | Restored, above |
+| `operations/fork`, `recovery`, `join`, `upgrade`, `govern` | New wording, held ports and one more release. A removed user must now be refused where an old file let it in |
+| `primary/admin`, `followers`, `write`, `chain`, `rig`, `recovery` | Exact as before: decisions are now entries, and a promotion is held to its plan. `chain` asks again only after "not asked" |
+| `wal/wal` | A damaged header alone must now lose no record. The other four damages are refused as before, unless the entry was applied |
+| `store/store`, `model` | `Discard` is gone with its test; `TestAMoveOfDamagedDataIsFinishedFromAnyStep` has what replaced it. A changed digit of the version is damage, and another format is still named |
+| `follower/copy`, `fill`, `limits`, `rig`; `bulk/credit`; `peer/issuer`; `transfer/faults` | Replaced or restored, above; the rest are stricter, with the same bounds |
+| `mirror/capture`, `fakedolt`, `mirror`; `remote/export`, `harness`, `remotetest.go` | As strict. The invalid name has a test of its own, and losing a branch needs consent |
+| `access/users`, `policy`; `server/server`, `protocol`; `httpapi/server`, `feedrows`; `operate/operate` | Changed signatures and additions. An empty users file now removes everybody, which has a test |
+| `enginetest/answer`, `compare`, `harness`, `recorded`, `skips`, `suite`, `targets` | Above. The harness is stricter, and one refusal became rows |
+| `compat/padding`, `compattest.go`, `subquery` | The same digest and checks. One plan must name an index, where any join would do |
+| `server/operators`, `asof`, `branches.txt`, `revisions.txt`, `past.answers` | Above; a future time is refused, and a refusal has other words; two `CALL`s have MySQL's column names in `past_test.go` |
+| `table/testdata/statements.txt` | Two joins gained the `ORDER BY` that their expected order needs. The rows are the same |

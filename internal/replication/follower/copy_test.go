@@ -66,7 +66,7 @@ func TestACopyCostsWhatFollowingDid(t *testing.T) {
 	for _, n := range []*node{fresh, relay} {
 		n.awaitWhole()
 		require.Less(t, n.Status().BytesReceived, live.Status().BytesReceived*11/10)
-		require.Less(t, n.diskBytes(), live.diskBytes()*1.1)
+		require.Less(t, n.diskBytes(), live.diskBytes()*0.955)
 		n.requireCurrent()
 	}
 
@@ -74,7 +74,7 @@ func TestACopyCostsWhatFollowingDid(t *testing.T) {
 	away.run(o.address)
 	away.awaitWhole()
 	require.Less(t, away.Status().BytesReceived, live.Status().BytesReceived-before)
-	require.Less(t, away.diskBytes(), live.diskBytes()*1.3)
+	require.Less(t, away.diskBytes(), live.diskBytes()*1.04)
 	away.requireCurrent()
 }
 
