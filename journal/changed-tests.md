@@ -536,3 +536,15 @@ the ratio was from 0.940 to 0.943 in 15 runs. The bounds are lower to match: 0.9
 | `compat/padding`, `compattest.go`, `subquery` | The same digest and checks. One plan must name an index, where any join would do |
 | `server/operators`, `asof`, `branches.txt`, `revisions.txt`, `past.answers` | Above; a future time is refused, and a refusal has other words; two `CALL`s have MySQL's column names in `past_test.go` |
 | `table/testdata/statements.txt` | Two joins gained the `ORDER BY` that their expected order needs. The rows are the same |
+
+### From `49d003fd` to `960605ef`
+
+These were read, and not run again. Of the released files, `server/protocol` and `table/helpers` have a new parameter, and `faults/main`
+a flag's text. The other tests are newer than the release.
+
+| Change | Verdict |
+|---|---|
+| Expected failures of floats with places, a renamed table's keys, a procedure's `ENUM` and `HAVING` beside a subquery | They became plain tests, with more cases. But one was **dropped while it still fails**: `price = 19.99` over `price UNION ALL 1.5e0` counts 1 in MySQL and 0 here. Only its form with a `LIMIT` is tested, and [the bug's note](bugs/float-places-count-truncated.md) says why |
+| `SUM(price)` is compared with 20.09, and not shown | As strict: `floatresults_test.go` has what each protocol shows |
+| `TestAPushKeepsTheAttributesOfANumber`, an expected failure that wanted a refusal | Follows the fix, which takes the push. `test/dolt` asserts the attributes |
+| `TestEqualRowsWithKeysFromTwoCountersAreNotTakenForOne` gives its keys itself | The same assertions, on a state that inserts in turn no longer reach |
