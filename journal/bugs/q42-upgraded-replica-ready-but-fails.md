@@ -11,11 +11,10 @@
 **Cause.** 1252a5d lacks the services by which later releases load chunks. Readiness rests on the proof alone, since a
 node that lacks one commit still answers for all else.
 
-**Fix.** A node notes which of its peers say that they lack a service. While it lacks data and no source has the service
-that loads chunks, its state is `copying`, `/readyz` fails, and its status says to upgrade the upstreams. It still
-cannot get the data from 1252a5d, since the program keeps no old protocol.
+**Fix.** A node [asks such an upstream in its own way](upgrade-small-commit-breaks-reads.md). A first try only kept the node from being
+ready while it lacked data, and its reads still failed.
 
-**Test.** `TestANodeIsNotReadyWhileNoUpstreamCanGiveWhatItLacks` in `internal/replication/follower`. The script that
+**Test.** `TestANodeGetsWhatItLacksFromAnUpstreamOfTheFirstRelease` in `internal/replication/follower`. The script that
 first showed it passes.
 
 **Cost.** None.

@@ -8,12 +8,13 @@
 
 **How it showed.** An update of 200 rows, or a branch at an old commit, left an upgraded replica failing reads.
 
-**Cause.** The steps allowed small writes, but whether an entry carries its chunks depends on bytes and on what was
-collected.
+**Cause.** 1252a5d lacks the services by which later releases load chunks. The steps allowed small writes, but whether an entry
+carries its chunks depends on bytes and on what was collected.
 
-**Fix.** The changelog's steps from 1252a5d stop all writes before the first restart. The script follows the old steps,
-and so still fails; the rest is [Q42](q42-upgraded-replica-ready-but-fails.md).
+**Fix.** A node whose source has no such service asks it by the one that 1252a5d has
+(`internal/replication/transfer/oldsource.go`). At first only the steps were changed, to stop all writes, which nothing enforced.
 
-**Test.** None: only the steps have changed.
+**Test.** `TestANodeGetsWhatItLacksFromAnUpstreamOfTheFirstRelease` in `internal/replication/follower`, seen to fail without the
+fix. The script that showed it passes, and so did commits of 20 MB at each step of the upgrade of a chain of four nodes.
 
-**Cost.** Writes pause for the whole of an upgrade from 1252a5d.
+**Cost.** Each such load has a connection of its own, and no deltas.

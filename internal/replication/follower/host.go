@@ -67,11 +67,6 @@ func (h host) Describe(node *status.Node) {
 	if failure := h.f.fillFailure.Load(); failure != nil && stats.Failure == nil && h.f.store.HasGap() {
 		node.Problems = append(node.Problems, *failure)
 	}
-	if node.State == status.Ready && h.f.store.HasGap() && h.f.transfer.SourcesGiveNothing() {
-		node.State = status.Copying // its reads of what it lacks would fail, for as long as that lasts
-		node.Problems = append(node.Problems, status.Problem{Kind: status.Incomplete, Detail: node.Name +
-			" lacks data, and its upstreams are of a release that cannot give it. Upgrade them"})
-	}
 	if stats.Failure != nil {
 		detail := fmt.Sprintf("%s cannot write: %v", node.Name, stats.Failure)
 		node.Problems = append(node.Problems, status.Problem{Kind: status.Disk, Detail: detail})

@@ -5,21 +5,42 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// asOldRelease gives an address at which the origin has no service that loads chunks, until it is upgraded.
+// serveChunksAsOldRelease answers as release 1252a5d does, in frames of one chunk.
+func (o *origin) serveChunksAsOldRelease(_ context.Context, conn *peer.Conn) error {
+	for {
+		_, request, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		for addr := range slices.Chunk(request[8:], chunk.AddrSize) {
+			view := o.store.View()
+			packed, _ := view.Peek(chunk.Addr(addr)) // one that it lacks has length zero
+			view.Release()
+			if err := conn.Send(3, codec.AppendBytes(nil, packed)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// asOldRelease gives an address at which the origin has only the old service for chunks, until it is upgraded.
 func (o *origin) asOldRelease(upgraded *atomic.Bool) string {
 	bare := peer.NewServer(o.cluster.Node(o.t, "origin", status.Primary), quiet)
-	bare.Handle(peer.Service{Name: "relaychain.chunks.1"}, func(context.Context, *peer.Conn) error { return nil })
+	bare.Handle(peer.Service{Name: "relaychain.chunks.1", Callers: peer.Everyone}, o.serveChunksAsOldRelease)
 	without, _ := peertest.Serve(o.t, bare)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(o.t, err)
@@ -28,7 +49,8 @@ func (o *origin) asOldRelease(upgraded *atomic.Bool) string {
 		defer caller.Close()
 		hello, address := make([]byte, 16<<10), o.address
 		n, _ := caller.Read(hello)
-		loads := bytes.Contains(hello, []byte("relaychain.bulk")) || bytes.Contains(hello, []byte("relaychain.read"))
+		loads := slices.ContainsFunc([]string{"bulk", "read", "copy", "chunks"},
+			func(service string) bool { return bytes.Contains(hello, []byte("relaychain."+service)) })
 		if loads && !upgraded.Load() {
 			address = without
 		}
@@ -50,20 +72,21 @@ func (o *origin) asOldRelease(upgraded *atomic.Bool) string {
 	return listener.Addr().String()
 }
 
-func TestANodeIsNotReadyWhileNoUpstreamCanGiveWhatItLacks(t *testing.T) {
+func TestANodeGetsWhatItLacksFromAnUpstreamOfTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
 	var upgraded atomic.Bool
-	n := o.start("replica", status.Replica, o.asOldRelease(&upgraded))
+	relay := o.start("relay", status.Relay, o.asOldRelease(&upgraded))
+	replica := o.start("replica", status.Replica, relay.address)
 	o.create("small", 1)
-	n.requireCurrent()
+	replica.requireCurrent()
 
-	commit := o.graph.Tree(small)
-	require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
-	o.set("big", commit.Root, nil)
-	eventually(t, func() bool { return n.Status().State == status.Copying }, "it says that it is not ready")
-	require.True(t, n.has(status.Incomplete))
-
-	upgraded.Store(true)
-	n.requireCurrent()
+	for _, name := range []string{"before", "after"} {
+		commit := o.graph.Tree(small)
+		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Chunks: commit.Chunks}))
+		o.set(name, commit.Root, nil) // the entry has none of the chunks
+		replica.requireCurrent()
+		relay.requireCurrent()
+		upgraded.Store(true)
+	}
 }

@@ -191,8 +191,7 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 	for at, i := range indexes {
 		request.addrs[at] = l.addrs[i]
 	}
-	source := l.session(address, l.urgency.service())
-	return source.get(ctx, request, patience{l.patience, l.givesUp}, func(at int, packed chunk.Packed) error {
+	take := func(at int, packed chunk.Packed) error {
 		i := indexes[at]
 		if l.taken[i] {
 			return nil
@@ -205,7 +204,12 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 			l.opts.Cache.Put(c.Addr, packed)
 		}
 		return l.hand(i, c, packed)
-	})
+	}
+	err := l.session(address, l.urgency.service()).get(ctx, request, patience{l.patience, l.givesUp}, take)
+	if errors.Is(err, errOutage) && l.opts.Credentials.Lacks(address, l.urgency.service()) {
+		return l.getFromOldRelease(ctx, address, request.addrs, take)
+	}
+	return err
 }
 
 // Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up
@@ -272,11 +276,3 @@ func Fetch(
 
 // Sources returns what SetSources was last given.
 func (x *Exchange) Sources() []string { return x.sources.Load().addresses }
-
-// SourcesGiveNothing reports whether no source has the service by which chunks are loaded.
-func (x *Exchange) SourcesGiveNothing() bool {
-	sources := x.Sources()
-	return len(sources) > 0 && !slices.ContainsFunc(sources, func(address string) bool {
-		return !x.opts.Credentials.Lacks(address, bulkService)
-	})
-}
