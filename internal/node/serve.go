@@ -73,6 +73,9 @@ func (i *instance) serve(running context.Context, listeners listeners) {
 		i.logger.Warn("cut off SQL statements that outlasted drain_timeout")
 	}
 	draining.Wait()
+	if i.group != nil {
+		i.group.SayFarewell()
+	}
 	endBackground()
 	parts.Wait()
 }

@@ -2,26 +2,26 @@
 
 - **Root:** 10
 - **Grade:** 3
-- **State:** open
+- **State:** partly fixed
 
 **Found by** a model-run review of the design, and then a script, at 9cc68fa.
 
 **How it showed.** Two voters ran with sound disks, and took no write until the third was back.
 
-**Cause.** [A disk cannot tell that it is old](../a-disk-cannot-tell-it-is-old.md). Say that B restarts and reaches only
-A. B may have committed an entry with C while A was cut off, and then have been rolled back. A and B then see just what
-they see when C is merely down. If they went on, they would lose that entry. So after a crash no rule can let them,
-unless it trusts the disk. The file `relaychain.toml.reached` lags by a second, and goes back with a whole machine, so
-it may only add reasons to wait.
+**Cause.** [A disk cannot tell that it is old](../a-disk-cannot-tell-it-is-old.md), so a voter that has started asks all the
+others what it may have forgotten.
 
-**Fix.** None. A clean stop could be vouched for, and that was worked out on paper but not built. The voter would write
-a random token to its disk, and leave it with exactly one other voter, which honours it once and only from memory. That
-witness must drop the token whenever the voter could have come back in another way, which a leader's vouching does not
-tell it today. With five voters the other ways need not pass through the witness at all. A mistake there would cost
-confirmed writes, and the gain is only availability.
+**Fix.** A voter that is told to stop leaves its term and the end of its log with one other voter. Its next run takes those in
+place of the missing answer, even on an old disk. The script passes. [A farewell](../a-farewell.md) has the rules, and shows
+that there is no fix for a crash.
 
-**Test.** `TestTwoVotersOfThreeGoOnAfterOneOfThemRestarts` in `internal/primary/consensus/restart_test.go`, marked as
-expected to fail.
+**Test.** `TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown` in `test/operations`, and `farewell_test.go` in
+`internal/primary/consensus`. `TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes` in `restart_test.go` beside it shows what is
+left.
 
-**Known issue.** With three voters, if one is down and another restarts, the group stops until the third is back or you
-`promote`. Replace a dead voter before you restart another, or run five.
+**Cost.** Two new messages between voters, which an earlier release ignores. A primary's stop takes two round trips more, and
+3 s more if the others are connected and do not reply.
+
+**Known issue.** With three voters, if one is down and another crashes, the group stops until the third is back or you
+`promote`. So it does if the second was stopped before the first went down, or the last restarts meanwhile. Replace a dead
+voter soon, or run five.

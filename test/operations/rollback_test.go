@@ -54,6 +54,36 @@ func TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns(t *testing
 	}
 }
 
+func TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	first, second, old := c.Node("primary-1"), c.Node("primary-2"), filepath.Join(t.TempDir(), "data")
+	addPlaces(t, first, 1, 1)
+	awaitPlaces(t, "1", c.Nodes(status.Primary)...)
+	c.Node("primary-3").Kill()
+	add := func(id int, all string) {
+		eventually(t, func(c *assert.CollectT) {
+			_, err := connect(t, first.DSN("atlas")).Exec("REPLACE INTO places VALUES (?, ?)", id, fmt.Sprint("place ", id))
+			require.NoError(c, err)
+		})
+		awaitPlaces(t, all, first, second)
+	}
+	add(2, "1,2")
+
+	require.NoError(t, errors.Join(second.Stop(), os.CopyFS(old, os.DirFS(second.Data))))
+	start(t, c, second)
+	add(3, "1,2,3")
+	require.NoError(t, first.Stop())
+	start(t, c, first)
+	add(4, "1,2,3,4")
+
+	require.NoError(t, errors.Join(
+		second.Stop(), second.Wipe(), os.CopyFS(second.Data, os.DirFS(old)), os.Remove(second.Config+".reached"),
+	))
+	start(t, c, second)
+	add(5, "1,2,3,4,5")
+}
+
 // firstVerdict repeats a statement until it succeeds, or the node says that it has stopped.
 func firstVerdict(db *sql.DB, statement string) (err error) {
 	for began := time.Now(); time.Since(began) < patience; time.Sleep(5 * time.Millisecond) {

@@ -101,6 +101,7 @@ type Core struct {
 	cut     []string
 
 	recovery     recovery
+	testimony    testimony
 	succession   succession
 	election     election
 	disk         diskQueue
@@ -113,6 +114,8 @@ type Core struct {
 	withheld map[string][]*pb.Message
 	// reign is nil unless this voter leads.
 	reign *reign
+	// leave is nil until Leave. From then on the voter neither sends nor takes any other message.
+	leave *leave
 }
 
 // New returns a voter that has secured what its log needs.
@@ -139,6 +142,10 @@ func New(config Config, host Host) *Core {
 // Tick advances time by TickInterval.
 func (c *Core) Tick() {
 	c.now++
+	if c.leave != nil {
+		c.sayFarewell()
+		return
+	}
 	c.tickSurvey()
 	c.tickRecovery()
 	switch {
@@ -168,7 +175,10 @@ func (c *Core) receive(from string, m Message) {
 		return
 	}
 	c.learn(from)
+	c.testimony.noteHeard(from, m.Probe)
 	switch {
+	case c.leave != nil:
+		c.receiveReceipt(from, m.Receipt)
 	case m.Forward != nil:
 		c.receiveForward(from, m.Forward)
 	case m.Pulse != nil:
@@ -183,6 +193,8 @@ func (c *Core) receive(from string, m Message) {
 	case m.Answer != nil:
 		c.hear(from, m.Group, m.Answer)
 	case c.node == nil || m.Group != ours:
+	case m.Farewell != nil:
+		c.receiveFarewell(from, m.Farewell)
 	case m.Raft != nil && m.Raft.GetFrom() == idOf(from) && m.Raft.GetTo() == c.id:
 		if c.reign != nil {
 			c.reign.heard[from], c.reign.fit[from] = c.now, m.Fit

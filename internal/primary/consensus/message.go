@@ -35,6 +35,9 @@ type Message struct {
 	// Padding only takes time to send.
 	Padding []byte   `cbor:",omitempty"`
 	Forward *Forward `cbor:",omitempty"`
+
+	Farewell *Farewell `cbor:",omitempty"`
+	Receipt  *Receipt  `cbor:",omitempty"`
 }
 
 // Answer tells a voter that has just started what it may have been part of.
@@ -49,6 +52,8 @@ type Answer struct {
 	Changes                int
 	// Vouch, from a leader, is a committed entry that was made after Run began.
 	Vouch Point
+	// Farewell is that of the last run to take part before Run.
+	Farewell *Farewell `cbor:",omitempty"`
 }
 
 // Proposal asks the leader of Term for an entry.

@@ -16,6 +16,8 @@ import (
 //   - A leader has committed, without this voter, an entry made since the start. That entry follows all that was
 //     committed before, and dooms every older candidacy.
 //
+// After a clean stop, the voter's own Farewell may stand in for one answer.
+//
 // Answers from a mere majority are not enough: a candidate or leader outside it could still complete a quorum
 // with a forgotten promise. A voter that knows that it lost its log takes only the second way, so that a group
 // which has lost most of its disks stops instead of going on from a survivor that may be behind.
@@ -69,6 +71,7 @@ func (c *Core) tickRecovery() {
 func (c *Core) answer(to string, run uint64) {
 	a := c.ownAnswer()
 	a.Run, a.Vouch = run, c.vouch(to, run)
+	a.Farewell = c.testimony.farewell // the probe has ended any that is not for this run
 	c.send(to, Message{Answer: a})
 }
 
@@ -153,6 +156,9 @@ func (c *Core) weighAnswers() {
 			bound = later(bound, a.Last)
 		}
 	}
+	if last := c.recovery.lastFarewell(); last != nil {
+		term, bound = max(term, last.Term), later(bound, last.Last)
+	}
 	if c.node == nil || bound.Before(c.recovery.bound) {
 		c.trust(term, bound)
 	}
@@ -201,6 +207,9 @@ func (c *Core) unheard() []string {
 		if c.now-c.recovery.since < formerTicks || !slices.Contains(latest.Former, name) {
 			needed = append(needed, name)
 		}
+	}
+	if last := c.recovery.lastFarewell(); last != nil {
+		needed = allBut(needed, last.Absent)
 	}
 	slices.Sort(needed)
 	return slices.DeleteFunc(slices.Compact(needed), func(name string) bool {

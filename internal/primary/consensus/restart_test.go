@@ -9,7 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
-func TestTwoVotersOfThreeGoOnAfterOneOfThemRestarts(t *testing.T) {
+func TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes(t *testing.T) {
 	w := electedWorld(0, scenario{})
 	leader := w.leader()
 	others := w.others(leader)

@@ -64,6 +64,8 @@ type simNode struct {
 	slowApply time.Duration
 	// slowSync is added to each write of the Raft log.
 	slowSync time.Duration
+	// unheardBy names a voter that gets none of this run's messages, by any way.
+	unheardBy string
 	// unflushed are writes that a planted bug has reported as durable too soon.
 	unflushed []Record
 	machine   simMachine
@@ -97,7 +99,7 @@ func (n *simNode) start() {
 
 // crash loses all that is not on the disk. Those who are connected notice at once, unless the machine went with it.
 func (n *simNode) crash() {
-	n.core, n.unflushed, n.pausedUntil = nil, nil, 0
+	n.core, n.unflushed, n.pausedUntil, n.unheardBy = nil, nil, 0, ""
 	n.incarnation++
 	if n.random.IntN(2) == 0 {
 		n.hangUp()
@@ -159,7 +161,11 @@ func (n *simNode) flush() {
 	n.disk.log.Entries = slices.DeleteFunc(n.disk.log.Entries, func(e *entry) bool { return e.GetIndex() < index })
 }
 
-func (n *simNode) Send(to string, m Message) { n.send(n.name, to, m) }
+func (n *simNode) Send(to string, m Message) {
+	if to != n.unheardBy && (m.Forward == nil || m.Forward.To != n.unheardBy) {
+		n.send(n.name, to, m)
+	}
+}
 
 func (n *simNode) Write(r Record) {
 	saving := n.around(n.sync) + n.slowSync

@@ -246,7 +246,11 @@ func simulate(seed uint64, adjust func(*scenario)) (w *world, failure string) {
 		}
 	}()
 	w.clients()
-	w.after(time.Second, w.faults)
+	if w.cleanStops {
+		w.after(time.Second, w.faultsAroundFarewells)
+	} else {
+		w.after(time.Second, w.faults)
+	}
 	w.run(faultyTime)
 	w.converge()
 	w.endure()
@@ -254,18 +258,23 @@ func simulate(seed uint64, adjust func(*scenario)) (w *world, failure string) {
 	return w, ""
 }
 
-func TestSimulation(t *testing.T) { simulateSeeds(t, false) }
+var rarePaths = []string{"swap", "read", "fetch", "snapshot", "membership", "progress reset", "old disk",
+	"empty disk", "detour", "slow leader", "half-cut voter"}
 
-func TestSimulationWithBadLinks(t *testing.T) { simulateSeeds(t, true) }
+func TestSimulation(t *testing.T) { simulateSeeds(t, nil, rarePaths...) }
 
-func simulateSeeds(t *testing.T, badLinks bool) {
+func TestSimulationWithBadLinks(t *testing.T) {
+	simulateSeeds(t, func(s *scenario) { s.badLinks = true }, rarePaths...)
+}
+
+func simulateSeeds(t *testing.T, adjust func(*scenario), mustReach ...string) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	reached, count := map[string]int{}, uint64(runtime.GOMAXPROCS(0))
 	for worker := range count {
 		workers.Go(func() {
 			for seed := *firstSeed + worker; seed < *firstSeed+*seeds && !t.Failed(); seed += count {
-				w, failure := simulate(seed, func(s *scenario) { s.badLinks = badLinks })
+				w, failure := simulate(seed, adjust)
 				assert.Empty(t, failure, "-seed %d -seeds 1: at %s in %+v", seed, w.now, w.scenario)
 				mu.Lock()
 				for path, times := range w.reached {
@@ -278,8 +287,7 @@ func simulateSeeds(t *testing.T, badLinks bool) {
 	workers.Wait()
 	t.Log(reached)
 	if *seeds >= 100 && !t.Failed() {
-		for _, path := range []string{"swap", "read", "fetch", "snapshot", "membership", "progress reset", "old disk",
-			"empty disk", "detour", "slow leader", "half-cut voter"} {
+		for _, path := range mustReach {
 			assert.Positive(t, reached[path], path)
 		}
 	}

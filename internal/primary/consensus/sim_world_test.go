@@ -49,6 +49,8 @@ type scenario struct {
 	filler int
 	// badLinks adds late links and single cut ones to the faults, of which the others then have a smaller share.
 	badLinks bool
+	// cleanStops has faults that are aimed at farewells in the place of the usual ones.
+	cleanStops bool
 	// bug names a planted fault.
 	bug string
 }
@@ -156,6 +158,9 @@ func (w *world) send(from, to string, m Message) {
 	}
 	if m.Forgot {
 		w.reached["progress reset"]++
+	}
+	if m.Answer != nil && m.Answer.Farewell != nil {
+		w.reached["testimony"]++
 	}
 	deliver := func() {
 		parsed, err := ParseMessage(data)

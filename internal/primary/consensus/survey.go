@@ -295,7 +295,11 @@ func (c *Core) send(to string, m Message) {
 	c.sendDirectly(via, m)
 }
 
-func (c *Core) sendDirectly(to string, m Message) { c.host.Send(to, c.sign(m)) }
+func (c *Core) sendDirectly(to string, m Message) {
+	if c.leave == nil {
+		c.host.Send(to, c.sign(m))
+	}
+}
 
 // mayForward reports whether a voter is believed when it says whose message it brings.
 func (c *Core) mayForward(name string) bool {

@@ -1,0 +1,134 @@
+package consensus
+
+import "slices"
+
+// With one of three voters down, another that restarts cannot hear from all the others, and no leader can commit
+// without it. But a voter that stops cleanly can leave its bounds with a witness, which gives them to its next run in
+// place of the absent voter's answer. They are right only if no run has taken part in between. Such a run would have
+// needed one of these:
+//
+//   - An answer from the witness. So the witness gives the bounds to the first run that asks, and to no other.
+//   - A new entry that the third voter has committed with the witness. So the witness forgets them when it hears from
+//     anyone else.
+//   - Other members. So neither has a change of members in its log, and one of them would have had to acknowledge it.
+//   - Another witness. So there is only one.
+//
+// The witness keeps them in memory alone, since its own disk may be old too.
+
+// Farewell has the bounds of a run that will say nothing more to Raft. With a zero Lull it only asks for one.
+type Farewell struct {
+	Lull Lull
+	Term uint64
+	Last Point
+	// Absent is the voter that is neither the sender nor the witness.
+	Absent string
+}
+
+// Lull names a time in which a voter has heard from only one other, and has answered no probe. A farewell names the
+// lull in which it was sent, so one that comes late is not taken for the latest.
+type Lull struct{ Run, Count uint64 }
+
+// Receipt answers a Farewell.
+type Receipt struct {
+	Lull Lull
+	// Final says that the Farewell had a Lull, whether or not it was kept.
+	Final bool
+}
+
+// leave is the state of a voter that is about to stop.
+type leave struct {
+	Farewell
+	others []string
+	// witness is the first of the others to reply.
+	witness string
+	done    bool
+}
+
+// testimony is what a voter knows as a witness.
+type testimony struct {
+	// of is the only voter that has been heard in this lull.
+	of       string
+	lull     uint64
+	farewell *Farewell
+	// heir is the run that has been given the farewell.
+	heir uint64
+}
+
+// Leave ends this run's part in the group, if it has something to leave with a witness, and then names the voters that
+// could be one. The host should go on until HasLeft, but may stop at any time.
+func (c *Core) Leave() (candidates []string) {
+	if others := c.otherTwo(); c.leave == nil && others != nil {
+		c.leave = &leave{Farewell: Farewell{Term: c.state.Term, Last: c.log.last()}, others: others}
+		c.sayFarewell()
+		return others
+	}
+	return nil
+}
+
+// HasLeft reports whether a witness has had the farewell.
+func (c *Core) HasLeft() bool { return c.leave != nil && c.leave.done }
+
+// otherTwo is nil unless the voter is one of three, has caught up since its start, and knows of no change of members
+// under way.
+func (c *Core) otherTwo() []string {
+	voters := c.checkpoint.Voters()
+	if len(voters) != 3 || !slices.Contains(voters, c.name) || c.node == nil || !c.state.Sound ||
+		c.recovery.bound != (Point{}) || c.ownAnswer().Changes > 0 {
+		return nil
+	}
+	return allBut(voters, c.name)
+}
+
+func allBut(names []string, except string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == except })
+}
+
+func (c *Core) sayFarewell() {
+	l := c.leave
+	for _, name := range l.others {
+		if !l.done && (l.witness == "" || l.witness == name) {
+			c.host.Send(name, c.sign(Message{Farewell: new(l.Farewell)}))
+		}
+	}
+}
+
+func (c *Core) receiveReceipt(from string, r *Receipt) {
+	switch l := c.leave; {
+	case r == nil || !slices.Contains(l.others, from):
+	case l.witness == "" && !r.Final:
+		l.witness, l.Lull, l.Absent = from, r.Lull, allBut(l.others, from)[0]
+		c.sayFarewell()
+	case l.witness == from && r.Final:
+		l.done = true
+	}
+}
+
+// noteHeard is called for every message, before it has any effect.
+func (t *testimony) noteHeard(from string, probe uint64) {
+	if from != t.of || probe != 0 && t.heir != 0 && probe != t.heir {
+		*t = testimony{of: from, lull: t.lull + 1}
+	}
+	if probe != 0 {
+		t.lull, t.heir = t.lull+1, probe
+	}
+}
+
+func (c *Core) receiveFarewell(from string, f *Farewell) {
+	t := &c.testimony
+	lull := Lull{Run: c.run, Count: t.lull}
+	if f.Lull == lull && slices.Equal(allBut(c.otherTwo(), from), []string{f.Absent}) {
+		t.farewell, t.heir = f, 0
+	}
+	c.sendDirectly(from, Message{Receipt: &Receipt{Lull: lull, Final: f.Lull != Lull{}}})
+	c.Lost(from) // the election need not wait until its connection breaks
+}
+
+// lastFarewell returns the bounds of the run before this one, if they must stand in for a voter that has not answered.
+func (r *recovery) lastFarewell() *Farewell {
+	for _, a := range r.answers {
+		if a.Farewell != nil && r.answers[a.Farewell.Absent] == nil {
+			return a.Farewell
+		}
+	}
+	return nil
+}
