@@ -182,7 +182,7 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 	// namesakes has what this node first saw of its own account for each token of another primary's file.
 	namesakes := map[string]uint32{}
 	for parallel.Sleep(ctx, orphanInterval) {
-		var edit decision.Edit
+		edit := decision.Edit{Joined: true}
 		tokens := i.group.Decided().Tokens
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
 		for id, token := range tokens {

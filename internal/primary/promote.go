@@ -172,7 +172,8 @@ func (m *machine) endTokens(ctx context.Context, fill Filler) error {
 		return err
 	}
 	w := &write{Proposal: decision.Blank(filler), time: time.Now()}
-	if w.edit, err = encodeReadable(decision.Edit{EndTokens: slices.Collect(maps.Keys(s.decided.Tokens))}); err != nil {
+	edit := decision.Edit{EndTokens: slices.Collect(maps.Keys(s.decided.Tokens)), Joined: true}
+	if w.edit, err = encodeReadable(edit); err != nil {
 		return err
 	}
 	view := m.store.View()

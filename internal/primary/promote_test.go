@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
@@ -193,6 +194,15 @@ func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {
 		view.Release()
 		require.NoError(t, err)
 		require.False(t, state.Exists())
+
+		// A write in doubt has a new position, which no client knows.
+		if since := plan.Lost[0].Since; isKnownCommitted {
+			head := slow.store.Head()
+			require.NoError(t, repo.Need{Kept: since - 1}.Check(head))
+			require.ErrorIs(t, repo.Need{Kept: since}.Check(head), repo.ErrStale)
+			require.ErrorIs(t, repo.Need{Kept: since + 2}.Check(head), repo.ErrStale)
+			require.NoError(t, repo.Need{Kept: head.Epoch.Start}.Check(head))
+		}
 	}
 }
 

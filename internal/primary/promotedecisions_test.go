@@ -2,6 +2,7 @@ package primary
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +37,32 @@ func TestPromotingANodeWithoutChunksLosesNoDecision(t *testing.T) {
 	heir.start()
 	require.Equal(t, decision.Forgotten{"web.1"}, heir.roster().Rules.Forgotten)
 	require.Equal(t, map[string]string{database: "follow http://source/atlas"}, heir.Mirrors())
+}
+
+func TestAPromotedNodeAllowsForReplicasWhoseTokensTheLogDoesNotList(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	lost, heir := r.nodes[0], r.addNode()
+	r.agree(lost.create("main", small))
+	require.False(t, lost.Decided().AdmitsReplicas())
+	r.await("the record of a joined replica", func() bool {
+		_, err := lost.join("web.1", 1, "")
+		return err == nil && lost.Decided().AdmitsReplicas()
+	})
+	view, st := lost.store.View(), heir.openStore()
+	require.NoError(t, st.Replace(t.Context(), view.Head(), view.All(), nil, nil))
+	view.Release()
+	lost.stop()
+
+	require.NoError(t, Filler(filler).PutIn(t.Context(), st))
+	_, err := Promote(t.Context(), PromoteOptions{
+		Store: st, Format: chunktest.Format{}, Dir: heir.dir, FS: disktest.Over(heir.fs()), Self: heir.voter,
+		GroupSecret: heir.credentials.GroupSecret,
+	})
+	require.NoError(t, err)
+	require.NoError(t, st.Close())
+	heir.start()
+	self := heir.Status()
+	self.StalenessLimit = time.Hour
+	require.True(t, heir.mayHaveUnknownReplicas(&term{began: time.Now()}, self))
 }

@@ -73,8 +73,8 @@ func (c census) untilComplete(limits roster.Limits) roster.Limits {
 	return limits
 }
 
-// keepDecisions makes the decisions that nobody asks for: it records retention, and moves into the log
-// what an earlier release kept in the notes.
+// keepDecisions makes the decisions that nobody asks for: it records retention and that replicas have joined by tokens
+// that the log does not list, and moves into the log what an earlier release kept in the notes.
 func (g *Group) keepDecisions(ctx context.Context) {
 	for parallel.Sleep(ctx, checkInterval) {
 		var edit decision.Edit
@@ -88,7 +88,9 @@ func (g *Group) keepDecisions(ctx context.Context) {
 			if !decided.Knows(files) && (decided.HasRetention() || g.someNodeWouldKeepLess(t, c)) {
 				edit.Retention = files
 			}
-			due = edit.Retention != nil || decided.AwaitsLog()
+			edit.Joined = !decided.AdmitsReplicas() &&
+				slices.ContainsFunc(t.roster.Members, func(m roster.Member) bool { return status.Transient(m.Name) })
+			due = edit.Retention != nil || edit.Joined || decided.AwaitsLog()
 		})
 		if !due {
 			continue

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -147,6 +148,10 @@ func (s *salvage) loss() (loss reflog.Loss, lostRefs []LostRef, _ error) {
 		}
 		if way.BackTo.IsZero() {
 			change.Kind = reflog.Delete
+		}
+		// Without the change in the log, all that is known is that the store was whole before it.
+		if since := cmp.Or(way.Since, s.store.WholeAt()+1); loss.Since == 0 || since < loss.Since {
+			loss.Since = since
 		}
 		if live.Database == reflog.ClusterDatabase {
 			way.Ref = live.Ref.String() // the name may hold the hash of a password

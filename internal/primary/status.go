@@ -157,7 +157,7 @@ func (g *Group) describe(ctx context.Context, _ struct{}) (status.Cluster, error
 	self := g.Status()
 	cluster := status.Cluster{
 		ID: g.opts.Credentials.Cluster, Epoch: self.Epoch, Position: self.Position, Floor: self.Floor, Leader: g.name,
-		Holes: g.store.Head().Holes(), Unconfirmed: unconfirmed,
+		Holes: g.store.Head().Holes(), Setbacks: g.store.Head().Setbacks, Unconfirmed: unconfirmed,
 	}
 	err := g.leading(func(t *term) {
 		t.voters[g.name] = voterStatus{Node: self, at: time.Now()}
@@ -191,7 +191,7 @@ func (g *Group) describe(ctx context.Context, _ struct{}) (status.Cluster, error
 // this term.
 func (g *Group) mayHaveUnknownReplicas(t *term, self status.Node) bool {
 	sincePromotion := max(time.Since(time.UnixMicro(int64(self.Epoch))), time.Since(t.began))
-	return len(g.Decided().Tokens) > 0 && sincePromotion < self.StalenessLimit
+	return g.Decided().AdmitsReplicas() && sincePromotion < self.StalenessLimit
 }
 
 func (g *Group) describeTransfers(t *term) (transfers []status.Transfer) {

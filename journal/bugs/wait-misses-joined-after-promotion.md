@@ -18,4 +18,4 @@ stand-in member of the roster was weighed, but it would show in the status as a 
 **Test.** `TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows` in `test/operations`, seen to fail without the fix.
 
 **Cost.** In such a cluster `wait` passes 30 s after a promotion at the earliest, or as long after as `max_staleness_cap` allows. It
-does not cover a replica with a looser limit of its own, or a cluster whose tokens have all been removed.
+does not cover a replica with a looser limit of its own.

@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -132,6 +133,49 @@ func TestALostPositionIsRefusedForEver(t *testing.T) {
 	awaitFinding(t, ahead, status.Fork, "move its data directory aside")
 	require.Equal(t, status.Stopped, statusOf(t, ahead).State)
 	require.Equal(t, lost, statusOf(t, ahead).Position)
+}
+
+func TestAPositionWhoseCommitAPromotionGaveUpIsNoMinimum(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 1)
+	topology.Settings = config.Overrides{"min_history": "1h"}
+	topology.Nodes[1].Settings = config.Overrides{"keep": `["*/main"]`}
+	c := localtest.Up(t, topology)
+	primary, relay, replica := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1")
+	require.NoError(t, replica.Wipe())
+	addPlaces(t, primary, 1, 1)
+	db := connect(t, primary.DSN("atlas"))
+	for _, statement := range []string{"CREATE TABLE tiles (data LONGBLOB)", "CALL dolt_branch('draft')"} {
+		_, err := db.Exec(statement)
+		require.NoError(t, err)
+	}
+	kept, tile := statusOf(t, primary).Position, make([]byte, 1<<20) // too large to travel with its entry
+	_, _ = rand.Read(tile)                                           // it never fails
+	_, err := db.Exec("INSERT INTO `atlas/draft`.tiles VALUES (?)", tile)
+	require.NoError(t, err)
+	undone := statusOf(t, primary).Position
+	addPlaces(t, primary, 2, 2)
+	eventually(t, func(c *assert.CollectT) { assert.Greater(c, statusOf(c, relay).Whole, undone) })
+	require.NoError(t, errors.Join(primary.Wipe(), relay.Edit(func(cfg *config.Node) error {
+		cfg.Keep = config.DefaultSettings().Keep
+		return nil
+	})))
+	eventually(t, func(c *assert.CollectT) { assert.False(c, statusOf(c, relay).Partial) })
+	require.NoError(t, errors.Join(relay.Stop(), os.RemoveAll(filepath.Join(relay.Data, "cache"))))
+	require.Contains(t, exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--force"),
+		"atlas/refs/heads/draft")
+	start(t, c, relay, replica)
+
+	const refusal = "was lost in a promotion"
+	for _, n := range []*localcluster.Node{relay, replica} {
+		awaitPlaces(t, "1,2", n)
+		require.NoError(t, readAtLeast(t, n, kept), n.Name)
+		require.NoError(t, readAtLeast(t, n, statusOf(t, relay).Position), n.Name)
+		for _, position := range []reflog.Position{undone, undone + 1} {
+			require.ErrorContains(t, readAtLeast(t, n, position), "1297", n.Name)
+			require.Contains(t, exits(t, 1, "wait", "--node", n.HTTP, fmt.Sprint(position)), refusal)
+		}
+	}
 }
 
 func TestABackupIsTriedBesideTheLivingCluster(t *testing.T) {

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,8 @@ func Wait(ctx context.Context, client *httpapi.Client, goal Goal, progress func(
 			if goal.Position == nil {
 				goal.Position = new(latestIn(s))
 			}
-			if lost := s.Cluster.Holes.Check(*goal.Position); lost != nil {
+			lost := cmp.Or(s.Cluster.Holes.Check(*goal.Position), s.Cluster.Setbacks.Check(*goal.Position))
+			if lost != nil {
 				return Spread{}, lost
 			}
 			spread, unseen = goal.spreadIn(s.Cluster, time.Since(began)), nil

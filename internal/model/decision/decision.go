@@ -38,6 +38,8 @@ type Record struct {
 	Stale map[string]time.Time
 	// Tokens are by ID.
 	Tokens map[string]Token
+	// Joined says that replicas may have joined by tokens that are not among those.
+	Joined bool
 
 	asked map[string]amounts
 }
@@ -66,6 +68,8 @@ type Edit struct {
 	// AddToken is recorded, once EndTokens are gone.
 	AddToken  *Token   `cbor:",omitempty"`
 	EndTokens []string `cbor:",omitempty"`
+	// Joined sets that of the Record, for good.
+	Joined bool `cbor:",omitempty"`
 	// Retention has the settings of all voters that are in touch, by name.
 	Retention map[string]Retention `cbor:",omitempty"`
 }
@@ -82,12 +86,16 @@ type MirrorSwap struct {
 // AwaitsLog reports whether r has facts that an earlier release kept outside the log.
 func (r Record) AwaitsLog() bool { return !r.InLog && len(r.Forgotten)+len(r.Mirrors) > 0 }
 
+// AdmitsReplicas reports whether any may have joined by a token. Only the leader's roster has their names.
+func (r Record) AdmitsReplicas() bool { return r.Joined || len(r.Tokens) > 0 }
+
 // With returns the record that an edit makes of r. Its errors wrap ErrRefused.
 func (r Record) With(e Edit) (Record, error) {
 	r.Mirrors, r.Stale, r.Tokens, r.asked = clone(r.Mirrors), clone(r.Stale), clone(r.Tokens), clone(r.asked)
 	for _, id := range e.EndTokens {
 		delete(r.Tokens, id)
 	}
+	r.Joined = r.Joined || e.Joined
 	var err error
 	switch {
 	case e.Forget != "":

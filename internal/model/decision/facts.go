@@ -21,6 +21,7 @@ import (
 //	properties/decided/mirror/DATABASE/PART/TEXT    a source is too long for one name, so it is cut into parts
 //	properties/decided/stale/DATABASE/UNIX-TIME
 //	properties/decided/token/ID/UNIX-EXPIRY/MAKER/NODE/PASSWORD
+//	properties/decided/joined/replicas
 //	properties/decided/retention/VOTER@EPOCH/HOLD/MIN-HISTORY/LOG-BYTES
 //
 // Each field is escaped as in a URL's path. The refs' targets mean nothing. Each change renews versionRef.
@@ -32,6 +33,7 @@ const (
 	mirrorFact    = "mirror"
 	staleFact     = "stale"
 	tokenFact     = "token"
+	joinedFact    = "joined"
 	retentionFact = "retention"
 
 	// partSize fits in a ref's name beside the longest name of a database, even if every byte must be escaped.
@@ -39,7 +41,9 @@ const (
 )
 
 // fieldCounts includes the kind.
-var fieldCounts = map[string]int{forgottenFact: 2, mirrorFact: 4, staleFact: 3, tokenFact: 6, retentionFact: 5}
+var fieldCounts = map[string]int{
+	forgottenFact: 2, mirrorFact: 4, staleFact: 3, tokenFact: 6, joinedFact: 2, retentionFact: 5,
+}
 
 func fact(fields ...string) string {
 	for i, field := range fields {
@@ -68,6 +72,9 @@ func (r Record) facts() map[string]bool {
 	for id, token := range r.Tokens {
 		expiry, password := decimal(token.Expires.Unix()), decimal(int64(token.Password))
 		facts[fact(tokenFact, id, expiry, token.Maker, token.Node, password)] = true
+	}
+	if r.Joined {
+		facts[fact(joinedFact, "replicas")] = true
 	}
 	for voter, a := range r.asked {
 		facts[fact(retentionFact, voter, decimal(a[hold]), decimal(a[minHistory]), decimal(a[logBytes]))] = true
@@ -147,6 +154,8 @@ func (r *Record) take(live reflog.LiveRef) (err error) {
 			ID: key, Expires: time.Unix(number(fields[2]), 0).UTC(), Maker: fields[3], Node: fields[4],
 			Password: uint32(number(fields[5])), Made: live.Incarnation,
 		}
+	case joinedFact:
+		r.Joined = true
 	case retentionFact:
 		r.asked[key] = amounts{hold: number(fields[2]), minHistory: number(fields[3]), logBytes: number(fields[4])}
 	}

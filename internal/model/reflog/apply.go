@@ -3,6 +3,7 @@ package reflog
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Reasons for which Extend refuses an entry.
@@ -24,9 +25,13 @@ func (h Head) Extend(e *Entry, refs Refs) (Head, error) {
 	if e.Prev != h.Hash {
 		return h, fmt.Errorf("%w: entry %d follows %s, and this node has %s", ErrFork, e.Position, e.Prev, h.Hash)
 	}
-	next := Head{Mark: e.Mark, Digest: h.Digest, LastTombstone: h.LastTombstone, MAC: e.MAC, Earlier: h.Earlier}
+	next := h
+	next.Mark, next.MAC = e.Mark, e.MAC
 	if e.Epoch.leaps() && e.Position == e.Epoch.Start {
 		next.Earlier = h.epochs()
+	}
+	if e.LostSince != 0 {
+		next.Setbacks = append(slices.Clip(h.Setbacks), Setback{Since: e.LostSince, Next: e.Position})
 	}
 	for i, c := range e.Changes {
 		found, err := refs.Ref(c.Ref)

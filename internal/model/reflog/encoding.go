@@ -13,7 +13,7 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	[user] count change... [count lost(20)...] MAC(8)
+//	[user] count change... [count lost(20)... [lost-since]] MAC(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
@@ -66,6 +66,9 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 		for _, addr := range e.Lost {
 			b = append(b, addr[:]...)
 		}
+		if e.LostSince != 0 {
+			b = binary.AppendUvarint(b, uint64(e.LostSince))
+		}
 	}
 	e.encoded, e.Hash = append(b, make([]byte, macSize)...), sha256.Sum256(b)
 	return e
@@ -110,6 +113,9 @@ func Decode(data []byte) (*Entry, error) {
 			var addr chunk.Addr
 			r.Fill(addr[:])
 			e.Lost = append(e.Lost, addr)
+		}
+		if version == versionOfLeap && r.Len() > macSize {
+			e.LostSince = Position(r.Uvarint())
 		}
 	}
 	e.MAC = MAC(r.Uint64())

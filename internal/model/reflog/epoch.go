@@ -84,6 +84,8 @@ type Loss struct {
 	// Targets are the targets in the log whose chunks are lost. No node waits for them once it has the epoch's first
 	// entry.
 	Targets []chunk.Addr
+	// Since is at or before the position of the first change that Changes undo. It is zero if there are none.
+	Since Position
 }
 
 // BeginEpoch makes the entry with which an operator starts an epoch after head. The number is from NextEpoch.
@@ -97,7 +99,7 @@ func BeginEpoch(head Head, number uint64, loss Loss, now time.Time) *Entry {
 	e.Epoch = Epoch{Number: number, Start: Position(number)}
 	if e.Epoch.isDated() {
 		e.Epoch.Parent, e.Epoch.After = head.Epoch.Number, head.Position
-		e.Lost = loss.Targets
+		e.Lost, e.LostSince = loss.Targets, loss.Since
 	}
 	return e.finish(head, now)
 }

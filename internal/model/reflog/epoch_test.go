@@ -26,7 +26,7 @@ func TestPromotionsThatDoNotKnowOfEachOtherGetDifferentNumbers(t *testing.T) {
 func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 	head := reflog.Head{Mark: reflog.Mark{Epoch: reflog.Epoch{Number: 2, Start: 3}, Position: 9}}
 	require.True(t, head.Epoch.Follows(1), "an epoch that an earlier release counted")
-	loss := reflog.Loss{Targets: []chunk.Addr{{1}, {2}}, Changes: []reflog.Change{
+	loss := reflog.Loss{Since: 7, Targets: []chunk.Addr{{1}, {2}}, Changes: []reflog.Change{
 		{
 			Ref: reflog.Ref{
 				Database: "d", Name: "b",
@@ -39,6 +39,7 @@ func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, entry, decoded)
 	require.Equal(t, loss.Targets, decoded.Lost)
+	require.Equal(t, loss.Since, decoded.LostSince)
 	require.True(t, decoded.Epoch.Follows(2))
 	require.False(t, decoded.Epoch.Follows(3))
 	require.True(t, decoded.Epoch.Skips(3))

@@ -51,6 +51,8 @@ type Head struct {
 	// Earlier lists the epochs before the present one, oldest first, from the last that an earlier release began or
 	// else from epoch 0. It is never changed in place.
 	Earlier []Epoch `json:",omitempty" cbor:",omitempty"`
+	// Setbacks is never changed in place either.
+	Setbacks Setbacks `json:",omitempty" cbor:",omitempty"`
 }
 
 // Ref names a branch or a tag. Dolt's names are "refs/heads/B" and "refs/tags/T". See also PropertyPrefix.
@@ -157,9 +159,10 @@ type Entry struct {
 	// User made the changes. It is empty if the cluster itself did, and in the entries of earlier releases.
 	User    string
 	Changes []Change
-	// Lost is set only in the first entry of an epoch. It has the Targets of that promotion's Loss.
-	Lost []chunk.Addr
-	MAC  MAC
+	// Lost and LostSince are set only in the first entry of an epoch, to the Targets and Since of that promotion's Loss.
+	Lost      []chunk.Addr
+	LostSince Position
+	MAC       MAC
 
 	encoded []byte
 }

@@ -2,6 +2,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ type Need struct {
 
 // Check fails with ErrStale if a promotion has undone the position that must be kept.
 func (n Need) Check(head reflog.Head) error {
-	if err := head.CheckKept(n.Kept); err != nil {
+	if err := cmp.Or(head.CheckKept(n.Kept), head.Setbacks.Check(n.Kept)); err != nil {
 		return fmt.Errorf("%w: %w", ErrStale, err)
 	}
 	return nil

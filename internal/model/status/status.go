@@ -150,6 +150,8 @@ type Cluster struct {
 	Floor    reflog.Position `json:"floor"`
 	// Holes are the positions that promotions have skipped.
 	Holes reflog.Holes `json:"holes,omitempty" cbor:",omitempty"`
+	// Setbacks are the positions of which promotions have undone a part.
+	Setbacks reflog.Setbacks `json:"setbacks,omitempty" cbor:",omitempty"`
 	// FloorHeldBy names the member that keeps the floor down, and is empty if only min_history does.
 	FloorHeldBy string    `json:"floor_held_by"`
 	Leader      string    `json:"leader"`
