@@ -133,6 +133,11 @@ type evidence struct {
 
 // undoes reports whether an update is a loss that a restore would explain.
 func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
+	// A source that has had a journal would show a collection, so this is another copy. It need not be an earlier one: a
+	// clone has the latest commit, and only one branch.
+	if e.lineage == broken && e.was.Last.Time != 0 && drops(u) {
+		return true, nil
+	}
 	// A restore undoes the latest changes, and so none from before one that still stands.
 	if !drops(u) && !e.past.mayRevive(u) || e.past.changedAt(u.Name) < e.kept {
 		return false, nil

@@ -128,6 +128,38 @@ func TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards(t *testing.T) {
 	}
 }
 
+// cloneAt is a server that has one branch, at a commit of d, and none of d's roots.
+func (d *fakeDolt) cloneAt(head chunk.Addr) *fakeDolt {
+	clone := newFakeDolt(d.t)
+	for _, c := range dolttest.Reach(d.t, d.chunks, head) {
+		_, err := clone.chunks.Put(d.t.Context(), c.Data)
+		require.NoError(d.t, err)
+	}
+	clone.set(targets{mainRef: head, "refs/remotes/origin/main": head})
+	return clone
+}
+
+func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
+	s := newStory(t, false)
+	s.change(topic, s.dolt.commit("work"))
+	s.change(mainRef, s.dolt.commit("the latest change"))
+	require.True(t, s.pauses(func() {
+		s.dolt.edit(func(k *disk) { *k = disk{stored: make(map[chunk.Addr]bool)} })
+		s.dolt.push(targets{mainRef: s.refs[mainRef], "refs/remotes/origin/topic": s.refs[topic]})
+	}))
+}
+
+func TestAnotherURLInTheSettingIsNoConsentToALoss(t *testing.T) {
+	s := newStory(t, false)
+	s.change(topic, s.dolt.commit("work"))
+	s.change(mainRef, s.dolt.commit("the latest change"))
+	other := s.dolt.cloneAt(s.refs[mainRef])
+	other.collect() // so that nothing shows it to be another store
+	s.voter = s.voter.start(t.TempDir(), map[string]string{atlas: other.url()})
+	require.True(t, s.voter.pausesOrLeaves(s.refs))
+	s.voter.await(mirror.Paused, "delete branch 'topic'")
+}
+
 func TestADefaultBranchThatARestoreLostIsNoLaterWork(t *testing.T) {
 	s := newStory(t, false)
 	backup := s.dolt.backup()

@@ -134,8 +134,9 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 		if owner.source.url.String() == source.url.String() && (owner.lasts() || r.job(database) != nil) {
 			continue
 		}
-		// The setting is nobody's consent to a loss. So it ends no pause, and a first copy must only move forwards.
-		if !owner.lasts() {
+		// The setting is nobody's consent to a loss. So it ends no pause, and the first copy from a source must only move
+		// forwards.
+		if !owner.lasts() || owner.phase == following && owner.source.String() != source.String() {
 			owner.phase = adopting
 		}
 		owner.source = source
