@@ -45,4 +45,25 @@ character a weight next to that of its first letter, and all ignorable ones a si
 Under `unicode_ci` the engine gives an ignorable character the weight of a space. Searches tell the two apart by testing each key. A unique key
 cannot take both `'a b'` and an `a` with a combining accent before a `b`, since Dolt's tree has one place for them.
 
+## Languages and levels
+
+The same recording was made of the 70 or so other Unicode collations that the engine has. Each table amends that of its base, and has only the
+lines that differ. Letters of several characters were found by weighing pairs and triples with and without a NUL between them. About 1,000
+generated texts were then ranked under each collation, here and in MySQL.
+
+| Kind | Equality | Order | A range of an index |
+|---|---|---|---|
+| Only other expansions, such as Turkish or the German phone book | the table | the engine's weights | as above |
+| A pair equals a character: Danish `aa`, Croatian `lj` | the table; a search follows both characters | a key of first-level weights | all keys with the first letter |
+| A compound letter: Czech `ch`, Hungarian `dzs` | the table | the same | the same |
+| `_as_ci`, `_as_cs` | the table, in which `é` is `e` and an accent | a key of two or three levels | the same |
+
+| Option | Why not |
+|---|---|
+| Refuse these collations for new columns | Dumps that use them could not be loaded, and stored tables would still sort wrongly |
+| Keep only MySQL's weights, and take a text's sort key for its plain spelling | Unique keys, foreign keys and locks need a plain spelling that is itself a text, which the stored order can judge |
+| `golang.org/x/text/collate` | It has the weights of Unicode 6.2, and MySQL those of 4.0, 5.2 and 9.0 |
+| Know a compound letter by its very characters | `'ćh'` would then differ from `'ch'`, which the stored order, and so a group or a unique key, takes it for. So letters go by the engine's weights, and these few texts are out of place |
+| Part two characters that must not become a pair by one without weight | It was tried. The older collations store that as a space, so that Lithuanian `'Chh'` sorted before `'Che'`. The first now gets its equal of full width |
+
 [The bug's file](bugs/q12-sharp-s-is-not-ss.md) has the cost.

@@ -14,13 +14,15 @@
 keys, foreign keys and locks go by MySQL's weights. Keys stay in Dolt's order, and a search
 [finds each spelling there](../characters-with-several-weights.md). A first try left indexes alone, and was taken out.
 
-The other collations need more than a table of characters: those of a language weigh some pairs as one letter, and those that
-heed accents compare in several passes. That was not built. A unique prefix key sees two spellings only if the prefix has
-all of both.
+The collations of languages, the `_as_ci` and `_as_cs` ones, and `latin1_german2_ci` followed later, with tables of their own.
+Those that have letters of several characters, or several levels, had also sorted ordinary texts wrongly: `'ac'` came before
+`'Ab'` under `utf8mb4_0900_as_cs`. They now have MySQL's sort keys (`compat/textorder/letters.go`).
 
-**Test.** `internal/sql/compat/expansions_test.go`, with 60 generated scripts that agreed with MySQL 9.6, of which 12 are
+A unique prefix key sees two spellings only if the prefix has all of both.
+
+**Test.** `internal/sql/compat/expansions_test.go`, with 300 generated scripts that agreed with MySQL 9.6, of which 36 are
 kept; and `TestSearchesOfTheStoredOrderMissNoText` in `internal/sql/compat/textorder`.
-`TestACharacterMayWeighAsTwoInALanguagesCollation` shows what is left.
+`TestOnlyItsOwnCharactersMakeACompoundLetter` shows what is left.
 
 **Cost.** Under these collations an index no longer serves `ORDER BY`, `MIN`, `MAX` or fast lookups, as was so already under
 those that pad. The default collation is not touched. One run on three shared cores, with 302,500 rows whose primary key is a
@@ -35,8 +37,11 @@ text under `utf8mb4_0900_ai_ci`:
 | The same, with a `ß` in each key | 1.9 s | 5.7 s |
 | The same under `utf8mb4_general_ci`, with a trailing space in each key | 2.9 s | 6.1 s |
 
+Where there are several levels or compound letters, only the first letter narrows the search of a range or a `LIKE`.
+
 Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
 
-**Known issue.** Under the collation of a language, such as `utf8mb4_de_pb_0900_ai_ci`, and under the `_as_ci` and `_as_cs`
-ones, each character has one weight. So `'ü'` does not equal `'ue'`, `'ß'` does not equal `'ss'`, and a combining accent
-counts, unlike in MySQL. Use `utf8mb4_0900_ai_ci`, or store and search one spelling.
+**Known issue.** Under the collation of a language that takes several characters for one letter, such as Czech `'ch'`, a pair
+that differs from it only by a foreign accent or a mixed case (`'ćh'`, `'cH'`) is sorted as that letter too, unlike in MySQL.
+Hungarian `'ccs'` does not equal `'cscs'`, and a few texts with Japanese iteration marks or stacked pinyin accents sort
+otherwise. Use `utf8mb4_0900_ai_ci` for such texts.

@@ -122,8 +122,53 @@ func TestExpansionsAgainstMySQL(t *testing.T) {
 	}.compare(t)
 }
 
-func TestACharacterMayWeighAsTwoInALanguagesCollation(t *testing.T) {
+func TestALanguagesLettersAgainstMySQL(t *testing.T) {
+	textScripts{
+		collations: []string{
+			"utf8mb4_da_0900_ai_ci", "utf8mb4_danish_ci", "utf8mb4_cs_0900_ai_ci", "utf8mb3_czech_ci", "utf8mb4_de_pb_0900_ai_ci",
+			"latin1_german2_ci", "utf8mb4_hu_0900_ai_ci", "utf8mb4_croatian_ci", "utf8mb4_lithuanian_ci",
+		},
+		starts: []string{"", "a", "aa", "Å", "ä", "c", "Ch", "h", "l", "ß"},
+		ends:   []string{"", "", "a", "e", "h", "j", "s", "ss", "z", " "},
+		length: "9", prefix: "8", likes: [2]string{"s LIKE 'l%' AND n > 0", "s LIKE 'h%'"},
+		alike: "FIELD(%s, $, $, $, $, $, $)", digest: "49f2f5283e1e9883",
+	}.compare(t)
+}
+
+func TestAccentsAndCasesAgainstMySQL(t *testing.T) {
+	textScripts{
+		collations: []string{"utf8mb4_0900_as_cs", "utf8mb4_0900_as_ci", "utf8mb4_sv_0900_as_cs", "utf8mb4_cs_0900_as_cs"},
+		starts:     []string{"", "e", "E", "é", "e\u0301", "\u00ade", "ß", "ss", "ä", "c"},
+		ends:       []string{"", "", "a", "A", "b", "h", "\u0301", "é", " "},
+		length:     "9", prefix: "8", likes: [2]string{"s LIKE 'é%'", "s LIKE 'E%'"},
+		alike: "FIELD(%s, $, $, $, $, $, $)", digest: "3119c997c7d4dd61",
+	}.compare(t)
+}
+
+func TestALanguagesCollationHasItsOwnLetters(t *testing.T) {
+	for _, c := range []struct{ collation, texts, sought, found, sorted string }{
+		{"utf8mb4_de_pb_0900_ai_ci", "Müller Muller Mueller Muff", "mueller", "1,3", "1,3,4,2"},
+		{"latin1_german2_ci", "Maße Mast Masse Masa", "MASSE", "1,3", "4,1,3,2"},
+		{"utf8mb4_turkish_ci", "Straße Strasse Strast", "straße", "1,2", "1,2,3"},
+		{"utf8mb4_da_0900_ai_ci", "Aarhus Zealand Århus Ans", "århus", "1,3", "4,2,1,3"},
+		{"utf8mb4_czech_ci", "chata ihned hora cukr", "CHATA", "1", "4,3,1,2"},
+		{"utf8mb4_0900_as_cs", "ac Ab éa eb e\u0301a ab", "éa", "3,5", "6,2,1,3,5,4"},
+		{"utf8mb4_0900_as_ci", "eb Éa e\u0301a ea", "éa", "2,3", "4,2,3,1"},
+	} {
+		for _, key := range []string{"", ", KEY (s)"} {
+			setup := []string{"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9)" + key + ") COLLATE " + c.collation}
+			for i, text := range strings.Fields(c.texts) {
+				setup = append(setup, fmt.Sprintf("INSERT INTO t VALUES (%d, '%s')", i+1, text))
+			}
+			compattest.Run(t, setup,
+				asked("SELECT GROUP_CONCAT(id ORDER BY id) FROM t WHERE s = '"+c.sought+"'", c.found),
+				asked("SELECT GROUP_CONCAT(id ORDER BY s, id) FROM t WHERE s BETWEEN 'a' AND 'åz' OR s > 'b'", c.sorted))
+		}
+	}
+}
+
+func TestOnlyItsOwnCharactersMakeACompoundLetter(t *testing.T) {
 	compattest.Run(t, nil, compattest.Case{
-		Query: "SELECT 'Müller' = 'Mueller' COLLATE utf8mb4_de_pb_0900_ai_ci", Want: "1", OpenBug: "q12-sharp-s-is-not-ss",
+		Query: "SELECT 'ćh' < 'd' COLLATE utf8mb4_czech_ci", Want: "1", OpenBug: "q12-sharp-s-is-not-ss",
 	})
 }

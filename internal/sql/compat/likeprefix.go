@@ -96,12 +96,21 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 		return like
 	}
 	order := textorder.Of(column.Collation())
-	prefix := []rune(order.Respell(string(likePrefix(pattern, rune(escape[0])))))
+	written := likePrefix(pattern, rune(escape[0]))
+	prefix := []rune(order.Expand(string(written)))
 	if collation, _ := resolve(ctx, like.LeftChild, like.RightChild); len(prefix) == 0 || collation != column.Collation() {
 		return like
 	}
 	bound := func(text string) sql.Expression { return expression.NewLiteral(text, like.RightChild.Type(ctx)) }
 	var conditions []sql.Expression
+	if order.HasLetters() {
+		around, found := order.Around(written[0])
+		if !found {
+			return like
+		}
+		return expression.JoinAnd(expression.NewGreaterThanOrEqual(like.LeftChild, bound(around.Low)),
+			expression.NewLessThan(like.LeftChild, bound(around.High)), like)
+	}
 	start, found := string(prefix), true
 	if order.Pads() { // the prefix itself comes after the matches that go on with a tab
 		start, found = textBeside(prefix, column.Collation(), -1)
@@ -144,7 +153,7 @@ func textBeside(prefix []rune, collation sql.CollationID, direction int32) (text
 		for _, span := range [][2]rune{{'!', utf8.RuneSelf}, {prefix[i] - neighbours, prefix[i] + neighbours}} {
 			for r := span[0]; r < span[1] && utf8.ValidRune(r); r++ {
 				if weight(r) > weight(prefix[i]) && (next == 0 || weight(r) < weight(next)) &&
-					order.Respell(string(r)) == string(r) {
+					order.Expand(string(r)) == string(r) {
 					next = r
 				}
 			}

@@ -387,8 +387,8 @@ func locating(sought, within int) func(*formulaArgs) any {
 			return a.fail(Unsupported("%s cannot seek bytes that are not UTF-8 in a text", a.call.name))
 		}
 		order, text := textorder.Of(collation), a.text(within)
-		respelt := order.Respell(text)
-		needle, haystack := weightsOf(order.Respell(a.text(sought)), collation), weightsOf(respelt, collation)
+		respelt := order.Expand(text)
+		needle, haystack := weightsOf(order.Expand(a.text(sought)), collation), weightsOf(respelt, collation)
 		first := a.countOr(2, 1) - 1
 		var starts []int // of each character among the weights, unless each has one
 		if respelt != text && len(needle) > 0 {
@@ -416,7 +416,7 @@ func locating(sought, within int) func(*formulaArgs) any {
 func respeltStarts(order textorder.Order, text string) []int {
 	starts := []int{0}
 	for _, r := range text {
-		starts = append(starts, starts[len(starts)-1]+utf8.RuneCountInString(order.Respell(string(r))))
+		starts = append(starts, starts[len(starts)-1]+utf8.RuneCountInString(order.Expand(string(r))))
 	}
 	return starts
 }

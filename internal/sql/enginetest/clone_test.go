@@ -35,7 +35,10 @@ func TestPaddedTextsAreStoredAsDoltStoresThem(t *testing.T) {
 				other VARCHAR(9) CHARACTER SET latin1 COLLATE latin1_swedish_ci, KEY (other),
 				notes LONGTEXT)`,
 			`INSERT INTO t VALUES ('a', 'aB ', REPEAT('long ', 2500)), ('a\0b', 'ab', ''), ('a\t', 'a', NULL),
-				('aB ', 'a\0b', 'x'), ('ab\t', 'a\t', 'y'), ('b', 'a  ', 'z')`)
+				('aB ', 'a\0b', 'x'), ('ab\t', 'a\t', 'y'), ('b', 'a  ', 'z')`,
+			"CREATE TABLE cased (name VARCHAR(9) COLLATE utf8mb4_0900_as_cs PRIMARY KEY)",
+			`INSERT INTO cased VALUES ('a'), ('A'), ('á'), ('a\0c'), ('aB '), ('abc'), ('ábc'), ('Zürich'), ('zurichs')`)
 	}
+	require.Equal(t, trees(t, load(t, push(t, dolt)), "cased"), trees(t, ours, "cased"))
 	require.Equal(t, trees(t, load(t, push(t, dolt)), "t"), trees(t, ours, "t"))
 }

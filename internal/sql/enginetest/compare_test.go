@@ -92,9 +92,16 @@ func (s scenario) soundInDolt(dolt asker) bool {
 
 var padding, ignoringNUL = regexp.MustCompile(`general_ci|swedish_ci`), regexp.MustCompile(`0900_ai_ci`)
 
+// inOneOrder leaves no two texts whose order depends on whether case and accents count before the letters that follow.
+var inOneOrder = strings.NewReplacer("'A'", "'B'", "'á'", "'é'", "'ábc'", "'ébc'", "'aB '", "'aC'", "'aB'", "'aC'",
+	"'Zürich'", "'Zürs'", `'a\0b'`, "'a-b'")
+
 // unpadded takes out the texts that some collations compare otherwise than Dolt, which weighs every character.
 func (s scenario) unpadded(text string) string {
 	all := slices.Concat(s.statements, s.branches[0], s.branches[1])
+	if slices.ContainsFunc(all, func(statement string) bool { return strings.Contains(statement, "0900_as_cs") }) {
+		text = inOneOrder.Replace(text)
+	}
 	switch {
 	case slices.ContainsFunc(all, padding.MatchString):
 		return strings.NewReplacer("'aB '", "'aB'", `'a\0b'`, "'a-b'").Replace(text)

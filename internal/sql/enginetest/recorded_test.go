@@ -61,6 +61,10 @@ var fromMySQL = map[string]string{
 	"SELECT c1 FROM t24 WHERE c1 <> 'ab'": "97\tedb1c5c0",
 
 	"SELECT * FROM t18 WHERE c4 = 'ab' AND c3 >= 1844674407.3709551616": "3\tedb70f18",
+
+	// Under utf8mb4_0900_as_cs, Dolt also heeds a case or an accent before the letters that follow.
+	"SELECT c3 FROM t6 WHERE c3 BETWEEN '' AND 'abc'":                  "10\t33b8698a",
+	`SELECT * FROM t19 WHERE c2 <> 'ZURICH-Oerlikon' AND c3 >= 'a\0b'`: "33\tb20ec664",
 }
 
 func TestStoresThatDoltWrote(t *testing.T) {

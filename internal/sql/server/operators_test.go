@@ -23,7 +23,7 @@ func TestOperatorsAnswerAsTheEngineDoes(t *testing.T) {
 	for seed := range max(seeds, 2) {
 		// Of a collation in which a character may weigh as two, the direct path leaves more to the engine.
 		for collation, leastDirect := range map[string]uint64{
-			"utf8mb4_es_0900_ai_ci": operatorStatements / 4, "utf8mb4_0900_ai_ci": operatorStatements / 5,
+			"utf8mb4_0900_bin": operatorStatements / 4, "utf8mb4_0900_ai_ci": operatorStatements / 5,
 		} {
 			t.Run(fmt.Sprint(seed, "/", collation), func(t *testing.T) {
 				if os.Getenv("RELAYCHAIN_TEST_MYSQL") == "" {
@@ -132,7 +132,6 @@ func (g *queryGenerator) tables(collation string) (setup []string) {
 		var rows []string
 		for range 60 {
 			x, y := g.IntN(20), g.IntN(20)
-			// There is no ß, which the Spanish collation takes for two letters in MySQL and for one here.
 			name := g.pick("'a'", "'A'", "'á'", "'b'", "'B '", "'ab'", "''", "'7'", "'z;?'")
 			shape := g.pick(fmt.Sprintf("POINT(%d %d)", x, y), fmt.Sprintf("LINESTRING(%d %d,%d.5 %d)", x, y, x+2, y+1))
 			rows = append(rows, fmt.Sprintf("(%d, %s, %s, '%s', %s, %s, %s, %s, '%s', '%s', ST_GeomFromText('%s', %d))",

@@ -13,7 +13,7 @@ import (
 // was not meant. Such a write is refused, by an error that does not look like a duplicate.
 
 // refuseLookAlike is for a new key that the stored order takes for an old one, although SQL does not. Under unicode_ci
-// it gives a combining accent the weight of a space.
+// it gives a combining accent the weight of a space, and under a Danish collation it takes 'aá' for 'aa', which is 'å'.
 func (w *writer) refuseLookAlike(index *layout.Index, key, stored tuple.Tuple) error {
 	if index.HasPrefix || index.HasLargeField || !edits.MayHaveTwins(index) {
 		return nil
@@ -22,8 +22,8 @@ func (w *writer) refuseLookAlike(index *layout.Index, key, stored tuple.Tuple) e
 	if index.Order[:count].Compare(edits.Plain(index, count, key), edits.Plain(index, count, stored)) == 0 {
 		return nil
 	}
-	return compat.Unsupported("key %s of %s cannot tell a combining accent or a control character from the space that "+
-		"another row has in its place; store texts in NFC, or use utf8mb4_0900_ai_ci", index.Name, w.name)
+	return compat.Unsupported("key %s of %s cannot tell this text from another row's, which differs only by an accent or a "+
+		"control character; store texts in NFC, or use utf8mb4_0900_ai_ci", index.Name, w.name)
 }
 
 // refuseTwinned is for a row that a REPLACE would remove. If it has a twin, that would be in the way next.

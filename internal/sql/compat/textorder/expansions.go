@@ -2,50 +2,22 @@ package textorder
 
 import (
 	"cmp"
-	_ "embed"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"golang.org/x/text/unicode/norm"
 )
 
-// The tables are recorded from MySQL 9.6's WEIGHT_STRING, whose weights are those of the Unicode Collation Algorithm. A
-// line has a character that has no weight or several, and then the first character with each of those weights alone,
-// all in hexadecimal.
-var (
-	//go:embed 0900_ai_ci.txt
-	recorded900 string
-	//go:embed unicode_520_ci.txt
-	recorded520 string
-	//go:embed unicode_ci.txt
-	recorded400 string
-)
-
-var expansionsOf = func() map[sql.CollationID]func() *expansions {
-	loaders := make(map[sql.CollationID]func() *expansions)
-	collations := sql.NewCollationsIterator()
-	for collation, more := collations.Next(); more; collation, more = collations.Next() {
-		recorded := map[string]string{
-			"0900_ai_ci": recorded900, "unicode_520_ci": recorded520, "unicode_ci": recorded400,
-		}[strings.TrimPrefix(collation.Name, collation.CharacterSet.Name()+"_")]
-		if recorded != "" && collation.Sorter != nil {
-			loaders[collation.ID] = sync.OnceValue(func() *expansions { return loadExpansions(collation.ID, recorded) })
-		}
-	}
-	return loaders
-}()
-
-// weightless is a character without weight under each of the collations. The engine gives all those one weight.
-const weightless = '\u0301'
+// weightless is a character without weight under each Unicode collation. The engine gives all those one weight.
+const weightless = '\u200b'
 
 // expansions has the characters of a collation that have no weight, or several. The engine gives one of the latter a
-// weight of its own, with no ordinary character between that and the first of its several.
+// weight of its own. Unless the collation has letters, no ordinary character lies between that and the first of its
+// several.
 type expansions struct {
 	spellings map[rune]string
 	// listed has a bit for each key of spellings, so that ordinary characters need no search.
@@ -56,6 +28,10 @@ type expansions struct {
 	outermost map[int32][2]rune
 	// ascending has one character of each weight. It is made when a range first needs it.
 	ascending func() []rune
+	// pairs has the two characters that together equal a third, as 'aa' does 'å' in Danish. The first is in ASCII.
+	pairs map[[2]rune]rune
+	// letters is nil where the engine's weights of respelt texts give the order.
+	letters *letters
 }
 
 type expansion struct {
@@ -63,29 +39,18 @@ type expansion struct {
 	weights   []int32
 }
 
-func loadExpansions(collation sql.CollationID, recorded string) *expansions {
-	weight := collation.Sorter()
+func newExpansions(weight sql.CollationSorter, table recording) *expansions {
 	e := &expansions{
 		spellings: make(map[rune]string), byStart: make(map[[2]int32][]expansion), outermost: make(map[int32][2]rune),
-		ascending: sync.OnceValue(func() []rune { return oneOfEachWeight(weight) }),
+		ascending: sync.OnceValue(func() []rune { return oneOfEachWeight(weight) }), pairs: table.pairs,
 	}
-	for line := range strings.Lines(recorded) {
-		var runes []rune
-		for field := range strings.FieldsSeq(line) {
-			code, err := strconv.ParseInt(field, 16, 32)
-			if err != nil {
-				panic(err)
-			}
-			runes = append(runes, rune(code))
-		}
-		if weight(runes[0]) != math.MaxInt32 { // which it is for one that the character set lacks
-			e.add(weight, runes[0], string(runes[1:]))
+	for r, spelling := range table.spellings {
+		if weight(r) != math.MaxInt32 { // which it is for one that the character set lacks
+			e.add(weight, r, spelling)
 		}
 	}
-	if collation == sql.Collation_utf8mb4_0900_ai_ci { // a Korean syllable weighs as its letters do
-		for syllable := '가'; syllable <= '힣'; syllable++ {
-			e.add(weight, syllable, norm.NFD.String(string(syllable)))
-		}
+	if len(table.letters) > 0 || len(table.pairs) > 0 {
+		e.letters = newLetters(weight, table)
 	}
 	return e
 }
@@ -135,8 +100,32 @@ func oneOfEachWeight(weight sql.CollationSorter) []rune {
 
 func (e *expansions) lists(r rune) bool { return e.listed[r/8]&(1<<(r%8)) != 0 }
 
-// Respell returns an equal text in which each character has one weight.
-func (o Order) Respell(text string) string {
+// respell is Expand, and also replaces each pair by the character that it equals.
+func (o Order) respell(text string) string {
+	e := o.expansions
+	if e == nil || len(e.pairs) == 0 {
+		return o.Expand(text)
+	}
+	var respelt []rune
+	for runes := []rune(text); len(runes) > 0; runes = runes[1:] {
+		if len(runes) > 1 {
+			if single, paired := e.pairs[[2]rune(runes)]; paired {
+				runes = runes[1:]
+				runes[0] = single
+			}
+		}
+		for _, r := range o.Expand(string(runes[0])) {
+			if last := len(respelt) - 1; last >= 0 && e.pairs[[2]rune{respelt[last], r}] != 0 {
+				respelt[last] += 'ａ' - 'a' // two that only meet now are no pair, so the first gets its equal of full width
+			}
+			respelt = append(respelt, r)
+		}
+	}
+	return string(respelt)
+}
+
+// Expand returns a text in which each character has one weight, in place of those that have none or several.
+func (o Order) Expand(text string) string {
 	e := o.expansions
 	if e == nil {
 		return text

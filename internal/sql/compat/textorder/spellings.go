@@ -9,13 +9,12 @@ import (
 type Seek func(from string) (text string, found bool, err error)
 
 // Spellings lists those of some stored texts that may equal the given one, in the stored order. It has all that do. It
-// may have others, where the stored order takes a character without weight for a space.
+// may have others, where the stored order takes a character without weight for a space, or two others for a pair.
 //
 // From each text that it meets it leaps to the next that could be a spelling. So it seeks about once for each character
 // that tells the stored texts apart, however many ways there are to spell the text.
 func (o Order) Spellings(text string, seek Seek) (spellings []string, _ error) {
-	plain := o.Plain(text)
-	s := speller{o, []rune(plain), weightsOf(o.weight, plain)}
+	s := o.spellerOf(o.Plain(text))
 	for from, more := s.completed("", []int{0}), true; more; {
 		stored, found, err := seek(from)
 		if !found || err != nil {
@@ -30,11 +29,37 @@ func (o Order) Spellings(text string, seek Seek) (spellings []string, _ error) {
 	return spellings, nil
 }
 
-// speller matches stored texts with a plain one. A place is a number of the plain text's characters.
+// speller matches stored texts with a plain one. A place is a number of the plain text's characters, or a greater one
+// for the middle of a pair.
 type speller struct {
 	Order
 	runes   []rune
 	weights []int32
+	// halves has the characters of pairs that may follow each place.
+	halves map[int][]move
+}
+
+type move struct {
+	character rune
+	to        int
+}
+
+func (o Order) spellerOf(plain string) speller {
+	s := speller{Order: o, runes: []rune(plain), weights: weightsOf(o.weight, plain)}
+	if o.expansions == nil || len(o.expansions.pairs) == 0 {
+		return s
+	}
+	s.halves = make(map[int][]move)
+	middle := len(s.runes)
+	for pair, single := range o.expansions.pairs {
+		for at, weight := range s.weights {
+			if weight == o.weight(single) {
+				middle++
+				s.halves[at], s.halves[middle] = append(s.halves[at], move{pair[0], middle}), []move{{pair[1], at + 1}}
+			}
+		}
+	}
+	return s
 }
 
 // step says which places the start of a stored text, up to the byte end, may stand for.
@@ -46,6 +71,12 @@ type step struct {
 // moves visits one character of each weight that can follow a place, with the place after it.
 func (s speller) moves(places []int, visit func(r rune, to int)) {
 	for _, at := range places {
+		for _, half := range s.halves[at] {
+			visit(half.character, half.to)
+		}
+		if at > len(s.runes) {
+			continue
+		}
 		if at < len(s.runes) {
 			visit(s.runes[at], at+1)
 		} else if s.pads {

@@ -19,13 +19,17 @@ const maxExpandedDepth = 255
 // Stretches returns stretches of the stored order that hold every text in a stretch of this order, and some others.
 // They ascend, do not overlap, and go by no more than the first depth characters of a text.
 //
-// The two orders agree about a text and an end of the range unless the text begins as the end does, and goes on with a
-// character that has no weight, or several of which the first is the end's next. Each such start adds a stretch.
+// Without letters, the two orders agree about a text and an end of the range unless the text begins as the end does, and
+// goes on with a character that has no weight, or several of which the first is the end's next. Each such start adds a
+// stretch.
 func (o Order) Stretches(wanted Stretch, depth int) []Stretch {
+	if o.HasLetters() {
+		return o.byFirstLetter(wanted, depth)
+	}
 	if o.expansions != nil {
 		depth = min(depth, maxExpandedDepth)
 	}
-	low, high := o.Respell(wanted.Low), o.Respell(wanted.High)
+	low, high := o.Expand(wanted.Low), o.Expand(wanted.High)
 	if o.pads {
 		low, high = o.floor(low), high+string(o.heavierThanSpace())
 	}

@@ -1,14 +1,17 @@
 // Package textorder has MySQL's order of texts, where it differs from that of stored keys. The engine and Dolt give
-// each character one weight, and let trailing spaces count. MySQL differs in two ways:
+// each character one weight, and let trailing spaces count. MySQL differs in three ways:
 //
 //   - A PAD SPACE collation compares as if endless spaces followed each text. So 'a' equals 'a ', and comes after 'a\t',
 //     whose tab is lighter than a space.
 //   - Under a Unicode collation a character may weigh as several do ('ß' as 'ss'), or nothing (a combining accent).
+//   - Some of those collations take several characters for one letter ('ch' in Czech), or heed accents and case only
+//     between texts whose letters are all the same.
 //
 // Keys stay in Dolt's order. Spellings and Stretches say where the texts lie there that MySQL's order puts together.
 package textorder
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"strings"
@@ -53,7 +56,7 @@ func (o Order) Pads() bool { return o.pads }
 
 // Plain returns the spelling of a text that the stored order can judge: two texts are equal just if it finds their
 // plain spellings equal. Most texts are plain already, and cost no copy.
-func (o Order) Plain(text string) string { return o.trim(o.Respell(text)) }
+func (o Order) Plain(text string) string { return o.trim(o.respell(text)) }
 
 func (o Order) trim(text string) string {
 	if !o.pads {
@@ -76,7 +79,13 @@ func (o Order) next(text string) (weight int32, rest string) {
 }
 
 // Compare orders two texts.
-func (o Order) Compare(a, b string) int { return o.compareWeights(o.Respell(a), o.Respell(b)) }
+func (o Order) Compare(a, b string) int {
+	if o.HasLetters() {
+		var roomA, roomB [256]byte
+		return bytes.Compare(o.AppendKey(roomA[:0], a), o.AppendKey(roomB[:0], b))
+	}
+	return o.compareWeights(o.Expand(a), o.Expand(b))
+}
 
 func (o Order) compareWeights(a, b string) int {
 	var weightA, weightB int32
@@ -91,28 +100,37 @@ func (o Order) compareStored(a, b string) int { return Order{weight: o.weight}.c
 
 // AppendKey appends bytes that order as Compare does.
 func (o Order) AppendKey(key []byte, text string) []byte {
-	text = o.Respell(text)
-	if o.pads {
-		return o.appendPadded(key, text)
+	var room [64]int32
+	weights := room[:0]
+	for _, r := range o.Plain(text) {
+		weights = append(weights, o.weight(r))
 	}
-	for _, r := range text {
-		key = binary.BigEndian.AppendUint32(key, uint32(o.weight(r))) //nolint:gosec // weights are not negative
+	if o.HasLetters() { // the weights then settle only what the letters leave equal, so that Plain says what is equal
+		key = o.appendLetters(key, weights)
+	} else if o.pads {
+		return appendPadded(key, weights, o.space)
+	}
+	return appendWeights(key, weights)
+}
+
+func appendWeights(key []byte, weights []int32) []byte {
+	for _, weight := range weights {
+		key = binary.BigEndian.AppendUint32(key, uint32(weight)) //nolint:gosec // weights are not negative
 	}
 	return key
 }
 
 // appendPadded writes each character but a space with the number of spaces before it: the more of them, the closer the
 // text is to the one that ends there.
-func (o Order) appendPadded(key []byte, text string) []byte {
+func appendPadded(key []byte, weights []int32, space int32) []byte {
 	const lighter, end, heavierAfterSpaces, heavier = 1, 2, 3, 4
 	var spaces uint32
-	for _, r := range text {
-		weight := o.weight(r)
+	for _, weight := range weights {
 		switch {
-		case weight == o.space:
+		case weight == space:
 			spaces++
 			continue
-		case weight < o.space:
+		case weight < space:
 			key = binary.BigEndian.AppendUint32(append(key, lighter), spaces)
 		case spaces > 0:
 			key = binary.BigEndian.AppendUint32(append(key, heavierAfterSpaces), ^spaces)

@@ -1,0 +1,153 @@
+package textorder
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// letters has the order of a collation that does not go character by character. It compares the first-level weights of
+// two whole texts, then their accents, and then their cases. A letter may be several characters.
+//
+// Letters are known by the engine's weights of their characters, so that texts which the stored order finds equal are.
+type letters struct {
+	single map[int32]letter
+	// compound has those of several characters, by the first, and the longest first.
+	compound map[int32][]letter
+	// usual has the accents and the case of a character that is not listed. Its first-level weight is its own.
+	usual letter
+	// moved has the compound letters and the pairs, which are stored under their first character and may belong elsewhere.
+	moved []movedLetter
+}
+
+type letter struct{ characters, first, accents, cases []int32 }
+
+type movedLetter struct {
+	start rune
+	first int32
+}
+
+// spaced leaves room for seven letters after each of the engine's weights, and 0 for the end of a level.
+func spaced(weight int32) int32 { return (min(weight, math.MaxInt32/8-1) + 1) * 8 }
+
+func newLetters(weight sql.CollationSorter, table recording) *letters {
+	l := &letters{single: make(map[int32]letter), compound: make(map[int32][]letter)}
+	for _, recorded := range table.letters {
+		made := letter{characters: weightsOf(weight, recorded.text), accents: recorded.accents, cases: recorded.cases}
+		for _, first := range recorded.first {
+			made.first = append(made.first, spaced(weight(first.of))+first.after)
+		}
+		switch len(made.characters) {
+		case 0:
+			l.usual = made
+		case 1:
+			l.single[made.characters[0]] = made
+		default:
+			l.compound[made.characters[0]] = append(l.compound[made.characters[0]], made)
+			if len(made.first) > 0 {
+				l.moved = append(l.moved, movedLetter{[]rune(recorded.text)[0], made.first[0]})
+			}
+		}
+	}
+	for _, alike := range l.compound {
+		slices.SortStableFunc(alike, func(a, b letter) int { return len(b.characters) - len(a.characters) })
+	}
+	for pair, single := range table.pairs {
+		l.moved = append(l.moved, movedLetter{pair[0], l.levelsOf([]int32{weight(single)}, false).first[0]})
+	}
+	return l
+}
+
+// levelsOf joins the weights of the letters of a plain text.
+func (l *letters) levelsOf(characters []int32, compounds bool) (all letter) {
+	for len(characters) > 0 {
+		next, listed := l.single[characters[0]]
+		for _, compound := range l.compound[characters[0]] {
+			if n := len(compound.characters); compounds && n <= len(characters) && slices.Equal(compound.characters, characters[:n]) {
+				next, listed = compound, true
+				break
+			}
+		}
+		if !listed {
+			next, all.first = l.usual, append(all.first, spaced(characters[0]))
+		}
+		all.first, all.accents = append(all.first, next.first...), append(all.accents, next.accents...)
+		all.cases = append(all.cases, next.cases...)
+		characters = characters[max(len(next.characters), 1):]
+	}
+	return all
+}
+
+// HasLetters reports whether texts that begin alike may lie far apart. Only their first letter then narrows a search.
+func (o Order) HasLetters() bool { return o.expansions != nil && o.expansions.letters != nil }
+
+func (o Order) appendLetters(key []byte, characters []int32) []byte {
+	levels := o.expansions.letters.levelsOf(characters, true)
+	if o.pads { // which no collation with further levels does
+		return appendPadded(key, levels.first, spaced(o.space))
+	}
+	for _, level := range [][]int32{levels.first, levels.accents, levels.cases} {
+		key = append(appendWeights(key, level), 0, 0, 0, 0)
+	}
+	return key
+}
+
+// firstOf gives the first of the first-level weights of a plain text, or that of its end.
+func (o Order) firstOf(plain string, compounds bool) int32 {
+	if first := o.expansions.letters.levelsOf(weightsOf(o.weight, plain), compounds).first; len(first) > 0 {
+		return first[0]
+	} else if o.pads {
+		return spaced(o.space)
+	}
+	return 0
+}
+
+// storedUnder never falls along the stored order of characters.
+func (o Order) storedUnder(r rune) int32 { return o.firstOf(o.Expand(string(r)), false) }
+
+// between returns a stretch from a character that is stored under less than low to one that is under more than high.
+func (o Order) between(low, high int32) (s Stretch) {
+	ascending := o.expansions.ascending()
+	if i := sort.Search(len(ascending), func(i int) bool { return o.storedUnder(ascending[i]) >= low }); i > 0 {
+		s.Low = string(ascending[i-1])
+	}
+	i := sort.Search(len(ascending), func(i int) bool { return o.storedUnder(ascending[i]) > high })
+	if s.Endless = i == len(ascending); !s.Endless {
+		s.High = string(ascending[i])
+	}
+	return s
+}
+
+// byFirstLetter is Stretches for a collation that has letters.
+func (o Order) byFirstLetter(wanted Stretch, depth int) []Stretch {
+	if depth == 0 {
+		return []Stretch{{Endless: true}}
+	}
+	low, high := o.firstOf(o.Plain(wanted.Low), true), int32(math.MaxInt32)
+	if !wanted.Endless {
+		high = o.firstOf(o.Plain(wanted.High), true)
+	}
+	// Any text may begin with a character that has no first-level weight.
+	stretches := []Stretch{o.between(0, o.storedUnder(weightless)), o.between(low, max(low, high))}
+	for _, moved := range o.expansions.letters.moved {
+		if under := o.storedUnder(moved.start); low <= moved.first && moved.first <= high && (under < low || under > high) {
+			stretches = append(stretches, o.between(under, under))
+		}
+	}
+	return o.joined(stretches)
+}
+
+// Around returns a stretch of this order, short of its High, that holds all texts which begin with a character.
+func (o Order) Around(first rune) (_ Stretch, found bool) {
+	under := o.storedUnder(first)
+	low, high := under, under
+	for _, moved := range o.expansions.letters.moved {
+		if o.storedUnder(moved.start) == under {
+			low, high = min(low, moved.first), max(high, moved.first)
+		}
+	}
+	s := o.between(low, high)
+	return s, under > o.storedUnder(weightless) && !s.Endless
+}
