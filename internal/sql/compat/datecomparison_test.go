@@ -35,3 +35,16 @@ func TestComparisonsWithDates(t *testing.T) {
 		}...)
 	}
 }
+
+func TestTheLastMicrosecondMayEndASearch(t *testing.T) {
+	const last = "'9999-12-31 23:59:59.999999'"
+	for _, typ := range []string{"DATETIME", "DATETIME(3)", "DATETIME(6)", "TIMESTAMP"} {
+		compattest.Run(t, []string{
+			"CREATE TABLE t (id INT PRIMARY KEY, at " + typ + ", KEY (at))", "INSERT INTO t VALUES (1, '2024-01-01'), (2, '2020-01-01')",
+		},
+			asked("SELECT id FROM t WHERE at BETWEEN '2023-01-01' AND "+last, "1"),
+			asked("SELECT id FROM t WHERE at IN ('2020-01-01', "+last+") OR at > "+last, "2"),
+			afterWrite("DELETE FROM t WHERE at < "+last, "SELECT COUNT(*) FROM t", "0"),
+		)
+	}
+}

@@ -115,18 +115,23 @@ func mendKinds(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.Tr
 // mendOrder puts an ENUM or a SET before or after a text, or one of its own type, by its name. The engine goes by its
 // number.
 func mendOrder(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
-	sides := []sql.Expression{comparison.Left(), comparison.Right()}
-	a, b := kindOf(sides[0].Type(ctx)), kindOf(sides[1].Type(ctx))
-	if named := []kind{textKind, memberKind}; !slices.Contains(named, a) || !slices.Contains(named, b) ||
-		a == textKind && b == textKind {
+	left, right, same := eachPair(asRow(ctx, comparison.Left()), asRow(ctx, comparison.Right()),
+		func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+			a, b := kindOf(left.Type(ctx)), kindOf(right.Type(ctx))
+			if named := []kind{textKind, memberKind}; !slices.Contains(named, a) || !slices.Contains(named, b) ||
+				a == textKind && b == textKind {
+				return left, right, transform.SameTree
+			}
+			return memberAsText(ctx, left), memberAsText(ctx, right), transform.NewTree
+		})
+	if same == transform.SameTree {
 		return mendPair(ctx, comparison)
 	}
-	for i, side := range sides {
-		if typ := comparedAs(side.Type(ctx), types.LongText); typ != nil {
-			sides[i] = converted{side, typ}
-		}
+	mended, err := comparison.WithChildren(ctx, left, right)
+	if err != nil {
+		return nil, same, err
 	}
-	mended, err := comparison.WithChildren(ctx, sides...)
+	mended, _, err = mendPair(ctx, mended.(expression.Comparer))
 	return mended, transform.NewTree, err
 }
 

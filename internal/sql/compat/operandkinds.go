@@ -40,6 +40,9 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 	case *plan.InSubquery, *expression.InTuple, *expression.HashInTuple:
 	case expression.Comparer:
 		switch a, b := e.Left().Type(ctx), e.Right().Type(ctx); {
+		case types.IsTuple(a) && types.IsTuple(b) && (hasWholeTime(a) || hasWholeTime(b)):
+			compared, err := e.WithChildren(ctx, withEngineTimes(ctx, e.Left()), withEngineTimes(ctx, e.Right()))
+			return compared, transform.NewTree, err
 		case a == types.Int64 && b == types.Uint64, a == types.Uint64 && b == types.Int64:
 			return castChildren(ctx, e, 2, types.IsInteger, types.InternalDecimalType)
 		case isComputedBytes(ctx, e.Left()) && types.IsNumber(b), types.IsNumber(a) && isComputedBytes(ctx, e.Right()):
@@ -47,6 +50,40 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 		}
 	}
 	return e, transform.SameTree, nil
+}
+
+func hasWholeTime(typ sql.Type) bool {
+	row, _ := typ.(types.TupleType)
+	return typ == coerce.WholeTime || slices.ContainsFunc(row, hasWholeTime)
+}
+
+// withEngineTimes makes a TIME(6) of each TIME in a row. Where two rows differ in any type, the engine converts all their
+// values, and makes NULL of a type that it does not know.
+func withEngineTimes(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if row, ok := e.(expression.Tuple); ok {
+		row = slices.Clone(row)
+		for i := range row {
+			row[i] = withEngineTimes(ctx, row[i])
+		}
+		return row
+	}
+	if typ := e.Type(ctx); hasWholeTime(typ) {
+		return castTo(e, asEngineTimes(typ))
+	}
+	return e
+}
+
+func asEngineTimes(typ sql.Type) sql.Type {
+	if row, ok := typ.(types.TupleType); ok {
+		row = slices.Clone(row)
+		for i := range row {
+			row[i] = asEngineTimes(row[i])
+		}
+		return row
+	} else if typ == coerce.WholeTime {
+		return types.Time
+	}
+	return typ
 }
 
 // isComputedBytes leaves out a literal such as 0x41, which does stand for a binary number.

@@ -32,3 +32,21 @@ func TestTimeWithoutAFraction(t *testing.T) {
 		},
 	}...)
 }
+
+func TestRowsWithATimeOrAMemberAreComparedValueByValue(t *testing.T) {
+	for _, key := range []string{"", ", KEY (starts, id)"} {
+		compattest.Run(t, []string{
+			"CREATE TABLE t (id INT PRIMARY KEY, day DATE, starts TIME, state ENUM('new', 'done')" + key + ")",
+			"INSERT INTO t VALUES (1, '2024-01-01', '09:00', 'new'), (2, '2024-01-01', '10:30', 'done'), " +
+				"(3, '2024-01-02', '08:00', NULL)",
+		},
+			asked("SELECT id FROM t WHERE (day, starts, id) > ('2024-01-01', '09:00:00', 1) ORDER BY id", "2; 3"),
+			asked("SELECT (starts, id) = ('09:00:00', 1), (starts, id) <> (TIME '09:00:00', 1) FROM t WHERE id = 1", "1,0"),
+			asked("SELECT id FROM t WHERE (starts, 1) >= (SELECT starts, id FROM t WHERE id = 1) ORDER BY id", "1; 2"),
+			afterWrite("DELETE FROM t WHERE (starts, id) < ('10:00:00', 1)", "SELECT id FROM t", "2"),
+			afterWrite("DELETE FROM t WHERE (day, starts, id > 0) <=> ('2024-01-01', '09:00:00', 1)",
+				"SELECT id FROM t ORDER BY id", "2; 3"),
+			asked("SELECT id FROM t WHERE (state, id) < ('new', 1)", "2"),
+		)
+	}
+}

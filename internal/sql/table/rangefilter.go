@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -102,7 +103,8 @@ func fitsBound(column sql.Type, bound *expression.Literal, negated bool) bool {
 	case types.IsText(column):
 		return types.IsText(given) || types.IsGeometry(given)
 	case types.IsTime(column):
-		return types.IsTime(given)
+		date, _ := bound.Value().(time.Time)
+		return types.IsTime(given) && !roundsPastLastYear(date)
 	case types.IsInteger(column), types.IsFloat(column):
 		return types.IsNumber(given) || types.IsText(given) && !negated
 	}
@@ -115,6 +117,11 @@ func fitsBound(column sql.Type, bound *expression.Literal, negated bool) bool {
 	}
 	_, inRange, err := column.Convert(context.Background(), bound.Value())
 	return err == nil && inRange == sql.InRange
+}
+
+func roundsPastLastYear(date time.Time) bool {
+	const lastYear = 9999
+	return date.Round(time.Second).Year() > lastYear
 }
 
 // missesMembers is for an ENUM or a SET and texts. Its index is in the order of the numbers, and the planner fails on a

@@ -1,0 +1,21 @@
+# A comparison of rows that have a `TIME` is NULL
+
+- **Root:** 7
+- **Grade:** 2
+- **State:** fixed
+
+**Found by** an independent, model-run test of everyday SQL.
+
+**How it showed.** `(day, starts, id) > ('2024-01-01', '09:00:00', 1)` skipped the rest of that day, and a `DELETE` by such a
+condition removed nothing. Under `<=>` any two times were equal. 9cc68fa does the same.
+
+**Cause.** Where two rows differ in any type, the engine converts all their values. It does not know our `TIME` without a
+fraction, and made NULL of it.
+
+**Fix.** Such a value is a `TIME(6)` in a row (`compat/operandkinds.go`). Rows of 22 types were then compared with MySQL under each
+operator. That showed that an `ENUM` in a row was ordered by its number, and not by its name as it is alone, which is fixed too
+(`compat/kinds.go`).
+
+**Test.** `TestRowsWithATimeOrAMemberAreComparedValueByValue` in `internal/sql/compat/wholetime_test.go`.
+
+**Cost.** None.
