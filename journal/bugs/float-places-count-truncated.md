@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** an independent, model-run test of the fixes to SQL.
 
@@ -20,10 +20,16 @@ statement's result alike. A set operation, a recursion and `CREATE TABLE ... SEL
 their rows in a table (`compat/floatresults.go`). The engine dropped a projection that only rounds, so that 59.97 was
 not `IN (SELECT price * 3 ...)` either.
 
-A `UNION` with a plain `DOUBLE` has no places. MySQL still finds 19.99 there if it can move the condition into the
-`UNION`, and not if that has a `LIMIT`. We give the second answer for both.
+A `UNION` with a plain `DOUBLE` has no places. MySQL still finds 19.99 there if its optimizer moves the condition into the
+`UNION`, and not if that has a `LIMIT`, or with `derived_condition_pushdown=off`. We always give the second answer. Two ways to
+give the first were worked through. To accept the `FLOAT` nearest to the constant too would find rows of the other queries that
+MySQL does not. Our own moving of conditions needs each query to pass a column on, which a constant such as `1.5e0` does not, and
+a join above the `UNION` would need MySQL's whole rule.
 
 **Test.** `TestAFloatWithPlacesIsRoundedAsACount` in `internal/sql/compat/fit_test.go`, and
-`TestAFloatsPlacesHoldInAggregatesAndSetOperations` in `internal/sql/compat/floatresults_test.go`.
+`TestAFloatsPlacesHoldInAggregatesAndSetOperations` in `internal/sql/compat/floatresults_test.go`, whose last case shows what is left.
 
 **Cost.** None.
+
+**Known issue.** In a derived table that is a `UNION` of a `FLOAT(M,D)` and a plain `FLOAT` or `DOUBLE`, 19.99 does not equal
+19.99. MySQL finds it if it can move the condition into the `UNION`. Write the condition in each query.

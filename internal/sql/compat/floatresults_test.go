@@ -55,6 +55,10 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 			"SELECT n + 1, price * 1.1 FROM c WHERE price <= 24.19) SELECT CONCAT(price) FROM c", "19.99; 21.99; 24.19; 26.61"),
 		afterWrite("CREATE TABLE c AS SELECT price * 3 AS total, lng AS x FROM t",
 			"SELECT total * 1e0, CONCAT(x) FROM c WHERE total = 59.97", "59.97,151.209290"),
+		compattest.Case{
+			Query: "SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99",
+			Want:  "1", OpenBug: "float-places-count-truncated",
+		},
 	)
 }
 

@@ -128,25 +128,29 @@ func restateArrows(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	return node, nil
 }
 
-// convertAggregated converts what JSON_ARRAYAGG and JSON_OBJECTAGG collect, if it is no plain text or number.
+// convertAggregated converts what JSON_ARRAYAGG and JSON_OBJECTAGG collect, if it is no plain text or number. The
+// engine would also spell a key by its Go type, and so an ENUM as its number.
 func convertAggregated(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e.(type) {
 	case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
 	default:
 		return e, transform.SameTree, nil
 	}
-	children, last := slices.Clone(e.Children()), 0
+	children, last, same := slices.Clone(e.Children()), 0, transform.SameTree
 	if _, hasKey := e.(*aggregation.JSONObjectAgg); hasKey {
-		last = 1
+		if last = 1; !types.IsText(children[0].Type(ctx)) {
+			children[0], same = castTo(children[0], types.LongText), transform.NewTree
+		}
 	}
-	if typ := children[last].Type(ctx); !isMoment(typ) && !types.IsEnum(typ) && !types.IsSet(typ) &&
-		!types.IsBinaryType(typ) ||
-		types.IsJSON(typ) {
-		return e, transform.SameTree, nil
+	if typ := children[last].Type(ctx); !types.IsJSON(typ) &&
+		(isMoment(typ) || types.IsEnum(typ) || types.IsSet(typ) || types.IsBinaryType(typ) || typ == types.Float32) {
+		children[last], same = formula{names: "as_json", fewest: 1, most: 1, result: alwaysOf(types.JSON), format: laidOut("%s"),
+			evaluate: func(c *evaluation) (any, error) { return asDocument(c.args[0].jsonScalar(c.ctx)) },
+		}.of(ctx, children[last]), transform.NewTree
 	}
-	children[last] = formula{names: "as_json", fewest: 1, most: 1, result: alwaysOf(types.JSON), format: laidOut("%s"),
-		evaluate: func(c *evaluation) (any, error) { return asDocument(c.args[0].jsonScalar(c.ctx)) },
-	}.of(ctx, children[last])
+	if same == transform.SameTree {
+		return e, same, nil
+	}
 	converted, err := e.WithChildren(ctx, children...)
 	return converted, transform.NewTree, err
 }

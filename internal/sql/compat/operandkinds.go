@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-// The engine cannot take a TIME for a condition, misspells most values that are not texts for LIKE and
+// The engine cannot take a TIME or a document for a condition, misspells most values that are not texts for LIKE and
 // some functions, and compares a signed
 // with an unsigned BIGINT as DOUBLEs.
 func init() {
@@ -23,6 +23,9 @@ func init() {
 func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	switch e := e.(type) {
 	case *expression.Not, *expression.And, *expression.Or, *expression.Xor, *expression.IsTrue:
+		if isDocument := func(e sql.Expression) bool { return types.IsJSON(e.Type(ctx)) }; slices.ContainsFunc(e.Children(), isDocument) {
+			return withDocumentsTested(ctx, e)
+		}
 		return castChildren(ctx, e, len(e.Children()), coerce.IsTimespan, types.Float64)
 	case *function.If:
 		return castChildren(ctx, e, 1, coerce.IsTimespan, types.Float64)
@@ -50,6 +53,18 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 		}
 	}
 	return e, transform.SameTree, nil
+}
+
+// withDocumentsTested takes any document but the number 0 for true, as MySQL does, even false.
+func withDocumentsTested(ctx *sql.Context, logic sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	conditions := slices.Clone(logic.Children())
+	for i, condition := range conditions {
+		if types.IsJSON(condition.Type(ctx)) {
+			conditions[i] = expression.NewNot(expression.NewEquals(condition, expression.NewLiteral(int64(0), types.Int64)))
+		}
+	}
+	tested, err := logic.WithChildren(ctx, conditions...)
+	return tested, transform.NewTree, err
 }
 
 func hasWholeTime(typ sql.Type) bool {
