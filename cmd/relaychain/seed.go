@@ -18,8 +18,8 @@ func (*seedCmd) Help() string {
 	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links,
 and takes almost no space or time. For a backup, then copy it to another disk.
 
-Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off or removed and so may be far behind, 1 if
-it was not made.
+Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off, stopped or removed and so may be far behind,
+1 if it was not made.
 
 Examples:
 

@@ -48,7 +48,7 @@ func upstreamsFor(cluster status.Cluster, names []string) (addresses []string, e
 		if m.Role != status.Replica {
 			byName[m.Name] = m.Peer
 		}
-		if m.Role == status.Primary || m.State == status.Ready && !httpapi.Silent(m) {
+		if m.Role == status.Primary || m.State == status.Ready && !httpapi.Silent(m) || isAwaited(cluster, m) {
 			serving[m.Role] = append(serving[m.Role], m.Peer)
 		}
 	}
@@ -64,10 +64,19 @@ func upstreamsFor(cluster status.Cluster, names []string) (addresses []string, e
 	switch {
 	case len(addresses) > 0:
 		return addresses, nil
+	case len(names) > 0:
+		return nil, fmt.Errorf("upstream: the address of %s is not known until it has reported; start it", names[0])
 	case len(serving[status.Relay]) > 0:
 		return serving[status.Relay], nil
 	}
 	return serving[status.Primary], nil
+}
+
+// isAwaited reports whether the leader is too new to have heard a relay that may well be serving.
+func isAwaited(cluster status.Cluster, m status.Member) bool {
+	return m.Age < 0 && m.Peer != "" && !slices.ContainsFunc(cluster.Problems, func(p status.Problem) bool {
+		return p.About == m.Name
+	})
 }
 
 // admit gives a new replica its certificate. The roster learns of it only when it starts.

@@ -99,7 +99,7 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 	seed, outdated := i.store.Seed, ""
 	switch self := i.Status(); {
 	case self.State == status.Stopped: // it will get no more, and may have the only copy of the rest
-		seed = i.store.SeedAsItIs
+		seed, outdated = i.store.SeedAsItIs, self.Name+" has stopped, and gets no more of the log"
 	case self.State == status.Copying || self.Whole == 0 && self.State != status.Ready:
 		// A copy of unfinished data would open without error, and could be mistaken for a backup.
 		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)

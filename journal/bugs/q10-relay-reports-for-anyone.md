@@ -30,7 +30,7 @@ from its first report on. A relay can withhold or repeat what passes through it.
 **Test.** `TestARelayCannotSpeakForAFollowerThatSigns` in `internal/primary`, seen to fail without the fix, and
 `provenance_test.go` in `internal/replication/follower`. `TestARelayCannotMakeAFollowerUp` is the expected failure.
 
-**Cost.** A report grows by a certificate and a signature, and by a second certificate from a joined replica. The leader
+**Cost.** A report grows by a signature. Its certificates [cross each link once](signed-reports-choke-uplink.md). The leader
 checks one signature a second for each follower below a relay.
 
 **Known issue.** Whoever steals a relay's key can give a false history to the followers that dial it, and can report for

@@ -210,7 +210,7 @@ func TestANodeAtAForkIsSeededEvenIfItLacksData(t *testing.T) {
 	start(t, c, primary)
 	awaitFinding(t, ahead, status.Fork, "move its data directory aside")
 	target := filepath.Join(t.TempDir(), "saved")
-	exits(t, 0, "seed", "--node", ahead.HTTP, target)
+	assert.Contains(t, exits(t, 2, "seed", "--node", ahead.HTTP, target), "has stopped")
 	assert.Contains(t, exits(t, 2, "verify", "--config", ahead.Config, "--data", target), "is no backup")
 }
 

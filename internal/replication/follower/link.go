@@ -258,6 +258,7 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 func (l *link) send(ctx context.Context, conn *peer.Conn) {
 	ping := time.NewTicker(followerPatience / 4)
 	defer ping.Stop()
+	var sent peer.Chains
 	for {
 		var next outgoing
 		select {
@@ -265,6 +266,10 @@ func (l *link) send(ctx context.Context, conn *peer.Conn) {
 		case <-ping.C:
 		case <-ctx.Done():
 			return
+		}
+		next.message.Reports = slices.Clone(next.message.Reports)
+		for i, report := range next.message.Reports {
+			next.message.Reports[i].Signature = sent.Shorten(report.Name, report.Signature)
 		}
 		if peer.SendValue(conn, kindUp, next.message) != nil {
 			return

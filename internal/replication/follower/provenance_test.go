@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -11,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 // joinsSeen is an origin that hands over the Joins of the node "leaf".
@@ -62,4 +64,39 @@ func TestARelayDoesNotSignWhatAnotherSaysInItsName(t *testing.T) {
 	relay.Report(forged.Reports)
 	eventually(t, func() bool { return o.reportOf("relay").Start == 99 }, "the report arrives")
 	require.Equal(t, protocol.Provenance{Relayed: true}, o.reportOf("relay").Provenance)
+}
+
+func TestACertificateCrossesALinkOnce(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	leader := o.cluster.Node(t, "origin", status.Primary)
+	uplink, err := faultnet.Listen(o.address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = uplink.Close() })
+	relay := o.start("relay", status.Relay, uplink.Addr())
+	relay.requireCurrent()
+
+	const reports = 200
+	leaf, unsigned := o.cluster.Node(t, "leaf", status.Replica), 0
+	pass := func(first uint64) {
+		var batch []protocol.Report
+		for i := range uint64(reports) {
+			report := protocol.Report{Process: protocol.Process{Name: "leaf", Start: 1}, Counter: first + i}
+			encoded, err := cbor.Marshal(report)
+			require.NoError(t, err)
+			unsigned, report.Signature = len(encoded), leaf.Vouch(report.Claim())
+			batch = append(batch, report)
+		}
+		relay.Report(batch)
+		eventually(t, func() bool { return o.reportOf("leaf").Counter == first+reports-1 }, "the reports arrive")
+		last := o.reportOf("leaf")
+		require.NoError(t, leader.CheckVouched("leaf", status.Replica, last.Claim(), last.Signature))
+	}
+	before := uplink.Bytes(faultnet.Up)
+	pass(1)
+	certificate := len(leaf.Keys().Certificate.Certificate[0])
+	require.Less(t, int(uplink.Bytes(faultnet.Up)-before)/reports, unsigned+certificate)
+
+	leaf = o.cluster.Node(t, "leaf", status.Replica) // with a renewed certificate
+	pass(1 + reports)
 }

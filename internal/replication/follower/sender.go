@@ -67,10 +67,14 @@ func (s *sender) receive(ctx context.Context) error {
 		s.conn.Close()
 		_ = provers.Wait() // a proof that fails is asked for again
 	}()
+	var received peer.Chains
 	for {
 		m, err := peer.ReceiveValue[protocol.Up](s.conn, kindUp)
 		if err != nil {
 			return err
+		}
+		for i, report := range m.Reports {
+			m.Reports[i].Signature = received.Restore(report.Name, report.Signature)
 		}
 		s.mu.Lock()
 		err = s.downstream.Receive(s.now(), m)

@@ -21,6 +21,11 @@ type voucher struct {
 	Chain, Signature []byte
 }
 
+func (v voucher) encode() []byte {
+	encoded, _ := cbor.Marshal(v) // bytes always encode
+	return encoded
+}
+
 func vouchedDigest(claim []byte) []byte {
 	digest := sha256.Sum256(signedText("a follower's claim", claim))
 	return digest[:]
@@ -40,9 +45,7 @@ func (c *Credentials) Vouch(claim []byte) []byte {
 	if err != nil {
 		return nil
 	}
-	chain := bytes.Join(keys.Certificate.Certificate, nil)
-	encoded, _ := cbor.Marshal(voucher{Chain: chain, Signature: signature}) // bytes always encode
-	return encoded
+	return voucher{Chain: bytes.Join(keys.Certificate.Certificate, nil), Signature: signature}.encode()
 }
 
 // CheckVouched checks that this cluster's node of a name and a role has vouched for a claim.
@@ -68,7 +71,7 @@ type signer struct {
 	key *ecdsa.PublicKey
 }
 
-// signers remembers the valid chains by their hashes. Every follower sends its own once a second.
+// signers remembers the valid chains by their hashes. Every report has one.
 type signers struct {
 	mu    sync.Mutex
 	valid map[[sha256.Size]byte]signer

@@ -57,11 +57,16 @@ type Traits struct {
 	StalenessLimit time.Duration `cbor:",omitempty"`
 	// Signs says that it has signed a report, so that no relay is believed about it without its signature.
 	Signs bool `cbor:",omitempty"`
+	// Peer is a relay's address, which a replica needs that joins below it.
+	Peer string `cbor:",omitempty"`
 }
 
 // over returns t, with what only old knows.
 func (t Traits) over(old Traits) Traits {
-	return Traits{cmp.Or(t.Home, old.Home), cmp.Or(t.StalenessLimit, old.StalenessLimit), t.Signs || old.Signs}
+	return Traits{
+		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
+		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer),
+	}
 }
 
 func withTraits(all map[string]Traits, name string, traits Traits) map[string]Traits {

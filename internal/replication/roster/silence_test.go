@@ -116,3 +116,12 @@ func TestAnIdleLeaderCommitsAMembersUpstreamAtItsNextTurn(t *testing.T) {
 	members, _ := NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
 	require.Equal(t, home, members[0].Upstreams)
 }
+
+func TestANewLeaderKnowsTheAddressOfARelayThatItHasNotHeard(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	relay, self := l.mustJoin(t, "relay", 1), status.Self{Role: status.Relay, Peer: "relay.example.net:7401"}
+	l.hear(protocol.Report{Process: relay, Status: status.Node{Self: self}})
+	l.pass(1)
+	members, _ := NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
+	require.Equal(t, self.Peer, members[0].Peer)
+}

@@ -68,6 +68,9 @@ func (h heard) traits() Traits {
 	if listed := h.Status.Upstreams; len(listed) > 0 && CheckName(listed[0].Name) == nil {
 		traits.Home = listed[0].Name
 	}
+	if h.Status.Role == status.Relay && CheckName(h.Status.Peer) == nil {
+		traits.Peer = h.Status.Peer
+	}
 	return traits
 }
 
@@ -270,6 +273,7 @@ func (t *Tracker) Describe(
 			member.Node, member.Age = last.Status, now-last.at
 		} else {
 			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
+			member.Peer = r.Traits[m.Name].Peer
 			if home := r.Traits[m.Name].Home; home != "" {
 				member.Upstreams = []status.Upstream{{Name: home}}
 			}
