@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/cli/console"
@@ -74,12 +76,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr,
 			"\nSome nodes are not ready yet. To see why: relaychain status --node %s\n", cluster.Nodes()[0].HTTP)
 	})
+	var idle sync.Map
 	err = cluster.StartWatched(ctx, func(n *localcluster.Node, shutOut bool) {
-		if shutOut && n.Role == status.Primary {
-			fmt.Fprintf(os.Stderr, "\n%s is no voter, and answers no reads until: relaychain voter add %[1]s %s\n",
-				n.Name, n.Peer)
-		} else if shutOut {
-			fmt.Fprintf(os.Stderr, "\n%s was forgotten, and answers no reads until: relaychain forget --undo %[1]s\n", n.Name)
+		if shutOut {
+			idle.Store(n.Name, true)
+			fmt.Fprintf(os.Stderr, "\n%s\n", whyShutOut(n))
 		}
 		_ = bar.Add(1)
 	})
@@ -95,7 +96,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	manifest := cluster.Manifest()
-	welcome := func(w io.Writer) { console.Welcome(w, manifest, cluster.ManifestPath(), time.Since(began)) }
+	serving := localcluster.Manifest{Nodes: slices.DeleteFunc(slices.Clone(manifest.Nodes), func(n localcluster.Listing) bool {
+		_, isIdle := idle.Load(n.Name)
+		return isIdle
+	})}
+	welcome := func(w io.Writer) { console.Welcome(w, serving, cluster.ManifestPath(), time.Since(began)) }
 	if err := report(c.output, manifest, welcome); err != nil {
 		return err
 	}
@@ -106,4 +111,14 @@ func (c *upCmd) Run(ctx context.Context) error {
 func reportExit(n *localcluster.Node, err error) {
 	fmt.Fprintf(os.Stderr, "%s has ended (%v). To start it again: %s\n",
 		n.Name, cmp.Or(err, errors.New("cleanly")), console.Command(n.Command()))
+}
+
+func whyShutOut(n *localcluster.Node) string {
+	switch {
+	case n.Role != status.Primary:
+		return fmt.Sprintf("%s was forgotten, and answers no reads until: relaychain forget --undo %[1]s", n.Name)
+	case n.PID() == 0:
+		return fmt.Sprintf("%s has data from before a promotion, and is not started until %s is moved aside", n.Name, n.Data)
+	}
+	return fmt.Sprintf("%s is no voter, and answers no reads until: relaychain voter add %[1]s %s", n.Name, n.Peer)
 }

@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
 
@@ -116,4 +118,34 @@ func TestResumingDoesNotWaitForARemovedVoter(t *testing.T) {
 	require.NoError(t, c.StartWatched(ctx, func(n *localcluster.Node, shutOut bool) {
 		assert.Equal(t, n == removed, shutOut, n.Name)
 	}))
+}
+
+func TestResumingLeavesThePrimariesOfAnEarlierEpochDown(t *testing.T) {
+	t.Parallel()
+	dir, topology := t.TempDir(), config.Standard(1, 1, 0)
+	open := func() *localcluster.Cluster {
+		c, err := localcluster.Open(t.Context(), localcluster.Options{Dir: dir, Binary: localtest.Binary(t), Topology: topology})
+		require.NoError(t, err)
+		return c
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	func() {
+		c := open()
+		defer c.Close()
+		require.NoError(t, c.Start(ctx))
+		addPlaces(t, c.Node("primary-1"), 1, 1)
+		exits(t, 0, "wait", "--node", c.Node("primary-1").HTTP, "--whole")
+		require.NoError(t, errors.Join(c.Node("relay-1").Stop(), c.Node("primary-1").Stop()))
+		exits(t, 0, "promote", "--config", c.Node("relay-1").Config, "--dir", dir, "--yes")
+	}()
+
+	c := open()
+	defer c.Close()
+	lost, promoted := c.Node("primary-1"), c.Node("relay-1")
+	require.NoError(t, c.StartWatched(ctx, func(n *localcluster.Node, shutOut bool) {
+		assert.Equal(t, n == lost, shutOut, n.Name)
+	}))
+	assert.Zero(t, lost.PID())
+	assert.Equal(t, []*localcluster.Node{promoted}, c.Nodes(status.Primary)[1:])
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // Options configure Open.
@@ -276,6 +277,7 @@ func (c *Cluster) resume() error {
 	c.adopt(t)
 	for i, n := range c.nodes {
 		err := n.Edit(func(cfg *config.Node) error {
+			n.Role = cfg.Role // a follower may have been promoted
 			if len(displaced) > 0 || c.opts.Route != nil || c.opts.Host != nil {
 				cfg.Address = t.Nodes[i].Address
 				c.link(cfg, t.Nodes[i].Upstreams)
@@ -321,8 +323,23 @@ func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 }
 
 // StartWatched starts all nodes, and tells settled of each that is ready, or that never will be since it is shut out:
-// a follower that was forgotten, or a primary that is no longer in the group.
+// a follower that was forgotten, or a primary that is no longer in the group. It leaves a primary down whose data is
+// from before a promotion, since the lost primaries could form their old group again and take writes.
 func (c *Cluster) StartWatched(ctx context.Context, settled func(n *Node, shutOut bool)) error {
+	nodes, epochs, newest := c.Nodes(), map[*Node]uint64{}, uint64(0)
+	for _, n := range nodes {
+		if head, err := store.Checkpointed(n.Data); err == nil { // otherwise the node copies its data
+			epochs[n], newest = head.Epoch.Number, max(newest, head.Epoch.Number)
+		}
+	}
+	nodes = slices.DeleteFunc(nodes, func(n *Node) bool {
+		epoch, hasData := epochs[n]
+		isLost := n.Role == status.Primary && hasData && epoch < newest
+		if isLost {
+			settled(n, true)
+		}
+		return isLost
+	})
 	return c.start(ctx, func(n *Node, ctx context.Context) error {
 		shutOut := false
 		err := n.waitReadyOr(ctx, func() bool {
@@ -333,14 +350,14 @@ func (c *Cluster) StartWatched(ctx context.Context, settled func(n *Node, shutOu
 			settled(n, shutOut)
 		}
 		return err
-	}, nil)
+	}, nodes)
 }
 
 // wasRemoved reports whether a primary is missing from a group that works. It asks the others, since one that was
-// down at its removal does not know. A relay may have been promoted.
+// down at its removal does not know.
 func (c *Cluster) wasRemoved(ctx context.Context, n *Node) bool {
 	isMember := func(m status.Member) bool { return m.Name == n.Name && m.Suffrage != "" }
-	return n.Role == status.Primary && slices.ContainsFunc(c.Nodes(status.Primary, status.Relay), func(other *Node) bool {
+	return n.Role == status.Primary && slices.ContainsFunc(c.Nodes(status.Primary), func(other *Node) bool {
 		if other == n || other.Client.Ready(ctx) != nil {
 			return false
 		}

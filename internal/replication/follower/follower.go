@@ -93,6 +93,8 @@ type Follower struct {
 	tickAt time.Duration
 
 	links map[string]*link
+	// passing has the joins from below that are on their way over a late link.
+	passing map[lateJoinKey]*lateJoin
 	// early holds the records that arrived ahead of their predecessors, each at its position modulo the length.
 	early [protocol.MaxEarly]arrival
 	// announced holds the shipments that the route lists. It has nil for one that this node does not take.
@@ -111,6 +113,7 @@ func NewFollower(opts Options) *Follower {
 	}
 	f := &Follower{
 		opts: opts, store: opts.Store, links: map[string]*link{}, announced: map[uint64]*transfer.Shipment{},
+		passing:  map[lateJoinKey]*lateJoin{},
 		transfer: opts.Exchange, warmer: newWarmer(), turn: make(chan struct{}, 1),
 		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}

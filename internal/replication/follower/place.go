@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // PlaceOf identifies a data directory on this boot of this machine. See protocol.Join.
@@ -22,5 +24,5 @@ func PlaceOf(dir string) (string, error) {
 	if err := unix.Stat(dir, &stat); err != nil {
 		return "", fmt.Errorf("stat %s: %w", dir, err)
 	}
-	return fmt.Sprintf("%s/%s/%d/%d", host, strings.TrimSpace(string(boot)), stat.Dev, stat.Ino), nil
+	return protocol.Place(host, strings.TrimSpace(string(boot)), stat.Dev, stat.Ino, dir), nil
 }

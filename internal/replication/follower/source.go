@@ -72,11 +72,6 @@ func (f *Follower) Report(reports []protocol.Report) {
 	f.core.Relay(reports)
 }
 
-// Join passes a request for a start number up.
-func (f *Follower) Join(ctx context.Context, join protocol.Join) (uint64, error) {
-	return callUp(ctx, f, joinMethod, join)
-}
-
 // Cluster asks the leader for its picture of the cluster.
 func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
 	return callUp(ctx, f, clusterMethod, struct{}{})
@@ -107,5 +102,13 @@ func callUp[Request, Reply any](
 	if !ok {
 		return reply, errors.New(f.opts.Self.Name + " has no way to the leader")
 	}
-	return method.Call(ctx, f.opts.Credentials, address, upward[Request]{Request: request, Hops: hops + 1})
+	reply, err = method.Call(ctx, f.opts.Credentials, address, upward[Request]{Request: request, Hops: hops + 1})
+	if err != nil && ctx.Err() == nil { // the link may have become late since it was dialled
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if l := f.links[address]; l != nil && f.running != nil {
+			l.measureIfLate(f.running, err)
+		}
+	}
+	return reply, err
 }

@@ -353,7 +353,10 @@ func (f *Follower) learn(route Route) {
 	}
 }
 
-func (f *Follower) mayCopy() bool { return f.start != 0 && f.outlived == nil }
+// mayCopy also holds while a node joins again for a lapse, which only its proofs must wait for.
+func (f *Follower) mayCopy() bool {
+	return (f.start != 0 || f.lapse.rejoining && f.refusal == nil) && f.outlived == nil
+}
 
 func (f *Follower) isRelay() bool { return f.config.Self.Role == status.Relay }
 

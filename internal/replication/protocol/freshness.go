@@ -59,7 +59,7 @@ func (f *freshness) unanswered() bool { return Ticket(f.last.ID) > f.Answered }
 // Freshness returns what the node has proved.
 func (f *Follower) Freshness() Freshness {
 	proved := f.freshness.Freshness
-	if onlyLapsed := f.lapse.rejoining && f.refusal == nil && f.outlived == nil; !f.mayCopy() && !onlyLapsed {
+	if !f.mayCopy() {
 		proved.Settled = 0
 	}
 	return proved
@@ -120,7 +120,7 @@ func (f *Follower) askInterval() time.Duration {
 
 func (f *Follower) ask() {
 	state, u := &f.freshness, f.wayUp()
-	if u == nil || !f.mayCopy() {
+	if u == nil || !f.mayCopy() || f.start == 0 {
 		state.askedOf = nil
 		return
 	}

@@ -43,6 +43,7 @@ func TestAJoinedReplicaThatMayHaveLeftJoinsBeforeItsNextProof(t *testing.T) {
 		if c.rejoins {
 			require.Equal(t, asked, f.freshness.last)
 			require.Len(t, host.jobs, 2)
+			require.Equal(t, AllEntries, f.upstream("relay").subscription.wants, "the log goes on, however late the answer is")
 			require.Equal(t, JoinCluster, host.jobs[1].Kind)
 			f.Finished(c.away, host.jobs[1], 2, nil)
 		} else {

@@ -59,13 +59,15 @@ type Traits struct {
 	Signs bool `cbor:",omitempty"`
 	// Peer is a relay's address, which a replica needs that joins below it.
 	Peer string `cbor:",omitempty"`
+	// Replaced says that an earlier process of its name, at another place, may only be cut off, and still answer reads.
+	Replaced bool `cbor:",omitempty"`
 }
 
 // over returns t, with what only old knows.
 func (t Traits) over(old Traits) Traits {
 	return Traits{
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
-		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer),
+		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), Replaced: t.Replaced || old.Replaced,
 	}
 }
 
@@ -166,10 +168,11 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 		return 0, err
 	}
 	if m.Start == 0 || m.Instance != join.Instance {
+		traits := Traits{StalenessLimit: join.StalenessLimit, Replaced: protocol.MayCoexist(m.Place, join.Place)}
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<epochShift+atLeast%(1<<48))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
 		m.Began, m.Durable = join.Began, r.Rules.Floor
-		r.Traits = withTraits(r.Traits, m.Name, Traits{StalenessLimit: join.StalenessLimit}.over(r.Traits[m.Name]))
+		r.Traits = withTraits(r.Traits, m.Name, traits.over(r.Traits[m.Name]))
 	}
 	return m.Start, nil
 }

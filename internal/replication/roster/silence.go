@@ -64,17 +64,29 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 // lingers reports whether a member that is gone may only be cut off, with a proof that still lets it answer reads. It
 // stays in the roster meanwhile, so that the next leader knows of it. Its last proof may be later than its last report.
 func (t *Tracker) lingers(r *Roster, name string, now time.Duration) bool {
-	last, _ := t.lastReport(name)
-	limit := cmp.Or(max(last.Status.StalenessLimit, r.Traits[name].StalenessLimit), t.UsualLimit)
-	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < limit+protocol.Silence
+	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < t.proofLife(r, name)
 }
 
-// Lingering names the followers that Describe leaves out, but that could still answer reads: members that are gone, and
-// those that have reported and wait for the next Progress to enrol them.
+// proofLife is how long after it was last heard a process may answer reads.
+func (t *Tracker) proofLife(r *Roster, name string) time.Duration {
+	last, _ := t.lastReport(name)
+	return cmp.Or(max(last.Status.StalenessLimit, r.Traits[name].StalenessLimit), t.UsualLimit) + protocol.Silence
+}
+
+// predecessorLingers is lingers for a process that has lost its name to another.
+func (t *Tracker) predecessorLingers(r *Roster, name string, now time.Duration) bool {
+	successor := t.admissions[name]
+	return r.Traits[name].Replaced && !successor.isAlone && now-max(successor.at, t.since) < t.proofLife(r, name)
+}
+
+// Lingering names the followers that Describe leaves out, but that could still answer reads: members that are gone,
+// processes that have lost their names, and those that have reported and wait for the next Progress to enrol them.
 func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	for _, m := range r.Members {
 		if t.gone(m.Name, now) && t.lingers(r, m.Name, now) {
 			names = append(names, m.Name)
+		} else if t.predecessorLingers(r, m.Name, now) {
+			names = append(names, "the earlier process of "+m.Name)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {

@@ -125,3 +125,37 @@ func TestANewLeaderKnowsTheAddressOfARelayThatItHasNotHeard(t *testing.T) {
 	members, _ := NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
 	require.Equal(t, self.Peer, members[0].Peer)
 }
+
+func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
+	const limit, first = time.Minute, "host/boot/1/2/path"
+	for _, c := range []struct {
+		why, place       string
+		goodbye, lingers bool
+	}{
+		{"another machine", "other/boot2/1/3/path", false, true},
+		{"a pod that has moved", "host/boot2/1/3/path", false, true},
+		{"another directory", "host/boot/1/3/path2", false, true},
+		{"an orderly move", "other/boot2/1/3/path", true, false},
+		{"a reboot", "host/boot2/1/2/path", false, false},
+		{"a wipe", "host/boot/1/3/path", false, false},
+	} {
+		l := newLeader(Limits{Hold: time.Hour})
+		join := protocol.Join{Name: "web", Role: status.Replica, Instance: 1, Place: first, StalenessLimit: limit}
+		old, err := l.admit(join)
+		require.NoError(t, err)
+		l.hear(protocol.Report{Process: old, Leaving: c.goodbye})
+		l.pass(5)
+		join.Instance, join.Place = 2, c.place
+		successor, err := l.admit(join)
+		require.NoError(t, err)
+		l.hear(protocol.Report{Process: successor})
+		l.pass(1)
+		l.tracker = NewTracker(l.now)
+		l.hear(protocol.Report{Process: successor})
+		l.pass(int(limit / time.Second))
+		require.Equal(t, c.lingers, len(l.tracker.Lingering(&l.Roster, l.now)) > 0, c.why)
+		l.pass(10)
+		require.Empty(t, l.tracker.Lingering(&l.Roster, l.now), c.why)
+		require.Empty(t, NewTracker(l.now).Lingering(&l.Roster, l.now), c.why)
+	}
+}

@@ -80,6 +80,8 @@ type admission struct {
 	place    string
 	began    time.Duration
 	at       time.Duration
+	// isAlone says that all earlier processes of the name are known to have stopped.
+	isAlone bool
 }
 
 // NewTracker starts a term.
@@ -163,7 +165,10 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 		delete(t.twins, join.Name)
 	}
 	if admitted || len(t.admissions) < MaxMembers {
-		t.admissions[join.Name] = admission{instance: join.Instance, place: join.Place, began: join.Began, at: now}
+		t.admissions[join.Name] = admission{
+			instance: join.Instance, place: join.Place, began: join.Began, at: now,
+			isAlone: t.saidGoodbye(join.Name) && !r.Traits[join.Name].Replaced,
+		}
 	}
 	return nil
 }
@@ -194,6 +199,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 			p.Advances = append(p.Advances, a)
 		}
 		traits := last.traits().over(r.Traits[name]).over(Traits{Signs: t.signers[name]})
+		traits.Replaced = t.predecessorLingers(r, name, now)
 		if traits != r.Traits[name] {
 			p.Traits = withTraits(p.Traits, name, traits)
 		}
