@@ -15,4 +15,4 @@ and its name goes on meaning the branch.
 
 **Test.** `TestNoBranchHidesAProtectedTag` in `internal/model/access`. It was seen to fail without the fix.
 
-**Cost.** A mirror whose source makes such a pair is refused that change.
+**Cost.** A mirror whose source makes such a pair [withholds the second](protected-namesake-stops-mirror.md).

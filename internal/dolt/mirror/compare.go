@@ -81,7 +81,7 @@ func (c *copier) differences(ctx context.Context, view repo.View, next *synced) 
 	next.position = view.Head().Position
 	moves, err := c.moves(ctx, view, next.refs)
 	if err == nil {
-		write.Moves, next.withheld, err = withhold(ctx, view, c.database, moves)
+		write.Moves, next.withheld, err = c.withhold(ctx, view, moves)
 	}
 	return write, err
 }

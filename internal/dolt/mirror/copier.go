@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -75,6 +76,7 @@ type copier struct {
 	landedEarly      bool
 	shunJournalUntil time.Time
 	deleted          recentDeletes
+	policies         access.Policies
 	// gap is the latest, and zero if there has been none.
 	gap Gap
 }

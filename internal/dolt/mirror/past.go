@@ -26,6 +26,8 @@ type refPast struct {
 	// targets are those that the name is seen to have had. It has had no others if exact is true.
 	targets map[chunk.Addr]bool
 	exact   bool
+	// deleted says that some incarnation of the name has ended.
+	deleted bool
 }
 
 func readPast(view repo.View, database string) (past, error) {
@@ -71,6 +73,12 @@ func (p past) note(c reflog.Change, event reflog.Event, merged bool) {
 		ref = &refPast{targets: make(map[chunk.Addr]bool), exact: c.Kind == reflog.Create}
 		p.refs[c.Ref.Name] = ref
 	}
+	// A promotion deletes a ref whose commits it lacks, and so takes back its creation. Nobody has asked for that delete.
+	if isPromotion := !event.Resync && event.Position != event.After+1; isPromotion && c.Kind == reflog.Delete && !ref.deleted {
+		delete(p.refs, c.Ref.Name)
+		return
+	}
+	ref.deleted = ref.deleted || c.Kind == reflog.Delete
 	ref.last, ref.position, ref.exact = c, event.Position, ref.exact && !merged
 	ref.novel = !event.Resync && (c.Kind == reflog.Move && !ref.targets[c.New] || c.Kind == reflog.Create && !known)
 	ref.targets[c.Old], ref.targets[c.New] = true, true

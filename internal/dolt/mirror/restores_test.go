@@ -19,6 +19,8 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 const draft = "refs/heads/draft"
@@ -360,6 +362,27 @@ func TestANewLeaderCatchesUpWithAClusterThatHasCollected(t *testing.T) {
 	s.answerFrom(collected)
 	collected.awaitCopy(g)
 	next.await(mirror.Following, "")
+}
+
+func TestAMirrorCopiesAgainWhatAPromotionOfItsOwnClusterLost(t *testing.T) {
+	s := newStory(t, false)
+	s.change(topic, s.dolt.commit("work"))
+	s.voter.leader.Store(nil)
+	s.voter.await(mirror.OnLeader, "")
+	view, err := s.voter.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	var lost []reflog.LiveRef
+	for live, err := range view.Refs(atlas, "") {
+		require.NoError(t, err)
+		lost = append(lost, live)
+	}
+	view.Release()
+	require.NoError(t, s.voter.Promote(lost...))
+	none := refsOf(t, s.voter)
+	require.Empty(t, none)
+
+	require.False(t, s.voter.start(t.TempDir(), nil).pausesOrLeaves(none))
+	require.Equal(t, s.refs, refsOf(t, s.voter))
 }
 
 func TestPromotionsThatLoseNothingDoNotPauseAMirror(t *testing.T) {

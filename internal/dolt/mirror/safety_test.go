@@ -13,7 +13,9 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
@@ -153,6 +155,51 @@ func TestATwinOrALostDefaultHoldsUpNothingElse(t *testing.T) {
 	v.await(mirror.Failing, "stays here as the default")
 	require.Eventually(t, func() bool { return len(refsOf(t, v)) == 3 }, time.Minute, 5*time.Millisecond)
 	require.Contains(t, refsOf(t, v), mainRef)
+}
+
+func TestANamesakeOfAProtectedRefHoldsUpNothingElse(t *testing.T) {
+	const branch, tag = "refs/heads/v1", "refs/tags/v1"
+	for name, c := range map[string]struct {
+		roots   [][]string
+		arrives string
+	}{
+		"the branch first": {[][]string{{branch}, {tag}}, branch},
+		"the tag first":    {[][]string{{tag}, {branch}}, tag},
+		"both at once":     {[][]string{{branch, tag}}, branch},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, false)
+			view, err := s.voter.Read(t.Context(), repo.Need{})
+			require.NoError(t, err)
+			defer view.Release()
+			policy, err := new(access.Policies).At(view)
+			require.NoError(t, err)
+			protect, err := policy.Propose(access.Edit{Action: access.Protect, Pattern: atlas + "/v*"}, s.dolt.main)
+			require.NoError(t, err)
+			_, err = s.voter.Node.Submit(t.Context(), protect, nil)
+			require.NoError(t, err)
+			tagged, err := s.dolt.chunks.Put(t.Context(), (&serial.Tag{Commit: s.dolt.main}).Encode())
+			require.NoError(t, err)
+
+			all := targets{branch: s.dolt.main, tag: tagged}
+			for _, refs := range c.roots {
+				root := targets{}
+				for _, ref := range refs {
+					root[ref] = all[ref]
+				}
+				s.dolt.set(root)
+			}
+			s.refs[c.arrives] = all[c.arrives]
+			s.change(topic, s.dolt.main)
+			s.voter.await(mirror.Failing, "a branch and a tag 'v1'")
+
+			delete(all, c.arrives)
+			for later := range all {
+				s.change(later, chunk.Addr{})
+			}
+			s.voter.await(mirror.Following, "")
+		})
+	}
 }
 
 func TestACopyRidesOutErrorsAndFollowsRedirects(t *testing.T) {

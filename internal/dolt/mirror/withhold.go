@@ -20,12 +20,13 @@ type withheld struct {
 }
 
 // withhold takes out the moves that the log would refuse, so that they do not hold up all the others.
-func withhold(
-	ctx context.Context, view repo.View, database string, moves []ingest.Move,
+func (c *copier) withhold(
+	ctx context.Context, view repo.View, moves []ingest.Move,
 ) (allowed []ingest.Move, held []withheld, _ error) {
 	if len(moves) == 0 {
 		return nil, nil, nil
 	}
+	database, created := c.database, make(map[string]bool)
 	main, err := defaultbranch.Find(ctx, view, database)
 	if err != nil {
 		return nil, nil, err
@@ -49,6 +50,14 @@ func withhold(
 				held = append(held, withheld{ref: move.Ref, reason: fmt.Sprintf("a ref of the source is left out, since %v", err)})
 				continue
 			}
+			if forbidden, err := c.hasRival(view, move.Ref, created); err != nil {
+				return nil, nil, err
+			} else if forbidden {
+				held = append(held, withheld{ref: move.Ref,
+					reason: fmt.Sprintf("the source has a branch and a tag '%s', a protected name, "+
+						"and the later one is left out; delete that there", name)})
+				continue
+			}
 			err := spellings.Add(move.Ref)
 			if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
 				held = append(held, withheld{ref: move.Ref,
@@ -58,10 +67,25 @@ func withhold(
 			} else if err != nil {
 				return nil, nil, err
 			}
+			created[move.Ref] = true
 		}
 		allowed = append(allowed, move)
 	}
 	return allowed, held, nil
+}
+
+// hasRival reports whether a protection forbids a new ref, beside those that the database has and those in created.
+func (c *copier) hasRival(view repo.View, name string, created map[string]bool) (bool, error) {
+	policy, err := c.policies.At(view)
+	if err != nil {
+		return false, err
+	}
+	rival, refusal := policy.Rival(reflog.Ref{Database: c.database, Name: name})
+	if refusal == nil {
+		return false, nil
+	}
+	state, err := view.Ref(rival)
+	return state.Exists() || created[rival.Name], err
 }
 
 // putOffDeletes gives the withheld deletes as updates. A lasting mirror makes them as soon as it can, or forces the ref once

@@ -57,28 +57,31 @@ func (p *Policy) checkUpdate(
 		}
 		return nil
 	}
-	// A bare name means the branch if there are both, so whichever comes second is refused.
-	var tag, rival string
-	if name, isBranch := strings.CutPrefix(u.Name, reflog.BranchPrefix); isBranch {
-		tag, rival = tagPrefix+name, tagPrefix+name
-	} else if name, isTag := strings.CutPrefix(u.Name, tagPrefix); isTag {
-		tag, rival = u.Name, reflog.BranchPrefix+name
-	}
-	if tag == "" || u.Target.IsZero() {
+	rival, refusal := p.Rival(ref)
+	if refusal == nil || u.Target.IsZero() {
 		return nil
 	}
-	ref.Name = tag
-	refusal := p.RequireUnprotected(ref, "and a branch of its name would hide it")
-	if refusal == nil {
-		return nil
-	}
-	state, err := refs.Ref(reflog.Ref{Database: ref.Database, Name: rival})
-	if state.Exists() || created[rival] {
+	state, err := refs.Ref(rival)
+	if state.Exists() || created[rival.Name] {
 		return refusal
 	}
 	created[u.Name] = true
-	proposal.Guards = append(proposal.Guards, reflog.Guard{Name: rival})
+	proposal.Guards = append(proposal.Guards, reflog.Guard{Name: rival.Name})
 	return err
+}
+
+// Rival gives the ref beside which a new one must not be created, and the error for that, which is nil if there is no such
+// ref. A bare name means the branch if there are both, so of a protected tag and its namesake the second is refused.
+func (p *Policy) Rival(ref reflog.Ref) (rival reflog.Ref, refusal error) {
+	tag, rival := ref, ref
+	if name, isBranch := strings.CutPrefix(ref.Name, reflog.BranchPrefix); isBranch {
+		tag.Name, rival.Name = tagPrefix+name, tagPrefix+name
+	} else if name, isTag := strings.CutPrefix(ref.Name, tagPrefix); isTag {
+		rival.Name = reflog.BranchPrefix + name
+	} else {
+		return reflog.Ref{}, nil
+	}
+	return rival, p.RequireUnprotected(tag, "and a branch of its name would hide it")
 }
 
 const cannotBeLost = "and cannot be deleted, renamed or moved by force"

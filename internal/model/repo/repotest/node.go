@@ -146,15 +146,24 @@ func (n *Node) Resync(pruned, after reflog.Position) {
 	n.latest.Store(&next)
 }
 
-// Promote begins a new epoch, and loses nothing.
-func (n *Node) Promote() error {
+// Promote begins a new epoch, which deletes the refs whose commits are said to be lost.
+func (n *Node) Promote(lost ...reflog.LiveRef) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	next := *n.latest.Load()
 	number := reflog.NextEpoch(uint64(next.head.Position), time.Now())
-	entry := reflog.BeginEpoch(next.head, number, reflog.Loss{}, time.Now())
+	var loss reflog.Loss
+	for _, live := range lost {
+		loss.Changes = append(loss.Changes,
+			reflog.Change{Ref: live.Ref, Incarnation: live.Incarnation, Kind: reflog.Delete, Old: live.Target})
+	}
+	entry := reflog.BeginEpoch(next.head, number, loss, time.Now())
 	head, err := next.head.Extend(entry, &next)
 	if err == nil {
+		next.refs = next.refs.Clone()
+		for _, live := range lost {
+			next.refs.Delete(live)
+		}
 		next.head, next.events = head, append(next.events, entry.Event())
 		n.latest.Store(&next)
 	}
