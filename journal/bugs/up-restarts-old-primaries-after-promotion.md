@@ -17,7 +17,7 @@ from its file, and names only nodes that serve. Having the promoted node call on
 [a backup on trial](i4-restore-drill.md) would then stop the living cluster. So elsewhere the operator must still keep
 the lost primaries down, as the promise says.
 
-**Test.** `TestResumingLeavesThePrimariesOfAnEarlierEpochDown` in `test/operations/up_test.go`. Seen to fail without the
-fix.
+**Test.** `TestResumingLeavesThePrimariesOfAnEarlierEpochDown` in `test/operations/up_test.go`. Seen to fail without the fix.
+The script that first showed it asks the old primaries for their state, and now finds them down.
 
 **Cost.** None.

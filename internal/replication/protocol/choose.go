@@ -40,7 +40,7 @@ const (
 )
 
 func (f *Follower) useOf(u *upstream) use {
-	if u == nil || !u.heard() || u.fork != "" || f.rules.Forgets(u.name) {
+	if u == nil || !u.heard() || u.fork != "" || f.rules.Forgets(u.name) || f.isStranger(u) {
 		return useless
 	}
 	position := f.position()

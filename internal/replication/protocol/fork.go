@@ -44,9 +44,15 @@ func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 	}
 }
 
+// isStranger reports whether an upstream that the node only discovered is led in an earlier epoch. It must not see the
+// node's head, which would stop its primaries: this node may follow a backup on trial, which has their addresses.
+func (f *Follower) isStranger(u *upstream) bool {
+	return !u.listed() && u.routed(f.now) && u.offer.Route.Rules.Epoch < max(f.rules.Epoch, f.host.Head().Epoch.Number)
+}
+
 func (f *Follower) forkedUpstream() *upstream {
 	for _, u := range f.upstreams {
-		if u.fork != "" && u.routed(f.now) {
+		if u.fork != "" && u.routed(f.now) && !f.isStranger(u) {
 			return u
 		}
 	}

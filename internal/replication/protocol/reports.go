@@ -74,7 +74,7 @@ func (f *Follower) report() {
 	for _, u := range f.upstreams {
 		// Its primaries may have been restored from a backup, or replaced. This node's report then stops them.
 		isAstray := u.fork != "" || u.offer.Route.Rules.Epoch < f.host.Head().Epoch.Number
-		if isDue && (u == up || isAstray && u.routed(f.now)) {
+		if isDue && (u == up || isAstray && u.routed(f.now) && !f.isStranger(u)) {
 			own := []Report{f.ownReport(u)}
 			if u == up {
 				batch = append(batch, own...)
