@@ -106,6 +106,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [one-write-path](one-write-path.md): one write path
 - [caveats-that-took-back-a-promise](caveats-that-took-back-a-promise.md): the caveats that took back a promise
 - [what-the-fixes-cost](what-the-fixes-cost.md): what the fixes cost
+- [a-farewell](a-farewell.md): a farewell
 
 ## Running it
 

@@ -61,6 +61,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [A follower of a backup on trial discovers the living primaries, and stops them](drill-follower-finds-living-primary.md) |
 | 1 | fixed | [A promoted old leader gives one position of one epoch a second entry](i2-promoted-old-leader.md) |
 | 1 | fixed | [A node that had more is resynced after a second promotion, and a deleted branch returns](i3-second-promotion.md) |
 | 1 | fixed | [A backup that is tried out on a spare machine stops the living primaries](i4-restore-drill.md) |
@@ -70,29 +71,36 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`promote` makes an empty cluster of a voter that set its data aside, and so erases the only copy](promote-erases-kept-data.md) |
 | 1 | fixed | [`promote` gives up a commit that a running survivor has](promote-gives-up-survivors-commit.md) |
 | 1 | fixed | [`promote` passes over a voter that does not say what its Raft log has](promote-ignores-refused-survey.md) |
+| 1 | fixed | [`promote` never asks a replica that joined with a token](promote-passes-over-joined-replica.md) |
 | 1 | fixed | [`promote` refuses the crashed voter that has every write, and names a relay that has fewer](promote-points-to-worse-node.md) |
 | 1 | fixed | [`promote` takes a relay that never finished its first copy, with no `--force`](promote-takes-unfinished-copy.md) |
+| 1 | fixed | [`promote` takes a running node for dead if `--survivor` has its peer or SQL port](promote-takes-wrong-port-for-dead.md) |
 | 1 | fixed | [`promote` drops the confirmed writes that follow one unfetched commit in a voter's Raft log](promoted-voter-drops-its-log.md) |
 | 1 | fixed | [A promotion with no survey loses a confirmed row and brings a deleted branch back](q3-promotion-revives-branch.md) |
 | 1 | partly fixed | [Primaries that all start from old disks confirm a second write at a used position](q4-old-disk-takes-writes.md) |
+| 1 | fixed | [After a promotion, `up` starts the old primaries, and they confirm writes](up-restarts-old-primaries-after-promotion.md) |
 | 1 | fixed | [`verify --data` passes a directory with no backup in it, and `promote` makes an empty cluster of it](verify-passes-no-backup.md) |
 | 2 | fixed | [A `promote` that fails has begun an epoch, and that relay then stops all primaries](failed-promote-stops-cluster.md) |
 | 2 | fixed | [A position that a restore has lost passes as a minimum position](i1-restore-defaults.md) |
 | 2 | fixed | [`promote` that is killed between a relay's files can neither be run again nor served](i7-promote-killed.md) |
 | 2 | fixed | [Renewing a promoted relay's certificate makes it a relay's again](i7-renew-after-promotion.md) |
+| 2 | fixed | [A write that a promotion gave up still passes as a minimum position](lost-commit-passes-min-position.md) |
 | 2 | fixed | [`AUTO_INCREMENT` gives a value twice after a restore](q39-auto-increment-after-promotion.md) |
 | 2 | fixed | [A promotion changes the default branch with no error](q40-promotion-changes-default.md) |
 | 2 | partly fixed | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
 | 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
 | 2 | fixed | [`seed` of a removed voter exits with 0](seed-of-a-removed-voter.md) |
+| 2 | fixed | [`seed` of a node that has stopped after a promotion exits with 0](seed-of-stopped-node-exits-0.md) |
 | 2 | fixed | [A backup that is promoted on a relay brings a revoked token back](seed-on-relay-keeps-tokens.md) |
 | 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
 | 2 | fixed | [A stored view with a date literal or `LIKE 'a\_%'` cannot be read](stored-view-unreadable.md) |
 | 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
 | 2 | fixed | [After a follower is promoted, `wait` passes while a joined replica still serves the old state](wait-misses-joined-after-promotion.md) |
+| 2 | fixed | [In an upgraded cluster, `wait` after a promotion passes while a joined replica serves a deleted branch](wait-misses-joined-after-upgrade.md) |
 | 2 | fixed | [After a restore, `wait --whole` passes with "0 of 0" while no follower has the data](wait-passes-after-restore.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
+| 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
 | 3 | fixed | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
 | 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
 | 3 | fixed | [In an upgrade from 1252a5d, a write that the steps allow makes upgraded followers fail reads](upgrade-small-commit-breaks-reads.md) |
@@ -122,6 +130,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A removed admin operates the cluster through a primary that has just restarted](removed-admin-acts-at-late-voter.md) |
 | 1 | fixed | [A removed user reads on in an open transaction on a node that is cut off](removed-user-reads-on-in-transaction.md) |
 | 1 | fixed | [A relay that restarts alone serves chunks to a forgotten key](restarted-relay-feeds-forgotten.md) |
+| 1 | fixed | [An imported password outlives `user remove` if the name was used before](reused-name-keeps-imported-password.md) |
 | 1 | fixed | [A revoked token joins through a primary that has just restarted](revoked-token-joins-late-voter.md) |
 | 1 | fixed | [A backup in a directory that exists can be read by every account on the machine](seed-readable-by-all.md) |
 | 1 | fixed | [A promotion restarts a mirror that was stopped long ago](stopped-mirror-returns.md) |
@@ -141,6 +150,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A user who is shut out keeps its named locks](shut-out-user-keeps-named-lock.md) |
 | 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
 | 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
+| 2 | fixed | [`wait` passes while a cut-off replica serves a deleted branch, once its name is started elsewhere](wait-misses-replaced-process.md) |
 | 2 | fixed | [`wait` passes while a joined replica that has just come back serves a deleted branch](wait-misses-returned-replica.md) |
 | 3 | fixed | [A user with grants cannot push or fetch while other branches are being deleted](delete-elsewhere-fails-limited-push.md) |
 | 3 | fixed | [A second `user import` brings back a removed admin, with the password that had ended](import-revives-removed-admin.md) |
@@ -165,12 +175,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [On a Dolt server that only takes pushes, every restore is followed](q1-restore-after-pushes.md) |
 | 1 | partly fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
 | 1 | fixed | [A restore during an election brings a deleted branch back](q2-restore-during-election.md) |
+| 1 | fixed | [A source that is rebuilt with `dolt clone` makes the mirror delete every branch but main](recloned-source-deletes-all-branches.md) |
 | 1 | fixed | [A mirror misses a restore when its last root had occurred before](restore-revives-branch.md) |
 | 1 | fixed | [A mirror follows a restore that lost only a fast-forward and new branches](restore-undoes-release.md) |
 | 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
+| 1 | fixed | [A mirror deletes or overwrites the database's own default branch without `--yes`](withheld-default-lost-without-yes.md) |
 | 2 | fixed | [A mirror that is blocked behind a big commit never grows stale](blocked-mirror-never-grows-stale.md) |
-| 2 | open | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
+| 2 | partly fixed | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
 | 2 | fixed | [`mirror --follow`, run again at a primary that does not lead, never ends while Dolt is busy](follow-again-at-other-voter-never-ends.md) |
 | 2 | fixed | [A repeated `mirror --follow` of another cluster says that it is equal too early](follow-again-ends-too-early.md) |
@@ -186,6 +198,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
 | 2 | fixed | [A mirror of a cluster repeats a delete and a re-creation that a leader of 9cc68fa has copied](old-leader-repeats-recreation.md) |
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
+| 2 | fixed | [A tag and a branch of one protected name at the source stop a mirror, and then all its reads](protected-namesake-stops-mirror.md) |
 | 2 | fixed | [The guard of a number's attributes refuses everyday pushes, and misses some erasures](push-guard-refuses-everyday-pushes.md) |
 | 2 | open | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
 | 2 | partly fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
@@ -195,6 +208,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
 | 2 | fixed | [After a collection at Dolt, a stale mirror is served before it has caught up](stale-mirror-opens-before-catching-up.md) |
 | 3 | fixed | [A mirror never gets a big commit over a link that breaks now and then](breaking-link-starves-mirror.md) |
+| 3 | fixed | [`mirror` fails if Dolt collects while it runs](collection-fails-mirror-command.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
 | 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
 | 3 | fixed | [Each failed `mirror --follow` at the leader puts staleness off](failed-follow-resets-staleness.md) |
@@ -202,6 +216,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
 | 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
 | 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
+| 3 | fixed | [A mirror takes a promotion's own deletes for a restore of its source, and pauses](promotion-pauses-mirror.md) |
 | 3 | fixed | [A push fails if a collection takes the commit that it was told is here](push-loses-head-to-collection.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
@@ -326,7 +341,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
 | 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
 | 2 | partly fixed | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
-| 2 | fixed | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
+| 2 | partly fixed | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
 | 2 | fixed | [`CREATE TABLE ... LIKE` drops the checks of a table that has a virtual column](q14-like-drops-checks.md) |
 | 2 | fixed | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
 | 2 | not repeated | [An index on an expression of a `TIMESTAMP` may differ from a scan outside UTC](q16-index-on-day-of-timestamp.md) |
@@ -424,7 +439,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
 | 2 | partly fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
-| 2 | partly fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
+| 2 | fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
 | 2 | fixed | [A generated value depends on the collation of the connection that writes or merges the row](formula-follows-connection-collation.md) |
 | 2 | fixed | [IF() over a JSON column turns NULL into the JSON value null, so SET j = IF(c, x, j) changes the rows that it should leave alone](if-turns-null-into-json-null.md) |
@@ -438,6 +453,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A joined `UPDATE` that copies a value and then clears it copies the cleared value](joined-update-moves-zero.md) |
 | 2 | fixed | [A joined UPDATE writes `updated_at` in the table that it only reads, and not in the one that it changes](joined-update-stamps-other-table.md) |
 | 2 | fixed | [A JSON null is stored as 0 in an INT in strict mode, and CAST of a JSON 1.5 to SIGNED cuts where MySQL rounds](json-number-to-integer-differs.md) |
+| 2 | fixed | [`JSON_OBJECTAGG` takes an `ENUM`'s number for a key, and `AND` takes the JSON number 0 for true](json-objectagg-misspells-keys.md) |
 | 2 | fixed | [A table is dumped with mariadb-dump, and the dump is loaded again](k8-dump-round-trip.md) |
 | 2 | fixed | [Without a primary key, an UPDATE fails with a nil pointer if a row with a large value needs no change](keyless-update-panics.md) |
 | 2 | fixed | [A latin1 client gets JSON as UTF-8 bytes, and writing it back stores garbled text](latin1-json-not-recoded.md) |
@@ -449,9 +465,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
 | 2 | fixed | [`NOW()` stands still in a stored procedure](procedure-clock-stands-still.md) |
 | 2 | fixed | [Each read of a procedure's `FLOAT` variable rounds it to six digits](procedure-float-cut-to-six-digits.md) |
-| 2 | open | [Some rare constructs in a stored procedure answer unlike MySQL](procedure-rare-answers-differ.md) |
+| 2 | fixed | [Some rare constructs in a stored procedure answer unlike MySQL](procedure-rare-answers-differ.md) |
 | 2 | fixed | [A stored procedure's variables lose their values, and some of its handlers never run](procedure-variables-have-no-type.md) |
 | 2 | partly fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
+| 2 | fixed | [A comparison of rows that have a `TIME` is NULL](row-with-time-compares-as-null.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
@@ -469,12 +486,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
 | 3 | fixed | [An `ALTER TABLE` is refused for a fault that exists only between two of its clauses](dropping-both-key-columns-refused.md) |
 | 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
+| 3 | fixed | [`at < '9999-12-31 23:59:59.999999'` is refused if the column has an index](end-of-time-refused-on-index.md) |
 | 3 | fixed | [Error 1553 names the index `relaychain interim 1`](error-names-interim-index.md) |
 | 3 | fixed | [`FORCE INDEX (PRIMARY)` is a syntax error](hint-of-primary-refused.md) |
 | 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
 | 3 | fixed | [`LOAD DATA ... SET x = DEFAULT` fails](load-cannot-set-default.md) |
 | 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
+| 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
@@ -572,6 +591,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A replica that joins while its relay is down never serves](l6-join-without-relays.md) |
 | 2 | fixed | [One late link to the leader makes a voter's followers refuse all reads](late-link-starves-followers.md) |
 | 2 | fixed | [With a late link to the leader, autocommit statements at a voter clash with 1213](late-link-starves-writer.md) |
+| 2 | fixed | [Behind a relay whose link has become late, a joined replica stops taking the log](late-relay-freezes-joined-replica.md) |
 | 2 | fixed | [Behind a proxy, a link that becomes later carries 8 KiB a round trip from then on](later-link-crawls.md) |
 | 2 | fixed | [A commit of 1 MB waits behind eight imports that crawl](m2-eight-imports.md) |
 | 2 | fixed | [A new replica asks a relay with a hung disk for its snapshot again and again](new-replica-waits-on-hung-relay.md) |
@@ -587,9 +607,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
 | 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
-| 3 | open | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
+| 3 | partly fixed | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
+| 3 | fixed | [Signed reports double a relay's uplink, and on a narrow one its followers go stale](signed-reports-choke-uplink.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
 | 3 | fixed | [A voter that reaches only the leader of five cannot make a big commit](star-fails-big-commits.md) |
 | 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
@@ -603,6 +624,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
+| 3 | fixed | [After root's `promote` or `verify` is killed and run again, the node cannot start](hung-up-root-command-locks-node-out.md) |
+| 3 | fixed | [After an election, `join` ignores the token's `--upstream` if that relay is down](join-passes-over-named-upstream.md) |
 | 3 | fixed | [Polls count as cache hits](k15-polls-count-as-hits.md) |
 | 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
 | 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
@@ -631,3 +654,4 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | not repeated | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
 | 3 | not repeated | [The unreleased mend of an interrupted first copy failed in CI](t3-first-copy-starts-again.md) |
 | 3 | fixed | [The project's tests starve each other, and a different one fails now and then](tests-starve-each-other.md) |
+| 3 | fixed | [`up` waits for ever for a primary that was removed](up-never-resumes-after-voter-remove.md) |
