@@ -58,13 +58,7 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	if state := i.Status().State; state == status.Joining || state == status.Stopped {
 		return store.Collected{}, fmt.Errorf("%w, and this one is %s", errNotCollecting, state)
 	}
-	// A floor from another epoch counts positions in another history.
-	if route, _ := i.Route(); route.Rules.Epoch == i.store.Head().Epoch.Number {
-		options.Floor = route.Rules.Floor
-	}
-	if i.group != nil {
-		options.Floor = i.group.Floor()
-	}
+	options.Floor = i.Floor()
 	if f, follows := i.replicator.(*follower.Follower); follows && !options.DryRun {
 		f.DropSpareCache()
 	}

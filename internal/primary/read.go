@@ -12,6 +12,10 @@ import (
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	awaits := func(after reflog.Position) bool { return g.store.Oldest() > after && g.lacksHistory() }
+	if err := need.AwaitLog(ctx, awaits); err != nil {
+		return nil, err
+	}
 	need, err := g.landings.Await(ctx, need, g.StillLanding)
 	if err != nil {
 		return nil, err

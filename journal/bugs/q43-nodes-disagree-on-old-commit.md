@@ -2,21 +2,19 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
 **How it showed.** After `min_history`, one node answers a read by hash and another gives error 1049.
 
-**Cause.** A node answers from the log that it still has, and each prunes in its own time.
+**Cause.** A node answered from the log that it still had, and each prunes in its own time.
 
-**Fix.** None. Refusing at the floor would narrow it to the time that the floor takes to spread, and take away answers
-that are right. Nodes can agree exactly only if the floor is itself an entry of the log, which is a new kind of entry for every
-follower and feed. Neither answer is wrong: the rows are the commit's, and the error comes after `min_history`.
+**Fix.** A hash is looked for only from the floor on, whether or not the node has collected. A new floor reaches a node with its
+route, so nodes differ only as they do on any other change: while one lags, or a transaction that had read a hash is open. A node
+that has [too little log](filling-node-denies-the-past.md) was the other half.
 
-**Test.** `TestNodesAgreeOnACommitBelowTheFloor` in `test/operations` shows it.
+**Test.** `TestNodesAgreeOnACommitBelowTheFloor` in `test/operations`, which was the expected failure, and
+`TestACommitThatNoRefReachesEndsAtTheFloorAndNotAtTheNextCollection` in `internal/sql/server`.
 
-**Cost.** None.
-
-**Known issue.** For up to a `gc_interval` after `min_history`, one node may still answer for a commit that no ref
-reaches, while another says that it is gone. Tag what you need for longer.
+**Cost.** Such a commit can no longer be named between `min_history` and the next collection, also with `gc_interval = 0`.

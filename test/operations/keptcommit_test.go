@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -66,7 +65,5 @@ func TestNodesAgreeOnACommitBelowTheFloor(t *testing.T) {
 		assert.False(c, answers(primary))
 		assert.Equal(c, statusOf(c, primary).Floor, statusOf(c, relay).Floor)
 	})
-	knownbug.Open(t, "q43-nodes-disagree-on-old-commit", func(right require.TestingT) {
-		require.False(right, answers(relay))
-	})
+	require.False(t, answers(relay))
 }

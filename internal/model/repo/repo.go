@@ -25,6 +25,8 @@ type Node interface {
 	// The stage may be nil, and stays open.
 	// The errors of reflog.Next come back as they are. Only after ErrUnknownOutcome may a failed write have happened.
 	Submit(ctx context.Context, p *reflog.Proposal, stage Stage) (reflog.Position, error)
+	// Floor is the position after which the cluster keeps its log, as far as the node has heard.
+	Floor() reflog.Position
 	// Coordinates returns nil on the one node of the cluster that may keep locks. Elsewhere its error says where to go.
 	Coordinates() error
 	// Caching is nil on a primary.
@@ -52,6 +54,9 @@ type Need struct {
 	// History asks that the view also read the old and new targets of its Events, from HistoryAfter on.
 	History      bool
 	HistoryAfter reflog.Position
+	// Log asks a node that is filling in its log to wait until it has that from LogAfter on, if another can give it.
+	Log      bool
+	LogAfter reflog.Position
 }
 
 // Check fails with ErrStale if a promotion has undone the position that must be kept.

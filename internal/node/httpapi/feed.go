@@ -32,7 +32,15 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 	defer timeout.Stop()
 	for {
 		changed := s.opts.Node.Changed()
-		page, err := s.readPage(r.Context(), q, fromOldest)
+		need := repo.Need{History: q.Rows, HistoryAfter: q.After}
+		page, err := s.readPage(r.Context(), q, need, fromOldest)
+		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok && s.lacksLog(pruned).Status != http.StatusGone {
+			need.Log, need.LogAfter = true, pruned.After
+			page, err = s.readPage(r.Context(), q, need, fromOldest)
+		}
+		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
+			return page, s.lacksLog(pruned)
+		}
 		if err != nil || len(page.Events) > 0 || page.Next < page.Position || q.Wait == 0 {
 			return page, err
 		}
@@ -99,8 +107,8 @@ func parseLogQuery(values url.Values) (q LogQuery, fromOldest bool, err error) {
 	return q, !values.Has("after"), q.checkNames()
 }
 
-func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (LogPage, error) {
-	view, err := s.read(ctx, repo.Need{History: q.Rows, HistoryAfter: q.After})
+func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromOldest bool) (LogPage, error) {
+	view, err := s.read(ctx, need)
 	if err != nil {
 		return LogPage{}, err
 	}
@@ -136,9 +144,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 	}
 	scanned := 0
 	for event, err := range events {
-		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
-			return page, s.lacksLog(pruned)
-		} else if err != nil {
+		if err != nil {
 			return page, err
 		}
 		shown, selected := q.show(event)
@@ -166,7 +172,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, fromOldest bool) (Log
 
 // lacksLog tells a position that is gone from one that the node has yet to fill in, after a snapshot. A primary is ready
 // only once it has all of the log that the voters in touch can give.
-func (s *Server) lacksLog(pruned *reflog.PrunedError) error {
+func (s *Server) lacksLog(pruned *reflog.PrunedError) *Error {
 	node := s.opts.Node.Status()
 	soughtInVain := node.Role == status.Primary && node.State == status.Ready && pruned.After < node.Oldest
 	if pruned.After >= node.Floor && !soughtInVain {

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"iter"
 	"net/http"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -39,6 +41,26 @@ func TestAPositionAboveTheFloorIsNotCalledPrunedByAFollowerThatLacksIt(t *testin
 		_, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{After: after})
 		assert.Equal(t, want, statusOf(err), after)
 	}
+}
+
+type withoutLog struct{ repo.View }
+
+func (v withoutLog) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		yield(reflog.Event{}, &reflog.PrunedError{After: after, Oldest: v.Head().Position})
+	}
+}
+
+func TestTheFeedWaitsForTheLogThatAFollowerIsFillingIn(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.create("a", "b", "c")
+	f.mu.Lock()
+	f.filling = true
+	f.mu.Unlock()
+	f.self.Store(&status.Node{Self: status.Self{Name: "replica-1", Role: status.Replica}})
+	page, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{After: 1})
+	require.NoError(t, err)
+	assert.Len(t, page.Events, 2)
 }
 
 func TestAPrimaryCallsAPositionAboveTheFloorPrunedOnlyOnceItHasSoughtItInVain(t *testing.T) {

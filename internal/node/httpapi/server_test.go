@@ -43,6 +43,8 @@ type fixture struct {
 	cutOff error
 	// wrap, if set, alters the views that the server reads.
 	wrap func(repo.View) repo.View
+	// filling takes the log out of the views that do not wait for it.
+	filling bool
 	// self, if set, takes the place of the status of a ready primary.
 	self atomic.Pointer[status.Node]
 }
@@ -51,6 +53,9 @@ func (f *fixture) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	view, err := f.Node.Read(ctx, need)
+	if err == nil && f.filling && !need.Log {
+		view = withoutLog{view}
+	}
 	if err == nil && f.wrap != nil {
 		view = f.wrap(view)
 	}

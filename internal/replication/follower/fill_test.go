@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -227,4 +228,23 @@ func TestDeletesOfOtherBranchesDoNotMakeAFillStartAgain(t *testing.T) {
 	release()
 	leaf.requireCurrent()
 	require.Less(t, leaf.Status().BytesReceived, packedSize(commit)*6/5)
+}
+
+func TestAReadOfTheLogDoesNotWaitForAReplicasFirstCopy(t *testing.T) {
+	o := newOrigin(t)
+	o.create("main", 100)
+	open := make(chan struct{})
+	defer close(open)
+	leaf := &node{
+		origin: o, credentials: o.cluster.Node(t, "leaf", status.Replica), store: openStore(t, status.Replica),
+		format: gatedFormat{reach: func() {}, open: open},
+	}
+	leaf.run(o.address)
+	eventually(t, func() bool { return leaf.Status().State == status.Ready }, "the leaf serves")
+
+	view, err := leaf.Read(t.Context(), repo.Need{Log: true, LogAfter: 1})
+	require.NoError(t, err)
+	defer view.Release()
+	require.Zero(t, view.OldestEvent())
+	require.Zero(t, leaf.store.WholeAt())
 }

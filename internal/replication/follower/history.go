@@ -55,3 +55,23 @@ func (v historyView) Events(after reflog.Position) iter.Seq2[reflog.Event, error
 		yield(reflog.Event{}, &reflog.PrunedError{After: after, Oldest: v.OldestEvent()})
 	}
 }
+
+// Floor implements repo.Node. One from another epoch counts positions in another history.
+func (f *Follower) Floor() reflog.Position {
+	epoch := f.store.Head().Epoch.Number
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.route.Rules.Epoch != epoch {
+		return 0
+	}
+	return f.route.Rules.Floor
+}
+
+// hurryLog reports whether the node has yet to fill in entries after a position, and if so has that begin at once.
+func (f *Follower) hurryLog(after reflog.Position) (awaited bool) {
+	route, _ := f.Route()
+	if awaited = f.store.Oldest() > max(after, route.Rules.Floor, route.Lost); awaited {
+		f.transfer.HurryBackfill()
+	}
+	return awaited
+}

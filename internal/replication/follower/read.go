@@ -19,6 +19,9 @@ const maxReadWait = 10 * time.Second
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if err := need.AwaitLog(ctx, f.hurryLog); err != nil {
+		return nil, err
+	}
 	need, err := f.landings.Await(ctx, need, f.StillLanding)
 	if err != nil {
 		return nil, err

@@ -76,11 +76,14 @@ func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Recor
 	return records, nil
 }
 
+// HurryBackfill keeps a replica's Backfill from waiting for its first copy.
+func (x *Exchange) HurryBackfill() { x.logWanted.Store(true) }
+
 // Backfill extends the store's log back to floor, or as far as the node at address has it.
 func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Position) error {
-	// On a replica only the change feed reads the old log. Siblings do not share it, so it would slow their first copy.
+	// On a replica only a few reads need the old log. Siblings do not share it, so it would slow their first copy.
 	for until := time.Now().Add(backfillDelay); x.role() == status.Replica && x.store.WholeAt() == 0; {
-		if time.Now().After(until) || !parallel.Sleep(ctx, retryInterval) {
+		if x.logWanted.Load() || time.Now().After(until) || !parallel.Sleep(ctx, retryInterval) {
 			break
 		}
 	}

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +37,8 @@ type caller struct {
 	owing chan struct{}
 	// bursting has a token while a burst goes out.
 	bursting chan struct{}
+	// cancels has a context.CancelFunc for each request that is being answered, by its number.
+	cancels sync.Map
 }
 
 func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, u urgency) error {
@@ -56,13 +60,13 @@ func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, 
 	defer shipper.close()
 	start(c.keepAlive)
 	start(shipper.run)
-	err := c.read(start, shipper)
+	err := c.read(ctx, start, shipper)
 	cancel()
 	conn.Close()
 	return errors.Join(err, tasks.Wait())
 }
 
-func (c *caller) read(start func(func(context.Context) error), shipper *shipper) error {
+func (c *caller) read(ctx context.Context, start func(func(context.Context) error), shipper *shipper) error {
 	for {
 		kind, body, err := c.conn.ReceiveInto(nil)
 		if err != nil {
@@ -75,10 +79,20 @@ func (c *caller) read(start func(func(context.Context) error), shipper *shipper)
 			var request get
 			if request, err = decodeGet(body); err == nil {
 				c.owe()
-				start(func(ctx context.Context) error {
+				wanted, cancel := context.WithCancel(ctx)
+				c.cancels.Store(request.id, cancel)
+				start(func(context.Context) error {
 					defer c.owed.Add(-1)
-					return c.answer(ctx, request)
+					defer c.cancels.Delete(request.id)
+					defer cancel()
+					return c.answer(wanted, request)
 				})
+			}
+		case kindDrop:
+			if cancel, isRequest := c.cancels.Load(codec.NewReader(body).Uint64()); isRequest {
+				cancel.(context.CancelFunc)()
+			} else {
+				err = shipper.take(kind, body)
 			}
 		default:
 			err = shipper.take(kind, body)
@@ -114,7 +128,7 @@ func (c *caller) keepAlive(ctx context.Context) error {
 
 // answer sends the chunks of a request, and then kindDone with the error, if any. It fails only if it cannot send.
 func (c *caller) answer(ctx context.Context, request get) error {
-	out := &reply{caller: c, id: request.id}
+	out := &reply{caller: c, id: request.id, dropped: ctx.Done()}
 	lacking, err := c.answerFromStore(ctx, request, out)
 	if err == nil && len(lacking) > 0 {
 		if err = out.flush(); err == nil {
@@ -124,6 +138,8 @@ func (c *caller) answer(ctx context.Context, request get) error {
 	if err := out.flush(); err != nil {
 		return err
 	}
+	// Without an error, kindDone would say that the chunks which were not sent exist nowhere.
+	err = cmp.Or(ctx.Err(), err)
 	done := appendNumbers(nil, request.id)
 	if err != nil && !chunk.IsMissing(err) {
 		done = append(done, err.Error()...)
@@ -139,6 +155,9 @@ func (c *caller) answerFromStore(ctx context.Context, request get, out *reply) (
 	defer end()
 	var buffer []byte
 	for i, addr := range request.addrs {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		packed, err := disk.peekInto(addr, buffer)
 		if errors.Is(err, store.ErrCorrupt) {
 			packed, err = c.repair(ctx, view, addr, err)
@@ -174,6 +193,8 @@ func (c *caller) repair(ctx context.Context, view *store.View, addr chunk.Addr, 
 type reply struct {
 	*caller
 	id uint64
+	// dropped is closed once the caller wants no more.
+	dropped <-chan struct{}
 	// frames are the full frames, and last is the one that is being filled.
 	frames [][]byte
 	last   []byte
@@ -218,6 +239,9 @@ func (r *reply) flush() error {
 		defer func() { <-r.bursting }()
 	}
 	for _, body := range frames {
+		if parallel.IsClosed(r.dropped) {
+			break
+		}
 		if err := r.conn.Send(kindChunks, body); err != nil {
 			return err
 		}

@@ -352,6 +352,13 @@ func (s *session) get(ctx context.Context, request get, patience patience, take 
 		}
 	}
 	leave()
+	// A request that has only run out of patience is left to the server, whose cache may then serve the next try.
+	if ctx.Err() != nil && s.service != urgentService.Name {
+		select {
+		case s.outbox <- frame{kindDrop, appendNumbers(nil, id)}:
+		default:
+		}
+	}
 	return err
 }
 

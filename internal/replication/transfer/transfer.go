@@ -59,6 +59,8 @@ type Exchange struct {
 	backlog  backlog
 	progress progress
 	received atomic.Uint64
+	// logWanted is set once a reader has waited for a backfill.
+	logWanted atomic.Bool
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
 	repairing   sync.Map
 	diskReaders diskReaders

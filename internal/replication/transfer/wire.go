@@ -66,7 +66,7 @@ const (
 	kindGet   peer.Kind = iota + 5 // request(8) unused(8) hops(1) address(20)...
 	kindWatch                      // a reflog.Selection as CBOR: push the new shipments that concern it
 	kindWant                       // a want as CBOR
-	kindDrop                       // shipment(8): send no more of it
+	kindDrop                       // shipment(8) or request(8): send no more of it
 	// From the server:
 	kindChunks // request(8), and for each chunk its index in the request, its length and its packed bytes
 	kindDone   // request(8) and an error's text. Without one, the chunks that were not sent exist nowhere above.

@@ -271,8 +271,9 @@ func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*s
 	}
 	*before = s.tx.Savepoint()
 	mayMove := !s.tx.Started() || !s.spansStatements()
-	if err = body(ctx); errors.Is(err, vcs.ErrBeforeTime) && mayMove && s.hasLeftNoTrace() {
-		// The node has now reached the time of the AS OF, and no earlier statement depends on the position.
+	if err = body(ctx); vcs.WantsNewView(err) && mayMove && s.hasLeftNoTrace() {
+		// The node has now reached the time of an AS OF or filled in its log, and no earlier statement depends on the
+		// position.
 		s.tx.ForgetEarly()
 		executor{s}.forgetRun()
 		err = body(ctx)

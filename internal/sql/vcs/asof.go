@@ -64,13 +64,17 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 	if err != nil {
 		return chunk.Addr{}, false, err
 	}
-	// A node that has just been copied knows only the present, which NOW() gives to the second.
-	covered = covered ||
-		start == p.view.Head().Position && p.view.PrunedUntil().IsZero() && time.Since(p.when) < time.Second
+	// A node that was copied with no log above the floor knows only the present, which NOW() gives to the second.
+	if !covered && start == p.view.Head().Position && p.view.PrunedUntil().IsZero() && time.Since(p.when) < time.Second {
+		if err := p.unlessFilling(ctx, nil); err != nil {
+			return chunk.Addr{}, false, err
+		}
+		covered = true
+	}
 	// Even a branch that was created later may have had a namesake in the part of the log that is gone.
 	answer := func(addr chunk.Addr, existed bool) (chunk.Addr, bool, error) {
 		if !covered {
-			return chunk.Addr{}, false, p.unknown("this node's log does not go back that far")
+			return chunk.Addr{}, false, p.unlessFilling(ctx, p.unknown("this node's log does not go back that far"))
 		}
 		return addr, existed, nil
 	}
@@ -87,7 +91,8 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 		}
 		// A jump does not show when its changes were made, nor one that was undone within it.
 		if event.Resync && !passed {
-			return chunk.Addr{}, false, p.unknown("a resync skipped this node's log around that time")
+			skipped := p.unknown("a resync skipped this node's log around that time")
+			return chunk.Addr{}, false, p.unlessFilling(ctx, skipped)
 		}
 		passed = passed || event.Time.Sub(p.when) > landingTime
 		for _, c := range event.Changes {

@@ -35,7 +35,7 @@ func newHomes() *addrcache.Cache[home] {
 }
 
 // commitAt finds a commit by its hash. All databases share one store, so having the chunk is not enough: a ref of this
-// database that the user may read must reach the commit, now or at some position that the node's log still has.
+// database that the user may read must reach the commit, now or at some position from the floor on.
 func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commit, error) {
 	addr, err := chunk.ParseAddr(hash)
 	if err != nil {
@@ -47,12 +47,14 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 	}
 	last, _ := t.repo.homes.Get(addr)
 	readsAll := t.rights.Reads(reflog.Ref{Database: database})
-	if readsAll && last.database == database && last.position >= t.view.OldestEvent() {
+	if readsAll && last.database == database && last.position >= t.floor() {
 		return c, nil
 	}
 	position, err := search{t, database, c}.run(ctx)
-	if err != nil || position == 0 {
-		return nil, cmp.Or(err, noSuchRevision(hash))
+	if err != nil {
+		return nil, err
+	} else if position == 0 {
+		return nil, t.unlessFilling(ctx, noSuchRevision(hash))
 	}
 	t.repo.homes.Set(addr, home{database, position})
 	return c, nil
@@ -122,7 +124,7 @@ type sightings = iter.Seq2[sighting, error]
 
 // run returns a position at which a ref reached the commit, or zero. It tries the cheap and likely places first.
 func (s search) run(ctx context.Context) (reflog.Position, error) {
-	head, oldest := s.view.Head().Position, s.view.OldestEvent()
+	head, oldest := s.view.Head().Position, s.keptLog()
 	main, err := defaultbranch.Find(ctx, s.rights.Filter(s.view), s.database)
 	if err != nil {
 		return 0, err

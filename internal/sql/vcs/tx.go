@@ -121,6 +121,8 @@ type Tx struct {
 	// need is what the view was read with. unproven says that a stale mirror was read all the same.
 	need     repo.Need
 	unproven bool
+	// firstFloor is nil until floor is called.
+	firstFloor *reflog.Position
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
 	// walks are what its merges have read of history.
@@ -168,7 +170,7 @@ func (t *Tx) forget() {
 	for _, view := range t.earlier {
 		view.Release()
 	}
-	t.view, t.earlier, t.checkouts, t.unproven = nil, nil, nil, false
+	t.view, t.earlier, t.checkouts, t.unproven, t.firstFloor = nil, nil, nil, false, nil
 }
 
 // Started reports whether the transaction has a position.

@@ -234,6 +234,9 @@ func (n *Node) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 	return data.([]byte), nil
 }
 
+// Floor implements repo.Node.
+func (n *Node) Floor() reflog.Position { return n.latest.Load().oldest }
+
 // Caching implements repo.Node. A primary has all the data.
 func (*Node) Caching() repo.Caching { return nil }
 

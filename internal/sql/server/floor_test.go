@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+)
+
+// flooredNode has heard of a floor that is not where its log begins.
+type flooredNode struct {
+	*repotest.Node
+	floor atomic.Uint64
+	// While it is filling, its views have no log. A read that waits for the log ends that, unless it is stuck.
+	filling, stuck atomic.Bool
+}
+
+func (n *flooredNode) Floor() reflog.Position { return reflog.Position(n.floor.Load()) }
+
+func (n *flooredNode) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if need.Log && n.stuck.Load() {
+		return nil, fmt.Errorf("%w: it has yet to fill in its log", repo.ErrStale)
+	} else if need.Log {
+		n.filling.Store(false)
+	}
+	view, err := n.Node.Read(ctx, need)
+	if err == nil && n.filling.Load() {
+		view = withoutLog{view}
+	}
+	return view, err
+}
+
+type withoutLog struct{ repo.View }
+
+func (v withoutLog) OldestEvent() reflog.Position { return v.Head().Position }
+
+// leftCommit returns the hash of a commit that no branch reaches any more.
+func leftCommit(c testClient) string {
+	c.must("CALL dolt_branch('gone')", "DELETE FROM `db/gone`.t WHERE id = 2")
+	hash := c.ask("SELECT dolt_hashof('gone')")
+	c.must("CALL dolt_branch('-D', 'gone')")
+	return hash
+}
+
+func TestACommitThatNoRefReachesEndsAtTheFloorAndNotAtTheNextCollection(t *testing.T) {
+	node := &flooredNode{Node: newNode(t)}
+	c := serve(t, Options{Node: node}).withTable()
+	query := "SELECT id FROM `db/" + leftCommit(c) + "`.t"
+	reached := "SELECT id FROM `db/" + c.ask("SELECT dolt_hashof('main')") + "`.t"
+	var deleted uint64
+	_, _ = fmt.Sscan(c.ask("SELECT relaychain_position()"), &deleted)
+
+	node.floor.Store(deleted - 1)
+	c.must("BEGIN")
+	c.expect(query, "1")
+	node.floor.Store(deleted)
+	c.expect(query, "1")
+	c.must("COMMIT")
+	c.refused(query, 1049, "not found")
+	c.expect(reached, "1; 2")
+}
+
+func TestANodeThatIsFillingInItsLogDoesNotSayThatThePastIsGone(t *testing.T) {
+	node := &flooredNode{Node: newNode(t)}
+	c := serve(t, Options{Node: node}).withTable()
+	hash, then := leftCommit(c), c.moment()
+	c.must("DELETE FROM t WHERE id = 1")
+	other := leftCommit(c)
+	for query, want := range map[string]string{
+		"SELECT id FROM `db/" + hash + "`.t":           "1",
+		"SELECT COUNT(*) FROM t AS OF '" + other + "'": "0",
+		"SELECT id FROM t AS OF " + then:               "1; 2",
+	} {
+		node.filling.Store(true)
+		node.stuck.Store(true)
+		c.refused(query, 1297, "yet to fill in")
+		node.stuck.Store(false)
+		c.expect(query, want)
+	}
+}
