@@ -17,6 +17,10 @@ part of the document for Dolt, and a mark beside it would not survive a clone or
 refuse every `JSON_OBJECT` of a date or a price. To refuse `JSON_TYPE` of whatever looks like a date or a fraction would
 refuse the documents that were sent as text, for which the answer is right.
 
+A mark that is no part of the document was looked at too: another spelling of the same value, such as `25e-1` for a decimal, or a date whose
+first digit is escaped. Dolt 2.3.0 was given both spellings, and wrote one table, with one hash. So the mark would be lost at Dolt's first
+rewrite of the document, and until then equal rows would have different trees here and there, which a diff or a merge takes for a change.
+
 **Test.** `TestAStoredDocumentKeepsTheTypesOfItsValues` in `internal/sql/compat/rarevalues_test.go` shows it.
 
 **Known issue.** A stored JSON document is its text, so a date in it comes back as a string, and a decimal such as 2.5

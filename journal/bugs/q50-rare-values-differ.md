@@ -17,8 +17,20 @@ give that, and 9.6 gives 0.57692308. It also shows `IF(1, a_bit_column, 3)` as a
 number.
 
 **Fix.** A bit literal is bytes where it is a result of the statement's `SELECT` or an argument of a common function of
-texts, also through `IF`, `CASE` and their like (`bitliterals.go`). The mistakes are not copied. To round as 9.6 does
-would make 0 of `1/30000*100`, and change generated columns that are stored already, and that Dolt computes too.
+texts, also through `IF`, `CASE` and their like (`bitliterals.go`). The mistakes are not copied.
+
+Rounding as 9.6 does was built, and taken out. The rule is simple: each quotient is rounded at once, to four more places than its
+dividend, so that even `1/3 + 0e0` is 0.3333. MySQL 9.3 and 9.5 do the same. MySQL 8.4.2 and Dolt 2.3.0 give our 1.0000 for `1/3*3`. With
+the change, a directory that 9cc68fa had written behaved so:
+
+| Stored | With 9.6's rounding |
+|---|---|
+| A virtual column `a / b * 100` | 33.3333 read as 33.3300, and 0.0033 as 0 |
+| An index on it | The row could not be deleted, nor a new one with such a quotient inserted, since Dolt computes another key |
+| A stored column `a / b * 100` | Two rows with the same `a` and `b` had 33.3333 and 33.3300 |
+| `CHECK (ROUND(total / 3 * 1000, 2) = part)` | A row that had passed could no longer be updated |
+
+To round only in queries would make `pct = a / b * 100` false for the row's own generated column. To refuse would refuse every percentage.
 
 **Test.** `TestABitLiteralIsBytesUnlessANumberIsWanted` and `TestAQuotientKeepsItsFurtherPlaces` in
 `internal/sql/compat/rarevalues_test.go`. The second has the example of the manual, and as an expected failure the 0.9999 of
