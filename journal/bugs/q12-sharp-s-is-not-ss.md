@@ -37,7 +37,8 @@ text under `utf8mb4_0900_ai_ci`:
 | The same, with a `ß` in each key | 1.9 s | 5.7 s |
 | The same under `utf8mb4_general_ci`, with a trailing space in each key | 2.9 s | 6.1 s |
 
-Where there are several levels or compound letters, only the first letter narrows the search of a range or a `LIKE`.
+Where there are several levels or compound letters, only the first letter narrows the search of a range or a `LIKE`. Among
+100,000 names under `utf8mb4_0900_as_cs`, on a busy machine, a range of three letters took 30 ms, where the default collation takes 1 ms.
 
 Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
 

@@ -47,6 +47,9 @@ func ForColumn(ctx *sql.Context, value any, from, column sql.Type) (any, error) 
 func isDateOrJSON(typ sql.Type) bool { return isMoment(typ) || types.IsJSON(typ) }
 
 func (o operand) forJSONColumn(ctx *sql.Context) (any, error) {
+	if isMoment(o.typ) {
+		return nil, sql.ErrInvalidJson.New("a date or a time must be CAST AS JSON")
+	}
 	if _, parsed := o.value.(sql.JSONWrapper); parsed || !o.isText() {
 		return o.value, nil
 	}

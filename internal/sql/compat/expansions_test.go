@@ -172,3 +172,10 @@ func TestOnlyItsOwnCharactersMakeACompoundLetter(t *testing.T) {
 		Query: "SELECT 'ćh' < 'd' COLLATE utf8mb4_czech_ci", Want: "1", OpenBug: "q12-sharp-s-is-not-ss",
 	})
 }
+
+func TestTurkishHasTwoLettersI(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (old VARCHAR(9) COLLATE utf8mb4_turkish_ci, new VARCHAR(9) COLLATE utf8mb4_tr_0900_ai_ci)",
+		"INSERT INTO t VALUES ('iıIİ', 'iıIİ')",
+	}, asked("SELECT UPPER(old), LOWER(old), UPPER(new), LOWER(new) FROM t", "İIIİ,iııi,IIIİ,iıii"))
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
@@ -193,6 +194,8 @@ func (d Destination) fitBits(ctx *sql.Context, value any, from sql.Type) (_ any,
 		value, err = coerce.Text(ctx, value, from)
 	} else if types.IsFloat(from) {
 		value, err = coerce.WholePart(ctx, value, from)
+	} else if exact, ok := value.(*apd.Decimal); ok && exact.Sign() < 0 { // whose sign the engine would drop
+		return uint64(0), sql.ErrValueOutOfRange.New(value, d.Type)
 	}
 	if err != nil {
 		return nil, err

@@ -209,3 +209,12 @@ func TestAnAmountThatIsSentAsATextIsExact(t *testing.T) {
 		amount("SELECT GREATEST(nanos, ?), GREATEST(name, ?) FROM t", "1700000000123456789,9", "9", "9"),
 	)
 }
+
+func TestAColumnRefusesWhatItWouldStoreAsAnotherValue(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (doc JSON, flags BIT(4))"},
+		failingWrite("INSERT INTO t (doc) VALUES (TIME '10:20:30')", "3140"),
+		failingWrite("INSERT INTO t (doc) VALUES (DATE '2024-02-29')", "3140"),
+		afterWrite("INSERT INTO t (doc) VALUES (CAST(DATE '2024-02-29' AS JSON))", "SELECT doc FROM t", `"2024-02-29"`),
+		failingWrite("INSERT INTO t (flags) VALUES (-2.5)", "1264"),
+	)
+}

@@ -62,6 +62,9 @@ func newLetters(weight sql.CollationSorter, table recording) *letters {
 
 // levelsOf joins the weights of the letters of a plain text.
 func (l *letters) levelsOf(characters []int32, compounds bool) (all letter) {
+	n := len(characters)
+	room := make([]int32, 3*n)
+	all.first, all.accents, all.cases = room[:0:n], room[n:n:2*n], room[2*n:2*n]
 	for len(characters) > 0 {
 		next, listed := l.single[characters[0]]
 		for _, compound := range l.compound[characters[0]] {
