@@ -20,6 +20,12 @@ pruned differently. Keeping the last delete for each of some hundred hashes of n
 state that voters of 9cc68fa drop, and voters that disagreed on it would make different entries. A fence that every
 creation swaps would make pushes starve each other instead.
 
+Two more ways were worked out, and not built. A starved push could first record its intent under the branch's name, and then create the
+branch only while that record stands. That is safe only if every other creation of the name removes the record, in SQL and on every voter,
+so each would carry a guard. Or the leader could drop the condition as it appends the command, once it has found that no earlier command
+touches the name. But it would have to decode all that it has appended and not yet applied, inside the consensus code. Both put every
+write at risk for a wait that needs dozens of deletes a second, and loses nothing.
+
 **Test.** `TestDeletesInOtherDatabasesDoNotHoldAMirrorUp` in `internal/dolt/mirror`, seen to fail without the fix, and
 `TestADeposedLeadersCreationDoesNotOutliveALaterDelete` beside it. `TestDeletesInOtherDatabasesDoNotHoldAPushUp` in
 `internal/dolt/remote` is the expected failure for what is left.

@@ -24,7 +24,9 @@ once were all followed.
 Refusing fetches from the source's address would also refuse the fetch that mends a restored source.
 
 **What is left.** A branch may have its tracking ref from an earlier pull, and a collection takes the
-trace. The journal is then that of a user who makes the ref again, which must be followed.
+trace. The journal is then that of a user who makes the ref again, which must be followed. To pause whenever a tracking ref is
+already at that commit was weighed. Deleting a branch and checking it out again from its remote does just that, within seconds, so an
+everyday act would make the database stale.
 
 **Test.** `TestALoopThroughDoltBringsNoBranchBack` in `internal/dolt/mirror/echoes_test.go`, which was the expected
 failure, as was `TestALoopThroughDoltBringsNoTagBack`. `TestALoopThroughDoltBringsNoPulledBranchBack` in `limits_test.go` is

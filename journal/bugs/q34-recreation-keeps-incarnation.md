@@ -14,7 +14,8 @@ nothing showed at all.
 
 **Fix.** Between two positions of another cluster it reads that cluster's change feed. A ref that was deleted there is renewed in
 the same entry, and changes that cancel out mark a gap. A `file://` remote and a collected journal keep no record of such a
-delete, so no fix is possible for them.
+delete, so no fix is possible for them. A remote's table files do keep earlier roots as chunks, but a delete that leads back to an
+earlier root adds no chunk, and a collection takes the others.
 
 **Test.** `TestARefThatAnotherClusterCreatedAgainIsANewIncarnation` in `internal/dolt/mirror/renewals_test.go`. Seen to fail
 without the fix. `TestWhatACollectionTookIsAGapAndNoRestore` shows the merge after a collection, and

@@ -7,7 +7,9 @@
 **Found by** a model's reading of the journal, at 9cc68fa.
 
 **How it showed.** Dolt rounds a 19-digit number in JSON, also in a generated column that it can push back. It does not test the
-checks of a table with a virtual column.
+checks of a table with a virtual column. Nor does it heed the [attributes](dolt-index-strips-unsigned.md) that its types lack: it pushed
+-15 in a `DECIMAL UNSIGNED`, 1.239 in a `DOUBLE(8,2)` and a fraction of a second in a `TIME`. An index and a scan agreed on such rows, and
+they could be updated and deleted, but a search for the 1.24 that is shown missed the row.
 
 **Cause.** Those are Dolt's own computations. A push is taken as the commits that it has, and their rows are not tested.
 
@@ -23,5 +25,5 @@ push such a row.
 
 **Cost.** None.
 
-**Known issue.** Dolt rounds very long numbers in JSON and skips some checks, and rows that it pushes are not tested again. Write
-such tables through RelayChain's SQL.
+**Known issue.** Dolt rounds very long numbers in JSON, skips some checks, and heeds neither `UNSIGNED` on a `DECIMAL` or a `DOUBLE`, the
+places of a `DOUBLE(8,2)`, nor the whole seconds of a `TIME`. Rows that it pushes are not tested or rounded again. Write such tables through RelayChain's SQL.

@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -10,7 +12,7 @@ import (
 )
 
 // The planner takes a NOT NULL column for one even on the optional side of an outer join, and thinks the same of
-// GROUP_CONCAT. CREATE TABLE AS then makes a column that refuses the rows.
+// GROUP_CONCAT and of every column of a table function. CREATE TABLE AS then makes a column that refuses the rows.
 func init() {
 	register(Correction{Name: "outerjoinnulls", Plan: allowJoinedNulls})
 }
@@ -19,7 +21,7 @@ func allowJoinedNulls(
 	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector,
 	flags *sql.QueryFlags,
 ) (sql.Node, transform.TreeIdentity, error) {
-	if !flags.JoinIsSet() && !flags.IsSet(sql.QFlagAggregation) {
+	if !flags.JoinIsSet() && !flags.IsSet(sql.QFlagAggregation) && !readsTableFunction(ctx, root) {
 		return root, transform.SameTree, nil
 	}
 	var optional sql.ColSet
@@ -42,13 +44,12 @@ func allowJoinedNulls(
 				optional = optional.Union(columnsGivenBy(n.Right()))
 			}
 		case *plan.SubqueryAlias:
-			if schema := n.Schema(ctx); !optional.Empty() && len(schema) == n.Columns().Len() {
-				n.Columns().ForEach(func(id sql.ColumnId) {
-					if schema[0].Nullable {
-						optional.Add(id)
-					}
-					schema = schema[1:]
-				})
+			if !optional.Empty() {
+				optional = optional.Union(nullableColumns(ctx, n))
+			}
+		case *plan.TableAlias:
+			if isTableFunction(n.Child) {
+				optional = optional.Union(nullableColumns(ctx, n))
 			}
 		case sql.Projector:
 			if node, err = nullable.inNode(ctx, node); err != nil {
@@ -64,4 +65,30 @@ func allowJoinedNulls(
 	}
 	visited, err := visit(ctx, root)
 	return visited, transform.NewTree, err
+}
+
+func nullableColumns(ctx *sql.Context, source plan.TableIdNode) (ids sql.ColSet) {
+	if schema := source.Schema(ctx); len(schema) == source.Columns().Len() {
+		source.Columns().ForEach(func(id sql.ColumnId) {
+			if schema[0].Nullable {
+				ids.Add(id)
+			}
+			schema = schema[1:]
+		})
+	}
+	return ids
+}
+
+// isTableFunction also takes a system table for one, which does no harm: in a plan, both are tables with such a name.
+func isTableFunction(node sql.Node) bool {
+	_, isTable := node.(*plan.ResolvedTable)
+	return isTable && strings.HasPrefix(nameOf(node), "dolt_")
+}
+
+func readsTableFunction(ctx *sql.Context, root sql.Node) (found bool) {
+	transform.InspectWithOpaque(ctx, root, func(_ *sql.Context, node sql.Node) bool {
+		found = found || isTableFunction(node)
+		return !found
+	})
+	return found
 }
