@@ -1,6 +1,6 @@
 # `CREATE TABLE ... SELECT` from `dolt_diff()` is refused if a row was added or removed
 
-- **Root:** 7
+- **Root:** 8
 - **Grade:** 3
 - **State:** fixed
 
