@@ -94,7 +94,12 @@ func (g *Group) Forget(ctx context.Context, author reflog.Author, name string) e
 	// After a promotion the roster has only those that have reported since.
 	known := isSweep || g.store.Head().Epoch.Number > 0 || g.Decided().Forgotten.Has(name) ||
 		mayHaveJoined(g.roster(), g.standing().Former, name)
-	if err := g.Decide(ctx, author, decision.Edit{Forget: name}); err != nil || known {
+	_, isMember := g.roster().Member(name)
+	noToken := !isSweep && !isMember && g.Decided().LacksToken(name)
+	switch err := g.Decide(ctx, author, decision.Edit{Forget: name}); {
+	case err == nil && noToken:
+		return fmt.Errorf("no valid token has the ID %q; `relaychain token --list` shows those that do", name)
+	case err != nil || known:
 		return err
 	}
 	return fmt.Errorf("%q has never joined, as far as the cluster knows. It is shut out all the same; "+

@@ -389,6 +389,17 @@ func TestAPlainCopyOfAPrimaryBringsNoRevokedTokenBack(t *testing.T) {
 	assert.Contains(t, tryJoin(t, 1, token.Token), "restore")
 }
 
+func TestRevokingAMistypedTokenFails(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	token := tokenOf(t, primary)
+	assert.Contains(t, exits(t, 1, "forget", "--node", primary.HTTP, token.ID+"a"), "token --list")
+	assert.Len(t, validTokens(t, primary), 1)
+	for range 2 {
+		exits(t, 0, "forget", "--node", primary.HTTP, token.ID)
+	}
+}
+
 func TestABackupOnARelayBringsNoRevokedTokenBack(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 1, 0))

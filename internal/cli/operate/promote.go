@@ -122,7 +122,8 @@ func (p *Promotion) CarryOut(ctx context.Context, candidate Candidate) error {
 // requestAmong says what the survivors have. Of the sources, those that hold the most come first.
 func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 	// A node takes a request of 64 kB. A follower that is left out counts again when it joins.
-	const maxSources, maxShown, maxRoles = 64, 64, 1000
+	const maxSources, maxShown, bytesForRoles, bytesBesideAName = 64, 64, 32 << 10, len(`"":"replica",`)
+	room := bytesForRoles
 	request := httpapi.PromoteRequest{Roles: map[string]status.Role{}}
 	byHolding := func(a, b Survivor) int { return cmp.Compare(b.Whole, a.Whole) }
 	for _, s := range slices.SortedStableFunc(slices.Values(survivors), byHolding) {
@@ -133,8 +134,8 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 			request.Shown = append(request.Shown, s.head)
 		}
 		// A follower that is down counts too, as it did before: it holds the log, and `wait` waits for it.
-		if s.role == status.Primary || s.role != "" && len(request.Roles) < maxRoles {
-			request.Roles[s.Name] = s.role
+		if s.role == status.Primary || s.role != "" && room > 0 {
+			request.Roles[s.Name], room = s.role, room-len(s.Name)-bytesBesideAName
 		}
 	}
 	// An entry vouches for all before it.

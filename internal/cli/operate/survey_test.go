@@ -2,6 +2,8 @@ package operate
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -12,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -48,4 +52,17 @@ func TestOnlyANodeThatIsSilentCountsAsDown(t *testing.T) {
 	assert.True(t, mayRun("localhost:7400", failing(&net.DNSError{IsNotFound: true})), "a misspelt name")
 	assert.False(t, mayRun("localhost:7400", failing(syscall.ECONNREFUSED)), "a dead process")
 	assert.False(t, mayRun("localhost:7400", failing(os.ErrDeadlineExceeded)), "a dead machine")
+}
+
+func TestTheOrderOfAPromotionFitsARequestHoweverManyTheNodes(t *testing.T) {
+	var survivors []Survivor
+	for i := range 2000 {
+		survivors = append(survivors, Survivor{
+			Name: fmt.Sprintf("%063d", i), role: status.Replica, peer: fmt.Sprintf("%0100d:7401", i),
+			head: reflog.Mark{Position: reflog.Position(i + 1), Hash: reflog.Hash{255}},
+		})
+	}
+	body, err := json.Marshal(requestAmong(survivors))
+	require.NoError(t, err)
+	assert.Less(t, len(body), 64<<10)
 }

@@ -113,13 +113,21 @@ func randomName(label string) string {
 	return label + "." + strings.ToLower(rand.Text()[:randomLength])
 }
 
+const tokenLabel = "token"
+
 // NewTokenID returns an ID for a token that is made at head. It always ends in that position.
 func NewTokenID(head reflog.Position) string {
-	return randomName("token") + strconv.FormatUint(uint64(head), positionBase)
+	return randomName(tokenLabel) + strconv.FormatUint(uint64(head), positionBase)
 }
 
 // IsUnrecorded reports whether a token's ID is from a release that did not put tokens in the log.
 func IsUnrecorded(tokenID string) bool { return positionIn(tokenID) == "" }
+
+// LacksToken reports whether a name has the form of a token that would be recorded, and is neither that nor revoked.
+func (r Record) LacksToken(name string) bool {
+	_, recorded := r.Tokens[name]
+	return strings.HasPrefix(name, tokenLabel+".") && !IsUnrecorded(name) && !recorded && !r.Forgotten.Has(name)
+}
 
 func positionIn(name string) string {
 	_, suffix, _ := strings.Cut(name, ".")
