@@ -7,3 +7,6 @@
 | A removed, imported admin runs `undo` or `mirror --stop` at a lagging voter | Run on the program, with the commands sent to a voter that had missed the removal, 3 s before it reached the others. Both were refused, and `mirror --follow` too, like [the other commands](bugs/removed-admin-acts-at-emptied-voter.md) |
 | The Dolt remote's handlers and HTTP operations do not recover from a panic | Read, not run. Both run under `parallel.Contain` |
 | A mirror is paused for a loop that is none | Run with Dolt: a branch and a tag were each deleted and made again 20 times in quick succession, and every change was followed, also under a fixed `DOLT_COMMITTER_DATE`. [The cases that do pause](bugs/q33-loop-through-dolt.md) are known |
+| Two `mirror --follow` at once fail with "its source has changed" | Run 15 times at two voters. Of two first copies, one may end with "stopped or taken over", which is true. The mirror followed each time, and two repeated commands never failed |
+| A change of grants during a push is reported as a chunk that no readable ref reaches | Read, not run. The push is rightly refused, and the message is true of the new grants |
+| `mirror_lag_seconds` starts again at an election | Read, not run. A new leader has no evidence of its own yet, as for [staleness](../docs/guides/dolt.md#when-the-source-is-gone). A stale mark outlasts the election |

@@ -48,7 +48,16 @@ func (c *staleMirrors) check(view repo.View, database string, accepted time.Time
 		if err != nil {
 			return err
 		}
-		at = &staleAt{head, record.Stale}
+		at = &staleAt{head, make(map[string]time.Time)}
+		for name, synced := range record.Stale {
+			// A mirror whose name is another database's in other letters has no refs, and has no say over that database.
+			err := reflog.CheckDatabaseTwin(view, name)
+			if err == nil {
+				at.stale[name] = synced
+			} else if _, isTwin := errors.AsType[*reflog.TwinError](err); !isTwin {
+				return err
+			}
+		}
 		c.last.Store(at)
 	}
 	for name, synced := range at.stale {

@@ -34,7 +34,8 @@ its next change of schema would clash.
 **What is left.** One commit of Dolt's that both drops and adds a column has the bytes of an `UPDATE`: with Dolt 2.3.0,
 `dolt_hashof_table` is the same before and after the two statements if the column was empty. No fix is possible for that. A table
 that is dropped and created again merges as a `DELETE` and an `INSERT`. That is meant: to take each of its columns for a new
-one would make every edit clash with a table that was loaded from its own dump.
+one would make every edit clash with a table that was loaded from its own dump. The same goes for a table that is renamed, and whose
+name another takes: a merge or a revert goes by the name, so that a migration which swaps in a copy still merges.
 
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
 neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`. There,
@@ -44,5 +45,6 @@ neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/serv
 memory. A merge that is tried again, and then keeps other writers off the branch, reads only the commits that overtook it.
 
 **Known issue.** If one commit of Dolt's drops a column and adds it again, or the whole table is dropped and created again, a merge
-takes the new column for the old one, and may put another branch's edits into it. In Dolt, commit between the two statements and do
+takes the new column for the old one, and may put another branch's edits into it. After `RENAME TABLE t TO old; CREATE TABLE t`, a merge
+or a revert changes the new `t`, and never `old`. In Dolt, commit between the two statements and do
 not squash them, or give the new column another name.

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -102,6 +103,11 @@ func (c *copier) checkRestored(
 	if e.deletions, err = readDeletions(ctx, view, c.database); err != nil {
 		return err
 	}
+	if e.lineage != hasRoot {
+		if e.cloned, err = clonedBranches(ctx, next.refs); err != nil {
+			return err
+		}
+	}
 	e.kept = e.past.latestKept(updates, next.withheld)
 	var undone []reflog.Update
 	for _, u := range updates {
@@ -129,20 +135,42 @@ type evidence struct {
 	deletions deletions
 	// kept is past.latestKept.
 	kept reflog.Position
+	// cloned is clonedBranches, unless the source has the cursor's root.
+	cloned map[string]bool
+}
+
+// clonedBranches gives the branches that a source has remote-tracking refs for, if it has only one of its own, as a clone does.
+func clonedBranches(ctx context.Context, refs tree.Tree) (map[string]bool, error) {
+	tracked, own := make(map[string]bool), 0
+	for entry, err := range refs.All(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if ofRemote, tracks := strings.CutPrefix(string(entry.Key), trackingPrefix); tracks {
+			_, name, _ := strings.Cut(ofRemote, "/")
+			tracked[refname.Branch(name)] = true
+		} else if strings.HasPrefix(string(entry.Key), refname.BranchPrefix) {
+			own++
+		}
+		if own > 1 {
+			return nil, nil
+		}
+	}
+	return tracked, nil
 }
 
 // undoes reports whether an update is a loss that a restore would explain.
 func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
+	switch {
+	case !drops(u) && !e.past.mayRevive(u):
+		return false, nil
 	// A source that has had a journal would show a collection, so this is another copy. It need not be an earlier one: a
 	// clone has the latest commit, and only one branch.
-	if e.lineage == broken && e.was.Last.Time != 0 && drops(u) {
+	case e.lineage == broken && e.was.Last.Time != 0, u.Target.IsZero() && e.cloned[u.Name]:
 		return true, nil
-	}
 	// A restore undoes the latest changes, and so none from before one that still stands.
-	if !drops(u) && !e.past.mayRevive(u) || e.past.changedAt(u.Name) < e.kept {
+	case e.past.changedAt(u.Name) < e.kept:
 		return false, nil
-	}
-	switch {
 	case e.lineage == broken:
 		return true, nil
 	case u.Target.IsZero():

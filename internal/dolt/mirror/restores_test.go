@@ -141,13 +141,49 @@ func (d *fakeDolt) cloneAt(head chunk.Addr) *fakeDolt {
 	return clone
 }
 
+// rebuild replaces the server's store with a new one that has these refs.
+func (d *fakeDolt) rebuild(refs targets) {
+	d.edit(func(k *disk) { *k = disk{stored: make(map[chunk.Addr]bool)} })
+	d.push(refs)
+}
+
 func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
+	for name, c := range map[string]struct{ pushes, tracks, collects bool }{
+		"of one branch": {}, "collected at once": {tracks: true, collects: true}, "of pushes alone": {pushes: true, tracks: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, c.pushes)
+			s.change(topic, s.dolt.commit("work"))
+			s.change(mainRef, s.dolt.commit("the latest change"))
+			clone := targets{mainRef: s.refs[mainRef]}
+			if c.tracks {
+				clone[tracking] = s.refs[topic]
+			}
+			require.True(t, s.pauses(func() {
+				if s.dolt.rebuild(clone); c.collects {
+					s.dolt.collect()
+				}
+			}))
+		})
+	}
+}
+
+func TestARebuiltSourceBringsNoDeletedBranchBack(t *testing.T) {
 	s := newStory(t, false)
-	s.change(topic, s.dolt.commit("work"))
+	s.change(topic, s.dolt.main)
+	s.change(topic, chunk.Addr{})
 	s.change(mainRef, s.dolt.commit("the latest change"))
-	require.True(t, s.pauses(func() {
-		s.dolt.edit(func(k *disk) { *k = disk{stored: make(map[chunk.Addr]bool)} })
-		s.dolt.push(targets{mainRef: s.refs[mainRef], "refs/remotes/origin/topic": s.refs[topic]})
+	require.True(t, s.pauses(func() { s.dolt.rebuild(targets{mainRef: s.refs[mainRef], topic: s.dolt.main}) }))
+}
+
+func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
+	s := newStory(t, false)
+	s.dolt.set(targets{tracking: s.dolt.main})
+	s.change(topic, s.dolt.main)
+	s.change(draft, s.dolt.main)
+	require.False(t, s.pauses(func() {
+		s.dolt.set(targets{topic: {}})
+		s.dolt.collect()
 	}))
 }
 
