@@ -152,8 +152,9 @@ type Session interface {
 	Statement() sqlparser.Statement
 	// RestateView is given each stored view that the planner parses. It may change the syntax, which is used once.
 	RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error
-	// NoteResultBounds is told the places to show for each column of the query that is being planned.
-	NoteResultBounds(bounds []coerce.Bounds)
+	// TakeResultBounds returns the place for the bounds of the result's columns, once for each query. The first plan that a
+	// hook sees is the whole query's, and the later ones are its subqueries'.
+	TakeResultBounds() *[]coerce.Bounds
 }
 
 // Unsupported is the error that refuses a construct.

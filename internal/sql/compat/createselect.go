@@ -93,11 +93,11 @@ func copyCorrectedColumns(
 			return nil, transform.SameTree, err
 		}
 	}
-	places := floatPlaces{}
-	if query, _, err = transform.NodeWithOpaque(ctx, query, places.mendNode); err != nil {
+	bounds, err := boundsOfResults(ctx, query, true)
+	if err != nil {
 		return nil, transform.SameTree, err
 	}
-	selected, bounds := selectList(query), places.boundsOfResults(ctx, query, true)
+	selected := selectList(query)
 	for i, corrected := range query.Schema(ctx) {
 		columns[i].Type, columns[i].Nullable = corrected.Type, corrected.Nullable
 		if bounds[i] != "" {

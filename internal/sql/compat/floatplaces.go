@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
@@ -24,7 +23,7 @@ import (
 // exact one, or with another of its kind, to those places, and gives it just those as a text. The engine's types have no
 // room for them, so they are followed here from a table's columns.
 func init() {
-	register(Correction{Name: "floatplaces", Order: -5, Plan: heedFloatPlaces, PlansSimpleWrites: true})
+	register(Correction{Name: "floatplaces", Order: -5, Plan: OverPlan(heedFloatPlaces), PlansSimpleWrites: true})
 }
 
 // floatPlaces has those of each column that the nodes visited so far give.
@@ -36,14 +35,13 @@ type placedColumn struct {
 	stored bool
 }
 
-func heedFloatPlaces(
-	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, scope *plan.Scope, _ analyzer.RuleSelector, _ *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func heedFloatPlaces(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	p := floatPlaces{}
 	root, same, err := transform.NodeWithOpaque(ctx, root, p.mendNode)
-	if session, ours := ctx.Session.(Session); ours && err == nil && len(p) > 0 && scope.IsEmpty() &&
-		scope.RecursionDepth() == 0 {
-		session.NoteResultBounds(p.boundsOfResults(ctx, root, false))
+	if session, ours := ctx.Session.(Session); ours && err == nil {
+		if bounds := session.TakeResultBounds(); bounds != nil && len(p) > 0 {
+			*bounds, err = boundsOfResults(ctx, root, false)
+		}
 	}
 	return root, same, err
 }
@@ -175,7 +173,7 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 	if exact, ok := e.(allDigits); ok {
 		e = exact.Expression
 	}
-	if typ := e.Type(ctx); typ == types.Null {
+	if typ := storedType(ctx, e, e.Type(ctx)); typ == types.Null {
 		return 0, true
 	} else if coerce.ClassOf(typ) != coerce.Approximate {
 		exact, known := coerce.Places(typ)
@@ -255,8 +253,9 @@ func (p floatPlaces) mendExpression(ctx *sql.Context, e sql.Expression) (sql.Exp
 	case *aggregation.GroupConcat:
 		return p.withTexts(ctx, e, len(e.Children())-len(n.OutputExpressions()))
 	case nullIf:
-		if places, needed := p.placesToCompare(ctx, n.LeftChild, n.RightChild); needed {
-			return newNullIf(ctx, n.LeftChild, withPlaces{n.RightChild, places, types.Float64}), transform.NewTree, nil
+		if places, needed := p.placesToCompare(ctx, n.LeftChild, n.RightChild); needed && n.places == nil {
+			n.places = &places
+			return n, transform.NewTree, nil
 		}
 	case *expression.Like:
 		return p.withTexts(ctx, e, 0)
@@ -317,14 +316,6 @@ func (p floatPlaces) compared(
 		return withPlaces{float, places, types.Float64}, withPlaces{other, places, types.Float64}, transform.NewTree
 	}
 	return float, other, transform.SameTree
-}
-
-// roundedPair rounds a value as the one is that it is compared with. NULLIF needs its own value unrounded too.
-func roundedPair(value, other sql.Expression) (_, _ sql.Expression, _ transform.TreeIdentity) {
-	if rounded, ok := other.(withPlaces); ok {
-		return withPlaces{value, rounded.places, rounded.typ}, other, transform.NewTree
-	}
-	return value, other, transform.SameTree
 }
 
 // placesToCompare is not needed if the two are compared as they are.

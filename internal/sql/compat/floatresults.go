@@ -18,7 +18,7 @@ import (
 // operation, a recursion or CREATE TABLE ... SELECT.
 func init() {
 	register(Correction{
-		Name: "floatresults", Order: orderOfPlannedCollations + 1, Plan: heedPlacesOfSetOps,
+		Name: "floatresults", Order: orderOfPlannedCollations + 1, Plan: OverPlan(heedPlacesOfSetOps),
 		Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"eraseProjection": exceptWhereRounded},
 	})
 }
@@ -37,15 +37,12 @@ func exceptWhereRounded(rule analyzer.RuleFunc) analyzer.RuleFunc {
 }
 
 // heedPlacesOfSetOps follows the places once more, now that set operations have their types.
-func heedPlacesOfSetOps(
-	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
-	flags *sql.QueryFlags,
-) (sql.Node, transform.TreeIdentity, error) {
+func heedPlacesOfSetOps(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	if !hasNode(root, isOfNodeType[*plan.SetOp]) && !hasNode(root, isOfNodeType[*plan.RecursiveCte]) &&
 		!hasExpression(ctx, root, isOfType[*plan.Subquery]) {
 		return root, transform.SameTree, nil
 	}
-	return heedFloatPlaces(ctx, a, root, scope, selector, flags)
+	return transform.NodeWithOpaque(ctx, root, floatPlaces{}.mendNode)
 }
 
 // placedResult stands for a float with places that no single expression gives. It is never evaluated.
@@ -197,7 +194,13 @@ func (p floatPlaces) roundRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (s
 
 // boundsOfResults has the places of each float that a query computes, and on request of those that it only reads. A
 // client gets the latter as they are stored, since Dolt may have written further places.
-func (p floatPlaces) boundsOfResults(ctx *sql.Context, query sql.Node, storedToo bool) (bounds []coerce.Bounds) {
+func boundsOfResults(ctx *sql.Context, query sql.Node, storedToo bool) (bounds []coerce.Bounds, err error) {
+	p := floatPlaces{}
+	for _, follow := range []transform.NodeFunc{computed{}.mendNode, p.mendNode} {
+		if query, _, err = transform.NodeWithOpaque(ctx, query, follow); err != nil {
+			return nil, err
+		}
+	}
 	const wholeDigits, digitsOfFloat = 20, 24 // the engine makes a DOUBLE of a FLOAT with more
 	for _, e := range p.resultsOf(ctx, query) {
 		var own coerce.Bounds
@@ -210,7 +213,7 @@ func (p floatPlaces) boundsOfResults(ctx *sql.Context, query sql.Node, storedToo
 		}
 		bounds = append(bounds, own)
 	}
-	return bounds
+	return bounds, nil
 }
 
 // WithFloatPlaces has a check or a formula heed the places of its table's floats. Its references are to positions in schema.

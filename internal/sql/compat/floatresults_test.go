@@ -38,6 +38,7 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 	compattest.Run(t, pricedRows,
 		asked("SELECT AVG(price) = 19.99, SUM(DISTINCT price) = 19.99, MAX(price % 3) = 1.99 FROM t WHERE id = 1", "1,1,1"),
 		asked("SELECT id FROM t GROUP BY id HAVING AVG(price) = 19.99", "1"),
+		asked("SELECT id FROM t WHERE NULLIF(price, 19.99) IS NULL", "1"),
 		asked("SELECT id FROM t WHERE price BETWEEN 19.99 AND 19.99", "1"),
 		asked("SELECT STRCMP(price, '0.10'), LOCATE('10', price), BIT_LENGTH(price) FROM t WHERE id = 2", "0,3,32"),
 		asked("SELECT 19.99 IN (SELECT price FROM t UNION SELECT price FROM t), 59.97 IN (SELECT price * 3 FROM t)", "1,1"),
@@ -59,6 +60,15 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 			Query: "SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99",
 			Want:  "1", OpenBug: "float-places-count-truncated",
 		},
+	)
+}
+
+func TestAResultTakesNoPlacesFromASubquery(t *testing.T) {
+	compattest.Run(t, pricedRows,
+		asked("SELECT lng + 0e0 FROM t WHERE id = 1 AND d IN (SELECT * FROM (SELECT MAX(d) FROM t GROUP BY id) m)",
+			"151.20928955078125"),
+		asked("SELECT lng + 0e0 FROM t o WHERE id = 1 AND 0 < (SELECT MAX(d) FROM t WHERE id >= o.id)", "151.20928955078125"),
+		asked("SELECT CONCAT(price * IF(id = 1, 0.9, 1)) FROM t WHERE price * CASE id WHEN 1 THEN 1.0 ELSE 2 END = 19.99", "17.99"),
 	)
 }
 

@@ -22,6 +22,8 @@ type nullIf struct {
 	// typ is nil until the value is resolved. The engine asks the value twice for its type and twice for its result,
 	// which would double the work with each NULLIF around another.
 	typ sql.Type
+	// places is set if the two are compared to so many, as floats that declare some are.
+	places *int
 }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -40,7 +42,9 @@ func (n nullIf) Type(ctx *sql.Context) sql.Type {
 }
 
 func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return newNullIf(ctx, children[0], children[1]), nil
+	changed := newNullIf(ctx, children[0], children[1]).(nullIf)
+	changed.places = n.places
+	return changed, nil
 }
 
 func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -52,9 +56,10 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		}
 		value = evaluated{value, result}
 	}
-	left, right, same := roundedPair(value, n.RightChild)
-	if same == transform.SameTree {
-		left, right, same = namedPair(ctx)(value, n.RightChild)
+	left, right, same := namedPair(ctx)(value, n.RightChild)
+	if n.places != nil {
+		left, right = withPlaces{value, *n.places, types.Float64}, withPlaces{n.RightChild, *n.places, types.Float64}
+		same = transform.NewTree
 	}
 	if same == transform.SameTree {
 		left, right, same = orderedPairs(ctx, value, n.RightChild)

@@ -12,12 +12,13 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
 // query has the engine plan a statement, and start it.
 func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings) (sql.Schema, sql.RowIter, error) {
-	s.current.columnNames, s.current.resultBounds = nil, nil
+	s.current.columnNames = nil
 	statement, err := s.settleView(ctx, statement)
 	if err != nil {
 		return nil, nil, err
@@ -27,9 +28,11 @@ func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings
 	if err != nil {
 		return nil, nil, err
 	}
+	var bounds []coerce.Bounds
+	s.current.resultBounds = &bounds
 	schema, rows, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
 	if _, calls := statement.AST.(*sqlparser.Call); !calls { // whose result is that of a query which has passed here
-		schema = s.current.withResultBounds(schema)
+		schema = withBounds(schema, bounds)
 	}
 	return schema, rows, err
 }

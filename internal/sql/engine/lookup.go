@@ -12,6 +12,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -234,11 +235,13 @@ func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
 	builder.SetBindings(bindings)
 	node, _, _, flags, err := builder.Parse(s.current.text, nil, false)
+	var bounds []coerce.Bounds
 	if err == nil {
+		s.current.resultBounds = &bounds
 		node, err = s.engine.gms.Analyzer.Analyze(ctx, node, nil, flags)
 	}
 	if err != nil || len(s.Warnings()) != warnings {
 		return nil, fastpath.ErrDeclined
 	}
-	return s.current.fields(ctx, s.current.withResultBounds(node.Schema(ctx))), nil
+	return s.current.fields(ctx, withBounds(node.Schema(ctx), bounds)), nil
 }

@@ -133,14 +133,15 @@ func (st *statementState) okResult(ctx *sql.Context, ok types.OkResult) *sqltype
 	return result
 }
 
-// NoteResultBounds implements compat.Session.
-func (s *Session) NoteResultBounds(bounds []coerce.Bounds) { s.current.resultBounds = bounds }
+// TakeResultBounds implements compat.Session.
+func (s *Session) TakeResultBounds() (bounds *[]coerce.Bounds) {
+	bounds, s.current.resultBounds = s.current.resultBounds, nil
+	return bounds
+}
 
-// withResultBounds gives the schema of the query that has just been planned the bounds that were noted for it, and no
-// others.
-func (st *statementState) withResultBounds(schema sql.Schema) sql.Schema {
-	bounds := st.resultBounds
-	if st.resultBounds = nil; len(bounds) != len(schema) {
+// withBounds gives the schema of a result the bounds that its planning found, and no others.
+func withBounds(schema sql.Schema, bounds []coerce.Bounds) sql.Schema {
+	if len(bounds) != len(schema) {
 		if !slices.ContainsFunc(schema, func(column *sql.Column) bool { return coerce.BoundsOf(column) != "" }) {
 			return schema
 		}

@@ -337,8 +337,8 @@ type statementState struct {
 	viewNames map[string]sqlparser.TableName
 	// columnNames has those of each table that the present query has planned only to find them.
 	columnNames map[string][]string
-	// resultBounds has the places of the computed floats among the columns of the query that has just been planned.
-	resultBounds []coerce.Bounds
+	// resultBounds is where the query that is about to be planned leaves the places of its computed floats.
+	resultBounds *[]coerce.Bounds
 	// namesTable marks a statement for which the planner has found a stored table.
 	namesTable bool
 	// commit ends the transaction with the statement, whatever @@autocommit says.
