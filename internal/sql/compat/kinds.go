@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -139,7 +140,16 @@ func mendPair(ctx *sql.Context, comparison expression.Comparer) (sql.Expression,
 	if isConstant(ctx, comparison.Left()) || isConstant(ctx, comparison.Right()) {
 		return comparison, transform.SameTree, nil
 	}
-	left, right, same, err := ofOneKind(ctx, comparison.Left(), comparison.Right())
+	var err error
+	left, right, same := eachPair(comparison.Left(), comparison.Right(),
+		func(a, b sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+			if types.IsTime(a.Type(ctx)) && isConstant(ctx, b) || types.IsTime(b.Type(ctx)) && isConstant(ctx, a) {
+				return a, b, transform.SameTree // which keeps its time of day beside a DATE, in a row too
+			}
+			a, b, same, failure := ofOneKind(ctx, a, b)
+			err = cmp.Or(err, failure)
+			return a, b, same
+		})
 	// The engine would make a decimal of the float, and 0 of one that is too large for that.
 	if a, b := left.Type(ctx), right.Type(ctx); types.IsDecimal(a) && types.IsFloat(b) {
 		left, same = converted{left, types.Float64}, transform.NewTree

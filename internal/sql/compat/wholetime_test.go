@@ -46,6 +46,8 @@ func TestRowsWithATimeOrAMemberAreComparedValueByValue(t *testing.T) {
 			afterWrite("DELETE FROM t WHERE (starts, id) < ('10:00:00', 1)", "SELECT id FROM t", "2"),
 			afterWrite("DELETE FROM t WHERE (day, starts, id > 0) <=> ('2024-01-01', '09:00:00', 1)",
 				"SELECT id FROM t ORDER BY id", "2; 3"),
+			asked("SELECT a.id FROM t a JOIN t b ON (a.id, a.day) = (b.id, '2024-01-01 10:00')", ""),
+			asked("SELECT id FROM t WHERE (day, id) < ('2024-01-01 10:00', id) ORDER BY id", "1; 2"),
 			asked("SELECT id FROM t WHERE (state, id) < ('new', 1)", "2"),
 		)
 	}
