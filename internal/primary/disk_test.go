@@ -3,6 +3,7 @@ package primary
 import (
 	"errors"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,18 @@ func TestOneFullVoterStopsNoMajorityThatHasRoom(t *testing.T) {
 
 	r.note("c", room{Capacity: stored + 500<<20, Margin: maxMargin})
 	require.Equal(t, []string{"c"}, r.claim(voters, "a", 1000), "a disk of the same size is only collected later")
+}
+
+func TestAVoterThatSitsOutTriesASnapshotAsSoonAsItWouldFit(t *testing.T) {
+	g := &Group{name: "small"}
+	g.rooms.note("small", room{Used: 50, Spare: 10})
+	g.rooms.note("leader", room{Used: 90})
+	require.ErrorIs(t, g.download(&g.copying, "leader", func() error { return syscall.ENOSPC }), syscall.ENOSPC)
+	require.False(t, g.isSnapshotDue("leader"))
+
+	g.rooms.note("small", room{Used: 50, Spare: 10})
+	g.rooms.note("leader", room{Used: 20})
+	require.True(t, g.isSnapshotDue("leader"))
 }
 
 func TestAVoterGivesUpItsDataOnlyIfAllOthersHaveSavedIt(t *testing.T) {

@@ -2,9 +2,12 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
@@ -39,6 +42,34 @@ func (r *rooms) levelsOf(members []consensus.Member) map[string]int {
 	return levels
 }
 
+// earlierRelease names the voters that are known to run one.
+type earlierRelease []string
+
+func (e earlierRelease) Error() string {
+	return fmt.Sprintf("upgrade %s first", strings.Join(e, " and "))
+}
+
+// withKnownWatches leaves out a proposal's watches if a voter runs a release that does not know them. It fails rather
+// than do so only for want of news.
+func (g *Group) withKnownWatches(ctx context.Context, p *reflog.Proposal) (*reflog.Proposal, error) {
+	if len(p.Watches) == 0 {
+		return p, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for {
+		err := g.checkUpgraded(ctx)
+		if _, mixed := errors.AsType[earlierRelease](err); mixed {
+			p = new(*p)
+			p.Watches = nil
+			return p, nil
+		}
+		if err == nil || !parallel.Sleep(ctx, consensus.TickInterval) {
+			return p, err
+		}
+	}
+}
+
 // checkUpgraded fails while a command of commandLevel would hold the group up. A voter of an earlier release waits at
 // such a command until it is upgraded. So one that was heard is left behind only while it is out of touch, and only on
 // an operator's word, or once a decision has left it behind anyway.
@@ -49,14 +80,14 @@ func (g *Group) checkUpgraded(ctx context.Context) error {
 	var able int
 	for _, member := range s.Members {
 		switch heard, inTouch := g.rooms.of(member.Name); {
-		case heard.Commands >= commandLevel && !member.Learner:
+		case g.rooms.levelOf(member.Name) >= commandLevel && !member.Learner:
 			able++
 		case heard.Commands < commandLevel && (inTouch || !heard.at.IsZero() && !mayLeave):
 			earlier = append(earlier, member.Name)
 		}
 	}
 	if len(earlier) > 0 {
-		return fmt.Errorf("%w: upgrade %s first", repo.ErrUnavailable, strings.Join(earlier, " and "))
+		return fmt.Errorf("%w: %w", repo.ErrUnavailable, earlierRelease(earlier))
 	}
 	if able <= len(s.Voters())/2 {
 		return fmt.Errorf("%w: %s has not heard from a majority of the voters", repo.ErrUnavailable, g.name)

@@ -1,10 +1,12 @@
 package primary
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
@@ -32,4 +34,34 @@ func TestNewCommandsWaitForAVoterOfAnEarlierRelease(t *testing.T) {
 		return heard.Commands == commandLevel
 	})
 	require.NoError(t, leader.checkUpgraded(t.Context()))
+}
+
+func TestWatchesAreLeftOutOnlyForAVoterThatIsKnownToBeOlder(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5, nil)
+	leader, others := r.roles()
+	asked := others[0]
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	asked.start() // so it has heard from nobody
+	watching := &reflog.Proposal{Database: database, Watches: []reflog.Watch{{Name: "*"}}}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := asked.withKnownWatches(ended, watching)
+	require.ErrorIs(t, err, repo.ErrUnavailable)
+
+	levels := map[string]int{}
+	for _, n := range r.nodes {
+		levels[n.voter.Name] = commandLevel
+	}
+	asked.rooms.note(leader.voter.Name, room{Commands: commandLevel, Levels: levels})
+	p, err := asked.withKnownWatches(ended, watching)
+	require.NoError(t, err, "the leader's word for the others will do")
+	require.Equal(t, watching.Watches, p.Watches)
+
+	asked.rooms.note(others[1].voter.Name, room{})
+	p, err = asked.withKnownWatches(ended, watching)
+	require.NoError(t, err)
+	require.Empty(t, p.Watches)
 }

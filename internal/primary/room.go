@@ -222,9 +222,9 @@ func (g *Group) watchRoom(ctx context.Context) {
 		// A backlog can come faster than this loop runs, so the core is told how much of it fits.
 		credit := leeway.left(disk) / copiesOnDisk
 		g.tell(func() {
-			g.core.SitOut(satOut > 0 || handsOver || g.applying.isResting())
+			g.core.SitOut(satOut > 0 || handsOver || g.applying.resting(false) != nil)
 			g.core.AllowEntries(credit, !dispensable)
-			if satOut%copyRounds == copyRounds-1 && !g.copying.isResting() && g.wouldFit(s.Leader) {
+			if satOut%copyRounds == copyRounds-1 && g.isSnapshotDue(s.Leader) {
 				g.core.CopyFromLeader()
 			}
 		})
@@ -235,6 +235,11 @@ func (g *Group) watchRoom(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// isSnapshotDue reports whether a voter that sits out should try to take one.
+func (g *Group) isSnapshotDue(leader string) bool {
+	return g.wouldFit(leader) && g.copying.resting(true) == nil
 }
 
 // Floor is the position up to which the log may be pruned. It may be ahead of the one in the route.
@@ -285,21 +290,22 @@ func (b *backoff) failedThoughFitting(caughtUp bool) int {
 	return b.thoughFitting
 }
 
-func (b *backoff) isResting() bool {
+// resting returns the last try's failure while the next must wait. fits says whether the source's data would fit now.
+func (b *backoff) resting(fits bool) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Now().Before(b.until)
+	if time.Now().Before(b.until) && (!b.hopeless || !fits) {
+		return b.failure
+	}
+	return nil
 }
 
 // download runs work, which copies from a voter. While b rests it fails at once, as the last try did.
 func (g *Group) download(b *backoff, from string, work func() error) error {
-	b.mu.Lock()
-	failure, resting := b.failure, time.Now().Before(b.until) && (!b.hopeless || !g.wouldFit(from))
-	b.mu.Unlock()
-	if resting {
+	began, hopeless := time.Now(), !g.wouldFit(from)
+	if failure := b.resting(!hopeless); failure != nil {
 		return failure
 	}
-	began, hopeless := time.Now(), !g.wouldFit(from)
 	err := work()
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -68,9 +68,8 @@ func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Pro
 }
 
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
-	if len(p.Watches) > 0 && g.checkUpgraded(ctx) != nil {
-		p = new(*p)
-		p.Watches = nil
+	if p, err = g.withKnownWatches(ctx, p); err != nil {
+		return 0, err
 	}
 	w := &write{Proposal: p}
 	if staged != nil {

@@ -34,7 +34,8 @@ than both its last entry and its last call. Each such time costs a node one more
 the answer change: proofs go on while disks stall.
 
 What is left has no fix. A write cannot have the time at which it lands: the time is in the entry that the majority is
-saving. A second entry with the true time could stall likewise. If every read and proof waited for the leader's unsaved
+saving. A second entry could give the true time afterwards, but if the leader is lost in between, nobody knows whether any
+read had shown the write. If every read and proof waited for the leader's unsaved
 writes, nobody could see the difference; but then stalled disks would stop the reads of the whole cluster, and not only
 its writes. A clock in the replicated state, which a read closes up to its time, costs a write for each such read.
 

@@ -15,7 +15,9 @@ short, so the node replays it and takes the commit's shipment, whose stage is no
 it shows, and loads the rest by hash when it starts. The script passes: 315 MB are sent for 300.
 
 **What is left.** A crash, a second shipment, and one whose entry has yet to come. Only one stage at a time can be saved. A
-shipment that held that place while it arrived would block the fill, which it may itself be waiting for.
+shipment that held that place while it arrived would block the fill, which it may itself be waiting for. Taking the place only
+once it is being unpacked, and saving every 30 s, would end that circle. But a fill of earlier commits or a resync would then wait for
+the whole import, to spare bytes after a crash, so it was not built.
 
 **Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` in `internal/replication/follower`, which was the expected failure.
 `TestAShipmentGoesOnAfterACrash` is the one for what is left.
