@@ -24,6 +24,31 @@ type AlterPlan struct {
 	Early, Late []*sqlparser.AlterTable
 
 	replaced map[string]string
+	moves    []*sqlparser.DDL
+}
+
+// OnlyMoves reports whether a step does nothing but move a column. The engine must then see no foreign key.
+func (p AlterPlan) OnlyMoves(step *sqlparser.AlterTable) bool {
+	return len(step.Statements) == 1 && slices.Contains(p.moves, step.Statements[0])
+}
+
+// withLinkedMoves moves a foreign key's column in a clause of its own, once it is redefined. The engine would compare
+// its new type with that of the column after which it goes.
+func (a Altered) withLinkedMoves(given []*sqlparser.DDL) (clauses, moves []*sqlparser.DDL) {
+	for _, clause := range given {
+		isLinked := func(link TableKey) bool { return slices.ContainsFunc(link.Columns, clause.Column.EqualString) }
+		if clause.ColumnAction == sqlparser.AddStr || clause.ColumnOrder == nil || clause.ColumnOrder.First ||
+			!slices.ContainsFunc(a.Links, isLinked) {
+			clauses = append(clauses, clause)
+			continue
+		}
+		inPlace, move := *clause, *clause
+		inPlace.ColumnOrder = nil
+		move.ColumnAction, move.ConstraintAction, move.Column = sqlparser.ModifyStr, "", clause.TableSpec.Columns[0].Name
+		move.TableSpec = &sqlparser.TableSpec{Columns: clause.TableSpec.Columns}
+		clauses, moves = append(clauses, &inPlace, &move), append(moves, &move)
+	}
+	return clauses, moves
 }
 
 // AlterSteps cuts an ALTER TABLE into steps.
@@ -36,6 +61,7 @@ func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
 	in := &interims{table: alter.Table}
 	standIns := table.standIns(p, in)
 	forCounter, changes := table.withNewCounter(p, in)
+	changes, moves := table.withLinkedMoves(changes)
 	steps := func(runs ...[]*sqlparser.DDL) (steps []*sqlparser.AlterTable) {
 		for _, run := range runs {
 			steps = append(steps, plannedApart(alter, run)...)
@@ -48,6 +74,7 @@ func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
 		Early:       steps(p.constraintDrops, standIns, p.indexDrops, forCounter, p.primaryDrops),
 		Late:        steps(changes, p.indexes, in.drops, p.constraints, p.renames),
 		replaced:    table.replacedBy(p, in),
+		moves:       moves,
 	}
 	if plan.Early == nil && plan.Late == nil {
 		plan.Late = []*sqlparser.AlterTable{alter}

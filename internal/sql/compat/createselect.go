@@ -9,8 +9,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // CREATE TABLE AS copies its columns from the query's first plan, before any correction has said which of them may be
@@ -18,7 +16,30 @@ import (
 func init() {
 	// It comes early, while that plan is still there.
 	register(Correction{Name: "createselect", Order: -200, Plan: copyCorrectedColumns})
-	register(Correction{Name: "createselectorder", Node: refuseMisplacedColumns})
+	register(Correction{Name: "createselectorder", Node: refuseMisplacedColumns, Tokens: deriveCopiedWith})
+}
+
+// deriveCopiedWith makes a derived table of a query that begins with WITH, which the parser lacks in CREATE TABLE.
+func deriveCopiedWith(tokens []Token) ([]Token, error) {
+	if len(tokens) < 3 || tokens[0].Kind != sqlparser.CREATE || tokens[1].Kind != sqlparser.TABLE {
+		return tokens, nil
+	}
+	depth := 0
+	for i, token := range tokens {
+		switch {
+		case depth == 0 && token.Kind == sqlparser.SELECT:
+			return tokens, nil
+		case depth == 0 && token.Kind == '(' && i+1 < len(tokens) && tokens[i+1].Kind == sqlparser.WITH:
+			return slices.Concat(tokens[:i], Tokens("SELECT * FROM"), tokens[i:], Tokens("copied")), nil
+		case depth == 0 && token.Kind == sqlparser.WITH:
+			return slices.Concat(tokens[:i], Tokens("SELECT * FROM ("), tokens[i:], Tokens(") copied")), nil
+		case token.Kind == '(':
+			depth++
+		case token.Kind == ')':
+			depth--
+		}
+	}
+	return tokens, nil
 }
 
 // refuseMisplacedColumns is for declared columns, which MySQL fills by their names, and the engine by their positions.
@@ -37,33 +58,6 @@ func refuseMisplacedColumns(ctx *sql.Context, node sql.Node) (sql.Node, transfor
 		inheritAttributes(ctx, create.PkSchema().Schema, copier.Source)
 	}
 	return node, transform.SameTree, nil
-}
-
-// inheritAttributes gives a column that is copied from a table what the engine leaves behind: its ON UPDATE and its
-// bounds.
-func inheritAttributes(ctx *sql.Context, columns sql.Schema, query sql.Node) {
-	declared := make(map[string]bool)
-	if session, known := ctx.Session.(Session); known {
-		eachSyntaxNode(session.Statement(), func(c *sqlparser.ColumnDefinition) { declared[c.Name.Lowered()] = true })
-	}
-	selected := query.Schema(ctx)
-	transform.Inspect(query, func(node sql.Node) bool {
-		table, named := TableOf(node), nameOf(node)
-		if _, isJSON := node.(*plan.JSONTable); isJSON { // whose columns the engine describes as NOT NULL
-			for _, column := range columns {
-				column.Nullable = column.Nullable || !column.PrimaryKey && !declared[strings.ToLower(column.Name)]
-			}
-		}
-		for i := 0; table != nil && i < len(selected); i++ {
-			original := table.Schema(ctx)
-			if at := original.IndexOfColName(selected[i].Name); at >= 0 &&
-				strings.EqualFold(selected[i].Source, named) &&
-				!declared[strings.ToLower(selected[i].Name)] {
-				columns[i].OnUpdate, columns[i].Extra = original[at].OnUpdate, string(coerce.BoundsOf(original[at]))
-			}
-		}
-		return table == nil
-	})
 }
 
 func nameOf(node sql.Node) string {

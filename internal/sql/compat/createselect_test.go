@@ -38,3 +38,18 @@ func TestCreateSelectPutsNoValueInAnotherColumn(t *testing.T) {
 		},
 	}...)
 }
+
+func TestCreateSelectKeepsDefaultsAndGivesConstantsRoom(t *testing.T) {
+	copied := func(query, want string) compattest.Case {
+		return afterWrites("SELECT state FROM made WHERE id = 2", want, "CREATE TABLE made AS "+query,
+			"INSERT INTO made (id) VALUES (2)")
+	}
+	compattest.Run(t, []string{"CREATE TABLE t (id INT, state VARCHAR(9) DEFAULT 'new')", "INSERT INTO t VALUES (1, 'old')"},
+		copied("SELECT * FROM t ORDER BY state", "new"), copied("SELECT * FROM (SELECT * FROM t ORDER BY state LIMIT 1) q", "new"),
+		copied("SELECT * FROM t UNION SELECT * FROM t", "NULL"), copied("SELECT id, 7 AS state FROM t", "0"),
+		copied("WITH w AS (SELECT id, 7 AS state FROM t) SELECT * FROM w", "0"),
+		copied("(WITH w AS (SELECT id FROM t) SELECT id, NULL AS state FROM w)", "NULL"),
+		afterWrites("SELECT * FROM made", "1000,-1,1000", "CREATE TABLE made AS SELECT 0 a, 200 b, IF(id, 1, 0) c FROM t",
+			"UPDATE made SET a = 1000, b = -1, c = 1000"),
+	)
+}

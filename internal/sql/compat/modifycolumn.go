@@ -2,6 +2,7 @@ package compat
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
@@ -14,6 +15,11 @@ import (
 // Modified is a column's value after ALTER TABLE has given the column another type. The engine keeps the bits of a SET
 // instead of its members, and has no conversion for many pairs of types.
 func Modified(ctx *sql.Context, value any, from sql.Type, column string, to sql.Type) (_ any, err error) {
+	if coerce.IsMember(to) && types.IsInteger(from) && value != nil { // a member's name comes before its place
+		if text := fmt.Sprint(value); coerce.HasMembers(ctx, to, text) {
+			value, from = text, types.LongText
+		}
+	}
 	if isMoment(to) && types.IsText(from) && value != nil {
 		if value, err = ForColumn(ctx, value, from, to); err == nil {
 			value, err = coerce.ForColumn(ctx, value, to, to)

@@ -9,12 +9,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // mendRecursion gives each column of a recursive WITH the type of its first query, as MySQL does, and stores the later
-// rows in it. The engine widens dates and decimals, and keeps whatever the later rows have. Integers and texts stay
+// rows in it. The engine widens its type, and keeps whatever the later rows have. Integers and texts stay
 // wide, so that a value which MySQL refuses is kept.
 func (c computed) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.Node, transform.TreeIdentity, error) {
 	schema, first, same := cte.Schema(ctx).Copy(), c.sideOf(ctx, cte.Left()), transform.SameTree
@@ -24,7 +25,7 @@ func (c computed) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.N
 	}
 	var stored []sql.Expression
 	for i, column := range schema {
-		if typ := first.columns[i].typ; (types.IsTime(typ) || types.IsDecimal(typ)) && !typ.Equals(column.Type) {
+		if typ := first.columns[i].typ; staysNarrow(typ) && !typ.Equals(column.Type) {
 			column.Type, same = typ, transform.NewTree
 		}
 		value := sql.Expression(columnAt{i, later[i]})
@@ -38,6 +39,10 @@ func (c computed) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.N
 	}
 	mended, err := cte.WithChildren(ctx, cte.Left(), plan.NewProject(ctx, stored, cte.Union().Right()))
 	return mended, transform.NewTree, err
+}
+
+func staysNarrow(typ sql.Type) bool {
+	return types.IsTime(typ) || types.IsDecimal(typ) || types.IsBit(typ) || types.IsFloat(typ)
 }
 
 // storedAs is a cast that also rounds to the places of its type.
@@ -54,6 +59,9 @@ func (s *storedAs) WithChildren(_ *sql.Context, children ...sql.Expression) (sql
 }
 
 func (s *storedAs) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if s.typ.Type() == sqltypes.Float32 || types.IsBit(s.typ) { // for which a cast does not refuse as a column does
+		return (&fitted{s.Child, s.typ}).Eval(ctx, row)
+	}
 	value, err := castTo(s.Child, s.typ).Eval(ctx, row)
 	if decimal, ok := value.(*apd.Decimal); ok {
 		if places, known := coerce.Places(s.typ); known {

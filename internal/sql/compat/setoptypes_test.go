@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -78,5 +79,16 @@ func TestEachQueryOfAUnionIsConvertedOnceToTheTypeOfAll(t *testing.T) {
 		asked("SELECT 1 UNION ALL SELECT 2.5 UNION ALL SELECT NULL UNION ALL SELECT 3 ORDER BY 1", "NULL; 1.0; 2.5; 3.0"),
 		asked("SELECT 'x'"+strings.Repeat(" UNION SELECT 0.25 UNION SELECT 9007199254740993 UNION SELECT 1e-3", 8),
 			"x; 0.25; 9007199254740993; 0.001"),
+	)
+}
+
+func TestARecursionKeepsBitsAndFloatsNarrow(t *testing.T) {
+	const tree = "WITH RECURSIVE r AS (SELECT * FROM n WHERE up IS NULL UNION ALL SELECT n.id, n.up, n.active, %s " +
+		"FROM n JOIN r ON n.up = r.id) SELECT LENGTH(CONCAT(active)), CONCAT(weight) FROM r"
+	compattest.Run(t, []string{
+		"CREATE TABLE n (id INT, up INT, active BIT(1), weight FLOAT)", "INSERT INTO n VALUES (1, NULL, 1, 2.2), (2, 1, 1, 2.2)",
+	},
+		asked(fmt.Sprintf(tree, "n.weight"), "1,2.2; 1,2.2"), asked(fmt.Sprintf(tree, "r.weight + n.weight"), "1,2.2; 1,4.4"),
+		asked(fmt.Sprintf(tree, "r.weight * 1e39"), "error: 1264"),
 	)
 }

@@ -28,6 +28,7 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 // alter runs all steps but the last, which it begins.
 func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Schema, _ sql.RowIter, err error) {
 	var altered compat.Altered
+	s.current.movesColumn = false
 	t, _ := s.tableNamed(ctx, alter.Table) // the engine reports a table that it cannot find or read
 	stored, isStored := t.(*table.Table)
 	if isStored {
@@ -55,7 +56,7 @@ func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Sc
 				return nil, nil, err
 			}
 		}
-		if i < len(steps)-1 {
+		if s.current.movesColumn = plan.OnlyMoves(step); i < len(steps)-1 {
 			if err := s.runStep(ctx, step); err != nil {
 				return nil, nil, plan.Restate(err)
 			}

@@ -161,7 +161,8 @@ func (d database) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table,
 		return nil, false, err
 	}
 	found, exists, err := d.table(ctx, checkout, name)
-	if t, isOurs := found.(*table.Table); isOurs && sessionOf(ctx).current.changesRows() {
+	current := &sessionOf(ctx).current
+	if t, isOurs := found.(*table.Table); isOurs && (current.changesRows() || current.movesColumn) {
 		t.HideForeignKeys()
 	}
 	return found, exists, err

@@ -352,6 +352,8 @@ type statementState struct {
 	// concluded is set once the statement has committed or rolled back the open transaction, as the client meant it to.
 	concluded bool
 	before    traces
+	// movesColumn marks a step of an ALTER TABLE: see compat.AlterPlan.OnlyMoves.
+	movesColumn bool
 	// setChecked marks a SET whose values runSet has checked.
 	setChecked bool
 	// wrote tells the client what is confirmed already, should the statement fail afterwards.

@@ -132,6 +132,7 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 		return nil
 	}
 	e.hasActions = true
+	var links []*link
 	for _, key := range e.cascade.keys {
 		if !isParent(key, e.table.name) {
 			continue
@@ -140,9 +141,17 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 		if err != nil {
 			return err
 		}
+		links = append(links, l)
+	}
+	slices.SortFunc(links, inOrderOfActions)
+	for i, l := range links {
 		action, err := e.action(ctx, l)
 		if err != nil {
 			return err
+		}
+		if action.ForeignKey.OnDelete.IsEquivalentToRestrict() && !isSelfReferential(l.key) &&
+			e.cascade.deleteReaches(links[:i], l.child.name) {
+			e.restrictInTurn(&action)
 		}
 		e.rules.RefActions = append(e.rules.RefActions, action)
 	}

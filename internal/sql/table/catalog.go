@@ -65,6 +65,9 @@ func (r *Root) CreateTable(
 	if err != nil {
 		return err
 	}
+	if err := checkFormulaOrder(l); err != nil {
+		return err
+	}
 	if err := r.store.Counters.Restart(ctx, name); err != nil {
 		return err
 	}

@@ -1,11 +1,11 @@
 package table
 
 import (
-	"fmt"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -14,14 +14,17 @@ import (
 
 func hidesChecks(l *layout.Layout) bool { return l.HasVirtual && len(l.Message.Checks) > 0 }
 
-// keepCheckedColumn refuses to rename a column that a hidden check reads, or to drop it, for which changed is nil.
+// keepCheckedColumn refuses to rename a column that a check reads. The engine sees to a drop, for which changed is nil,
+// unless the check is hidden.
 func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error {
-	if !hidesChecks(l) || changed != nil && strings.EqualFold(changed.Name, name) {
+	if changed == nil && !hidesChecks(l) || changed != nil && strings.EqualFold(changed.Name, name) {
 		return nil
 	}
 	for _, check := range l.Message.Checks {
 		if layout.Mentions(check.Expression, name) {
-			return fmt.Errorf("check %s uses column %s; drop the check first", check.Name, name)
+			const erDependentByCheck = 3959
+			return mysql.NewSQLError(erDependentByCheck, mysql.SSUnknownSQLState,
+				"check %s uses column %s; drop the check first", check.Name, name)
 		}
 	}
 	return nil

@@ -134,7 +134,8 @@ func (t *Table) tagOfAdded(ctx *sql.Context, d *layout.Definition, column *sql.C
 func (t *Table) dropColumn(ctx *sql.Context, d *layout.Definition, position int) error {
 	column, added := d.Columns[position], compat.AddedColumns(ctx)
 	hasColumn := func(index layout.IndexDefinition) bool { return slices.Contains(index.Tags, column.Tag) }
-	if slices.Contains(added, strings.ToLower(column.Name)) && slices.ContainsFunc(d.Indexes, hasColumn) {
+	if slices.Contains(added, strings.ToLower(column.Name)) &&
+		(slices.ContainsFunc(d.Indexes, hasColumn) || slices.Contains(d.PrimaryKey, column.Tag)) {
 		// MySQL would keep the index, on the new column.
 		return compat.Unsupported("an ALTER TABLE cannot drop the indexed column %s and add it again; "+
 			"use two statements", column.Name)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -184,8 +185,8 @@ func (t *Table) keepLinkedValues(ctx *sql.Context, position int, changed *sql.Co
 	return err
 }
 
-// HideForeignKeys is for the tables of a statement that changes rows. Their editors enforce the keys, so the planner
-// need not.
+// HideForeignKeys is for the tables of a statement that changes rows, whose editors enforce the keys, or that only
+// moves a column.
 func (t *Table) HideForeignKeys() { t.hidesForeignKeys = true }
 
 // GetDeclaredForeignKeys implements sql.ForeignKeyTable.
@@ -252,6 +253,13 @@ func (t *Table) AddForeignKey(ctx *sql.Context, wanted sql.ForeignKeyConstraint)
 	l, err := t.root.link(ctx, key)
 	if err != nil {
 		return err
+	}
+	assigns := !wanted.OnUpdate.IsEquivalentToRestrict() || key.OnDelete == serial.ActionSetNull
+	for i := range l.child.columns {
+		if column := l.child.column(i); assigns && column.Generated {
+			return mysql.NewSQLError(numberActionOnGenerated, "",
+				"a foreign key cannot set the generated column %s, by ON UPDATE or ON DELETE SET NULL", column.Name)
+		}
 	}
 	return t.root.editForeignKeys(ctx, func(keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
 		if foreignKeyNamed(keys, key.Name) >= 0 {

@@ -25,6 +25,7 @@ const (
 	numberColumnNeeded      = 1828
 	numberSetNullOnNotNull  = 1830
 	numberCascadeTooDeep    = 3008
+	numberActionOnGenerated = 3104
 	numberIncompatibleTypes = 3780
 )
 

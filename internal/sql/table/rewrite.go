@@ -1,7 +1,6 @@
 package table
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -63,8 +62,8 @@ func arrange(d *layout.Definition, schema sql.PrimaryKeySchema, reorders bool) e
 	}
 	d.PrimaryKey = nil
 	for _, ordinal := range schema.PkOrdinals {
-		if ordinal < 0 {
-			return errors.New("a column of the primary key cannot be dropped; drop the key first")
+		if ordinal < 0 { // the column has been dropped, and the rest of the key stays
+			continue
 		}
 		position := d.ColumnByName(schema.Schema[ordinal].Name)
 		if position < 0 {
@@ -80,6 +79,9 @@ func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.De
 	definition.UseTodaysEncodings()
 	l, err := definition.Build()
 	if err != nil {
+		return err
+	}
+	if err := keepFormulaOrder(table.layout, l); err != nil {
 		return err
 	}
 	empty := emptyContents(l)

@@ -1,11 +1,15 @@
 package layout
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -42,12 +46,18 @@ func nameForStorage(_ *sql.Context, e sql.Expression) (sql.Expression, transform
 }
 
 // Mentions reports whether a stored expression reads a column.
-func Mentions(text, column string) (found bool) {
-	statement, _ := limits.Parse("SELECT " + text)
-	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
-		name, ok := node.(*sqlparser.ColName)
-		found = found || ok && name.Name.EqualString(column)
-		return true, nil
-	}, statement) // it fails only if the visit does
-	return found
+func Mentions(text, column string) bool {
+	return slices.ContainsFunc(ColumnsIn(text), func(name string) bool { return strings.EqualFold(name, column) })
+}
+
+// ColumnsIn names the columns that a stored expression reads.
+func ColumnsIn(text string) (names []string) {
+	if statement, err := limits.Parse("SELECT " + text); err == nil {
+		compat.Inspect(statement, func(node sqlparser.SQLNode) {
+			if name, ok := node.(*sqlparser.ColName); ok {
+				names = append(names, name.Name.String())
+			}
+		})
+	}
+	return names
 }
