@@ -24,8 +24,4 @@ These were seen or suspected, and have not been reproduced or mended.
   A voter with 60 MB of data on a disk of 100 MB was seen to report no space for up to a minute before it recovered.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
-- A table's alias that equals the name of a stale mirror once failed a query of `information_schema`.
-- A joined `UPDATE` that reads a parent's column before it assigns it gets the old value. MySQL gave the new one.
-- With both a cascading and a restricting foreign key on one column, a `DELETE` is refused that MySQL allows by default.
-- A list of 4,900 values beside another indexed condition takes 1 to 4 s.
 - What signed reports cost on a narrow uplink, or with thousands of followers, is not measured.

@@ -10,7 +10,8 @@
 
 **Cause.** Any text with the mirror's letters counted as naming it.
 
-**Fix.** Only the whole name counts, in the text or as the current database.
+**Fix.** Only the whole name counts, in the text or as the current database. In a query it must be in a string or be a
+table's database, since an alias of that name failed the query too.
 
 **Test.** `TestAMirrorWithoutItsSourceIsStale` in `test/operations`. Seen to fail without the fix.
 

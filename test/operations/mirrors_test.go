@@ -51,6 +51,8 @@ func TestAMirrorWithoutItsSourceIsStale(t *testing.T) {
 		assert.Equal(t, "0", valueOf(t, db, "SELECT COUNT(*) FROM t"))
 		const tablesOf = "SELECT table_name FROM information_schema.tables WHERE table_schema = "
 		assert.Equal(t, "t", valueOf(t, db, tablesOf+"'own'"))
+		assert.Equal(t, "t", valueOf(t, db,
+			"SELECT atlas.table_name FROM information_schema.tables atlas WHERE atlas.table_schema = 'own'"))
 		refusesAll(t, db, "1297", tablesOf+"'atlas'")
 		execAll(t, db, "USE atlas_edits")
 		assert.Equal(t, "t", valueOf(t, db, tablesOf+"DATABASE() AND table_name <> 'old_atlas'"))

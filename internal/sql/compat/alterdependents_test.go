@@ -63,7 +63,7 @@ func TestAForeignKeysColumnMoves(t *testing.T) {
 		afterWrites("SELECT * FROM c", "c,7,1", "ALTER TABLE c MODIFY p INT AFTER name"),
 		afterWrites("SELECT * FROM p", "p,7", "ALTER TABLE p MODIFY id INT AFTER name"),
 		failingWrite("INSERT INTO c (q) VALUES (8)", "1452", "ALTER TABLE c CHANGE p q INT AFTER name"),
-		failingWrite("DELETE FROM p", "1451", "ALTER TABLE p CHANGE id code INT AFTER name"),
+		failingWrite("DELETE FROM p", "1451", "ALTER TABLE p MODIFY id INT AFTER name"),
 		failingWrite("ALTER TABLE c MODIFY p BIGINT AFTER big", "3780"),
 	)
 }

@@ -56,3 +56,13 @@ func TestAnEscapedWildcardKeepsItsBackslash(t *testing.T) {
 		},
 	)
 }
+
+func TestABinaryKeyTakesSeveralEqualities(t *testing.T) {
+	const ids = "SELECT id + 0 FROM t WHERE "
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, k BINARY(2), KEY (k))", "INSERT INTO t VALUES (1, x'ff01'), (2, x'ffff')",
+	},
+		asked(ids+"k IN (x'ffff', x'ff01') AND k <=> x'ff01'", "1"), asked(ids+"k <=> x'ffff' AND k <=> x'ff01'", ""),
+		asked(ids+"x'ffff' <=> k AND x'ffff' = k", "2"),
+	)
+}

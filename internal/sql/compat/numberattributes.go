@@ -25,15 +25,20 @@ func refuseZerofill(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 
 func declareBounds(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	eachDeclaredColumn(ctx, node, func(column *sql.Column, declared *sqlparser.ColumnType) {
-		var digits, places string
-		if types.IsFloat(column.Type) && declared.Scale != nil {
-			digits, places = string(declared.Length.Val), string(declared.Scale.Val)
-		}
 		if !column.AutoIncrement && (types.IsFloat(column.Type) || types.IsDecimal(column.Type)) {
-			column.Extra = string(coerce.NewBounds(digits, places, bool(declared.Unsigned)))
+			column.Extra = string(DeclaredBounds(declared, column.Type))
 		}
 	})
 	return node, transform.SameTree, nil
+}
+
+// DeclaredBounds are what a declaration says of a number beyond its type.
+func DeclaredBounds(declared *sqlparser.ColumnType, typ sql.Type) coerce.Bounds {
+	var digits, places string
+	if types.IsFloat(typ) && declared.Scale != nil {
+		digits, places = string(declared.Length.Val), string(declared.Scale.Val)
+	}
+	return coerce.NewBounds(digits, places, bool(declared.Unsigned) && (types.IsFloat(typ) || types.IsDecimal(typ)))
 }
 
 // eachDeclaredColumn goes back to the statement for the columns that a node defines, since the plan has lost some of

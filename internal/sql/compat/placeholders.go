@@ -176,6 +176,9 @@ func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error
 	if types.IsBinaryType(typ) && !types.IsJSON(typ) {
 		return sqlparser.NewHexVal(fmt.Appendf(nil, "%X", text)), err
 	}
+	if types.IsTextOnly(typ) && textCollation(typ) == sql.Collation_utf8mb4_bin { // which wins over a column's, as in MySQL
+		return &sqlparser.CollateExpr{Expr: sqlparser.NewStrVal([]byte(text)), Collation: textCollation(typ).Name()}, err
+	}
 	if types.IsTextOnly(typ) && textCollation(typ) != ctx.GetCollation() {
 		return sqlparser.InjectedExpr{Expression: &heldValue{text, types.CreateLongText(textCollation(typ))}}, err
 	}

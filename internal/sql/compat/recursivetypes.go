@@ -25,7 +25,7 @@ func (c computed) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.N
 	}
 	var stored []sql.Expression
 	for i, column := range schema {
-		if typ := first.columns[i].typ; staysNarrow(typ) && !typ.Equals(column.Type) {
+		if typ := first.columns[i].typ; staysNarrow(typ) && !typ.Equals(column.Type) && !hasPlaces(ctx, cte, i) {
 			column.Type, same = typ, transform.NewTree
 		}
 		value := sql.Expression(columnAt{i, later[i]})
@@ -43,6 +43,13 @@ func (c computed) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.N
 
 func staysNarrow(typ sql.Type) bool {
 	return types.IsTime(typ) || types.IsDecimal(typ) || types.IsBit(typ) || types.IsFloat(typ)
+}
+
+// hasPlaces picks a float that roundRecursion keeps to its places, as a double.
+func hasPlaces(ctx *sql.Context, cte *plan.RecursiveCte, position int) bool {
+	p := floatPlaces{}
+	_, _, err := transform.NodeWithOpaque(ctx, cte.Left(), p.mendNode)
+	return err == nil && len(p) > 0 && isOfType[placedResult](p.resultsOf(ctx, cte)[position])
 }
 
 // storedAs is a cast that also rounds to the places of its type.

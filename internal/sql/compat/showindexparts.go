@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 )
 
@@ -43,4 +44,23 @@ func completeShownIndexes(
 		}
 	}
 	return sql.RowsToRowIter(rows...), nil
+}
+
+// NewStatistics is information_schema.statistics. The engine's gives a whole column beside a prefix the Sub_part 0.
+func NewStatistics() sql.Table {
+	listing := information_schema.NewDefaultStats()
+	list, subPart := listing.Reader, listing.TableSchema.IndexOfColName("sub_part")
+	listing.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
+		rows, err := list(ctx, catalog)
+		if err != nil {
+			return nil, err
+		}
+		return &filtered{rows, func(_ *sql.Context, row sql.Row) (bool, error) {
+			if row[subPart] == int64(0) {
+				row[subPart] = nil
+			}
+			return true, nil
+		}}, nil
+	}
+	return listing
 }

@@ -15,3 +15,8 @@ func TestShowIndexParts(t *testing.T) {
 		{Query: "SHOW INDEX FROM t WHERE Sub_part = 4", Want: "t,1,k,2,s,A,0,4,NULL,YES,BTREE,,,YES,NULL"},
 	}...)
 }
+
+func TestAWholeColumnBesideAPrefixHasNoSubPart(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (n INT, s VARCHAR(9), KEY k (n, s(4)))"},
+		asked("SELECT sub_part FROM information_schema.statistics WHERE table_schema = 'db' ORDER BY seq_in_index", "NULL; 4"))
+}

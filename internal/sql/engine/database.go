@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -132,6 +133,8 @@ func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql
 		listing.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil }
 	} else if ok && listing.Name() == information_schema.ViewsTableName {
 		listing.Reader = withBrokenViews(listing.Reader)
+	} else if strings.EqualFold(name, information_schema.StatisticsTableName) {
+		t = compat.NewStatistics()
 	}
 	return t, found, err
 }

@@ -4,11 +4,14 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // block has what one run of a BEGIN ... END has declared, by names in lower case.
@@ -50,7 +53,8 @@ func (b *block) condition(name string) *sqlparser.DeclareCondition {
 
 func (b *block) typeOf(name string) sql.Type {
 	if v := b.variable(name); v != nil {
-		return v.typ
+		_, typ := v.read()
+		return typ
 	}
 	return nil
 }
@@ -74,14 +78,40 @@ func (b *block) assign(ctx *sql.Context, names []string, schema sql.Schema, row 
 }
 
 type procedureVariable struct {
-	name  string
-	typ   sql.Type
-	value any
+	name   string
+	typ    sql.Type
+	bounds coerce.Bounds
+	value  any
+}
+
+func (r *procedureRun) newVariable(name string, declared *sqlparser.ColumnType) (*procedureVariable, error) {
+	typ, err := compat.DeclaredType(declared, r.collation)
+	if err != nil {
+		return nil, err
+	}
+	return &procedureVariable{name: name, typ: typ, bounds: compat.DeclaredBounds(declared, typ)}, nil
+}
+
+// read gives a float that declares its places as a decimal, which is how MySQL shows and compares it.
+func (v *procedureVariable) read() (any, sql.Type) {
+	digits, places, declared := v.bounds.Places()
+	if !declared || digits > types.DecimalTypeMaxPrecision || places > min(digits, types.DecimalTypeMaxScale) {
+		return v.value, v.typ
+	}
+	typ := types.MustCreateDecimalType(uint8(digits), uint8(places)) //nolint:gosec // they are within bounds
+	text, _ := v.bounds.Text(v.value)
+	if exact, _, err := apd.NewFromString(text); err == nil {
+		return exact, typ
+	}
+	return nil, typ
 }
 
 // set converts a value as a column of the variable's type would. One that does not fit leaves NULL.
 func (v *procedureVariable) set(ctx *sql.Context, value any, from sql.Type) error {
 	fitted, err := compat.Destination{Name: v.name, Type: v.typ, Row: 1}.Fit(ctx, value, from)
+	if err == nil {
+		fitted, err = v.bounds.Fit(fitted, v.typ)
+	}
 	if v.value = nil; err == nil {
 		v.value = fitted
 	}
@@ -116,13 +146,12 @@ func (r *procedureRun) declare(in *block, statement *sqlparser.Declare) error {
 
 // declareVariables computes the default anew for each, and gives each failure to the handlers of the outer blocks.
 func (r *procedureRun) declareVariables(in *block, declaration *sqlparser.DeclareVariables) error {
-	typ, err := compat.DeclaredType(&declaration.VarType, r.collation)
-	if err != nil {
-		return fatal{err}
-	}
 	added := make(map[string]*procedureVariable) // which the default does not see
 	for _, name := range declaration.Names {
-		v := &procedureVariable{name: name.String(), typ: typ}
+		v, err := r.newVariable(name.String(), &declaration.VarType)
+		if err != nil {
+			return fatal{err}
+		}
 		if added[name.Lowered()] = v; declaration.VarType.Default != nil {
 			if err := r.handle(in, r.compute(in, v, &declaration.VarType.Default)); err != nil {
 				return err

@@ -43,11 +43,11 @@ func (r *procedureRun) bindParameters(procedure *sqlparser.ProcedureSpec, node *
 	}
 	outermost := newBlock(nil)
 	for i, parameter := range procedure.Params {
-		typ, err := compat.DeclaredType(&parameter.Type, r.collation)
+		v, err := r.newVariable(parameter.Name, &parameter.Type)
 		if err != nil {
 			return nil, err
 		}
-		v, given := &procedureVariable{name: parameter.Name, typ: typ}, node.Params[i]
+		given := node.Params[i]
 		outermost.variables[strings.ToLower(parameter.Name)] = v
 		if _, found := r.session.current.receiver(node, i); !found && isWritten(parameter) {
 			const erNotVariable = 1414

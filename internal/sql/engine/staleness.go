@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/duration"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
 const varMaxStaleness = "relaychain_max_staleness"
@@ -60,13 +61,29 @@ func (s *Session) withoutStaleMirrors(ctx *sql.Context, databases []string) []st
 	}
 	return slices.DeleteFunc(slices.Clone(databases), func(name string) bool {
 		err := s.tx.CheckRefs(name)
-		if !errors.Is(err, repo.ErrStaleMirror) || hasWord(s.current.text, name) ||
+		if !errors.Is(err, repo.ErrStaleMirror) || s.current.mayName(name) ||
 			strings.EqualFold(s.locate(s.GetCurrentDatabase()).Database, name) {
 			return false
 		}
 		ctx.Warn(erTemporary, "%s is left out: %v", name, err)
 		return true
 	})
+}
+
+// mayName reports whether the statement may mean a database. A query can do so only by a text or by a qualifier.
+func (st *statementState) mayName(database string) (found bool) {
+	if _, isQuery := st.meant.AST.(sqlparser.SelectStatement); !isQuery {
+		return hasWord(st.text, database)
+	}
+	compat.Inspect(st.meant.AST, func(node sqlparser.SQLNode) {
+		switch n := node.(type) {
+		case *sqlparser.SQLVal:
+			found = found || n.Type == sqlparser.StrVal && hasWord(string(n.Val), database)
+		case sqlparser.TableName:
+			found = found || !n.DbQualifier.IsEmpty() && hasWord(n.DbQualifier.String(), database)
+		}
+	})
+	return found
 }
 
 // hasWord reports whether a text has a name, in any letter case, other than as part of a longer one.

@@ -151,8 +151,8 @@ func (r *procedureRun) query(
 		r.queries[key] = q
 	}
 	for _, place := range q.places {
-		v := in.variable(place.Variable)
-		literal, err := compat.LiteralOf(r.ctx, v.value, v.typ)
+		value, typ := in.variable(place.Variable).read()
+		literal, err := compat.LiteralOf(r.ctx, value, typ)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -85,6 +85,15 @@ func TestAProceduresTextHasItsCollation(t *testing.T) {
 	c.expect("CALL collated('A')", "1,0,0")
 	c.must("ALTER DATABASE atlas COLLATE utf8mb4_0900_ai_ci")
 	c.expect("CALL collated('A')", "1,1,0")
+	c.must("ALTER TABLE t MODIFY name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, ADD KEY (name)")
+	c.expect("CALL exactly('A')", "0")
+	c.expect("CALL exactly('a')", "1")
+}
+
+func TestAProceduresNumberKeepsItsBounds(t *testing.T) {
+	c := withProcedures(t)
+	c.expect("CALL bounded(1)", "1.23,1,39.98,NULL,1.00")
+	c.refused("CALL bounded(-1)", 1264, "")
 }
 
 func TestOnlyAProceduresQueriesCountRows(t *testing.T) {

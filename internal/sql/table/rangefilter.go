@@ -158,13 +158,14 @@ func missesMembers(e sql.Expression) bool {
 	})
 }
 
-// fixedBinary returns the binary column on the left of an = or an IN, or else 0.
+// fixedBinary returns the binary column in an =, a <=> or an IN, or else 0.
 func fixedBinary(e sql.Expression) sql.ColumnId {
 	switch e.(type) {
-	case *expression.Equals, *expression.InTuple:
-		if column, ok := e.(expression.Comparer).Left().(*expression.GetField); ok &&
-			types.IsBinaryType(column.Type(nil)) {
-			return column.Id()
+	case *expression.Equals, *expression.NullSafeEquals, *expression.InTuple:
+		for _, side := range e.Children() {
+			if column, ok := side.(*expression.GetField); ok && types.IsBinaryType(column.Type(nil)) {
+				return column.Id()
+			}
 		}
 	}
 	return 0
