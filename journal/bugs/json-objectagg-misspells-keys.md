@@ -12,7 +12,7 @@ collected with other digits than `JSON_ARRAY` gives. `id > 0 AND doc->'$.on'` he
 **Cause.** The engine spells a key by its Go type, and its `AND` ignores a value that it cannot take for a condition.
 
 **Fix.** The key is made a text by its SQL type (`compat/jsonfunctions.go`). Under a logical operator a document is compared with 0, as in
-MySQL (`compat/operandkinds.go`). As a whole condition it is still an error.
+MySQL (`compat/operandkinds.go`).
 
 **Test.** `internal/sql/compat/jsonaggregates_test.go`.
 

@@ -21,14 +21,14 @@ func restateAddedLists(tokens []Token) ([]Token, error) {
 				if inList = true; tokens[i-1].Kind == sqlparser.COLUMN { // the list may begin with a key
 					restated = restated[:len(restated)-1]
 				}
-				token.source = " "
+				token = Token{Kind: sqlparser.COMMENT, source: " "}
 			}
 		case token.Kind == ')':
 			if depth--; depth == 0 && inList {
 				if i+1 < len(tokens) && tokens[i+1].Kind != ',' {
 					return tokens, nil
 				}
-				inList, token.source = false, " "
+				inList, token = false, Token{Kind: sqlparser.COMMENT, source: " "}
 			}
 		case token.Kind == ',' && depth == 1 && inList:
 			restated = append(append(restated, token), Tokens("ADD")...)
@@ -39,7 +39,7 @@ func restateAddedLists(tokens []Token) ([]Token, error) {
 	if inList {
 		return tokens, nil
 	}
-	return restated, nil
+	return joined(restated), nil
 }
 
 func endsWithAdd(tokens []Token) bool {

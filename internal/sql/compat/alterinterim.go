@@ -151,20 +151,20 @@ func (a Altered) withNewCounter(p phases, in *interims) (early, changes []*sqlpa
 	}
 	if a.awaitsIndex(p, old.Name) {
 		if !types.IsInteger(old.Type) { // it may be a type that no index takes
-			early = append(early, retypeClause(clause, false))
+			early = append(early, retypeClause(clause, old.Name, false))
 		}
 		early = append(early, in.index(old.Name))
 	}
 	if losesOrder {
-		early = append(early, retypeClause(clause, true))
+		early = append(early, retypeClause(clause, old.Name, true))
 	}
 	return early, p.changes
 }
 
 // retypeClause gives a column the integer type that a clause has for it, and leaves its name, its place and its keys.
-func retypeClause(clause *sqlparser.DDL, counts bool) *sqlparser.DDL {
+func retypeClause(clause *sqlparser.DDL, name string, counts bool) *sqlparser.DDL {
 	wanted := clause.TableSpec.Columns[0].Type
-	column := sqlparser.ColumnDefinition{Name: clause.Column, Type: sqlparser.ColumnType{
+	column := sqlparser.ColumnDefinition{Name: sqlparser.NewColIdent(name), Type: sqlparser.ColumnType{
 		Type: wanted.Type, Unsigned: wanted.Unsigned, Autoincrement: sqlparser.BoolVal(counts),
 	}}
 	return &sqlparser.DDL{

@@ -130,7 +130,7 @@ func (a Altered) phases(table sqlparser.TableName, clauses []*sqlparser.DDL) (p 
 	p.indexes, clauses = splitClauses(clauses, addsIndex)
 	p.constraints, clauses = splitClauses(clauses, addsConstraint)
 	p.renames, clauses = splitClauses(clauses, renamesTable)
-	p.changes = withCollationFirst(a.withFormulasDroppedFirst(clauses))
+	p.changes = a.withRespeltColumns(withCollationFirst(a.withFormulasDroppedFirst(clauses)))
 	// A unique key that loses all its columns goes first, so that what is left of it on the way is not tested.
 	for _, key := range a.Keys {
 		switch {

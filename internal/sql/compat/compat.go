@@ -7,7 +7,8 @@
 // To add or mend a SQL function, put it in the Functions of a Correction, as textfunctions.go does.
 //
 // The files whose names begin with "hook" are the mechanism. Before any hook, misread.go restates the few spellings
-// that the parser would lose.
+// that the parser would lose. For a statement that does not parse, barenames.go quotes what the parser does not take
+// for a name, and if nothing helps, lackedsyntax.go names the construct.
 package compat
 
 import (
@@ -155,6 +156,8 @@ type Session interface {
 	// TakeResultBounds returns the place for the bounds of the result's columns, once for each query. The first plan that a
 	// hook sees is the whole query's, and the later ones are its subqueries'.
 	TakeResultBounds() *[]coerce.Bounds
+	// ViewMentions reports whether a view that the statement reads has some lower-case text in its definition.
+	ViewMentions(text string) bool
 }
 
 // Unsupported is the error that refuses a construct.

@@ -59,22 +59,23 @@ func (p correctedParser) ParseOneWithOptions(
 }
 
 func parseCorrected(
-	text string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
+	written string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
 ) (sqlparser.Statement, error) {
-	text, err := restateMisread(text, options)
+	text, err := restateMisread(written, options)
 	if err != nil {
 		return nil, err
 	}
 	statement, err := parse(text)
 	if err != nil {
-		restated, refusal := restate(text, options)
-		if refusal != nil {
-			return nil, refusal
+		if quoted, found := quoteWideNames(written, options); found { // no scan has come past the first of them
+			if text, err = restateMisread(quoted, options); err != nil {
+				return nil, err
+			}
+			statement, err = parse(text)
 		}
-		if restated == text {
-			return statement, err
-		}
-		if statement, err = parse(restated); err != nil {
+	}
+	if err != nil {
+		if statement, err = parseRestated(text, err, options, parse); err != nil {
 			return nil, err
 		}
 	}
@@ -93,6 +94,25 @@ func parseCorrected(
 		return ddl, err
 	}
 	return applyStatementHooks(statement)
+}
+
+// parseRestated is for a text that has failed to parse.
+func parseRestated(
+	text string, failure error, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
+) (statement sqlparser.Statement, _ error) {
+	restated, err := restate(text, options)
+	if err != nil {
+		return nil, err
+	}
+	if restated != text {
+		if statement, failure = parse(restated); failure == nil {
+			return statement, nil
+		}
+	}
+	if statement, failure = parseWithKeywordNames(restated, failure, options, parse); failure != nil {
+		return nil, explainSyntaxError(failure, options)
+	}
+	return statement, nil
 }
 
 // listChecksOnce leaves a column's check only among its table's constraints, where the parser has put it too. The hooks

@@ -74,11 +74,15 @@ func restate(text string, options sqlparser.ParserOptions) (_ string, err error)
 			}
 		}
 	}
-	var restated strings.Builder
+	return textOf(tokens) + rest, nil
+}
+
+func textOf(tokens []Token) string {
+	var text strings.Builder
 	for _, token := range tokens {
-		restated.WriteString(token.source)
+		text.WriteString(token.source)
 	}
-	return restated.String() + rest, nil
+	return text.String()
 }
 
 // newScanner finds no token in a text that is not safe to scan, which the parser then refuses.

@@ -119,10 +119,9 @@ func typeOfDateLiteral(keyword Token, value string) (string, error) {
 	return fmt.Sprintf("DATETIME(%d)", reading.Digits), nil
 }
 
-// isTrueComment holds, as in MySQL, only for two dashes before a space or a control character.
-
-func isTrueComment(comment string) bool {
-	return comment[:2] == "--" && (len(comment) == 2 || comment[2] <= ' ')
+// isFalseComment holds for two slashes, and for two dashes that no space or control character follows.
+func isFalseComment(comment string) bool {
+	return strings.HasPrefix(comment, "//") || strings.HasPrefix(comment, "--") && len(comment) > 2 && comment[2] > ' '
 }
 
 // splitFalseComments puts a space between the two signs of each comment that is none in MySQL.
@@ -150,12 +149,8 @@ func findFalseComment(text string, options sqlparser.ParserOptions) int {
 		if kind == 0 || kind == ';' || kind == sqlparser.LEX_ERROR {
 			return -1
 		}
-		if kind != sqlparser.COMMENT || len(value) < 2 || value[0] != value[1] || value[0] == '#' {
-			continue
-		}
-		comment, end := string(value), min(scanner.Position-1, len(text))
-		if !isTrueComment(comment) {
-			return strings.LastIndex(text[:end], comment)
+		if kind == sqlparser.COMMENT && isFalseComment(string(value)) {
+			return strings.LastIndex(text[:min(scanner.Position-1, len(text))], string(value))
 		}
 	}
 }

@@ -43,7 +43,48 @@ func aliasNamesakes(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 			referByAlias(node, name, table.As, false)
 		}
 	}
+	if n, inserts := node.(*sqlparser.Insert); inserts && namesOnlyInserted(n.OnDup, n.Table.Name) {
+		aliasTarget(n.Rows, n.Table.Name)
+	}
 	return node, nil
+}
+
+// aliasTarget gives an alias to an upsert's own table where its query reads that.
+func aliasTarget(rows sqlparser.SQLNode, target sqlparser.TableIdent) {
+	switch query := rows.(type) {
+	case *sqlparser.SetOp:
+		aliasTarget(query.Left, target)
+	case *sqlparser.ParenSelect:
+		aliasTarget(query.Select, target)
+	case *sqlparser.Select:
+		for _, table := range unaliasedTables(query.From...) {
+			if name := table.Expr.(sqlparser.TableName); isSameName(name.Name, target) {
+				table.As = sqlparser.NewTableIdent(name.Name.String() + "#0")
+				referByAlias(query, name, table.As, true)
+			}
+		}
+	}
+}
+
+// namesOnlyInserted reports whether an upsert has VALUES(), which the engine finds ambiguous if the query reads the
+// target, and no column of that table besides, which is ambiguous.
+func namesOnlyInserted(assignments sqlparser.OnDup, table sqlparser.TableIdent) bool {
+	hasValues, hasColumn := false, false
+	for _, assignment := range assignments {
+		walkWhole(assignment.Expr, func(node sqlparser.SQLNode) bool {
+			switch n := node.(type) {
+			case *sqlparser.ValuesFuncExpr:
+				hasValues = true
+				return false
+			case *sqlparser.ColName:
+				hasColumn = hasColumn || isSameName(n.Qualifier.Name, table)
+			case *sqlparser.Subquery:
+				return false
+			}
+			return true
+		})
+	}
+	return hasValues && !hasColumn
 }
 
 // isNamesake reports whether a table has its alias from aliasNamesakes.

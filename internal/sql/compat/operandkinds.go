@@ -28,7 +28,9 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 		}
 		return castChildren(ctx, e, len(e.Children()), coerce.IsTimespan, types.Float64)
 	case *function.If:
-		return castChildren(ctx, e, 1, coerce.IsTimespan, types.Float64)
+		return castChildren(ctx, e, 1, lacksTruth, types.Float64)
+	case *expression.Case:
+		return withNumbersForConditions(ctx, e)
 	case *expression.Like:
 		return castChildren(ctx, e, 2, isMisspelt, types.LongText)
 	case sql.FunctionExpression:
@@ -55,12 +57,12 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 	return e, transform.SameTree, nil
 }
 
-// withDocumentsTested takes any document but the number 0 for true, as MySQL does, even false.
+// withDocumentsTested is for the operands of a logical operator.
 func withDocumentsTested(ctx *sql.Context, logic sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	conditions := slices.Clone(logic.Children())
 	for i, condition := range conditions {
 		if types.IsJSON(condition.Type(ctx)) {
-			conditions[i] = expression.NewNot(expression.NewEquals(condition, expression.NewLiteral(int64(0), types.Int64)))
+			conditions[i] = isNotZero(ctx, condition)
 		}
 	}
 	tested, err := logic.WithChildren(ctx, conditions...)

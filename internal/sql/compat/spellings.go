@@ -8,10 +8,10 @@ import (
 )
 
 // The parser lacks a query that stands in parentheses as a whole, CONVERT TO CHARSET, and DESCRIBE with a
-// column. In some places it refuses a name that is a keyword, although not a reserved one, and PRIMARY in a hint.
+// column. In some places it refuses a name that is a keyword, although not a reserved one.
 func init() {
 	register(Correction{Name: "spellings", Tokens: func(tokens []Token) ([]Token, error) {
-		tokens = quotePrimaryInHints(quoteColumnNames(dropOuterParentheses(tokens)))
+		tokens = quoteColumnNames(dropOuterParentheses(tokens))
 		return restateDescribe(quoteKeywordNames(restateConvertTo(dropCurrentDefiner(tokens)))), nil
 	}})
 }
@@ -51,26 +51,6 @@ func quoteColumnNames(tokens []Token) []Token {
 		}
 	}
 	return tokens
-}
-
-// quotePrimaryInHints makes a name of the word.
-func quotePrimaryInHints(tokens []Token) []Token {
-	for i := 1; i+1 < len(tokens); i++ {
-		if tokens[i].Kind == sqlparser.PRIMARY && isInIndexHint(tokens[:i]) {
-			tokens[i] = Token{Kind: sqlparser.ID, Value: tokens[i].Value, source: " `PRIMARY`"}
-		}
-	}
-	return tokens
-}
-
-// isInIndexHint reports whether tokens end inside the parentheses of USE, FORCE or IGNORE INDEX.
-func isInIndexHint(tokens []Token) bool {
-	open := len(tokens) - 1
-	for open >= 0 && tokens[open].Kind != '(' {
-		open--
-	}
-	return open >= 2 && slices.ContainsFunc([]string{"index", "key"}, tokens[open-1].Is) &&
-		slices.ContainsFunc([]string{"use", "force", "ignore"}, tokens[open-2].Is)
 }
 
 // dropCurrentDefiner leaves out DEFINER = CURRENT_USER, which is the default.

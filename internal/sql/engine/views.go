@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -21,17 +23,39 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 		return statement, compat.Unsupported(
 			"a view in another database must name the database of each table; or USE `%s` first", home)
 	}
+	text, alters := compat.AltersView(view.Text)
+	if alters {
+		if err := s.requireView(ctx, create.ViewSpec.ViewName); err != nil {
+			return statement, err
+		}
+	}
 	options := s.settings.mode.parser
 	parse := func(text string) (sqlparser.Statement, error) {
 		parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
 		return parsed, err
 	}
-	text, err := compat.SpellOutStars(view.Text, options, parse, s.columnNames(ctx, nil))
+	text, err := compat.SpellOutStars(text, options, parse, s.columnNames(ctx, nil))
 	if text == view.Text || err != nil {
 		return statement, err
 	}
 	view.AST, view.Text, _, err = s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
 	return view, err
+}
+
+// requireView fails as ALTER VIEW does if there is no such view.
+func (s executor) requireView(ctx *sql.Context, name sqlparser.TableName) error {
+	db := database{cmp.Or(name.DbQualifier.String(), s.GetCurrentDatabase())}
+	if db.name == "" {
+		return sql.ErrNoDatabaseSelected.New()
+	}
+	if _, found, err := db.GetViewDefinition(ctx, name.Name.String()); found || err != nil {
+		return err
+	}
+	if t, _ := s.tableNamed(ctx, name); t != nil {
+		const erWrongObject = 1347
+		return mysql.NewSQLError(erWrongObject, mysql.SSUnknownSQLState, "%s is not a view", name.Name.String())
+	}
+	return sql.ErrTableNotFound.New(name.Name.String())
 }
 
 // isSameDatabase disregards revisions.
@@ -48,6 +72,16 @@ func (st *statementState) noteView(home string, view sql.ViewDefinition) {
 	st.viewNames[view.CreateViewStatement] = sqlparser.TableName{
 		DbQualifier: sqlparser.NewTableIdent(home), Name: sqlparser.NewTableIdent(view.Name),
 	}
+}
+
+// ViewMentions implements compat.Session.
+func (s *Session) ViewMentions(text string) bool {
+	for definition := range s.current.viewNames {
+		if strings.Contains(strings.ToLower(definition), text) {
+			return true
+		}
+	}
+	return false
 }
 
 // RestateView implements compat.Session. The query of a view is restated as a statement of its database is.

@@ -29,6 +29,9 @@ func init() {
 		"it expects a statement to drop the primary key that it adds, for which MySQL has error 1091": {
 			"ALTER TABLE t1 ADD PRIMARY KEY (pk, v), DROP PRIMARY KEY",
 		},
+		"it expects the size of a TEXT to count bytes, where MySQL counts characters": {
+			"DESCRIBE tiny", "DESCRIBE smallt", "DESCRIBE mediumt",
+		},
 		"it expects a JSON number where MySQL has a JSON text": {"rowid FOR ORDINALITY, ac VARCHAR(100)"},
 		"it expects the engine's wording of an overflow":       {"SELECT -t0.c0 FROM t0"},
 	})
