@@ -117,6 +117,7 @@ func (s executor) execute(
 		s.tx.NoteQuery()
 	}
 	if hasRows(schema) && !isRepeatable(s.current.meant.AST) {
+		s.current.streams = true
 		return nil, nil, consume(ctx, schema, s.settings.guards.limitRows(s.Statement(), iter))
 	}
 	var rows []sql.Row
@@ -289,7 +290,8 @@ func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*s
 
 // hasLeftNoTrace reports whether a statement that failed while it was planned can be run again.
 func (s *Session) hasLeftNoTrace() bool {
-	return s.current.wrote == "" && s.locks == nil && s.tx.Edited() == nil && !s.current.isCall()
+	return s.current.wrote == "" && s.locks == nil && s.tx.Edited() == nil && !s.current.isCall() &&
+		!s.current.streams
 }
 
 // commitIfDue finishes the transaction if the statement ends it.
@@ -341,6 +343,8 @@ type statementState struct {
 	resultBounds *[]coerce.Bounds
 	// namesTable marks a statement for which the planner has found a stored table.
 	namesTable bool
+	// streams marks one whose rows may have begun to reach the client.
+	streams bool
 	// commit ends the transaction with the statement, whatever @@autocommit says.
 	commit bool
 	// callDatabase is the database named in CALL db.procedure().

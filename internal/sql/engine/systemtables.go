@@ -201,6 +201,9 @@ func (s scan) changes() rows {
 		if err := holes.Check(after); err != nil && holes.Check(after+1) != nil {
 			return func(yield func(sql.Row, error) bool) { yield(nil, err) }
 		}
+		if err := sessionOf(s.ctx).tx.CheckLog(s.ctx, after); err != nil {
+			return func(yield func(sql.Row, error) bool) { yield(nil, err) }
+		}
 	} else if after > 0 {
 		s.ctx.Warn(erTemporary, "%s", (&reflog.PrunedError{Oldest: after}).Error())
 	}

@@ -82,3 +82,17 @@ func TestANodeThatIsFillingInItsLogDoesNotSayThatThePastIsGone(t *testing.T) {
 		c.expect(query, want)
 	}
 }
+
+func TestAQueryThatMeetsAnUnfilledLogAmongItsRowsIsNotRunAgain(t *testing.T) {
+	node := &flooredNode{Node: newNode(t)}
+	c := serve(t, Options{Node: node}).withTable()
+	hash := leftCommit(c)
+	for _, query := range []string{
+		"SELECT id, dolt_hashof(IF(id = 1, 'main', '" + hash + "')) IS NULL FROM t",
+		"SELECT COUNT(*) > 0, 0 FROM relaychain_log WHERE position > 1",
+	} {
+		node.filling.Store(true)
+		c.refused(query, 1297, "try again")
+		c.must(query)
+	}
+}

@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 // A node has more log than the cluster keeps until it next collects, and less after a snapshot until it has filled
 // that in. Neither may decide whether a commit exists, or two nodes would disagree.
 
-var errBeforeLog = fmt.Errorf("%w: the transaction began before it had filled in its log", repo.ErrStale)
+var errBeforeLog = fmt.Errorf("%w: the transaction began before it had filled in its log; try again", repo.ErrStale)
 
 // WantsNewView reports whether a new transaction could answer what has failed with err.
 func WantsNewView(err error) bool {
@@ -37,11 +38,17 @@ func (t *Tx) keptLog() reflog.Position {
 
 // unlessFilling returns an answer that rests on what the view's log lacks, unless the node can get more of the log.
 func (t *Tx) unlessFilling(ctx context.Context, answer error) error {
-	has, floor := repo.Unbroken(t.view), t.repo.node.Floor()
-	if has <= floor {
-		return answer
+	return cmp.Or(t.CheckLog(ctx, 0), answer)
+}
+
+// CheckLog fails with repo.ErrStale if the view, which must be open, lacks log after a position that the node has yet
+// to fill in. It first waits for that, so that a new transaction has it.
+func (t *Tx) CheckLog(ctx context.Context, after reflog.Position) error {
+	has, after := repo.Unbroken(t.view), max(after, t.repo.node.Floor())
+	if has <= after {
+		return nil
 	}
-	filled, err := t.repo.node.Read(ctx, repo.Need{MaxStaleness: t.need.MaxStaleness, Log: true, LogAfter: floor})
+	filled, err := t.repo.node.Read(ctx, repo.Need{MaxStaleness: t.need.MaxStaleness, Log: true, LogAfter: after})
 	if err != nil {
 		return err
 	}
@@ -49,5 +56,5 @@ func (t *Tx) unlessFilling(ctx context.Context, answer error) error {
 	if repo.Unbroken(filled) < has {
 		return errBeforeLog
 	}
-	return answer
+	return nil
 }
