@@ -23,5 +23,5 @@ left.
 3 s more if the others are connected and do not reply.
 
 **Known issue.** With three voters, if one is down and another crashes, the group stops until the third is back or you
-`promote`. So it does if the second was stopped before the first went down, or the last restarts meanwhile. Replace a dead
-voter soon, or run five.
+`promote`. So it does if the second was stopped before the first went down, if the last restarts meanwhile, or while a
+fourth primary runs that has no vote. Replace a dead voter soon, or run five.
