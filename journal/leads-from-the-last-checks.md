@@ -14,14 +14,15 @@ write or revived a branch. Their checker shares no code with the project's, and 
 | Eight, with short histories, a relay 90 s behind, diamonds, cycles and full disks | 41a8bc7, 168a394 | 140,298 | 686 | 7: that error's number; error 1114, as documented; two nodes that restarted behind the late relay and were not ready in 60 s; three answers of 503 from the feed |
 | General | e0a7603 | 11,199 | 68 | none |
 | Promotions | 2e55413 | 20,909 | 96 | 1: `AS OF` a time was refused without a leader, as it now is |
-| Five voters, and huge commits | 623bebb | 18,090 | 71 | 1: 503 from the feed of a replica that was filling in its log |
+| Five voters, and huge commits | 623bebb | 18,090 | 71 | 1: [503 from the feed](bugs/filling-node-denies-the-past.md) of a replica that was filling in its log |
 | A relay's promotion, with 52 s of load | 0f6684d | 11,310 | 32 | none |
 
 These were seen or suspected, and have not been reproduced or mended.
 
 - The first copy after a voter has emptied itself failed twice for want of room, and then passed. In six further runs the
   first copy passed. In the one whose files were listed, only a spool of 2 MB was open without a name.
-  A voter with 60 MB of data on a disk of 100 MB was seen to report no space for up to a minute before it recovered.
+  A voter with 60 MB of data on a disk of 100 MB was seen to report no space for up to a minute before it recovered. That did not
+  repeat in 12 runs, though [one way to it](bugs/full-voter-rests-too-long.md) was found by reading.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
 - What signed reports cost on a narrow uplink, or with thousands of followers, is not measured.
