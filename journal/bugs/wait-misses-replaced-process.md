@@ -13,11 +13,12 @@ while the first process still listed the branch.
 
 **Fix.** A join from a place where the old process may still run is noted in the roster, and `wait` names that process
 until its last proof has run out. A new leader counts that time afresh. A place now has the directory's path too, so
-that a wipe or a reboot is told from a move. Counting every change of place was left out: each power loss would hold
-`wait` up for `max_staleness`.
+that a wipe is told from a move. The first try counted from the join, and so spared reboots, lest each hold `wait` up.
+[It had gaps](wait-forgets-replaced-process.md).
 
 **Test.** `TestAProcessThatLostItsNameToAnotherMachineLingers` in `internal/replication/roster`. Seen to fail without
 the fix.
 
-**Cost.** After a follower is moved without an orderly stop, `wait` takes up to its staleness limit and 3 s. A follower
-that crashes on 9cc68fa and starts on this release waits up to 3 s for its name.
+**Cost.** After a follower is moved or rebooted without an orderly stop, `wait` passes only once its staleness limit and
+3 s have gone by since it was last heard. A follower that crashes on 9cc68fa and starts on this release waits up to 3 s
+for its name.

@@ -12,7 +12,8 @@ func Place(host, boot string, device, inode uint64, path string) string {
 }
 
 // MayCoexist reports whether a process at one place may still run once another has started at a second. It cannot if
-// its machine has rebooted, or its directory was wiped. The place of an earlier release has no path, and tells nothing.
+// the second has its directory, even a wiped one. A reboot cannot be told from another machine of the same image. The
+// place of an earlier release has no path, and tells nothing.
 func MayCoexist(first, second string) bool {
 	const host, boot, device, inode, path, parts = 0, 1, 2, 3, 4, 5
 	a, b := strings.Split(first, "/"), strings.Split(second, "/")
@@ -20,6 +21,6 @@ func MayCoexist(first, second string) bool {
 		return false
 	}
 	same := func(part int) bool { return a[part] == b[part] }
-	isSuccessor := same(host) && (same(device) && same(inode) || same(boot) && same(path))
+	isSuccessor := same(host) && same(boot) && (same(device) && same(inode) || same(path))
 	return !isSuccessor
 }

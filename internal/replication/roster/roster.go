@@ -65,6 +65,9 @@ type Traits struct {
 
 // over returns t, with what only old knows.
 func (t Traits) over(old Traits) Traits {
+	if t.Replaced || old.Replaced { // the limit must cover the earlier process too
+		t.StalenessLimit = max(t.StalenessLimit, old.StalenessLimit)
+	}
 	return Traits{
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
 		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), Replaced: t.Replaced || old.Replaced,

@@ -76,7 +76,8 @@ func (t *Tracker) proofLife(r *Roster, name string) time.Duration {
 // predecessorLingers is lingers for a process that has lost its name to another.
 func (t *Tracker) predecessorLingers(r *Roster, name string, now time.Duration) bool {
 	successor := t.admissions[name]
-	return r.Traits[name].Replaced && !successor.isAlone && now-max(successor.at, t.since) < t.proofLife(r, name)
+	silence := now - max(successor.silentSince, t.since, t.listening)
+	return r.Traits[name].Replaced && !successor.isAlone && silence < t.proofLife(r, name)
 }
 
 // Lingering names the followers that Describe leaves out, but that could still answer reads: members that are gone,
@@ -111,7 +112,7 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 			t.missed[m.Name] = true
 			t.lost++
 		}
-		if !t.lingers(r, m.Name, now) {
+		if !t.lingers(r, m.Name, now) && !t.predecessorLingers(r, m.Name, now) {
 			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
 		}
 	}

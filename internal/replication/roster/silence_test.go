@@ -126,6 +126,35 @@ func TestANewLeaderKnowsTheAddressOfARelayThatItHasNotHeard(t *testing.T) {
 	require.Equal(t, self.Peer, members[0].Peer)
 }
 
+func TestAReplacedProcessLingersByItsOwnLimitAndSilence(t *testing.T) {
+	const name, limit, silence = "web.abcdefgh", 120, 20
+	for _, successorLeaves := range []bool{false, true} {
+		l := newLeader(Limits{Hold: time.Hour})
+		join := protocol.Join{
+			Name: name, Role: status.Replica, Instance: 1, Place: "a/a/1/2/p", StalenessLimit: limit * time.Second,
+		}
+		_, err := l.admit(join)
+		require.NoError(t, err)
+		l.pass(silence)
+		join.Instance, join.Place, join.StalenessLimit = 2, "b/b/1/2/p", time.Second
+		successor, err := l.admit(join)
+		require.NoError(t, err)
+		goOn := func(seconds int) {
+			for range seconds {
+				l.hear(protocol.Report{
+					Process: successor, Counter: uint64(l.now), Leaving: successorLeaves,
+					Status: status.Node{StalenessLimit: time.Second},
+				})
+				l.pass(1)
+			}
+		}
+		goOn(limit - silence)
+		require.Equal(t, []string{"the earlier process of " + name}, l.tracker.Lingering(&l.Roster, l.now))
+		goOn(5)
+		require.Empty(t, l.tracker.Lingering(&l.Roster, l.now))
+	}
+}
+
 func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 	const limit, first = time.Minute, "host/boot/1/2/path"
 	for _, c := range []struct {
@@ -136,7 +165,7 @@ func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 		{"a pod that has moved", "host/boot2/1/3/path", false, true},
 		{"another directory", "host/boot/1/3/path2", false, true},
 		{"an orderly move", "other/boot2/1/3/path", true, false},
-		{"a reboot", "host/boot2/1/2/path", false, false},
+		{"a reboot, or a machine from the same image", "host/boot2/1/2/path", false, true},
 		{"a wipe", "host/boot/1/3/path", false, false},
 	} {
 		l := newLeader(Limits{Hold: time.Hour})

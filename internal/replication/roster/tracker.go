@@ -82,6 +82,8 @@ type admission struct {
 	at       time.Duration
 	// isAlone says that all earlier processes of the name are known to have stopped.
 	isAlone bool
+	// silentSince is when the last of those was last heard.
+	silentSince time.Duration
 }
 
 // NewTracker starts a term.
@@ -167,7 +169,7 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	if admitted || len(t.admissions) < MaxMembers {
 		t.admissions[join.Name] = admission{
 			instance: join.Instance, place: join.Place, began: join.Began, at: now,
-			isAlone: t.saidGoodbye(join.Name) && !r.Traits[join.Name].Replaced,
+			isAlone: t.saidGoodbye(join.Name) && !r.Traits[join.Name].Replaced, silentSince: t.heardAt(join.Name),
 		}
 	}
 	return nil
