@@ -31,4 +31,4 @@ root and those files. So a mirror must treat both alike. Pausing was the first d
 cleaned up, and kept the deleted branch on every replica. `TestARestoreThatLostOnlyNewBranchesIsNotFollowed` is the
 expected failure.
 
-**Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. Stop the mirror before a restore; `relaychain undo` brings them back.
+**Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. It also deletes the branches that a clone lacks, if that is collected and then served in the source's place. Stop the mirror before a restore; `relaychain undo` brings them back.

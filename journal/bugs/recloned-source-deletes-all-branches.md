@@ -13,16 +13,16 @@ branches, with no pause. So it did when the `mirrors` setting was pointed at suc
 setting went on under the checks of a mirror that is already following.
 
 **Fix.** A Dolt server that has lost the mirror's last state, and has never collected, is another store. Any delete, force or return then pauses
-the mirror. So does the delete of a branch that a source with one branch has a remote-tracking ref for, which tells a clone that was
-collected at once. A new URL in the setting gets the checks of a first copy. A first try paused for every source that had lost that state.
+the mirror. So does the delete of a branch that a source with one branch has a remote-tracking ref for, if it has no journal and no sign of a
+collection. A new URL in the setting gets the checks of a first copy. A first try paused for every source that had lost that state.
 But one without a journal shows no sign of its collections, so its ordinary deletes paused the mirror too.
 
-One branch that is pushed to a new `file://` remote in the old one's place gives the refs of a source whose other branches were
-deleted, and is followed. The manual says to stop the mirror before such a restore.
+A clone that is collected before the mirror looks is followed, as [other such restores](q1-restore-looks-like-collection.md) are: taking its
+tracking refs for a sign [paused everyday deletes](deleted-pushed-branch-pauses-mirror.md). So is one branch that is pushed to a new
+`file://` remote in the old one's place. The manual says to stop the mirror before such a restore.
 
 **Test.** `TestASourceThatWasRebuiltByACloneDeletesNoBranch`, `TestARebuiltSourceBringsNoDeletedBranchBack` and
 `TestAnotherURLInTheSettingIsNoConsentToALoss` in
 `internal/dolt/mirror/restores_test.go`, seen to fail without the fix. The script that showed it passes.
 
-**Cost.** A mirror whose URL changes in the setting pauses if the source has also deleted or forced a ref meanwhile. So does one whose
-source deletes its last other branch, which it has pushed somewhere, and collects before the mirror looks.
+**Cost.** A mirror whose URL changes in the setting pauses if the source has also deleted or forced a ref meanwhile.

@@ -103,7 +103,7 @@ func (c *copier) checkRestored(
 	if e.deletions, err = readDeletions(ctx, view, c.database); err != nil {
 		return err
 	}
-	if e.lineage != hasRoot {
+	if e.lineage == broken {
 		if e.cloned, err = clonedBranches(ctx, next.refs); err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ type evidence struct {
 	deletions deletions
 	// kept is past.latestKept.
 	kept reflog.Position
-	// cloned is clonedBranches, unless the source has the cursor's root.
+	// cloned is clonedBranches if the lineage is broken. A source that has collected may have those refs from its own pushes.
 	cloned map[string]bool
 }
 

@@ -148,8 +148,8 @@ func (d *fakeDolt) rebuild(refs targets) {
 }
 
 func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
-	for name, c := range map[string]struct{ pushes, tracks, collects bool }{
-		"of one branch": {}, "collected at once": {tracks: true, collects: true}, "of pushes alone": {pushes: true, tracks: true},
+	for name, c := range map[string]struct{ pushes, tracks bool }{
+		"of one branch": {}, "of all": {tracks: true}, "of pushes alone": {pushes: true, tracks: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, c.pushes)
@@ -159,11 +159,7 @@ func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
 			if c.tracks {
 				clone[tracking] = s.refs[topic]
 			}
-			require.True(t, s.pauses(func() {
-				if s.dolt.rebuild(clone); c.collects {
-					s.dolt.collect()
-				}
-			}))
+			require.True(t, s.pauses(func() { s.dolt.rebuild(clone) }))
 		})
 	}
 }
@@ -180,7 +176,7 @@ func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
 	s := newStory(t, false)
 	s.dolt.set(targets{tracking: s.dolt.main})
 	s.change(topic, s.dolt.main)
-	s.change(draft, s.dolt.main)
+	s.change(mainRef, s.dolt.commit("later"))
 	require.False(t, s.pauses(func() {
 		s.dolt.set(targets{topic: {}})
 		s.dolt.collect()

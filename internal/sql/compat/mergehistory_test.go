@@ -136,13 +136,40 @@ func TestASquashNamesOnlyADropThatStillCounts(t *testing.T) {
 	}
 }
 
-// A branch that goes on after its squash, and is squashed again, has the same new column as the branch that took it.
-func TestASecondSquashTakesEditsOfTheColumnThatTheFirstBrought(t *testing.T) {
-	conn := compattest.Ours(t).Fresh(t)
-	const squash, onWork, onMain = "CALL dolt_merge('--squash', 'work')", "USE `db/work`", "USE db"
-	conn.Must(t, slices.Concat(notes, steps("UPDATE t SET note = 'a'", "CALL dolt_branch('work')", onWork, dropNote, addNote,
-		onMain, squash, "UPDATE t SET note = 'main' WHERE id = 1", onWork, "UPDATE t SET note = 'a' WHERE id = 2", onMain, squash))...)
-	assert.Equal(t, "main; a", conn.Ask("SELECT note FROM t ORDER BY id"))
+func TestABranchThatIsMergedAfterItsSquashLosesNoValue(t *testing.T) {
+	server := compattest.Ours(t)
+	const fill, other, revert = "UPDATE t SET note = 'new'", "UPDATE t SET lanes = 2", "CALL dolt_revert('HEAD~1')"
+	for _, c := range []struct {
+		work, after []string
+		want        string
+	}{
+		{after: steps(other, revert), want: "NULL; NULL"},
+		{work: steps(fill), after: steps(other, revert), want: "new; new"},
+		{work: steps(fill), after: steps("UPDATE t SET note = NULL WHERE id = 1"), want: "refused"},
+	} {
+		for _, merge := range []string{"CALL dolt_merge('work')", "CALL dolt_merge('--squash', 'work')"} {
+			conn := server.Fresh(t)
+			conn.Must(t, slices.Concat(notes, steps("UPDATE t SET note = 'old'", "CALL dolt_branch('work')", "USE `db/work`",
+				dropNote, addNote), c.work, steps("USE db", "CALL dolt_merge('--squash', 'work')"), c.after)...)
+			answer := conn.Ask(merge)
+			if strings.Contains(answer, "merge successful") {
+				answer = conn.Ask("SELECT note FROM t ORDER BY id")
+			}
+			assert.Contains(t, answer, c.want, c)
+		}
+	}
+}
+
+func TestARevertOfASquashBringsTheOldColumnBack(t *testing.T) {
+	server := compattest.Ours(t)
+	for reverts, want := range map[int]string{1: "merge successful", 2: replaced, 3: "merge successful"} {
+		conn := server.Fresh(t)
+		conn.Must(t, slices.Concat(notes, steps("UPDATE t SET note = 'old' WHERE id = 2", "CALL dolt_branch('edit')",
+			"CALL dolt_branch('work')", "USE `db/edit`", editNote, "USE `db/work`", dropNote, addNote, "USE db",
+			"CALL dolt_merge('--squash', 'work')"),
+			slices.Repeat(steps("UPDATE t SET lanes = lanes + 1", "CALL dolt_revert('HEAD~1')"), reverts))...)
+		assert.Contains(t, conn.Ask("CALL dolt_merge('edit')"), want, reverts)
+	}
 }
 
 func TestAColumnThatBothSidesHaveAlikeTakesEdits(t *testing.T) {

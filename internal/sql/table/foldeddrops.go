@@ -57,10 +57,24 @@ func (t *Traces) NoteAddedAgain(ctx context.Context, store Store, step Step, nam
 	for _, kind := range []eventKind{dropped, added} {
 		t.events = append(t.events, columnEvent{
 			kind: kind, table: strings.ToLower(name.Table), tag: later.layout.Columns[at].Tag,
-			step: step, before: old.addr, after: later.addr,
+			step: step, before: old.addr, after: later.addr, folded: true,
 		})
 	}
 	return nil
+}
+
+// withoutSharedFolds leaves out a folded drop if the other side has dropped that column too. The two are then likely one
+// drop, with whatever followed it, so the values of the new column are not those of two separate starts.
+func (b Branches) withoutSharedFolds() Branches {
+	without := func(own, other Traces) Traces {
+		own.events = slices.DeleteFunc(slices.Clone(own.events), func(e columnEvent) bool {
+			return e.folded && slices.ContainsFunc(other.events,
+				func(o columnEvent) bool { return o.kind == dropped && o.tag == e.tag })
+		})
+		return own
+	}
+	b.ByUs, b.ByThem = without(b.ByUs, b.ByThem), without(b.ByThem, b.ByUs)
+	return b
 }
 
 // versionsOf gives a table on both sides of a step, by the name that it has afterwards. old is nil unless both can be read.

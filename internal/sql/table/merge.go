@@ -63,7 +63,7 @@ func newMerger(ctx *sql.Context, store Store, b Branches) (*merger, error) {
 	if err := root.makeWritable(); err != nil {
 		return nil, err
 	}
-	m := &merger{root: root, branches: b}
+	m := &merger{root: root, branches: b.withoutSharedFolds()}
 	var errs [3]error
 	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, b.Base)
 	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, b.Ours)

@@ -48,6 +48,8 @@ type columnEvent struct {
 	before, after chunk.Addr
 	// kept has the tags of the columns that outlived a drop.
 	kept []uint64
+	// folded says that the step only stands for the commits that did this.
+	folded bool
 }
 
 // counterOf is the counter of an AUTO_INCREMENT column while its table has a name.

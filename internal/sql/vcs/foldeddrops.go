@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -28,6 +29,19 @@ func addedAgainIn(message string) (columns []table.ColumnName) {
 		}
 	}
 	return columns
+}
+
+// foldedIn is addedAgainIn for a commit that may be a revert, whose usual message quotes that of the commit that it undoes.
+func foldedIn(message string) (columns []table.ColumnName, undone bool) {
+	for {
+		quoted, isRevert := strings.CutPrefix(message, revertPrefix)
+		inner, err := strconv.Unquote(quoted)
+		if !isRevert || err != nil {
+			// Dolt quotes a message as it is.
+			return addedAgainIn(message), undone != strings.HasPrefix(message, revertPrefix+`"`)
+		}
+		message, undone = inner, !undone
+	}
 }
 
 // withAddedAgain adds the lines that a message lacks.

@@ -83,7 +83,8 @@ func (m merging) historyStore() table.Store {
 
 // tracesOf gives those that a commit made itself, and did not take from one of its parents.
 func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (own table.Traces, _ error) {
-	store, addedAgain := m.historyStore(), addedAgainIn(c.Message)
+	store := m.historyStore()
+	addedAgain, undone := foldedIn(c.Message)
 	for i, addr := range c.Parents {
 		parent, err := commit.Load(ctx, m.chunks, addr)
 		if err != nil {
@@ -96,6 +97,7 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (own table.Trac
 		if err != nil {
 			return own, err
 		}
+		step.IsRevert = undone
 		for _, column := range addedAgain {
 			if err := cmp.Or(found.NoteAddedAgain(ctx, store, step, column), ctx.Err()); err != nil {
 				return own, err
