@@ -7,10 +7,10 @@
 **Found by** an independent, model-run test of stored procedures beside MySQL 9.6, after cac4094b. A comparison of 110
 more procedures found the neighbours.
 
-**How it showed.** For an `ENUM` variable that holds its second member, `v + 0` and `v = 2` gave 0. A `BIT` variable was a
-number in results. An `IF` or `SET` made `FOUND_ROWS()` 1, and so did the `CALL` itself. In `HAVING`, an alias hid a
-variable. No handler caught an error in `DECLARE ... DEFAULT`. A variable's collation and bounds were ignored, an assignment that
-failed kept the old value, and a `SELECT ... INTO` without a row was an error.
+**How it showed.** For an `ENUM` variable that holds its second member, `v + 0` and `v = 2` gave 0. A `BIT` variable was
+a number in results. An `IF` or `SET` made `FOUND_ROWS()` 1, and so did the `CALL` itself. In `HAVING`, an alias hid a
+variable. No handler caught an error in `DECLARE ... DEFAULT`. A variable's collation and bounds were ignored, an
+assignment that failed kept the old value, and a `SELECT ... INTO` without a row was an error.
 
 **Cause.** A variable was read as a literal, which has no such type. Conditions and assignments run as queries. The
 correction of `HAVING` replaced names while it parsed, before variables were looked for.
@@ -20,12 +20,12 @@ literal has enters the syntax as an expression. The engine takes `'2'` for the s
 comparison gets the name or the number. Only a procedure's own queries change the counts. Each variable of a declaration
 is assigned on its own, as by `SET`.
 
-Unless it is `utf8mb4_bin`, a text variable still yields to a column's collation. MySQL would let a database's `_bin` win over a column that ignores
-case, but a Dolt database is `_bin` by default, whatever its tables were declared with, and Dolt goes by the column.
+Unless it declares `utf8mb4_bin`, a text variable still yields to a column's collation. MySQL would let a database's
+`_bin` win over a column that ignores case, but a Dolt database is `_bin` by default, whatever its tables were declared
+with, and Dolt goes by the column.
 
 **Test.** In `internal/sql/server/procedures_test.go`: `TestAProceduresEnumHasItsNameAndItsNumber`,
-`TestAProceduresTextHasItsCollation`, `TestAProceduresNumberKeepsItsBounds`,
-`TestOnlyAProceduresQueriesCountRows`, `TestAProceduresVariableHidesAnAlias` and
-`TestAnAssignmentThatFailsGoesToTheHandlerAndLeavesNull`.
+`TestAProceduresTextHasItsCollation`, `TestAProceduresNumberKeepsItsBounds`, `TestOnlyAProceduresQueriesCountRows`,
+`TestAProceduresVariableHidesAnAlias` and `TestAnAssignmentThatFailsGoesToTheHandlerAndLeavesNull`.
 
 **Cost.** None.

@@ -159,7 +159,7 @@ func DeclaredType(declared *sqlparser.ColumnType, ofDatabase sql.CollationID) (s
 }
 
 // LiteralOf spells a value that its type holds, for a Placeholder.
-func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error) {
+func LiteralOf(ctx *sql.Context, value any, typ sql.Type, ofDatabase sql.CollationID) (sqlparser.Expr, error) {
 	if coerce.IsMember(typ) || types.IsBit(typ) {
 		return sqlparser.InjectedExpr{Expression: &heldValue{value, typ}}, nil
 	}
@@ -176,7 +176,8 @@ func LiteralOf(ctx *sql.Context, value any, typ sql.Type) (sqlparser.Expr, error
 	if types.IsBinaryType(typ) && !types.IsJSON(typ) {
 		return sqlparser.NewHexVal(fmt.Appendf(nil, "%X", text)), err
 	}
-	if types.IsTextOnly(typ) && textCollation(typ) == sql.Collation_utf8mb4_bin { // which wins over a column's, as in MySQL
+	// A variable that asks for exact comparison gets it beside any column, as in MySQL.
+	if types.IsTextOnly(typ) && textCollation(typ) == sql.Collation_utf8mb4_bin && ofDatabase != textCollation(typ) {
 		return &sqlparser.CollateExpr{Expr: sqlparser.NewStrVal([]byte(text)), Collation: textCollation(typ).Name()}, err
 	}
 	if types.IsTextOnly(typ) && textCollation(typ) != ctx.GetCollation() {

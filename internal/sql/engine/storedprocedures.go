@@ -152,7 +152,7 @@ func (r *procedureRun) query(
 	}
 	for _, place := range q.places {
 		value, typ := in.variable(place.Variable).read()
-		literal, err := compat.LiteralOf(r.ctx, value, typ)
+		literal, err := compat.LiteralOf(r.ctx, value, typ, r.collation)
 		if err != nil {
 			return nil, nil, err
 		}

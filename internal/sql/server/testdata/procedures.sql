@@ -173,6 +173,7 @@ CREATE PROCEDURE exactly(word VARCHAR(9)) BEGIN
   DECLARE exact VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin DEFAULT word;
   SELECT COUNT(*) FROM t WHERE name = exact;
 END //
+CREATE PROCEDURE earlier(revision VARCHAR(9)) SELECT COUNT(*), revision = 'MAIN' COLLATE utf8mb4_0900_ai_ci FROM t AS OF revision //
 CREATE PROCEDURE twice(INOUT n INT) BEGIN SET n = 2 * n; SELECT 'done'; END //
 DELIMITER ;
 CALL dolt_commit('-Am', 'procedures');
