@@ -25,4 +25,4 @@ tracking refs for a sign [paused everyday deletes](deleted-pushed-branch-pauses-
 `TestAnotherURLInTheSettingIsNoConsentToALoss` in
 `internal/dolt/mirror/restores_test.go`, seen to fail without the fix. The script that showed it passes.
 
-**Cost.** A mirror whose URL changes in the setting pauses if the source has also deleted or forced a ref meanwhile.
+**Cost.** A change of the URL in the setting [may pause the mirror](new-host-name-pauses-mirror.md) if the source collects at that time.

@@ -35,7 +35,7 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if err != nil {
 		return Round{}, err
 	}
-	if c.lasting && c.caution == refuseRestores && at.isBehind(was) {
+	if c.lasting && (c.caution == refuseRestores || c.moved) && at.isBehind(was) {
 		return Round{}, fmt.Errorf("%w: at position %d, not %d", errBehind, at.Mark.Position, was.Mark.Position)
 	}
 	// No leader follows a source backwards, so that is left to the command.
@@ -112,6 +112,13 @@ func (c *copier) plan(
 		case refuseRestores:
 			return c.checkRestored(ctx, view, next, was, at, updates)
 		case refuseLosses:
+			if c.moved {
+				if shown, err := c.lineageOf(ctx, next, was, at); err != nil {
+					return err
+				} else if shown == later || shown == hasRoot {
+					return c.checkRestored(ctx, view, next, was, at, updates)
+				}
+			}
 			return checkLosses(view, c.database, updates)
 		}
 		return nil

@@ -47,6 +47,8 @@ type copier struct {
 	// lasting says that the database is to follow the source, and is not just copied once.
 	lasting bool
 	caution caution
+	// moved says that the source has a new URL. If it shows itself to be the same, it need not only move forwards.
+	moved bool
 	// repeats says that this is a command beside a leader that follows the source already. Only that has an aim.
 	repeats bool
 	aim     *cursor

@@ -27,6 +27,9 @@ const (
 	paused    phase = "paused"
 )
 
+// movedNote is the note of a mirror that adopts a new URL, and has followed another until then.
+const movedNote = "moved"
+
 // lasts reports whether the ownership holds until the mirror is stopped.
 func (c ownership) lasts() bool { return c.phase == paused || c.leaderCopies() }
 

@@ -183,6 +183,22 @@ func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
 	}))
 }
 
+func TestAnotherURLOfTheSameSourcePausesNothing(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		s := newStory(t, pushes)
+		s.change(topic, s.dolt.main)
+		s.change(mainRef, s.dolt.commit("work"))
+		s.voter.leader.Store(nil)
+		s.voter.await(mirror.OnLeader, "")
+		s.voter.Prune()
+		s.dolt.write(targets{topic: {}, draft: s.dolt.main}, pushes)
+		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"}) // the server ignores the name
+		require.False(t, v.pausesOrLeaves(s.refs))
+		v.await(mirror.Following, "")
+		require.Equal(t, targets{mainRef: s.refs[mainRef], draft: s.dolt.main}, refsOf(t, v))
+	}
+}
+
 func TestAnotherURLInTheSettingIsNoConsentToALoss(t *testing.T) {
 	s := newStory(t, false)
 	s.change(topic, s.dolt.commit("work"))

@@ -114,7 +114,7 @@ func (r *Runner) Run(ctx context.Context) {
 			if c, err := parseOwnership(record); leading && err == nil && c.leaderCopies() {
 				if running, j := r.begin(ctx, database, c.source, record, true); j != nil {
 					if c.phase == adopting {
-						j.caution = refuseLosses
+						j.caution, j.moved = refuseLosses, c.note == movedNote
 					}
 					jobs.Go(func() { r.follow(running, j) })
 				}
@@ -136,8 +136,10 @@ func (r *Runner) recordConfigured(ctx context.Context) {
 		}
 		// The setting is nobody's consent to a loss. So it ends no pause, and the first copy from a source must only move
 		// forwards.
-		if !owner.lasts() || owner.phase == following && owner.source.String() != source.String() {
+		if !owner.lasts() {
 			owner.phase = adopting
+		} else if owner.phase == following && owner.source.String() != source.String() {
+			owner.phase, owner.note = adopting, movedNote
 		}
 		owner.source = source
 		if err := r.opts.Mirrors.ReplaceMirror(ctx, database, record, owner.record()); err != nil {
