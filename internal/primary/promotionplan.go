@@ -38,8 +38,9 @@ type Promotion struct {
 	Damage string `json:"damage,omitempty"`
 	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
 	Others bool `json:"others"`
-	// Followers names those of the others that are in its roster. Only a voter has one.
-	Followers []string `json:"followers,omitempty"`
+	// Followers has those of the others that are in its roster, with their HTTP addresses where it knows them. Only a
+	// voter has one.
+	Followers map[string]string `json:"followers,omitempty"`
 
 	// tail's commit also covers the writes that another node shows.
 	tail tail
@@ -239,8 +240,10 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 	}
 	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
 	if noLog == nil {
-		for _, follower := range m.state.Load().roster.Members {
-			plan.Followers = append(plan.Followers, follower.Name)
+		roster := m.state.Load().roster
+		plan.Followers = map[string]string{}
+		for _, follower := range roster.Members {
+			plan.Followers[follower.Name] = roster.Traits[follower.Name].HTTP
 		}
 		plan.Others = len(m.checkpoint.Members) > 1 || len(plan.Followers) > 0
 	}

@@ -282,6 +282,6 @@ func TestPromoteAsksForAReplicaThatJoinedWithAToken(t *testing.T) {
 	require.Zero(t, other[0].PID())
 
 	promote := []string{"promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes"}
-	assert.Contains(t, exits(t, 1, promote...), web.Name+" was not asked")
+	assert.Regexp(t, web.Name+`( at \S+)? was not asked`, exits(t, 1, promote...))
 	exits(t, 0, append(promote, "--survivor", web.HTTP)...)
 }

@@ -199,8 +199,8 @@ func (p Promotion) Objection() error {
 			s.Name, s.Error)
 	}
 	if len(p.Unnamed) > 0 {
-		return fmt.Errorf("%s was not asked, and may have more; name each such follower with --survivor, or use --force",
-			p.Unnamed[0])
+		return fmt.Errorf("%s was not asked, and may have more; name each such follower with --survivor, "+
+			"or use --force if it is dead", p.Unnamed[0])
 	}
 	return nil
 }

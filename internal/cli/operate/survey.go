@@ -50,7 +50,7 @@ type Survivor struct {
 	doubtful reflog.Mark
 	log      primary.LogEnd
 	// followers are those in a voter's roster.
-	followers []string
+	followers map[string]string
 	// lacks, if it is set, asks whether those writes lead past another entry than a given one.
 	lacks func(context.Context, reflog.Mark) bool
 }
@@ -189,15 +189,20 @@ func survivorOf(answer httpapi.Status) Survivor {
 
 // unnamed lists the followers that a voter among nodes knows of, and that are not among them. One that joined with a
 // token is in no directory.
-func unnamed(nodes []Survivor) []string {
-	names := map[string]bool{}
+func unnamed(nodes []Survivor) (missed []string) {
+	followers, named := map[string]string{}, map[string]bool{}
 	for _, s := range nodes {
-		for _, follower := range s.followers {
-			names[follower] = true
+		maps.Copy(followers, s.followers)
+		named[s.Name] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(followers)) {
+		switch address := followers[name]; {
+		case named[name], address != "" && named[address]:
+		case address != "":
+			missed = append(missed, name+" at "+address)
+		default:
+			missed = append(missed, name)
 		}
 	}
-	for _, s := range nodes {
-		delete(names, s.Name)
-	}
-	return slices.Sorted(maps.Keys(names))
+	return missed
 }

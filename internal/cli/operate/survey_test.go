@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
 )
 
 // greeting is a port that says something to whoever connects, and hangs up.
@@ -65,4 +66,11 @@ func TestTheOrderOfAPromotionFitsARequestHoweverManyTheNodes(t *testing.T) {
 	body, err := json.Marshal(requestAmong(survivors))
 	require.NoError(t, err)
 	assert.Less(t, len(body), 64<<10)
+}
+
+func TestADeadFollowerCountsAsAskedIfItsAddressWasNamed(t *testing.T) {
+	var voter Survivor
+	voter.learn(primary.Promotion{Followers: map[string]string{"web.a": "192.0.2.1:7400", "web.b": "192.0.2.2:7400", "web.c": ""}})
+	dead := Survivor{Name: "192.0.2.1:7400", Error: "connection refused"}
+	assert.Equal(t, []string{"web.b at 192.0.2.2:7400", "web.c"}, unnamed([]Survivor{voter, dead}))
 }

@@ -59,6 +59,8 @@ type Traits struct {
 	Signs bool `cbor:",omitempty"`
 	// Peer is a relay's address, which a replica needs that joins below it.
 	Peer string `cbor:",omitempty"`
+	// HTTP is the address by which an operator names it to a promotion.
+	HTTP string `cbor:",omitempty"`
 	// Replaced says that an earlier process of its name, at another place, may only be cut off, and still answer reads.
 	Replaced bool `cbor:",omitempty"`
 }
@@ -70,7 +72,8 @@ func (t Traits) over(old Traits) Traits {
 	}
 	return Traits{
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
-		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), Replaced: t.Replaced || old.Replaced,
+		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
+		Replaced: t.Replaced || old.Replaced,
 	}
 }
 

@@ -71,6 +71,9 @@ func (h heard) traits() Traits {
 	if h.Status.Role == status.Relay && CheckName(h.Status.Peer) == nil {
 		traits.Peer = h.Status.Peer
 	}
+	if CheckName(h.Status.HTTP) == nil {
+		traits.HTTP = h.Status.HTTP
+	}
 	return traits
 }
 
