@@ -24,7 +24,7 @@ since Dolt may have written further places, which a dump would lose.
 The first version took the places from whichever plan it saw last, which might be a subquery's, and so rounded the wrong result. Generated
 queries beside MySQL found that, and that a `WHERE` lost the places of a `NULLIF` when it folded the constant.
 
-Checks and generated columns follow the same rule. `CHECK (p >= 0.01)` had refused 0.01.
+Checks, generated columns and `ON DUPLICATE KEY UPDATE` follow the same rule. `CHECK (p >= 0.01)` had refused 0.01.
 
 **Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`, and
 `internal/sql/compat/floatresults_test.go`.

@@ -60,6 +60,11 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		if len(p) > 0 {
 			p.noteDerived(ctx, n, p.resultsOf(ctx, n.Child))
 		}
+	case *plan.InsertInto:
+		if len(p) > 0 && len(n.OnDupExprs.AllExpressions()) > 0 {
+			p.noteUpserted(ctx, n)
+			return p.mendExpressions(ctx, n)
+		}
 	case *plan.SetOp:
 		if len(p) > 0 {
 			return p.roundSides(ctx, n)
@@ -135,6 +140,23 @@ func (p floatPlaces) note(ctx *sql.Context, id sql.ColumnId, e sql.Expression) {
 	}
 }
 
+// noteUpserted goes by names, since ON DUPLICATE KEY UPDATE has other ids for the table's columns.
+func (p floatPlaces) noteUpserted(ctx *sql.Context, insert *plan.InsertInto) {
+	schema := insert.Destination.Schema(ctx)
+	for _, assignment := range insert.OnDupExprs.AllExpressions() {
+		transform.InspectExpr(ctx, assignment, func(_ *sql.Context, e sql.Expression) bool {
+			if field, ok := e.(*expression.GetField); ok && field.Id() != 0 {
+				if at := schema.IndexOf(field.Name(), field.Table()); at >= 0 {
+					if _, places, declared := coerce.BoundsOf(schema[at]).Places(); declared {
+						p[field.Id()] = placedColumn{places, true}
+					}
+				}
+			}
+			return false
+		})
+	}
+}
+
 func (p floatPlaces) noteDerived(ctx *sql.Context, table plan.TableIdNode, results []sql.Expression) {
 	if fields := fieldsOf(ctx, table); len(fields) == len(results) {
 		for i, field := range fields {
@@ -177,7 +199,8 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		return 0, true
 	} else if coerce.ClassOf(typ) != coerce.Approximate {
 		exact, known := coerce.Places(typ)
-		return int(exact), known
+		isVariable := types.IsDecimal(typ) && hasPart(ctx, e, isOfType[*expression.UserVar]) // which has all places in MySQL
+		return int(exact), known && !isVariable
 	} else if !types.IsFloat(typ) {
 		return 0, false
 	}
@@ -194,7 +217,7 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		}
 	case placedResult:
 		return e.places, true
-	case *expression.Alias, *expression.DistinctExpression, *cast, tagged:
+	case *expression.Alias, *expression.DistinctExpression, *cast, tagged, *inserted:
 		operands = e.Children()
 	case typedAggregate:
 		if operands = e.Children()[:1]; isOfType[*aggregation.Avg](e.Aggregation) {
