@@ -146,7 +146,8 @@ func (p floatPlaces) noteUpserted(ctx *sql.Context, insert *plan.InsertInto) {
 	for _, assignment := range insert.OnDupExprs.AllExpressions() {
 		transform.InspectExpr(ctx, assignment, func(_ *sql.Context, e sql.Expression) bool {
 			if field, ok := e.(*expression.GetField); ok && field.Id() != 0 {
-				if at := schema.IndexOf(field.Name(), field.Table()); at >= 0 {
+				at := schema.IndexOfColName(field.Name())
+				if at >= 0 && (isOfNodeType[*plan.Values](insert.Source) || strings.EqualFold(field.Table(), schema[at].Source)) {
 					if _, places, declared := coerce.BoundsOf(schema[at]).Places(); declared {
 						p[field.Id()] = placedColumn{places, true}
 					}

@@ -55,8 +55,8 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 		asked("WITH RECURSIVE c AS (SELECT 1 AS n, price FROM t WHERE id = 1 UNION ALL "+
 			"SELECT n + 1, price * 1.1 FROM c WHERE price <= 24.19) SELECT CONCAT(price) FROM c", "19.99; 21.99; 24.19; 26.61"),
 		afterWrite("SET @rate = 1.2", "SELECT price * @rate > 23.987, price * @rate = 23.99 FROM t WHERE id = 1", "1,0"),
-		afterWrite("INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE exact = (price = 19.99) + LENGTH(lng)",
-			"SELECT exact FROM t WHERE id = 1", "11.00"),
+		afterWrite("INSERT INTO t (id, price) VALUES (1, 0.1) AS n ON DUPLICATE KEY UPDATE "+
+			"exact = (t.price = 19.99) + (n.price = 0.1) + LENGTH(t.lng)", "SELECT exact FROM t WHERE id = 1", "12.00"),
 		afterWrite("CREATE TABLE c AS SELECT price * 3 AS total, lng AS x FROM t",
 			"SELECT total * 1e0, CONCAT(x) FROM c WHERE total = 59.97", "59.97,151.209290"),
 		compattest.Case{

@@ -44,6 +44,11 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 		}
 	case *plan.InSubquery, *expression.InTuple, *expression.HashInTuple:
 	case expression.Comparer:
+		if isOfType[*expression.NullSafeEquals](e) {
+			if pairs := pairsWithTimes(ctx, e); pairs != nil {
+				return allOf(pairs...), transform.NewTree, nil
+			}
+		}
 		switch a, b := e.Left().Type(ctx), e.Right().Type(ctx); {
 		case types.IsTuple(a) && types.IsTuple(b) && (hasWholeTime(a) || hasWholeTime(b)):
 			compared, err := e.WithChildren(ctx, withEngineTimes(ctx, e.Left()), withEngineTimes(ctx, e.Right()))
@@ -67,6 +72,18 @@ func withDocumentsTested(ctx *sql.Context, logic sql.Expression) (sql.Expression
 	}
 	tested, err := logic.WithChildren(ctx, conditions...)
 	return tested, transform.NewTree, err
+}
+
+// pairsWithTimes spells out a <=> of two rows that have a time, of which the engine makes NULL if its partner is NULL.
+func pairsWithTimes(ctx *sql.Context, comparison expression.Comparer) (pairs []sql.Expression) {
+	left, right := columnsOfRow(asRow(ctx, comparison.Left())), columnsOfRow(asRow(ctx, comparison.Right()))
+	isTime := func(e sql.Expression) bool { return coerce.IsTimespan(e.Type(ctx)) }
+	if len(left) > 1 && len(left) == len(right) && slices.ContainsFunc(slices.Concat(left, right), isTime) {
+		for i := range left {
+			pairs = append(pairs, expression.NewNullSafeEquals(left[i], right[i]))
+		}
+	}
+	return pairs
 }
 
 func hasWholeTime(typ sql.Type) bool {

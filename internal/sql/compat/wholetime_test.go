@@ -48,6 +48,9 @@ func TestRowsWithATimeOrAMemberAreComparedValueByValue(t *testing.T) {
 				"SELECT id FROM t ORDER BY id", "2; 3"),
 			asked("SELECT a.id FROM t a JOIN t b ON (a.id, a.day) = (b.id, '2024-01-01 10:00')", ""),
 			asked("SELECT id FROM t WHERE (day, id) < ('2024-01-01 10:00', id) ORDER BY id", "1; 2"),
+			afterWrite("UPDATE t SET starts = NULL WHERE id = 3", "SELECT (starts, id > 0) <=> (NULL, 1), "+
+				"(starts, id > 0) <=> ('09:00:00', 1), (starts, 1) <=> (SELECT starts, id FROM t WHERE id = 1) FROM t ORDER BY id",
+				"0,1,1; 0,0,0; 1,0,0"),
 			asked("SELECT id FROM t WHERE (state, id) < ('new', 1)", "2"),
 		)
 	}
