@@ -17,6 +17,9 @@ operator. That showed that an `ENUM` in a row was ordered by its number, and not
 (`compat/kinds.go`). A tester also saw a constant lose its time of day beside a `DATE`, in a row that had a column too. Each pair now
 has the rule of two single values. The first fix also left `<=>` taking NULL for any time, so that is now spelt out pair by pair.
 
+Two differences were seen and left. In a row, MySQL compares a `TIME` with a text as two texts, so that 10:30:00 comes before `'9:00'`. And
+under `<=>` we parse a text that stands against a document in a row, where MySQL takes it for a JSON string.
+
 **Test.** `TestRowsWithATimeOrAMemberAreComparedValueByValue` in `internal/sql/compat/wholetime_test.go`.
 
 **Cost.** None.
