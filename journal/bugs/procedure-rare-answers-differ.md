@@ -24,6 +24,9 @@ Unless it declares `utf8mb4_bin`, a text variable still yields to a column's col
 `_bin` win over a column that ignores case, but a Dolt database is `_bin` by default, whatever its tables were declared
 with, and Dolt goes by the column.
 
+Reading a `FLOAT(7,2)` as a decimal was tried: it then equalled no `FLOAT` column, and divided as a decimal. It now stays
+a float, and is rounded only beside an exact number.
+
 **Test.** In `internal/sql/server/procedures_test.go`: `TestAProceduresEnumHasItsNameAndItsNumber`,
 `TestAProceduresTextHasItsCollation`, `TestAProceduresNumberKeepsItsBounds`, `TestOnlyAProceduresQueriesCountRows`,
 `TestAProceduresVariableHidesAnAlias` and `TestAnAssignmentThatFailsGoesToTheHandlerAndLeavesNull`.

@@ -19,7 +19,9 @@ type Placeholder struct {
 }
 
 // PlaceVariables replaces each name that NewProcedureParser has found to be a variable's.
-func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.Type) (places []Placeholder, _ error) {
+func PlaceVariables[T sqlparser.SQLNode](
+	root *T, typeOf func(name string) (sql.Type, coerce.Bounds),
+) (places []Placeholder, _ error) {
 	made := make(map[*sqlparser.ParenExpr]sqlparser.ColIdent)
 	asLiteral := func(place *sqlparser.Expr, forNull sqlparser.Expr) { // for a clause that takes no expression
 		if outer, ok := (*place).(*sqlparser.ParenExpr); ok && !made[outer].IsEmpty() {
@@ -34,11 +36,15 @@ func PlaceVariables[T sqlparser.SQLNode](root *T, typeOf func(name string) sql.T
 	err := rewriteSyntax(root, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		switch n := node.(type) {
 		case *sqlparser.ColName:
-			if n.Qualifier != ofProcedure || typeOf(n.Name.Lowered()) == nil {
+			typ, bounds := typeOf(n.Name.Lowered())
+			if n.Qualifier != ofProcedure || typ == nil {
 				break
 			}
 			inner := &sqlparser.ParenExpr{Expr: &sqlparser.NullVal{}}
-			typed, err := castToType(inner, typeOf(n.Name.Lowered()))
+			typed, err := castToType(inner, typ)
+			if _, places, declared := bounds.Places(); declared && typ.Type() == sqltypes.Float32 {
+				typed = sqlparser.InjectedExpr{Expression: placedVariable{places: places}, Children: sqlparser.Exprs{typed}}
+			}
 			outer := &sqlparser.ParenExpr{Expr: typed}
 			made[outer] = n.Name
 			places = append(places, Placeholder{n.Name.Lowered(), func(literal sqlparser.Expr) { inner.Expr = literal }})
@@ -178,7 +184,8 @@ func LiteralOf(ctx *sql.Context, value any, typ sql.Type, ofDatabase sql.Collati
 	}
 	// A variable that asks for exact comparison gets it beside any column, as in MySQL.
 	if types.IsTextOnly(typ) && textCollation(typ) == sql.Collation_utf8mb4_bin && ofDatabase != textCollation(typ) {
-		return &sqlparser.CollateExpr{Expr: sqlparser.NewStrVal([]byte(text)), Collation: textCollation(typ).Name()}, err
+		held := sqlparser.InjectedExpr{Expression: &heldValue{text, types.CreateLongText(textCollation(typ))}}
+		return &sqlparser.CollateExpr{Expr: held, Collation: textCollation(typ).Name()}, err
 	}
 	if types.IsTextOnly(typ) && textCollation(typ) != ctx.GetCollation() {
 		return sqlparser.InjectedExpr{Expression: &heldValue{text, types.CreateLongText(textCollation(typ))}}, err

@@ -20,8 +20,8 @@ import (
 // member. Only a procedure's variable is such a constant.
 func init() {
 	register(Correction{
-		Name: "procedurevariables", Order: orderOfTargets, Plan: overConditions(compareVariablesByName),
-		Expression: compareVariablesByName,
+		Name: "procedurevariables", Order: orderOfTargets, Plan: overConditions(compareVariables),
+		Expression: compareVariables,
 	})
 }
 
@@ -131,6 +131,31 @@ func (h *heldValue) CollationCoercibility(ctx *sql.Context) (sql.CollationID, by
 	return textCollation(h.typ), ofColumn + 1
 }
 
+// placedVariable is the value of a FLOAT that declares its places.
+type placedVariable struct {
+	sql.Expression
+	places int
+}
+
+func (p placedVariable) WithResolvedChildren(_ context.Context, children []any) (any, error) {
+	return placedVariable{children[0].(sql.Expression), p.places}, nil
+}
+
+// String also serves the syntax, in which there is no value yet.
+func (p placedVariable) String() string {
+	return fmt.Sprintf("%v with %d places", p.Expression, p.places)
+}
+
+func (p placedVariable) Children() []sql.Expression { return []sql.Expression{p.Expression} }
+
+func (p placedVariable) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return placedVariable{children[0], p.places}, nil
+}
+
+func isComparedApart(e sql.Expression) bool {
+	return heldMember(e) != nil || isOfType[placedVariable](e)
+}
+
 func heldMember(e sql.Expression) *heldValue {
 	if held, ok := e.(*heldValue); ok && coerce.IsMember(held.typ) {
 		return held
@@ -138,7 +163,7 @@ func heldMember(e sql.Expression) *heldValue {
 	return nil
 }
 
-func compareVariablesByName(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func compareVariables(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	var hasMember func(operand sql.Expression) bool
 	hasMember = func(operand sql.Expression) bool {
 		row, _ := operand.(expression.Tuple)
@@ -147,15 +172,15 @@ func compareVariablesByName(ctx *sql.Context, e sql.Expression) (sql.Expression,
 	switch n := e.(type) {
 	case *expression.InTuple:
 		if list, ok := n.Right().(expression.Tuple); ok && (hasMember(n.Left()) || hasMember(list)) {
-			return byParts(ctx, n, compareVariablesByName, anyOf, equalities(n.Left(), list))
+			return byParts(ctx, n, compareVariables, anyOf, equalities(n.Left(), list))
 		}
 	case *expression.Between:
 		if slices.ContainsFunc(n.Children(), hasMember) {
-			return byParts(ctx, n, compareVariablesByName, allOf, boundsOf(n))
+			return byParts(ctx, n, compareVariables, allOf, boundsOf(n))
 		}
 	case *expression.Case:
 		if n.Expr != nil && slices.ContainsFunc(n.Children(), hasMember) {
-			return byBranches(ctx, n, compareVariablesByName)
+			return byBranches(ctx, n, compareVariables)
 		}
 	case nullIf:
 		if hasMember(n.LeftChild) && isText(ctx, n.RightChild) || hasMember(n.RightChild) && isText(ctx, n.LeftChild) {
@@ -163,13 +188,13 @@ func compareVariablesByName(ctx *sql.Context, e sql.Expression) (sql.Expression,
 				comparedVariable(ctx, n.RightChild, n.LeftChild)), transform.NewTree, nil
 		}
 	case expression.Comparer:
-		if !hasMember(n.Left()) && !hasMember(n.Right()) {
+		if !slices.ContainsFunc(n.Children(), hasMember) && !slices.ContainsFunc(n.Children(), isComparedApart) {
 			break
 		}
 		left, right, same := eachPair(n.Left(), n.Right(),
 			func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 				return comparedVariable(ctx, left, right), comparedVariable(ctx, right, left),
-					heldMember(left) == nil && heldMember(right) == nil
+					transform.TreeIdentity(!isComparedApart(left) && !isComparedApart(right))
 			})
 		compared, err := n.WithChildren(ctx, left, right)
 		return compared, same, err
@@ -177,8 +202,15 @@ func compareVariablesByName(ctx *sql.Context, e sql.Expression) (sql.Expression,
 	return e, transform.SameTree, nil
 }
 
-// comparedVariable gives an ENUM or a SET as its number beside a number, and otherwise as its name.
+// comparedVariable gives an ENUM or a SET as its number beside a number, and otherwise as its name. A FLOAT that
+// declares its places is rounded to them beside an exact number.
 func comparedVariable(ctx *sql.Context, e, other sql.Expression) sql.Expression {
+	if placed, ok := e.(placedVariable); ok {
+		if typ := other.Type(ctx); types.IsDecimal(typ) || types.IsInteger(typ) {
+			return withPlaces{placed.Expression, placed.places, types.Float64}
+		}
+		return placed.Expression
+	}
 	held := heldMember(e)
 	switch {
 	case held == nil:

@@ -4,9 +4,7 @@ import (
 	"maps"
 	"strings"
 
-	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -51,12 +49,11 @@ func (b *block) condition(name string) *sqlparser.DeclareCondition {
 	return declared(b, name, func(b *block) map[string]*sqlparser.DeclareCondition { return b.conditions })
 }
 
-func (b *block) typeOf(name string) sql.Type {
+func (b *block) typeOf(name string) (sql.Type, coerce.Bounds) {
 	if v := b.variable(name); v != nil {
-		_, typ := v.read()
-		return typ
+		return v.typ, v.bounds
 	}
-	return nil
+	return nil, ""
 }
 
 // assign gives a row to variables, of which some may be the user's.
@@ -90,20 +87,6 @@ func (r *procedureRun) newVariable(name string, declared *sqlparser.ColumnType) 
 		return nil, err
 	}
 	return &procedureVariable{name: name, typ: typ, bounds: compat.DeclaredBounds(declared, typ)}, nil
-}
-
-// read gives a float that declares its places as a decimal, which is how MySQL shows and compares it.
-func (v *procedureVariable) read() (any, sql.Type) {
-	digits, places, declared := v.bounds.Places()
-	if !declared || digits > types.DecimalTypeMaxPrecision || places > min(digits, types.DecimalTypeMaxScale) {
-		return v.value, v.typ
-	}
-	typ := types.MustCreateDecimalType(uint8(digits), uint8(places)) //nolint:gosec // they are within bounds
-	text, _ := v.bounds.Text(v.value)
-	if exact, _, err := apd.NewFromString(text); err == nil {
-		return exact, typ
-	}
-	return nil, typ
 }
 
 // set converts a value as a column of the variable's type would. One that does not fit leaves NULL.

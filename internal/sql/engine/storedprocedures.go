@@ -151,8 +151,8 @@ func (r *procedureRun) query(
 		r.queries[key] = q
 	}
 	for _, place := range q.places {
-		value, typ := in.variable(place.Variable).read()
-		literal, err := compat.LiteralOf(r.ctx, value, typ, r.collation)
+		v := in.variable(place.Variable)
+		literal, err := compat.LiteralOf(r.ctx, v.value, v.typ, r.collation)
 		if err != nil {
 			return nil, nil, err
 		}

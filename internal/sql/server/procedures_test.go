@@ -88,13 +88,15 @@ func TestAProceduresTextHasItsCollation(t *testing.T) {
 	c.must("ALTER TABLE t MODIFY name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, ADD KEY (name)")
 	c.expect("CALL exactly('A')", "0")
 	c.expect("CALL exactly('a')", "1")
-	c.must("ALTER DATABASE atlas COLLATE utf8mb4_bin")
+	c.must("SET NAMES latin1")
+	c.expect("CALL exactly('a')", "1")
+	c.must("SET NAMES utf8mb4", "ALTER DATABASE atlas COLLATE utf8mb4_bin")
 	c.expect("CALL earlier('main')", "3,1")
 }
 
 func TestAProceduresNumberKeepsItsBounds(t *testing.T) {
 	c := withProcedures(t)
-	c.expect("CALL bounded(1)", "1.23,1,39.98,NULL,1.00")
+	c.expect("CALL bounded(1)", "1.23,1,1,1,NULL,1.00")
 	c.refused("CALL bounded(-1)", 1264, "")
 }
 

@@ -167,7 +167,7 @@ CREATE PROCEDURE bounded(amount DECIMAL(5, 2) UNSIGNED) BEGIN
   DECLARE rate DOUBLE(6, 2) DEFAULT 1.23456;
   DECLARE price, unset FLOAT(6, 2);
   SET price = 19.99;
-  SELECT rate, price = 19.99, price * 2, unset, amount;
+  SELECT rate, price = 19.99, price = CAST(19.99 AS FLOAT), rate / 30000000 > 0, unset, amount;
 END //
 CREATE PROCEDURE exactly(word VARCHAR(9)) BEGIN
   DECLARE exact VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin DEFAULT word;
