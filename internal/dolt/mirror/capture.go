@@ -28,6 +28,8 @@ type capture struct {
 	cursor cursor
 	// last is the latest root that was taken. It is past the cursor if it changed no branch or tag.
 	last journal.Root
+	// noWipeUpTo is the offset up to which checkWipe has followed a run of deletes.
+	noWipeUpTo int64
 	// ahead is the part that was read while the last one was submitted, or nil.
 	ahead *journalPart
 	// goal is a size that the journal was seen to have, and that the mirror has yet to reach. It measures the lag.
@@ -159,6 +161,9 @@ func (c *copier) resume(ctx context.Context) error {
 func (c *copier) step(ctx context.Context, rest *batch) (Round, error) {
 	root := rest.roots[0]
 	next, err := c.load(ctx, &c.capture.chunks, root.Addr)
+	if err == nil {
+		err = c.checkWipe(ctx, rest.roots, next.refs)
+	}
 	if err != nil {
 		return Round{}, err
 	}

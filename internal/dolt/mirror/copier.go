@@ -173,7 +173,12 @@ func (c *copier) finish(ctx context.Context, view repo.View, write ingest.Write,
 
 // load reads the refs of a root.
 func (c *copier) load(ctx context.Context, source ingest.Source, root chunk.Addr) (*synced, error) {
-	refs, err := c.refMaps.load(ctx, source, root)
+	return c.refMaps.state(ctx, source, root)
+}
+
+// state is load for a root that must have a branch.
+func (m refMaps) state(ctx context.Context, source ingest.Source, root chunk.Addr) (*synced, error) {
+	refs, err := m.load(ctx, source, root)
 	if err != nil {
 		return nil, err
 	}

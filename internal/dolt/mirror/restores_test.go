@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/property"
@@ -162,6 +163,41 @@ func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
 			require.True(t, s.pauses(func() { s.dolt.rebuild(clone) }))
 		})
 	}
+}
+
+func TestACloneThatHasTheSourcesJournalDeletesNoBranch(t *testing.T) {
+	// The padding puts the end of the run in a later part of the journal.
+	for _, padding := range []int{0, 9} {
+		s := newStory(t, false)
+		for _, branch := range []string{draft, topic, topic + "2"} {
+			s.change(branch, s.dolt.main)
+		}
+		require.True(t, s.pauses(func() {
+			for i, branch := range slices.Sorted(maps.Keys(s.refs)) {
+				if i == 3 {
+					s.dolt.edit(func(k *disk) {
+						for range padding {
+							k.journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.journal)
+						}
+					})
+				}
+				s.dolt.set(targets{branch: {}})
+			}
+			s.dolt.set(targets{mainRef: s.dolt.main, tracking: s.dolt.main})
+		}))
+		s.voter.await(mirror.Paused, "replaced by a clone")
+	}
+}
+
+func TestDeletesOfAllBranchesButOneAreFollowed(t *testing.T) {
+	d, v := followFakeDolt(t)
+	v.during(d, func() {
+		d.set(targets{draft: d.main})
+		d.set(targets{topic: d.main})
+		d.set(targets{draft: {}})
+		d.set(targets{topic: {}})
+	})
+	v.awaitLog("create draft", "create topic", "delete draft", "delete topic")
 }
 
 func TestARebuiltSourceBringsNoDeletedBranchBack(t *testing.T) {
