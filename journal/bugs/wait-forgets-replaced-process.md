@@ -12,8 +12,7 @@ order, or had a lower `max_staleness`. By reading, a machine from the same image
 **Cause.** The note left the roster with the member, the successor's limit replaced the first one's, and a host's name
 with an inode does not identify a machine.
 
-**Fix.** The member stays while its predecessor lingers, with the larger limit. Any other boot counts as another
-machine. The time now counts from the old process's last report, so a reboot has usually used it up.
+**Fix.** The member stays while its predecessor lingers, with the larger limit. Counting any other boot as another machine [went too far](wait-outlasts-orderly-stop.md). The time now counts from the old process's last report, so a reboot has usually used it up.
 
 **Test.** `TestAReplacedProcessLingersByItsOwnLimitAndSilence` in `internal/replication/roster`. Seen to fail without
 the fix.

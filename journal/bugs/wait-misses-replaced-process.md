@@ -19,6 +19,6 @@ that a wipe is told from a move. The first try counted from the join, and so spa
 **Test.** `TestAProcessThatLostItsNameToAnotherMachineLingers` in `internal/replication/roster`. Seen to fail without
 the fix.
 
-**Cost.** After a follower is moved or rebooted without an orderly stop, `wait` passes only once its staleness limit and
+**Cost.** After a follower is moved without an orderly stop, `wait` passes only once its staleness limit and
 3 s have gone by since it was last heard. A follower that crashes on 9cc68fa and starts on this release waits up to 3 s
 for its name.

@@ -42,10 +42,10 @@ func (a *atlas) awaitCollected(hash string, n *localcluster.Node) {
 	defer db.Close()
 	a.await(n.Name+" has pruned the orphan", func(ctx context.Context) error {
 		a.collect(n)
+		kept := a.lacks(ctx, n, hash) // first, since the query makes a relay fetch and cache what its upstream still has
 		var count int
 		err := db.QueryRowContext(ctx, "SELECT COUNT(*) FROM places AS OF ?", hash).Scan(&count)
-		return errors.Join(unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err),
-			a.lacks(ctx, n, hash))
+		return errors.Join(kept, unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err))
 	})
 }
 

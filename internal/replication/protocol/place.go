@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 )
 
@@ -11,16 +12,31 @@ func Place(host, boot string, device, inode uint64, path string) string {
 	return fmt.Sprintf("%s/%s/%d/%d/%08x", host, boot, device, inode, crc32.ChecksumIEEE([]byte(path)))
 }
 
-// MayCoexist reports whether a process at one place may still run once another has started at a second. It cannot if
-// the second has its directory, even a wiped one. A reboot cannot be told from another machine of the same image. The
-// place of an earlier release has no path, and tells nothing.
-func MayCoexist(first, second string) bool {
-	const host, boot, device, inode, path, parts = 0, 1, 2, 3, 4, 5
+// The parts of a place. That of an earlier release has no path, and tells nothing.
+const (
+	placeHost = iota
+	placeBoot
+	placeDevice
+	placeInode
+	placePath
+	placeParts
+)
+
+// agree reports whether two places have these parts in common.
+func agree(first, second string, parts ...int) bool {
 	a, b := strings.Split(first, "/"), strings.Split(second, "/")
-	if len(a) != parts || len(b) != parts {
-		return false
-	}
-	same := func(part int) bool { return a[part] == b[part] }
-	isSuccessor := same(host) && same(boot) && (same(device) && same(inode) || same(path))
-	return !isSuccessor
+	return len(a) == placeParts && len(b) == placeParts &&
+		!slices.ContainsFunc(parts, func(part int) bool { return a[part] != b[part] })
+}
+
+// MayCoexist reports whether a process at one place may still run once another has started at a second. It cannot if
+// the second has its directory, even a wiped one.
+func MayCoexist(first, second string) bool {
+	return agree(first, second) && !agree(first, second, placeHost, placeBoot, placeDevice, placeInode) &&
+		!agree(first, second, placeHost, placeBoot, placePath)
+}
+
+// MayBeRebooted reports whether the second place looks like the first after a reboot. A device's number may change.
+func MayBeRebooted(first, second string) bool {
+	return agree(first, second, placeHost, placeInode, placePath)
 }

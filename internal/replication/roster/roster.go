@@ -61,6 +61,8 @@ type Traits struct {
 	Peer string `cbor:",omitempty"`
 	// HTTP is the address by which an operator names it to a promotion.
 	HTTP string `cbor:",omitempty"`
+	// Stopped is the start number of its last process that said goodbye.
+	Stopped uint64 `cbor:",omitempty"`
 	// Replaced says that an earlier process of its name, at another place, may only be cut off, and still answer reads.
 	Replaced bool `cbor:",omitempty"`
 }
@@ -73,7 +75,7 @@ func (t Traits) over(old Traits) Traits {
 	return Traits{
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
 		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
-		Replaced: t.Replaced || old.Replaced,
+		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced,
 	}
 }
 
@@ -174,7 +176,8 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 		return 0, err
 	}
 	if m.Start == 0 || m.Instance != join.Instance {
-		traits := Traits{StalenessLimit: join.StalenessLimit, Replaced: protocol.MayCoexist(m.Place, join.Place)}
+		mayRun := r.Traits[m.Name].Stopped != m.Start && protocol.MayCoexist(m.Place, join.Place)
+		traits := Traits{StalenessLimit: join.StalenessLimit, Replaced: mayRun}
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<epochShift+atLeast%(1<<48))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
 		m.Began, m.Durable = join.Began, r.Rules.Floor

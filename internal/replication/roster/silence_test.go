@@ -155,6 +155,21 @@ func TestAReplacedProcessLingersByItsOwnLimitAndSilence(t *testing.T) {
 	}
 }
 
+func TestANewLeaderKnowsThatAProcessStoppedInOrder(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	join := protocol.Join{Name: "web", Role: status.Replica, Instance: 1, Place: "a/a/1/2/p", StalenessLimit: time.Hour}
+	old, err := l.admit(join)
+	require.NoError(t, err)
+	l.hear(protocol.Report{Process: old, Leaving: true})
+	l.pass(1)
+	l.tracker = NewTracker(l.now)
+	l.pass(5)
+	join.Instance, join.Place = 2, "b/b/1/2/p"
+	_, err = l.admit(join)
+	require.NoError(t, err)
+	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now))
+}
+
 func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 	const limit, first = time.Minute, "host/boot/1/2/path"
 	for _, c := range []struct {
@@ -165,16 +180,21 @@ func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 		{"a pod that has moved", "host/boot2/1/3/path", false, true},
 		{"another directory", "host/boot/1/3/path2", false, true},
 		{"an orderly move", "other/boot2/1/3/path", true, false},
-		{"a reboot, or a machine from the same image", "host/boot2/1/2/path", false, true},
+		{"a reboot", "host/boot2/1/2/path", false, false},
+		{"a pod with a like volume, on a machine that was up all along", "host/boot2/1/2/path", false, true},
 		{"a wipe", "host/boot/1/3/path", false, false},
 	} {
 		l := newLeader(Limits{Hold: time.Hour})
 		join := protocol.Join{Name: "web", Role: status.Replica, Instance: 1, Place: first, StalenessLimit: limit}
 		old, err := l.admit(join)
 		require.NoError(t, err)
+		l.pass(1)
 		l.hear(protocol.Report{Process: old, Leaving: c.goodbye})
 		l.pass(5)
 		join.Instance, join.Place = 2, c.place
+		if c.lingers {
+			join.Began = time.Hour
+		}
 		successor, err := l.admit(join)
 		require.NoError(t, err)
 		l.hear(protocol.Report{Process: successor})

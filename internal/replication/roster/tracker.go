@@ -71,6 +71,9 @@ func (h heard) traits() Traits {
 	if h.Status.Role == status.Relay && CheckName(h.Status.Peer) == nil {
 		traits.Peer = h.Status.Peer
 	}
+	if h.Leaving {
+		traits.Stopped = h.Start
+	}
 	if CheckName(h.Status.HTTP) == nil {
 		traits.HTTP = h.Status.HTTP
 	}
@@ -169,10 +172,15 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	if holder.instance != join.Instance {
 		delete(t.twins, join.Name)
 	}
+	// A machine that was already up while the holder still reported is another one, however alike.
+	isReboot := protocol.MayBeRebooted(holder.place, join.Place) &&
+		(!reported || join.Began <= now-last.at+protocol.Silence)
+	isAlone := (t.saidGoodbye(join.Name) || isReboot) && !r.Traits[join.Name].Replaced ||
+		holder.instance == join.Instance && holder.isAlone
 	if admitted || len(t.admissions) < MaxMembers {
 		t.admissions[join.Name] = admission{
 			instance: join.Instance, place: join.Place, began: join.Began, at: now,
-			isAlone: t.saidGoodbye(join.Name) && !r.Traits[join.Name].Replaced, silentSince: t.heardAt(join.Name),
+			isAlone: isAlone, silentSince: t.heardAt(join.Name),
 		}
 	}
 	return nil
