@@ -146,3 +146,4 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-sql-answers](leads-sql-answers.md): leads on SQL's answers that no longer repeat
 - [leads-voters](leads-voters.md): leads about voters and promotion
 - [leads-from-the-last-checks](leads-from-the-last-checks.md): leads from the last checks
+- [leads-statements](leads-statements.md): leads about SQL statements

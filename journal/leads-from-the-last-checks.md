@@ -1,8 +1,9 @@
 # Leads from the last checks
 
-Independent, model-run checks between cb104de and 0f6684d recorded clients' requests under faults, each run once.
+Independent, model-run checks between cb104de and b493d60 recorded clients' requests under faults, each run once.
 None lost a confirmed
-write or revived a branch. Their checker shares no code with the project's, and caught all of 15 records that were spoilt on purpose.
+write or revived a branch. Their checker shares no code with the project's, and caught all of 15 records that were spoilt on purpose. That was not
+repeated for the runs from 49d003f on.
 
 | Storm | Commit | Requests | Faults | Violations |
 |---|---|--:|--:|---|
@@ -16,6 +17,9 @@ write or revived a branch. Their checker shares no code with the project's, and 
 | Promotions | 2e55413 | 20,909 | 96 | 1: `AS OF` a time was refused without a leader, as it now is |
 | Five voters, and huge commits | 623bebb | 18,090 | 71 | 1: [503 from the feed](bugs/filling-node-denies-the-past.md) of a replica that was filling in its log |
 | A relay's promotion, with 52 s of load | 0f6684d | 11,310 | 32 | none |
+| Ten, with 19 promotions, two upgrades, old relays and power losses | 49d003f | 206,948 | 1,039 | On voters that still ran 9cc68fa, five conditional inserts and some refusals; two nodes that the harness had stranded; one documented refusal of `AS OF` |
+| Four, with 66 orderly restarts of a voter while another was away | 2c07893 to b493d60 | 86,000 | 396 | 1, which that check put down to a known issue |
+| An upgrade from 9cc68fa | the same | 21,000 | | 8 wrong answers and 26 refusals, all by voters that still ran 9cc68fa or under such a leader |
 
 These were seen or suspected, and have not been reproduced or mended.
 
@@ -25,4 +29,15 @@ These were seen or suspected, and have not been reproduced or mended.
   repeat in 12 runs, though [one way to it](bugs/full-voter-rests-too-long.md) was found by reading.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
-- What signed reports cost on a narrow uplink, or with thousands of followers, is not measured.
+- What signed reports cost with thousands of followers is not measured.
+- `promote --dir` takes a primary for dead that has moved to another host than its file there names.
+- After `forget --undo`, `wait` leaves out a replica that is cut off and still serves, until it has joined again.
+- One `AS OF NOW()` gave error 1049 on a fresh replica after a promotion.
+- Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion; Dolt's standby failover;
+  primaries with different URLs in `mirrors`; `OUT` parameters through real drivers.
+- A new table takes over the counter of an earlier table of its name, which another branch holds renamed. A narrow key then gets error 1467.
+- Loading a `dolt dump` leaves the note `[RelayChain type: ...]` as a visible comment.
+- `ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename.
+- A second unnamed index on an expression gets error 1060. `DELETE IGNORE` gets 1451 on a table with two foreign keys. Some messages of
+  error 1451 have an empty database name.
+- `LOCATE` under the collations of languages, three rare orders, and a text against a `TIME` in a row differ from MySQL.

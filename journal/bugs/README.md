@@ -25,10 +25,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`wait --whole` passes for a follower that was just emptied](wait-whole-counts-wiped.md) |
 | 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
 | 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
+| 3 | fixed | [A load by hash that its asker has called off goes on at the source](cancelled-load-goes-on.md) |
 | 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
 | 3 | fixed | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
 | 3 | fixed | [A big `COMMIT` on a primary whose disk has just filled gets error 1105, and not 1297](full-disk-gives-unknown-error.md) |
+| 3 | fixed | [A voter that sits out waits a minute for a snapshot that would fit by now](full-voter-rests-too-long.md) |
 | 3 | fixed | [A whole replica cannot read a kept release by its hash without an upstream](kept-commit-needs-upstream.md) |
 | 3 | fixed | [On a small disk, `data/damaged` keeps a voter from ever copying afresh](kept-data-blocks-copy.md) |
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
@@ -46,7 +48,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [One wrong pointer in `dolt/` ends the node at the next clone](q24-damaged-roots-kill-node.md) |
 | 3 | open | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
 | 3 | fixed | [A backfill holds 64 records in memory, whatever their size](q38-backfill-window.md) |
-| 3 | open | [Nodes disagree on an old commit for one `gc_interval`](q43-nodes-disagree-on-old-commit.md) |
+| 3 | fixed | [Nodes disagree on an old commit for one `gc_interval`](q43-nodes-disagree-on-old-commit.md) |
 | 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
 | 3 | fixed | [A damaged chunk is never mended on a follower that borrows its upstream, or whose relay has `keep`](repair-asks-only-listed.md) |
 | 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
@@ -100,8 +102,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a restore, `wait --whole` passes with "0 of 0" while no follower has the data](wait-passes-after-restore.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
+| 3 | fixed | [`promote` says that a dead follower was not asked, though it was named](promote-refuses-named-dead-follower.md) |
 | 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
+| 3 | fixed | [With 1,000 long names, the order of a promotion is larger than a node takes](promotion-order-too-large.md) |
 | 3 | fixed | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
+| 3 | fixed | [A voter that has not heard from most others lets an undo land without its watches](undo-drops-its-watches.md) |
 | 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
 | 3 | fixed | [In an upgrade from 1252a5d, a write that the steps allow makes upgraded followers fail reads](upgrade-small-commit-breaks-reads.md) |
 
@@ -153,6 +158,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`wait` passes while a cut-off replica serves a deleted branch, once its name is started elsewhere](wait-misses-replaced-process.md) |
 | 2 | fixed | [`wait` passes while a joined replica that has just come back serves a deleted branch](wait-misses-returned-replica.md) |
 | 3 | fixed | [A user with grants cannot push or fetch while other branches are being deleted](delete-elsewhere-fails-limited-push.md) |
+| 3 | fixed | [`forget` of a mistyped token's ID says that it is forgotten](forget-of-mistyped-token-passes.md) |
 | 3 | fixed | [A second `user import` brings back a removed admin, with the password that had ended](import-revives-removed-admin.md) |
 | 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
 | 3 | fixed | [A relay that missed the upgrade silences the upgraded replicas below it](old-relay-silences-upgraded-replica.md) |
@@ -162,11 +168,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A token of an own account is refused by the other primaries](token-dies-with-its-primary.md) |
 | 3 | fixed | [The plan of an `undo` passes, though its branch would hide a protected tag](undo-plan-passes-hidden-tag.md) |
 | 3 | fixed | [In a rolling upgrade, a pause of 5 s takes the last old primary out of service](upgrade-blip-stops-old-primary.md) |
+| 3 | fixed | [`wait` forgets a replaced process too early](wait-forgets-replaced-process.md) |
+| 3 | fixed | [After a change of leader, `wait` counts a process that had stopped in order](wait-outlasts-orderly-stop.md) |
 
 ## 4. Mirrors and pushes
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [A source that is replaced by a `dolt clone` of itself makes the mirror delete every branch but main](clone-of-source-deletes-all-branches.md) |
 | 1 | fixed | [Once a delete is older than `min_history`, a copy or a restored source brings the branch back](copy-revives-branch-after-pruning.md) |
 | 1 | fixed | [After an election, a mirror of another cluster follows a lagging node backwards](mirror-goes-back-after-election.md) |
 | 1 | fixed | [A mirror jumps back over many changes and applies them a second time](mirror-replays-old-pushes.md) |
@@ -194,6 +203,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A pause that races `mirror --stop` or `--follow --yes` undoes the confirmed command](late-pause-undoes-command.md) |
 | 2 | fixed | [A mirror of another cluster takes a collection for a restore](mirror-pauses-after-outage.md) |
 | 2 | fixed | [On a slow link a mirror never gets past one big commit](mirror-pieces-choke-slow-link.md) |
+| 2 | fixed | [A key of `mirrors` in the wrong letter case makes the cluster's own database stale](misspelt-mirror-makes-database-stale.md) |
 | 2 | fixed | [At 1 Mbit/s a mirror of another cluster never gets past one big commit](narrow-link-stalls-cluster-mirror.md) |
 | 2 | fixed | [A wholly new tag pauses the mirror of a quiet database](new-tag-pauses-quiet-mirror.md) |
 | 2 | fixed | [A mirror of a cluster repeats a delete and a re-creation that a leader of 9cc68fa has copied](old-leader-repeats-recreation.md) |
@@ -210,12 +220,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A mirror never gets a big commit over a link that breaks now and then](breaking-link-starves-mirror.md) |
 | 3 | fixed | [`mirror` fails if Dolt collects while it runs](collection-fails-mirror-command.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
+| 3 | fixed | [A delete of a pushed branch, and a collection, pause the mirror](deleted-pushed-branch-pauses-mirror.md) |
 | 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
 | 3 | fixed | [Each failed `mirror --follow` at the leader puts staleness off](failed-follow-resets-staleness.md) |
 | 3 | fixed | [A repeated `mirror --follow` takes minutes if the busy source has no journal](follow-again-without-journal-never-ends.md) |
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
 | 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
 | 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
+| 3 | fixed | [Another host name for the same source pauses the mirror if a branch was created meanwhile](new-host-name-pauses-mirror.md) |
 | 3 | fixed | [A mirror takes a promotion's own deletes for a restore of its source, and pauses](promotion-pauses-mirror.md) |
 | 3 | fixed | [A push fails if a collection takes the commit that it was told is here](push-loses-head-to-collection.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
@@ -334,6 +346,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
+| 2 | partly fixed | [A column that no table has is read as the system variable of that name](missing-column-reads-system-variable.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [A NULL in a `JSON` column counts as a value in a comparison of rows](null-document-in-row-is-known.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
@@ -374,8 +387,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`year_column IN (20, '00')` takes the text for a year](year-in-mixed-list.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
 | 3 | fixed | [`> ALL (SELECT AVG(...))` is refused](all-of-averages-refused.md) |
+| 3 | fixed | [`<=>` beside another equality on a binary key is an internal error](binary-key-with-two-equalities-panics.md) |
 | 3 | fixed | [A `CASE` that gives an `ENUM` from a `UNION` fails with an internal error](case-of-member-from-union.md) |
 | 3 | fixed | [Dropping a column of a renamed table makes merges of its successor clash](drop-in-archive-blocks-merge.md) |
+| 3 | partly fixed | [Common statements get a bare syntax error, or a false reason](everyday-spellings-are-syntax-errors.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [`HAVING` on a column that is a result under another name is refused in a join](having-misses-renamed-column.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
@@ -442,6 +457,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
 | 2 | fixed | [A generated value depends on the collation of the connection that writes or merges the row](formula-follows-connection-collation.md) |
+| 2 | fixed | [A generated column may read itself, or a later generated one](formula-reads-later-formula.md) |
 | 2 | fixed | [IF() over a JSON column turns NULL into the JSON value null, so SET j = IF(c, x, j) changes the rows that it should leave alone](if-turns-null-into-json-null.md) |
 | 2 | fixed | [INSERT computes generated columns, defaults and checks from the values before they are fitted to their columns](insert-computes-from-unstored-values.md) |
 | 2 | fixed | [INSERT IGNORE ... SELECT reads on after a subquery's error, and then drops sound rows or never ends](insert-ignore-passes-subquery-error.md) |
@@ -462,16 +478,22 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`DROP PRIMARY KEY, ADD id AUTO_INCREMENT PRIMARY KEY` numbers the rows in a scrambled order](new-key-numbers-rows-by-hash.md) |
 | 2 | fixed | [NULLIF of a TIME never equals a text, and always equals 0, so NULLIF(t, 0) wipes every time](nullif-of-time-is-wrong.md) |
 | 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
+| 2 | fixed | [`MODIFY` from an integer to an `ENUM` goes by the member's place](number-becomes-member-by-place.md) |
+| 2 | fixed | [`CREATE TABLE ... SELECT` loses defaults, and makes a constant a `TINYINT`](ordered-copy-loses-defaults.md) |
 | 2 | fixed | [A merge or an UPDATE from another time zone changes a stored DATE(ts) that nobody touched](other-zone-changes-stored-date.md) |
 | 2 | fixed | [`NOW()` stands still in a stored procedure](procedure-clock-stands-still.md) |
 | 2 | fixed | [Each read of a procedure's `FLOAT` variable rounds it to six digits](procedure-float-cut-to-six-digits.md) |
 | 2 | fixed | [Some rare constructs in a stored procedure answer unlike MySQL](procedure-rare-answers-differ.md) |
 | 2 | fixed | [A stored procedure's variables lose their values, and some of its handlers never run](procedure-variables-have-no-type.md) |
+| 2 | fixed | [A recursive `WITH` widens `BIT` and `FLOAT` columns](recursion-widens-bit-and-float.md) |
+| 2 | fixed | [`CHANGE` of a column that a check reads leaves the table unusable](renamed-checked-column-breaks-table.md) |
 | 2 | partly fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
 | 2 | fixed | [A comparison of rows that have a `TIME` is NULL](row-with-time-compares-as-null.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
+| 2 | fixed | [A `TIME` is stored in a `JSON` column as its microseconds, and -2.5 in a `BIT` as 3](time-stored-in-json-as-number.md) |
+| 2 | fixed | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
 | 2 | fixed | [An upsert that meets two rows through two unique keys overwrites the other row than MySQL does](upsert-picks-key-by-name.md) |
 | 2 | fixed | [A virtual column of a date or an ENUM reads as Unix seconds, a text with a time, or a member's number](virtual-column-is-not-converted.md) |
 | 2 | fixed | [Three writes store other values than MySQL's, with no error](written-values-differ.md) |
@@ -485,6 +507,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [An `ALTER TABLE` that moves a key of an `AUTO_INCREMENT` column or of a foreign key is refused](counter-and-key-in-one-alter-refused.md) |
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
 | 3 | fixed | [An `ALTER TABLE` is refused for a fault that exists only between two of its clauses](dropping-both-key-columns-refused.md) |
+| 3 | fixed | [Dropping one column of a primary key of several is refused](dropping-one-key-column-refused.md) |
 | 3 | fixed | [The messages for duplicate and foreign keys are not the ones that drivers parse](duplicate-message-unparsable.md) |
 | 3 | fixed | [`at < '9999-12-31 23:59:59.999999'` is refused if the column has an index](end-of-time-refused-on-index.md) |
 | 3 | fixed | [Error 1553 names the index `relaychain interim 1`](error-names-interim-index.md) |
@@ -492,10 +515,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
 | 3 | fixed | [`LOAD DATA ... SET x = DEFAULT` fails](load-cannot-set-default.md) |
+| 3 | fixed | [Moving a foreign key's column is refused](moving-foreign-key-column-refused.md) |
 | 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
 | 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
+| 3 | fixed | [A key that restricts refuses a child that a cascade would delete first](restrict-comes-before-cascade.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
 | 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
@@ -522,6 +547,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | partly fixed | [A write that waits out a fault is dated seconds before it lands: AS OF a past time changes its answer, and undo to that time keeps the write](as-of-time-changes-later.md) |
 | 2 | fixed | [SET GLOBAL character_set_results garbles ENUM and SET values in that node's row feed](feed-follows-global-charset.md) |
 | 2 | fixed | [One infinite or NaN number stops the row feed for good, on every node](feed-stops-at-infinity.md) |
+| 2 | fixed | [A node that is filling in its log refuses the feed, denies old commits and takes the present for the last second](filling-node-denies-the-past.md) |
 | 2 | fixed | [A consumer that loses its grant for a moment is moved past changes, with no mark](j5-feed-skips-revoked.md) |
 | 2 | fixed | [A copy of a bad branch outlasts the undo that it preceded](k12-undo-race.md) |
 | 2 | fixed | [AS OF a time that the node has not reached gives its present rows](k3-as-of-not-yet.md) |
@@ -538,9 +564,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A primary that has caught up by a snapshot tells a consumer of the feed that a current position "was pruned"](refilling-voter-says-pruned.md) |
 | 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
+| 2 | fixed | [After a squash that added a column again, the next merge of that branch gives wrong rows](squashed-column-merges-against-default.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
 | 3 | fixed | [After main adds a column with DEFAULT CURRENT_TIMESTAMP, every row that a branch deleted clashes](added-timestamp-makes-deletes-clash.md) |
 | 3 | fixed | [A fast lookup `AS OF` a recent time on a follower gives error 1815](as-of-retry-panics.md) |
+| 3 | fixed | [`CREATE TABLE ... SELECT` from `dolt_diff()` is refused if a row was added or removed](diff-function-cannot-be-saved.md) |
 | 3 | fixed | [If one side drops the only view and the other adds another, the merge is refused](dropping-last-view-blocks-merge.md) |
 | 3 | fixed | [A distant replica can never answer `AS OF` a time on a quiet database](far-replica-never-answers-as-of.md) |
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
@@ -624,6 +652,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
+| 3 | fixed | [A test of collection puts the chunk back that it then looks for](collection-test-refills-the-cache.md) |
 | 3 | fixed | [After root's `promote` or `verify` is killed and run again, the node cannot start](hung-up-root-command-locks-node-out.md) |
 | 3 | fixed | [After an election, `join` ignores the token's `--upstream` if that relay is down](join-passes-over-named-upstream.md) |
 | 3 | fixed | [Polls count as cache hits](k15-polls-count-as-hits.md) |
