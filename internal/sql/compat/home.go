@@ -38,6 +38,19 @@ func NamesBareTable(statement sqlparser.Statement) bool {
 	return slices.ContainsFunc(stored, isBareTable)
 }
 
+// PresentTables names the tables and views that a statement reads without AS OF, with their databases.
+func PresentTables(statement sqlparser.Statement, home string) (names []sqlparser.TableName) {
+	statement = copySyntax(statement)
+	ReadAtHome(statement, home)
+	_, stored := bindWiths(statement)
+	for _, table := range stored {
+		if name := table.Expr.(sqlparser.TableName); table.AsOf == nil && !name.DbQualifier.IsEmpty() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func isBareTable(table *sqlparser.AliasedTableExpr) bool {
 	name := table.Expr.(sqlparser.TableName)
 	return name.DbQualifier.IsEmpty() && !strings.EqualFold(name.Name.String(), "dual")

@@ -139,3 +139,26 @@ func TestAViewResolvesNamesAsAStatementDoes(t *testing.T) {
 			"SELECT * FROM v", "1,1,7,rail,Ashby"),
 	)
 }
+
+func TestNoViewIsReplacedByOneThatReadsItself(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE VIEW v AS SELECT 1 AS a", "CREATE VIEW w AS SELECT a FROM v", "CALL dolt_tag('v1')")
+	for _, cyclic := range []string{
+		"CREATE OR REPLACE VIEW v AS SELECT * FROM v WHERE a > 0", "ALTER VIEW v AS SELECT (SELECT a FROM db.W) AS a",
+	} {
+		assert.Contains(t, conn.Ask(cyclic), "1462", cyclic)
+	}
+	conn.Must(t, "CREATE OR REPLACE VIEW v AS WITH v AS (SELECT 2 AS a) SELECT a FROM v",
+		"CREATE OR REPLACE VIEW w AS SELECT x.a + y.a AS a FROM v x, v y")
+	assert.Equal(t, "4", conn.Ask("SELECT a FROM w"))
+}
+
+func TestViewsThatAMergeMadeCyclicAreRefusedEarly(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (a INT)", "CREATE VIEW v AS SELECT a FROM t", "CREATE VIEW w AS SELECT a FROM t",
+		"CALL dolt_checkout('-b', 'edit')", "CREATE OR REPLACE VIEW v AS SELECT a FROM w", "CALL dolt_checkout('main')",
+		"CREATE OR REPLACE VIEW w AS SELECT a FROM v", "CALL dolt_merge('edit')")
+	assert.Contains(t, conn.Ask("SELECT * FROM v"), "1462")
+	assert.Equal(t, "a", conn.Ask("SELECT column_name FROM information_schema.columns WHERE table_name = 't'"))
+	conn.Must(t, "CREATE OR REPLACE VIEW w AS SELECT a FROM t", "SELECT * FROM v")
+}

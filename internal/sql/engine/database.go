@@ -303,6 +303,9 @@ func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.Vie
 			return view, false, fmt.Errorf("the statement uses more than %d views; perhaps %s contains itself",
 				maxViews, name)
 		}
+		if err := current.checkViewCycle(ctx, d, name); err != nil {
+			return view, false, err
+		}
 		current.noteView(d.name, view)
 	}
 	return view, found, sessionOf(ctx).unlessOutdated(err)

@@ -23,6 +23,6 @@ func (s executor) forgetRun() {
 	info.FoundRows.Store(before.foundRows)
 	info.LastInsertId.Store(before.insertID)
 	info.LastInsertUUID.Store(before.insertUUID)
-	s.current.failure, s.current.views = nil, 0
+	s.current.failure, s.current.views, s.current.viewCycles = nil, 0, nil
 	s.ClearWarnings()
 }

@@ -335,6 +335,7 @@ type statementState struct {
 	// mayList marks a statement that needs the list of databases, and prefetchedDatabases one that has had it.
 	mayList, prefetchedDatabases bool
 	views                        int
+	viewCycles                   viewCycles
 	// viewNames has the name, with its database, under which the text of each view was last read.
 	viewNames map[string]sqlparser.TableName
 	// columnNames has those of each table that the present query has planned only to find them.

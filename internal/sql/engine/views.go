@@ -29,6 +29,10 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 			return statement, err
 		}
 	}
+	if db, name := cmp.Or(home, current), create.ViewSpec.ViewName.Name.String(); (alters || create.OrReplace) &&
+		(viewCycles{viewKey(db, name): true}).inQuery(ctx, db, create.ViewSpec.ViewExpr) {
+		return statement, errViewCycle(name)
+	}
 	options := s.settings.mode.parser
 	parse := func(text string) (sqlparser.Statement, error) {
 		parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)

@@ -22,8 +22,8 @@ func TestRunsOfTokensAreBounded(t *testing.T) {
 func TestViewsWithinViewsShareOneDepth(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("CREATE VIEW chosen AS SELECT id FROM t",
-		"CREATE OR REPLACE VIEW chosen AS SELECT id FROM t WHERE id IN (SELECT id FROM chosen)"+
-			strings.Repeat(" OR id = 0", 300),
+		"CREATE OR REPLACE VIEW chosen AS SELECT id FROM t WHERE id IN (SELECT id FROM `db/main`.chosen)"+
+			strings.Repeat(" OR id = 0", 900),
 		"CREATE VIEW plain AS SELECT id FROM t", "CREATE VIEW sound AS SELECT id FROM plain")
 	c.refused("SELECT * FROM chosen", 1105, "too deep.*contains itself")
 	c.expect("SELECT table_name FROM information_schema.views ORDER BY 1", "chosen; plain; sound")
