@@ -42,3 +42,17 @@ func TestPaddedTextsAreStoredAsDoltStoresThem(t *testing.T) {
 	require.Equal(t, trees(t, load(t, push(t, dolt)), "cased"), trees(t, ours, "cased"))
 	require.Equal(t, trees(t, load(t, push(t, dolt)), "t"), trees(t, ours, "t"))
 }
+
+func TestAWordIsFoundInEachSpellingThatDoltIndexed(t *testing.T) {
+	dolt := serveDolt(t, dolttest.NewDolt(t).With(generations["adaptive"]))
+	must(t, dolt, "CREATE DATABASE atlas", "USE atlas",
+		"CREATE TABLE t (name VARCHAR(9) PRIMARY KEY, s TEXT, FULLTEXT (s)) COLLATE utf8mb4_de_pb_0900_ai_ci",
+		"INSERT INTO t VALUES ('Müller', 'Straße one'), ('Mueller', 'Strasse two'), ('both', 'Straße Strasse'), ('none', 'lane')")
+	ours := load(t, push(t, dolt))
+	for word, want := range map[string][]string{"Straße": {"Müller", "Mueller", "both"}, "one": {"Müller"}, "absent": nil} {
+		for _, test := range []string{"", " > 0"} {
+			query := "SELECT name FROM t WHERE MATCH (s) AGAINST ('" + word + "')" + test
+			require.ElementsMatch(t, want, answer(ours, query, false), query)
+		}
+	}
+}

@@ -40,11 +40,70 @@ func (ix *index) FullTextKeyColumns(*sql.Context) (fulltext.KeyColumns, error) {
 // values, and would miss one whose TIMESTAMP is shown in the session's time zone.
 type storedMatch struct{ *expression.MatchAgainst }
 
-func matchStoredRows(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if match, isMatch := e.(*expression.MatchAgainst); isMatch {
-		return storedMatch{match}, transform.NewTree, nil
+func matchStoredRows(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if _, isMatch := e.(*expression.MatchAgainst); !isMatch {
+		return e, transform.SameTree, nil
 	}
-	return e, transform.SameTree, nil
+	copied, err := e.WithChildren(ctx, e.Children()...)
+	if err != nil {
+		return nil, transform.SameTree, err
+	}
+	match := copied.(*expression.MatchAgainst)
+	if match.DocCountTable != nil && match.GlobalCountTable != nil {
+		match.DocCountTable, match.GlobalCountTable = wordCounts{match.DocCountTable}, wordCounts{match.GlobalCountTable}
+	}
+	return storedMatch{match}, transform.NewTree, nil
+}
+
+// wordCounts is a table of a word, perhaps the key of a row, and a count. Dolt keeps twins apart there, such as 'Straße'
+// and 'Strasse', while the engine demands that a lookup of a whole key gives one row.
+type wordCounts struct{ sql.IndexAddressableTable }
+
+func (w wordCounts) IndexedAccess(ctx *sql.Context, lookup sql.IndexLookup) sql.IndexedTable {
+	found := w.IndexAddressableTable.IndexedAccess(ctx, lookup)
+	ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+	if len(ranges) != 1 || len(ranges[0]) != len(w.Schema(ctx))-1 {
+		return found
+	}
+	var key sql.Row
+	for _, column := range ranges[0] {
+		point, isPoint := column.LowerBound.(sql.Below)
+		if !isPoint {
+			return found
+		}
+		key = append(key, point.Key)
+	}
+	return summedCounts{found, key}
+}
+
+// summedCounts adds up the counts of all spellings of a word, and leaves out those of a row whose key is only a twin.
+type summedCounts struct {
+	sql.IndexedTable
+	key sql.Row
+}
+
+func (s summedCounts) PartitionRows(ctx *sql.Context, partition sql.Partition) (sql.RowIter, error) {
+	iter, err := s.IndexedTable.PartitionRows(ctx, partition)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, iter)
+	if err != nil || len(rows) == 0 {
+		return sql.RowsToRowIter(), err
+	}
+	schema, sum := s.Schema(ctx), uint64(0)
+	for _, row := range rows {
+		order := 0
+		for i := 1; i < len(s.key) && order == 0; i++ {
+			if order, err = schema[i].Type.Compare(ctx, row[i], s.key[i]); err != nil {
+				return nil, err
+			}
+		}
+		if count, _ := row[len(s.key)].(uint64); order == 0 {
+			sum += count
+		}
+	}
+	return sql.RowsToRowIter(append(rows[0][:len(s.key):len(s.key)], sum)), nil
 }
 
 func (m storedMatch) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
