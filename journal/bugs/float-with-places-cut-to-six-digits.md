@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** an independent, model-run test of types, at 41a8bc77.
 
@@ -24,10 +24,15 @@ since Dolt may have written further places, which a dump would lose.
 The first version took the places from whichever plan it saw last, which might be a subquery's, and so rounded the wrong result. Generated
 queries beside MySQL found that, and that a `WHERE` lost the places of a `NULLIF` when it folded the constant.
 
-Checks, generated columns and `ON DUPLICATE KEY UPDATE` follow the same rule. `CHECK (p >= 0.01)` had refused 0.01.
+Checks, stored generated columns and `ON DUPLICATE KEY UPDATE` follow the same rule. `CHECK (p >= 0.01)` had refused 0.01.
+
+Virtual columns had the rule too, and lost it again. Their indexes have the keys that Dolt and earlier releases compute, so stored rows could no
+longer be changed or deleted. To spare only the indexed ones would let a new index change a column's values.
 
 **Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`, and
-`internal/sql/compat/floatresults_test.go`.
+`internal/sql/compat/floatresults_test.go`, where `TestChecksAndFormulasHeedAFloatsPlaces` shows what is left.
 
-**Cost.** A virtual column that compares or spells such a float may now have another value. If it is indexed, a write of
-such a row is refused, as is any whose key Dolt would compute otherwise.
+**Cost.** A computed column of `CREATE TABLE ... SELECT` is a `DOUBLE(255,D)`, where MySQL picks fewer digits.
+
+**Known issue.** In the formula of a virtual column, a `FLOAT(M,D)` is a plain `FLOAT`: as a text it has six digits, and 19.99 does not equal
+19.99. Make the column `STORED`, or use a `DECIMAL`.

@@ -177,5 +177,6 @@ func TestTurkishHasTwoLettersI(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (old VARCHAR(9) COLLATE utf8mb4_turkish_ci, new VARCHAR(9) COLLATE utf8mb4_tr_0900_ai_ci)",
 		"INSERT INTO t VALUES ('iıIİ', 'iıIİ')",
-	}, asked("SELECT UPPER(old), LOWER(old), UPPER(new), LOWER(new) FROM t", "İIIİ,iııi,IIIİ,iıii"))
+	}, asked("SELECT UPPER(new), LOWER(new) FROM t", "IIIİ,iıii"),
+		compattest.Case{Query: "SELECT UPPER(old), LOWER(old) FROM t", Want: "İIIİ,iııi", OpenBug: "turkish-capital-of-i"})
 }

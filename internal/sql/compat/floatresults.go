@@ -201,13 +201,13 @@ func boundsOfResults(ctx *sql.Context, query sql.Node, storedToo bool) (bounds [
 			return nil, err
 		}
 	}
-	const wholeDigits, digitsOfFloat = 20, 24 // the engine makes a DOUBLE of a FLOAT with more
+	const digitsOfDouble, digitsOfFloat = 255, 24 // the engine makes a DOUBLE of a FLOAT with more
 	for _, e := range p.resultsOf(ctx, query) {
 		var own coerce.Bounds
 		if places, known := p.ofFloat(ctx, e); known && (storedToo || !p.isStored(e)) {
-			digits := wholeDigits + places
+			digits := digitsOfDouble
 			if e.Type(ctx) == types.Float32 {
-				digits = min(digits, digitsOfFloat)
+				digits = digitsOfFloat
 			}
 			own = coerce.NewBounds(strconv.Itoa(digits), strconv.Itoa(places), false)
 		}

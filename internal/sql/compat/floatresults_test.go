@@ -78,10 +78,24 @@ func TestAResultTakesNoPlacesFromASubquery(t *testing.T) {
 func TestChecksAndFormulasHeedAFloatsPlaces(t *testing.T) {
 	compattest.Run(t, []string{
 		"CREATE TABLE t (p FLOAT(10,6) CHECK (p >= 0.01), CHECK (p <> 0.1), " +
-			"label VARCHAR(20) AS (CONCAT(p)) STORED, least_one INT AS (p = 0.01))",
+			"label VARCHAR(20) AS (CONCAT(p)) STORED, least_one INT AS (p = 0.01) STORED, shown VARCHAR(20) AS (CONCAT(p)))",
 	},
 		afterWrite("INSERT INTO t (p) VALUES (0.01), (151.20929)", "SELECT label, least_one FROM t ORDER BY p",
 			"0.010000,1; 151.209290,0"),
 		failingWrite("INSERT INTO t (p) VALUES (0.1)", "3819"),
+		compattest.Case{
+			Setup: []string{"INSERT INTO t (p) VALUES (151.20929)"}, Query: "SELECT shown FROM t",
+			Want: "151.209290", OpenBug: "float-with-places-cut-to-six-digits",
+		},
+	)
+}
+
+func TestAFloatsPlacesRefuseNoRowOfAnIndexOrACopy(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (p FLOAT(7,2), wide DOUBLE(40,2), shown VARCHAR(20) AS (CONCAT(p)), KEY (shown))",
+		"INSERT INTO t (p, wide) VALUES (1.5, 1e30)",
+	},
+		afterWrite("DELETE FROM t", "SELECT COUNT(*) FROM t", "0"),
+		afterWrite("CREATE TABLE c AS SELECT MAX(wide) AS m FROM t", "SELECT m > 1e29 FROM c", "1"),
 	)
 }

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -39,14 +38,8 @@ func init() {
 			formula{names: "char_length character_length", fewest: 1, most: 1, result: int32s, compute: charLength},
 			formula{names: "ascii", fewest: 1, most: 1, result: alwaysOf(types.Uint8), compute: firstByte},
 			formula{names: "ord", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: firstCharacter},
-			formula{
-				names: "upper ucase", fewest: 1, most: 1, result: likeFirstText,
-				compute: inCase(strings.ToUpper, strings.ToUpperSpecial),
-			},
-			formula{
-				names: "lower lcase", fewest: 1, most: 1, result: likeFirstText,
-				compute: inCase(strings.ToLower, strings.ToLowerSpecial),
-			},
+			formula{names: "upper ucase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToUpper)},
+			formula{names: "lower lcase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToLower)},
 			formula{names: "reverse", fewest: 1, most: 1, result: likeFirstText, compute: reverseText},
 			formula{names: "left", fewest: 2, most: 2, result: likeFirstText, compute: leftPart},
 			formula{names: "right", fewest: 2, most: 2, result: likeFirstText, compute: rightPart},
@@ -192,12 +185,10 @@ func firstCharacter(a *formulaArgs) any {
 	return code
 }
 
-func inCase(change func(string) string, special func(unicode.SpecialCase, string) string) func(*formulaArgs) any {
+func inCase(change func(string) string) func(*formulaArgs) any {
 	return func(a *formulaArgs) any {
 		if coerce.IsBinary(a.call.typ) {
 			return a.text(0)
-		} else if coerce.HasTurkishCases(a.call.typ) {
-			return special(unicode.TurkishCase, a.text(0))
 		}
 		return change(a.text(0))
 	}

@@ -88,8 +88,10 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 			continue
 		}
 		r.inputs[i] = positionsRead(ctx, value.Expr)
-		if all[i], err = compat.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
-			return nil, err
+		if all[i] = value.Expr; !schema[i].Virtual { // whose values must stay those of the keys that are stored for it
+			if all[i], err = compat.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+				return nil, err
+			}
 		}
 		if all[i], err = compat.AsItRuns(ctx, all[i]); err != nil {
 			return nil, err

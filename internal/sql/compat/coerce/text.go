@@ -29,12 +29,6 @@ func IsMember(typ sql.Type) bool {
 	return collated && (types.IsEnum(typ) || types.IsSet(typ))
 }
 
-// HasTurkishCases reports whether the capital of i is İ under a type, and that of ı is I. The 0900 collations have no such rule.
-func HasTurkishCases(typ sql.Type) bool {
-	text, ok := typ.(sql.StringType)
-	return ok && strings.HasSuffix(text.Collation().Name(), "_turkish_ci")
-}
-
 // Text gives a value that is not NULL as a client would see it, in UTF-8 unless it is binary.
 func Text(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 	if text, ok := value.(string); ok && !types.IsJSON(typ) {

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -54,8 +53,6 @@ func kindOfType(typ sql.Type) valueKind {
 	switch {
 	case types.IsInteger(typ):
 		return integer
-	case coerce.HasTurkishCases(typ):
-		return doubtful
 	case types.IsTextOnly(typ) && typ.(sql.StringType).CharacterSet() == sql.CharacterSet_utf8mb4:
 		return text
 	case types.IsDateType(typ), types.IsDatetimeType(typ):
