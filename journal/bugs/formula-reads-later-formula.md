@@ -11,7 +11,8 @@ one that it reads kept its old value in an `UPDATE`. `ON UPDATE CASCADE` into a 
 
 **Cause.** Nothing refused these definitions.
 
-**Fix.** They get MySQL's errors 3107, 3767 and 3104. A table that is out of order already can still be altered, and so
+**Fix.** They get MySQL's errors 3107, 3767 and 3104, by the table that the last clause leaves.
+A table that is out of order already can still be altered, and so
 mended.
 
 **Test.** `TestAComputedColumnReadsOnlyThoseBeforeIt` and `TestAForeignKeySetsNoGeneratedColumn` in

@@ -22,6 +22,11 @@ func TestAComputedColumnReadsOnlyThoseBeforeIt(t *testing.T) {
 		failingWrite("ALTER TABLE t MODIFY h INT AS (g + 1) STORED FIRST", "3107"),
 		failingWrite("ALTER TABLE t MODIFY b INT DEFAULT (g)", "3767"),
 		failingWrite("CREATE TABLE u (a INT, h INT AS (g + 1), g INT AS (a + 1))", "3107"),
+		failingWrite("ALTER TABLE t MODIFY h INT AS (g + 1) STORED FIRST, ADD KEY (a), RENAME TO u", "3107"),
+		afterWrites("SELECT * FROM t", "2,3,1,5",
+			"ALTER TABLE t MODIFY h INT AS (g + 1) STORED FIRST, MODIFY g INT AS (a + 1) STORED FIRST"),
+		afterWrites("SELECT * FROM t", "1,5,6,7",
+			"ALTER TABLE t MODIFY g INT AS (h + 1) STORED AFTER h, MODIFY h INT AS (a + 5) STORED"),
 		afterWrites("SELECT * FROM t", "5,8,9,7", "ALTER TABLE t MODIFY a INT AFTER h", "UPDATE t SET a = 7"),
 	)
 }

@@ -22,17 +22,18 @@ func inheritAttributes(ctx *sql.Context, columns sql.Schema, query sql.Node) {
 	if session, known := ctx.Session.(Session); known {
 		eachSyntaxNode(session.Statement(), func(c *sqlparser.ColumnDefinition) { declared[c.Name.Lowered()] = true })
 	}
-	readsJSON := false // whose columns the engine describes as NOT NULL
-	transform.Inspect(query, func(node sql.Node) bool {
+	hidesNulls := false // the engine describes the columns of these two as NOT NULL
+	transform.InspectWithOpaque(ctx, query, func(_ *sql.Context, node sql.Node) bool {
 		_, isJSON := node.(*plan.JSONTable)
-		readsJSON = readsJSON || isJSON
+		_, recurs := node.(*plan.RecursiveCte)
+		hidesNulls = hidesNulls || isJSON || recurs
 		return true
 	})
 	for i, column := range columns {
 		if declared[strings.ToLower(column.Name)] {
 			continue
 		}
-		column.Nullable = column.Nullable || readsJSON && !column.PrimaryKey
+		column.Nullable = column.Nullable || hidesNulls && !column.PrimaryKey
 		sources := sourcesOfResult(ctx, query, i)
 		if len(sources) == 1 && sources[0].column != nil {
 			original := sources[0].column

@@ -49,6 +49,8 @@ func TestCreateSelectKeepsDefaultsAndGivesConstantsRoom(t *testing.T) {
 		copied("SELECT * FROM t UNION SELECT * FROM t", "NULL"), copied("SELECT id, 7 AS state FROM t", "0"),
 		copied("WITH w AS (SELECT id, 7 AS state FROM t) SELECT * FROM w", "0"),
 		copied("(WITH w AS (SELECT id FROM t) SELECT id, NULL AS state FROM w)", "NULL"),
+		afterWrites("SELECT * FROM made ORDER BY n", "1,1; 2,NULL", "CREATE TABLE made AS WITH RECURSIVE c AS "+
+			"(SELECT 1 n, 1 p UNION ALL SELECT n + 1, NULL FROM c WHERE n < 2) SELECT * FROM c"),
 		afterWrites("SELECT * FROM made", "1000,-1,1000", "CREATE TABLE made AS SELECT 0 a, 200 b, IF(id, 1, 0) c FROM t",
 			"UPDATE made SET a = 1000, b = -1, c = 1000"),
 	)

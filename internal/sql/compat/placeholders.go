@@ -29,10 +29,16 @@ func PlaceVariables[T sqlparser.SQLNode](
 				if _, isNull := literal.(*sqlparser.NullVal); isNull {
 					literal = forNull
 				}
-				*place = literal
+				*place = withoutCollate(literal)
 			}})
 		}
 	}
+	collates := false // a COLLATE that the statement writes comes before a variable's
+	walkWhole(*root, func(node sqlparser.SQLNode) bool {
+		_, isClause := node.(*sqlparser.CollateExpr)
+		collates = collates || isClause
+		return true
+	})
 	err := rewriteSyntax(root, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		switch n := node.(type) {
 		case *sqlparser.ColName:
@@ -47,7 +53,11 @@ func PlaceVariables[T sqlparser.SQLNode](
 			}
 			outer := &sqlparser.ParenExpr{Expr: typed}
 			made[outer] = n.Name
-			places = append(places, Placeholder{n.Name.Lowered(), func(literal sqlparser.Expr) { inner.Expr = literal }})
+			places = append(places, Placeholder{n.Name.Lowered(), func(literal sqlparser.Expr) {
+				if inner.Expr = literal; collates {
+					inner.Expr = withoutCollate(literal)
+				}
+			}})
 			return outer, err
 		case *sqlparser.Select:
 			for _, result := range plainResults(n) {
@@ -72,6 +82,13 @@ func PlaceVariables[T sqlparser.SQLNode](
 		return node, nil
 	})
 	return places, err
+}
+
+func withoutCollate(e sqlparser.Expr) sqlparser.Expr {
+	if clause, ok := e.(*sqlparser.CollateExpr); ok {
+		return clause.Expr
+	}
+	return e
 }
 
 // splitAssignments makes a block of each SET of several variables in a procedure. MySQL too runs them as statements of

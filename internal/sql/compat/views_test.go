@@ -162,3 +162,11 @@ func TestViewsThatAMergeMadeCyclicAreRefusedEarly(t *testing.T) {
 	assert.Equal(t, "a", conn.Ask("SELECT column_name FROM information_schema.columns WHERE table_name = 't'"))
 	conn.Must(t, "CREATE OR REPLACE VIEW w AS SELECT a FROM t", "SELECT * FROM v")
 }
+
+func TestAViewKeepsTheSpellingOfMemberOf(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (j JSON)", "CREATE VIEW v AS SELECT j FROM t WHERE 1 MEMBER OF (j)"},
+		compattest.Case{
+			Query: "SELECT LOWER(view_definition) LIKE '%member of%' FROM information_schema.views WHERE table_schema = 'db'",
+			Want:  "1", OpenBug: "restated-spellings-leak",
+		})
+}

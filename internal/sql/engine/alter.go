@@ -25,7 +25,7 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 	return schema, rows, asDropError(s.current.meant.AST, err)
 }
 
-// alter runs all steps but the last, which it begins.
+// alter runs all steps but the last, which it may only begin.
 func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Schema, _ sql.RowIter, err error) {
 	var altered compat.Altered
 	s.current.movesColumn = false
@@ -50,6 +50,15 @@ func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Sc
 		}
 	}
 	steps := slices.Concat(plan.Early, plan.Late)
+	// A table that is out of order already may be changed, and so mended.
+	lastOfColumns := -1
+	if isStored && stored.CheckFormulaOrder() == nil {
+		for i, step := range steps {
+			if slices.ContainsFunc(step.Statements, func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil }) {
+				lastOfColumns = i
+			}
+		}
+	}
 	for i, step := range steps {
 		if i == len(plan.Early) { // a CONVERT TO is among the late ones
 			if err := s.convertColumns(ctx, alter); err != nil {
@@ -60,10 +69,30 @@ func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Sc
 			if err := s.runStep(ctx, step); err != nil {
 				return nil, nil, plan.Restate(err)
 			}
+			if i == lastOfColumns {
+				if err := s.checkFormulaOrder(ctx, alter.Table); err != nil {
+					return nil, nil, err
+				}
+			}
 		}
 	}
 	schema, rows, err := s.query(ctx, Statement{Text: s.current.meant.Text, AST: steps[len(steps)-1]}, nil)
-	return schema, rows, plan.Restate(err)
+	if err != nil || lastOfColumns < len(steps)-1 {
+		return schema, rows, plan.Restate(err)
+	}
+	result, err := sql.RowIterToRows(ctx, rows)
+	if err == nil {
+		err = s.checkFormulaOrder(ctx, alter.Table)
+	}
+	return schema, sql.RowsToRowIter(result...), plan.Restate(err)
+}
+
+func (s executor) checkFormulaOrder(ctx *sql.Context, name sqlparser.TableName) error {
+	t, err := s.tableNamed(ctx, name)
+	if stored, ok := t.(*table.Table); ok {
+		return stored.CheckFormulaOrder()
+	}
+	return err
 }
 
 func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {

@@ -88,6 +88,7 @@ func TestAProceduresTextHasItsCollation(t *testing.T) {
 	c.must("ALTER TABLE t MODIFY name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, ADD KEY (name)")
 	c.expect("CALL exactly('A')", "0")
 	c.expect("CALL exactly('a')", "1")
+	c.expect("CALL loosely()", "3,1")
 	c.must("SET NAMES latin1")
 	c.expect("CALL exactly('a')", "1")
 	c.must("SET NAMES utf8mb4", "ALTER DATABASE atlas COLLATE utf8mb4_bin")

@@ -32,10 +32,5 @@ func checkFormulaOrder(l *layout.Layout) error {
 	return nil
 }
 
-// keepFormulaOrder lets a table that is out of order already be changed, and so mended.
-func keepFormulaOrder(old, next *layout.Layout) error {
-	if err := checkFormulaOrder(next); err != nil && checkFormulaOrder(old) == nil {
-		return err
-	}
-	return nil
-}
+// CheckFormulaOrder is for an ALTER TABLE, whose clauses may pass through a wrong order on their way.
+func (t *Table) CheckFormulaOrder() error { return checkFormulaOrder(t.currentLayout()) }

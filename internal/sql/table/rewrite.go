@@ -81,9 +81,6 @@ func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.De
 	if err != nil {
 		return err
 	}
-	if err := keepFormulaOrder(table.layout, l); err != nil {
-		return err
-	}
 	empty := emptyContents(l)
 	if l.AutoIncrement >= 0 {
 		empty.autoIncrement = max(table.autoIncrement, compat.FirstKey(ctx))

@@ -174,6 +174,11 @@ CREATE PROCEDURE exactly(word VARCHAR(9)) BEGIN
   SELECT COUNT(*) FROM t WHERE name = exact;
 END //
 CREATE PROCEDURE earlier(revision VARCHAR(9)) SELECT COUNT(*), revision = 'MAIN' COLLATE utf8mb4_0900_ai_ci FROM t AS OF revision //
+CREATE PROCEDURE loosely() BEGIN
+  DECLARE revision VARCHAR(9) CHARACTER SET utf8mb4 COLLATE utf8mb4_bin DEFAULT 'main';
+  DECLARE n INT DEFAULT (SELECT COUNT(*) FROM t AS OF revision);
+  SELECT n, 'MAIN' COLLATE utf8mb4_0900_ai_ci = revision;
+END //
 CREATE PROCEDURE twice(INOUT n INT) BEGIN SET n = 2 * n; SELECT 'done'; END //
 DELIMITER ;
 CALL dolt_commit('-Am', 'procedures');
