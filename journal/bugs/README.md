@@ -326,6 +326,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`DATE_FORMAT`, `MONTHNAME` and `DAYNAME` ignore the connection's collation](date-text-ignores-connection-collation.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
+| 2 | fixed | [`MATCH` fails for a word that a table has in two spellings](fulltext-fails-on-two-spellings.md) |
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
 | 2 | fixed | [`GROUP_CONCAT ... ORDER BY` a `TIME` sorts it as a text](group-concat-sorts-times-as-texts.md) |
@@ -454,7 +455,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
 | 2 | partly fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
-| 2 | fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
+| 2 | partly fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
 | 2 | fixed | [A generated value depends on the collation of the connection that writes or merges the row](formula-follows-connection-collation.md) |
 | 2 | fixed | [A generated column may read itself, or a later generated one](formula-reads-later-formula.md) |
@@ -493,8 +494,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
 | 2 | fixed | [A `TIME` is stored in a `JSON` column as its microseconds, and -2.5 in a `BIT` as 3](time-stored-in-json-as-number.md) |
-| 2 | fixed | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
+| 2 | open | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
 | 2 | fixed | [An upsert that meets two rows through two unique keys overwrites the other row than MySQL does](upsert-picks-key-by-name.md) |
+| 2 | fixed | [A view that reads itself stalls `information_schema`](view-of-itself-hangs-listings.md) |
 | 2 | fixed | [A virtual column of a date or an ENUM reads as Unix seconds, a text with a time, or a member's number](virtual-column-is-not-converted.md) |
 | 2 | fixed | [Three writes store other values than MySQL's, with no error](written-values-differ.md) |
 | 2 | fixed | [FOUND_ROWS(), the matched rows of an UPDATE, and ROW_COUNT() are wrong for common statements](wrong-row-counts.md) |
@@ -520,6 +522,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
+| 3 | open | [The restated text of a spelling that the parser lacks is stored and shown](restated-spellings-leak.md) |
 | 3 | fixed | [A key that restricts refuses a child that a cascade would delete first](restrict-comes-before-cascade.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
