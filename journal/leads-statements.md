@@ -11,3 +11,5 @@ Each was tried beside MySQL 9.6, and is left as it is.
   a default on a `TEXT` column, `NULL` on a key's column, `SET DEFAULT` on a generated column (which has no effect), a
   rename that a formula follows, a formula or check on an `AUTO_INCREMENT` column, and a new `NOT NULL` date or shape.
   After `ALTER ... DROP DEFAULT`, a nullable column takes NULL where MySQL demands a value.
+- **In a procedure, `SET i = '12x' + 1`** gives 13, where MySQL fails. Seen once, and not mended.
+- **`INSERT ... SELECT ... LEFT JOIN` of the target, with `ON DUPLICATE KEY UPDATE`,** got error 1054 once, and not in two further tries.

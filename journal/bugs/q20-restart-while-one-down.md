@@ -15,6 +15,10 @@ others what it may have forgotten.
 place of the missing answer, even on an old disk. The script passes. [A farewell](../a-farewell.md) has the rules, and shows
 that there is no fix for a crash.
 
+An independent, model-run test then showed that the probes of a fourth primary without a vote make the witness forget. A change that
+has the witness pass over such a node, unless it claims to lead, passed that test's script and 2,000 seeds. It is not in the
+product, since it touches Raft's safety and has had no independent test.
+
 **Test.** `TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown` in `test/operations`, and `farewell_test.go` in
 `internal/primary/consensus`. `TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes` in `restart_test.go` beside it shows what is
 left.
