@@ -181,6 +181,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A mirror jumps back over many changes and applies them a second time](mirror-replays-old-pushes.md) |
 | 1 | fixed | [A mirror brings a deleted branch back after its Dolt source collects](mirror-revives-branch-after-gc.md) |
 | 1 | fixed | [The `mirrors` setting destroys a database's own writes without asking](mirrors-setting-overwrites.md) |
+| 1 | fixed | [A new URL in `mirrors` that names a clone of the source deletes every branch but one](new-url-to-clone-deletes-branches.md) |
 | 1 | fixed | [On a Dolt server that only takes pushes, every restore is followed](q1-restore-after-pushes.md) |
 | 1 | partly fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
 | 1 | fixed | [A restore during an election brings a deleted branch back](q2-restore-during-election.md) |

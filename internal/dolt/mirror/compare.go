@@ -113,9 +113,9 @@ func (c *copier) plan(
 			return c.checkRestored(ctx, view, next, was, at, updates)
 		case refuseLosses:
 			if c.moved {
-				if shown, err := c.lineageOf(ctx, next, was, at); err != nil {
+				if same, err := c.isSameSource(ctx, next, was, at); err != nil {
 					return err
-				} else if shown == later || shown == hasRoot {
+				} else if same {
 					return c.checkRestored(ctx, view, next, was, at, updates)
 				}
 			}
@@ -128,6 +128,16 @@ func (c *copier) plan(
 	}
 	write.Approve = approve
 	return write, checkRelated(ctx, view, c.database, c.store, write.Moves, next.withheld)
+}
+
+// isSameSource reports whether a new URL leads to the source that was followed. A clone of that has its last state too.
+func (c *copier) isSameSource(ctx context.Context, next *synced, was, at cursor) (bool, error) {
+	shown, err := c.lineageOf(ctx, next, was, at)
+	if err != nil || shown != later && shown != hasRoot {
+		return false, err
+	}
+	cloned, err := clonedBranches(ctx, next.refs)
+	return len(cloned) == 0, err
 }
 
 // look reads the source's present refs.

@@ -235,6 +235,19 @@ func TestAnotherURLOfTheSameSourcePausesNothing(t *testing.T) {
 	}
 }
 
+func TestAnotherURLOfACloneThatHasTheSourcesFilesPauses(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		s := newStory(t, pushes)
+		s.change(topic, s.dolt.commit("work"))
+		s.change(mainRef, s.dolt.commit("the latest change"))
+		s.voter.leader.Store(nil)
+		s.voter.await(mirror.OnLeader, "")
+		s.dolt.write(targets{topic: {}, tracking: s.refs[topic]}, pushes)
+		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"})
+		require.True(t, v.pausesOrLeaves(s.refs))
+	}
+}
+
 func TestAnotherURLInTheSettingIsNoConsentToALoss(t *testing.T) {
 	s := newStory(t, false)
 	s.change(topic, s.dolt.commit("work"))
