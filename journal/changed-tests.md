@@ -477,7 +477,8 @@ that run on the real clock were repeated 5 to 15 times, four packages at once on
 The whole difference from the release was read, file by file, by a model that wrote none of it: each test, fixture and checker that
 lost a line, what was inserted into released tests, and the restorations of the two sections above. The verdicts are model-labelled.
 The changed SQL answers of the engine's suite were asked of MySQL 9.6 again, and held. `.ci/run` is unchanged, and no test file is gone.
-The three restorations of the last section are sound. Those of this one have had no other reader.
+The three restorations of the last section are sound. Those of this one (`4f6f1b0f`, `494e4566` and `960605ef`) were read by a second
+model, which found them as strict or stricter. `TestACopyCostsWhatFollowingDid` then passed 12 runs of 12, and 4 of 4 under the race detector.
 
 ### Restored
 
@@ -544,7 +545,26 @@ a flag's text. The other tests are newer than the release.
 
 | Change | Verdict |
 |---|---|
-| Expected failures of floats with places, a renamed table's keys, a procedure's `ENUM` and `HAVING` beside a subquery | They became plain tests, with more cases. But one was **dropped while it still fails**: `price = 19.99` over `price UNION ALL 1.5e0` counts 1 in MySQL and 0 here. Only its form with a `LIMIT` is tested, and [the bug's note](bugs/float-places-count-truncated.md) says why |
+| Expected failures of floats with places, a renamed table's keys, a procedure's `ENUM` and `HAVING` beside a subquery | They became plain tests, with more cases. One was dropped while it still failed, and **is back** as an expected failure in `floatresults_test.go`: `price = 19.99` over `price UNION ALL 1.5e0` counts 1 in MySQL and 0 here. [The bug's note](bugs/float-places-count-truncated.md) says why |
 | `SUM(price)` is compared with 20.09, and not shown | As strict: `floatresults_test.go` has what each protocol shows |
 | `TestAPushKeepsTheAttributesOfANumber`, an expected failure that wanted a refusal | Follows the fix, which takes the push. `test/dolt` asserts the attributes |
 | `TestEqualRowsWithKeysFromTwoCountersAreNotTakenForOne` gives its keys itself | The same assertions, on a state that inserts in turn no longer reach |
+
+### From `960605ef` to `92d561b8`
+
+Every test file that lost a line was read by a model that wrote none of them. The verdicts are model-labelled. The new cases of collations,
+floats and `TEXT(n)` were run on MySQL 9.6, and held; the two new digests of `enginetest/recorded` were not asked again. The two
+restorations have had no other reader.
+
+| Change | Verdict |
+|---|---|
+| `awaitCollected` asks for the chunk before its query | **Weaker, and restored.** It demanded both answers, but could leave the chunk in a relay's cache, which two callers take to be without it. It now also collects until the chunk is gone again. `TestAWholeRelayCollectsWhatItHasPassedOn` fails if `DropSpareCache` does nothing |
+| The operators' test has `utf8mb4_0900_bin` for the Spanish collation | **Weaker, and partly restored.** The Spanish one is compared again. It now weighs `ß` as `ss`, so 345 and 324 of 1,500 statements go direct: its bound is a fifth, and only the binary one has a quarter |
+| Beside Dolt, tables with `utf8mb4_0900_as_cs` get texts on whose order both agree; two recorded queries have MySQL's answers | **Weaker there, of need**: Dolt's order is not MySQL's. The hard texts' trees are still compared with Dolt's, and that order with MySQL |
+| Turkish `UPPER` and `LOWER`, and a float's places in a virtual column, became expected failures | **Weaker**, as their fixes were undone. The virtual `p = 0.01` is now stored; the expected failure has only a virtual `CONCAT` |
+| A node with an upstream of the first release must get its data, where it had to say that it was not ready | Stricter for that upstream. The product's rule of "not ready" went with its assertion; `faults/promotion` still demands the finding of incomplete data |
+| A second squash no longer has to take edits of the column that the first brought | Follows a rule that was withdrawn. That merge is no longer asserted; six cases demand that no value is lost |
+| A view of itself is refused, so two tests make the cycle through `db/main`, one with 900 `OR`s for 300 | As strict: the depth limit must still be met, and the shallow cycle must fail too. MySQL also refuses the definition, but with 1146, not 1462 |
+| Three `DESCRIBE`s of the suite are skipped | Sound. MySQL contradicts them, and package `compat` has its answers |
+| `seed` of a node at a fork exits with 2; a relay must refuse a commit below the floor; `Müller` equals `Mueller` | Stricter. The last two were expected failures |
+| `textorder`, `reflog/epoch`, `repotest`, `consensus/sim`, `sim_node` and `restart`, `enginetest/clone`, the procedures' store, an address in `promote`'s message | As strict or stricter, with the same seeds and rounds |

@@ -47,6 +47,10 @@ func (a *atlas) awaitCollected(hash string, n *localcluster.Node) {
 		err := db.QueryRowContext(ctx, "SELECT COUNT(*) FROM places AS OF ?", hash).Scan(&count)
 		return errors.Join(kept, unless(errorCode(err) == codeMissing, "it answers with %d rows, or %v", count, err))
 	})
+	a.await(n.Name+" has dropped what the query fetched", func(ctx context.Context) error {
+		a.collect(n)
+		return a.lacks(ctx, n, hash)
+	})
 }
 
 // lacks asks a voter or a relay for the chunk itself, since SQL also refuses a commit that is stored but no longer in

@@ -24,6 +24,7 @@ func TestOperatorsAnswerAsTheEngineDoes(t *testing.T) {
 		// Of a collation in which a character may weigh as two, the direct path leaves more to the engine.
 		for collation, leastDirect := range map[string]uint64{
 			"utf8mb4_0900_bin": operatorStatements / 4, "utf8mb4_0900_ai_ci": operatorStatements / 5,
+			"utf8mb4_es_0900_ai_ci": operatorStatements / 5,
 		} {
 			t.Run(fmt.Sprint(seed, "/", collation), func(t *testing.T) {
 				if os.Getenv("RELAYCHAIN_TEST_MYSQL") == "" {
