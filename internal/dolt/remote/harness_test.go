@@ -220,6 +220,7 @@ func (c *client) upload() (files []*remotesapi.UploadedFile, err error) {
 	defer clear(c.made)
 	var file bytes.Buffer
 	writer, addrs := tablefile.NewWriter(&file), slices.Collect(maps.Keys(c.made))
+	slices.SortFunc(addrs, func(a, b chunk.Addr) int { return bytes.Compare(a[:], b[:]) }) // the ID depends on the order
 	for _, addr := range addrs {
 		require.NoError(c.t, writer.Add(addr, c.pack(c.made[addr])))
 	}

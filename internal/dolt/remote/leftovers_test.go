@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"encoding/binary"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -74,6 +75,22 @@ func TestALocatedChunkKeepsItsLengthWhenATwinPushStoresIt(t *testing.T) {
 	require.Len(t, raw, int(located.Ranges[0].Length))
 	_, err = tablefile.DecodeRecord(head, raw)
 	require.NoError(t, err)
+}
+
+func TestAnUploadOutlastsTheCommitOfATwinThatSentTheSameFile(t *testing.T) {
+	w := newWorld(t, 0)
+	slow, quick := w.open("writer"), w.open("writer")
+	head := dolttest.Commit(t, slow, "twin", w.main)
+	maps.Copy(quick.made, slow.made)
+	files, err := slow.upload()
+	require.NoError(t, err)
+
+	require.NoError(t, quick.add())
+	quick.expect(true, quick.prepare(targets{topic: head}))
+	_, err = slow.AddTableFiles(slow.ctx, &remotesapi.AddRequest{Path: slow.path, Files: files})
+	require.NoError(t, err)
+	slow.expect(true, slow.prepare(targets{topic + "2": head}))
+	require.Equal(t, head, w.refs()[topic+"2"])
 }
 
 func TestARefusedPushLeavesTheUploadsThatAnotherReliesOn(t *testing.T) {

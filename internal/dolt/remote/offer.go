@@ -100,6 +100,7 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 		}
 	}
 	s.uploads.add(files)
+	s.uploads.claim(files)
 	return &remotesapi.Outcome{Success: true}, nil
 }
 

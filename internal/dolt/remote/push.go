@@ -227,7 +227,7 @@ func (p *push) dropStored(ctx context.Context) {
 	defer view.Release()
 	for file := range p.used {
 		if isStored(view, file) {
-			p.server.uploads.drop(file)
+			p.server.uploads.dropUnlessAwaited(file)
 		}
 	}
 }

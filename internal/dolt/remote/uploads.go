@@ -46,6 +46,8 @@ type upload struct {
 	// file or in the store.
 	added         bool
 	used, checked time.Time
+	// unclaimed counts the pushes that have sent the file and have yet to add it. Twins send the same one.
+	unclaimed int
 	// doubted says that a collection may have taken such a child since.
 	doubted atomic.Bool
 	// tried is set once a Commit that names the file may have made an entry.
@@ -75,9 +77,12 @@ func (u *uploads) receive(key uploadKey, size int64, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if known := u.files[key]; known == nil || !known.added && !known.tried.Load() {
+	if known := u.files[key]; known == nil {
 		u.files[key] = &upload{File: file, key: key, size: size}
+	} else if !known.added && !known.tried.Load() {
+		u.files[key] = &upload{File: file, key: key, size: size, unclaimed: known.unclaimed}
 	}
+	u.files[key].unclaimed++
 	for _, other := range u.files {
 		if other.key.database == key.database && other.key.user == key.user && (other.key == key || !other.added) {
 			other.used = time.Now()
@@ -179,10 +184,33 @@ func (u *uploads) add(files fileSet) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, file := range files {
+		if resent := u.files[file.key]; resent != nil {
+			file.unclaimed = resent.unclaimed
+		}
 		u.files[file.key] = file
 		file.added = true
 		file.used, file.checked = time.Now(), time.Now()
 		file.doubted.Store(false)
+	}
+}
+
+// claim notes that one push that sent some files has added them.
+func (u *uploads) claim(files fileSet) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, file := range files {
+		if present := u.files[file.key]; present != nil {
+			present.unclaimed = max(present.unclaimed-1, 0)
+		}
+	}
+}
+
+// dropUnlessAwaited keeps a file that another push is about to add.
+func (u *uploads) dropUnlessAwaited(file *upload) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.files[file.key] == file && file.unclaimed == 0 {
+		delete(u.files, file.key)
 	}
 }
 
