@@ -1,6 +1,6 @@
 # Leads from the last checks
 
-Independent, model-run checks between cb104de and b493d60 recorded clients' requests under faults, each run once.
+Independent, model-run checks between cb104de and 92d561b recorded clients' requests under faults, each run once.
 None lost a confirmed
 write or revived a branch. Their checker shares no code with the project's, and caught all of 15 records that were spoilt on purpose. That was not
 repeated for the runs from 49d003f on.
@@ -18,8 +18,9 @@ repeated for the runs from 49d003f on.
 | Five voters, and huge commits | 623bebb | 18,090 | 71 | 1: [503 from the feed](bugs/filling-node-denies-the-past.md) of a replica that was filling in its log |
 | A relay's promotion, with 52 s of load | 0f6684d | 11,310 | 32 | none |
 | Ten, with 19 promotions, two upgrades, old relays and power losses | 49d003f | 206,948 | 1,039 | On voters that still ran 9cc68fa, five conditional inserts and some refusals; two nodes that the harness had stranded; one documented refusal of `AS OF` |
-| Four, with 66 orderly restarts of a voter while another was away | 2c07893 to b493d60 | 86,000 | 396 | 1, which that check put down to a known issue |
+| Four, with 66 orderly restarts of a voter while another was away | 2c07893 to b493d60 | 86,000 | 396 | 1: a write landed after its connection was lost, as the promise allows |
 | An upgrade from 9cc68fa | the same | 21,000 | | 8 wrong answers and 26 refusals, all by voters that still ran 9cc68fa or under such a leader |
+| Two promotions, with 100 s of load | 92d561b | 17,949 | 57 | none |
 
 These were seen or suspected, and have not been reproduced or mended.
 
@@ -41,3 +42,5 @@ These were seen or suspected, and have not been reproduced or mended.
 - A second unnamed index on an expression gets error 1060. `DELETE IGNORE` gets 1451 on a table with two foreign keys. Some messages of
   error 1451 have an empty database name.
 - `LOCATE` under the collations of languages, three rare orders, and a text against a `TIME` in a row differ from MySQL.
+- `ALTER TABLE ... CONVERT TO ..., COLLATE ...` gets error 1235, which 9cc68fa ran. Mixed `USE` and `FORCE INDEX` hints are accepted, which
+  MySQL refuses.
