@@ -14,7 +14,7 @@ fraction, and made NULL of it.
 
 **Fix.** Such a value is a `TIME(6)` in a row (`compat/operandkinds.go`). Rows of 22 types were then compared with MySQL under each
 operator. That showed that an `ENUM` in a row was ordered by its number, and not by its name as it is alone, which is fixed too
-(`compat/kinds.go`). A tester also saw a constant lose its time of day beside a `DATE`, in a row that had a column too. Each pair now
+(`compat/kinds.go`). That test also saw a constant lose its time of day beside a `DATE`, in a row that had a column too. Each pair now
 has the rule of two single values. The first fix also left `<=>` taking NULL for any time, so that is now spelt out pair by pair.
 
 Two differences were seen and left. In a row, MySQL compares a `TIME` with a text as two texts, so that 10:30:00 comes before `'9:00'`. And
