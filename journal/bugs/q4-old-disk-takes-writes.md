@@ -14,7 +14,7 @@ down. A deleted branch showed, and a position was used twice.
 **Fix.** A voter keeps [a milestone](../a-milestone-outside-the-data.md) outside its data directory. If no voter has
 that entry, they wait for `promote`. If the configuration's directory is read-only the milestone goes beside the data,
 and a voter that may write in neither place does not start. If the milestones are rolled back too, a running follower
-stops the group before it answers, since a cold start waits for the followers' reports. A tester found followers that
+stops the group before it answers, since a cold start waits for the followers' reports. An independent, model-run test found followers that
 came too late for that, because their dials had gone unanswered and the kernel repeats those ever more rarely. So a dial
 now begins a further attempt each second. A group that knows no follower waits too, since its copy may be from before
 the first one joined.
