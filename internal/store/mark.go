@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -65,9 +66,13 @@ func (p *pass) begin(ctx context.Context) error {
 		return err
 	}
 	s.barrier.marking = true
+	// They are sorted, since the order of the map depends on addresses, and a simulation must be able to replay.
+	var leased []chunk.Addr
 	for lease := range s.barrier.leases {
-		s.barrier.shade(lease.roots...)
+		leased = append(leased, lease.roots...)
 	}
+	slices.SortFunc(leased, func(a, b chunk.Addr) int { return bytes.Compare(a[:], b[:]) })
+	s.barrier.shade(leased...)
 	s.mu.Unlock()
 
 	s.merger.mu.Lock()

@@ -680,6 +680,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | fixed | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
 | 3 | fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
+| 3 | fixed | [A simulation in a fixed order does not always replay](replay-depends-on-addresses.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |

@@ -52,6 +52,8 @@ type depot struct {
 	shipments map[uint64]*Shipment
 	// watchers are told of each new shipment, under mu.
 	watchers map[*shipper]struct{}
+	// shippers counts those that there have been.
+	shippers uint64
 	sweeping bool
 	// firstCopy is the latest first copy, or nil.
 	firstCopy *Shipment
@@ -97,7 +99,7 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
 	d.shipments[notice.ID] = s
-	for watcher := range d.watchers {
+	for _, watcher := range inOrder(d.watchers) {
 		watcher.push(s)
 	}
 	if !d.sweeping {

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -75,14 +74,16 @@ func (r *referrer) step(now time.Duration) bool {
 	defer r.x.depot.mu.Unlock()
 	r.seatNewcomers()
 	extent := r.spool.extent()
-	for sh, s := range r.seats {
+	for _, sh := range inOrder(r.seats) {
+		s := r.seats[sh]
 		if _, connected := r.x.depot.watchers[sh]; !connected || !sh.observe(s, extent) {
 			r.chain.remove(s.member)
 			delete(r.seats, sh)
 		}
 	}
 	r.referring = r.chain.update(now, extent)
-	for sh, s := range r.seats {
+	for _, sh := range inOrder(r.seats) {
+		s := r.seats[sh]
 		var to referral
 		if s.source != nil && r.referring {
 			to = referral{Address: s.source.address, Hops: len(r.seats)}
@@ -104,7 +105,7 @@ func (r *referrer) seatNewcomers() {
 		}
 	}
 	earlier := func(a, b *shipper) int { return a.sibling.since.Compare(b.sibling.since) }
-	for _, sh := range slices.SortedFunc(maps.Keys(newcomers), earlier) {
+	for _, sh := range slices.SortedStableFunc(slices.Values(inOrder(newcomers)), earlier) {
 		sh.mu.Lock()
 		r.seats[sh] = seat{r.chain.add(&sh.sibling, headway{moved: sh.moved}), newcomers[sh]}
 		sh.mu.Unlock()

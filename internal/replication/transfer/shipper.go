@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 // shipper sends shipments to one caller, a part at a time, and keeps only an offset for each.
 type shipper struct {
 	*caller
+	// number counts the depot's shippers.
+	number uint64
 	// more wakes run.
 	more    chan struct{}
 	sibling sibling
@@ -67,8 +71,16 @@ func newShipper(c *caller) *shipper {
 	}
 	c.depot.mu.Lock()
 	defer c.depot.mu.Unlock()
+	c.depot.shippers++
+	sh.number = c.depot.shippers
 	c.depot.watchers[sh] = struct{}{}
 	return sh
+}
+
+// inOrder lists some shippers, the oldest first. A map's own order depends on their addresses, which would keep a
+// simulation from being replayed.
+func inOrder[V any](shippers map[*shipper]V) []*shipper {
+	return slices.SortedFunc(maps.Keys(shippers), func(a, b *shipper) int { return cmp.Compare(a.number, b.number) })
 }
 
 // push offers a new shipment. The caller holds the depot's lock.
