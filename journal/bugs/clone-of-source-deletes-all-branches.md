@@ -13,10 +13,10 @@ and did not pause.
 replayed those deletes as a user's.
 
 **Fix.** Before it takes the first of several deletes in a row, the mirror reads on to their end. If no branch is left there, which no user
-can bring about, it pauses (`internal/dolt/mirror/wipes.go`). A delete that is the last root of a read is taken without that, so that no
-ordinary delete waits. If a clone's first delete happens to end a read of 8 MiB, that one branch is deleted before the pause.
+can bring about, it pauses (`internal/dolt/mirror/wipes.go`). Only a delete that ends the journal is taken without that, so that no
+ordinary delete waits. At first that went for any delete that ended a read of 8 MiB, so a clone could still delete one branch before the pause.
 
 **Test.** `TestACloneThatHasTheSourcesJournalDeletesNoBranch` in `internal/dolt/mirror/restores_test.go`, seen to fail without the fix. The
-script that showed it passes.
+script that showed it passes. `TestAClonesFirstDeleteIsNotTakenWhenItEndsARead` in `clones_test.go` was seen to fail with that first rule.
 
-**Cost.** The roots of a run of deletes are read twice.
+**Cost.** The roots of a run of deletes are read twice, and so is the part of a busy journal that follows a delete.

@@ -16,4 +16,4 @@ mirror paused, and then all reads got error 1297.
 **Test.** `TestADeleteOfAPushedBranchBeforeACollectionIsFollowed` in `internal/dolt/mirror/restores_test.go`, seen to fail without the fix.
 The script that showed it passes.
 
-**Cost.** A clone that is collected before the mirror looks [is followed](q1-restore-looks-like-collection.md).
+**Cost.** A clone that is collected before the mirror looks needs [another sign](q1-restore-looks-like-collection.md).

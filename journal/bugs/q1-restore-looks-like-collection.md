@@ -22,6 +22,14 @@ the fix.
 **Tries that failed.** Taking a working set of the cursor's own second for a later one. The script then failed, since all its
 steps took less than a second.
 
+**A clone that was collected** and then served in the source's place lost all branches but one in the same way. Its tracking
+refs are [no sign of it](deleted-pushed-branch-pauses-mirror.md). But Dolt makes `refs/internal/create` with each database,
+and no user can delete that. With Dolt 2.3.0 it outlasted `dolt_gc()`, `dolt gc --full` and a backup's restore, and a clone
+lacked it. So the cursor now notes whether its root has that ref, and a source that has lost it counts as another store.
+`TestACloneThatWasCollectedDeletesNoBranch` in `clones_test.go` was seen to fail without this, and so was a run with Dolt.
+The cursor has one more field. An earlier release drops it, and a mirror gains it with its next entry. A source that is itself a
+clone has no such ref to lose: it can push its branches, delete them and collect, and then has the refs of its own clone.
+
 **What is left.** A restore that lost only new branches or tags, from a store that was collected. No mirror can tell it
 from a user's deletes. With Dolt 2.3.0, a collected store was copied. In the original a branch was created, given a
 commit and deleted, and `dolt_gc()` was run. Its root and every table file, in name and bytes, then equalled those of
@@ -31,4 +39,4 @@ root and those files. So a mirror must treat both alike. Pausing was the first d
 cleaned up, and kept the deleted branch on every replica. `TestARestoreThatLostOnlyNewBranchesIsNotFollowed` is the
 expected failure.
 
-**Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. It also deletes the branches that a clone lacks, if that is collected and then served in the source's place. Stop the mirror before a restore; `relaychain undo` brings them back.
+**Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. If the source is itself a clone, the mirror also deletes the branches that another clone lacks, if that is collected and then served in its place. Stop the mirror before a restore; `relaychain undo` brings them back.

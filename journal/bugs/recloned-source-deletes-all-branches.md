@@ -17,7 +17,7 @@ the mirror. So does the delete of a branch that a source with one branch has a r
 collection. A new URL in the setting gets the checks of a first copy. A first try paused for every source that had lost that state.
 But one without a journal shows no sign of its collections, so its ordinary deletes paused the mirror too.
 
-A clone that is collected before the mirror looks is followed, as [other such restores](q1-restore-looks-like-collection.md) are: taking its
+A clone that is collected before the mirror looks is followed if the source was a clone too, as [other such restores](q1-restore-looks-like-collection.md) are: taking its
 tracking refs for a sign [paused everyday deletes](deleted-pushed-branch-pauses-mirror.md). So is one branch that is pushed to a new
 `file://` remote in the old one's place. The manual says to stop the mirror before such a restore.
 

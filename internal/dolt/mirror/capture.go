@@ -51,13 +51,14 @@ type journalPart struct {
 	roots  []journal.Root
 	chunks []journal.Record
 	end    journal.Place
+	more   bool
 	err    error
 }
 
 func (c *capture) read(ctx context.Context) *journalPart {
 	part := new(journalPart)
 	part.roots, part.err = c.tail.Next(ctx, func(r journal.Record) { part.chunks = append(part.chunks, r) })
-	part.end = c.tail.Reached()
+	part.end, part.more = c.tail.Reached(), c.tail.More()
 	return part
 }
 
@@ -99,7 +100,7 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 	if len(roots) == 0 && len(c.synced.withheld) > 0 {
 		roots = []journal.Root{c.capture.last} // an operator may have made way for what was withheld
 	}
-	for rest := (batch{roots: roots}); len(rest.roots) > 0; rest.roots = rest.roots[1:] {
+	for rest := (batch{roots: roots, more: part.more}); len(rest.roots) > 0; rest.roots = rest.roots[1:] {
 		changed, err := c.step(ctx, &rest)
 		if err != nil {
 			return round, err
@@ -162,7 +163,7 @@ func (c *copier) step(ctx context.Context, rest *batch) (Round, error) {
 	root := rest.roots[0]
 	next, err := c.load(ctx, &c.capture.chunks, root.Addr)
 	if err == nil {
-		err = c.checkWipe(ctx, rest.roots, next.refs)
+		err = c.checkWipe(ctx, rest, next.refs)
 	}
 	if err != nil {
 		return Round{}, err
@@ -189,7 +190,7 @@ func (c *copier) step(ctx context.Context, rest *batch) (Round, error) {
 		gap = noteGap(view, &write, "a change that the log would refuse was withheld")
 	}
 	if len(write.Moves) > 0 || len(write.Properties) > 0 {
-		c.capture.cursor.Last = root
+		c.capture.cursor.Last, c.capture.cursor.Original = root, next.original
 		write.Properties[property.Cursor] = asJSON(c.capture.cursor)
 	}
 	write.Source = &c.capture.chunks

@@ -35,6 +35,7 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if err != nil {
 		return Round{}, err
 	}
+	at.Original = next.original
 	if c.lasting && (c.caution == refuseRestores || c.moved) && at.isBehind(was) {
 		return Round{}, fmt.Errorf("%w: at position %d, not %d", errBehind, at.Mark.Position, was.Mark.Position)
 	}

@@ -92,6 +92,8 @@ type synced struct {
 	// stamp is zero unless the source is a node of a cluster.
 	stamp    ingest.Stamp
 	withheld []withheld
+	// original says that the state has firstCommitRef.
+	original bool
 }
 
 // Round is the outcome of bringing a database up to date once.
@@ -183,10 +185,14 @@ func (m refMaps) state(ctx context.Context, source ingest.Source, root chunk.Add
 		return nil, err
 	}
 	first, err := refs.SeekKey(ctx, []byte(refname.BranchPrefix))
-	if err == nil && (!first.Valid() || !bytes.HasPrefix(first.Key(), []byte(refname.BranchPrefix))) {
-		err = ErrEmptySource
+	if err != nil {
+		return nil, err
 	}
-	return &synced{root: root, refs: refs}, err
+	if !first.Valid() || !bytes.HasPrefix(first.Key(), []byte(refname.BranchPrefix)) {
+		return nil, ErrEmptySource
+	}
+	firstCommit, err := refs.Addr(ctx, firstCommitRef)
+	return &synced{root: root, refs: refs, original: !firstCommit.IsZero()}, err
 }
 
 func (c *copier) submit(

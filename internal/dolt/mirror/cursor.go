@@ -34,6 +34,8 @@ type cursor struct {
 	// Gap is the After of the database's last gap, when a cursor with a Mark was written. A leader of 9cc68fa copies
 	// such a source with gaps, and without moving the cursor.
 	Gap reflog.Position `json:"gap,omitempty"`
+	// Original says that the root is known to have firstCommitRef.
+	Original bool `json:"original,omitempty"`
 }
 
 // stateCursor is the cursor for a state that no journal leads on from.
@@ -96,7 +98,8 @@ func (c *copier) mark(
 ) (Gap, error) {
 	unchanged := len(write.Moves) == 0 && !skipped.changed && !was.hasPlace() && !at.hasPlace()
 	// A cluster has a new root for each entry of any database, so a root alone does not move a cursor that holds.
-	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero() && at.Mark.Epoch == was.Mark.Epoch
+	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero() && at.Mark.Epoch == was.Mark.Epoch &&
+		at.Original == was.Original
 	exists, err := ingest.Exists(view, c.database)
 	isGap := !unchanged && exists // a first copy misses nothing that the log should have
 	if at.Cluster != "" {

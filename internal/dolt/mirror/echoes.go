@@ -70,6 +70,8 @@ func (d *recentDeletes) has(view repo.View, ref reflog.Ref) (bool, error) {
 // batch is the roots that one round has yet to take, of which the first is being taken.
 type batch struct {
 	roots []journal.Root
+	// more says that the journal went on after those when they were read.
+	more bool
 	// beyond has some roots that came after those, once waited is true.
 	beyond []journal.Root
 	waited bool

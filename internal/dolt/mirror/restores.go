@@ -26,6 +26,10 @@ import (
 // ErrRestored pauses a mirror, before anything is changed.
 var ErrRestored = errors.New("the source seems to have been restored from an older backup")
 
+// firstCommitRef is made with each database of Dolt's. No user can delete it, and collections and backups keep it, but a
+// clone lacks it, and so does a store that was filled by pushes. So a source that has lost it is another store.
+const firstCommitRef = "refs/internal/create"
+
 // lineage is what a source shows of having come from the state at the cursor.
 type lineage int
 
@@ -60,7 +64,7 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (l
 			return later, err
 		}
 	}
-	if at.hasPlace() && !was.mayPrecede(at.First) {
+	if at.hasPlace() && !was.mayPrecede(at.First) || was.Original && !at.Original {
 		return broken, nil
 	}
 	if !was.hasPlace() {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
-	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/property"
@@ -175,11 +174,7 @@ func TestACloneThatHasTheSourcesJournalDeletesNoBranch(t *testing.T) {
 		require.True(t, s.pauses(func() {
 			for i, branch := range slices.Sorted(maps.Keys(s.refs)) {
 				if i == 3 {
-					s.dolt.edit(func(k *disk) {
-						for range padding {
-							k.journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.journal)
-						}
-					})
+					s.dolt.pad(padding)
 				}
 				s.dolt.set(targets{branch: {}})
 			}

@@ -25,9 +25,10 @@ func deletesOneBranch(ctx context.Context, before, after tree.Tree) (bool, error
 	return len(moves) == 1 && moves[0].To.IsZero() && !refname.IsTag(moves[0].Ref), err
 }
 
-// checkWipe refuses the first of some roots, whose refs are given, if it begins such a run.
-func (c *copier) checkWipe(ctx context.Context, roots []journal.Root, refs tree.Tree) error {
-	if len(roots) < 2 || roots[0].Offset <= c.capture.noWipeUpTo {
+// checkWipe refuses the first root of a batch, whose refs are given, if it begins such a run.
+func (c *copier) checkWipe(ctx context.Context, b *batch, refs tree.Tree) error {
+	roots := b.roots
+	if endsJournal := len(roots) == 1 && !b.more; endsJournal || roots[0].Offset <= c.capture.noWipeUpTo {
 		return nil
 	}
 	if deletes, err := deletesOneBranch(ctx, c.synced.refs, refs); !deletes || err != nil {
@@ -36,7 +37,18 @@ func (c *copier) checkWipe(ctx context.Context, roots []journal.Root, refs tree.
 	// A long run's maps are not kept, and its chunks must not push out those that the round has yet to use.
 	loaded, chunks := maps.Clone(c.refMaps), &recentChunks{store: &c.capture.chunks}
 	tail := journal.NewTail(&journalFile{client: c.store.(*client)}, roots[len(roots)-1].Place)
-	for roots = roots[1:]; len(roots) > 0; {
+	for roots = roots[1:]; ; roots = roots[1:] {
+		for reads := 0; len(roots) == 0 && reads < 2; reads++ { // the last root of a read comes with the next
+			var err error
+			if roots, err = tail.Next(ctx, chunks.keep); errors.Is(err, journal.ErrReplaced) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		if len(roots) == 0 {
+			return nil
+		}
 		next, err := loaded.state(ctx, chunks, roots[0].Addr)
 		var deletes bool
 		if err == nil {
@@ -57,14 +69,5 @@ func (c *copier) checkWipe(ctx context.Context, roots []journal.Root, refs tree.
 			}
 			loaded = kept
 		}
-		roots = roots[1:]
-		for reads := 0; len(roots) == 0 && reads < 2; reads++ { // the last root of a read comes with the next
-			if roots, err = tail.Next(ctx, chunks.keep); errors.Is(err, journal.ErrReplaced) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
 	}
-	return nil
 }
