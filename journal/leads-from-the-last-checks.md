@@ -39,8 +39,6 @@ These were seen or suspected, and have not been reproduced or mended.
 - A new table takes over the counter of an earlier table of its name, which another branch holds renamed. A narrow key then gets error 1467.
 - Loading a `dolt dump` leaves the note `[RelayChain type: ...]` as a visible comment.
 - `ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename.
-- A second unnamed index on an expression gets error 1060. `DELETE IGNORE` gets 1451 on a table with two foreign keys. Some messages of
-  error 1451 have an empty database name.
+- `DELETE IGNORE` gets 1451 on a table with two foreign keys.
 - `LOCATE` under the collations of languages, three rare orders, and a text against a `TIME` in a row differ from MySQL.
-- `ALTER TABLE ... CONVERT TO ..., COLLATE ...` gets error 1235, which 9cc68fa ran. Mixed `USE` and `FORCE INDEX` hints are accepted, which
-  MySQL refuses.
+- Mixed `USE` and `FORCE INDEX` hints are accepted, which MySQL refuses.

@@ -11,9 +11,13 @@ CONVERT TO ... COLLATE b` converted the columns to `a`.
 
 **Cause.** The clauses ran in their order, and the syntax does not tell `CONVERT TO` from a default.
 
-**Fix.** The collation runs first. `CONVERT TO` beside a default collation gets error 1235.
+**Fix.** The collation runs first. The tokens tell which clause is the `CONVERT TO` (`compat/conversion.go`). As in MySQL, it holds for all
+texts, also for those that the statement defines with another collation, and the last collation that is named is the table's default.
 
-**Test.** `TestANewDefaultCollationHoldsForTheWholeStatement` in `internal/sql/compat/altersteps_test.go`, which fails
-without the fix.
+**Tries that failed.** `CONVERT TO` beside a default collation got error 1235. That refused a common way to write a migration,
+which 9cc68fa ran.
 
-**Cost.** That rare pair is refused.
+**Test.** `TestANewDefaultCollationHoldsForTheWholeStatement` and `TestAConversionHoldsForTheColumnsAndTheLastCollationForTheTable` in
+`internal/sql/compat/altersteps_test.go`. Both fail without the fix.
+
+**Cost.** None.

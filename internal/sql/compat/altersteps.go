@@ -72,7 +72,7 @@ func AlterSteps(alter *sqlparser.AlterTable, table Altered) (AlterPlan, error) {
 		EndsCounter: table.endsCounter(p),
 		CountsOn:    !p.dropsColumn(counter),
 		Early:       steps(p.constraintDrops, standIns, p.indexDrops, forCounter, p.primaryDrops),
-		Late:        steps(changes, p.indexes, in.drops, p.constraints, p.renames),
+		Late:        steps(changes, table.withNamedExpressions(p), in.drops, p.constraints, p.renames),
 		replaced:    table.replacedBy(p, in),
 		moves:       moves,
 	}
@@ -98,7 +98,9 @@ func plannedApart(alter *sqlparser.AlterTable, clauses []*sqlparser.DDL) (steps 
 // needsNewPlan plans each clause for the columns as they then are. Only its index and its first value stay with an
 // AUTO_INCREMENT column, which is not valid without an index.
 func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
-	changesColumn := func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil }
+	changesColumn := func(c *sqlparser.DDL) bool { // an index on an expression adds a hidden one
+		return c.ColumnAction != "" || c.DefaultSpec != nil || addsIndex(c) && indexesExpression(c.IndexSpec.Fields)
+	}
 	adds := func(c *sqlparser.DDL) bool {
 		return c.ColumnAction == sqlparser.AddStr && c.TableSpec.Columns[0].Name.Equal(clause.Column)
 	}

@@ -36,9 +36,27 @@ func TestANewDefaultCollationHoldsForTheWholeStatement(t *testing.T) {
 		afterWrite("ALTER TABLE t ADD s VARCHAR(5), MODIFY e ENUM('a', 'b'), DEFAULT COLLATE utf8mb4_general_ci",
 			"SELECT column_name FROM information_schema.columns WHERE table_schema = 'db' AND "+
 				"collation_name = 'utf8mb4_general_ci' ORDER BY 1", "e; s"),
-		compattest.Case{
-			Query: "ALTER TABLE t DEFAULT COLLATE utf8mb4_0900_ai_ci, CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_bin",
-			Want:  "error: 1235", Refused: true,
-		},
+	)
+}
+
+func TestAConversionHoldsForTheColumnsAndTheLastCollationForTheTable(t *testing.T) {
+	const convert, other = "CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci", "COLLATE utf8mb4_general_ci"
+	collations := func(clauses, want string) compattest.Case {
+		return afterWrite("ALTER TABLE t "+clauses, "SELECT DISTINCT collation_name, table_collation FROM "+
+			"information_schema.columns c JOIN information_schema.tables t USING (table_schema, table_name) "+
+			"WHERE table_schema = 'db' AND collation_name IS NOT NULL ORDER BY 1", want)
+	}
+	const converted, apart = "utf8mb4_unicode_ci,utf8mb4_unicode_ci", "utf8mb4_unicode_ci,utf8mb4_general_ci"
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(5), e ENUM('a'))"},
+		collations(convert+", "+other, apart),
+		collations("DEFAULT "+other+", "+convert, converted),
+		collations(other+", CONVERT TO CHARACTER SET utf8mb4", "utf8mb4_0900_ai_ci,utf8mb4_0900_ai_ci"),
+		collations(convert+", DEFAULT CHARSET utf8mb4", converted),
+		collations("CONVERT TO CHARSET utf8mb4, "+convert, converted),
+		collations(convert+", ENGINE = InnoDB CHARSET = utf8mb4 "+other+", ADD (n TEXT, d DATE), MODIFY e SET('a')", apart),
+		collations(convert+", ADD n CHAR(2) COLLATE latin1_bin, CHANGE s z TEXT(9) CHARSET ascii, ADD o NCHAR(2)", converted),
+		collations(convert+", ADD n CHAR(2) CHARSET binary", converted),
+		collations(convert+", ADD n CHAR(2) BINARY", "utf8mb4_bin,utf8mb4_unicode_ci; "+converted),
+		failingWrite("ALTER TABLE t CHARSET latin1, "+convert, "1302"),
 	)
 }

@@ -59,8 +59,13 @@ func (p correctedParser) ParseOneWithOptions(
 }
 
 func parseCorrected(
-	written string, options sqlparser.ParserOptions, parse func(string) (sqlparser.Statement, error),
+	written string, options sqlparser.ParserOptions, parseAsIs func(string) (sqlparser.Statement, error),
 ) (sqlparser.Statement, error) {
+	var lastParsed string
+	parse := func(text string) (sqlparser.Statement, error) {
+		lastParsed = text
+		return parseAsIs(text)
+	}
 	text, err := restateMisread(written, options)
 	if err != nil {
 		return nil, err
@@ -80,6 +85,9 @@ func parseCorrected(
 		}
 	}
 	if err := refuseDroppedClauses(statement, text, options); err != nil {
+		return nil, err
+	}
+	if err := settleConversion(statement, lastParsed, options); err != nil {
 		return nil, err
 	}
 	listChecksOnce(statement)

@@ -2,7 +2,6 @@ package compat
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
@@ -57,11 +56,12 @@ func CreateSteps(create *sqlparser.DDL) (bare *sqlparser.DDL, additions []sqlpar
 	}
 	stripped, spec := *create, *create.TableSpec
 	stripped.TableSpec, spec.Indexes = &spec, nil
-	unnamed := 0
+	var names []string
 	for _, index := range create.TableSpec.Indexes {
-		isComputed := slices.ContainsFunc(index.Fields,
-			func(f *sqlparser.IndexField) bool { return f.Expression != nil })
-		if info := index.Info; !isComputed || info.Primary || info.Spatial || info.Fulltext || info.Vector {
+		names = append(names, index.Info.Name.String())
+	}
+	for _, index := range create.TableSpec.Indexes {
+		if info := index.Info; !indexesExpression(index.Fields) || info.Primary || info.Spatial || info.Fulltext || info.Vector {
 			spec.Indexes = append(spec.Indexes, index)
 			continue
 		}
@@ -69,11 +69,8 @@ func CreateSteps(create *sqlparser.DDL) (bare *sqlparser.DDL, additions []sqlpar
 			Action: sqlparser.CreateStr, ToName: index.Info.Name, Fields: index.Fields, Options: index.Options,
 		}
 		if added.ToName.IsEmpty() {
-			name := "functional_index"
-			if unnamed++; unnamed > 1 {
-				name += "_" + strconv.Itoa(unnamed)
-			}
-			added.ToName = sqlparser.NewColIdent(name)
+			added.ToName = sqlparser.NewColIdent(freeExpressionName(names))
+			names = append(names, added.ToName.String())
 		}
 		if index.Info.Unique {
 			added.Type = sqlparser.UniqueStr

@@ -32,3 +32,31 @@ func TestATableIsCreatedWithItsIndexesOnExpressions(t *testing.T) {
 	assert.Contains(t, c.Ask("CREATE TABLE t (n INT, KEY k ((missing + 1)))"), "error 1054")
 	assert.Empty(t, c.Ask("SHOW TABLES"))
 }
+
+func TestIndexesOnExpressionsAreNamedAsInMySQL(t *testing.T) {
+	const names = "SELECT DISTINCT index_name FROM information_schema.statistics WHERE table_schema = 'db' ORDER BY 1"
+	compattest.Run(t, []string{"CREATE TABLE t (a INT, b INT)", "INSERT INTO t VALUES (1, 2)", "ALTER TABLE t ADD KEY ((a + 1))"},
+		afterWrites(names, "functional_index; functional_index_2", "ALTER TABLE t ADD UNIQUE (a, (b + 1))"),
+		afterWrites(names, "functional_index; functional_index_2; functional_index_3",
+			"ALTER TABLE t ADD KEY functional_index_2 (a), ADD KEY ((b + 1))"),
+		afterWrites(names, "functional_index; functional_index_2",
+			"ALTER TABLE t ADD KEY ((b + 1)), ADD KEY ((b + 2)), DROP KEY functional_index"),
+		afterWrites("SELECT * FROM t WHERE b + 1 = 3 AND b + 2 = 4", "1,2", "ALTER TABLE t ADD KEY ((b + 1)), ADD KEY ((b + 2))"),
+		failingWrite("ALTER TABLE t ADD UNIQUE ((b + 1))", "1062", "INSERT INTO t VALUES (3, 2)"),
+		failingWrite("ALTER TABLE t ADD UNIQUE (a), ADD UNIQUE (b)", "1062", "INSERT INTO t VALUES (3, 2)"),
+		failingWrite("ALTER TABLE t ADD UNIQUE (a), ADD CHECK (b > 2)", "3819"),
+		failingWrite("ALTER TABLE t ADD UNIQUE (a), ADD FOREIGN KEY (b) REFERENCES p (id)", "1452",
+			"CREATE TABLE p (id INT PRIMARY KEY)"),
+		afterWrites(names, "functional_index; functional_index_2", "DROP TABLE t",
+			"CREATE TABLE t (a INT, KEY functional_index (a), KEY ((a + 1)))"),
+	)
+}
+
+func TestARenamedIndexOnAnExpressionLeavesItsOldNameFree(t *testing.T) {
+	const twins = "INSERT IGNORE INTO t VALUES (1, 1), (1, 2)"
+	compattest.Run(t, []string{"CREATE TABLE t (a INT, b INT, UNIQUE i ((a + 1)))", "ALTER TABLE t RENAME INDEX i TO j"},
+		afterWrites("SELECT * FROM t", "1,1", "CREATE INDEX i ON t (b)", "DROP INDEX i ON t", twins),
+		afterWrites("SELECT * FROM t", "1,1", "CREATE INDEX i ON t ((b + 1))", "DROP INDEX i ON t", twins),
+		afterWrites("SELECT COUNT(*) FROM t", "2", "DROP INDEX j ON t", "CREATE INDEX i ON t ((a + 2))", twins),
+	)
+}

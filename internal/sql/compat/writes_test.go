@@ -208,6 +208,21 @@ func TestErrorsAboutKeysHaveTheWordsThatDriversParse(t *testing.T) {
 	)
 }
 
+func TestAnErrorFromWithinACascadeHasTheWordsThatDriversParse(t *testing.T) {
+	const fails = "1451: Cannot delete or update a parent row: a foreign key constraint fails (`db`."
+	compattest.Run(t, []string{
+		"CREATE TABLE p (id INT PRIMARY KEY)",
+		"CREATE TABLE c (id INT PRIMARY KEY, p INT, q INT, CONSTRAINT a FOREIGN KEY (p) REFERENCES p (id) ON DELETE CASCADE, " +
+			"CONSTRAINT b FOREIGN KEY (q) REFERENCES p (id))",
+		"CREATE TABLE g (c INT, CONSTRAINT z FOREIGN KEY (c) REFERENCES c (id))",
+		"INSERT INTO p VALUES (1), (2), (3)", "INSERT INTO c VALUES (1, 1, 2), (2, 3, NULL), (3, 3, NULL)", "INSERT INTO g VALUES (3)",
+	},
+		failingWrite("DELETE FROM p WHERE id = 2", fails+"`c`, CONSTRAINT `b`"),
+		failingWrite("DELETE FROM p WHERE id = 3", fails+"`g`, CONSTRAINT `z`"),
+		failingWrite("DELETE FROM p", fails+"`g`, CONSTRAINT `z`"),
+	)
+}
+
 func TestASubqueryInValuesSeesTheEarlierRows(t *testing.T) {
 	const next, all = "(SELECT MAX(n) + 1 FROM lines_ x)", "SELECT * FROM lines_ ORDER BY id"
 	setup := []string{

@@ -103,15 +103,12 @@ func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {
 	return err
 }
 
-// convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default.
+// convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default. The parser has
+// left it first among those that set a collation.
 func (s executor) convertColumns(ctx *sql.Context, alter *sqlparser.AlterTable) error {
-	setsCollation := func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil }
-	i := slices.IndexFunc(alter.Statements, setsCollation)
+	i := slices.IndexFunc(alter.Statements, func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil })
 	if i < 0 || !s.current.meant.converts {
 		return nil
-	}
-	if slices.ContainsFunc(alter.Statements[i+1:], setsCollation) { // the tree does not tell which of them converts
-		return compat.Unsupported("an ALTER TABLE cannot have both CONVERT TO and a default collation; use two statements")
 	}
 	wanted := alter.Statements[i].AlterCollationSpec
 	collation, err := sql.ParseCollation(wanted.CharacterSet, wanted.Collation, false)

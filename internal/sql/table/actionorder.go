@@ -43,18 +43,17 @@ func (c *cascade) deleteReaches(links []*link, table string) bool {
 }
 
 // restrictInTurn makes ON DELETE RESTRICT a cascade into an editor that refuses.
-func (e *enforcer) restrictInTurn(action *plan.ForeignKeyRefActionData) {
+func restrictInTurn(action *plan.ForeignKeyRefActionData) {
 	child := action.Editor
 	action.ForeignKey.OnDelete = sql.ForeignKeyReferentialAction_Cascade
-	action.Editor = &plan.ForeignKeyEditor{Schema: child.Schema, Editor: undeletable{child.Editor, child, e.table, action.ForeignKey}}
+	action.Editor = &plan.ForeignKeyEditor{Schema: child.Schema, Editor: undeletable{child.Editor, child, action.ForeignKey}}
 }
 
 // undeletable is the child of a key that restricts deletes.
 type undeletable struct {
 	sql.ForeignKeyEditor
-	rules  *plan.ForeignKeyEditor
-	parent *Table
-	key    sql.ForeignKeyConstraint
+	rules *plan.ForeignKeyEditor
+	key   sql.ForeignKeyConstraint
 }
 
 func (u undeletable) Update(ctx *sql.Context, before, after sql.Row) error {
@@ -62,6 +61,6 @@ func (u undeletable) Update(ctx *sql.Context, before, after sql.Row) error {
 	return u.rules.Update(ctx, before, after, depthOfChild)
 }
 
-func (u undeletable) Delete(ctx *sql.Context, _ sql.Row) error {
-	return u.parent.wordForeignKey(ctx, sql.ErrForeignKeyParentViolation.New(u.key.Name, u.key.Table, u.key.ParentTable, ""))
+func (u undeletable) Delete(*sql.Context, sql.Row) error {
+	return sql.ErrForeignKeyParentViolation.New(u.key.Name, u.key.Table, u.key.ParentTable, "")
 }

@@ -179,8 +179,9 @@ func checkIndexName(d *layout.Definition, name string) error {
 func (t *Table) ShouldBuildIndex(*sql.Context, sql.IndexDef) (bool, error) { return false, nil }
 
 // BuildIndex implements sql.IndexBuildingTable. The engine insists on it for a unique index, and would otherwise
-// rewrite the table.
+// rewrite the table. It is shown no rows, since it cannot compute the virtual columns beside a new expression.
 func (t *Table) BuildIndex(*sql.Context, sql.IndexDef) (sql.RowInserter, error) {
+	t.rewritten = true
 	return ignoreRows{&editor{table: t}}, nil
 }
 
@@ -195,6 +196,7 @@ func (t *Table) DropIndex(ctx *sql.Context, name string) error {
 		if i < 0 {
 			return sql.ErrIndexNotFound.New(name)
 		}
+		nameHiddenColumns(d)
 		wasIndexed := indexesCounter(d)
 		if d.Indexes = slices.Delete(d.Indexes, i, i+1); wasIndexed && !indexesCounter(d) {
 			return sql.ErrWrongAutoKey.New()
@@ -213,8 +215,29 @@ func (t *Table) RenameIndex(ctx *sql.Context, from, to string) error {
 		d.Indexes[i].Name = ""
 		err := checkIndexName(d, to)
 		d.Indexes[i].Name = to
+		nameHiddenColumns(d)
 		return err
 	})
+}
+
+// nameHiddenColumns names the column behind each expression of an index after that index, since the engine drops it by
+// that name. Dolt and earlier releases let it keep the name that a renamed index had.
+func nameHiddenColumns(d *layout.Definition) {
+	names := make([]string, len(d.Columns))
+	for i, column := range d.Columns {
+		names[i] = column.Name
+		for _, index := range d.Indexes {
+			if part := slices.Index(index.Tags, column.Tag); part >= 0 && column.SystemHidden {
+				names[i] = sql.HiddenSystemColumnName(index.Name, part)
+			}
+		}
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(names)))) < len(names) {
+		return // a column that no index uses any more is in the way
+	}
+	for i, name := range names {
+		d.Columns[i].Name = name
+	}
 }
 
 // CreateCheck implements sql.CheckAlterableTable.

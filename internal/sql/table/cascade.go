@@ -151,7 +151,7 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 		}
 		if action.ForeignKey.OnDelete.IsEquivalentToRestrict() && !isSelfReferential(l.key) &&
 			e.cascade.deleteReaches(links[:i], l.child.name) {
-			e.restrictInTurn(&action)
+			restrictInTurn(&action)
 		}
 		e.rules.RefActions = append(e.rules.RefActions, action)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -48,10 +49,13 @@ func errDuplicate(ctx *sql.Context, coder *coder, l *layout.Layout, index *layou
 
 // wordForeignKey adds MySQL's words to the engine's error about a foreign key, which has only the key's name.
 func (t *Table) wordForeignKey(ctx *sql.Context, err error) error {
-	deed := "add or update a child"
-	if sql.ErrForeignKeyParentViolation.Is(err) {
+	var deed string
+	switch sql.CastSQLError(err).Num { // an error from within a cascade has lost its kind
+	case mysql.ERRowIsReferenced2:
 		deed = "delete or update a parent"
-	} else if !sql.ErrForeignKeyChildViolation.Is(err) {
+	case mysql.ErNoReferencedRow2:
+		deed = "add or update a child"
+	default:
 		return err
 	}
 	keys, _ := t.root.loadForeignKeys(ctx, t.root.foreignKeys) // which the statement has loaded before
