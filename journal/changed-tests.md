@@ -564,7 +564,7 @@ restorations have had no other reader.
 | Turkish `UPPER` and `LOWER`, and a float's places in a virtual column, became expected failures | **Weaker**, as their fixes were undone. The virtual `p = 0.01` is now stored; the expected failure has only a virtual `CONCAT` |
 | A node with an upstream of the first release must get its data, where it had to say that it was not ready | Stricter for that upstream. The product's rule of "not ready" went with its assertion; `faults/promotion` still demands the finding of incomplete data |
 | A second squash no longer has to take edits of the column that the first brought | Follows a rule that was withdrawn. That merge is no longer asserted; six cases demand that no value is lost |
-| A view of itself is refused, so two tests make the cycle through `db/main`, one with 900 `OR`s for 300 | As strict: the depth limit must still be met, and the shallow cycle must fail too. MySQL also refuses the definition, but with 1146, not 1462 |
+| A view of itself is refused, so two tests make the cycle through `db/main`, one with 900 `OR`s for 300 | As strict: the depth limit must still be met, and the shallow cycle must fail too. MySQL also refuses the definition, with 1146, which both tests now demand in the place of 1462 |
 | Three `DESCRIBE`s of the suite are skipped | Sound. MySQL contradicts them, and package `compat` has its answers |
 | `seed` of a node at a fork exits with 2; a relay must refuse a commit below the floor; `Müller` equals `Mueller` | Stricter. The last two were expected failures |
 | `textorder`, `reflog/epoch`, `repotest`, `consensus/sim`, `sim_node` and `restart`, `enginetest/clone`, the procedures' store, an address in `promote`'s message | As strict or stricter, with the same seeds and rounds |

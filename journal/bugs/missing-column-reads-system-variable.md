@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a model-run comparison of everyday statements with MySQL.
 
@@ -11,13 +11,12 @@
 
 **Cause.** The engine looks among the system variables for any name that it cannot resolve.
 
-**Fix.** A plan that reads a system variable is refused if the statement has that name only as a column (`compat/barevariables.go`). The plan
-does not tell `version` from `@@version`. Giving every `@@name` an explicit scope would, but it would touch each statement that drivers send
-on connecting.
+**Fix.** A plan that reads a system variable without a scope is refused if the statement has a column of that name, or if it reads
+it inside a view (`compat/barevariables.go`). The plan does not tell `version` from `@@version`. So `@@name` gets its scope beside
+a column of its name, and in a subquery or a view. The statements that drivers send on connecting stay as they are.
 
-**Known issue.** A statement that has both `@@name` and a missing column of the same name, itself or in a view, still reads the variable for
-the column. So does a view that was made with such a column by Dolt or an earlier release. Write the column with its table.
+The first version missed a statement that had both, and a view whose table had lost the column.
 
-**Test.** `TestAMissingColumnIsNoSystemVariable` in `internal/sql/compat`.
+**Test.** `TestAMissingColumnIsNoSystemVariable` and `TestAViewThatLostAColumnReadsNoSystemVariable` in `internal/sql/compat`.
 
-**Cost.** One more walk over each plan.
+**Cost.** One more walk over each statement and each plan.

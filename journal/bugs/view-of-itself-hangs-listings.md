@@ -11,7 +11,7 @@
 
 **Cause.** Only the limit of 2,000 views in a statement ended the recursion, and each level was planned again.
 
-**Fix.** Such a definition gets error 1462. A push or a merge can still make a cycle, so a statement that has opened 16
+**Fix.** Such a definition gets error 1146, as in MySQL. A push or a merge can still make a cycle, so a statement that has opened 16
 views looks for one in each further view (`engine/viewcycles.go`).
 
 **Test.** `TestNoViewIsReplacedByOneThatReadsItself` and `TestViewsThatAMergeMadeCyclicAreRefusedEarly` in

@@ -1,18 +1,80 @@
 package compat
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
 // Where no table has a column such as version or timestamp, the engine takes the system variable of that name. The plan
-// does not tell that from @@version, so the statement must.
+// does not tell that from @@version, but does from @@global.version. So a variable gets its scope wherever the two could
+// be confused: beside a column of its name, and in a subquery or a view.
 func init() {
-	register(Correction{Name: "barevariables", Order: -400, Plan: OverPlan(refuseBareVariables), PlansSimpleWrites: true})
+	register(Correction{
+		Name: "barevariables", Order: -400, Statement: scopeVariables, Plan: OverPlan(refuseBareVariables),
+		PlansSimpleWrites: true,
+	})
+}
+
+func scopeVariables(statement sqlparser.Statement) (sqlparser.Statement, error) {
+	written := make(map[*sqlparser.ColName]sqlparser.ColIdent)
+	eachNameRead(statement, func(column *sqlparser.ColName) {
+		if strings.HasPrefix(column.Name.String(), "@@") {
+			written[column] = column.Name
+		}
+	})
+	if len(written) == 0 {
+		return statement, nil
+	}
+	bare := namesOfBareColumns(statement)
+	for variable := range written {
+		if bare[strings.TrimPrefix(variable.Name.Lowered(), "@@")] {
+			giveScope(variable)
+		}
+	}
+	var results sqlparser.SelectExprs
+	walkWhole(statement, func(node sqlparser.SQLNode) bool {
+		switch n := node.(type) {
+		case *sqlparser.Select:
+			results = append(results, n.SelectExprs...)
+		case *sqlparser.Subquery:
+			eachNameRead(n, giveScope)
+		case *sqlparser.DDL:
+			if n.ViewSpec != nil {
+				eachNameRead(n.ViewSpec.ViewExpr, giveScope)
+			}
+		}
+		return true
+	})
+	for _, item := range results { // which keep their names
+		if result, ok := item.(*sqlparser.AliasedExpr); ok && result.As.IsEmpty() {
+			variable, _ := result.Expr.(*sqlparser.ColName)
+			if name, isVariable := written[variable]; isVariable && !name.Equal(variable.Name) {
+				result.As = name
+			}
+		}
+	}
+	return statement, nil
+}
+
+// giveScope leaves a column alone, and a variable that has a scope.
+func giveScope(column *sqlparser.ColName) {
+	name, isVariable := strings.CutPrefix(column.Name.Lowered(), "@@")
+	if !isVariable {
+		return
+	}
+	switch variable, _, known := sql.SystemVariables.GetGlobal(name); {
+	case !known:
+	case variable.IsGlobalOnly():
+		column.Name = sqlparser.NewColIdent("@@global." + name)
+	default:
+		column.Name = sqlparser.NewColIdent("@@session." + name)
+	}
 }
 
 func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -24,14 +86,14 @@ func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 	var name string
 	found := hasExpression(ctx, root, func(e sql.Expression) bool {
 		variable, ok := e.(*expression.SystemVar)
-		if !ok || variable.SpecifiedScope != "" {
+		if !ok || variable.SpecifiedScope != "" || isSetBy(root, variable) {
 			return false
 		}
 		if bare == nil {
-			bare = namesOfOnlyColumns(session.Statement())
+			bare = namesOfBareColumns(session.Statement())
 		}
 		name = strings.ToLower(variable.Name)
-		return bare[name] && !session.ViewMentions("@@"+name)
+		return bare[name] || session.ViewMentions(name) && isNested(ctx, root, variable)
 	})
 	switch {
 	case !found:
@@ -42,22 +104,49 @@ func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 	return nil, transform.SameTree, sql.ErrColumnNotFound.New(name)
 }
 
-// namesOfOnlyColumns are the names that a statement uses for a column without its table, and never for a variable.
-func namesOfOnlyColumns(statement sqlparser.Statement) map[string]bool {
+func isSetBy(root sql.Node, variable *expression.SystemVar) bool {
+	set, ok := root.(*plan.Set)
+	return ok && slices.ContainsFunc(set.Exprs, func(e sql.Expression) bool {
+		field, assigns := e.(*expression.SetField)
+		return assigns && field.LeftChild == sql.Expression(variable)
+	})
+}
+
+// isNested holds for a variable in a subquery, a derived table or a view.
+func isNested(ctx *sql.Context, root sql.Node, variable *expression.SystemVar) bool {
+	isIt := func(e sql.Expression) bool { return e == sql.Expression(variable) }
+	return hasNode(root, func(node sql.Node) bool {
+		_, derived := node.(*plan.SubqueryAlias)
+		return derived && hasExpression(ctx, node, isIt)
+	}) || hasExpression(ctx, root, func(e sql.Expression) bool {
+		query, nested := e.(*plan.Subquery)
+		return nested && hasExpression(ctx, query.Query, isIt)
+	})
+}
+
+// namesOfBareColumns are the names that a statement uses for a column without its table.
+func namesOfBareColumns(statement sqlparser.Statement) map[string]bool {
 	names := make(map[string]bool)
-	walkWhole(statement, func(node sqlparser.SQLNode) bool {
+	eachNameRead(statement, func(column *sqlparser.ColName) {
+		if name := column.Name.Lowered(); column.Qualifier.IsEmpty() && !strings.HasPrefix(name, "@") {
+			names[name] = true
+		}
+	})
+	return names
+}
+
+// eachNameRead visits the names of columns and variables, except for those that a SET statement assigns.
+func eachNameRead(root sqlparser.SQLNode, visit func(*sqlparser.ColName)) {
+	var assigned *sqlparser.ColName
+	walkWhole(root, func(node sqlparser.SQLNode) bool {
 		switch n := node.(type) {
 		case *sqlparser.SetVarExpr:
-			if n.Scope != sqlparser.SetScope_User {
-				names[n.Name.Name.Lowered()] = false
-			}
+			assigned = n.Name
 		case *sqlparser.ColName:
-			name, isVariable := strings.CutPrefix(n.Name.Lowered(), "@@")
-			if _, seen := names[name]; isVariable || !seen && n.Qualifier.IsEmpty() {
-				names[name] = !isVariable
+			if n != assigned {
+				visit(n)
 			}
 		}
 		return true
 	})
-	return names
 }

@@ -162,13 +162,32 @@ func TestAMissingColumnIsNoSystemVariable(t *testing.T) {
 	compattest.Run(t, speltTables,
 		asked("SELECT autocommit FROM (SELECT @@autocommit AS autocommit) q", "1"),
 		afterAll("SELECT @@time_zone", "+01:00", "SET time_zone = (SELECT time_zone FROM (SELECT '+01:00' time_zone) q)"),
-		compattest.Case{
-			Query: "SELECT @@port, port FROM t", Want: "error: 1054", OpenBug: "missing-column-reads-system-variable",
-		},
+		asked("SELECT @@port, port FROM t", "error: 1054"),
+		asked("DELETE FROM t WHERE timestamp < @@timestamp + 1", "error: 1054"),
+		asked("SET time_zone = (SELECT time_zone FROM t LIMIT 1)", "error: 1054"),
+		asked("SELECT @@autocommit, autocommit FROM (SELECT 7 AS autocommit) q", "1,7"),
+		asked("SELECT q.`@@autocommit` FROM (SELECT @@autocommit) q", "1"),
 		compattest.Case{ // which MySQL refuses, but Dolt does not
 			Setup: []string{"CREATE VIEW w AS SELECT @@autocommit AS autocommit"},
 			Query: "SELECT autocommit FROM w", Want: "1", Refused: true,
 		},
+	)
+}
+
+func TestAViewThatLostAColumnReadsNoSystemVariable(t *testing.T) {
+	const drop = "ALTER TABLE docs DROP COLUMN version"
+	compattest.Run(t, []string{
+		"CREATE TABLE docs (id INT PRIMARY KEY, version INT)", "INSERT INTO docs VALUES (1, 7)",
+		"CREATE VIEW w AS SELECT id, version AS n FROM docs",
+	},
+		afterAll("SELECT n FROM w", "error", drop),
+		afterAll("SELECT @@version, n FROM w", "error", drop),
+		afterAll("SELECT (SELECT n FROM w)", "error", drop),
+		afterAll("INSERT INTO docs SELECT id + 1 FROM w WHERE n > 0", "error", drop),
+		asked("SELECT @@version = VERSION(), n FROM w", "1,7"),
+		asked("SELECT * FROM (SELECT @@version = VERSION(), n FROM w) q", "1,7"),
+		asked("WITH q AS (SELECT @@version = VERSION(), n FROM w) SELECT * FROM q", "1,7"),
+		asked("SELECT @@version = VERSION() FROM w UNION SELECT n FROM w ORDER BY 1", "1; 7"),
 	)
 }
 

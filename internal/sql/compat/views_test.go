@@ -146,7 +146,7 @@ func TestNoViewIsReplacedByOneThatReadsItself(t *testing.T) {
 	for _, cyclic := range []string{
 		"CREATE OR REPLACE VIEW v AS SELECT * FROM v WHERE a > 0", "ALTER VIEW v AS SELECT (SELECT a FROM db.W) AS a",
 	} {
-		assert.Contains(t, conn.Ask(cyclic), "1462", cyclic)
+		assert.Contains(t, conn.Ask(cyclic), "error 1146: table not found: v; a view cannot read itself", cyclic)
 	}
 	conn.Must(t, "CREATE OR REPLACE VIEW v AS WITH v AS (SELECT 2 AS a) SELECT a FROM v",
 		"CREATE OR REPLACE VIEW w AS SELECT x.a + y.a AS a FROM v x, v y")

@@ -31,7 +31,9 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 	}
 	if db, name := cmp.Or(home, current), create.ViewSpec.ViewName.Name.String(); (alters || create.OrReplace) &&
 		(viewCycles{viewKey(db, name): true}).inQuery(ctx, db, create.ViewSpec.ViewExpr) {
-		return statement, errViewCycle(name)
+		// MySQL takes the old view away first, and then misses it.
+		return statement, mysql.NewSQLError(mysql.ERNoSuchTable, mysql.SSUnknownTable,
+			"table not found: %s; a view cannot read itself", name)
 	}
 	options := s.settings.mode.parser
 	parse := func(text string) (sqlparser.Statement, error) {
