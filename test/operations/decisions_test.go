@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -334,6 +335,46 @@ func TestAnImportedPasswordEndsInEveryFile(t *testing.T) {
 	assert.False(t, getsIn("removed", primary), "a second import brings nobody back")
 	own("passwd", "removed") // whoever can write the file can still get in
 	eventually(t, func(c *assert.CollectT) { assert.True(c, getsIn("removed", primary)) })
+}
+
+func TestSessionsFromBeforeAnImportHaveTheClustersRights(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 1))
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	cfg, err := config.Load(primary.Config)
+	require.NoError(t, err)
+	addOwn := func(user string) {
+		r := runWith(t, userPassword, "user", "add", user, "--role", "read-write", "--users", cfg.Users)
+		require.Zero(t, r.code, r.stderr)
+	}
+	open := func(user string, n *localcluster.Node) *sql.Conn {
+		db := connectAs(t, user, n, "atlas")
+		eventually(t, func(c *assert.CollectT) { assert.NoError(c, db.Ping()) })
+		session, err := db.Conn(t.Context())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = session.Close() })
+		return session
+	}
+	try := func(session *sql.Conn, statement string) error {
+		_, err := session.ExecContext(t.Context(), statement)
+		return err
+	}
+	addOwn("app")
+	writer, reader := open("app", primary), open("app", c.Node("replica-1"))
+	require.NoError(t, try(writer, "BEGIN"))
+	require.NoError(t, try(writer, "INSERT INTO places VALUES (2, 'across the import')"))
+	exits(t, 0, "user", "import", "--node", primary.HTTP, cfg.Users)
+	require.NoError(t, try(writer, "COMMIT"))
+	addOwn("oncall")
+	own := open("oncall", primary)
+	govern(t, primary, "user add oncall") // a namesake without rights, which is no copy
+
+	assert.NotContains(t, exits(t, 0, "user", "revoke", "app", "*", "--node", primary.HTTP), "still gets in")
+	exits(t, 0, "wait", "--node", primary.HTTP)
+	assert.Error(t, try(writer, "INSERT INTO places VALUES (3, 'after the revoke')"))
+	assert.Error(t, try(reader, "SELECT * FROM places"))
+	assert.NoError(t, try(own, "INSERT INTO places VALUES (4, 'by another account')"))
 }
 
 func TestAStoppedNodeCanBeForgottenAfterAPromotion(t *testing.T) {

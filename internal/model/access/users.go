@@ -195,16 +195,33 @@ func (u *Users) Login(name, password string) (rights func() *Rights, _ error) {
 			continue
 		}
 		if refusal = u.check(found, password); refusal == nil {
-			return func() *Rights {
-				if now := find(name); now != nil && now.hash == found.hash && now.rights.Author == found.rights.Author {
-					return now.rights.without(u.read().lookalikes)
-				}
-				// A write that was under way still names its author, so that the primary refuses it.
-				return &Rights{Author: found.rights.Author}
-			}, nil
+			return u.rightsOf(name, found), nil
 		}
 	}
 	return nil, refusal
+}
+
+// rightsOf follows the rights of the account that a session has logged in with. An account that is imported stays the
+// same account, so its sessions are the cluster's from then on.
+func (u *Users) rightsOf(name string, first *account) func() *Rights {
+	var session atomic.Pointer[account]
+	session.Store(first)
+	return func() *Rights {
+		held, now := session.Load(), u.inCluster(name)
+		if held.rights.Account == 0 {
+			if now.isCopyOf(held) {
+				held = now
+				session.Store(held)
+			} else {
+				now = u.inFile(name)
+			}
+		}
+		if now != nil && now.hash == held.hash && now.rights.Author == held.rights.Author {
+			return now.rights.without(u.read().lookalikes)
+		}
+		// A write that was under way still names its author, so that the primary refuses it.
+		return &Rights{Author: held.rights.Author}
+	}
 }
 
 // IsOwnAdmin reports whether the node's own file has an admin with this name and password.
@@ -228,13 +245,13 @@ func (u *Users) inFile(name string) *account {
 func (u *Users) Own() []string { return slices.Sorted(maps.Keys(*u.accounts.Load())) }
 
 // Imported reports whether the cluster's account of a name is a copy of the node's own.
-func (u *Users) Imported(name string) bool {
-	own, cluster := u.inFile(name), u.inCluster(name)
-	return own != nil && cluster != nil && own.hash == cluster.hash
-}
+func (u *Users) Imported(name string) bool { return u.inCluster(name).isCopyOf(u.inFile(name)) }
 
-// Works reports whether the node has an account of its own under a name, with which one can log in.
-func (u *Users) Works(name string) bool { return u.inFile(name) != nil }
+// isCopyOf goes by the hash, whose salt no other account has. Either account may be nil.
+func (a *account) isCopyOf(own *account) bool { return a != nil && own != nil && a.hash == own.hash }
+
+// Works reports whether the node has an account of its own under a name, with which one can log in past the cluster's.
+func (u *Users) Works(name string) bool { return u.inFile(name) != nil && !u.Imported(name) }
 
 // Digests gives each of the node's own accounts a number, which changes with its role or its password. The accounts
 // beyond maxDigests share one number, since every report of the node carries the result.
