@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
 )
 
@@ -92,9 +93,18 @@ func (e *Engine) session(id uint32) *Session {
 	return e.sessions[id]
 }
 
-func (e *Engine) disconnect(id uint32) error {
-	if s := e.session(id); s != nil && s.client.Disconnect != nil {
-		s.client.Disconnect()
+// disconnect returns once the other session has ended. Its write has then landed, failed or become a doubt, so a look
+// that follows is final.
+func (s *Session) disconnect(ctx context.Context, id uint32) error {
+	other := s.engine.session(id)
+	if other == nil || other.client.Disconnect == nil {
+		return nil
+	}
+	other.client.Disconnect()
+	if other != s {
+		if err := parallel.Await(ctx, other.ended); err != nil {
+			s.current.failLater(err) // go-mysql-server drops what is returned
+		}
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type Session struct {
 	engine   *Engine
 	client   Client
 	activity activity
+	// ended is closed after the last statement.
+	ended chan struct{}
 	// times follows @@time_zone.
 	times calendar.View
 
@@ -90,7 +92,7 @@ var _ sql.TransactionSession = (*Session)(nil)
 
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
-	s := &Session{engine: e, client: client}
+	s := &Session{engine: e, client: client, ended: make(chan struct{})}
 	s.namedLocks = namedLocks{node: e.config.Node, table: &e.locks, all: e.locks.Of(0)}
 	s.namedLocks.holder = namedlock.Holder{Connection: client.ID}
 	s.start()
@@ -132,6 +134,7 @@ func (s *Session) Close() {
 	s.engine.mu.Lock()
 	delete(s.engine.sessions, s.client.ID)
 	s.engine.mu.Unlock()
+	close(s.ended)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.release()
@@ -158,12 +161,13 @@ func (s *Session) release() {
 
 // Context returns a context in which go-mysql-server finds this session.
 func (s *Session) Context(ctx context.Context) *sql.Context {
+	disconnect := func(id uint32) error { return s.disconnect(ctx, id) }
 	return sql.NewContext(calendar.WithView(ctx, &s.times),
 		sql.WithSession(s),
 		sql.WithQuery(s.current.text),
 		sql.WithMemoryManager(s.engine.gms.MemoryManager),
 		sql.WithProcessList(processList{session: s}),
-		sql.WithServices(sql.Services{KillConnection: s.engine.disconnect, LoadInfile: s.client.OpenFile}))
+		sql.WithServices(sql.Services{KillConnection: disconnect, LoadInfile: s.client.OpenFile}))
 }
 
 func sessionOf(ctx *sql.Context) *Session { return ctx.Session.(*Session) }

@@ -6,10 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -17,12 +19,16 @@ import (
 
 // landsLate gives the next write an unknown outcome, and has its effect only at a fence.
 func landsLate(t *testing.T, node *repotest.Node, effect string) {
+	node.SetFaults(lateLanding(t, node, effect))
+}
+
+func lateLanding(t *testing.T, node *repotest.Node, effect string) repotest.Faults {
 	other := serve(t, Options{Node: node}).connect("db")
 	land := sync.OnceFunc(func() { assert.Empty(t, other.ask(effect)) })
-	node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+	return repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
 		node.SetFaults(repotest.Faults{Fence: func() error { land(); return nil }})
 		return repo.ErrUnknownOutcome
-	}})
+	}}
 }
 
 func TestALookAfterAnUnknownOutcomeIsFinal(t *testing.T) {
@@ -49,6 +55,34 @@ func TestALookAfterAnUnknownOutcomeIsFinal(t *testing.T) {
 	other.expect("SELECT IS_FREE_LOCK('other')", "1")
 	other.must("SET @@relaychain_consistency = 'latest'")
 	other.refused(look, 1297, "may still land")
+}
+
+func TestALookAfterALostConnectionIsFinalOnceThatIsKilled(t *testing.T) {
+	const debit, look = "UPDATE t SET v = v - 1 WHERE id = 1", "SELECT v FROM t WHERE id = 1"
+	node := newNode(t)
+	server := serve(t, Options{Node: node})
+	looker, writer := server.withTable(), server.connect("db")
+	looker.must("SET @@relaychain_consistency = 'latest'")
+	late, submitted, givenUp := lateLanding(t, node, debit), make(chan struct{}), make(chan struct{})
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+		close(submitted)
+		<-givenUp
+		return late.BeforeSubmit(p)
+	}})
+	id, outcome := writer.ask("SELECT CONNECTION_ID()"), make(chan string)
+	go func() { outcome <- writer.ask(debit) }()
+	<-submitted
+	early := looker.ask(look)
+	time.AfterFunc(200*time.Millisecond, func() { close(givenUp) })
+	looker.must("KILL " + id)
+	looker.expect(look, "9")
+	<-outcome
+	knownbug.Open(t, "look-after-lost-connection", func(t require.TestingT) { require.NotEqual(t, "10", early) })
+}
+
+func TestAConnectionCanKillItself(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	assert.NotEmpty(t, c.ask("KILL "+c.ask("SELECT CONNECTION_ID()")))
 }
 
 // leaderSide keeps what answers a voter's questions.
