@@ -30,13 +30,8 @@ func agree(first, second string, parts ...int) bool {
 }
 
 // MayCoexist reports whether a process at one place may still run once another has started at a second. It cannot if
-// the second has its directory, even a wiped one.
+// the second has its directory, even a wiped one. Another boot may be another machine, made from an image of the first.
 func MayCoexist(first, second string) bool {
 	return agree(first, second) && !agree(first, second, placeHost, placeBoot, placeDevice, placeInode) &&
 		!agree(first, second, placeHost, placeBoot, placePath)
-}
-
-// MayBeRebooted reports whether the second place looks like the first after a reboot. A device's number may change.
-func MayBeRebooted(first, second string) bool {
-	return agree(first, second, placeHost, placeInode, placePath)
 }

@@ -39,6 +39,8 @@ type Progress struct {
 	Departures []protocol.Process `cbor:",omitempty"`
 	// Traits are those that have changed.
 	Traits map[string]Traits `cbor:",omitempty"`
+	// Outlived are those of Roster.Dismissed whose last proofs have run out.
+	Outlived []Dismissal `cbor:",omitempty"`
 }
 
 // Advance is the part of a report that the roster keeps.
@@ -84,6 +86,7 @@ func (r *Roster) Advance(p Progress, log Log) {
 			r.Drop(departed.Name)
 		}
 	}
+	r.Dismissed = slices.DeleteFunc(r.Dismissed, func(d Dismissal) bool { return slices.Contains(p.Outlived, d) })
 	if log.Head > r.Head {
 		r.Head = log.Head
 		r.sample(Sample{Uptime: r.Uptime, Position: log.Head, Bytes: log.Bytes})

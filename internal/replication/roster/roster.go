@@ -47,6 +47,8 @@ type Roster struct {
 	// Traits are by member. No command's effect depends on them, so voters of a release that drops them may share the
 	// group.
 	Traits map[string]Traits `cbor:",omitempty"`
+	// Dismissed are the forgotten members that may still answer reads. As with Traits, no command's effect depends on them.
+	Dismissed []Dismissal `cbor:",omitempty"`
 }
 
 // Traits are what a leader must know of a member that it has never heard. A zero field is not known.
@@ -132,7 +134,7 @@ func (r *Roster) Member(name string) (Member, bool) {
 func (r *Roster) Clone() *Roster {
 	clone := *r
 	clone.Members, clone.Samples = slices.Clone(r.Members), slices.Clone(r.Samples)
-	clone.Traits = maps.Clone(r.Traits)
+	clone.Traits, clone.Dismissed = maps.Clone(r.Traits), slices.Clone(r.Dismissed)
 	return &clone
 }
 
@@ -176,7 +178,8 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 		return 0, err
 	}
 	if m.Start == 0 || m.Instance != join.Instance {
-		mayRun := r.Traits[m.Name].Stopped != m.Start && protocol.MayCoexist(m.Place, join.Place)
+		// A process that has only reported, as one does that runs through a promotion, may be anywhere.
+		mayRun := r.Traits[m.Name].Stopped != m.Start && (m.Place == "" || protocol.MayCoexist(m.Place, join.Place))
 		traits := Traits{StalenessLimit: join.StalenessLimit, Replaced: mayRun}
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<epochShift+atLeast%(1<<48))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
@@ -189,6 +192,11 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 // ShutOut ends the holds of the forgotten names, and refuses those and no others from now on.
 func (r *Roster) ShutOut(forgotten decision.Forgotten) {
 	r.Rules.Forgotten = forgotten
+	for _, m := range r.Members {
+		if forgotten.Has(m.Name) {
+			r.dismiss(m)
+		}
+	}
 	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return forgotten.Has(m.Name) })
 	maps.DeleteFunc(r.Traits, func(name string, _ Traits) bool { return forgotten.Has(name) })
 }

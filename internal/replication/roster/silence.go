@@ -81,7 +81,8 @@ func (t *Tracker) predecessorLingers(r *Roster, name string, now time.Duration) 
 }
 
 // Lingering names the followers that Describe leaves out, but that could still answer reads: members that are gone,
-// processes that have lost their names, and those that have reported and wait for the next Progress to enrol them.
+// processes that have lost their names, those that have reported and wait for the next Progress to enrol them, and those
+// that were forgotten and readmitted.
 func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	for _, m := range r.Members {
 		if t.gone(m.Name, now) && t.lingers(r, m.Name, now) {
@@ -93,6 +94,11 @@ func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
 		if _, member := r.index(name); !member && !r.Rules.Forgets(name) && t.lingers(r, name, now) {
 			names = append(names, name)
+		}
+	}
+	for _, d := range r.Dismissed {
+		if !r.Rules.Forgets(d.Name) && !d.isAccountedFor(r) && t.mayAnswer(d, now) {
+			names = append(names, "the process of "+d.Name+" that was forgotten")
 		}
 	}
 	return names

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -180,8 +181,8 @@ func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 		{"a pod that has moved", "host/boot2/1/3/path", false, true},
 		{"another directory", "host/boot/1/3/path2", false, true},
 		{"an orderly move", "other/boot2/1/3/path", true, false},
-		{"a reboot", "host/boot2/1/2/path", false, false},
-		{"a pod with a like volume, on a machine that was up all along", "host/boot2/1/2/path", false, true},
+		{"an orderly reboot", "host/boot2/1/2/path", true, false},
+		{"a machine that has just booted from an image of the first", "host/boot2/1/2/path", false, true},
 		{"a wipe", "host/boot/1/3/path", false, false},
 	} {
 		l := newLeader(Limits{Hold: time.Hour})
@@ -192,9 +193,6 @@ func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 		l.hear(protocol.Report{Process: old, Leaving: c.goodbye})
 		l.pass(5)
 		join.Instance, join.Place = 2, c.place
-		if c.lingers {
-			join.Began = time.Hour
-		}
 		successor, err := l.admit(join)
 		require.NoError(t, err)
 		l.hear(protocol.Report{Process: successor})
@@ -207,4 +205,59 @@ func TestAProcessThatLostItsNameToAnotherMachineLingers(t *testing.T) {
 		require.Empty(t, l.tracker.Lingering(&l.Roster, l.now), c.why)
 		require.Empty(t, NewTracker(l.now).Lingering(&l.Roster, l.now), c.why)
 	}
+}
+
+func TestAProcessThatWasForgottenLingersOnceItsNameIsReadmitted(t *testing.T) {
+	const limit = 60
+	first := protocol.Join{
+		Name: "web", Role: status.Replica, Instance: 1, Place: "a/a/1/2/p", StalenessLimit: limit * time.Second,
+	}
+	startAt := func(place string) func(*leader, protocol.Process) {
+		return func(l *leader, _ protocol.Process) {
+			_, err := l.join(first.Name, 2, place)
+			require.NoError(t, err)
+		}
+	}
+	for _, c := range []struct {
+		why              string
+		then             func(*leader, protocol.Process)
+		goodbye, lingers bool
+	}{
+		{"it is cut off", func(*leader, protocol.Process) {}, false, true},
+		{"the leader changes", func(l *leader, _ protocol.Process) { l.tracker = NewTracker(l.now) }, false, true},
+		{"its name starts elsewhere", startAt("b/b/1/2/p"), false, true},
+		{"it restarts", startAt(first.Place), false, false},
+		{"it reports", func(l *leader, old protocol.Process) { l.hear(protocol.Report{Process: old}) }, false, false},
+		{"it had stopped", func(*leader, protocol.Process) {}, true, false},
+	} {
+		l := newLeader(Limits{Hold: time.Hour})
+		old, err := l.admit(first)
+		require.NoError(t, err)
+		l.hear(protocol.Report{Process: old, Leaving: c.goodbye})
+		l.pass(5)
+		l.ShutOut(decision.Forgotten{first.Name})
+		l.pass(1)
+		require.Empty(t, l.tracker.Lingering(&l.Roster, l.now), "nobody waits for a name that is forgotten")
+		l.ShutOut(nil)
+		c.then(l, old)
+		l.pass(limit)
+		require.Equal(t, c.lingers, len(l.tracker.Lingering(&l.Roster, l.now)) > 0, c.why)
+		require.False(t, l.pass(10), c.why)
+		require.Empty(t, l.tracker.Lingering(&l.Roster, l.now), c.why)
+		require.Empty(t, NewTracker(l.now).Lingering(&l.Roster, l.now), c.why)
+	}
+}
+
+// A follower that runs through a promotion does not join again.
+func TestAProcessThatIsKnownOnlyByItsReportsLingersWhenItIsReplaced(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	l.hear(protocol.Report{
+		Process: protocol.Process{Name: "web", Start: 7}, Status: status.Node{StalenessLimit: time.Minute},
+	})
+	l.pass(5)
+	_, err := l.join("web", 2, "b/b/1/2/p")
+	require.NoError(t, err)
+	require.Equal(t, []string{"the earlier process of web"}, l.tracker.Lingering(&l.Roster, l.now))
+	l.pass(60)
+	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now))
 }

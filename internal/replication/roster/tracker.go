@@ -30,6 +30,8 @@ type Tracker struct {
 	inherited  map[string]heard
 	latest     map[string]heard
 	admissions map[string]admission
+	// dismissedAt is when this leader first saw each of Roster.Dismissed.
+	dismissedAt map[Dismissal]time.Duration
 	// signers have signed a report or a Join in this term.
 	signers map[string]bool
 	// superseded has the processes that still report although they have lost their name. rivals has the processes whose
@@ -98,6 +100,7 @@ func NewTracker(now time.Duration) *Tracker {
 		since: now, counted: now, listening: now, missed: map[string]bool{}, signers: map[string]bool{},
 		inherited: map[string]heard{}, latest: map[string]heard{}, admissions: map[string]admission{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
+		dismissedAt: map[Dismissal]time.Duration{},
 	}
 }
 
@@ -172,10 +175,7 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 	if holder.instance != join.Instance {
 		delete(t.twins, join.Name)
 	}
-	// A machine that was already up while the holder still reported is another one, however alike.
-	isReboot := protocol.MayBeRebooted(holder.place, join.Place) &&
-		(!reported || join.Began <= now-last.at+protocol.Silence)
-	isAlone := (t.saidGoodbye(join.Name) || isReboot) && !r.Traits[join.Name].Replaced ||
+	isAlone := t.saidGoodbye(join.Name) && !r.Traits[join.Name].Replaced ||
 		holder.instance == join.Instance && holder.isAlone
 	if admitted || len(t.admissions) < MaxMembers {
 		t.admissions[join.Name] = admission{
@@ -195,7 +195,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		t.listening = now
 	}
 	p := Progress{Limits: limits, Elapsed: min(max(now-t.counted, 0), most), Departures: t.departures(r, now)}
-	t.counted = now
+	t.counted, p.Outlived = now, t.outlived(r, now)
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
 		last := t.latest[name]
 		a := Advance{Name: name, Role: last.Status.Role, Start: last.Start, Durable: last.Durable, Copied: last.Copied}
@@ -217,7 +217,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 			p.Traits = withTraits(p.Traits, name, traits)
 		}
 	}
-	return p, len(p.Advances)+len(p.Departures)+len(p.Traits) > 0 || !r.settled(limits, head)
+	return p, len(p.Advances)+len(p.Departures)+len(p.Traits)+len(p.Outlived) > 0 || !r.settled(limits, head)
 }
 
 // Drop forgets what was heard from a follower, which Progress would otherwise enrol again.
