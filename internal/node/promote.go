@@ -7,6 +7,8 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -24,6 +26,8 @@ type Promotion struct {
 	primary.Promotion
 	// SetAside is the path of data that the node had before it found damage, and has not copied afresh since.
 	SetAside string `json:"set_aside,omitempty"`
+	// Running has, by name, the peer addresses at which the node has just found primaries and relays.
+	Running map[string]string `json:"running,omitempty"`
 }
 
 // PlanPromotion says what Promote would do to a node that is not running. First it fetches what the node lacks.
@@ -48,7 +52,36 @@ func (n *Node) planWith(
 	if kept := filepath.Join(n.Config().Data, keptName); store.Exists(kept) {
 		result.SetAside = kept
 	}
+	if err == nil && result.Others { // a backup may be tried out beside the living cluster
+		cfg := n.Config()
+		result.Running = n.findRunning(ctx,
+			slices.Concat(slices.Collect(maps.Values(cfg.Voters)), cfg.Upstreams, result.Voters, request.Upstreams))
+	}
 	return result, err
+}
+
+// findPatience is how long a plan waits for each machine that is lost.
+const findPatience = 3 * time.Second
+
+// findRunning asks who is at each address. The operator's list of the nodes may be older than the cluster's own.
+func (n *Node) findRunning(ctx context.Context, addresses []string) map[string]string {
+	ctx, cancel := context.WithTimeout(ctx, findPatience)
+	defer cancel()
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	names := make([]string, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() { names[i], _ = transfer.NameAt(ctx, n.credentials, address) })
+	}
+	asking.Wait()
+	running := map[string]string{}
+	for i, name := range names {
+		if name != "" {
+			running[name] = addresses[i]
+		}
+	}
+	return running
 }
 
 // Promote makes a voter that is not running the only one of a new epoch.

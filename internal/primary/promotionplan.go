@@ -41,6 +41,8 @@ type Promotion struct {
 	// Followers has those of the others that are in its roster, with their HTTP addresses where it knows them. Only a
 	// voter has one.
 	Followers map[string]string `json:"followers,omitempty"`
+	// Voters has the peer addresses that the node's group has recorded.
+	Voters []string `json:"-"`
 
 	// tail's commit also covers the writes that another node shows.
 	tail tail
@@ -224,6 +226,9 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 	st := m.store
 	plan.Head, plan.Dropped = st.Head().Mark, append(plan.Dropped, namesOfMembers(m.checkpoint.Members)...)
+	for _, member := range m.checkpoint.Members {
+		plan.Voters = append(plan.Voters, member.Address)
+	}
 	if plan.tail.damage == nil {
 		plan.Log = LogEnd{Group: m.checkpoint.Group, Last: m.checkpoint.Applied}
 		if n := len(plan.tail.entries); n > 0 {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"iter"
 	"time"
 
@@ -69,6 +70,27 @@ func (v *View) PrunedUntil() time.Time {
 		return last.Time
 	}
 	return time.Time{}
+}
+
+// TimeAt is the time of the entry at a position, or zero if that is unknown.
+func (v *View) TimeAt(position reflog.Position) time.Time {
+	if event := v.eventAt(position); event.Position == position {
+		return event.Time
+	}
+	return time.Time{}
+}
+
+// DateStart gives PrunedUntil the time that another node has for the entry at a position. The log starts after that
+// entry, or is about to be filled in that far.
+func (s *Store) DateStart(ctx context.Context, position reflog.Position, at time.Time) error {
+	s.logStart.Lock()
+	defer s.logStart.Unlock()
+	view := s.View()
+	defer view.Release()
+	if oldest := view.OldestEvent(); position > oldest || position == oldest && !view.PrunedUntil().IsZero() {
+		return nil
+	}
+	return s.flusher.commit(ctx, func(next *catalog) { next.LastPruned = prunedEvent{position, at} })
 }
 
 // eventAt returns the position and time of an event. If the event cannot be read, the result is zero, which means

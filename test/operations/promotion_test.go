@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/operate"
+	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -284,4 +285,35 @@ func TestPromoteAsksForAReplicaThatJoinedWithAToken(t *testing.T) {
 	promote := []string{"promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes"}
 	assert.Regexp(t, web.Name+`( at \S+)? was not asked`, exits(t, 1, promote...))
 	exits(t, 0, append(promote, "--survivor", web.HTTP)...)
+}
+
+func TestPromoteFindsANodeThatRunsElsewhereThanItsFileInTheDirectorySays(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 1))
+	behind, moved, replica := c.Node("primary-1"), c.Node("primary-2"), c.Node("replica-1")
+	addPlaces(t, behind, 1, 1)
+	exits(t, 0, "wait", "--node", behind.HTTP, "--whole")
+	require.NoError(t, replica.Stop())
+	require.NoError(t, behind.Stop())
+	eventually(t, func(c *assert.CollectT) { assert.NoError(c, moved.Client.Ready(t.Context())) })
+	addPlaces(t, moved, 2, 2)
+	c.Node("primary-3").Kill()
+	eventually(t, func(c *assert.CollectT) { assert.Error(c, moved.Client.Ready(t.Context())) })
+
+	// The operator's copy of the directory is from before the move.
+	dir := provision.Dir(t.TempDir())
+	for _, n := range c.Nodes() {
+		cfg, err := config.Read(n.Config)
+		require.NoError(t, err)
+		if n == moved {
+			ports, err := localcluster.FreePorts()
+			require.NoError(t, err)
+			cfg.PeerPort, cfg.SQLPort, cfg.HTTPPort = ports.PeerPort, ports.SQLPort, ports.HTTPPort
+		}
+		require.NoError(t, os.MkdirAll(filepath.Dir(dir.Config(n.Name)), 0o700))
+		require.NoError(t, cfg.Write(dir.Config(n.Name)))
+	}
+	promote := []string{"promote", "--config", behind.Config, "--dir", string(dir), "--yes"}
+	assert.Contains(t, exits(t, 1, promote...), "primary-2 may be running")
+	assert.Contains(t, exits(t, 1, append(promote, "--survivor", moved.HTTP)...), "promote it instead")
 }

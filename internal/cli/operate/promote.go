@@ -78,9 +78,10 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		hasOthers: self.Others, unfinished: self.Unfinished, request: request,
 	}
-	plan.self.Name = self.Name
+	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Promotion)
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
+	plan.Survivors = withOverlooked(plan.Survivors, plan.self)
 	all := append(slices.Clone(plan.Survivors), plan.self)
 	plan.Unnamed = unnamed(all)
 	var above uint64
@@ -130,6 +131,7 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 		if s.peer != "" && len(request.Sources) < maxSources {
 			request.Sources = append(request.Sources, s.peer)
 		}
+		request.Upstreams = append(request.Upstreams, s.upstreams...)
 		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) {
 			request.Shown = append(request.Shown, s.head)
 		}

@@ -42,8 +42,10 @@ type Survivor struct {
 	// Unasked means that the node may well be running, and have more: it refused the question, or answered only a part.
 	Unasked bool `json:"unasked,omitempty"`
 
-	peer string
-	role status.Role
+	// asked is the HTTP address in its file, if the directory has one.
+	asked string
+	peer  string
+	role  status.Role
 	// head is the last entry that it knows to be confirmed. A voter's Position also counts its writes in doubt.
 	head reflog.Mark
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
@@ -51,6 +53,9 @@ type Survivor struct {
 	log      primary.LogEnd
 	// followers are those in a voter's roster.
 	followers map[string]string
+	// upstreams are the peer addresses that a follower lists. running is node.Promotion.Running of a voter's plan.
+	upstreams []string
+	running   map[string]string
 	// lacks, if it is set, asks whether those writes lead past another entry than a given one.
 	lacks func(context.Context, reflog.Mark) bool
 }
@@ -68,7 +73,7 @@ func Survey(ctx context.Context, dir provision.Dir, addresses []string, login ht
 		}
 		for _, name := range names {
 			cfg, _ := config.Read(dir.Config(name)) // asking the node fails in the same way
-			survivors = append(survivors, Survivor{Name: name, role: cfg.Role})
+			survivors = append(survivors, Survivor{Name: name, role: cfg.Role, asked: cfg.HTTP()})
 			targets = append(targets, dir.Config(name))
 		}
 	}
@@ -111,6 +116,7 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 		return
 	}
 	s.learn(plan.Promotion)
+	s.running = plan.Running
 	s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
 }
 
@@ -174,6 +180,9 @@ func survivorOf(answer httpapi.Status) Survivor {
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
 		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head,
 	}
+	for _, upstream := range n.Upstreams {
+		s.upstreams = append(s.upstreams, upstream.Address)
+	}
 	if answer.Cluster == nil {
 		return s
 	}
@@ -187,13 +196,39 @@ func survivorOf(answer httpapi.Status) Survivor {
 	return s
 }
 
+// withOverlooked marks the nodes that another has found running, and that did not answer or were not asked.
+func withOverlooked(survivors []Survivor, self Survivor) []Survivor {
+	running := map[string]string{}
+	for _, s := range survivors {
+		maps.Copy(running, s.running)
+	}
+	maps.Copy(running, self.running)
+	delete(running, self.Name)
+	for _, name := range slices.Sorted(maps.Keys(running)) {
+		if slices.ContainsFunc(survivors, func(s Survivor) bool { return s.Name == name && (s.Error == "" || s.Unasked) }) {
+			continue
+		}
+		i := slices.IndexFunc(survivors, func(s Survivor) bool { return s.Name == name })
+		if i < 0 {
+			i, survivors = len(survivors), append(survivors, Survivor{Name: name})
+		}
+		survivors[i].Unasked = true
+		survivors[i].Error = "it answers other nodes at " + running[name] + ", so give its HTTP address as --survivor"
+	}
+	return survivors
+}
+
 // unnamed lists the followers that a voter among nodes knows of, and that are not among them. One that joined with a
-// token is in no directory.
+// token is in no directory. One that was silent at another address than it last reported has not been asked either.
 func unnamed(nodes []Survivor) (missed []string) {
 	followers, named := map[string]string{}, map[string]bool{}
 	for _, s := range nodes {
 		maps.Copy(followers, s.followers)
-		named[s.Name] = true
+	}
+	for _, s := range nodes {
+		if address := followers[s.Name]; s.Error == "" || address == "" || address == s.asked {
+			named[s.Name] = true
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(followers)) {
 		switch address := followers[name]; {

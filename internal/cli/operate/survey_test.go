@@ -74,3 +74,15 @@ func TestADeadFollowerCountsAsAskedIfItsAddressWasNamed(t *testing.T) {
 	dead := Survivor{Name: "192.0.2.1:7400", Error: "connection refused"}
 	assert.Equal(t, []string{"web.b at 192.0.2.2:7400", "web.c"}, unnamed([]Survivor{voter, dead}))
 }
+
+func TestAFollowerThatHasMovedDoesNotCountAsAskedAtItsOldAddress(t *testing.T) {
+	var voter Survivor
+	voter.learn(primary.Promotion{Followers: map[string]string{"moved": "192.0.2.9:7400", "dead": "192.0.2.2:7400"}})
+	nodes := []Survivor{
+		voter, {Name: "moved", asked: "192.0.2.1:7400", Error: "connection refused"},
+		{Name: "dead", asked: "192.0.2.2:7400", Error: "connection refused"},
+	}
+	assert.Equal(t, []string{"moved at 192.0.2.9:7400"}, unnamed(nodes))
+	assert.Empty(t, unnamed(append(nodes, Survivor{Name: "moved"})), "it has answered")
+	assert.Empty(t, unnamed(append(nodes, Survivor{Name: "192.0.2.9:7400", Error: "connection refused"})))
+}

@@ -176,6 +176,8 @@ type PromoteRequest struct {
 	Shown   []reflog.Mark `json:"shown,omitempty"`
 	// Roles has the other nodes that the operator knows of, by name.
 	Roles map[string]status.Role `json:"roles,omitempty"`
+	// Upstreams has the peer addresses that those list. It is not sent, since a running primary knows its group.
+	Upstreams []string `json:"-"`
 }
 
 // Error is the body of every refusal.

@@ -15,7 +15,7 @@ import (
 )
 
 // backfillRequest begins a backfill. The answer is a frame for each record from Last down to just above Floor, and then
-// kindEnd. In that order, each entry is verified by the hash in the one that came before it.
+// kindEnd with a logStart. In that order, each entry is verified by the hash in the one that came before it.
 type backfillRequest struct {
 	Floor, Last reflog.Position
 	WithBundle  bool `cbor:"WithCargo"`
@@ -38,8 +38,8 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 		return err
 	}
 	conn.Patience = idlePatience
-	holes := x.store.Head().Holes()
-	for last := request.Last; last > max(request.Floor, x.store.Oldest()); {
+	holes, last := x.store.Head().Holes(), request.Last
+	for last > max(request.Floor, x.store.Oldest()) {
 		after := max(request.Floor, x.store.Oldest(), holes.Back(last, readWindow))
 		records, err := x.recordsIn(after, last)
 		if err != nil {
@@ -55,7 +55,10 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 		}
 		last = records[0].Entry.After()
 	}
-	return conn.Send(kindEnd)
+	view := x.store.View()
+	start := startAfter(view, last)
+	view.Release()
+	return peer.SendValue(conn, kindEnd, start)
 }
 
 // recordsIn returns the records in (after, last].
@@ -100,6 +103,10 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 			return err
 		}
 		if kind == kindEnd {
+			// The date comes first, since a read that waits for the log goes on as soon as the last records are in it.
+			if start, err := peer.Decode[logStart](body); err == nil {
+				x.noteStart(ctx, start)
+			}
 			return x.prepend(ctx, address, records)
 		}
 		x.received.Add(uint64(len(body)))
@@ -107,14 +114,13 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 		if err != nil {
 			return err
 		}
-		records = append(records, record)
-		size += len(body)
 		if size >= prependSize {
 			if err := x.prepend(ctx, address, records); err != nil {
 				return err
 			}
 			records, size = nil, 0
 		}
+		records, size = append(records, record), size+len(body)
 	}
 }
 

@@ -23,6 +23,7 @@ type snapshotRequest struct {
 type snapshotHeader struct {
 	Head  reflog.Head
 	Notes map[string][]byte
+	Start logStart `cbor:",omitzero"`
 }
 
 // maxSnapshotTime bounds how long a caller can hold a snapshot. TCP's keep-alive notices a dead caller sooner.
@@ -50,6 +51,7 @@ func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	}
 	defer view.Release()
 	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}}
+	header.Start = startAfter(view, header.Head.Position)
 	for _, name := range request.Notes {
 		if note := view.Note(name); note != nil {
 			header.Notes[name] = note
@@ -101,7 +103,21 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	if x.role() == status.Primary {
 		obtain = fetcher{Exchange: x, addresses: []string{address}}.obtain
 	}
-	return x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain)
+	if err := x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain); err != nil {
+		return err
+	}
+	x.noteStart(ctx, header.Start)
+	return nil
+}
+
+// NameAt returns the name of the voter or relay of this cluster that runs at an address.
+func NameAt(ctx context.Context, credentials *peer.Credentials, address string) (string, error) {
+	conn, err := credentials.Dial(ctx, address, snapshotService)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	return conn.Peer.Name, nil
 }
 
 func (x *Exchange) receiveRefs(conn *peer.Conn) iter.Seq2[reflog.LiveRef, error] {

@@ -71,6 +71,12 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 		}
 		covered = true
 	}
+	// The entries before the log's start may be out of order, so the node first fills in those that it can.
+	if covered && p.when.Sub(p.view.PrunedUntil()).Abs() < repo.MaxDisorder && start == p.view.OldestEvent() {
+		if err := p.unlessFilling(ctx, nil); err != nil {
+			return chunk.Addr{}, false, err
+		}
+	}
 	// Even a branch that was created later may have had a namesake in the part of the log that is gone.
 	answer := func(addr chunk.Addr, existed bool) (chunk.Addr, bool, error) {
 		if !covered {
