@@ -31,9 +31,6 @@ These were seen or suspected, and have not been reproduced or mended.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
 - What signed reports cost with thousands of followers is not measured.
-- `promote --dir` takes a primary for dead that has moved to another host than its file there names.
-- After `forget --undo`, `wait` leaves out a replica that is cut off and still serves, until it has joined again.
-- One `AS OF NOW()` gave error 1049 on a fresh replica after a promotion.
 - Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion; Dolt's standby failover;
   primaries with different URLs in `mirrors`; `OUT` parameters through real drivers.
 - A new table takes over the counter of an earlier table of its name, which another branch holds renamed. A narrow key then gets error 1467.

@@ -12,12 +12,11 @@ all of `max_staleness_cap`. By reading, so it would after a reboot of the whole 
 
 **Cause.** Only the leader's memory had the goodbye, and every other boot counted as another machine.
 
-**Fix.** The roster keeps the goodbye. A place with the same host, inode and path counts as a reboot, unless its machine
-was already up while the old process still reported, as a pod's new node is. A machine that boots from an image while
-the first is cut off cannot be told from a reboot by anything that it sends.
+**Fix.** The roster keeps the goodbye. A place with the same host, inode and path counted as a reboot for a while, but so
+did [a machine that boots from an image](wait-misses-process-out-of-sight.md). Now only a goodbye spares a reboot.
 
-**Test.** `TestANewLeaderKnowsThatAProcessStoppedInOrder` and the reboot in
-`TestAProcessThatLostItsNameToAnotherMachineLingers`, in `internal/replication/roster`. Both were seen to fail without
+**Test.** `TestANewLeaderKnowsThatAProcessStoppedInOrder` and the orderly reboot in
+`TestAProcessThatLostItsNameToAnotherMachineLingers`, in `internal/replication/roster`. The first was seen to fail without
 the fix.
 
 **Cost.** A goodbye is committed within 5 s. If the leader goes sooner and the follower moves, `wait` still takes the
