@@ -31,20 +31,28 @@ commit now names the column in a line of its message (`internal/sql/vcs/foldeddr
 an amend or a further pick. Giving the column another tag there was weighed: the squashed branch would keep the old tag, and
 its next change of schema would clash.
 
+After `RENAME TABLE t TO old; CREATE TABLE t`, a merge or a revert put changes of the old table into the new one, and a delete
+did nothing. The commits now show that a table with rows gave up its name and an empty one took it (`internal/sql/table/mergeaside.go`).
+While that side still has the old table, each row that the other side changed clashes, unless the new table has a true copy of it.
+A winner settles such a row in the new table. Moving the changes to `old` was weighed: a log's new rows are as likely meant for the name.
+
 **What is left.** One commit of Dolt's that both drops and adds a column has the bytes of an `UPDATE`: with Dolt 2.3.0,
 `dolt_hashof_table` is the same before and after the two statements if the column was empty. No fix is possible for that. A table
 that is dropped and created again merges as a `DELETE` and an `INSERT`. That is meant: to take each of its columns for a new
-one would make every edit clash with a table that was loaded from its own dump. The same goes for a table that is renamed, and whose
-name another takes: a merge or a revert goes by the name, so that a migration which swaps in a copy still merges.
+one would make every edit clash with a table that was loaded from its own dump. The same goes for a table whose name is taken by
+one that has rows already, so that a migration which swaps in a copy still merges. A commit of Dolt's, or a squash, that
+holds both a rename and the first rows of the new table looks just like that.
 
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
 neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`. There,
-`TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne` is the expected failure.
+`TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne` is the expected failure. Of the tests in
+`internal/sql/compat/mergeaside_test.go`, all but the one about a copy were seen to fail without the rule for a table that is set aside.
 
 **Cost.** A merge takes time for each commit since its base: 0.26 s in all for 20,000 one-row commits, with the chunks in
 memory. A merge that is tried again, and then keeps other writers off the branch, reads only the commits that overtook it.
+While a table is set aside, a row that the other side inserted needs a winner, and a change of its schema is refused.
 
 **Known issue.** If one commit of Dolt's drops a column and adds it again, or the whole table is dropped and created again, a merge
-takes the new column for the old one, and may put another branch's edits into it. After `RENAME TABLE t TO old; CREATE TABLE t`, a merge
-or a revert changes the new `t`, and never `old`. In Dolt, commit between the two statements and do
+takes the new column for the old one, and may put another branch's edits into it. So it does if a table with rows
+is renamed into the place of another. In Dolt, commit between the two statements and do
 not squash them, or give the new column another name.

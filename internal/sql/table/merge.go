@@ -244,18 +244,30 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	if base == nil {
 		return m.clash("table %s: both sides created it", name)
 	}
-	// The side that changed the schema is the one to edit.
+	asideByUs, asideByThem, err := m.setAside(ctx, name)
+	if err != nil {
+		return err
+	}
+	// The side that changed the schema, or began the table anew, is the one to edit.
 	swapped := ours.layout.ID == base.layout.ID && theirs.layout.ID != base.layout.ID || replacedByThem != nil
+	keptAs := cmp.Or(asideByUs, asideByThem)
+	if keptAs != "" {
+		swapped = asideByThem != ""
+	}
 	if swapped {
 		ours, theirs, replacedByUs, replacedByThem = theirs, ours, replacedByThem, replacedByUs
 	}
 	if m.mode == Replay && ours.layout.ID != base.layout.ID {
 		return m.clash("table %s: one side changed its schema while the other changed the table", name)
 	} else if theirs.layout.ID != base.layout.ID && theirs.layout.ID != ours.layout.ID || replacedByThem != nil {
+		if keptAs != "" {
+			return m.clash("table %s: one side changed its schema, and the other renamed it to %s and began a new one", name, keptAs)
+		}
 		return m.clash("table %s: both sides changed its schema", name)
 	}
 	r := &rowMerger{
 		merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped, replacedByUs: replacedByUs,
+		keptAs: keptAs,
 	}
 	return r.mergeRows(ctx)
 }

@@ -25,6 +25,8 @@ type rowMerger struct {
 	swapped bool
 	// replacedByUs has the positions of the columns that ours has dropped and added again.
 	replacedByUs []int
+	// keptAs is the name that ours has given to the table of base, if it has begun a new one in its place.
+	keptAs string
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
@@ -100,7 +102,8 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
 		return err
 	}
-	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || r.replacedByUs != nil {
+	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || r.replacedByUs != nil ||
+		r.keptAs != "" {
 		return nil
 	}
 	ours, err := r.root.differ(ctx, r.base, r.ours)
@@ -266,6 +269,8 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	switch {
 	case sameRow(theirs, base):
 		return ours, ours, nil
+	case r.keptAs != "" && (!ours.Exists() || !sameRow(ours, base) && !sameRow(ours, theirs)):
+		return ours, merged, setAsideClash(r.keptAs)
 	case sameRow(ours, base):
 		merged = theirs
 	case r.ours.layout.Keyless && r.mode == Replay && tuple.Copies(replayed.Value) > tuple.Copies(base.Value):

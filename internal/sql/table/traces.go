@@ -20,6 +20,7 @@ type Traces struct {
 	renames set[[2]string]
 	// counters has those from which the commits may have generated keys.
 	counters set[counterOf]
+	asides   asides
 }
 
 // Step is one commit, seen from one of its parents.
@@ -69,11 +70,14 @@ func (s *set[T]) add(member T) {
 }
 
 // IsEmpty reports whether there are none.
-func (t *Traces) IsEmpty() bool { return len(t.events)+len(t.renames)+len(t.counters) == 0 }
+func (t *Traces) IsEmpty() bool {
+	return len(t.events)+len(t.renames)+len(t.counters)+len(t.asides.moves)+len(t.asides.fresh) == 0
+}
 
 // Add takes in those of other commits.
 func (t *Traces) Add(other Traces) {
 	t.events = append(t.events, other.events...)
+	t.asides.add(other.asides)
 	for rename := range other.renames {
 		t.renames.add(rename)
 	}
@@ -90,6 +94,7 @@ func (t *Traces) KeepCommon(other Traces) {
 	})
 	maps.DeleteFunc(t.renames, func(rename [2]string, _ bool) bool { return !other.renames[rename] })
 	maps.DeleteFunc(t.counters, func(counter counterOf, _ bool) bool { return !other.counters[counter] })
+	t.asides.keepCommon(other.asides)
 }
 
 // Across gives the traces of a side as seen from a base that is not its ancestor. A column that both have gained since
@@ -99,6 +104,7 @@ func Across(side, base Traces) (way Traces) {
 	way.events = slices.DeleteFunc(way.events, func(e columnEvent) bool {
 		return slices.ContainsFunc(base.events, func(b columnEvent) bool { return b.kind == added && b.tag == e.tag })
 	})
+	maps.DeleteFunc(way.asides.moves, func(move [2]string, _ bool) bool { return base.asides.moves[move] })
 	way.Add(Traces{counters: base.counters})
 	return way
 }
@@ -167,6 +173,7 @@ func (t *Traces) succeeds(table string, tag, former uint64) bool {
 // TracesOf passes over the tables whose definitions cannot be read.
 func TracesOf(ctx context.Context, store Store, step Step) (traces Traces, _ error) {
 	was, is, err := changedContents(ctx, store, step.From, step.To)
+	traces.asides.note(was, is)
 	for name, later := range is {
 		formerName, old := formerOf(name, was, is)
 		table := strings.ToLower(name)
