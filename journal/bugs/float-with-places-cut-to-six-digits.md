@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of types, at 41a8bc77.
 
@@ -26,13 +26,11 @@ queries beside MySQL found that, and that a `WHERE` lost the places of a `NULLIF
 
 Checks, stored generated columns and `ON DUPLICATE KEY UPDATE` follow the same rule. `CHECK (p >= 0.01)` had refused 0.01.
 
-Virtual columns had the rule too, and lost it again. Their indexes have the keys that Dolt and earlier releases compute, so stored rows could no
-longer be changed or deleted. To spare only the indexed ones would let a new index change a column's values.
+Virtual columns had the rule too, and lost it again. Their indexes have the keys that Dolt and earlier releases compute, so stored
+rows could no longer be changed or deleted. Now a virtual column is read with the places, and its keys are computed without
+(`table/virtualkeys.go`). No such index is ever searched, so it changes no answer.
 
 **Test.** `TestAFloatIsComparedAndSpeltToItsDeclaredPlaces` in `internal/sql/compat/fit_test.go`, and
-`internal/sql/compat/floatresults_test.go`, where `TestChecksAndFormulasHeedAFloatsPlaces` shows what is left.
+`internal/sql/compat/floatresults_test.go`.
 
 **Cost.** A computed column of `CREATE TABLE ... SELECT` is a `DOUBLE(255,D)`, where MySQL picks fewer digits.
-
-**Known issue.** In the formula of a virtual column, a `FLOAT(M,D)` is a plain `FLOAT`: as a text it has six digits, and 19.99 does not equal
-19.99. Make the column `STORED`, or use a `DECIMAL`.

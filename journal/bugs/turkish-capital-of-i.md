@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** open
+- **State:** partly fixed
 
 **Found by** a model-run comparison of the collations of languages with MySQL.
 
@@ -10,12 +10,15 @@
 
 **Cause.** `UPPER` and `LOWER` take no notice of the collation.
 
-**Fix.** None. The Turkish cases were built, and taken out, since Dolt and earlier releases have the ordinary ones. Stored rows under an index
-on `LOWER(name)` could no longer be changed or deleted, and a unique stored `UPPER` column took a second row with the same name.
+**Fix.** Queries have the Turkish cases (`compat/turkishcases.go`), and use no index on such an expression. A table's definition
+keeps the ordinary ones, since Dolt and earlier releases have those. A first try changed both, and was taken out: stored rows
+under an index on `LOWER(name)` could no longer be changed or deleted, and a unique stored `UPPER` column took a second row with
+the same name. Tables that 9cc68fa wrote were changed and emptied after the second.
 
-**Test.** `TestTurkishHasTwoLettersI` in `internal/sql/compat/expansions_test.go`, an expected failure.
+**Test.** `TestTurkishHasTwoLettersI`, whose last case shows what is left, and `TestAnIndexOnATurkishTextsCaseChangesNoAnswer` in
+`internal/sql/compat/expansions_test.go`.
 
-**Cost.** None.
+**Cost.** Under these collations `WHERE LOWER(name) = ...` scans the table. A generated `UPPER(name)` may differ from a query's.
 
-**Known issue.** Under the `_turkish_ci` collations, `UPPER('i')` is `'I'` and `LOWER('I')` is `'i'`, where MySQL gives `'İ'` and `'ı'`. `REPLACE`
-that letter first.
+**Known issue.** In a generated column, a default, a check or an index, `UPPER('i')` is `'I'` and `LOWER('I')` is `'i'` under the
+`_turkish_ci` collations too, as in Dolt. Queries and MySQL give `'İ'` and `'ı'`. `REPLACE` that letter first.

@@ -178,5 +178,24 @@ func TestTurkishHasTwoLettersI(t *testing.T) {
 		"CREATE TABLE t (old VARCHAR(9) COLLATE utf8mb4_turkish_ci, new VARCHAR(9) COLLATE utf8mb4_tr_0900_ai_ci)",
 		"INSERT INTO t VALUES ('iıIİ', 'iıIİ')",
 	}, asked("SELECT UPPER(new), LOWER(new) FROM t", "IIIİ,iıii"),
-		compattest.Case{Query: "SELECT UPPER(old), LOWER(old) FROM t", Want: "İIIİ,iııi", OpenBug: "turkish-capital-of-i"})
+		asked("SELECT UPPER(old), LOWER(old), UCASE(old), LCASE(CONCAT(old, 'I')) FROM t", "İIIİ,iııi,İIIİ,iııiı"),
+		asked("SELECT COUNT(*) FROM t WHERE UPPER(old) = old", "1"),
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t ADD capitals VARCHAR(9) AS (UPPER(old)) STORED"},
+			Query: "SELECT capitals FROM t", Want: "İIIİ", OpenBug: "turkish-capital-of-i",
+		})
+}
+
+func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
+	const lookup = "SELECT id FROM t WHERE LOWER(name) = 'ırmak'"
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9), n INT) COLLATE utf8mb4_turkish_ci",
+		"CREATE UNIQUE INDEX small ON t ((LOWER(name)))", "INSERT INTO t VALUES (1, 'IRMAK', 0), (2, 'İZ', 0)",
+	},
+		asked(lookup, "1"), asked("SELECT id FROM t WHERE LOWER(name) = 'irmak'", ""),
+		asked("SELECT id FROM t WHERE LOWER(name) IN ('ırmak', 'iz') ORDER BY LOWER(name)", "1; 2"),
+		asked("SELECT t.id FROM (SELECT 'IRMAK' AS s) q JOIN t ON LOWER(name) = LOWER(s COLLATE utf8mb4_turkish_ci)", "1"),
+		afterWrite("ALTER TABLE t MODIFY n BIGINT", lookup, "1"),
+		afterWrite("UPDATE t SET name = 'ILIK' WHERE LOWER(name) = 'ırmak'", "SELECT LOWER(name) FROM t ORDER BY id", "ılık; iz"),
+		afterWrite("DELETE FROM t WHERE LOWER(name) = 'ırmak'", "SELECT id FROM t", "2"))
 }

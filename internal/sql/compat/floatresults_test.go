@@ -83,10 +83,7 @@ func TestChecksAndFormulasHeedAFloatsPlaces(t *testing.T) {
 		afterWrite("INSERT INTO t (p) VALUES (0.01), (151.20929)", "SELECT label, least_one FROM t ORDER BY p",
 			"0.010000,1; 151.209290,0"),
 		failingWrite("INSERT INTO t (p) VALUES (0.1)", "3819"),
-		compattest.Case{
-			Setup: []string{"INSERT INTO t (p) VALUES (151.20929)"}, Query: "SELECT shown FROM t",
-			Want: "151.209290", OpenBug: "float-with-places-cut-to-six-digits",
-		},
+		afterWrite("INSERT INTO t (p) VALUES (151.20929)", "SELECT shown FROM t", "151.209290"),
 	)
 }
 
@@ -96,6 +93,9 @@ func TestAFloatsPlacesRefuseNoRowOfAnIndexOrACopy(t *testing.T) {
 		"INSERT INTO t (p, wide) VALUES (1.5, 1e30)",
 	},
 		afterWrite("DELETE FROM t", "SELECT COUNT(*) FROM t", "0"),
+		asked("SELECT shown FROM t WHERE shown = '1.50'", "1.50"), asked("SELECT MAX(shown) FROM t", "1.50"),
+		asked("SELECT shown FROM t WHERE shown = '1.5'", ""),
+		afterWrite("UPDATE t SET p = 2.5 WHERE shown = '1.50'", "SELECT shown FROM t ORDER BY shown", "2.50"),
 		afterWrite("CREATE TABLE c AS SELECT MAX(wide) AS m FROM t", "SELECT m > 1e29 FROM c", "1"),
 	)
 }

@@ -36,6 +36,8 @@ type formula struct {
 	readsClock bool
 	// namesCharset marks a cast whose collation goes before that of a literal.
 	namesCharset bool
+	// heedsLanguage marks one whose letters are those of a Turkish collation.
+	heedsLanguage bool
 	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.
 	compute  func(*formulaArgs) any
 	evaluate func(*evaluation) (any, error)
@@ -217,6 +219,9 @@ func (c *formulaCall) String() string {
 func (c *formulaCall) print(args []string) string {
 	if c.format != nil {
 		return c.format(args)
+	}
+	if c.isTurkish() { // so that the planner does not take it for the expression of an index, which is in lower case
+		return unspaced(strings.ToUpper(c.name))(args)
 	}
 	if c.evaluate != nil {
 		return spaced(c.name)(args)

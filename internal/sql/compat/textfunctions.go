@@ -38,8 +38,6 @@ func init() {
 			formula{names: "char_length character_length", fewest: 1, most: 1, result: int32s, compute: charLength},
 			formula{names: "ascii", fewest: 1, most: 1, result: alwaysOf(types.Uint8), compute: firstByte},
 			formula{names: "ord", fewest: 1, most: 1, result: alwaysOf(types.Int64), compute: firstCharacter},
-			formula{names: "upper ucase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToUpper)},
-			formula{names: "lower lcase", fewest: 1, most: 1, result: likeFirstText, compute: inCase(strings.ToLower)},
 			formula{names: "reverse", fewest: 1, most: 1, result: likeFirstText, compute: reverseText},
 			formula{names: "left", fewest: 2, most: 2, result: likeFirstText, compute: leftPart},
 			formula{names: "right", fewest: 2, most: 2, result: likeFirstText, compute: rightPart},
@@ -183,15 +181,6 @@ func firstCharacter(a *formulaArgs) any {
 		code = code<<8 | int(b)
 	}
 	return code
-}
-
-func inCase(change func(string) string) func(*formulaArgs) any {
-	return func(a *formulaArgs) any {
-		if coerce.IsBinary(a.call.typ) {
-			return a.text(0)
-		}
-		return change(a.text(0))
-	}
 }
 
 func reverseText(a *formulaArgs) any {

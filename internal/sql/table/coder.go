@@ -118,12 +118,16 @@ func (c *coder) Virtual(ctx *sql.Context, position int, values sql.Row) (any, er
 	if err != nil {
 		return nil, err
 	}
-	value, err := r.values[position].Eval(ctx, values)
+	return c.virtualBy(ctx, r.values[position], position, values)
+}
+
+func (c *coder) virtualBy(ctx *sql.Context, formula sql.Expression, position int, values sql.Row) (any, error) {
+	value, err := formula.Eval(ctx, values)
 	if err != nil {
 		return nil, err
 	}
 	destination := c.destination(position)
-	if value, err = destination.Fit(ctx, value, compat.SourceType(ctx, r.values[position])); value == nil {
+	if value, err = destination.Fit(ctx, value, compat.SourceType(ctx, formula)); value == nil {
 		return nil, err
 	}
 	return value, nil

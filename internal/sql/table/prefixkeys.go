@@ -29,7 +29,7 @@ func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row
 	column := &c.layout.Columns[field.Column]
 	var content []byte
 	if column.Virtual {
-		values, err := c.Decode(ctx, row)
+		values, err := c.decodeForKeys(ctx, row)
 		if err != nil {
 			return nil, err
 		}

@@ -19,6 +19,9 @@ type rules struct {
 	// values has each column's default or formula, and updates its ON UPDATE. Either may be nil.
 	values, updates []sql.Expression
 	checks          []sql.Expression
+	// keyed has the formula of each virtual column as its indexes go by it. That heeds no places of a float, as Dolt and
+	// earlier releases do not.
+	keyed []sql.Expression
 	// inputs has the positions that each of values reads.
 	inputs [][]int
 }
@@ -81,17 +84,20 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 	all := make([]sql.Expression, len(resolved))
 	r := &rules{
 		values: all[:width], checks: all[width:][:len(c.layout.Message.Checks)],
-		updates: make([]sql.Expression, width), inputs: make([][]int, len(all)),
+		updates: make([]sql.Expression, width), keyed: make([]sql.Expression, width), inputs: make([][]int, len(all)),
 	}
 	for i, value := range resolved {
 		if value == nil {
 			continue
 		}
 		r.inputs[i] = positionsRead(ctx, value.Expr)
-		if all[i] = value.Expr; !schema[i].Virtual { // whose values must stay those of the keys that are stored for it
-			if all[i], err = compat.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+		if schema[i].Virtual {
+			if r.keyed[i], err = compat.AsItRuns(ctx, value.Expr); err != nil {
 				return nil, err
 			}
+		}
+		if all[i], err = compat.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+			return nil, err
 		}
 		if all[i], err = compat.AsItRuns(ctx, all[i]); err != nil {
 			return nil, err

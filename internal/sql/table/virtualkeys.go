@@ -30,7 +30,7 @@ func (c *coder) IndexKey(
 	}
 	// An entry must be found again by a session in another time zone.
 	ctx = ctx.WithContext(calendar.WithView(ctx.Context, nil))
-	values, err := c.Decode(ctx, row)
+	values, err := c.decodeForKeys(ctx, row)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +44,21 @@ func (c *coder) IndexKey(
 			index.Name, c.table, describeKey(ctx, c.layout, index.Declared, values))
 	}
 	return key, nil
+}
+
+// decodeForKeys is Decode by the formulas that the indexes go by.
+func (c *coder) decodeForKeys(ctx *sql.Context, row layout.Row) (sql.Row, error) {
+	r, err := c.loadRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	values, err := c.DecodeStored(ctx, row)
+	for i := 0; i < len(values) && err == nil; i++ {
+		if c.layout.Columns[i].Virtual {
+			values[i], err = c.virtualBy(ctx, r.keyed[i], i, values)
+		}
+	}
+	return values, err
 }
 
 // keyInDolt overwrites the documents and the virtual columns among values.
