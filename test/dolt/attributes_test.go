@@ -2,6 +2,9 @@ package dolt_test
 
 import (
 	"database/sql"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -79,4 +82,18 @@ func TestAChangeOfAnAttributeOutlastsAMergeInAClone(t *testing.T) {
 	commitPullAndPush(dolt, "INSERT INTO prices (id) VALUES (3)")
 	types := typesOf(t, db)
 	knownbug.Open(t, "dolt-index-strips-unsigned", func(t require.TestingT) { require.Contains(t, types, "double(8,3)") })
+}
+
+func TestTypesOutlastADumpOfDolts(t *testing.T) {
+	db, dolt := cloneOfPrices(t)
+	dolt.Query("ALTER TABLE prices ALTER opens SET DEFAULT '08:30:00'")
+	dolt.Run("dump", "--no-create-db", "--file-name", "dump.sql")
+	dump, err := os.ReadFile(filepath.Join(dolt.Dir, "dump.sql"))
+	require.NoError(t, err)
+	run(t, db, strings.Split(strings.TrimSuffix(strings.TrimSpace(string(dump)), ";"), ";\n")...)
+	assert.Equal(t, declaredTypes, typesOf(t, db))
+	run(t, db, "INSERT INTO prices (id, weight) VALUES (2, 1.239)")
+	var row string
+	require.NoError(t, db.QueryRowContext(t.Context(), "SELECT CONCAT(weight, ' ', opens) FROM prices WHERE id = 2").Scan(&row))
+	assert.Equal(t, "1.24 08:30:00", row)
 }

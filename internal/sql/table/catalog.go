@@ -56,7 +56,7 @@ func (r *Root) CreateTable(
 		if err != nil {
 			return err
 		}
-		definition.Columns = append(definition.Columns, added)
+		definition.Columns = append(definition.Columns, layout.Undumped(added))
 	}
 	for _, position := range schema.PkOrdinals {
 		definition.PrimaryKey = append(definition.PrimaryKey, definition.Columns[position].Tag)

@@ -44,6 +44,12 @@ func withoutNote(c serial.Column) (_ serial.Column, hadNote bool) {
 	return c, true
 }
 
+// Undumped is for a column of a new table. A dump of Dolt's declares it as Dolt prints it, with the note in its comment.
+func Undumped(c serial.Column) serial.Column {
+	c, _ = withoutNote(c)
+	return c
+}
+
 // withNote undoes withoutNote. A comment that itself ends like a note needs a true one after it.
 func withNote(c serial.Column) serial.Column {
 	_, mistakable := withoutNote(c)
