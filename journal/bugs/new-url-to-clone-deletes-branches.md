@@ -12,9 +12,10 @@ of that server, it deleted three branches and went on.
 **Cause.** A source at a new URL counted as the same if it had the mirror's last state. A clone copies the server's
 files, and so has it.
 
-**Fix.** One that has a single branch and remote-tracking refs, as a clone has, gets the checks of a first copy.
+**Fix.** One that has a single branch and remote-tracking refs, as a clone has, gets the checks of a first copy. That sign was
+[later replaced](moved-clone-without-remote-deletes-branches.md).
 
 **Test.** `TestAnotherURLOfACloneThatHasTheSourcesFilesPauses` in `internal/dolt/mirror/restores_test.go`. Seen to fail
 without the fix.
 
-**Cost.** A true source of that shape pauses if it deletes or forces a ref while its URL changes.
+**Cost.** That of the later fix.

@@ -22,6 +22,8 @@ type Stamp struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Origins is the database's property of that name.
 	Origins string `json:"origins,omitempty"`
+	// Grants is a digest of the reader's grants, if they may hide some of the database's refs.
+	Grants string `json:"grants,omitempty"`
 }
 
 // Attach returns a root's chunk with the stamp.

@@ -88,3 +88,39 @@ func TestACloneThatLostNothingIsThenFollowedLikeAnySource(t *testing.T) {
 		30*time.Second, time.Millisecond, "the cursor must move to the clone")
 	s.change(topic, chunk.Addr{})
 }
+
+// move gives the source a new URL, after a change that no leader saw, and reports whether the mirror paused.
+func (s *story) move(change targets) bool {
+	s.voter.leader.Store(nil)
+	s.voter.await(mirror.OnLeader, "")
+	s.voter.Prune()
+	s.dolt.write(change, s.pushes)
+	s.voter = s.voter.start(s.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"}) // the server ignores the name
+	return s.voter.pausesOrLeaves(s.refs)
+}
+
+// A clone has its source's files, and its user may remove its remote or check out more branches.
+func TestAnotherURLOfWhatMayBeACloneLosesNothing(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		for name, change := range map[string]func(s *story) targets{
+			"no remote":    func(*story) targets { return targets{topic: {}, draft: {}} },
+			"two branches": func(s *story) targets { return targets{topic: {}, tracking: s.refs[topic]} },
+		} {
+			s := newStory(t, pushes)
+			s.change(topic, s.dolt.commit("work"))
+			s.change(draft, s.dolt.main)
+			s.change(mainRef, s.dolt.commit("the latest change"))
+			require.True(t, s.move(change(s)), name)
+			s.voter.await(mirror.Paused, "delete branch 'topic'")
+		}
+	}
+}
+
+func TestAnotherURLOfWhatMayBeACloneBringsNewBranches(t *testing.T) {
+	for _, pushes := range []bool{false, true} {
+		s := newStory(t, pushes)
+		s.change(mainRef, s.dolt.commit("work"))
+		require.False(t, s.move(targets{draft: s.dolt.main}))
+		s.voter.await(mirror.Following, "")
+	}
+}

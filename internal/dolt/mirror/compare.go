@@ -54,7 +54,10 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	}
 	var gap Gap
 	if c.lasting {
-		skipped, err := c.skipped(ctx, was, at)
+		skipped, err := c.skipped(ctx, view, next, was, at)
+		if err == nil {
+			err = c.checkHidden(write.Moves, next, was, at, skipped.deleted)
+		}
 		if was.Gap != last.After { // some of those deletes may have been copied, and none may be repeated
 			skipped.deleted = nil
 		}
@@ -114,7 +117,7 @@ func (c *copier) plan(
 			return c.checkRestored(ctx, view, next, was, at, updates)
 		case refuseLosses:
 			if c.moved {
-				if same, err := c.isSameSource(ctx, next, was, at); err != nil {
+				if same, err := c.isSameSource(ctx, view, next, was, at, updates); err != nil {
 					return err
 				} else if same {
 					return c.checkRestored(ctx, view, next, was, at, updates)
@@ -131,14 +134,20 @@ func (c *copier) plan(
 	return write, checkRelated(ctx, view, c.database, c.store, write.Moves, next.withheld)
 }
 
-// isSameSource reports whether a new URL leads to the source that was followed. A clone of that has its last state too.
-func (c *copier) isSameSource(ctx context.Context, next *synced, was, at cursor) (bool, error) {
-	shown, err := c.lineageOf(ctx, next, was, at)
-	if err != nil || shown != later && shown != hasRoot {
-		return false, err
+// isSameSource reports whether a new URL leads to a source that is to be judged like the one that was followed. A clone of
+// that has its last state and its journal too, so one that may be a clone must also take nothing away.
+func (c *copier) isSameSource(
+	ctx context.Context, view repo.View, next *synced, was, at cursor, updates []reflog.Update,
+) (bool, error) {
+	if at.Cluster != "" {
+		if same, err := c.wasCopiedFrom(ctx, view, next.stamp); !same || err != nil {
+			return false, err
+		}
+	} else if !at.Original && slices.ContainsFunc(updates, drops) {
+		return false, nil
 	}
-	cloned, err := clonedBranches(ctx, next.refs)
-	return len(cloned) == 0, err
+	shown, err := c.lineageOf(ctx, next, was, at)
+	return shown == later || shown == hasRoot, err
 }
 
 // look reads the source's present refs.

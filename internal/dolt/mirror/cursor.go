@@ -28,9 +28,10 @@ type cursor struct {
 	Last journal.Root `json:"last,omitzero"`
 	// Root stands for Last if the source keeps no journal, or one that cannot be read.
 	Root chunk.Addr `json:"state,omitzero"`
-	// Cluster and Mark are those of Root's stamp, if the source is a node of a cluster.
+	// Cluster, Mark and Grants are those of Root's stamp, if the source is a node of a cluster.
 	Cluster string      `json:"cluster,omitempty"`
 	Mark    reflog.Mark `json:"mark,omitzero"`
+	Grants  string      `json:"grants,omitempty"`
 	// Gap is the After of the database's last gap, when a cursor with a Mark was written. A leader of 9cc68fa copies
 	// such a source with gaps, and without moving the cursor.
 	Gap reflog.Position `json:"gap,omitempty"`
@@ -40,7 +41,7 @@ type cursor struct {
 
 // stateCursor is the cursor for a state that no journal leads on from.
 func stateCursor(state *synced) cursor {
-	return cursor{Root: state.root, Cluster: state.stamp.Cluster, Mark: state.stamp.Mark}
+	return cursor{Root: state.root, Cluster: state.stamp.Cluster, Mark: state.stamp.Mark, Grants: state.stamp.Grants}
 }
 
 func (c cursor) root() chunk.Addr { return cmp.Or(c.Last.Addr, c.Root) }
@@ -99,7 +100,7 @@ func (c *copier) mark(
 	unchanged := len(write.Moves) == 0 && !skipped.changed && !was.hasPlace() && !at.hasPlace()
 	// A cluster has a new root for each entry of any database, so a root alone does not move a cursor that holds.
 	holds := unchanged && c.caution == refuseRestores && !was.root().IsZero() && at.Mark.Epoch == was.Mark.Epoch &&
-		at.Original == was.Original
+		at.Original == was.Original && at.Grants == was.Grants
 	exists, err := ingest.Exists(view, c.database)
 	isGap := !unchanged && exists // a first copy misses nothing that the log should have
 	if at.Cluster != "" {

@@ -47,11 +47,7 @@ func drops(u reflog.Update) bool { return u.Expect.Exists() && (u.Target.IsZero(
 func describe(losses []reflog.Update, past past) []string {
 	texts := make([]string, len(losses))
 	for i, u := range losses {
-		name, _ := refname.Short(u.Name)
-		what := fmt.Sprintf("branch '%.100s'", name)
-		if refname.IsTag(u.Name) {
-			what = fmt.Sprintf("tag '%.100s'", name)
-		}
+		what := describeRef(u.Name)
 		switch {
 		case u.Target.IsZero():
 			texts[i] = fmt.Sprintf("delete %s (at %s)", what, u.Expect.Target)
@@ -64,6 +60,14 @@ func describe(losses []reflog.Update, past past) []string {
 		}
 	}
 	return texts
+}
+
+func describeRef(ref string) string {
+	name, _ := refname.Short(ref)
+	if refname.IsTag(ref) {
+		return fmt.Sprintf("tag '%.100s'", name)
+	}
+	return fmt.Sprintf("branch '%.100s'", name)
 }
 
 func listSome(items []string, separator string) string {

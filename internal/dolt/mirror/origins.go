@@ -52,6 +52,14 @@ func (c *copier) originsBehind(source ingest.Stamp) (string, error) {
 	return origins, nil
 }
 
+// wasCopiedFrom reports whether the database was last copied from the one whose stamp is given. A cursor does not tell, since
+// all databases of a cluster have one log.
+func (c *copier) wasCopiedFrom(ctx context.Context, view repo.View, source ingest.Stamp) (bool, error) {
+	recorded, err := property.Origins.Read(ctx, view, c.database)
+	nearest, _, _ := strings.Cut(recorded.Text, " ")
+	return nearest == originOf(source.Cluster, source.Database), err
+}
+
 // forgetOrigins makes a database the cluster's own again, and reports whether it had origins.
 func forgetOrigins(ctx context.Context, node repo.Node, database string) (bool, error) {
 	view, err := node.Read(ctx, repo.Need{Latest: true})

@@ -39,11 +39,15 @@ type interval struct {
 	deleted map[string]bool
 }
 
-// skipped reads the source's feed from the cursor was to the cursor at, if both are of one cluster's history.
-func (c *copier) skipped(ctx context.Context, was, at cursor) (seen interval, _ error) {
+// skipped reads the source's feed from the cursor was to the cursor at, if both are of one database's history.
+func (c *copier) skipped(ctx context.Context, view repo.View, next *synced, was, at cursor) (seen interval, _ error) {
 	node, isServer := c.store.(*client)
-	if !isServer || c.caution != refuseRestores || !at.continues(was) {
+	// An operator's consent must also get a mirror past a feed that cannot be read.
+	if !isServer || c.caution == refuseNothing || !at.continues(was) {
 		return seen, nil
+	}
+	if same, err := c.wasCopiedFrom(ctx, view, next.stamp); !same || err != nil {
+		return seen, err
 	}
 	after := was.Mark.Position
 	// The cursor stays while the database is quiet, and the last round has read the feed up to its own state.
@@ -100,6 +104,32 @@ func (c *client) readFeed(ctx context.Context, after *reflog.Position) (page fee
 		_, err = c.receive(request, func(body io.Reader) error { return json.NewDecoder(body).Decode(&page) })
 		return page, err
 	})
+}
+
+// checkHidden refuses the deletes that the feed does not tell of, if the source may have begun to hide refs from the mirror.
+func (c *copier) checkHidden(moves []ingest.Move, next *synced, was, at cursor, deleted map[string]bool) error {
+	if c.caution == refuseNothing || at.Cluster != was.Cluster || at.Grants == "" || at.Grants == was.Grants {
+		return nil
+	}
+	var hidden []string
+	note := func(ref string) {
+		if !deleted[ref] {
+			hidden = append(hidden, describeRef(ref))
+		}
+	}
+	for _, move := range moves {
+		if move.To.IsZero() {
+			note(move.Ref)
+		}
+	}
+	for _, u := range putOffDeletes(next.withheld) {
+		note(u.Name)
+	}
+	if len(hidden) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: its user's grants at the source have changed, and it seems that the user may no longer read %s",
+		ErrWouldLose, listSome(hidden, ", "))
 }
 
 // renew has a write give a new incarnation to each ref that exists here and in next, but was deleted in between.

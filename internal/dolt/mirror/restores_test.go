@@ -217,6 +217,7 @@ func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
 func TestAnotherURLOfTheSameSourcePausesNothing(t *testing.T) {
 	for _, pushes := range []bool{false, true} {
 		s := newStory(t, pushes)
+		s.dolt.write(targets{firstCommit: s.dolt.main}, pushes)
 		s.change(topic, s.dolt.main)
 		s.change(mainRef, s.dolt.commit("work"))
 		s.voter.leader.Store(nil)

@@ -2,6 +2,8 @@ package remote
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -120,7 +122,8 @@ func (s *Server) makeRoot(
 ) (root, repo.View, error) {
 	rights, of := c.rights(), scope{database: database}
 	if !rights.Reads(reflog.Ref{Database: database}) {
-		of.user = c.user
+		sum := sha256.Sum256(fmt.Append(nil, rights.Grants)) // a map is printed in order
+		of.user, of.grants = c.user, hex.EncodeToString(sum[:8])
 	}
 	return s.roots.serve(ctx, of, func() (repo.View, error) {
 		view, _, err := s.openDatabase(ctx, c, database)

@@ -46,7 +46,7 @@ func (rs *reaches) of(rights *access.Rights, database string) *reach {
 	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	key := scope{database, rights.Name}
+	key := scope{database: database, user: rights.Name}
 	r := rs.byScope[key]
 	if r == nil || !r.rights.Equal(rights) {
 		r = &reach{rights: rights, opened: map[chunk.Addr]bool{}, hints: hints{unchanged: map[chunk.Addr]bool{}}}

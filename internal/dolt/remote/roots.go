@@ -32,7 +32,11 @@ type root struct {
 }
 
 // scope is what a root shows: a whole database, or if user is set, the part of it that this user may read.
-type scope struct{ database, user string }
+type scope struct {
+	database, user string
+	// grants is as in ingest.Stamp.
+	grants string
+}
 
 // roots makes each root from the one before and the log between them.
 type roots struct {
@@ -118,7 +122,9 @@ func (r *roots) build(ctx context.Context, of scope, view repo.View, keepHeads b
 		return root{}, fmt.Errorf("update the map of refs: %w", err)
 	}
 	next.refs.Source.Chunks = r.rootStore
-	stamp := ingest.Stamp{Database: of.database, Mark: view.Head().Mark, Cluster: r.cluster, Origins: origins.Text}
+	stamp := ingest.Stamp{
+		Database: of.database, Mark: view.Head().Mark, Cluster: r.cluster, Origins: origins.Text, Grants: of.grants,
+	}
 	data, err := stamp.Attach(serial.EncodeStoreRoot(next.refs.Root.Bytes()))
 	if err != nil {
 		return root{}, err

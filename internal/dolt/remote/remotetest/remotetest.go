@@ -22,15 +22,18 @@ import (
 // Password is that of the users "reader", "writer" and "limited". Root has none.
 const Password = "open-sesame"
 
-type users struct{ removed *atomic.Bool }
+type users struct{ *Remote }
 
 func (u users) Login(name, password string) (func() *access.Rights, error) {
 	if name == "limited" && password == Password {
 		rights := access.Holding(name, access.Limited)
 		rights.Grants = access.Grants{"atlas/main": access.ReadOnly, "atlas/own/*": access.ReadWrite}
 		return func() *access.Rights {
-			if u.removed.Load() {
+			if u.Removed.Load() {
 				return access.Holding(name, access.None)
+			}
+			if grants := u.Grants.Load(); grants != nil {
+				return &access.Rights{Author: rights.Author, Role: rights.Role, Grants: *grants}
 			}
 			return rights
 		}, nil
@@ -56,6 +59,8 @@ type Remote struct {
 	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// Removed takes all rights from the user "limited".
 	Removed atomic.Bool
+	// Grants, if set, replaces that user's own.
+	Grants atomic.Pointer[access.Grants]
 
 	opts   remote.Options
 	server atomic.Pointer[remote.Server]
@@ -69,7 +74,7 @@ func StartIn(t testing.TB, node repo.Node, cluster string) *Remote {
 	r := &Remote{opts: remote.Options{
 		Node: node, Cluster: cluster, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}}
-	r.opts.Users = users{&r.Removed}
+	r.opts.Users = users{r}
 	r.server.Store(remote.NewServer(r.opts))
 	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if intercept := r.Intercept.Load(); intercept == nil || (*intercept)(w, request) {
