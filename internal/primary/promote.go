@@ -136,6 +136,9 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 			return err
 		}
 	}
+	resumed := *m.state.Load()
+	resumed.halted = "" // it was the old group that stopped, and all its commands are now applied or refused
+	m.state.Store(&resumed)
 	if begun == restoreBegun {
 		if err := m.endTokens(ctx, opts.Filler); err != nil {
 			return err
@@ -234,7 +237,7 @@ func (m *machine) beginEpoch(ctx context.Context, opts PromoteOptions, loss refl
 // foundAlone makes the node the only voter of the epoch that its store is in.
 func (m *machine) foundAlone(ctx context.Context, opts PromoteOptions, dropped []string, floor reflog.Position) error {
 	s := &step{progress: m.progress, shared: *m.state.Load()}
-	s.halted, s.roster, s.counters = "", s.roster.Clone(), s.counters.Lapsed()
+	s.roster, s.counters = s.roster.Clone(), s.counters.Lapsed()
 	for _, follower := range opts.Followers {
 		s.roster.Expect(follower.Name, follower.Role)
 	}

@@ -66,3 +66,25 @@ func TestAPromotedNodeAllowsForReplicasWhoseTokensTheLogDoesNotList(t *testing.T
 	self.StalenessLimit = time.Hour
 	require.True(t, heir.mayHaveUnknownReplicas(&term{began: time.Now()}, self))
 }
+
+func TestTheBackupOfAStoppedGroupIsRestoredWithoutItsTokens(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, nil).nodes[0]
+	main := n.create("main", small)
+	token := decision.Token{ID: "a", Expires: time.Now().Add(time.Hour), Maker: "root", Node: n.voter.Name}
+	require.NoError(t, n.Decide(t.Context(), reflog.Author{}, decision.Edit{AddToken: &token}))
+	require.NoError(t, n.order(t.Context(), order{Halt: "a follower has more"}).err)
+	require.NoError(t, n.store.Sync(t.Context()))
+	n.stop()
+	require.NoError(t, n.fs().RemoveAll(raftDir(n.dir)))
+
+	st := n.openStore()
+	opts := n.promoteOptions(st)
+	opts.IsPrimary, opts.Filler = true, filler
+	_, err := Promote(t.Context(), opts)
+	require.NoError(t, err)
+	require.NoError(t, st.Close())
+	n.start()
+	n.edit(main, 1)
+	require.Empty(t, n.Decided().Tokens)
+}
