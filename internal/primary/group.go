@@ -112,6 +112,8 @@ type Group struct {
 
 	// heard is closed once the followers have had their chance to contradict a group that has just started.
 	heard chan struct{}
+	// hasRun says that the voter's disk had seen an election when it started.
+	hasRun bool
 	// planning is held while a promotion is planned, since there is one place for its rehearsal.
 	planning sync.Mutex
 	// pulls maps each commit that is being pulled to its latest *runningPull.
@@ -192,6 +194,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
+	g.hasRun = record.Term > consensus.FirstTerm
 	// What the rest of the log needs can be leased only once these entries have put their chunks back.
 	// An entry that was committed without this voter enters its log before its chunks come. Those are fetched later.
 	err = g.machine.replay(g.life, tailOf(record, g.machine.checkpoint))

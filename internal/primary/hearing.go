@@ -37,7 +37,7 @@ func (g *Group) hearFollowers(ctx context.Context) {
 
 // awaitsFollowers goes by the leader, which gets all reports. One that has been running for longer awaits nobody.
 func (g *Group) awaitsFollowers() (awaits bool) {
-	if len(g.roster().Members) == 0 && g.store.Head().Position == 0 { // the cluster's first start
+	if !g.hasRun && len(g.roster().Members) == 0 && g.store.Head().Position == 0 { // the cluster's first start
 		return false
 	}
 	// A roster that is empty may be from before the first follower joined.

@@ -110,6 +110,19 @@ func TestAGroupThatKnowsNoFollowerStillWaitsForOneAfterAColdStart(t *testing.T) 
 	require.GreaterOrEqual(t, time.Since(started), hearingPatience)
 }
 
+func TestAGroupThatHasRunWaitsForFollowersEvenIfItsLogIsEmpty(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n, _ := r.roles()
+	n.stop()
+	started := time.Now()
+	n.start()
+	_, err := n.Prove(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, n.store.Head().Position)
+	require.GreaterOrEqual(t, time.Since(started), hearingPatience)
+}
+
 func TestMachinesThatAreAllRolledBackWholeWait(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, nil)

@@ -44,12 +44,12 @@ func TestAProxysMonitorSeesThatAReplicaIsStale(t *testing.T) {
 }
 
 // joinThroughProxy returns a joined replica whose one link can be cut.
-func joinThroughProxy(t *testing.T, primary *localcluster.Node) (replica joined, cut func()) {
+func joinThroughProxy(t *testing.T, primary *localcluster.Node, flags ...string) (replica joined, cut func()) {
 	proxy, err := faultnet.Listen(primary.Peer)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = proxy.Close() })
 	dir := t.TempDir()
-	joinForLater(t, dir, "--set", "discover=false", tokenOf(t, primary).Token)
+	joinForLater(t, dir, append(flags, "--set", "discover=false", tokenOf(t, primary).Token)...)
 	path := filepath.Join(dir, provision.ConfigName)
 	cfg, err := config.Read(path)
 	require.NoError(t, err)
@@ -78,6 +78,27 @@ func TestAfterWaitARemovedUserReadsNothingOnAReplicaThatIsCutOff(t *testing.T) {
 	require.NoError(t, err)
 	refusesAll(t, db, "1297", "SELECT name FROM places")
 	assert.Equal(t, "place 1", valueOf(t, connect(t, replica.DSN("")), byHash), "the node knows its own accounts")
+}
+
+func TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 0, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s"}
+	c := localtest.Up(t, topology)
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	replica, cut := joinThroughProxy(t, primary, "--set", "serve_without_proof=true")
+	awaitMembers(t, primary, 2)
+	awaitPlaces(t, "1", replica.Node)
+	exits(t, 0, "wait", "--node", primary.HTTP)
+
+	cut()
+	require.NoError(t, primary.Stop())
+	start(t, c, primary)
+	addPlaces(t, primary, 2, 2)
+	assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "15s"), replica.Name)
+	exits(t, 0, "forget", "--node", primary.HTTP, replica.Name)
+	exits(t, 0, "wait", "--node", primary.HTTP)
 }
 
 func TestUpToItsCapAStaleNodeAnswersTheClustersUsersByHashAndWithinTheirOwnBounds(t *testing.T) {

@@ -104,8 +104,10 @@ type Node struct {
 	Staleness time.Duration `json:"staleness_ns"`
 	// StalenessLimit is the most staleness at which the node answers a user of the cluster. It is not in the JSON.
 	StalenessLimit time.Duration `json:"-" cbor:",omitempty"`
-	Refs           uint64        `json:"refs"`
-	DiskBytes      int64         `json:"disk_bytes"`
+	// Unbounded says that it has serve_without_proof, and so answers beyond that limit.
+	Unbounded bool   `json:"-" cbor:",omitempty"`
+	Refs      uint64 `json:"refs"`
+	DiskBytes int64  `json:"disk_bytes"`
 	// BytesReceived counts from the node's start, over all its upstream links.
 	BytesReceived uint64     `json:"bytes_received"`
 	Upstreams     []Upstream `json:"upstreams,omitempty"`

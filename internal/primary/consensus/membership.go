@@ -52,13 +52,16 @@ func (c *Checkpoint) Advance(e Committed) {
 	}
 }
 
+// FirstTerm is that of a group which has had no election.
+const FirstTerm = 1
+
 // Found returns the state machine's checkpoint and the log's first record for each founder of a group.
 // The group's ID covers the founders' names and the hash of their data, so those that disagree cannot form one.
 // The log starts after index 1, so whoever joins later needs a snapshot, and gets that data with it.
 func Found(epoch uint64, dataHash []byte, membership Membership) (Checkpoint, Record) {
 	group := Group{Epoch: epoch, ID: xxh3.HashString(fmt.Sprintf("%x %q", dataHash, membership.Voters())) | 1}
-	return Checkpoint{Group: group, Applied: Point{Term: 1, Index: 1}, Membership: membership},
-		Record{State: State{Group: group.ID, Term: 1, Commit: 1, Sound: true}, Reset: true}
+	return Checkpoint{Group: group, Applied: Point{Term: FirstTerm, Index: 1}, Membership: membership},
+		Record{State: State{Group: group.ID, Term: FirstTerm, Commit: 1, Sound: true}, Reset: true}
 }
 
 // Find returns a member by name.

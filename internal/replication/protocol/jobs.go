@@ -87,7 +87,7 @@ func (f *Follower) startJob(kind JobKind, u *upstream, head reflog.Head) {
 		Join: Join{
 			Name: self.Name, Role: self.Role, Instance: f.config.Instance, Place: f.config.Place, Began: f.began,
 			Refused: f.refusal != nil && f.refusal.Kind == status.Duplicate, Shown: head.Mark, MAC: head.MAC,
-			StalenessLimit: described.StalenessLimit,
+			StalenessLimit: described.StalenessLimit, Unbounded: described.Unbounded,
 		},
 	})
 }

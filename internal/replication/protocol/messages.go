@@ -114,8 +114,9 @@ type Join struct {
 	// Began is the machine's uptime when the process started. Of two Joins from one Place, it shows which is from the
 	// later process.
 	Began time.Duration
-	// StalenessLimit is as in its status. It is committed before the process gets its first proof.
+	// StalenessLimit and Unbounded are as in its status. They are committed before the process gets its first proof.
 	StalenessLimit time.Duration `cbor:",omitempty"`
+	Unbounded      bool          `cbor:",omitempty"`
 	// Refused means that this process was already told, by ErrDuplicate, that another live process uses its name.
 	Refused bool
 	// Shown is the node's head, and MAC proves that the primary group made it. From these, a primary that was restored

@@ -16,32 +16,33 @@ type Dismissal struct {
 	Place string
 	// Version is that of the rules. It tells two dismissals of one process apart.
 	Version uint64
-	// StalenessLimit and Replaced are from its Traits.
+	// StalenessLimit and Unbounded are from its Traits.
 	StalenessLimit time.Duration
-	Replaced       bool
+	Unbounded      bool
 }
 
+// dismiss lets the name's earlier processes go, so that an operator who knows them to be dead need not outwait them.
 func (r *Roster) dismiss(m Member) {
+	r.Dismissed = slices.DeleteFunc(r.Dismissed, func(d Dismissal) bool { return d.Name == m.Name })
 	traits := r.Traits[m.Name]
-	if stopped := m.Start != 0 && traits.Stopped == m.Start; stopped && !traits.Replaced {
+	if m.Start != 0 && traits.Stopped == m.Start {
 		return
 	}
 	r.Dismissed = append(r.Dismissed, Dismissal{
 		Process: protocol.Process{Name: m.Name, Start: m.Start}, Place: m.Place, Version: r.Rules.Version,
-		StalenessLimit: traits.StalenessLimit, Replaced: traits.Replaced,
+		StalenessLimit: traits.StalenessLimit, Unbounded: traits.Unbounded,
 	})
 }
 
 // isAccountedFor reports whether the process is a member again, or has left its directory to one.
 func (d Dismissal) isAccountedFor(r *Roster) bool {
 	m, member := r.Member(d.Name)
-	return member && !d.Replaced &&
-		(m.Start == d.Start || m.Place != "" && d.Place != "" && !protocol.MayCoexist(d.Place, m.Place))
+	return member && (m.Start == d.Start || m.Place != "" && d.Place != "" && !protocol.MayCoexist(d.Place, m.Place))
 }
 
 func (t *Tracker) mayAnswer(d Dismissal, now time.Duration) bool {
 	at, seen := t.dismissedAt[d]
-	return !seen || now-max(at, t.listening) < cmp.Or(d.StalenessLimit, t.UsualLimit)+protocol.Silence
+	return !seen || d.Unbounded || now-max(at, t.listening) < cmp.Or(d.StalenessLimit, t.UsualLimit)+protocol.Silence
 }
 
 // outlived lists the dismissals that no longer matter, and starts the time of new ones.

@@ -57,6 +57,8 @@ type Traits struct {
 	Home string `cbor:",omitempty"`
 	// StalenessLimit is how long it may answer reads once it is cut off.
 	StalenessLimit time.Duration `cbor:",omitempty"`
+	// Unbounded says that its latest process answers without proof, and so whatever that limit is.
+	Unbounded bool `cbor:",omitempty"`
 	// Signs says that it has signed a report, so that no relay is believed about it without its signature.
 	Signs bool `cbor:",omitempty"`
 	// Peer is a relay's address, which a replica needs that joins below it.
@@ -69,7 +71,7 @@ type Traits struct {
 	Replaced bool `cbor:",omitempty"`
 }
 
-// over returns t, with what only old knows.
+// over returns t, with what only old knows. Every Join and report knows Unbounded.
 func (t Traits) over(old Traits) Traits {
 	if t.Replaced || old.Replaced { // the limit must cover the earlier process too
 		t.StalenessLimit = max(t.StalenessLimit, old.StalenessLimit)
@@ -77,7 +79,7 @@ func (t Traits) over(old Traits) Traits {
 	return Traits{
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
 		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
-		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced,
+		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced, Unbounded: t.Unbounded,
 	}
 }
 
@@ -180,7 +182,7 @@ func (r *Roster) Join(join protocol.Join, atLeast uint64) (start uint64, err err
 	if m.Start == 0 || m.Instance != join.Instance {
 		// A process that has only reported, as one does that runs through a promotion, may be anywhere.
 		mayRun := r.Traits[m.Name].Stopped != m.Start && (m.Place == "" || protocol.MayCoexist(m.Place, join.Place))
-		traits := Traits{StalenessLimit: join.StalenessLimit, Replaced: mayRun}
+		traits := Traits{StalenessLimit: join.StalenessLimit, Unbounded: join.Unbounded, Replaced: mayRun}
 		r.LastStart = max(r.LastStart+1, r.Rules.Epoch<<epochShift+atLeast%(1<<48))
 		m.Role, m.Start, m.Instance, m.Place = join.Role, max(r.LastStart, m.Start+1), join.Instance, join.Place
 		m.Began, m.Durable = join.Began, r.Rules.Floor
@@ -217,7 +219,8 @@ func (r *Roster) Drop(name string) {
 }
 
 // BeginEpoch hands the roster to a promoted primary, whose log starts after floor.
-// Each member is pinned there until it reports, since its last report may be of another history.
+// Each member is pinned there until it reports, since its last report may be of another history. No replica is sent to
+// a relay until then either: this may be a backup on trial, whose relays belong to the living cluster.
 func (r *Roster) BeginEpoch(epoch uint64, floor reflog.Position) {
 	r.Rules.Epoch, r.Rules.Floor = epoch, floor
 	r.Rules.Version++
@@ -226,5 +229,9 @@ func (r *Roster) BeginEpoch(epoch uint64, floor reflog.Position) {
 		m := &r.Members[i]
 		m.Durable, m.Copied, m.Held = floor, 0, 0
 		m.Reached = min(m.Reached, floor) // what it gains below the floor is still progress
+	}
+	for name, traits := range r.Traits {
+		traits.Peer = ""
+		r.Traits[name] = traits
 	}
 }

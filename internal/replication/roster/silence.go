@@ -64,7 +64,8 @@ func (t *Tracker) gone(name string, now time.Duration) bool {
 // lingers reports whether a member that is gone may only be cut off, with a proof that still lets it answer reads. It
 // stays in the roster meanwhile, so that the next leader knows of it. Its last proof may be later than its last report.
 func (t *Tracker) lingers(r *Roster, name string, now time.Duration) bool {
-	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < t.proofLife(r, name)
+	unbounded := r.Traits[name].Unbounded || t.latest[name].Status.Unbounded
+	return !t.saidGoodbye(name) && (unbounded || now-max(t.heardAt(name), t.listening) < t.proofLife(r, name))
 }
 
 // proofLife is how long after it was last heard a process may answer reads.

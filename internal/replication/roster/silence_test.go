@@ -125,6 +125,10 @@ func TestANewLeaderKnowsTheAddressOfARelayThatItHasNotHeard(t *testing.T) {
 	l.pass(1)
 	members, _ := NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
 	require.Equal(t, self.Peer, members[0].Peer)
+
+	l.BeginEpoch(1, 0)
+	members, _ = NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
+	require.Empty(t, members[0].Peer, "a backup on trial would send a replica to the living cluster")
 }
 
 func TestAReplacedProcessLingersByItsOwnLimitAndSilence(t *testing.T) {
@@ -259,5 +263,28 @@ func TestAProcessThatIsKnownOnlyByItsReportsLingersWhenItIsReplaced(t *testing.T
 	require.NoError(t, err)
 	require.Equal(t, []string{"the earlier process of web"}, l.tracker.Lingering(&l.Roster, l.now))
 	l.pass(60)
+	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now))
+}
+
+func TestForgettingANameIsTheOperatorsWordThatItsEarlierProcessesAreGone(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	join := protocol.Join{Name: "web", Role: status.Replica, StalenessLimit: 1000 * time.Hour}
+	startAt := func(place string) {
+		l.pass(5)
+		join.Instance, join.Place = join.Instance+1, place
+		_, err := l.admit(join)
+		require.NoError(t, err)
+	}
+	forgetAndUndo := func() {
+		l.ShutOut(decision.Forgotten{join.Name})
+		l.ShutOut(nil)
+	}
+	startAt("a/a/1/2/p")
+	forgetAndUndo()
+	startAt("b/b/1/2/p")
+	startAt("b/c/1/2/p")
+	require.Len(t, l.tracker.Lingering(&l.Roster, l.now), 2)
+	forgetAndUndo()
+	startAt("b/c/1/2/p")
 	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now))
 }

@@ -66,7 +66,7 @@ type heard struct {
 
 // traits has no Home until the member has reached that upstream.
 func (h heard) traits() Traits {
-	traits := Traits{StalenessLimit: h.Status.StalenessLimit}
+	traits := Traits{StalenessLimit: h.Status.StalenessLimit, Unbounded: h.Status.Unbounded}
 	if listed := h.Status.Upstreams; len(listed) > 0 && CheckName(listed[0].Name) == nil {
 		traits.Home = listed[0].Name
 	}
