@@ -24,5 +24,5 @@ reboot from an image, but clones may share those too.
 `TestAProcessThatIsKnownOnlyByItsReportsLingersWhenItIsReplaced` in `internal/replication/roster`, each seen to fail without the fix.
 
 **Cost.** After a follower's machine crashes and boots again, `wait` passes only once its staleness limit and 3 s have gone by since it
-was last heard, or since the last election: 33 s by default. So it does after a follower's first crash since a promotion. The roster and
-its command each have an optional field more, which an earlier release drops.
+was last heard, or since the last election: 33 s by default. So it does after a follower's first crash since a promotion. With a long
+`max_staleness_cap`, `forget` and `forget --undo` let all but a name's latest process go. The roster and its command each have an optional field more, which an earlier release drops.

@@ -1,0 +1,24 @@
+# `wait` passes while a cut-off joined replica with `serve_without_proof` serves a deleted branch
+
+- **Root:** 3
+- **Grade:** 2
+- **State:** fixed
+
+**Found by** an independent, model-run test of the operator's tools, at adbe729a. 9cc68fa has it too.
+
+**How it showed.** The replica was cut off, a branch was deleted and a user removed. `wait` exited with 0 after 10 s, and that user then
+listed the branch at the replica.
+
+**Cause.** The leader let a silent joined replica go once it was too stale to answer, which such a one never is.
+
+**Fix.** A follower's join and reports say that it has the setting, and the roster keeps that. It then stays a member until it stops in
+order or is forgotten, as a listed one does. An endless staleness limit would have been simpler, but the process before each
+crash and reboot would then have held `wait` up for ever. Ignoring the setting on joined replicas would take it away in the outages
+that it is for. So a process that has stopped, lost its name or got the setting only while cut off has left as any other does:
+the setting gives up what rests on proofs.
+
+**Test.** `TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten` in `test/operations`, seen to fail without the fix.
+The script passes.
+
+**Cost.** Such a replica that dies must be forgotten, and holds the log until then, for at most `hold`. An optional field in joins,
+reports and the roster.
