@@ -29,6 +29,6 @@ function such as `ROW_NUMBER()`.
 
 **Test.** `internal/sql/compat/everydaysyntax_test.go` and `namecase_test.go`, as text and prepared, and checked against MySQL 9.6.
 
-**Cost.** Such a statement is parsed more than once. A result without an alias can be named by the restated text. A view with `MEMBER OF` is
-stored in a spelling that Dolt and MySQL cannot query. `TEXT(n)` can be a larger kind than Dolt makes of it, so three cases of the engine's
-suite are skipped for ones with MySQL's answers. Some rare forms still get 1064.
+**Cost.** Such a statement is parsed more than once. A view [is stored in the restated spelling](restated-spellings-leak.md).
+`TEXT(n)` can be a larger kind than Dolt makes of it, so three cases of the engine's suite are skipped for ones with MySQL's
+answers. Some rare forms still get 1064.

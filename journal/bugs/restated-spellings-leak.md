@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 3
-- **State:** open
+- **State:** partly fixed
 
 **Found by** an independent, model-run test of [a fresh fix](everyday-spellings-are-syntax-errors.md). In 9cc68fa these
 spellings were syntax errors.
@@ -12,12 +12,14 @@ spellings were syntax errors.
 
 **Cause.** `parseCorrected` hands on the restated text, since the syntax tree has offsets into it.
 
-**Fix.** None, and none was tried. It needs a map from those offsets to the text as written.
+**Fix.** The results of the written text and of the restated one are paired off in their order, and each gets its written name
+(`compat/writtennames.go`). `SHOW CREATE VIEW` and `information_schema.views`, and so a dump, have `MEMBER OF` again. A view's
+stored text stays the restated one, since Dolt's parser would fail on the other.
 
-**Test.** `TestAViewKeepsTheSpellingOfMemberOf` in `internal/sql/compat/views_test.go`, an expected failure.
+**Test.** `TestAViewKeepsTheSpellingOfMemberOf` and `TestAResultIsNamedAsItWasWritten` in `internal/sql/compat`. The last case of
+the second shows what is left.
 
-**Cost.** None.
+**Cost.** A statement that was restated is scanned twice more.
 
-**Known issue.** A view that uses `MEMBER OF` is stored and dumped in a spelling that MySQL and Dolt cannot query; write
-`JSON_CONTAINS`. A result such as `SUM(größe)` or `CAST(1 AS SIGNED INT)` may have another name than in MySQL; give it an
-alias.
+**Known issue.** Dolt cannot query a view that uses `MEMBER OF`; write `JSON_CONTAINS`. In a view, a result such as `SUM(größe)`
+or `CAST(1 AS SIGNED INT)` may have another name than in MySQL; give it an alias.

@@ -91,6 +91,7 @@ func parseCorrected(
 		return nil, err
 	}
 	listChecksOnce(statement)
+	nameAsWritten(statement, written, lastParsed, options)
 	if err := rewriteSyntax(&statement, applySyntaxHooks); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -57,6 +58,22 @@ func callMemberOf(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		n.InputExpression = strings.ReplaceAll(n.InputExpression, " LIKE "+memberFunction+" ", "MEMBER OF")
 	}
 	return node, nil
+}
+
+// restatedMemberOf matches what restateMemberOf writes, and whatever may hold the same words with no such meaning.
+var restatedMemberOf = regexp.MustCompile(` ?LIKE ` + memberFunction + ` *|` + quotedOrComment.String())
+
+// WithMemberOf gives a view's text the spelling that MySQL reads. The stored text must stay one that Dolt can parse.
+func WithMemberOf(text string) string {
+	if !strings.Contains(text, memberFunction) {
+		return text
+	}
+	return restatedMemberOf.ReplaceAllStringFunc(text, func(match string) string {
+		if strings.HasPrefix(strings.TrimSpace(match), "LIKE") {
+			return "MEMBER OF "
+		}
+		return match
+	})
 }
 
 func isMemberOf(c *evaluation) (any, error) {

@@ -165,8 +165,9 @@ func TestViewsThatAMergeMadeCyclicAreRefusedEarly(t *testing.T) {
 
 func TestAViewKeepsTheSpellingOfMemberOf(t *testing.T) {
 	compattest.Run(t, []string{"CREATE TABLE t (j JSON)", "CREATE VIEW v AS SELECT j FROM t WHERE 1 MEMBER OF (j)"},
-		compattest.Case{
-			Query: "SELECT LOWER(view_definition) LIKE '%member of%' FROM information_schema.views WHERE table_schema = 'db'",
-			Want:  "1", OpenBug: "restated-spellings-leak",
-		})
+		asked("SELECT LOWER(view_definition) LIKE '%member of%' FROM information_schema.views WHERE table_schema = 'db'", "1"))
+	conn := compattest.Ours(t).Fresh(t)
+	const query = "SELECT ' LIKE relaychain_member_of ' AS s, 1 MEMBER OF ('[1]') AS found"
+	conn.Must(t, "CREATE VIEW v AS "+query)
+	assert.Contains(t, conn.Ask("SHOW CREATE VIEW v"), query)
 }

@@ -70,7 +70,7 @@ func showView(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row)
 	if !ok {
 		return nil, nil
 	}
-	text := strings.TrimSpace(quotedOrComment.ReplaceAllStringFunc(view.TextDefinition, keepQuoted))
+	text := strings.TrimSpace(quotedOrComment.ReplaceAllStringFunc(WithMemberOf(view.TextDefinition), keepQuoted))
 	isCalled := func(column *sql.Column, name string) bool { return strings.EqualFold(column.Name, name) }
 	switch {
 	case strings.HasPrefix(text, "(`"): // from ViewToShow, since no query begins so

@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat"
 )
 
 type listingReader = func(*sql.Context, sql.Catalog) (sql.RowIter, error)
@@ -16,7 +18,7 @@ type listingReader = func(*sql.Context, sql.Catalog) (sql.RowIter, error)
 // withBrokenViews adds to information_schema.views those that cannot be planned, as when a table or a column that one
 // reads is gone. The engine leaves them out, and so would a tool that copies the schema.
 func withBrokenViews(planned listingReader) listingReader {
-	const schemaColumn, nameColumn = 1, 2
+	const schemaColumn, nameColumn, definitionColumn = 1, 2, 3
 	return func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
 		iter, err := planned(ctx, catalog)
 		if err != nil {
@@ -38,6 +40,11 @@ func withBrokenViews(planned listingReader) listingReader {
 			isListed := func(view sql.ViewDefinition) bool { return listed[[2]string{db.Name(), view.Name}] }
 			for _, view := range slices.DeleteFunc(views, isListed) {
 				rows = append(rows, describeBrokenView(ctx, db, view))
+			}
+		}
+		for _, row := range rows {
+			if definition, ok := row[definitionColumn].(string); ok {
+				row[definitionColumn] = compat.WithMemberOf(definition)
 			}
 		}
 		return sql.RowsToRowIter(rows...), nil
