@@ -40,8 +40,8 @@ in `internal/sql/compat/rarevalues_test.go` shows that, and the refusal that is 
 
 **Cost.** None.
 
-**Known issue.** About one generated statement in 350,000 has had a wrong answer through a fault of ours. Those are
-mended, but more may remain. One in 100,000 takes seconds on small tables, such as a `LATERAL` table in a correlated
-subquery; `max_execution_time` stops it. A condition of `HAVING` may get error 1146 if it has both an aggregate of a
-joined table and the alias of a random value or an outer query's column without its table. Name that table, or test the
-alias outside a derived table.
+**Known issue.** About one generated statement in 350,000 has had a wrong answer through a fault of ours. Those are mended, but
+more may remain. One in 100,000 takes seconds on small tables, such as a `LATERAL` table in a correlated subquery;
+`max_execution_time` stops it. A condition of `HAVING` may get error 1146 if it has both an aggregate of a joined table and either
+the alias of a random value or a column of an outer table that has a namesake in the subquery. Test the alias outside a derived
+table, or give the outer table an alias.

@@ -44,11 +44,16 @@ func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	if query.Having == nil || len(query.From) == 0 {
 		return node, nil
 	}
-	var moved, kept sqlparser.Expr
+	return node, moveHaving(query, nil)
+}
+
+// moveHaving makes the order's first key of the conditions that it can, after those that were moved before.
+func moveHaving(query *sqlparser.Select, moved sqlparser.Expr) error {
+	var kept sqlparser.Expr
 	budget := budgetFor(query.SelectExprs, query.Having)
 	for _, condition := range splitConditions(query.Having.Expr) {
 		if restated, err := withResultsSpeltOut(query, condition, budget); err != nil {
-			return nil, err
+			return err
 		} else if restated != nil {
 			moved = bothConditions(moved, restated)
 		} else {
@@ -60,7 +65,7 @@ func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		query.Having, query.OrderBy = sqlparser.NewWhere(sqlparser.HavingStr, kept),
 			slices.Insert(query.OrderBy, 0, key)
 	}
-	return node, nil
+	return nil
 }
 
 func splitConditions(condition sqlparser.Expr) []sqlparser.Expr {

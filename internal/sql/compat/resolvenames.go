@@ -29,7 +29,7 @@ func ResolveNames(statement sqlparser.Statement, namesOf ColumnNames) (restore f
 	walkWhole(statement, func(node sqlparser.SQLNode) bool {
 		query, selects := node.(*sqlparser.Select)
 		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || mayMissAliases(query, statement) ||
-			node != statement && hasSeveralStars(query))
+			mayReadOuterInHaving(query, statement) || node != statement && hasSeveralStars(query))
 		return !needed
 	})
 	if needed {
@@ -250,6 +250,7 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 			r.spellOutAliases(q, scope, &q.GroupBy[i])
 		}
 		r.qualify(scope, nil, q.GroupBy)
+		r.settleOuterInHaving(q, scope)
 		r.settleByStars(q, scope.from)
 		r.qualify(scope, aliases, q.Having)
 		for _, key := range q.OrderBy {
