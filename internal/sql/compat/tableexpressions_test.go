@@ -60,3 +60,29 @@ func TestARenamedIndexOnAnExpressionLeavesItsOldNameFree(t *testing.T) {
 		afterWrites("SELECT COUNT(*) FROM t", "2", "DROP INDEX j ON t", "CREATE INDEX i ON t ((a + 2))", twins),
 	)
 }
+
+func TestAnIndexOnAnExpressionHidesNoRowOnceItsColumnHasAnotherType(t *testing.T) {
+	const ignoresCase, heedsCase = "COLLATE utf8mb4_0900_ai_ci", "COLLATE utf8mb4_bin"
+	decimals := func(condition, want string) compattest.Case {
+		return afterWrites("SELECT id FROM t WHERE "+condition, want, "ALTER TABLE t MODIFY a DECIMAL(8,2)", "UPDATE t SET a = 7.4")
+	}
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, a INT, s VARCHAR(9), c VARCHAR(9) " + ignoresCase + ", KEY ((a + 1)), " +
+			"KEY ((LOWER(s))), KEY ((LOWER(c))), KEY ((CONCAT(s, 'x'))), KEY ((s " + heedsCase + ")))",
+		"INSERT INTO t VALUES (1, 1, 'e', 'e')",
+	},
+		decimals("a + 1 = 8.4", "1"), decimals("a + 1 > 8.2", "1"),
+		afterWrite("ALTER TABLE t MODIFY s VARCHAR(9) "+ignoresCase, "SELECT id FROM t WHERE LOWER(s) = 'E'", "1"),
+		afterWrite("ALTER TABLE t MODIFY s VARCHAR(9) "+ignoresCase, "SELECT id FROM t WHERE CONCAT(s, 'x') = 'EX'", "1"),
+		afterWrite("ALTER TABLE t MODIFY c VARCHAR(9) "+heedsCase, "SELECT id FROM t WHERE LOWER(c) = 'é'", ""),
+		afterWrite("ALTER TABLE t CONVERT TO CHARSET utf8mb4 "+ignoresCase, "SELECT id FROM t WHERE s "+heedsCase+" = 'E'", ""),
+		afterWrite("ALTER TABLE t CONVERT TO CHARSET utf8mb4 "+ignoresCase, "SELECT id FROM t WHERE LOWER(s) = 'E'", "1"),
+	)
+}
+
+func TestAnIndexOnAMemberOfADocumentHeedsCaseAfterAConversion(t *testing.T) {
+	c := compattest.Ours(t).Fresh(t)
+	c.Must(t, "CREATE TABLE t (j JSON, KEY ((j->>'$.a')))", `INSERT INTO t VALUES ('{"a": "e"}')`,
+		"ALTER TABLE t CONVERT TO CHARSET utf8mb4 COLLATE utf8mb4_0900_ai_ci")
+	assert.Equal(t, "0", c.Ask("SELECT COUNT(*) FROM t WHERE j->>'$.a' = 'E'"))
+}

@@ -129,8 +129,11 @@ func (ix *index) IsGenerated() bool     { return false }
 
 func (ix *index) PrefixLengths() []uint16                                       { return ix.index.PrefixLengths }
 func (ix *index) ColumnExpressionTypes(*sql.Context) []sql.ColumnExpressionType { return ix.columns }
-func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool                    { return !ix.index.FullText }
 func (ix *index) CanSupportOrderBy(sql.Expression) bool                         { return false }
+
+func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool {
+	return !ix.index.FullText && !ix.index.MayBeMistyped
+}
 
 // IsSearchable is false for an index whose lookups scan the table.
 func (ix *index) IsSearchable() bool { return ix.index.Searchable }

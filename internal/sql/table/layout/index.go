@@ -25,6 +25,9 @@ type Index struct {
 	// Searchable is false if lookups must scan the table instead: the tree lacks rows, its keys may be unreadable,
 	// or Dolt may have computed them otherwise than we do.
 	Searchable bool
+	// MayBeMistyped reports that a range of its keys need not mean what a condition on their expression does. It is then
+	// not Searchable.
+	MayBeMistyped bool
 	// HasJSONText reports that a field is the text of a part of a document. Dolt spells very large and very small
 	// numbers otherwise there, so the entries of those are out of place.
 	HasJSONText bool
@@ -97,7 +100,8 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 		return f.Prefix > 0 && isLarge(l.Columns[f.Column].Codec.Encoding)
 	})
 	computed := l.VirtualInputs(index)
-	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced &&
+	index.MayBeMistyped = slices.ContainsFunc(computed, l.mayBeMistyped)
+	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced && !index.MayBeMistyped &&
 		!slices.ContainsFunc(computed, l.mayDifferInDolt)
 	index.HasJSONText = slices.ContainsFunc(computed, l.unquotesJSON)
 	return index, nil

@@ -69,6 +69,40 @@ func (l *Layout) mayDifferInDolt(position int) bool {
 	return kind == doubtful || kind != kindOfType(l.Columns[position].Codec.Type)
 }
 
+// mayBeMistyped is for the hidden column behind an expression of an index, which the engine searches in place of that
+// expression. As in MySQL and Dolt, it keeps its type when the columns that it reads get another, and CONVERT TO gives it
+// a collation that the expression need not get.
+func (l *Layout) mayBeMistyped(position int) bool {
+	if !l.Columns[position].SystemHidden {
+		return false
+	}
+	e := l.expressionOf(position)
+	for inner, ok := e.(*sqlparser.ParenExpr); ok; inner, ok = e.(*sqlparser.ParenExpr) {
+		e = inner.Expr
+	}
+	own, isText := l.Columns[position].Codec.Type.(sql.StringType)
+	if _, isCast := e.(*sqlparser.ConvertExpr); isCast && !isText {
+		return false
+	}
+	isOther := func(collation sql.CollationID) bool { return collation != own.Collation() }
+	return l.mayDifferInDolt(position) || isText && slices.ContainsFunc(l.collationsRead(e), isOther)
+}
+
+// collationsRead has those of the columns in an expression. What is taken from a document has the default one.
+func (l *Layout) collationsRead(e sqlparser.Expr) (collations []sql.CollationID) {
+	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
+		if name, ok := node.(*sqlparser.ColName); ok && l.ColumnByName(name.Name.String()) >= 0 {
+			collation := sql.Collation_Default
+			if read, isText := l.Columns[l.ColumnByName(name.Name.String())].Codec.Type.(sql.StringType); isText {
+				collation = read.Collation()
+			}
+			collations = append(collations, collation)
+		}
+		return true, nil
+	}, e) // it fails only if the visit does
+	return collations
+}
+
 func (l *Layout) unquotesJSON(position int) (found bool) {
 	_ = sqlparser.Walk(func(node sqlparser.SQLNode) (bool, error) {
 		call, ok := node.(*sqlparser.FuncExpr)
