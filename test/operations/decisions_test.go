@@ -434,7 +434,10 @@ func TestRevokingAMistypedTokenFails(t *testing.T) {
 	t.Parallel()
 	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
 	token := tokenOf(t, primary)
-	assert.Contains(t, exits(t, 1, "forget", "--node", primary.HTTP, token.ID+"a"), "token --list")
+	id := token.ID
+	for _, slip := range []string{id + "a", id + "a", id[1:], id[:len(id)-1], id[:7] + id[8:], "token.00000000a"} {
+		assert.Contains(t, exits(t, 1, "forget", "--node", primary.HTTP, slip), "token --list", slip)
+	}
 	assert.Len(t, validTokens(t, primary), 1)
 	for range 2 {
 		exits(t, 0, "forget", "--node", primary.HTTP, token.ID)

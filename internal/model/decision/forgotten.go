@@ -123,10 +123,26 @@ func NewTokenID(head reflog.Position) string {
 // IsUnrecorded reports whether a token's ID is from a release that did not put tokens in the log.
 func IsUnrecorded(tokenID string) bool { return positionIn(tokenID) == "" }
 
-// LacksToken reports whether a name has the form of a token that would be recorded, and is neither that nor revoked.
+// LacksToken reports whether a name seems meant for a token that would be recorded, and is not that.
 func (r Record) LacksToken(name string) bool {
-	_, recorded := r.Tokens[name]
-	return strings.HasPrefix(name, tokenLabel+".") && !IsUnrecorded(name) && !recorded && !r.Forgotten.Has(name)
+	if _, recorded := r.Tokens[name]; recorded {
+		return false
+	}
+	for id := range r.Tokens {
+		if resembles(name, id) {
+			return true
+		}
+	}
+	return strings.HasPrefix(name, tokenLabel+".") && !IsUnrecorded(name) && !r.Forgotten.Has(name)
+}
+
+// resembles looks for either half of an ID's random part, since one slip of the hand leaves the other whole.
+func resembles(name, tokenID string) bool {
+	const half = randomLength / 2
+	_, random, _ := strings.Cut(tokenID, ".")
+	_, typed, _ := strings.Cut(name, ".")
+	return len(random) >= randomLength &&
+		(strings.HasPrefix(typed, random[:half]) || strings.Contains(typed, random[half:randomLength]))
 }
 
 func positionIn(name string) string {
