@@ -33,11 +33,23 @@ than both its last entry and its last call. Each such time costs a node one more
 **Tries that failed.** Asking only about the last minute, and going by proofs when the leader gave no answer, each let
 the answer change: proofs go on while disks stall.
 
-What is left has no fix. A write cannot have the time at which it lands: the time is in the entry that the majority is
-saving. A second entry could give the true time afterwards, but if the leader is lost in between, nobody knows whether any
-read had shown the write. If every read and proof waited for the leader's unsaved
-writes, nobody could see the difference; but then stalled disks would stop the reads of the whole cluster, and not only
-its writes. A clock in the replicated state, which a read closes up to its time, costs a write for each such read.
+What is left has no fix that keeps the other promises. The leader takes a write W at time 0, and two runs follow:
+
+| Time | One run | Another |
+|---|---|---|
+| 0.01 | A majority has saved W. It is confirmed, and a read shows it | The disks stall |
+| 3 | | A read is answered without W |
+| 5 | | The same bytes reach the same disks |
+| 5 and a moment | All voters lose power. No other write has ended since W | The same |
+
+The disks are the same afterwards, so `AS OF` 3 has one answer for both, and contradicts a read in one of them. One of three
+things would have to go:
+
+| Way out | What it breaks |
+|---|---|
+| The read at 3 waits for W, or first saves that it was answered | "Available": stalled disks would stop every read and proof of the cluster, and not only its writes |
+| The read at 3 shows W | It shows a write that may never land |
+| W is shown only once a second entry has given its true time | Nothing is gained: that entry can stall in the same way, and then stands for W in the table |
 
 **Known issue.** An entry has the time at which the leader took it. If a majority then needs seconds to save it, as when
 disks stall, `AS OF` or an undo to a time in that wait includes the write, although reads at that time did not show it.

@@ -17,16 +17,17 @@ and a voter that may write in neither place does not start. If the milestones ar
 stops the group before it answers, since a cold start waits for the followers' reports. An independent, model-run test found followers that
 came too late for that, because their dials had gone unanswered and the kernel repeats those ever more rarely. So a dial
 now begins a further attempt each second. A group that knows no follower waits too, since its copy may be from before
-the first one joined.
+the first one joined. So does one with an empty log, unless it has never had an election.
 
 What is left has no fix. With every machine rolled back and every follower out of reach, each bit that the voters can see
 is as it was after an ordinary power loss at the time of the copy. A rule that refused the one would refuse the other,
-and so no cluster could start while a follower is down. A copy with an empty log is in the same way a new cluster,
-and a machine that is put back with its memory is one that was paused.
+and so no cluster could start while a follower is down. A copy that was never started is in the same way a new cluster,
+and a machine that is put back with its memory is one that was paused. Those two could be given the same 2 s, at each
+first start and after each pause. That would save only the writes of the second before a running follower dials, and was not built.
 
 **Test.** `TestVotersThatAllHaveOldDisksWait` in `internal/primary`,
 `TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns` in `test/operations`, both seen to fail without the
-fix, as was `TestAGroupThatKnowsNoFollowerStillWaitsForOneAfterAColdStart`, and
+fix, as were `TestAGroupThatKnowsNoFollowerStillWaitsForOneAfterAColdStart`, `TestAGroupThatHasRunWaitsForFollowersEvenIfItsLogIsEmpty`, and
 `TestAVoterKeepsItsMilestoneWhereItCanWriteOrDoesNotStart` in `internal/node`.
 `TestAMachineThatComesBackIsReachedByALaterAttempt` in `internal/replication/peer` covers the dials.
 `TestMachinesThatAreAllRolledBackWholeWait` shows what is left.
@@ -36,4 +37,4 @@ follower has reported, for at most 2 s. A cluster without followers waits the wh
 
 **Known issue.** If the machines of all primaries are rolled back whole, they wait at most 2 s for followers. Then they
 take writes on the old data until a follower that has more reaches them. Machines that are put back with their memory,
-or to before their first write, do not wait at all. Run `promote` after any such restore.
+or to before their first start, do not wait at all. Run `promote` after any such restore.

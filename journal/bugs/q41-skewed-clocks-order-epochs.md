@@ -13,15 +13,25 @@
 **Fix.** A new epoch exceeds the one in the node's milestone, every position that the survey met, and the last epoch
 that was begun with the same `--dir`, which records it.
 
-What is left has no fix. Let A be promoted when its clock shows 10, and B when its clock shows 5, with no trace of each
-other. Every bit on every node is the same whether both clocks are right and A came later, or B's is slow and B came
-later. So any rule that lets B win in the second case lets the replaced B win in the first. Three other rules were weighed:
+What is left has no fix. A and B are promoted with `--config` while both are stopped, with no node, file or clock in common:
+
+| True time | One run | Another |
+|---|---|---|
+| 0 | | A is promoted. Its clock is fast, and shows 10 |
+| 1 | | A's clock is set right while A is off |
+| 5 | B is promoted, and its clock shows 5 | The same |
+| 10 | A is promoted, and its clock shows 10 | |
+| 20 | Both boot, and meet | The same |
+
+At 20 both runs have the same files, the same clocks and the same uptimes. The later promotion is A's in the first and B's in the
+second, so every rule is wrong in one of them. These were weighed for the cases short of that:
 
 | Rule | Why it was not taken |
 |---|---|
 | Never stop for an unrelated epoch | A replaced primary would go on writing |
 | Stop both | A primary that was given up could stop the living group even when all clocks are right |
 | Take the latest clock among the survivors | It helps only if B is slow and not if A is fast, and then any one fast clock causes the fault |
+| Compare the clocks when the groups meet | It helps only while the wrong clock stays wrong. Positions begin at the epoch's number, so the winner would have to promote itself again with no operator, and a clock that jumps later could make a replaced group do so |
 
 The group that stops loses nothing and answers nothing, and a second promotion keeps all that it had.
 
