@@ -121,7 +121,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		return err
 	}
 	web := httpapi.Options{
-		Node: i, Users: i.users, Address: cfg.Address, TLS: i.httpTLS(), Head: i.store.Head,
+		Node: i, Users: i.users, Address: cfg.Address, TLS: i.httpTLS(), Head: i.store.Head, Keeps: i.store.Keeps,
 		MaxConnections: cfg.MaxConnections, Logger: i.logger,
 	}
 	if i.group != nil {

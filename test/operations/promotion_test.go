@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -316,4 +317,17 @@ func TestPromoteFindsANodeThatRunsElsewhereThanItsFileInTheDirectorySays(t *test
 	promote := []string{"promote", "--config", behind.Config, "--dir", string(dir), "--yes"}
 	assert.Contains(t, exits(t, 1, promote...), "primary-2 may be running")
 	assert.Contains(t, exits(t, 1, append(promote, "--survivor", moved.HTTP)...), "promote it instead")
+}
+
+func TestAReplicaSaysWhichRefsItKeeps(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 1))
+	replica := c.Node("replica-1")
+	require.NoError(t, replica.Set(config.Overrides{"keep": `["atlas"]`}))
+	eventually(t, func(c *assert.CollectT) {
+		answer, err := replica.Client.Status(t.Context())
+		require.NoError(c, err)
+		assert.True(c, answer.Keeps.Has(reflog.Ref{Database: "atlas", Name: "refs/heads/main"}))
+		assert.False(c, answer.Keeps.Has(reflog.Ref{Database: "other", Name: "refs/heads/main"}))
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
@@ -83,6 +84,43 @@ func TestASurvivorThatIsBehindMayStillHaveALostCommit(t *testing.T) {
 	assert.ErrorContains(t, plan.Objection(), "replica-1 has the commit")
 	plan.Survivors[0].Whole = 7
 	assert.NoError(t, plan.Objection())
+}
+
+func TestASurvivorThatKeepsSomeRefsMayHaveALostCommit(t *testing.T) {
+	objection := func(keeps reflog.Selection) error {
+		replica := status.Node{Self: status.Self{Name: "replica-1"}, Position: 8, Whole: 8, Partial: true}
+		return Promotion{
+			Position: 9, LostRefs: []primary.LostRef{{Database: "atlas", Ref: "refs/heads/import", Since: 8}},
+			Survivors: []Survivor{survivorOf(httpapi.Status{Node: replica, Keeps: keeps})},
+		}.Objection()
+	}
+	only := func(database string) reflog.Selection {
+		return reflog.Selection{Partial: true, Patterns: []reflog.Pattern{{Database: database, Name: "*"}}}
+	}
+	assert.ErrorContains(t, objection(only("atlas")), "replica-1 may have the commit")
+	assert.ErrorContains(t, objection(reflog.Selection{}), "replica-1 may have the commit", "it does not say which")
+	assert.NoError(t, objection(only("other")))
+}
+
+func TestReplicasThatKeepLittleCrowdOutNoSourceOfALostCommit(t *testing.T) {
+	survivors := []Survivor{{Name: "relay", peer: "relay:7401", Whole: 8}}
+	for range 100 {
+		survivors = append(survivors,
+			Survivor{peer: "nothing:7401", Whole: 10, Lacking: true, keeps: reflog.Selection{Partial: true}},
+			Survivor{peer: "some:7401", Whole: 9, Lacking: true})
+	}
+	sources := requestAmong(survivors).Sources
+	assert.Contains(t, sources, "relay:7401")
+	assert.NotContains(t, sources, "nothing:7401")
+}
+
+func TestASurvivorThatRefusesTheAccountIsNoReasonToForce(t *testing.T) {
+	replica := answering(t, http.StatusUnauthorized, httpapi.Error{Status: http.StatusUnauthorized, Message: "who?"})
+	survivors, err := Survey(t.Context(), "", []string{replica.URL}, httpapi.Login{})
+	require.NoError(t, err)
+	objection := Promotion{Position: 9, Survivors: survivors}.Objection()
+	require.ErrorContains(t, objection, "add the account to its users file")
+	assert.NotContains(t, objection.Error(), "--force")
 }
 
 func TestAFollowerIsWholeOnlyOnItsWordDuringTheWait(t *testing.T) {

@@ -120,17 +120,16 @@ func (p *Promotion) CarryOut(ctx context.Context, candidate Candidate) error {
 	return err
 }
 
-// requestAmong says what the survivors have. Of the sources, those that hold the most come first.
+// requestAmong says what the survivors have.
 func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 	// A node takes a request of 64 kB. A follower that is left out counts again when it joins.
-	const maxSources, maxShown, bytesForRoles, bytesBesideAName = 64, 64, 32 << 10, len(`"":"replica",`)
+	const maxShown, bytesForRoles, bytesBesideAName = 64, 32 << 10, len(`"":"replica",`)
 	room := bytesForRoles
 	request := httpapi.PromoteRequest{Roles: map[string]status.Role{}}
 	byHolding := func(a, b Survivor) int { return cmp.Compare(b.Whole, a.Whole) }
-	for _, s := range slices.SortedStableFunc(slices.Values(survivors), byHolding) {
-		if s.peer != "" && len(request.Sources) < maxSources {
-			request.Sources = append(request.Sources, s.peer)
-		}
+	survivors = slices.SortedStableFunc(slices.Values(survivors), byHolding)
+	request.Sources = sourcesAmong(survivors)
+	for _, s := range survivors {
 		request.Upstreams = append(request.Upstreams, s.upstreams...)
 		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) {
 			request.Shown = append(request.Shown, s.head)
@@ -144,6 +143,26 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 	slices.SortStableFunc(request.Shown, func(a, b reflog.Mark) int { return cmp.Compare(b.Position, a.Position) })
 	request.Shown = request.Shown[:min(len(request.Shown), maxShown)]
 	return request
+}
+
+// sourcesAmong keeps the survivors' order within each kind. A node that keeps little is soon whole, so those that keep
+// all have half of the places to themselves, and those that keep nothing come last.
+func sourcesAmong(survivors []Survivor) []string {
+	const maxSources = 64
+	var all, some, nothing []string
+	for _, s := range survivors {
+		switch {
+		case s.peer == "":
+		case !s.Lacking:
+			all = append(all, s.peer)
+		case s.keeps.Partial && len(s.keeps.Patterns) == 0:
+			nothing = append(nothing, s.peer)
+		default:
+			some = append(some, s.peer)
+		}
+	}
+	sources := slices.Concat(all[:min(len(all), max(maxSources/2, maxSources-len(some)))], some, nothing)
+	return sources[:min(len(sources), maxSources)]
 }
 
 // entriesBeyond is at least how many entries s has that a node which is behind it lacks.
@@ -190,13 +209,22 @@ func (p Promotion) Objection() error {
 				"promote another node, or use --force", p.Name, lost.Database, lost.Ref)
 		}
 		for _, s := range p.Survivors {
-			if !s.Lacking && s.Whole >= lost.Since {
+			switch {
+			case s.Whole < lost.Since || !s.keeps.Has(reflog.Ref{Database: lost.Database, Name: lost.Ref}):
+			case s.Lacking:
+				return fmt.Errorf("%s may have the commit of %s/%s, but could not give it; "+
+					"open its peer_port, or use --force", s.Name, lost.Database, lost.Ref)
+			default:
 				return fmt.Errorf("%s has the commit of %s/%s, but could not give it; "+
 					"open its peer_port, or promote it instead, or use --force", s.Name, lost.Database, lost.Ref)
 			}
 		}
 	}
-	if s, found := p.Unasked(); found {
+	if s, found := p.Unasked(); found && s.refused {
+		return fmt.Errorf("%s does not take this account, and so could not be asked what it has (%s); add the account "+
+			"to its users file, or stop %s and promote it with --config and an account that all nodes take",
+			s.Name, s.Error, p.Name)
+	} else if found {
 		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force",
 			s.Name, s.Error)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -46,6 +47,10 @@ type Survivor struct {
 	asked string
 	peer  string
 	role  status.Role
+	// keeps has all refs if the node does not say which it lacks.
+	keeps reflog.Selection
+	// refused says that it did not take the operator's account.
+	refused bool
 	// head is the last entry that it knows to be confirmed. A voter's Position also counts its writes in doubt.
 	head reflog.Mark
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
@@ -101,6 +106,8 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	defer cancel()
 	answer, err := client.Status(brief)
 	if err != nil {
+		refusal, answered := errors.AsType[*httpapi.Error](err)
+		s.refused = answered && refusal.Status == http.StatusUnauthorized
 		s.Error, s.Unasked = err.Error(), !s.isDown(err)
 		return
 	}
@@ -178,7 +185,7 @@ func survivorOf(answer httpapi.Status) Survivor {
 	n := answer.Node
 	s := Survivor{
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
-		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head,
+		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head, keeps: answer.Keeps,
 	}
 	for _, upstream := range n.Upstreams {
 		s.upstreams = append(s.upstreams, upstream.Address)

@@ -51,6 +51,8 @@ type Options struct {
 	Logger         *slog.Logger
 	// Head, if not nil, gives the node's last entry whether or not it is stale.
 	Head func() reflog.Head
+	// Keeps, if not nil, gives the refs whose data the node holds.
+	Keeps func() reflog.Selection
 	// CatchUp returns once Users has all that was confirmed before the call. It is nil on a follower.
 	CatchUp func(context.Context) error
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -31,6 +32,9 @@ func (s *Server) status(r *http.Request) (Status, error) {
 	answer := Diagnose(s.opts.Node.Status(), cluster, err)
 	if s.opts.Head != nil {
 		answer.Head = s.opts.Head().Mark
+	}
+	if s.opts.Keeps != nil && RightsOf(r.Context()).Role == access.Admin {
+		answer.Keeps = s.opts.Keeps()
 	}
 	return answer, nil
 }

@@ -19,6 +19,8 @@ type Status struct {
 	Node status.Node `json:"node"`
 	// Head is the last entry of the node that answered.
 	Head reflog.Mark `json:"head,omitzero"`
+	// Keeps says whose data that node holds, if not all. Only an admin is told, since it names databases and refs.
+	Keeps reflog.Selection `json:"keeps,omitzero"`
 	// Cluster is nil if the node cannot reach the leader; a finding then says why.
 	Cluster *status.Cluster `json:"cluster"`
 }
