@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -118,6 +119,29 @@ func TestAReadOfThePastHearsOfAWriteThatIsStillLanding(t *testing.T) {
 		require.NoError(t, err)
 		view.Release()
 	}
+}
+
+func TestAReadOfThePastAsksAgainThroughANewParent(t *testing.T) {
+	o := newOrigin(t)
+	left, right := o.start("left", status.Relay, o.address), o.start("right", status.Relay, o.address)
+	leaf := o.start("leaf", status.Replica, left.address)
+	leaf.requireCurrent()
+	swallowed, answer := make(chan struct{}), make(chan error, 1)
+	o.swallowsNext.Store(&swallowed)
+	go func() {
+		_, err := leaf.StillLanding(t.Context())
+		answer <- err
+	}()
+	<-swallowed
+	leaf.Reconfigure(settings(right.address))
+	eventually(t, func() bool {
+		select {
+		case err := <-answer:
+			return assert.NoError(t, err)
+		default:
+			return false
+		}
+	}, "the answer")
 }
 
 func TestAReadOfThePastGoesByProofsOnlyWhereAnEarlierReleaseLacksTheQuestion(t *testing.T) {

@@ -61,6 +61,8 @@ type origin struct {
 	exchange     *transfer.Exchange
 	address      string
 	stop         func()
+	// swallowsNext is closed by the next question about landings, which gets no answer.
+	swallowsNext atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	route   protocol.Route
@@ -98,7 +100,12 @@ func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
 }
 
-func (o *origin) StillLanding(context.Context) (bool, error) {
+func (o *origin) StillLanding(ctx context.Context) (bool, error) {
+	if swallowed := o.swallowsNext.Swap(nil); swallowed != nil {
+		close(*swallowed)
+		<-ctx.Done()
+		return false, ctx.Err()
+	}
 	if o.lacksLanding.Load() {
 		return false, errors.ErrUnsupported
 	}

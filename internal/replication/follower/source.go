@@ -30,7 +30,6 @@ type Source interface {
 	StillLanding(ctx context.Context) (bool, error)
 }
 
-// This file makes a Follower the Source of the nodes below it.
 // A Follower is the Source of the nodes below it.
 var _ Source = (*Follower)(nil)
 
@@ -74,18 +73,55 @@ func (f *Follower) Report(reports []protocol.Report) {
 
 // Cluster asks the leader for its picture of the cluster.
 func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
-	return callUp(ctx, f, clusterMethod, struct{}{})
+	return askUp(ctx, f, clusterMethod)
 }
 
 // StillLanding passes the question up.
 func (f *Follower) StillLanding(ctx context.Context) (bool, error) {
-	return callUp(ctx, f, landingMethod, struct{}{})
+	return askUp(ctx, f, landingMethod)
 }
 
 type hopsKey struct{}
 
 func withHops(ctx context.Context, hops int) context.Context {
 	return context.WithValue(ctx, hopsKey{}, hops)
+}
+
+// askUp puts a question that changes nothing, and puts it again to each new parent, since the old one may have fallen
+// silent. The earlier calls go on, so that a node whose parent keeps changing still gets an answer.
+func askUp[Reply any](ctx context.Context, f *Follower, method peer.Method[upward[struct{}], Reply]) (Reply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		reply Reply
+		err   error
+	}
+	outcomes, returned := make(chan outcome), make(chan struct{})
+	defer close(returned)
+	for asked, waiting := map[string]bool{}, 0; ; {
+		f.mu.Lock()
+		address, ok := f.core.WayUp()
+		changed := f.routeChanged.Next()
+		f.mu.Unlock()
+		if ok && !asked[address] || len(asked) == 0 {
+			asked[address] = true
+			waiting++
+			go func() {
+				reply, err := callUp(ctx, f, method, struct{}{})
+				select {
+				case outcomes <- outcome{reply, err}:
+				case <-returned:
+				}
+			}()
+		}
+		select {
+		case <-changed:
+		case got := <-outcomes:
+			if waiting--; got.err == nil || waiting == 0 || errors.Is(got.err, errors.ErrUnsupported) {
+				return got.reply, got.err
+			}
+		}
+	}
 }
 
 // callUp hands a call to the upstream through which the leader is reached.
