@@ -28,8 +28,9 @@ func ResolveNames(statement sqlparser.Statement, namesOf ColumnNames) (restore f
 	r, needed := &columnResolver{namesOf: namesOf}, false
 	walkWhole(statement, func(node sqlparser.SQLNode) bool {
 		query, selects := node.(*sqlparser.Select)
-		needed = needed || sharesColumns(node) || selects && (groupsJoinByBareNames(query) || mayMissAliases(query, statement) ||
-			mayReadOuterInHaving(query, statement) || node != statement && hasSeveralStars(query))
+		needed = needed || sharesColumns(node) || upsertReadsNames(node) ||
+			selects && (groupsJoinByBareNames(query) || mayMissAliases(query, statement) ||
+				mayReadOuterInHaving(query, statement) || node != statement && hasSeveralStars(query))
 		return !needed
 	})
 	if needed {
@@ -101,7 +102,9 @@ type columnResolver struct {
 	namesOf ColumnNames
 	undo    []func()
 	// stars, unless it is nil, is given the columns of each star.
-	stars  map[*sqlparser.StarExpr][]fromColumn
+	stars map[*sqlparser.StarExpr][]fromColumn
+	// froms has the columns of the tables of each query so far.
+	froms  map[*sqlparser.Select]fromColumns
 	copies *copyBudget
 	err    error
 }
@@ -181,6 +184,9 @@ func (r *columnResolver) statement(statement sqlparser.Statement) {
 			}
 			return false
 		})
+		if insert, ok := statement.(*sqlparser.Insert); ok {
+			r.upsert(insert)
+		}
 	}
 }
 
@@ -233,6 +239,10 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 		r.query(q.Right, scope)
 	case *sqlparser.Select:
 		scope.from = r.tables(q.From, scope)
+		if r.froms == nil {
+			r.froms = make(map[*sqlparser.Select]fromColumns)
+		}
+		r.froms[q] = scope.from
 		names, aliases := r.results(q, scope.from)
 		r.qualify(scope, nil, q.SelectExprs, q.Where, q.Window)
 		for i, key := range q.GroupBy {
