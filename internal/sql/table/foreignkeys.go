@@ -106,7 +106,11 @@ func (r *Root) redefine(ctx *sql.Context, name string, table *contents) error {
 			if !involves(key, name) {
 				continue
 			}
-			if l, err := r.link(ctx, key); err == nil {
+			match := areComparable
+			if isResolved(key) && !checksForeignKeys(ctx) {
+				match = areComparableOrTexts
+			}
+			if l, err := r.linkIf(ctx, key, match); err == nil {
 				keys[i] = l.resolved()
 			} else if isResolved(key) {
 				return nil, err

@@ -47,7 +47,12 @@ type end struct {
 }
 
 // link fails if the key cannot be enforced. Only the parent table may be missing, and only if the key is unresolved.
-func (r *Root) link(ctx *sql.Context, key serial.ForeignKey) (_ *link, err error) {
+func (r *Root) link(ctx *sql.Context, key serial.ForeignKey) (*link, error) {
+	return r.linkIf(ctx, key, areComparable)
+}
+
+// linkIf is link with another test of the columns' types.
+func (r *Root) linkIf(ctx *sql.Context, key serial.ForeignKey, match func(a, b layout.Codec) bool) (_ *link, err error) {
 	l := &link{key: key}
 	if l.child, err = r.end(ctx, key.Name, key.Child); err != nil {
 		return nil, err
@@ -67,7 +72,7 @@ func (r *Root) link(ctx *sql.Context, key serial.ForeignKey) (_ *link, err error
 	}
 	for i := range l.child.columns {
 		child, parent := l.child.column(i), l.parent.column(i)
-		if !areComparable(child.Codec, parent.Codec) {
+		if !match(child.Codec, parent.Codec) {
 			return nil, mysql.NewSQLError(numberIncompatibleTypes, "",
 				"columns %s and %s of foreign key %s differ in type or collation", child.Name, parent.Name, key.Name)
 		}
@@ -89,6 +94,12 @@ func areComparable(a, b layout.Codec) bool {
 	}
 	return a.Type.Equals(b.Type) || types.IsInteger(a.Type) && types.IsInteger(b.Type) || a.Encoding == tuple.Time ||
 		a.Type.Type() == sqltypes.VarBinary && b.Type.Type() == sqltypes.VarBinary
+}
+
+// areComparableOrTexts lets the collations differ, as they do while two tables are converted one after the other.
+// The key cannot be enforced meanwhile.
+func areComparableOrTexts(a, b layout.Codec) bool {
+	return areComparable(a, b) || a.Encoding == b.Encoding && types.IsTextOnly(a.Type) && types.IsTextOnly(b.Type)
 }
 
 func (r *Root) end(ctx *sql.Context, key string, stored serial.ForeignKeyEnd) (e end, err error) {
