@@ -71,15 +71,18 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`promote` says to promote a deposed leader whose log is longer only by uncommitted writes](promote-advises-deposed-leader.md) |
 | 1 | fixed | [One lagging voter lets `promote --yes` break up a working group](promote-breaks-working-group.md) |
 | 1 | fixed | [`promote` makes an empty cluster of a voter that set its data aside, and so erases the only copy](promote-erases-kept-data.md) |
+| 1 | fixed | [`promote` gives up a commit that a running replica with `keep` has whole](promote-gives-up-keep-replicas-commit.md) |
 | 1 | fixed | [`promote` gives up a commit that a running survivor has](promote-gives-up-survivors-commit.md) |
 | 1 | fixed | [`promote` passes over a voter that does not say what its Raft log has](promote-ignores-refused-survey.md) |
 | 1 | fixed | [`promote` never asks a replica that joined with a token](promote-passes-over-joined-replica.md) |
 | 1 | fixed | [`promote` refuses the crashed voter that has every write, and names a relay that has fewer](promote-points-to-worse-node.md) |
+| 1 | fixed | [`promote --dir` takes a node that has moved for dead, and loses its confirmed writes](promote-takes-moved-node-for-dead.md) |
 | 1 | fixed | [`promote` takes a relay that never finished its first copy, with no `--force`](promote-takes-unfinished-copy.md) |
 | 1 | fixed | [`promote` takes a running node for dead if `--survivor` has its peer or SQL port](promote-takes-wrong-port-for-dead.md) |
 | 1 | fixed | [`promote` drops the confirmed writes that follow one unfetched commit in a voter's Raft log](promoted-voter-drops-its-log.md) |
 | 1 | fixed | [A promotion with no survey loses a confirmed row and brings a deleted branch back](q3-promotion-revives-branch.md) |
 | 1 | partly fixed | [Primaries that all start from old disks confirm a second write at a used position](q4-old-disk-takes-writes.md) |
+| 1 | fixed | [A replica that joins a backup on trial is sent to the living relays, and stops the living primaries](trial-join-stops-living-cluster.md) |
 | 1 | fixed | [After a promotion, `up` starts the old primaries, and they confirm writes](up-restarts-old-primaries-after-promotion.md) |
 | 1 | fixed | [`verify --data` passes a directory with no backup in it, and `promote` makes an empty cluster of it](verify-passes-no-backup.md) |
 | 2 | fixed | [A `promote` that fails has begun an epoch, and that relay then stops all primaries](failed-promote-stops-cluster.md) |
@@ -100,8 +103,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a follower is promoted, `wait` passes while a joined replica still serves the old state](wait-misses-joined-after-promotion.md) |
 | 2 | fixed | [In an upgraded cluster, `wait` after a promotion passes while a joined replica serves a deleted branch](wait-misses-joined-after-upgrade.md) |
 | 2 | fixed | [After a restore, `wait --whole` passes with "0 of 0" while no follower has the data](wait-passes-after-restore.md) |
+| 3 | fixed | [A backup of a contradicted primary cannot be restored if the cluster has a token](backup-of-contradicted-cannot-be-restored.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
+| 3 | fixed | [With a joined replica, the runbook and the refusal both lead to `promote --force`](no-account-can-promote-past-joined.md) |
+| 3 | partly fixed | [A relay's backup from 9cc68fa is restored without the forgotten names](old-relay-backup-readmits-forgotten.md) |
 | 3 | fixed | [`promote` says that a dead follower was not asked, though it was named](promote-refuses-named-dead-follower.md) |
 | 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
 | 3 | fixed | [With 1,000 long names, the order of a promotion is larger than a node takes](promotion-order-too-large.md) |
@@ -138,6 +144,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [An imported password outlives `user remove` if the name was used before](reused-name-keeps-imported-password.md) |
 | 1 | fixed | [A revoked token joins through a primary that has just restarted](revoked-token-joins-late-voter.md) |
 | 1 | fixed | [A backup in a directory that exists can be read by every account on the machine](seed-readable-by-all.md) |
+| 1 | fixed | [A session from before `user import` is not bound by `user revoke`](session-from-before-import-keeps-role.md) |
 | 1 | fixed | [A promotion restarts a mirror that was stopped long ago](stopped-mirror-returns.md) |
 | 1 | fixed | [Behind a relay's NAT, a token gets a certificate for that relay's host](token-certifies-relays-address.md) |
 | 1 | fixed | [A limited user reads hidden rows from another user's upload](upload-opens-hidden-branch.md) |
@@ -155,10 +162,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A user who is shut out keeps its named locks](shut-out-user-keeps-named-lock.md) |
 | 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
 | 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
+| 2 | fixed | [`wait` passes while a cut-off joined replica with `serve_without_proof` serves a deleted branch](wait-drops-unproven-joined-replica.md) |
+| 2 | fixed | [`wait` passes while a cut-off replica serves, after a boot from its image, `forget --undo` or a promotion](wait-misses-process-out-of-sight.md) |
 | 2 | fixed | [`wait` passes while a cut-off replica serves a deleted branch, once its name is started elsewhere](wait-misses-replaced-process.md) |
 | 2 | fixed | [`wait` passes while a joined replica that has just come back serves a deleted branch](wait-misses-returned-replica.md) |
 | 3 | fixed | [A user with grants cannot push or fetch while other branches are being deleted](delete-elsewhere-fails-limited-push.md) |
 | 3 | fixed | [`forget` of a mistyped token's ID says that it is forgotten](forget-of-mistyped-token-passes.md) |
+| 3 | fixed | [`forget` of a mistyped token's ID passes at the second try, or if a character is missing](forget-of-shortened-token-passes.md) |
 | 3 | fixed | [A second `user import` brings back a removed admin, with the password that had ended](import-revives-removed-admin.md) |
 | 3 | fixed | [A user who may not read some default branch cannot list routines](limited-user-cannot-list-routines.md) |
 | 3 | fixed | [A relay that missed the upgrade silences the upgraded replicas below it](old-relay-silences-upgraded-replica.md) |
@@ -181,6 +191,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A mirror jumps back over many changes and applies them a second time](mirror-replays-old-pushes.md) |
 | 1 | fixed | [A mirror brings a deleted branch back after its Dolt source collects](mirror-revives-branch-after-gc.md) |
 | 1 | fixed | [The `mirrors` setting destroys a database's own writes without asking](mirrors-setting-overwrites.md) |
+| 1 | fixed | [A new URL in `mirrors` that names a clone without its remote deletes branches](moved-clone-without-remote-deletes-branches.md) |
+| 1 | fixed | [A new URL in `mirrors` that names another database of the same cluster is taken for the same source](new-url-other-database-rolls-back.md) |
 | 1 | fixed | [A new URL in `mirrors` that names a clone of the source deletes every branch but one](new-url-to-clone-deletes-branches.md) |
 | 1 | fixed | [On a Dolt server that only takes pushes, every restore is followed](q1-restore-after-pushes.md) |
 | 1 | partly fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
@@ -192,6 +204,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
 | 1 | fixed | [A mirror deletes or overwrites the database's own default branch without `--yes`](withheld-default-lost-without-yes.md) |
 | 2 | fixed | [A mirror that is blocked behind a big commit never grows stale](blocked-mirror-never-grows-stale.md) |
+| 2 | fixed | [A table that is loaded from a `dolt dump` lacks `UNSIGNED`, places and whole seconds](dolt-dump-loses-attributes.md) |
 | 2 | partly fixed | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
 | 2 | fixed | [`mirror --follow`, run again at a primary that does not lead, never ends while Dolt is busy](follow-again-at-other-voter-never-ends.md) |
@@ -217,6 +230,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
 | 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
+| 2 | fixed | [A revoked grant at the source cluster makes its mirror delete those branches](source-grant-deletes-branches.md) |
 | 2 | fixed | [After a collection at Dolt, a stale mirror is served before it has caught up](stale-mirror-opens-before-catching-up.md) |
 | 3 | fixed | [A mirror never gets a big commit over a link that breaks now and then](breaking-link-starves-mirror.md) |
 | 3 | fixed | [`mirror` fails if Dolt collects while it runs](collection-fails-mirror-command.md) |
@@ -229,6 +243,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
 | 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
 | 3 | fixed | [Another host name for the same source pauses the mirror if a branch was created meanwhile](new-host-name-pauses-mirror.md) |
+| 3 | fixed | [After a change of the URL to another node of the same cluster, a mirror merges a delete and a re-creation](new-url-misses-recreation.md) |
 | 3 | fixed | [A mirror takes a promotion's own deletes for a restore of its source, and pauses](promotion-pauses-mirror.md) |
 | 3 | fixed | [A push fails if a collection takes the commit that it was told is here](push-loses-head-to-collection.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
@@ -269,6 +284,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An autocommitted INSERT ... WHERE NOT EXISTS inserts a row that a rival has just inserted](k2-insert-if-absent.md) |
 | 2 | fixed | [KILL frees a named lock while its holder's write is still on its way; the write lands under the next holder](lock-freed-before-write-lands.md) |
 | 2 | fixed | [A commit that protected an unchanged row of a busy branch starves, and holds up its own branch](lock-on-busy-branch-starves-commit.md) |
+| 2 | partly fixed | [After a lost connection a `latest` read misses the write, which then lands](look-after-lost-connection.md) |
 | 2 | fixed | [With autocommit off, PREPARE or USE forgets a savepoint that opened the transaction](prepare-drops-savepoint.md) |
 | 2 | fixed | [A prepared GET_LOCK does not show the last holder's work, so the lock guards nothing](prepared-lock-reads-old.md) |
 | 2 | fixed | [A lock on a guard row does not stop a rival that updates that row](q11-guard-row-updated.md) |
@@ -328,6 +344,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`DATE_FORMAT`, `MONTHNAME` and `DAYNAME` ignore the connection's collation](date-text-ignores-connection-collation.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
+| 2 | fixed | [After a column gets another type or collation, an index on an expression of it hides rows](expression-index-keeps-old-type.md) |
 | 2 | fixed | [`MATCH` fails for a word that a table has in two spellings](fulltext-fails-on-two-spellings.md) |
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
 | 2 | fixed | [GROUP_CONCAT forgets its column's collation, so searches and sorts of it heed case](group-concat-loses-collation.md) |
@@ -335,6 +352,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`HAVING` takes an alias before a column that is grouped by its place](having-alias-beats-column-grouped-by-place.md) |
 | 2 | fixed | [`SUM(amount) AS amount ... HAVING amount > 100` tests one row's amount, and not the sum](having-reads-column-not-alias.md) |
 | 2 | fixed | [A subquery in HAVING does not get the group's key if the select list has that column only in an aggregate](having-subquery-misses-outer-column.md) |
+| 2 | fixed | [A subquery's `HAVING` reads its own table's column for the outer query's](having-takes-own-column-for-outer.md) |
 | 2 | fixed | [An `IN` list of quoted values on a binary or fractional column compares every row with every item](in-list-of-texts-is-quadratic.md) |
 | 2 | fixed | [A join with `WHERE id IN (list)` reads both whole tables](in-list-scans-whole-join.md) |
 | 2 | fixed | [An index gives other rows than a scan for a constant of another kind](index-converts-unlike-constant.md) |
@@ -349,7 +367,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
-| 2 | partly fixed | [A column that no table has is read as the system variable of that name](missing-column-reads-system-variable.md) |
+| 2 | fixed | [A column that no table has is read as the system variable of that name](missing-column-reads-system-variable.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [A NULL in a `JSON` column counts as a value in a comparison of rows](null-document-in-row-is-known.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
@@ -455,9 +473,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump leaves out a view's list of column names, so the restored view gives other columns under those names; and it cuts WITH CHECK OPTION to `with`](dump-loses-view-column-names.md) |
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
+| 2 | fixed | [A view gives other rows after a dump and a load](dumped-view-changes-meaning.md) |
 | 2 | partly fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
-| 2 | partly fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
+| 2 | fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
 | 2 | fixed | [A generated value depends on the collation of the connection that writes or merges the row](formula-follows-connection-collation.md) |
 | 2 | fixed | [A generated column may read itself, or a later generated one](formula-reads-later-formula.md) |
@@ -490,13 +509,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A stored procedure's variables lose their values, and some of its handlers never run](procedure-variables-have-no-type.md) |
 | 2 | fixed | [A recursive `WITH` widens `BIT` and `FLOAT` columns](recursion-widens-bit-and-float.md) |
 | 2 | fixed | [`CHANGE` of a column that a check reads leaves the table unusable](renamed-checked-column-breaks-table.md) |
+| 2 | fixed | [`DROP INDEX` also drops an index on an expression that once had the name](renamed-expression-index-is-dropped.md) |
 | 2 | partly fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
 | 2 | fixed | [A comparison of rows that have a `TIME` is NULL](row-with-time-compares-as-null.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
 | 2 | fixed | [A `TIME` is stored in a `JSON` column as its microseconds, and -2.5 in a `BIT` as 3](time-stored-in-json-as-number.md) |
-| 2 | open | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
+| 2 | partly fixed | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
 | 2 | fixed | [An upsert that meets two rows through two unique keys overwrites the other row than MySQL does](upsert-picks-key-by-name.md) |
 | 2 | fixed | [A view that reads itself stalls `information_schema`](view-of-itself-hangs-listings.md) |
 | 2 | fixed | [A virtual column of a date or an ENUM reads as Unix seconds, a text with a time, or a member's number](virtual-column-is-not-converted.md) |
@@ -507,6 +527,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`ALTER TABLE t ADD (y INT, z INT)` gets a syntax error](alter-add-list-refused.md) |
 | 3 | fixed | [A BLOB's default is sent as raw bytes in text columns, and Django's later migrations of that table crash](binary-default-breaks-introspection.md) |
 | 3 | fixed | [With sql_mode = '', an empty text for a number or an AUTO_INCREMENT key gets 1366; 9cc68fa and MySQL store 0 or the next key (regression of ccab689)](blank-text-refused-without-strict-mode.md) |
+| 3 | fixed | [Error 1451 from within a cascade lacks MySQL's words, or the database's name](cascade-error-names-no-database.md) |
 | 3 | fixed | [A column's own `CHECK` with `LIKE ... ESCAPE` is refused](column-check-with-escape-refused.md) |
 | 3 | fixed | [An `ALTER TABLE` that moves a key of an `AUTO_INCREMENT` column or of a foreign key is refused](counter-and-key-in-one-alter-refused.md) |
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
@@ -524,7 +545,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
-| 3 | open | [The restated text of a spelling that the parser lacks is stored and shown](restated-spellings-leak.md) |
+| 3 | partly fixed | [The restated text of a spelling that the parser lacks is stored and shown](restated-spellings-leak.md) |
 | 3 | fixed | [A key that restricts refuses a child that a cascade would delete first](restrict-comes-before-cascade.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
@@ -578,6 +599,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A distant replica can never answer `AS OF` a time on a quiet database](far-replica-never-answers-as-of.md) |
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
 | 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
+| 3 | fixed | [A new node refuses `AS OF` a time that the others answer, and now and then `AS OF NOW()`](new-node-cannot-date-its-log.md) |
 | 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
 | 3 | fixed | [`AS OF` a time of the last minute hangs 20 s and fails on a replica while the primaries are away](recent-as-of-needs-leader.md) |
 | 3 | fixed | [With `serve_without_proof`, `/v1/ref` gives a deleted branch, and does not say that it has no proof](ref-answer-hides-no-proof.md) |
@@ -634,6 +656,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A voter's log waits behind a pull from a paused voter](q27-pull-from-paused-origin.md) |
 | 2 | fixed | [A relay that restarts behind a link that is 6 s late never connects](q29-late-link-never-connects.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
+| 3 | fixed | [`AS OF` a recent time fails on a replica whose relay was just paused](as-of-waits-on-paused-relay.md) |
 | 3 | fixed | [The status names no relay whose reads hang](hung-reads-have-no-finding.md) |
 | 3 | fixed | [A leader whose links are 400 ms late slows every write for good](l1-late-leader.md) |
 | 3 | fixed | [Two relays wait for each other's request for one chunk](m1-relays-wait-for-each-other.md) |

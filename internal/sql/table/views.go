@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -100,7 +101,8 @@ func (r *Root) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinit
 	if len(found) == 0 || name == "" {
 		return sql.ViewDefinition{}, false, err
 	}
-	return compat.ViewToShow(ctx, found[0].view()), true, err
+	view, unshown := compat.PortableView(ctx, found[0].view())
+	return compat.ViewToShow(ctx, view), true, cmp.Or(err, unshown)
 }
 
 // AllViews implements sql.ViewDatabase.

@@ -1,0 +1,171 @@
+package compat
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+)
+
+// PortableView restates the view that the session's SHOW CREATE names, so that it means the same when a dump is loaded.
+// A dump carries no sql_mode for a view, and may go into a database of another name.
+func PortableView(ctx *sql.Context, view sql.ViewDefinition) (sql.ViewDefinition, error) {
+	session, ours := ctx.Session.(Session)
+	if !ours {
+		return view, nil
+	}
+	show, shows := session.Statement().(*sqlparser.Show)
+	if !shows || !strings.HasPrefix(strings.ToLower(show.Type), "create") ||
+		!strings.EqualFold(show.Table.Name.String(), view.Name) {
+		return view, nil
+	}
+	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
+	meant, err := parseView(ctx, view.CreateViewStatement, options)
+	if err != nil {
+		return view, nil //nolint:nilerr // a broken view is shown as it is stored
+	}
+	text := view.CreateViewStatement
+	if options.AnsiQuotes || options.PipesAsConcat {
+		text = inDefaultMode(text, options)
+		restated, err := parseView(ctx, text, sqlparser.ParserOptions{})
+		if err != nil || meaningOf(restated) != meaningOf(meant) {
+			return view, Unsupported("showing this view outside its sql_mode; create it again with CONCAT for ||")
+		}
+	}
+	if named := show.Table.DbQualifier.String(); named == "" || strings.EqualFold(named, ctx.GetCurrentDatabase()) {
+		home, _, _ := strings.Cut(ctx.GetCurrentDatabase(), "/")
+		text = withoutHome(ctx, text, home)
+	}
+	if text == view.CreateViewStatement {
+		return view, nil
+	}
+	return sql.ViewDefinition{Name: view.Name, CreateViewStatement: text}, nil
+}
+
+func parseView(ctx *sql.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, error) {
+	statement, _, _, err := NewParser(sql.NewMysqlParser()).ParseWithOptions(ctx.Context, text, ';', false, options)
+	return statement, err
+}
+
+// meaningOf prints a statement without the spelling of its results.
+func meaningOf(statement sqlparser.Statement) string {
+	walkSyntax(statement, func(node sqlparser.SQLNode) bool {
+		if result, ok := node.(*sqlparser.AliasedExpr); ok {
+			result.InputExpression = ""
+		}
+		return true
+	})
+	return sqlparser.String(statement)
+}
+
+// inDefaultMode restates names in double quotes, and `a || b`. It knows only plain operands, so the result must be
+// checked.
+func inDefaultMode(text string, options sqlparser.ParserOptions) string {
+	tokens, rest := tokenize(text, options)
+	for i, token := range tokens {
+		if quoted := `"` + strings.ReplaceAll(token.Value, `"`, `""`) + `"`; token.Kind == sqlparser.ID {
+			if before, found := strings.CutSuffix(token.source, quoted); found {
+				tokens[i].source = before + quoteName(token.Value)
+			}
+		}
+	}
+	for i := 1; options.PipesAsConcat && i+1 < len(tokens); i++ {
+		if tokens[i].Kind == sqlparser.STRING || !strings.HasSuffix(tokens[i].source, "||") {
+			continue
+		}
+		first, last := operandEnd(tokens, i-1, -1), operandEnd(tokens, i+1, 1)
+		tokens[i], tokens[first].source = Token{Kind: ',', source: ","}, strings.TrimLeft(tokens[first].source, " ")
+		tokens = slices.Insert(tokens, last+1, Token{Kind: ')', source: ")"})
+		concat := Token{Kind: sqlparser.ID, Value: "CONCAT", source: " CONCAT"}
+		tokens = slices.Insert(tokens, first, concat, Token{Kind: '(', source: "("})
+	}
+	return sourceOf(tokens) + rest
+}
+
+// operandEnd walks from one end of a name, literal, call, CASE or parenthesis to its other end.
+func operandEnd(tokens []Token, at, step int) int {
+	for depth := 0; ; at += step {
+		switch tokens[at].Kind {
+		case '(', sqlparser.CASE:
+			depth += step
+		case ')', sqlparser.END:
+			depth -= step
+		}
+		next := at + step
+		if next < 0 || next == len(tokens) || depth <= 0 && !areJoined(tokens[min(at, next)], tokens[max(at, next)]) {
+			return at
+		}
+	}
+}
+
+// areJoined reports whether two neighbours are parts of one name, or a function and its parenthesis.
+func areJoined(left, right Token) bool {
+	return left.Kind == '.' || right.Kind == '.' || right.source == "(" && isWord(left.Value)
+}
+
+func isWord(text string) bool {
+	return text != "" && strings.Trim(strings.ToLower(text), "abcdefghijklmnopqrstuvwxyz_0123456789") == ""
+}
+
+// withoutHome leaves out the name of the view's own database, as MySQL does if the view names no other. Only the syntax
+// tells that from a table of the same name, so each such word is parsed as a name that is made of its place.
+func withoutHome(ctx *sql.Context, text, home string) string {
+	tokens, rest := tokenize(text, sqlparser.ParserOptions{})
+	marked, places := slices.Clone(tokens), map[string]int{}
+	for i := 1; i+1 < len(tokens); i++ {
+		if strings.EqualFold(tokens[i].Value, home) && tokens[i+1].Kind == '.' && tokens[i-1].Kind != '.' {
+			mark := "*" + strconv.Itoa(i)
+			marked[i].source, places[mark] = " "+quoteName(mark), i
+		}
+	}
+	if len(places) == 0 {
+		return text
+	}
+	statement, err := parseView(ctx, sourceOf(marked)+rest, sqlparser.ParserOptions{})
+	create, creates := statement.(*sqlparser.DDL)
+	if err != nil || !creates || create.ViewSpec == nil {
+		return text
+	}
+	var named []sqlparser.TableName
+	walkSyntax(create.ViewSpec.ViewExpr, func(node sqlparser.SQLNode) bool {
+		switch node := node.(type) {
+		case sqlparser.TableName:
+			named = append(named, node)
+		case *sqlparser.ColName:
+			named = append(named, node.Qualifier)
+		case *sqlparser.StarExpr:
+			named = append(named, node.TableName)
+		}
+		return true
+	})
+	for _, name := range named {
+		if name.DbQualifier.IsEmpty() {
+			continue
+		}
+		place, isHome := places[name.DbQualifier.String()]
+		if !isHome || mayDefine(tokens, name.Name.String()) {
+			return text
+		}
+		tokens[place].source, tokens[place+1].source = "", ""
+		if tokens[place-1].Kind != '(' {
+			tokens[place].source = " "
+		}
+	}
+	return sourceOf(tokens) + rest
+}
+
+// mayDefine reports whether a WITH may have this name, and so would stand in for a table without its database. It goes
+// by the tokens, since the corrected syntax need not have the names as they were written.
+func mayDefine(tokens []Token, name string) bool {
+	inWith := false
+	for i := 1; i+1 < len(tokens); i++ {
+		before, after := tokens[i-1].Kind, tokens[i+1].Kind
+		inWith = inWith || before == sqlparser.WITH
+		if inWith && before != '.' && (after == sqlparser.AS || after == '(') && strings.EqualFold(tokens[i].Value, name) {
+			return true
+		}
+	}
+	return false
+}
