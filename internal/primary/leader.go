@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -150,15 +151,23 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 // checkProvenance refuses what a relay says in the name of a follower that has not said it.
 func (g *Group) checkProvenance(name string, role status.Role, from protocol.Provenance, claim func() []byte) error {
 	var refusal error
-	if from.Relayed && len(from.Signature) > 0 {
+	evidence := evidenceIn(from)
+	if from.Relayed && evidence.Signed {
 		refusal = g.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
+	} else if evidence.Introduced {
+		refusal = g.opts.Credentials.CheckIntroduced(name, role, from.Signature)
 	}
 	if refusal == nil {
-		if err := g.leading(func(t *term) { refusal = t.tracker.Believe(t.roster, name, role, from) }); err != nil {
+		if err := g.leading(func(t *term) { refusal = t.tracker.Believe(t.roster, name, role, evidence) }); err != nil {
 			return err
 		}
 	}
 	return refusal
+}
+
+func evidenceIn(from protocol.Provenance) roster.Evidence {
+	introduced := peer.IsIntroduction(from.Signature)
+	return roster.Evidence{Relayed: from.Relayed, Signed: len(from.Signature) > 0 && !introduced, Introduced: introduced}
 }
 
 func (g *Group) complainOfProvenance(err error) {
@@ -219,7 +228,7 @@ func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
 		}
 		err := g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim)
 		// The last reports of a process from before an upgrade may be overtaken by its successor's Join.
-		if err != nil && (len(r.Signature) > 0 || g.roster().Traits[r.Name].Signs) {
+		if err != nil && (evidenceIn(r.Provenance).Signed || g.roster().Traits[r.Name].Signs) {
 			g.complainOfProvenance(err)
 		}
 		return err != nil

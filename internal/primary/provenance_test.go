@@ -1,6 +1,8 @@
 package primary
 
 import (
+	"context"
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -113,11 +115,48 @@ func TestSignaturesAreDemandedOnlyOnceEveryRelayPassesThemOn(t *testing.T) {
 	require.False(t, n.believes(follower.relayed(nil)))
 }
 
+// introductionOf is what a relay would put in a node's messages, if it signed nothing.
+func introductionOf(t *testing.T, r *rig, name string) []byte {
+	method := peer.Method[struct{}, []byte]{Name: "introduce", Servers: peer.Everyone, Callers: peer.Everyone}
+	server := peer.NewServer(r.authority.Node(t, "relay", status.Relay), slog.New(slog.DiscardHandler))
+	method.Handle(server, func(ctx context.Context, _ peer.Identity, _ struct{}) ([]byte, error) {
+		return peer.Introduce(ctx), nil
+	})
+	address, _ := peertest.Serve(t, server)
+	introduction, err := method.Call(t.Context(), r.authority.Node(t, name, status.Replica), address, struct{}{})
+	require.NoError(t, err)
+	return introduction
+}
+
 func TestARelayCannotMakeAFollowerUp(t *testing.T) {
 	t.Parallel()
+	r := newRig(t, 1, nil)
+	n, _ := r.roles()
+	join := func(name string, introduction []byte) error {
+		_, err := n.Join(t.Context(), protocol.Join{
+			Name: name, Role: status.Replica, Instance: 1,
+			Provenance: protocol.Provenance{Relayed: true, Signature: introduction},
+		})
+		return err
+	}
+	old := introductionOf(t, r, "old")
+	require.Error(t, join("nobody", nil))
+	require.Error(t, join("nobody", old))
+	require.NoError(t, join("old", old), "it runs release 9cc68fa")
+
+	signer, err := n.join("signer", 1, "here")
+	require.NoError(t, err)
+	require.True(t, n.believes(signer.relayed(r.authority.Node(t, "signer", status.Replica))))
+	report := signer.relayed(nil)
+	report.Signature = introductionOf(t, r, "signer")
+	require.False(t, n.believes(report), "a certificate is no signature")
+}
+
+func TestARelayCannotSpeakForAReplicaThatSignsNothing(t *testing.T) {
+	t.Parallel()
 	n, _ := newRig(t, 1, nil).roles()
-	_, err := n.Join(t.Context(), protocol.Join{
-		Name: "nobody", Role: status.Replica, Instance: 1, Provenance: protocol.Provenance{Relayed: true},
-	})
-	knownbug.Open(t, "q10-relay-reports-for-anyone", func(t require.TestingT) { require.Error(t, err) })
+	old, err := n.join("old", 1, "here")
+	require.NoError(t, err)
+	believed := n.believes(old.relayed(nil))
+	knownbug.Open(t, "q10-relay-reports-for-anyone", func(t require.TestingT) { require.False(t, believed) })
 }

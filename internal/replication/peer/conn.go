@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -215,12 +216,15 @@ type Stream struct {
 	net.Conn
 	Peer    Identity
 	Service string
+	// chain has the peer's certificates.
+	chain []*x509.Certificate
 }
 
 // streamOf takes a connection whose handshake is done.
 func streamOf(secured *tls.Conn) Stream {
 	state := secured.ConnectionState()
-	return Stream{Conn: secured, Peer: identityOf(state.PeerCertificates[0]), Service: state.NegotiatedProtocol}
+	chain := state.PeerCertificates
+	return Stream{Conn: secured, Peer: identityOf(chain[0]), Service: state.NegotiatedProtocol, chain: chain}
 }
 
 // socket is the connection beneath TLS.

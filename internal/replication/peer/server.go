@@ -137,6 +137,7 @@ func (s *Server) ServeStream(ctx context.Context, stream Stream) {
 	if !ok {
 		return
 	}
+	ctx = context.WithValue(ctx, chainKey{}, stream.chain)
 	if err := handler(ctx, conn); err != nil && conn.Send(kindError, []byte(err.Error())) == nil {
 		// Closing with unread input resets the connection, which could overtake the message.
 		_ = stream.SetReadDeadline(time.Now().Add(time.Second))

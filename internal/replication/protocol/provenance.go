@@ -8,7 +8,8 @@ import (
 
 // Provenance shows the leader whose word a Report or a Join is. A node of release 9cc68fa drops it in passing.
 type Provenance struct {
-	// Signature is that of the named follower, over the message's Claim.
+	// Signature is that of the named follower, over the message's Claim. If that signs nothing, its relay puts an
+	// introduction here: see peer.Introduce.
 	Signature []byte `cbor:",omitempty"`
 	// Relayed says that some node had the message from another than the named follower. A relay cannot hide that, since
 	// its own upstream sets it again.

@@ -104,18 +104,26 @@ func NewTracker(now time.Duration) *Tracker {
 	}
 }
 
-// Believe decides whether a report or a Join is of the follower that it names. The caller has verified the signature of
-// a relayed one. Release 9cc68fa signs nothing, and its relays drop signatures. So a relay's word is taken for a replica
-// that has never signed, and for anybody while some relay has never signed. No relay's word can make up such a one.
-func (t *Tracker) Believe(r *Roster, name string, role status.Role, from protocol.Provenance) error {
+// Evidence is what shows that a report or a Join is of the follower that it names. The caller has verified it.
+type Evidence struct {
+	// Relayed is as in protocol.Provenance. Introduced says that the follower has a certificate, and has not Signed.
+	Relayed, Signed, Introduced bool
+}
+
+// Believe decides whether that is enough. Release 9cc68fa signs nothing, and its relays drop signatures. So a relay's
+// word is taken for a replica that exists and has never signed, and for anybody while some relay has never signed. No
+// relay's word can make up such a one.
+func (t *Tracker) Believe(r *Roster, name string, role status.Role, from Evidence) error {
+	_, member := r.index(name)
 	signs := func(name string) bool { return t.signers[name] || r.Traits[name].Signs }
 	dropsSignatures := func(m Member) bool { return m.Role == status.Relay && !signs(m.Name) }
 	switch {
-	case len(from.Signature) > 0:
+	case from.Signed:
 		if len(t.signers) < MaxMembers && !r.Rules.Forgets(name) {
 			t.signers[name] = true
 		}
-	case from.Relayed && (signs(name) || role == status.Relay) && !slices.ContainsFunc(r.Members, dropsSignatures):
+	case from.Relayed && (signs(name) || role == status.Relay || !member && !from.Introduced) &&
+		!slices.ContainsFunc(r.Members, dropsSignatures):
 		return fmt.Errorf("a relay speaks for %s without its signature. Upgrade any follower that runs an earlier "+
 			"release. If there is none, a relay's key is in other hands", name)
 	}
