@@ -15,6 +15,8 @@ keys. Each node marks what it had from another than the named follower, and the 
 marked. Once a follower has signed, the roster says so, and a marked message without a signature is refused. A voter of
 9cc68fa drops both the mark and the signature, so reports go on while the voters are upgraded. A relay of
 9cc68fa drops signatures too, so none is demanded [while such a relay is a member](old-relay-silences-upgraded-replica.md).
+For a replica that signs nothing, its relay passes on the certificate of the connection, and the leader enrols no unsigned name
+without one. So a relay cannot make a replica up, and one of 9cc68fa can still come back.
 
 | Other option | Why not |
 |---|---|
@@ -23,15 +25,17 @@ marked. Once a follower has signed, the roster says so, and a marked message wit
 | Sign the encoded report | A relay drops the fields of a later release, and followers are upgraded first |
 | Send the certificate only with the join | A running follower does not join again after a promotion, an upgrade of the leader or a renewal |
 
-**What is left.** A relay's word is taken for a replica that has never signed, such as one that it makes up. That can hold the
-floor, as the relay can under its own name. A promoted relay or replica has no roster, so there a follower is protected
+**What is left.** A relay's word is taken for a replica that exists and has never signed. For one of 9cc68fa that has no fix: it
+says nothing that its relay could not say too. A promoted relay or replica has no roster, so there a follower is protected
 from its first report on. A relay can withhold or repeat what passes through it. Entries and proofs are not signed.
 
 **Test.** `TestARelayCannotSpeakForAFollowerThatSigns` in `internal/primary`, seen to fail without the fix, and
-`provenance_test.go` in `internal/replication/follower`. `TestARelayCannotMakeAFollowerUp` is the expected failure.
+`provenance_test.go` in `internal/replication/follower`. `TestARelayCannotMakeAFollowerUp` was the expected failure, and
+`TestARelayCannotSpeakForAReplicaThatSignsNothing` is now. A real replica of 9cc68fa joined below two upgraded relays.
 
 **Cost.** A report grows by a signature. Its certificates [cross each link once](signed-reports-choke-uplink.md). The leader
 checks one signature a second for each follower below a relay.
 
 **Known issue.** Whoever steals a relay's key can give a false history to the followers that dial it, and can report for
-made-up replicas, for those that still run 9cc68fa, and for any follower until all relays are upgraded. Forget that relay, and any names that it made up.
+replicas that have never signed, such as those of 9cc68fa, and for any name until all relays are upgraded. Forget that relay, and any
+names that it brought in.
