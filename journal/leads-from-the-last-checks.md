@@ -31,8 +31,8 @@ These were seen or suspected, and have not been reproduced or mended.
 - `TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers` failed once, and its message was lost. It then passed 114 times, most of them on
   crowded cores.
 - What signed reports cost with thousands of followers is not measured.
-- Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion; Dolt's standby failover;
-  primaries with different URLs in `mirrors`; `OUT` parameters through real drivers.
+- Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion;
+  `OUT` parameters through real drivers.
 - A new table takes over the counter of an earlier table of its name, which another branch holds renamed. A narrow key then gets error 1467.
 - `ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename.
 - `DELETE IGNORE` gets 1451 on a table with two foreign keys.

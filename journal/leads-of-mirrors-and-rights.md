@@ -10,3 +10,5 @@
 | Two `mirror --follow` at once fail with "its source has changed" | Run 15 times at two voters. Of two first copies, one may end with "stopped or taken over", which is true. The mirror followed each time, and two repeated commands never failed |
 | A change of grants during a push is reported as a chunk that no readable ref reaches | Read, not run. The push is rightly refused, and the message is true of the new grants |
 | `mirror_lag_seconds` starts again at an election | Read, not run. A new leader has no evidence of its own yet, as for [staleness](../docs/guides/dolt.md#when-the-source-is-gone). A stale mark outlasts the election |
+| Dolt fails over to its standby, behind one address | Run with Dolt. An orderly failover was followed with a gap. One that lost a commit and a delete paused the mirror, as it must. So did an orderly one after which a branch was deleted before the mirror looked, since the standby is another store. To trust a standby that has the cursor's root was weighed: Dolt sends a root's chunks before it sets the root, so a failover between the two would undo the last change unasked |
+| Primaries have different URLs in `mirrors` | Run with Dolt. [It did repeat](bugs/different-urls-pause-mirror.md) |

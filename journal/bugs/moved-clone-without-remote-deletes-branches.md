@@ -15,6 +15,7 @@ its URL, the mirror deleted the other branches and went on.
 `refs/internal/create`, [which no clone has](q1-restore-looks-like-collection.md).
 
 **Test.** `TestAnotherURLOfWhatMayBeACloneLosesNothing` in `internal/dolt/mirror/clones_test.go`, seen to fail without the fix. The
-script that showed it passes. The source of `TestAnotherURLOfTheSameSourcePausesNothing` now has that ref, as one of Dolt's does.
+script that showed it passes. The source without a journal in `TestAnotherURLOfTheSameSourcePausesNothing` now has that ref, as one of Dolt's does.
 
-**Cost.** A source that is itself a clone, or was filled by pushes, pauses the mirror if it deletes or forces a ref while its URL changes.
+**Cost.** A source that is itself a clone, or was filled by pushes, pauses the mirror if it deletes or forces a ref while its URL changes,
+unless [its journal leads on](different-urls-pause-mirror.md).

@@ -16,5 +16,5 @@ paused at a new branch, and then all reads got error 1297.
 **Test.** `TestAnotherURLOfTheSameSourcePausesNothing` in `internal/dolt/mirror/restores_test.go`, seen to fail without the fix. The script
 that showed it passes.
 
-**Cost.** The changes that were made during the switch arrive as one, with a gap. If the source has also collected by then, the checks of
+**Cost.** The changes that were made during the switch arrive as one, with a gap, unless [the journal leads on](different-urls-pause-mirror.md). If the source has also collected by then, the checks of
 a first copy still apply.

@@ -28,6 +28,12 @@ trace. The journal is then that of a user who makes the ref again, which must be
 already at that commit was weighed. Deleting a branch and checking it out again from its remote does just that, within seconds, so an
 everyday act would make the database stale.
 
+The journal does have one more trace. To set a tracking ref that is in place, Dolt 2.3.0 writes the same root again. So the loop leaves three
+root records: the branch, its working set, and a repeat. Fourteen ways of making a deleted branch again were then recorded. `dolt_checkout`
+and a forced `dolt_push` left exactly those three, and with `dolt_pull`, `dolt_fetch` or `dolt_reset('--hard', 'origin/topic')` they were
+followed by one more. A script that deletes a branch, checks it out and pulls is everyday use, and must be followed. So no rule on the journal
+can stop the one and pass the other.
+
 **Test.** `TestALoopThroughDoltBringsNoBranchBack` in `internal/dolt/mirror/echoes_test.go`, which was the expected
 failure, as was `TestALoopThroughDoltBringsNoTagBack`. `TestALoopThroughDoltBringsNoPulledBranchBack` in `limits_test.go` is
 the one for what is left.

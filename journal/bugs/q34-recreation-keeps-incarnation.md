@@ -17,6 +17,11 @@ the same entry, and changes that cancel out mark a gap. A `file://` remote and a
 delete, so no fix is possible for them. A remote's table files do keep earlier roots as chunks, but a delete that leads back to an
 earlier root adds no chunk, and a collection takes the others.
 
+Both were shown with Dolt 2.3.0. From two copies of a `file://` remote, one had a branch deleted and then pushed with `-f` at another commit,
+and the other had only that push. Every file, the manifest included, was then the same in name and bytes. Of two copies of a server, one had
+a branch deleted and made again, the other had it forced, and both collected. In 4 of 4 runs they had the same root, and a collection keeps
+only what the root reaches. To renew at every force across a gap would only trade the fault for deletes that never happened.
+
 **Test.** `TestARefThatAnotherClusterCreatedAgainIsANewIncarnation` in `internal/dolt/mirror/renewals_test.go`. Seen to fail
 without the fix. `TestWhatACollectionTookIsAGapAndNoRestore` shows the merge after a collection, and
 `TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation` in `limits_test.go` is the expected failure for what is left: the

@@ -1,15 +1,20 @@
 package mirror_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 // firstCommit is the ref that Dolt gives each database that it makes, and that a clone lacks.
@@ -89,12 +94,18 @@ func TestACloneThatLostNothingIsThenFollowedLikeAnySource(t *testing.T) {
 	s.change(topic, chunk.Addr{})
 }
 
-// move gives the source a new URL, after a change that no leader saw, and reports whether the mirror paused.
-func (s *story) move(change targets) bool {
-	s.voter.leader.Store(nil)
-	s.voter.await(mirror.OnLeader, "")
-	s.voter.Prune()
-	s.dolt.write(change, s.pushes)
+// clone adds to the server's files what `dolt clone` does to its copy of them. It ends with main and the other refs.
+func (s *story) clone(others targets) {
+	for _, branch := range slices.Sorted(maps.Keys(s.refs)) {
+		s.dolt.write(targets{branch: {}}, s.pushes)
+	}
+	others[mainRef] = s.refs[mainRef]
+	s.dolt.write(others, s.pushes)
+}
+
+// move gives the source a new URL, after changes that no leader saw, and reports whether the mirror paused.
+func (s *story) move(changes func()) bool {
+	s.voter.unwatched(changes)
 	s.voter = s.voter.start(s.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"}) // the server ignores the name
 	return s.voter.pausesOrLeaves(s.refs)
 }
@@ -102,25 +113,75 @@ func (s *story) move(change targets) bool {
 // A clone has its source's files, and its user may remove its remote or check out more branches.
 func TestAnotherURLOfWhatMayBeACloneLosesNothing(t *testing.T) {
 	for _, pushes := range []bool{false, true} {
-		for name, change := range map[string]func(s *story) targets{
-			"no remote":    func(*story) targets { return targets{topic: {}, draft: {}} },
-			"two branches": func(s *story) targets { return targets{topic: {}, tracking: s.refs[topic]} },
-		} {
+		for _, checksOut := range []bool{false, true} {
 			s := newStory(t, pushes)
 			s.change(topic, s.dolt.commit("work"))
 			s.change(draft, s.dolt.main)
 			s.change(mainRef, s.dolt.commit("the latest change"))
-			require.True(t, s.move(change(s)), name)
-			s.voter.await(mirror.Paused, "delete branch 'topic'")
+			others := targets{}
+			if checksOut {
+				others = targets{draft: s.refs[draft], tracking: s.refs[topic]}
+			}
+			require.True(t, s.move(func() { s.clone(others) }))
 		}
 	}
 }
 
 func TestAnotherURLOfWhatMayBeACloneBringsNewBranches(t *testing.T) {
-	for _, pushes := range []bool{false, true} {
-		s := newStory(t, pushes)
-		s.change(mainRef, s.dolt.commit("work"))
-		require.False(t, s.move(targets{draft: s.dolt.main}))
-		s.voter.await(mirror.Following, "")
+	s := newStory(t, true)
+	s.change(mainRef, s.dolt.commit("work"))
+	require.False(t, s.move(func() {
+		s.voter.Prune()
+		s.dolt.push(targets{draft: s.dolt.main})
+	}))
+	s.voter.await(mirror.Following, "")
+}
+
+func TestAJournalLeadsOnAtAnotherURL(t *testing.T) {
+	s := newStory(t, false)
+	s.dolt.set(targets{"refs/remotes/origin/main": s.dolt.main}) // the server itself began as a clone
+	s.change(topic, s.dolt.main)
+	require.False(t, s.move(func() {
+		s.dolt.set(targets{topic: {}})
+		s.dolt.set(targets{draft: s.dolt.main})
+		s.dolt.set(targets{draft: {}})
+		s.dolt.set(targets{mainRef: s.dolt.commit("later")})
+	}))
+	s.voter.awaitLog("create topic", "delete topic", "create draft", "delete draft", "move main")
+}
+
+func TestACloneWhoseJournalBeginsAfterTheCursorDeletesNoBranch(t *testing.T) {
+	for _, everHadJournal := range []bool{true, false} {
+		s := newStory(t, !everHadJournal)
+		s.change(topic, s.dolt.commit("work"))
+		work := s.dolt.commit("the latest change")
+		s.change(mainRef, work)
+		s.dolt.collect()
+		require.Eventually(t, func() bool { return !s.voter.Statuses()[0].Exact }, 30*time.Second, time.Millisecond)
+		require.True(t, s.pauses(func() {
+			s.dolt.push(targets{mainRef: dolttest.Commit(t, s.dolt.chunks, "unseen", work)})
+			s.dolt.edit(func(k *disk) { k.collected = false })
+			s.pushes = false
+			s.clone(targets{})
+		}))
+		s.voter.await(mirror.Paused, "delete branch 'topic'")
 	}
+}
+
+func TestTheWipeWithWhichASourceBeganPausesNothing(t *testing.T) {
+	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
+	d.set(targets{mainRef: {}})
+	d.set(targets{mainRef: d.main, topic: d.main})
+	v.insist(d.url(), true)
+	v.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+		if p.Updates[0].Name == draft {
+			return reflog.ErrInvalid // so that states are compared
+		}
+		return nil
+	}})
+	v.during(d, func() {
+		d.set(targets{draft: d.main})
+		d.set(targets{draft: {}, topic: {}})
+	})
+	v.awaitLog("delete topic, gap")
 }

@@ -146,7 +146,8 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 		}
 		c.store = opened
 	}
-	if !c.lasting || c.caution != refuseRestores {
+	// A journal that has the cursor's place leads on from it at any URL. That of a clone does so only to its wipe.
+	if !c.lasting || c.caution != refuseRestores && !c.moved {
 		return c.compare(ctx, errors.New("a command copied the source as it was"))
 	}
 	resumed := c.capture == nil

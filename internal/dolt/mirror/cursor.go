@@ -37,6 +37,8 @@ type cursor struct {
 	Gap reflog.Position `json:"gap,omitempty"`
 	// Original says that the root is known to have firstCommitRef.
 	Original bool `json:"original,omitempty"`
+	// wiped says that the journal was emptied of refs on its way to Last, since the database's cursor. It is not stored.
+	wiped bool
 }
 
 // stateCursor is the cursor for a state that no journal leads on from.

@@ -68,7 +68,7 @@ func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at 
 			if unlisted && !was.hasPlace() && root.Addr == was.Last.Addr && was.mayPrecede(at.First) {
 				earliest = root
 			}
-			at.Last = root
+			at.Last, at.wiped = root, at.wiped || was.isWipeSince(at.First, root)
 		}
 		if !at.hasPlace() && !tail.More() {
 			return at, fmt.Errorf("%w: it has no root", journal.ErrDamaged)

@@ -57,6 +57,9 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (l
 	if was.root().IsZero() {
 		return unknown, nil
 	}
+	if at.wiped {
+		return broken, nil
+	}
 	server, isServer := c.store.(*client)
 	if isServer && was.hasPlace() {
 		err := journal.NewTail(&journalFile{client: server}, was.Last.Place).Check(ctx)
@@ -97,7 +100,7 @@ func (c *copier) checkRestored(
 	if !slices.ContainsFunc(updates, func(u reflog.Update) bool { return drops(u) || !u.Expect.Exists() }) {
 		return nil
 	}
-	e := evidence{copier: c, view: view, next: next, was: was}
+	e := evidence{copier: c, view: view, next: next, was: was, at: at}
 	if e.lineage, err = c.lineageOf(ctx, next, was, at); e.lineage == later || err != nil {
 		return err
 	}
@@ -133,7 +136,7 @@ type evidence struct {
 	*copier
 	view      repo.View
 	next      *synced
-	was       cursor
+	was, at   cursor
 	lineage   lineage
 	past      past
 	deletions deletions
@@ -170,7 +173,7 @@ func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
 		return false, nil
 	// A source that has had a journal would show a collection, so this is another copy. It need not be an earlier one: a
 	// clone has the latest commit, and only one branch.
-	case e.lineage == broken && e.was.Last.Time != 0, u.Target.IsZero() && e.cloned[u.Name]:
+	case e.lineage == broken && (e.was.Last.Time != 0 || e.at.wiped), u.Target.IsZero() && e.cloned[u.Name]:
 		return true, nil
 	// A restore undoes the latest changes, and so none from before one that still stands.
 	case e.past.changedAt(u.Name) < e.kept:

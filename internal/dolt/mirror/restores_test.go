@@ -217,7 +217,9 @@ func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
 func TestAnotherURLOfTheSameSourcePausesNothing(t *testing.T) {
 	for _, pushes := range []bool{false, true} {
 		s := newStory(t, pushes)
-		s.dolt.write(targets{firstCommit: s.dolt.main}, pushes)
+		if pushes { // without a journal, only this shows it to be no clone
+			s.dolt.push(targets{firstCommit: s.dolt.main})
+		}
 		s.change(topic, s.dolt.main)
 		s.change(mainRef, s.dolt.commit("work"))
 		s.voter.leader.Store(nil)
@@ -238,7 +240,7 @@ func TestAnotherURLOfACloneThatHasTheSourcesFilesPauses(t *testing.T) {
 		s.change(mainRef, s.dolt.commit("the latest change"))
 		s.voter.leader.Store(nil)
 		s.voter.await(mirror.OnLeader, "")
-		s.dolt.write(targets{topic: {}, tracking: s.refs[topic]}, pushes)
+		s.clone(targets{tracking: s.refs[topic]})
 		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"})
 		require.True(t, v.pausesOrLeaves(s.refs))
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -18,6 +19,16 @@ import (
 // that ends without one is a clone's. The whole run is on disk before the clone is served, and nothing need be waited for.
 
 var errWiped = fmt.Errorf("%w, or replaced by a clone: its journal goes on by deleting every branch", ErrRestored)
+
+// emptyRoot is the root without any ref, at which a clone's deletes end. A mirror that compares states looks for it among
+// the roots that it passes over.
+var emptyRoot = serial.Format{}.Hash(serial.EncodeStoreRoot(tree.Source{}.Empty(tree.Addresses()).Root.Bytes()))
+
+// isWipeSince reports whether a root of the journal that begins with first shows a clone that was made after the cursor.
+// The source may have begun as a clone itself, which a cursor that knows nothing of its journal cannot rule out.
+func (c cursor) isWipeSince(first, root journal.Root) bool {
+	return root.Addr == emptyRoot && !c.Last.Addr.IsZero() && (!sameRoot(first, c.First) || root.Offset > c.Last.Offset)
+}
 
 // deletesOneBranch reports whether that is all that a root does to the branches and tags.
 func deletesOneBranch(ctx context.Context, before, after tree.Tree) (bool, error) {

@@ -38,6 +38,8 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 	rights := c.rights()
 	finder, done := s.newFinder(request.Path, s.sessions.rootOf(c.on(request.Path)))
 	defer done()
+	earlier, doneEarlier := s.newFinder(request.Path, s.sessions.refusedRootOf(c.on(request.Path)))
+	defer doneEarlier()
 	for i, addr := range addrs {
 		if present[i], err = has(view, files, addr); err != nil {
 			return nil, err
@@ -46,7 +48,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 			present[i] = !withheld[addr] || uploaded != nil
 			continue
 		}
-		if present[i] = finder.ownSessionKeeps(rights, addr); present[i] {
+		if present[i] = finder.ownSessionKeeps(rights, addr) || earlier.ownSessionKeeps(rights, addr); present[i] {
 			continue // Dolt gives up if a collection changes the answer during a push
 		}
 		if data, err := s.rootStore.Get(ctx, addr); err == nil {

@@ -2,6 +2,7 @@ package remote_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -149,4 +150,24 @@ func TestAChunkThatAPushWasToldIsHereStaysSo(t *testing.T) {
 	w.hidden.Store(&map[chunk.Addr]bool{garbage: true})
 	require.True(t, c.has(garbage), "Dolt asks again when it writes the map of refs")
 	c.expect(true, c.prepare(targets{topic: garbage}))
+}
+
+func TestAChunkThatAPushWasToldIsHereStaysSoAfterARefusedCommit(t *testing.T) {
+	w := newWorld(t, 0)
+	garbage := w.commit(topic, "deleted meanwhile")
+	c := w.open("writer")
+	require.True(t, c.has(garbage))
+	work := dolttest.Commit(t, c, "work", w.main)
+	require.NoError(t, c.add())
+	w.deleteAndCollect(topic)
+	for range 2 {
+		send := c.prepare(targets{mainRef: work})
+		w.commit(mainRef, fmt.Sprint("of another editor at ", w.position()))
+		c.expect(false, send)
+		require.NoError(t, c.rebase())
+		require.True(t, c.has(garbage))
+	}
+	c.expect(true, c.prepare(targets{mainRef: work}))
+	require.NoError(t, c.rebase())
+	require.False(t, c.has(garbage), "the next push must bring it")
 }

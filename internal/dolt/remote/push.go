@@ -84,6 +84,7 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 	default:
 		return nil, err
 	}
+	s.sessions.noteCommit(c.on(request.Path), err == nil)
 	return &remotesapi.Outcome{Success: err == nil}, nil
 }
 

@@ -38,13 +38,18 @@ type sessions struct {
 	mu           sync.Mutex
 	byRoot       map[chunk.Addr]*session
 	byConnection map[connection]chunk.Addr
+	// refused has the root at which a connection's push began, from its first refused Commit until one succeeds.
+	refused map[connection]chunk.Addr
 }
 
 // connection is a client's dealings with one database over one socket.
 type connection struct{ database, user, address string }
 
 func newSessions() *sessions {
-	return &sessions{byRoot: make(map[chunk.Addr]*session), byConnection: make(map[connection]chunk.Addr)}
+	return &sessions{
+		byRoot:       make(map[chunk.Addr]*session),
+		byConnection: make(map[connection]chunk.Addr), refused: make(map[connection]chunk.Addr),
+	}
 }
 
 // begin records the root that a connection was served. It takes over view, from which the root was made.
@@ -68,6 +73,24 @@ func (ss *sessions) rootOf(from connection) chunk.Addr {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	return ss.byConnection[from]
+}
+
+// noteCommit takes the answer to a Commit. After a refusal Dolt reads a new root, and still relies on what it was told.
+func (ss *sessions) noteCommit(from connection, succeeded bool) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if succeeded {
+		delete(ss.refused, from)
+	} else if ss.byRoot[ss.refused[from]] == nil {
+		ss.refused[from] = ss.byConnection[from]
+	}
+}
+
+// refusedRootOf returns zero unless the connection is redoing a push.
+func (ss *sessions) refusedRootOf(from connection) chunk.Addr {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	return ss.refused[from]
 }
 
 func (ss *sessions) isRoot(addr chunk.Addr) bool {
@@ -155,7 +178,9 @@ func (ss *sessions) dropWhere(over func(*session) bool) {
 			ss.drop(s)
 		}
 	}
-	maps.DeleteFunc(ss.byConnection, func(_ connection, root chunk.Addr) bool { return ss.byRoot[root] == nil })
+	ended := func(_ connection, root chunk.Addr) bool { return ss.byRoot[root] == nil }
+	maps.DeleteFunc(ss.byConnection, ended)
+	maps.DeleteFunc(ss.refused, ended)
 }
 
 func (ss *sessions) expire(now time.Time) {
