@@ -61,6 +61,9 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 			p.noteDerived(ctx, n, p.resultsOf(ctx, n.Child))
 		}
 	case *plan.InsertInto:
+		if err := p.noteSelected(ctx, n); err != nil {
+			return nil, transform.SameTree, err
+		}
 		if len(p) > 0 && len(n.OnDupExprs.AllExpressions()) > 0 {
 			p.noteUpserted(ctx, n)
 			return p.mendExpressions(ctx, n)
@@ -156,6 +159,32 @@ func (p floatPlaces) noteUpserted(ctx *sql.Context, insert *plan.InsertInto) {
 			return false
 		})
 	}
+}
+
+// noteSelected is noteUpserted for the results of an upsert's query, which is planned by itself.
+func (p floatPlaces) noteSelected(ctx *sql.Context, insert *plan.InsertInto) error {
+	if !insert.OnDupExprs.HasUpdates() || isOfNodeType[*plan.Values](insert.Source) {
+		return nil
+	}
+	inQuery := floatPlaces{}
+	query, _, err := transform.NodeWithOpaque(ctx, insert.Source, inQuery.mendNode)
+	if err != nil || len(inQuery) == 0 {
+		return err
+	}
+	schema, results := query.Schema(ctx), inQuery.resultsOf(ctx, query)
+	for _, assignment := range insert.OnDupExprs.AllExpressions() {
+		transform.InspectExpr(ctx, assignment, func(_ *sql.Context, e sql.Expression) bool {
+			if field, ok := e.(*expression.GetField); ok && field.Id() != 0 && len(results) == len(schema) {
+				if at := schema.IndexOf(field.Name(), field.Table()); at >= 0 {
+					if places, known := inQuery.ofFloat(ctx, results[at]); known {
+						p[field.Id()] = placedColumn{places, inQuery.isStored(withoutAlias(results[at]))}
+					}
+				}
+			}
+			return false
+		})
+	}
+	return nil
 }
 
 func (p floatPlaces) noteDerived(ctx *sql.Context, table plan.TableIdNode, results []sql.Expression) {

@@ -125,7 +125,8 @@ func (r *columnResolver) pointAtResult(query *sqlparser.Select, from fromColumns
 			if !isColumn || !slices.ContainsFunc(from.meantBy(selected), isIt) {
 				continue
 			}
-			if !e.As.IsEmpty() || isShadowed(query, &sqlparser.ColName{Name: name.Name}) {
+			isFound := e.As.IsEmpty() || name.Qualifier.IsEmpty() && e.As.Equal(name.Name)
+			if !isFound || isShadowed(query, &sqlparser.ColName{Name: name.Name}) {
 				alias := sqlparser.NewColIdent("result#" + strconv.Itoa(i+1))
 				r.renameResult(query, e, alias)
 				change(r, name, sqlparser.ColName{Name: alias})
