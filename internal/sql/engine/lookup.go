@@ -45,7 +45,7 @@ func (s *Session) Lookup(
 		return nil, "", err
 	}
 	// Most lookups are over too soon to be listed or killed, unless they may wait for another node.
-	if s.engine.repo.MayWait() {
+	if s.engine.repo.MayWait() || s.demandsMoreThanTheNode() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
@@ -71,6 +71,11 @@ func (s *Session) Lookup(
 		return err
 	})
 	return last, rest, err
+}
+
+// demandsMoreThanTheNode reports whether the session may have to wait for a position or a proof that others need not.
+func (s *Session) demandsMoreThanTheNode() bool {
+	return s.settings.minPosition != 0 || s.settings.latest || s.settings.maxStaleness != 0 || s.doubt != 0
 }
 
 // list shows the running lookup as a process. KILL ends it at its next GoesOn, and also calls cancel.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -134,6 +135,22 @@ func TestAStatementThatIsKilledWhileItWaitsIsNotInvitedAgain(t *testing.T) {
 		return fmt.Errorf("%w: %w", repo.ErrStale, ctx.Err())
 	})
 	c.refused("SELECT SUM(v + 1) FROM t", 1317, "interrupted")
+}
+
+func TestALookupThatWaitsForAPositionCanBeKilled(t *testing.T) {
+	for _, setting := range []string{"min_position = 1", "consistency = 'latest'", "max_staleness = '1s'"} {
+		node := newHookedNode(t)
+		server := serve(t, Options{Node: node})
+		killer, c := server.withTable(), server.connect("db")
+		id := c.ask("SELECT CONNECTION_ID()")
+		c.must("SET @@relaychain_" + setting)
+		c.expect("SELECT v FROM t WHERE id = 1", "10")
+		node.onRead(func(ctx context.Context) error {
+			killer.ask("KILL QUERY " + id)
+			return cmp.Or(ctx.Err(), repo.ErrStale)
+		})
+		c.refused("SELECT v FROM t WHERE id = 1", 1317, "interrupted")
+	}
 }
 
 // changingRights lets anybody in, with rights that a test replaces.
