@@ -35,6 +35,8 @@ After `RENAME TABLE t TO old; CREATE TABLE t`, a merge or a revert put changes o
 did nothing. The commits now show that a table with rows gave up its name and an empty one took it (`internal/sql/table/mergeaside.go`).
 While that side still has the old table, each row that the other side changed clashes, unless the new table has a true copy of it.
 A winner settles such a row in the new table. Moving the changes to `old` was weighed: a log's new rows are as likely meant for the name.
+A first try kept those events without their order. It refused plain inserts after a migration by a copy had been rolled back, or had run on
+both sides and one had dropped its backup, as an independent, model-run test found. They are now followed in turn, and a full copy counts as the old table.
 
 **What is left.** One commit of Dolt's that both drops and adds a column has the bytes of an `UPDATE`: with Dolt 2.3.0,
 `dolt_hashof_table` is the same before and after the two statements if the column was empty. No fix is possible for that. A table

@@ -25,6 +25,8 @@ func TestAChangeOfATableThatWasSetAsideDoesNotGoIntoItsSuccessor(t *testing.T) {
 	rotatedBefore := slices.Concat(notes, swapRotation, notes[1:])
 	for _, history := range []struct{ base, rotate []string }{
 		{notes, rotation},
+		{notes, slices.Concat(rotation, steps("INSERT INTO t VALUES (5, 5, NULL), (6, 6, NULL)"))},
+		{notes, slices.Concat(rotation, steps("INSERT INTO t SELECT * FROM old", "DROP TABLE old"), rotation)},
 		{notes, steps("RENAME TABLE t TO first", "CREATE TABLE t LIKE first", "RENAME TABLE first TO old")},
 		{slices.Concat(notes, rotation, steps("INSERT INTO t VALUES (1, 1, NULL), (2, 1, NULL), (4, 1, NULL)")),
 			slices.Concat(steps("DROP TABLE old"), rotation)},
@@ -55,6 +57,26 @@ func TestATableThatIsReplacedByItsCopyStillMerges(t *testing.T) {
 		"RENAME TABLE t TO old, next TO t")
 	forked{one: migration, other: steps(editNote), rows: "1,2,old column; 2,2,NULL"}.
 		check(t, server, slices.Concat(notes, swapRotation, notes[1:])...)
+}
+
+func TestNewRowsMergeOnceATableIsNoLongerSetAsideOnOneSideOnly(t *testing.T) {
+	server := compattest.Ours(t)
+	const copyRows, rollBack = "INSERT INTO t SELECT * FROM old", "RENAME TABLE t TO failed, old TO t"
+	const three, four = "INSERT INTO t VALUES (3, 3, NULL)", "INSERT INTO t VALUES (4, 4, NULL)"
+	for _, then := range [][]string{
+		{copyRows},
+		{copyRows, rollBack},
+		{"INSERT INTO t SELECT id, 9, note FROM old", rollBack},
+		{rollBack},
+		{newFirst, "RENAME TABLE t TO failed", "RENAME TABLE old TO t"},
+	} {
+		forked{one: slices.Concat(rotation, then, steps(three)), other: steps(four), rows: "1,1,NULL; 2,1,NULL; 3,3,NULL; 4,4,NULL"}.
+			check(t, server, notes...)
+	}
+	forked{
+		one:   slices.Concat(rotation, steps("DROP TABLE old", three)),
+		other: slices.Concat(rotation, steps(four)), rows: "3,3,NULL; 4,4,NULL",
+	}.check(t, server, notes...)
 }
 
 func TestAWinnerSettlesTheRowsOfATableThatWasSetAside(t *testing.T) {

@@ -1,102 +1,139 @@
 package table
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // A merge knows a table by its name, so that a migration which swaps in a copy still merges. But a table that was set
 // aside for an empty one, as a log is when it is rotated, lives on under its new name. Which of the two another side's
 // change is meant for is not known, so those rows clash.
 
-// asides is the part of Traces that tells of such tables. Its names are as stored.
-type asides struct {
-	// moves leads from each name that a table with rows gave up to its next.
-	moves set[[2]string]
-	// fresh has the names that an empty table took.
-	fresh set[string]
+// nameEvent is a commit's change of which table has a name. Names are as stored.
+type nameEvent struct {
+	nameChange
+	height uint64
+	// table is the one that has moved, or that has been filled.
+	table rowsOf
 }
 
-func (a *asides) add(other asides) {
-	for move := range other.moves {
-		a.moves.add(move)
-	}
-	for name := range other.fresh {
-		a.fresh.add(name)
-	}
+type nameChange struct {
+	kind nameEventKind
+	name string
+	// to is the next name of a table that has moved.
+	to string
 }
 
-func (a *asides) keepCommon(other asides) {
-	maps.DeleteFunc(a.moves, func(move [2]string, _ bool) bool { return !other.moves[move] })
-	maps.DeleteFunc(a.fresh, func(name string, _ bool) bool { return !other.fresh[name] })
+type nameEventKind int
+
+// This is also their order within a commit.
+const (
+	// moved says that a table with rows gave up the name.
+	moved nameEventKind = iota
+	// begun says that an empty table took it.
+	begun
+	// filled says that a table got its first rows.
+	filled
+)
+
+// rowsOf identifies the rows of a table.
+type rowsOf struct {
+	layout, root chunk.Addr
+	count        uint64
 }
 
-// note takes the tables that one commit changed. Tags alone cannot tell a move: each new table that is made under one
-// name, and then swapped in, has the same.
-func (a *asides) note(was, is map[string]*contents) {
-	for name, later := range is {
-		if later.count == 0 && was[name] == nil {
-			a.fresh.add(name)
-		}
-	}
+func rowsIn(table *contents) rowsOf {
+	return rowsOf{table.layout.ID, serial.Format{}.Hash(table.maps[0].StoredRoot()), table.count}
+}
+
+// isCopyOf can only count the rows of another layout.
+func (r rowsOf) isCopyOf(other rowsOf) bool {
+	return r == other || r.layout != other.layout && r.count == other.count
+}
+
+// nameEventsOf takes the tables that one commit changed. Tags alone cannot tell a move: each new table that is made under
+// one name, and then swapped in, has the same.
+func nameEventsOf(height uint64, was, is map[string]*contents) (events []nameEvent) {
+	left := set[string]{}
 	for name, old := range was {
-		successor := is[name]
-		if old.count == 0 || successor != nil && successor.count > 0 {
-			continue
-		}
+		isEmptied := is[name] == nil || is[name].count == 0
 		for other, later := range is {
-			isWhole := later.count == old.count && later.layout.ID == old.layout.ID
-			if isWhole || was[other] == nil && later.count > 0 && shareTag(old.layout, later.layout) {
-				a.moves.add([2]string{name, other})
-				if successor != nil {
-					a.fresh.add(name)
-				}
+			if other == name || old.count == 0 || later.count == 0 {
+				continue
+			}
+			isWhole := later.layout.ID == old.layout.ID && later.count == old.count && rowsIn(later) == rowsIn(old)
+			if isWhole || isEmptied && was[other] == nil && shareTag(old.layout, later.layout) {
+				events, left[name] = append(events, nameEvent{nameChange{moved, name, other}, height, rowsIn(old)}), true
 			}
 		}
 	}
+	for name, later := range is {
+		switch old := was[name]; {
+		case later.count == 0 && (old == nil || left[name]):
+			events = append(events, nameEvent{nameChange: nameChange{kind: begun, name: name}, height: height})
+		case later.count > 0 && (old == nil || old.count == 0):
+			events = append(events, nameEvent{nameChange{kind: filled, name: name}, height, rowsIn(later)})
+		}
+	}
+	return events
 }
 
-// laterNames lists those that the table of a name has had, if an empty one has taken its place.
-func (a *asides) laterNames(name string) []string {
-	if !a.fresh[name] {
-		return nil
-	}
-	names := set[string]{name: true}
-	for known := 0; known < len(names); {
-		known = len(names)
-		for move := range a.moves {
-			if names[move[0]] {
-				names.add(move[1])
-			}
-		}
-	}
-	delete(names, name)
-	return slices.Sorted(maps.Keys(names))
+func (e nameEvent) isAmong(events []nameEvent) bool {
+	return slices.ContainsFunc(events, func(other nameEvent) bool { return other.nameChange == e.nameChange })
 }
 
-// keptAs gives the name under which a side keeps a table that it has set aside, or "".
-func (m *merger) keptAs(ctx context.Context, name string, side *rootValue, traces Traces) (string, error) {
-	for _, later := range traces.asides.laterNames(name) {
-		kept, err := m.root.tablesOf(side).Addr(ctx, later)
-		if err != nil {
-			return "", err
-		}
-		if before, err := m.root.tablesOf(m.base).Addr(ctx, later); err != nil || !kept.IsZero() && kept != before {
-			return later, err
+// laterName gives the one that the table of a name has in the end, if an empty one has taken its place. A table that
+// brings its rows along counts as the old one again, and so does one that is filled with a copy.
+func (t *Traces) laterName(name string) string {
+	if !(nameEvent{nameChange: nameChange{kind: begun, name: name}}).isAmong(t.names) {
+		return ""
+	}
+	events := slices.SortedStableFunc(slices.Values(t.names), func(a, b nameEvent) int {
+		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.kind, b.kind), cmp.Compare(a.to, b.to))
+	})
+	// The table got its name at the height since, and moves only once in a commit.
+	at, since, isAnew, old := name, uint64(0), false, rowsOf{}
+	for _, e := range events {
+		switch {
+		case e.kind == moved && e.to == name, e.kind == filled && e.name == name && (!isAnew || e.table.isCopyOf(old)):
+			at, since, isAnew = name, e.height, false
+		case e.kind == moved && e.name == at && since < e.height:
+			at, since, old = e.to, e.height, e.table
+		case e.kind == begun && e.name == name:
+			isAnew = at != name
 		}
 	}
-	return "", nil
+	if !isAnew {
+		return ""
+	}
+	return at
+}
+
+// keptAs gives the later name of a table back if a side still has that table, and otherwise "".
+func (m *merger) keptAs(ctx context.Context, later string, side *rootValue) (string, error) {
+	if later == "" {
+		return "", nil
+	}
+	kept, keptErr := m.root.tablesOf(side).Addr(ctx, later)
+	before, beforeErr := m.root.tablesOf(m.base).Addr(ctx, later)
+	if err := cmp.Or(keptErr, beforeErr); err != nil || kept.IsZero() || kept == before {
+		return "", err
+	}
+	return later, nil
 }
 
 // setAside is keptAs for both sides. Nothing is in doubt if both have begun the table anew.
 func (m *merger) setAside(ctx context.Context, name string) (byUs, byThem string, err error) {
-	if byUs, err = m.keptAs(ctx, name, m.ours, m.branches.ByUs); err != nil {
-		return "", "", err
+	ours, theirs := m.branches.ByUs.laterName(name), m.branches.ByThem.laterName(name)
+	if ours != "" && theirs != "" {
+		return "", "", nil
 	}
-	byThem, err = m.keptAs(ctx, name, m.theirs, m.branches.ByThem)
-	if byUs != "" && byThem != "" {
-		return "", "", err
+	if byUs, err = m.keptAs(ctx, ours, m.ours); err == nil {
+		byThem, err = m.keptAs(ctx, theirs, m.theirs)
 	}
 	return byUs, byThem, err
 }

@@ -20,7 +20,7 @@ type Traces struct {
 	renames set[[2]string]
 	// counters has those from which the commits may have generated keys.
 	counters set[counterOf]
-	asides   asides
+	names    []nameEvent
 }
 
 // Step is one commit, seen from one of its parents.
@@ -71,13 +71,13 @@ func (s *set[T]) add(member T) {
 
 // IsEmpty reports whether there are none.
 func (t *Traces) IsEmpty() bool {
-	return len(t.events)+len(t.renames)+len(t.counters)+len(t.asides.moves)+len(t.asides.fresh) == 0
+	return len(t.events)+len(t.renames)+len(t.counters)+len(t.names) == 0
 }
 
 // Add takes in those of other commits.
 func (t *Traces) Add(other Traces) {
 	t.events = append(t.events, other.events...)
-	t.asides.add(other.asides)
+	t.names = append(t.names, other.names...)
 	for rename := range other.renames {
 		t.renames.add(rename)
 	}
@@ -94,7 +94,7 @@ func (t *Traces) KeepCommon(other Traces) {
 	})
 	maps.DeleteFunc(t.renames, func(rename [2]string, _ bool) bool { return !other.renames[rename] })
 	maps.DeleteFunc(t.counters, func(counter counterOf, _ bool) bool { return !other.counters[counter] })
-	t.asides.keepCommon(other.asides)
+	t.names = slices.DeleteFunc(t.names, func(e nameEvent) bool { return !e.isAmong(other.names) })
 }
 
 // Across gives the traces of a side as seen from a base that is not its ancestor. A column that both have gained since
@@ -104,7 +104,7 @@ func Across(side, base Traces) (way Traces) {
 	way.events = slices.DeleteFunc(way.events, func(e columnEvent) bool {
 		return slices.ContainsFunc(base.events, func(b columnEvent) bool { return b.kind == added && b.tag == e.tag })
 	})
-	maps.DeleteFunc(way.asides.moves, func(move [2]string, _ bool) bool { return base.asides.moves[move] })
+	way.names = slices.DeleteFunc(way.names, func(e nameEvent) bool { return e.kind == moved && e.isAmong(base.names) })
 	way.Add(Traces{counters: base.counters})
 	return way
 }
@@ -173,7 +173,7 @@ func (t *Traces) succeeds(table string, tag, former uint64) bool {
 // TracesOf passes over the tables whose definitions cannot be read.
 func TracesOf(ctx context.Context, store Store, step Step) (traces Traces, _ error) {
 	was, is, err := changedContents(ctx, store, step.From, step.To)
-	traces.asides.note(was, is)
+	traces.names = nameEventsOf(step.Height, was, is)
 	for name, later := range is {
 		formerName, old := formerOf(name, was, is)
 		table := strings.ToLower(name)

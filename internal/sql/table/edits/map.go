@@ -51,6 +51,14 @@ func FromRoot(root *tree.Node) Map { return Map{root: root} }
 // FromAddr returns the map whose root is stored at addr.
 func FromAddr(addr chunk.Addr) Map { return Map{addr: addr} }
 
+// StoredRoot gives the bytes of the root that the map was made from, or nil if it was made from an address.
+func (m Map) StoredRoot() []byte {
+	if m.root == nil {
+		return nil
+	}
+	return m.root.Bytes()
+}
+
 // Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
 func (m Map) Pending() int { return m.memory() }
 
