@@ -56,7 +56,7 @@ func (p planner) search(ctx *sql.Context, table sql.Node, conditions []sql.Expre
 func (p planner) readOnce(ctx *sql.Context, table sql.Node, conditions []sql.Expression) (sql.Node, error) {
 	var hidden []string
 	for {
-		read, err := p.chooseIndex(ctx, filteredBy(ctx, table, conditions))
+		read, err := p.indexedRead(ctx, table, conditions)
 		if err != nil {
 			return nil, err
 		}
