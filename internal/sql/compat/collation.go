@@ -91,7 +91,7 @@ func resolve(ctx *sql.Context, exprs ...sql.Expression) (collation sql.Collation
 	collation, coercibility = sql.Collation_binary, ofNull
 	for _, e := range exprs {
 		if isText(ctx, e) {
-			next, strength := coercibilityOf(ctx, e)
+			next, strength := coercibilityOfOperand(ctx, e)
 			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, strength)
 		}
 	}
@@ -135,6 +135,16 @@ func underListedCollation(ctx *sql.Context, e sql.Expression) sql.Expression {
 	operands[0] = converted{operands[0], types.CreateLongText(collation)}
 	collated, _ := e.WithChildren(ctx, operands...) // which fails only for another count of them
 	return collated
+}
+
+// coercibilityOfOperand looks into a subquery, of which the engine does not know it.
+func coercibilityOfOperand(ctx *sql.Context, e sql.Expression) (sql.CollationID, byte) {
+	if query, ok := e.(*plan.Subquery); ok && !isOfNodeType[*plan.StrExpr](query.Query) {
+		if all, err := coercibilitiesOfSubquery(ctx, query.Query); err == nil && len(all) == 1 {
+			return textCollation(e.Type(ctx)), all[0]
+		}
+	}
+	return coercibilityOf(ctx, e)
 }
 
 // coercibilityOf also takes an expression that the engine has rebuilt only to print it. The stand-ins for its

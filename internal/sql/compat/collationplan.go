@@ -7,6 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 func init() {
@@ -56,9 +58,9 @@ func (c computed) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform
 }
 
 func (c computed) noteTable(ctx *sql.Context, table plan.TableIdNode) {
-	schema := table.Schema(ctx)
+	schema, coercibilities := table.Schema(ctx), c.coercibilities(ctx, table)
 	for i, field := range fieldsOf(ctx, table) {
-		c.note(columnID(field), computedColumn{schema[i].Type, ofColumn, schema[i].Nullable})
+		c.note(columnID(field), computedColumn{schema[i].Type, coercibilities[i], schema[i].Nullable})
 	}
 }
 
@@ -108,7 +110,9 @@ func (c computed) note(id sql.ColumnId, column computedColumn) {
 
 // coercibility sees through a reference, which the engine always takes for a column's.
 func (c computed) coercibility(ctx *sql.Context, e sql.Expression) byte {
-	if !isText(ctx, e) {
+	if coerce.IsMember(e.Type(ctx)) {
+		return ofColumn
+	} else if !isText(ctx, e) {
 		return ofNull
 	}
 	if alias, ok := e.(*expression.Alias); ok {

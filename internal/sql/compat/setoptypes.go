@@ -139,9 +139,9 @@ type operandColumn struct {
 
 func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
 	s := side{query: withoutCasts(ctx, node), given: node}
-	selected := selectList(s.query)
+	selected, coercibilities := selectList(s.query), c.coercibilities(ctx, s.query)
 	for i, column := range s.query.Schema(ctx) {
-		own := operandColumn{column.Type, ofColumn}
+		own := operandColumn{column.Type, coercibilities[i]}
 		if i < len(selected) {
 			own = operandColumn{storedType(ctx, selected[i], column.Type), c.coercibility(ctx, selected[i])}
 		}

@@ -170,8 +170,8 @@ func (in isolator) isolate(
 		text: query.QueryString, typ: query.Type(ctx), frame: p.frame, volatile: isVolatile(ctx, body),
 		executor: in.analyzer.ExecBuilder,
 	}
-	if !hasNode(query.Query, isSetOp) {
-		isolated.results = selectList(query.Query)
+	if isolated.coercibilities, err = coercibilitiesOfSubquery(ctx, query.Query); err != nil {
+		return call, nil, err
 	}
 	if isolated.plan, err = in.optimize(ctx, body); err != nil {
 		return call, nil, err
@@ -240,12 +240,12 @@ type subqueryRunner interface{ query() *isolatedQuery }
 type isolatedQuery struct {
 	text string
 	typ  sql.Type
-	// results is the select list, if there is only one. It is never evaluated.
-	results  []sql.Expression
-	volatile bool
-	plan     sql.Node
-	frame    *parameterFrame
-	executor sql.NodeExecBuilder
+	// coercibilities has that of each result, if any is a text.
+	coercibilities []byte
+	volatile       bool
+	plan           sql.Node
+	frame          *parameterFrame
+	executor       sql.NodeExecBuilder
 
 	// The last answer is kept, with the arguments that led to it.
 	answered bool
@@ -341,8 +341,8 @@ func (c valueCall) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byt
 	if !isText(ctx, c) {
 		return collation, coercibility
 	}
-	if column := max(c.column, 0); column < len(c.isolated.results) {
-		return collation, computed{}.coercibility(ctx, c.isolated.results[column])
+	if column := max(c.column, 0); column < len(c.isolated.coercibilities) {
+		return collation, c.isolated.coercibilities[column]
 	}
 	return collation, ofColumn
 }

@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -170,4 +171,15 @@ func TestAViewKeepsTheSpellingOfMemberOf(t *testing.T) {
 	const query = "SELECT ' LIKE relaychain_member_of ' AS s, 1 MEMBER OF ('[1]') AS found"
 	conn.Must(t, "CREATE VIEW v AS "+query)
 	assert.Contains(t, conn.Ask("SHOW CREATE VIEW v"), query)
+}
+
+func TestAViewIsShownWholeIfNoSpaceFollowsAs(t *testing.T) {
+	for _, query := range []string{"(SELECT 7 AS n)", "/* c */SELECT 7 AS n", "#c\nSELECT 7 AS n", "-- c\nSELECT 7 AS n"} {
+		conn := compattest.Ours(t).Fresh(t)
+		conn.Must(t, "CREATE VIEW v AS"+query)
+		assert.Equal(t, "7", conn.Ask(conn.Ask("SELECT view_definition FROM information_schema.views WHERE table_schema = 'db'")))
+		shown := strings.Split(conn.Ask("SHOW CREATE VIEW v"), ",")[1]
+		conn.Must(t, "DROP VIEW v", shown)
+		assert.Equal(t, "7", conn.Ask("SELECT n FROM v"), shown)
+	}
 }

@@ -15,8 +15,12 @@ import (
 func init() { register(Correction{Name: "viewtext", Iterator: showView}) }
 
 // endViewText mends where the parser says that a view's query ends: that may be past the statement, or after the first
-// word of WITH CHECK OPTION.
+// word of WITH CHECK OPTION. It also passes over the character after AS, which need not be a space.
 func endViewText(create *sqlparser.DDL, statement string) {
+	if start := create.SubStatementPositionStart; start >= len("AS(") && start <= len(statement) &&
+		strings.EqualFold(statement[start-len("AS("):start-1], "AS") && strings.Contains("(/#-", statement[start-1:start]) {
+		create.SubStatementPositionStart--
+	}
 	end := min(create.SubStatementPositionEnd, len(statement))
 	if create.ViewSpec.CheckOption != sqlparser.ViewCheckOptionUnspecified {
 		end = len(statement[:end]) - len(trailingWith.FindString(statement[:end]))

@@ -1,0 +1,184 @@
+package compat
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+)
+
+// A text that comes only from literals yields to a column's collation, even after it has passed a derived table, a set
+// operation or VALUES. The engine takes any reference for a column's. So where a plan has several collations, an operand
+// that refers to such a text says what it is.
+func init() {
+	register(Correction{Name: "coercibletexts", Order: orderOfPlannedCollations - 2, Plan: OverPlan(markCoercibleTexts)})
+}
+
+func markCoercibleTexts(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	var first sql.CollationID
+	if !hasExpression(ctx, root, func(e sql.Expression) bool {
+		if !isOfType[*expression.GetField](e) || !hasCollation(e.Type(ctx)) {
+			return false
+		}
+		if first == sql.Collation_Unspecified {
+			first = textCollation(e.Type(ctx))
+		}
+		return first != textCollation(e.Type(ctx))
+	}) {
+		return root, transform.SameTree, nil
+	}
+	return transform.NodeWithOpaque(ctx, root, computed{}.markNode)
+}
+
+func (c computed) markNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	switch n := node.(type) {
+	case *plan.SubqueryAlias, *plan.ValueDerivedTable:
+		c.noteTable(ctx, n.(plan.TableIdNode))
+	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
+		*plan.UpdateSource:
+		if project, ok := n.(*plan.Project); ok && onlyCasts(ctx, project) {
+			break
+		}
+		marked, same, err := keepingIDs(ctx, n, c.markOperands)
+		if err != nil {
+			return nil, same, err
+		}
+		for _, e := range expressionsOf(marked) {
+			if id := columnID(e); id != 0 && e.Resolved() && !isOfType[*expression.GetField](e) {
+				c.note(id, computedColumn{e.Type(ctx), c.coercibilityOfResult(ctx, e), e.IsNullable(ctx)})
+			}
+		}
+		return marked, same, nil
+	}
+	return node, transform.SameTree, nil
+}
+
+func (c computed) markOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.Alias, coercibleText:
+		return e, transform.SameTree, nil
+	case *plan.Subquery:
+		query, same, err := transform.NodeWithOpaque(ctx, e.Query, c.markNode)
+		if same == transform.SameTree || err != nil {
+			return e, transform.SameTree, err
+		}
+		return e.WithQuery(query), same, nil
+	}
+	operands, same := slices.Clone(e.Children()), transform.SameTree
+	for i, operand := range operands {
+		if field, ok := operand.(*expression.GetField); ok && isText(ctx, field) && c.isCoercible(ctx, field) {
+			operands[i], same = coercibleText{field}, transform.NewTree
+		}
+	}
+	if same == transform.SameTree {
+		return e, same, nil
+	}
+	marked, err := e.WithChildren(ctx, operands...)
+	return marked, same, err
+}
+
+// coercibilities has that of each column of a query whose parts have been noted. None is stronger than a column's.
+func (c computed) coercibilities(ctx *sql.Context, query sql.Node) []byte {
+	all := slices.Repeat([]byte{ofColumn}, len(query.Schema(ctx)))
+	var found []byte
+	switch n := withoutCasts(ctx, query).(type) {
+	case *plan.Distinct, *plan.Sort, *plan.Limit, *plan.Offset, *plan.Having, *plan.Filter:
+		found = c.coercibilities(ctx, n.Children()[0])
+	case *plan.RecursiveCte:
+		found = c.coercibilities(ctx, n.Left())
+	case *plan.SetOp:
+		found = c.coercibilities(ctx, n.Left())
+		for i, other := range c.coercibilities(ctx, n.Right()) {
+			if i < len(found) {
+				found[i] = min(found[i], other)
+			}
+		}
+	case *plan.Project:
+		for _, e := range n.Projections {
+			found = append(found, c.coercibilityOfResult(ctx, e))
+		}
+	case *plan.ValueDerivedTable:
+		found = slices.Repeat([]byte{ofLiteral}, len(all))
+		for i, value := range n.Expressions() {
+			found[i%len(all)] = min(found[i%len(all)], c.coercibilityOfResult(ctx, value))
+		}
+	case *plan.SubqueryAlias:
+		found = c.coercibilities(ctx, n.Child)
+	}
+	if len(found) != len(all) {
+		return all
+	}
+	return found
+}
+
+// coercibilitiesOfSubquery is empty if no result is a text. A COLLATE clause holds beyond a plain subquery.
+func coercibilitiesOfSubquery(ctx *sql.Context, query sql.Node) ([]byte, error) {
+	if !slices.ContainsFunc(query.Schema(ctx), func(column *sql.Column) bool { return types.IsTextOnly(column.Type) }) {
+		return nil, nil
+	}
+	c := computed{}
+	marked, _, err := transform.NodeWithOpaque(ctx, query, c.markNode)
+	if err != nil {
+		return nil, err
+	}
+	all := c.coercibilities(ctx, marked)
+	if results := selectList(query); len(results) == len(all) && !hasNode(query, isSetOp) {
+		for i, result := range results {
+			if own := (computed{}).coercibility(ctx, result); own < ofLiteral && own != ofColumn {
+				all[i] = own
+			}
+		}
+	}
+	return all, nil
+}
+
+func (c computed) coercibilityOfResult(ctx *sql.Context, e sql.Expression) byte {
+	if e.Resolved() && c.isCoercible(ctx, e) {
+		return ofLiteral
+	}
+	return ofColumn
+}
+
+// isCoercible goes by the parts, since the engine does not know the coercibility of an aggregate or a subquery.
+func (c computed) isCoercible(ctx *sql.Context, e sql.Expression) bool {
+	if typ := e.Type(ctx); !types.IsTextOnly(typ) {
+		return types.IsNullType(typ) || types.IsNumber(typ) || isMoment(typ)
+	}
+	sources := e.Children()
+	switch e := e.(type) {
+	case *expression.Literal, coercibleText:
+		return true
+	case *expression.GetField:
+		return c[e.Id()].coercibility == ofLiteral
+	case *plan.Subquery:
+		return c.coercibilities(ctx, e.Query)[0] == ofLiteral
+	case *formulaCall:
+		if e.name == convertFunction { // which MySQL ranks with a column
+			return false
+		}
+	case *expression.Alias:
+		return c.isCoercible(ctx, e.Child)
+	case *expression.Case:
+		sources = resultsOfCase(e)
+	}
+	_, reported := coercibilityOf(ctx, e)
+	return reported >= ofLiteral && len(sources) > 0 &&
+		!slices.ContainsFunc(sources, func(source sql.Expression) bool { return !c.isCoercible(ctx, source) })
+}
+
+// coercibleText is a reference to a text that comes from no column. It prints as the reference does.
+type coercibleText struct{ sql.Expression }
+
+func (t coercibleText) Children() []sql.Expression { return []sql.Expression{t.Expression} }
+
+func (t coercibleText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return coercibleText{children[0]}, nil
+}
+
+func (t coercibleText) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	collation, own := sql.GetCoercibility(ctx, t.Expression)
+	return collation, max(own, ofLiteral)
+}
