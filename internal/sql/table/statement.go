@@ -237,6 +237,8 @@ func (s *statement) assigned(ctx *sql.Context, c *coder, a assignment, row, own 
 	// A text that is there already stays, since Dolt stores any character in any column.
 	if text, isText := value.(string); isText && own[a.column] == text {
 		return text, nil
+	} else if document, isJSON := own[a.column].(sql.JSONWrapper); isText && isJSON && isSameValue(ctx, document, text) {
+		return document, nil // whose decimals would be read again as doubles
 	}
 	return c.Fit(ctx, a.column, value, compat.SourceType(ctx, a.value))
 }

@@ -1,0 +1,17 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+func TestADocumentThatIsSetToItsOwnTextStays(t *testing.T) {
+	const update = "UPDATE t SET j = CASE id WHEN 1 THEN '[2]' ELSE j END"
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, j JSON)", "INSERT INTO t VALUES (1, '[1]'), (2, JSON_ARRAY(1.50)), (3, '\"4\"')",
+	},
+		afterWrite(update, "SELECT j FROM t ORDER BY id", `[2]; [1.50]; "4"`),
+		afterWrite("UPDATE t SET j = '4' WHERE id = 3", "SELECT JSON_TYPE(j) FROM t WHERE id = 3", "INTEGER"),
+	)
+}
