@@ -33,8 +33,6 @@ These were seen or suspected, and have not been reproduced or mended.
 - What signed reports cost with thousands of followers is not measured.
 - Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion;
   `OUT` parameters through real drivers.
-- A new table takes over the counter of an earlier table of its name, which another branch holds renamed. A narrow key then gets error 1467.
 - `ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename.
-- `DELETE IGNORE` gets 1451 on a table with two foreign keys.
 - `LOCATE` under the collations of languages, three rare orders, and a text against a `TIME` in a row differ from MySQL.
 - Mixed `USE` and `FORCE INDEX` hints are accepted, which MySQL refuses.

@@ -14,3 +14,6 @@ in `bugs/`.
 | A stored procedure that names its own database reads main from a branch | It reads the revision in which it was found: in queries, cursors, conditions and `SET`, on a branch or a tag, also under `EXECUTE`. Tried at 41a8bc7 |
 | `UPDATE t SET v = v + 1, o = v WHERE id IN (subquery)` stores the new `v` | It does, as without the subquery. MySQL stores the old or the new one, by its plan. Tried at 41a8bc7 |
 | `LOAD DATA` fails when `IGNORE n LINES` ends inside a quoted newline | Lines are counted as in MySQL. The rest of that record then fails the load, as documented, where MySQL stores zeros. Tried at 41a8bc7 |
+| `DELETE IGNORE` gets 1451 on a table with two foreign keys | It does with one too: it passes over no row, and changes nothing, as documented. Tried at adbe729a |
+| A new table takes over the counter of an earlier table of its name, which another branch holds renamed | By the code it does, as it would if that branch had kept the name. `docs/reference/tables.md` says so. Read at adbe729a, and not run |
+| `RENAME TABLE db.a TO db.b` from another current database gets 1235 | That is a documented refusal, whose message says to `USE` the database |
