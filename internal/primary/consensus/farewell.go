@@ -39,6 +39,7 @@ type Receipt struct {
 type leave struct {
 	Farewell
 	others []string
+	began  ticks
 	// witness is the first of the others to reply.
 	witness string
 	done    bool
@@ -58,7 +59,7 @@ type testimony struct {
 // could be one. The host should go on until HasLeft, but may stop at any time.
 func (c *Core) Leave() (candidates []string) {
 	if others := c.otherTwo(); c.leave == nil && others != nil {
-		c.leave = &leave{Farewell: Farewell{Term: c.state.Term, Last: c.log.last()}, others: others}
+		c.leave = &leave{Farewell: Farewell{Term: c.state.Term, Last: c.log.last()}, others: others, began: c.now}
 		c.sayFarewell()
 		return others
 	}
@@ -83,8 +84,14 @@ func allBut(names []string, except string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == except })
 }
 
+// sayFarewell holds the bounds back while the log is being saved. They must cover all of it, since a write that ends
+// later can still commit an entry. But if the run ended before that write, they might name an entry that no voter has,
+// and the next run would help nobody to lead. Past a stall they go all the same, as the witness may have the entry.
 func (c *Core) sayFarewell() {
 	l := c.leave
+	if l.witness != "" && c.disk.busy && c.now-l.began < stallTicks {
+		return
+	}
 	for _, name := range l.others {
 		if !l.done && (l.witness == "" || l.witness == name) {
 			c.host.Send(name, c.sign(Message{Farewell: new(l.Farewell)}))

@@ -128,6 +128,40 @@ func TestTwoVotersOfThreeGoOnAfterOneOfThemStopsAndStarts(t *testing.T) {
 	})
 }
 
+func TestAFarewellWaitsForTheEntriesThatOnlyItsSenderHas(t *testing.T) {
+	w := electedWorld(0, scenario{})
+	leaver := w.leader()
+	others := w.others(leaver)
+	three := trio{w, t, leaver, others[0], others[1]}
+	three.third.crash()
+	w.run(5 * time.Second)
+	leaver.slowSync = 400 * time.Millisecond
+	before := leaver.core.log.last()
+	w.sever(leaver, three.witness, time.Hour) // the farewell overtakes the appends
+	leaver.swap(false)
+	w.run(10 * time.Millisecond)
+	require.True(t, before.Before(leaver.core.log.last()))
+	clear(w.cut)
+	three.stop()
+	require.Equal(t, before, three.witness.core.log.last())
+
+	leaver.slowSync = 0
+	leaver.start()
+	w.run(5 * time.Second)
+	three.write(leaver)
+}
+
+func TestAFarewellDoesNotWaitForADiskThatHasStalled(t *testing.T) {
+	w := electedWorld(0, scenario{})
+	leader := w.leader()
+	leaver := w.others(leader)[0]
+	leaver.slowSync = time.Hour
+	leader.swap(false)
+	require.True(t, w.runUntil(time.Second, func() bool { return leaver.core.disk.busy }))
+	require.NotEmpty(t, leaver.core.Leave())
+	require.True(t, w.runUntil(2500*time.Millisecond, leaver.core.HasLeft))
+}
+
 func TestAFarewellKeepsAnOldDiskFromLosingWhatTheWitnessLacks(t *testing.T) {
 	eachTrio(t, func(w trio) {
 		w.cutOff(w.witness)
