@@ -131,7 +131,7 @@ func (st *Stage) link(ctx context.Context, walk *admission) error {
 	if err := errors.Join(err, sealing.Wait()); err != nil {
 		return err
 	}
-	return walk.commit(ctx, run, st.resumable)
+	return walk.commit(ctx, run, st)
 }
 
 func (st *Stage) seal() error {
@@ -232,7 +232,7 @@ func (a *admission) shade() {
 }
 
 // commit adds the run of the reached chunks to the store, with their packs. All of those files are synced.
-func (a *admission) commit(ctx context.Context, run *index.Run, resumable bool) (err error) {
+func (a *admission) commit(ctx context.Context, run *index.Run, of *Stage) (err error) {
 	var packs []packFile
 	for id, live := range a.live {
 		p := packFile{File: a.staged.packs[id], Live: live}
@@ -244,7 +244,7 @@ func (a *admission) commit(ctx context.Context, run *index.Run, resumable bool) 
 	return a.view.store.flusher.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
 		next.Index = append(next.Index, run)
-		if resumable {
+		if of.resumable || of.isCheckpointed() {
 			next.Partial = nil
 		}
 		for _, p := range packs {

@@ -26,6 +26,10 @@ func (s *Store) ResumeStage(ctx context.Context) (*Stage, error) {
 	if err := s.resuming.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	if err := s.dropCheckpoint(ctx); err != nil { // its stage may still use those files
+		s.resuming.Release(1)
+		return nil, err
+	}
 	st := &Stage{store: s, resumable: true}
 	view := s.View()
 	defer view.Release()
@@ -52,6 +56,10 @@ func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
 	if !st.resumable || st.admitted.Load() {
 		return false, errors.New("only a resumable stage can be saved, and only until it is admitted")
 	}
+	return st.save(ctx)
+}
+
+func (st *Stage) save(ctx context.Context) (grown bool, err error) {
 	onDisk, err := st.snapshot(ctx, true)
 	if err != nil {
 		return false, err
@@ -73,6 +81,51 @@ func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
 	})
 }
 
+// Checkpoint saves any stage against a crash, unless another is saved or resumable. Nothing waits for such a stage: the
+// next ResumeStage of this process drops what it has saved. It may run beside puts, but not beside Admit.
+func (st *Stage) Checkpoint(ctx context.Context) error {
+	s := st.store
+	if st.Size() == 0 || st.admitted.Load() || !s.resuming.TryAcquire(1) {
+		return nil
+	}
+	defer s.resuming.Release(1)
+	if st.findsPlaceTaken() {
+		return nil
+	}
+	s.checkpointed.Store(st)
+	_, err := st.save(ctx)
+	return err
+}
+
+func (st *Stage) findsPlaceTaken() bool { return st.store.HasSavedStage() && !st.isCheckpointed() }
+
+func (st *Stage) isCheckpointed() bool { return st.store.checkpointed.Load() == st }
+
+// DropCheckpoint gives back the room of what Checkpoint has saved.
+func (st *Stage) DropCheckpoint(ctx context.Context) error {
+	s := st.store
+	if !st.isCheckpointed() || !s.resuming.TryAcquire(1) {
+		return nil
+	}
+	defer s.resuming.Release(1)
+	if !st.isCheckpointed() {
+		return nil
+	}
+	return s.dropCheckpoint(ctx)
+}
+
+// dropCheckpoint is called with resuming held.
+func (s *Store) dropCheckpoint(ctx context.Context) error {
+	if s.checkpointed.Load() == nil {
+		return nil
+	}
+	err := s.DropSavedStage(ctx)
+	if err == nil {
+		s.checkpointed.Store(nil)
+	}
+	return err
+}
+
 // Bequeath saves any stage for the next ResumeStage, unless a stage is saved already or may be about to be. Nothing may
 // use the stage meanwhile, and it must be closed next.
 func (st *Stage) Bequeath(ctx context.Context) error {
@@ -82,9 +135,10 @@ func (st *Stage) Bequeath(ctx context.Context) error {
 	st.mu.Lock()
 	st.resumable = true
 	st.mu.Unlock()
-	if st.store.HasSavedStage() {
+	if st.findsPlaceTaken() {
 		return nil
 	}
+	st.store.checkpointed.Store(nil)
 	_, err := st.Save(ctx)
 	return err
 }

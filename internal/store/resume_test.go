@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -164,4 +165,55 @@ func TestOnlyOneStageAtATimeHasTheSavedFiles(t *testing.T) {
 	require.NoError(t, err)
 	_, err = stage.Save(t.Context())
 	require.ErrorContains(t, err, "only until it is admitted")
+}
+
+func TestACheckpointOutlastsACrashAndSharesItsFilesWithNobody(t *testing.T) {
+	admit := func(t *testing.T, f *fixture, stage *Stage, root chunk.Addr) {
+		f.finish(t, stage, root)
+		_, err := stage.Admit(t.Context(), []chunk.Addr{root})
+		require.NoError(t, err)
+	}
+	for name, c := range map[string]struct {
+		then         func(t *testing.T, f *fixture, stage *Stage, root chunk.Addr)
+		saved, whole bool
+	}{
+		"it goes on":     {func(*testing.T, *fixture, *Stage, chunk.Addr) {}, true, false},
+		"it is admitted": {admit, false, true},
+		"it is dropped": {func(t *testing.T, _ *fixture, stage *Stage, _ chunk.Addr) {
+			require.NoError(t, stage.DropCheckpoint(t.Context()))
+		}, false, false},
+		"a fill overtakes it": {func(t *testing.T, f *fixture, stage *Stage, root chunk.Addr) {
+			fill, err := f.ResumeStage(t.Context())
+			require.NoError(t, err)
+			defer fill.Close()
+			require.Zero(t, fill.inherited)
+			require.NoError(t, stage.Checkpoint(t.Context()))
+			require.False(t, f.HasSavedStage())
+			admit(t, f, stage, root)
+		}, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			f := newFixture(t, testOptions(disk), tinyLimits())
+			tree, stage := f.origin.Tree(copiedTree), f.NewStage()
+			defer stage.Close()
+			for part := range slices.Chunk(tree.Chunks[:120], 60) {
+				for _, c := range part {
+					require.NoError(t, stage.PutChunk(t.Context(), c))
+				}
+				require.NoError(t, stage.Checkpoint(t.Context()))
+			}
+			c.then(t, f, stage, tree.Root)
+
+			crashed := newFixture(t, testOptions(disk.CrashClone(vfs.CrashCloneCfg{})), tinyLimits())
+			crashed.origin = f.origin
+			require.Equal(t, c.saved, crashed.HasSavedStage())
+			require.Equal(t, c.whole, crashed.has(tree.Root))
+			taken, _, err := crashed.copySome(tree.Root, 1+len(tree.Chunks))
+			require.NoError(t, err)
+			require.True(t, !c.saved || taken <= len(tree.Chunks)-120)
+			crashed.requireWhole(t, tree.Root)
+			crashed.requireSound()
+		})
+	}
 }

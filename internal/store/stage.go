@@ -23,7 +23,7 @@ type Stage struct {
 	size  atomic.Int64
 	// spilled says, without the lock, that spill has been set.
 	spilled atomic.Bool
-	// resumable marks the one stage whose files the catalog may name as a partial copy.
+	// resumable marks the one stage that may have begun with the files of a partial copy.
 	resumable bool
 	// inherited counts the chunks that an earlier stage saved for this one.
 	inherited uint64

@@ -2,10 +2,12 @@ package follower_test
 
 import (
 	"reflect"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -157,7 +159,7 @@ func (c countingFormat) Hash(data []byte) chunk.Addr {
 }
 
 // interruptShipment stops a replica that has a part of a big commit, and returns the share of the commit that its next
-// run fetches. Unless the stop is orderly, nothing that it saved while stopping is left.
+// run fetches. Before a crash it must have saved some by itself.
 func interruptShipment(t *testing.T, orderly bool) (fetchedAgain float64) {
 	o := newOrigin(t)
 	leaf := o.start("leaf", status.Replica, o.address)
@@ -166,15 +168,18 @@ func interruptShipment(t *testing.T, orderly bool) (fetchedAgain float64) {
 	leaf.stop()
 	var hashed atomic.Int64
 	leaf.format = countingFormat{hashed: &hashed}
+	if !orderly {
+		leaf.checkpointInterval = 10 * time.Millisecond
+	}
 	leaf.run(o.address)
 	commit := o.graph.Tree(big)
 	finish := o.shipHalf(1, "import", commit)
 	eventually(t, func() bool { return leaf.store.HasGap() && hashed.Load() > int64(len(commit.Chunks)/3) },
 		"a part has come")
-	leaf.stop()
 	if !orderly {
-		require.NoError(t, leaf.store.DropSavedStage(t.Context()))
+		eventually(t, leaf.store.HasSavedStage, "it saves what has come")
 	}
+	leaf.stop()
 	finish()
 	leaf.run(o.address)
 	leaf.requireCurrent()
@@ -185,9 +190,37 @@ func TestAnInterruptedShipmentGoesOnWhereItWas(t *testing.T) {
 	require.Less(t, interruptShipment(t, true), 0.9)
 }
 
-func TestAShipmentGoesOnAfterACrash(t *testing.T) {
-	fetchedAgain := interruptShipment(t, false)
-	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) { require.Less(right, fetchedAgain, 0.9) })
+func TestAShipmentIsSavedWhileItArrives(t *testing.T) {
+	require.Less(t, interruptShipment(t, false), 0.9)
+}
+
+func TestSeveralInterruptedShipmentsGoOnWhereTheyWere(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	o.create("small", 1)
+	leaf.requireCurrent()
+	leaf.stop()
+	var hashed atomic.Int64
+	leaf.format = countingFormat{hashed: &hashed}
+	leaf.run(o.address)
+	commits := []chunktest.Commit{o.graph.Tree(big), o.graph.Tree(big)}
+	for i, commit := range commits {
+		before := hashed.Load()
+		defer o.shipHalf(uint64(1+i), strconv.Itoa(i), commit)()
+		eventually(t, func() bool { return hashed.Load()-before > int64(len(commit.Chunks)/3) }, "a part has come")
+	}
+	leaf.requireShown()
+	leaf.stop()
+	saved, err := leaf.store.ResumeStage(t.Context())
+	require.NoError(t, err)
+	defer saved.Close()
+	isSaved := func(c chunk.Chunk) bool {
+		held, err := saved.Holds(c.Addr)
+		require.NoError(t, err)
+		return held
+	}
+	both := slices.ContainsFunc(commits[0].Chunks, isSaved) && slices.ContainsFunc(commits[1].Chunks, isSaved)
+	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) { require.True(right, both) })
 }
 
 // gatedFormat holds up the hashing of leaves until open is closed, and calls reach for each.

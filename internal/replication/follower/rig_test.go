@@ -211,6 +211,8 @@ type node struct {
 	stop        func()
 	// format, if set, is what the node's next run fetches chunks with.
 	format chunk.Format
+	// checkpointInterval is that of the next run.
+	checkpointInterval time.Duration
 }
 
 func (o *origin) start(name string, role status.Role, upstreams ...string) *node {
@@ -229,7 +231,10 @@ func (n *node) run(upstreams ...string) {
 	if n.format == nil {
 		n.format = chunktest.Format{}
 	}
-	exchange := transfer.New(transfer.Options{Credentials: n.credentials, Store: n.store, Format: n.format, Cache: cache})
+	exchange := transfer.New(transfer.Options{
+		Credentials: n.credentials, Store: n.store, Format: n.format, Cache: cache,
+		CheckpointInterval: n.checkpointInterval,
+	})
 	running := follower.NewFollower(follower.Options{
 		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role},
 		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{},

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,6 +37,8 @@ type Options struct {
 	Cache *diskcache.Cache
 	// SiblingAddress is where a replica serves ServeSiblings. Empty means that it does not share.
 	SiblingAddress string
+	// CheckpointInterval is how often a follower saves a big commit that is arriving. Zero means 30 s.
+	CheckpointInterval time.Duration
 }
 
 // Exchange is one node's end of all transfers, in both directions. It is safe for concurrent use.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -60,11 +62,15 @@ func (s *Shipment) startUnloading() *unloading {
 		}
 		if u.err == nil {
 			hide = s.x.nearby.add(stage)
-			if u.roots, u.err = s.unpack(u.life, stage); u.err == nil {
+			endCheckpoints := s.keepCheckpoints(u.life, stage)
+			u.roots, u.err = s.unpack(u.life, stage)
+			endCheckpoints()
+			if u.err == nil {
 				lease, u.err = stage.Admit(u.life, u.roots)
-			} else if s.isWantedAfterRestart() {
+			} else if s.x.life.Err() != nil && s.isWantedAfterRestart() {
 				_ = stage.Bequeath(context.WithoutCancel(u.life)) // otherwise the chunks are fetched again
 			}
+			_ = stage.DropCheckpoint(context.WithoutCancel(u.life)) // otherwise the next fill does
 			<-places
 		}
 		defer lease.Release()
@@ -81,12 +87,30 @@ func (s *Shipment) startUnloading() *unloading {
 	return u
 }
 
-// isWantedAfterRestart reports whether a follower is stopping that shows the shipment's entry, and so will load the rest
-// of that commit by hash when it starts.
+// keepCheckpoints saves the stage from time to time, until end is called.
+func (s *Shipment) keepCheckpoints(ctx context.Context, stage *store.Stage) (end func()) {
+	running, stop := context.WithCancel(ctx)
+	var saving sync.WaitGroup
+	saving.Go(func() {
+		var saved int64
+		for parallel.Sleep(running, cmp.Or(s.x.opts.CheckpointInterval, saveInterval)) {
+			if size := stage.Size(); size > saved && s.isWantedAfterRestart() {
+				saved = size
+				_ = stage.Checkpoint(context.WithoutCancel(ctx)) // otherwise a crash costs more
+			}
+		}
+	})
+	return func() {
+		stop()
+		saving.Wait()
+	}
+}
+
+// isWantedAfterRestart reports whether a follower shows the shipment's entry, and so would load the rest of that commit
+// by hash after a restart.
 func (s *Shipment) isWantedAfterRestart() bool {
 	x, position := s.x, s.landedPosition()
-	return x.life.Err() != nil && x.role() != status.Primary &&
-		x.store.WholeAt() < position && position <= x.store.Head().Position
+	return x.role() != status.Primary && x.store.WholeAt() < position && position <= x.store.Head().Position
 }
 
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
