@@ -14,10 +14,14 @@ listed the branch at the replica.
 **Fix.** A follower's join and reports say that it has the setting, and the roster keeps that. It then stays a member until it stops in
 order or is forgotten, as a listed one does. An endless staleness limit would have been simpler, but the process before each
 crash and reboot would then have held `wait` up for ever. Ignoring the setting on joined replicas would take it away in the outages
-that it is for. So a process that has stopped, lost its name or got the setting only while cut off has left as any other does:
+that it is for. So a process that has stopped, lost its name, been forgotten or got the setting only while cut off has left as any other does:
 the setting gives up what rests on proofs.
 
-**Test.** `TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten` in `test/operations`, seen to fail without the fix.
+The first try left such a replica out of the status, and went on counting it after `forget` and `--undo`. An independent, model-run test
+found `wait` blocked for good with no finding. It is now shown as `silent`, with the cure, and so is one whose goodbye was lost.
+
+**Test.** `TestASilentJoinedReplicaThatServesWithoutProofIsShownUntilItIsForgotten` in `internal/replication/roster` and
+`TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten` in `test/operations`, each seen to fail without the fix.
 The script passes.
 
 **Cost.** Such a replica that dies must be forgotten, and holds the log until then, for at most `hold`. An optional field in joins,

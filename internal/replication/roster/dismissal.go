@@ -16,9 +16,8 @@ type Dismissal struct {
 	Place string
 	// Version is that of the rules. It tells two dismissals of one process apart.
 	Version uint64
-	// StalenessLimit and Unbounded are from its Traits.
+	// StalenessLimit is from its Traits.
 	StalenessLimit time.Duration
-	Unbounded      bool
 }
 
 // dismiss lets the name's earlier processes go, so that an operator who knows them to be dead need not outwait them.
@@ -30,7 +29,7 @@ func (r *Roster) dismiss(m Member) {
 	}
 	r.Dismissed = append(r.Dismissed, Dismissal{
 		Process: protocol.Process{Name: m.Name, Start: m.Start}, Place: m.Place, Version: r.Rules.Version,
-		StalenessLimit: traits.StalenessLimit, Unbounded: traits.Unbounded,
+		StalenessLimit: traits.StalenessLimit,
 	})
 }
 
@@ -42,7 +41,7 @@ func (d Dismissal) isAccountedFor(r *Roster) bool {
 
 func (t *Tracker) mayAnswer(d Dismissal, now time.Duration) bool {
 	at, seen := t.dismissedAt[d]
-	return !seen || d.Unbounded || now-max(at, t.listening) < cmp.Or(d.StalenessLimit, t.UsualLimit)+protocol.Silence
+	return !seen || now-max(at, t.listening) < cmp.Or(d.StalenessLimit, t.UsualLimit)+protocol.Silence
 }
 
 // outlived lists the dismissals that no longer matter, and starts the time of new ones.

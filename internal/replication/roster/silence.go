@@ -12,8 +12,8 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
-func cureOfSilence(name string) string {
-	if status.Transient(name) {
+func (t *Tracker) cureOfSilence(r *Roster, name string) string {
+	if t.leavesBySilence(r, name) {
 		return fmt.Sprintf("it joined with a token, so it leaves the cluster after %s", protocol.TransientSilence)
 	}
 	return "if it is gone for good, forget it"
@@ -55,17 +55,21 @@ func (t *Tracker) saidGoodbye(name string) bool {
 	return last.Leaving && last.at >= t.heardAt(name)
 }
 
+// leavesBySilence is false for a joined replica that serves without proof, since that never grows too stale to answer.
+func (t *Tracker) leavesBySilence(r *Roster, name string) bool {
+	return status.Transient(name) && !r.Traits[name].Unbounded && !t.latest[name].Status.Unbounded
+}
+
 // gone reports whether a name is transient, and its process has stopped or has been silent for too long.
-func (t *Tracker) gone(name string, now time.Duration) bool {
-	return status.Transient(name) &&
-		(t.saidGoodbye(name) || now-max(t.heardAt(name), t.listening) >= protocol.TransientSilence)
+func (t *Tracker) gone(r *Roster, name string, now time.Duration) bool {
+	return status.Transient(name) && t.saidGoodbye(name) ||
+		t.leavesBySilence(r, name) && now-max(t.heardAt(name), t.listening) >= protocol.TransientSilence
 }
 
 // lingers reports whether a member that is gone may only be cut off, with a proof that still lets it answer reads. It
 // stays in the roster meanwhile, so that the next leader knows of it. Its last proof may be later than its last report.
 func (t *Tracker) lingers(r *Roster, name string, now time.Duration) bool {
-	unbounded := r.Traits[name].Unbounded || t.latest[name].Status.Unbounded
-	return !t.saidGoodbye(name) && (unbounded || now-max(t.heardAt(name), t.listening) < t.proofLife(r, name))
+	return !t.saidGoodbye(name) && now-max(t.heardAt(name), t.listening) < t.proofLife(r, name)
 }
 
 // proofLife is how long after it was last heard a process may answer reads.
@@ -86,7 +90,7 @@ func (t *Tracker) predecessorLingers(r *Roster, name string, now time.Duration) 
 // that were forgotten and readmitted.
 func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	for _, m := range r.Members {
-		if t.gone(m.Name, now) && t.lingers(r, m.Name, now) {
+		if t.gone(r, m.Name, now) && t.lingers(r, m.Name, now) {
 			names = append(names, m.Name)
 		} else if t.predecessorLingers(r, m.Name, now) {
 			names = append(names, "the earlier process of "+m.Name)
@@ -109,7 +113,7 @@ func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 // already dropped.
 func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
 	for _, m := range r.Members {
-		if !t.gone(m.Name, now) {
+		if !t.gone(r, m.Name, now) {
 			delete(t.missed, m.Name)
 			continue
 		}
@@ -128,7 +132,7 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 		return !member
 	})
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(t.latest)), maps.Keys(t.admissions)) {
-		if _, member := r.Member(name); member || !t.gone(name, now) {
+		if _, member := r.Member(name); member || !t.gone(r, name, now) {
 			continue
 		}
 		t.Drop(name)

@@ -288,3 +288,20 @@ func TestForgettingANameIsTheOperatorsWordThatItsEarlierProcessesAreGone(t *test
 	startAt("b/c/1/2/p")
 	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now))
 }
+
+func TestASilentJoinedReplicaThatServesWithoutProofIsShownUntilItIsForgotten(t *testing.T) {
+	const name = "web.abcdefgh"
+	l := newLeader(Limits{Hold: time.Hour})
+	_, err := l.admit(protocol.Join{Name: name, Role: status.Replica, Instance: 1, Unbounded: true})
+	require.NoError(t, err)
+	l.pass(100)
+	members, problems := l.tracker.Describe(&l.Roster, l.Limits, l.now)
+	require.Len(t, members, 1)
+	require.Len(t, problems, 1)
+	require.Contains(t, problems[0].Detail, "forget it")
+
+	l.ShutOut(decision.Forgotten{name})
+	l.ShutOut(nil)
+	l.pass(100)
+	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now), "nothing that the status leaves out holds a wait up for ever")
+}

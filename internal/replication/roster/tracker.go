@@ -213,7 +213,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		if r.Rules.Forgets(name) {
 			t.Drop(name)
 			continue
-		} else if t.gone(name, now) || a.Start < member.Start {
+		} else if t.gone(r, name, now) || a.Start < member.Start {
 			continue
 		}
 		if a.Start > member.Start || noted != member {
@@ -292,7 +292,7 @@ func (t *Tracker) Describe(
 	r *Roster, limits Limits, now time.Duration,
 ) (members []status.Member, problems []status.Problem) {
 	for _, m := range r.Members {
-		if t.gone(m.Name, now) {
+		if t.gone(r, m.Name, now) {
 			continue
 		}
 		member, silent := status.Member{Age: -1, Held: m.Held}, now-t.heardAt(m.Name)
@@ -313,7 +313,7 @@ func (t *Tracker) Describe(
 				m.Name, limits.Hold)})
 		} else if silent >= protocol.Silence {
 			problems = append(problems, status.Problem{Kind: status.Silent, About: m.Name, Detail: fmt.Sprintf(
-				"%s has not reported for %s; %s", m.Name, silent.Round(time.Second), cureOfSilence(m.Name))})
+				"%s has not reported for %s; %s", m.Name, silent.Round(time.Second), t.cureOfSilence(r, m.Name))})
 		}
 	}
 	for _, name := range t.Duplicates(now) {
