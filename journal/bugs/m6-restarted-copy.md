@@ -14,15 +14,18 @@ short, so the node replays it and takes the commit's shipment, whose stage is no
 **Fix.** A copy goes on from its last whole commit. A follower that is stopped saves the stage of one shipment whose entry
 it shows, and loads the rest by hash when it starts. The script passes: 315 MB are sent for 300.
 
-**What is left.** A crash, a second shipment, and one whose entry has yet to come. Only one stage at a time can be saved. A
-shipment that held that place while it arrived would block the fill, which it may itself be waiting for. Taking the place only
-once it is being unpacked, and saving every 30 s, would end that circle. But a fill of earlier commits or a resync would then wait for
-the whole import, to spare bytes after a crash, so it was not built.
+Against a crash it saves that stage every 30 s. Holding the one place for a saved stage would block the fill, which the shipment
+may itself be waiting for. So a checkpoint holds nothing, and a fill that needs the place drops it. After a kill at 80% of one commit of
+300 MB, 346 MB were sent in all, where adbe729a sent 554. Each was run once.
 
-**Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` in `internal/replication/follower`, which was the expected failure.
-`TestAShipmentGoesOnAfterACrash` is the one for what is left.
+**What is left.** A second shipment, and one whose entry has yet to come. The manifest has a place for only one saved stage. Before the
+entry, the next run has no gap to fill, and takes the shipment again from its first byte. Neither was tried.
 
-**Cost.** Such a stop waits for that stage to be synced.
+**Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` and `TestAShipmentIsSavedWhileItArrives` in `internal/replication/follower`, each
+seen to fail without its part, and `TestACheckpointOutlastsACrashAndSharesItsFilesWithNobody` in `internal/store`.
+`TestSeveralInterruptedShipmentsGoOnWhereTheyWere` is the expected failure.
 
-**Known issue.** A node that crashes while a recent big commit is arriving, or is stopped before that commit's entry has
-come, fetches the commit again from its start. So it does for all but one of several. Nothing is lost.
+**Cost.** Such a stop waits for that stage to be synced, and so does a long shipment every 30 s.
+
+**Known issue.** A node that is restarted while a big commit is arriving, and before that commit's entry has come, fetches the commit
+again from its start. So it does for all but one of several. Nothing is lost.

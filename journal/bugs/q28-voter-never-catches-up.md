@@ -20,11 +20,21 @@
 about a fifth of it carried nothing of use. The likely cause is that a queue which is 3 s old is dropped, and the entries behind the
 gap are refused.
 
-**Fix.** None. No protocol catches up over a link that the writes fill, and each further snapshot keeps the chunks of
-the last.
-Slowing the writes for its sake was weighed, but one narrow link would then set the pace of a sound majority. A window for each
-follower that fits its link could win back the fifth. It would only move the limit, and changes what every election and detour
-relies on, so it was not built.
+**Fix.** None. If the writes bring W new bytes a second that do not compress, and the link carries L, what the voter lacks grows by
+W - L a second under any protocol. For L below W only slower writes help, and one narrow link would then set the pace of a sound
+majority, which breaks "Available" for all to spare one voter. That is the case of the expected failure.
+
+**A try that failed.** To win back the fifth, the link for entries kept its queue however old it was. Each cell is one run of 70 s, on
+busy cores:
+
+| Link, KiB/s | Entries behind at the end, as it is | With the queue kept |
+|--:|---|---|
+| 600 | 104, at a steady 2.0 entries a second | 102; 2.7 a second at best, and one stall of about 10 s |
+| 900 | 28, and keeping pace | 73, with two stalls |
+
+It confirms the cause, but gains nothing, and no run caught up. The stalls are likely the outdated appends that the drop is there to
+shed. A window for each follower that fits its link would avoid both. Raft's library has one size for all, and a change there touches
+every election and detour, so it was not built.
 
 **Test.** `TestAWipedVoterCatchesUpOverALinkThatTheWritesFill` in `test/faults`, an expected failure.
 
