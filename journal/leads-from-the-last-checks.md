@@ -33,6 +33,5 @@ These were seen or suspected, and have not been reproduced or mended.
 - What signed reports cost with thousands of followers is not measured.
 - Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion;
   `OUT` parameters through real drivers.
-- `ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename.
 - `LOCATE` under the collations of languages, three rare orders, and a text against a `TIME` in a row differ from MySQL.
 - Mixed `USE` and `FORCE INDEX` hints are accepted, which MySQL refuses.

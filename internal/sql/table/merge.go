@@ -224,6 +224,9 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		return m.mergeFragments(ctx, base, ours, theirs)
 	case ours == nil && theirs == nil:
 		return m.checkGone(ctx, name, base)
+	case (ours == nil || theirs == nil) && isRespelt(base, cmp.Or(ours, theirs)):
+		m.root.set(name, nil)
+		return nil
 	case ours == nil || theirs == nil:
 		return m.clash("table %s: one side dropped it and the other changed it", name)
 	}
@@ -295,4 +298,11 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 
 func sameContents(a, b *contents) bool {
 	return a == b || a != nil && b != nil && a.addr == b.addr && !a.addr.IsZero()
+}
+
+// isRespelt reports whether a table differs from an earlier version only in how its schema is stored, as one of an
+// earlier release does after any ALTER TABLE has given it the notes of its types.
+func isRespelt(old, later *contents) bool {
+	return old != nil && old.layout.Addr != later.layout.Addr && rowsIn(old) == rowsIn(later) &&
+		old.autoIncrement == later.autoIncrement && old.artifacts == later.artifacts
 }

@@ -1,0 +1,42 @@
+package table
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+func TestATableThatOnlyGotTheNotesOfItsTypesMayBeDroppedByTheOtherSide(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(chunk.Addr{})
+	s.must("CREATE TABLE t (id INT PRIMARY KEY, opens TIME)", "INSERT INTO t VALUES (1, '09:00')")
+	table, err := s.get(s.ctx, "t")
+	require.NoError(t, err)
+	table = table.copy()
+	message := *table.layout.Message
+	message.Columns = slices.Clone(message.Columns)
+	message.Columns[1].SQLType = "time" // without a note, as release 9cc68fa stored it
+	table.layout, err = layout.Parse(message.Encode())
+	require.NoError(t, err)
+	s.set("t", table)
+	base := s.flush()
+	noted := f.commit(base, "CREATE INDEX k ON t (opens)", "DROP INDEX k ON t")
+	require.NotEqual(t, base, noted)
+	edited := f.commit(noted, "UPDATE t SET opens = '10:00'")
+
+	for _, removal := range []string{"DROP TABLE t", "RENAME TABLE t TO u"} {
+		gone := f.commit(base, removal)
+		for _, sides := range [][2]chunk.Addr{{noted, gone}, {gone, noted}} {
+			merged, err := Winners{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: sides[0], Theirs: sides[1]})
+			require.NoError(t, err)
+			assert.Equal(t, gone, merged)
+		}
+		_, err := Winners{}.Merge(s.ctx, f.store, Branches{Base: base, Ours: edited, Theirs: gone})
+		assert.ErrorContains(t, err, "one side dropped it")
+	}
+}
