@@ -24,4 +24,4 @@ among the tokens.
 **Test.** `TestAViewMeansTheSameAfterADumpAndALoadElsewhere` and its neighbours in
 `internal/sql/server/dumpedviews_test.go`. It fails without the fix.
 
-**Cost.** A restated result without an alias has another name after the load.
+**Cost.** It caused [a regression](view-of-reserved-name-stops-dump.md), which is mended.

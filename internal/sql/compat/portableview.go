@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +27,7 @@ func PortableView(ctx *sql.Context, view sql.ViewDefinition) (sql.ViewDefinition
 	if err != nil {
 		return view, nil //nolint:nilerr // a broken view is shown as it is stored
 	}
-	text := view.CreateViewStatement
+	text, names := view.CreateViewStatement, namesOfResults(meant)
 	if options.AnsiQuotes || options.PipesAsConcat {
 		text = inDefaultMode(text, options)
 		restated, err := parseView(ctx, text, sqlparser.ParserOptions{})
@@ -41,7 +42,56 @@ func PortableView(ctx *sql.Context, view sql.ViewDefinition) (sql.ViewDefinition
 	if text == view.CreateViewStatement {
 		return view, nil
 	}
-	return sql.ViewDefinition{Name: view.Name, CreateViewStatement: text}, nil
+	return sql.ViewDefinition{Name: view.Name, CreateViewStatement: withNames(ctx, text, names)}, nil
+}
+
+// namesOfResults is nil for a view that lists its columns, or whose names could not be listed.
+func namesOfResults(statement sqlparser.Statement) (names []string) {
+	create, creates := statement.(*sqlparser.DDL)
+	if !creates || create.ViewSpec == nil || len(create.ViewSpec.Columns) > 0 {
+		return nil
+	}
+	var first *sqlparser.Select
+	for query := create.ViewSpec.ViewExpr; first == nil; {
+		switch q := query.(type) {
+		case *sqlparser.Select:
+			first = q
+		case *sqlparser.SetOp:
+			query = q.Left
+		case *sqlparser.ParenSelect:
+			query = q.Select
+		default:
+			return nil
+		}
+	}
+	for _, result := range first.SelectExprs {
+		aliased, ok := result.(*sqlparser.AliasedExpr)
+		if !ok {
+			return nil
+		}
+		name := cmp.Or(aliased.As.String(), aliased.InputExpression)
+		if column, ok := aliased.Expr.(*sqlparser.ColName); ok && aliased.As.IsEmpty() {
+			name = column.Name.String()
+		}
+		if name == "" || len(name) > sql.MaxIdentifierLength {
+			return nil
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// withNames lists a view's columns if restating has renamed one, since a result without an alias is named by its text.
+func withNames(ctx *sql.Context, text string, names []string) string {
+	statement, err := parseView(ctx, text, sqlparser.ParserOptions{})
+	if err != nil || names == nil || slices.Equal(names, namesOfResults(statement)) {
+		return text
+	}
+	tokens, rest := tokenize(text, sqlparser.ParserOptions{})
+	if as := slices.IndexFunc(tokens, func(token Token) bool { return token.Kind == sqlparser.AS }); as >= 0 {
+		tokens[as].source = " " + listOfColumns(names) + tokens[as].source
+	}
+	return sourceOf(tokens) + rest
 }
 
 func parseView(ctx *sql.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, error) {
@@ -149,6 +199,7 @@ func withoutHome(ctx *sql.Context, text, home string) string {
 			return text
 		}
 		tokens[place].source, tokens[place+1].source = "", ""
+		tokens[place+2].source = quoteName(tokens[place+2].Value) // only after a dot may a reserved word go unquoted
 		if tokens[place-1].Kind != '(' {
 			tokens[place].source = " "
 		}

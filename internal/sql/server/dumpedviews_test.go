@@ -14,7 +14,8 @@ func TestAViewMeansTheSameAfterADumpAndALoadElsewhere(t *testing.T) {
 	for _, database := range []string{"shop", "copy"} {
 		maker.must("CREATE DATABASE "+database, "USE "+database,
 			"CREATE TABLE t (id INT PRIMARY KEY, a TEXT, `b\"` TEXT)", "CREATE TABLE shop (id INT PRIMARY KEY)",
-			"INSERT INTO t VALUES (1, 'Ann', 'Lee')", "INSERT INTO shop VALUES (1)")
+			"INSERT INTO t VALUES (1, 'Ann', 'Lee')", "INSERT INTO shop VALUES (1)",
+			"CREATE TABLE `order` (id INT PRIMARY KEY)", "CREATE VIEW `dual` AS SELECT id FROM t")
 	}
 	maker.must("USE shop", "SET sql_mode = 'ANSI'")
 	for _, query := range []string{
@@ -23,6 +24,7 @@ func TestAViewMeansTheSameAfterADumpAndALoadElsewhere(t *testing.T) {
 		`SELECT CASE WHEN id THEN a || 'x' END || CASE id WHEN 1 THEN 'y' END AS x FROM t`,
 		`SELECT shop.t.id, COUNT(*) OVER () AS n FROM shop.t`,
 		`SELECT shop.id FROM shop.shop JOIN (SHOP . t) ON shop.id = t.id UNION ALL SELECT id FROM "shop".t`,
+		`SELECT COUNT(shop.order.id) AS n FROM shop.order UNION ALL SELECT COUNT(*) FROM shop.dual WHERE id < 0 OR id`,
 		`WITH w AS (SELECT id FROM shop.t) SELECT (SELECT MAX(id) FROM shop.t) AS m, id FROM w`,
 	} {
 		maker.must("CREATE OR REPLACE VIEW v AS " + query)
@@ -57,4 +59,15 @@ func TestAViewThatCannotBeRestatedIsNotShownWithAnotherMeaning(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("SET sql_mode = 'PIPES_AS_CONCAT'", "CREATE VIEW v AS SELECT ~id || 1 AS x FROM t")
 	c.refused("SHOW CREATE VIEW v", 1235, "CONCAT")
+}
+
+func TestARestatedViewKeepsTheNamesOfItsColumns(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("SET sql_mode = 'PIPES_AS_CONCAT'",
+		"CREATE VIEW v AS SELECT db.t.id, db.t.v + 1, id || 'x', 'y', 1 AS one FROM db.t UNION SELECT 0, 0, 0, 0, 0")
+	const names = "SELECT column_name FROM information_schema.columns WHERE table_name = 'v' ORDER BY ordinal_position"
+	want := c.ask(names)
+	create, _, _ := strings.Cut(strings.TrimPrefix(c.ask("SHOW CREATE VIEW v"), "v,"), ",utf8mb4")
+	c.must("SET sql_mode = DEFAULT", "DROP VIEW v", create)
+	c.expect(names, want)
 }
