@@ -122,3 +122,16 @@ func TestALimitedUsersMirrorFollowsDeletes(t *testing.T) {
 		})
 	}
 }
+
+func TestANewGrantPausesNoMirrorThatWithholdsADelete(t *testing.T) {
+	s, v := clusterNode(t), newGroup(t).start(t.TempDir(), nil)
+	s.serveFeed()
+	s.grant("main", "topic")
+	v.insist(s.limitedURL(), true)
+	remotetest.Point(t, s, atlas, mainRef, chunk.Addr{})
+	v.await(mirror.Failing, "stays here as the default")
+	refs := refsOf(t, v)
+	s.grant("main", "topic", "draft")
+	remotetest.Point(t, s, atlas, draft, s.main)
+	require.False(t, v.pausesOrLeaves(refs))
+}

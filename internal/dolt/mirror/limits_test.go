@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -51,4 +52,18 @@ func TestARestoreThatLostOnlyNewBranchesIsNotFollowed(t *testing.T) {
 		s.dolt.collect()
 	})
 	knownbug.Open(t, "q1-restore-looks-like-collection", func(t require.TestingT) { require.True(t, paused) })
+}
+
+// The feed hides the delete of a ref that its reader may no longer read, so this source answers as for a revoke alone.
+func TestADeleteBeforeTheRevokeOfItsGrantIsFollowed(t *testing.T) {
+	s, v := clusterNode(t), newGroup(t).start(t.TempDir(), nil)
+	s.grant("main", "topic")
+	v.insist(s.limitedURL(), true)
+	refs := refsOf(t, v)
+	v.unwatched(func() {
+		remotetest.Point(t, s, atlas, topic, chunk.Addr{})
+		s.grant("main")
+	})
+	paused := v.start(t.TempDir(), nil).pausesOrLeaves(refs)
+	knownbug.Open(t, "delete-then-revoke-pauses-mirror", func(t require.TestingT) { require.False(t, paused) })
 }

@@ -107,29 +107,21 @@ func (c *client) readFeed(ctx context.Context, after *reflog.Position) (page fee
 }
 
 // checkHidden refuses the deletes that the feed does not tell of, if the source may have begun to hide refs from the mirror.
-func (c *copier) checkHidden(moves []ingest.Move, next *synced, was, at cursor, deleted map[string]bool) error {
+func (c *copier) checkHidden(moves []ingest.Move, was, at cursor, deleted map[string]bool) error {
 	if c.caution == refuseNothing || at.Cluster != was.Cluster || at.Grants == "" || at.Grants == was.Grants {
 		return nil
 	}
 	var hidden []string
-	note := func(ref string) {
-		if !deleted[ref] {
-			hidden = append(hidden, describeRef(ref))
-		}
-	}
 	for _, move := range moves {
-		if move.To.IsZero() {
-			note(move.Ref)
+		if move.To.IsZero() && !deleted[move.Ref] {
+			hidden = append(hidden, describeRef(move.Ref))
 		}
-	}
-	for _, u := range putOffDeletes(next.withheld) {
-		note(u.Name)
 	}
 	if len(hidden) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: its user's grants at the source have changed, and it seems that the user may no longer read %s",
-		ErrWouldLose, listSome(hidden, ", "))
+	return fmt.Errorf("%w: its user's grants at the source have changed, and the user may no longer read %s, "+
+		"or see whether it was deleted", ErrWouldLose, listSome(hidden, ", "))
 }
 
 // renew has a write give a new incarnation to each ref that exists here and in next, but was deleted in between.
