@@ -108,6 +108,7 @@ type Group struct {
 	prepared   preparedWrites
 	rooms      rooms
 	contests   contests
+	lull       lull
 	troubles   troubles
 
 	// heard is closed once the followers have had their chance to contradict a group that has just started.

@@ -83,7 +83,7 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		_ = g.leading(func(t *term) { t.voters[from] = voterStatus{Node: node, at: time.Now()} })
 		return err
 	case kindContest:
-		return g.contests.receive(body)
+		return g.receiveContest(body)
 	case kindBulletin:
 		news, err := peer.Decode[bulletin](body)
 		g.takeBulletin(news)

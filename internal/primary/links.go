@@ -28,7 +28,7 @@ const (
 	kindReports  // to the leader: []protocol.Report
 	kindStatus   // to the leader: status.Node
 	kindBulletin // from the leader: a bulletin
-	kindContest  // a database and the name of a ref
+	kindContest  // a database and the name of a ref, or none and the length of a lull
 )
 
 const (

@@ -44,6 +44,10 @@ func (g sequencer) Contest(ref reflog.Ref) {
 		return
 	}
 	g.contests.note(ref)
+	g.postContest(ref)
+}
+
+func (g *Group) postContest(ref reflog.Ref) {
 	notice := frame{kind: kindContest, body: codec.AppendBytes(codec.AppendBytes(nil, ref.Database), ref.Name)}
 	for _, name := range g.standing().others() {
 		g.links.post(linkKey{name: name}, notice)
@@ -74,12 +78,17 @@ func (c *contests) note(ref reflog.Ref) {
 	c.noted[ref] = time.Now()
 }
 
-func (c *contests) receive(body []byte) error {
+func (g *Group) receiveContest(body []byte) error {
 	r := codec.NewReader(body)
 	ref := reflog.Ref{Database: string(r.Bytes()), Name: string(r.Bytes())}
-	err := r.Close()
-	if err == nil {
-		c.note(ref)
+	if err := r.Close(); err != nil {
+		return err
 	}
+	if ref.Database != "" {
+		g.contests.note(ref)
+		return nil
+	}
+	length, err := time.ParseDuration(ref.Name)
+	g.lull.begin(length)
 	return err
 }

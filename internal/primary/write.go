@@ -30,6 +30,9 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 	if staged != nil && !isOwn {
 		return 0, errors.New("the stage is not from this node")
 	}
+	if err := g.awaitLull(ctx, p); err != nil {
+		return 0, err
+	}
 	p, err := g.checkAhead(ctx, p)
 	if err != nil {
 		return 0, err

@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a model's search for the false refusals of [k10](k10-stale-mirror.md), at b8a9ce9.
 
@@ -14,7 +14,11 @@ s.
 writer read the log. It needs one round of the voters without a delete.
 
 **Fix.** A mirror's entry swaps its cursor, which shuts out a late or repeated creation by itself, so it drops that
-condition. A push has nothing of the kind. Dropping the condition there would let a request whose outcome was unknown
+condition. A push has nothing of the kind, and keeps it. After three refusals it asks all voters to put off deletes for the time of
+three more tries, and at most 2 s (`internal/primary/lulls.go`). That is only for fairness, and no rule of the log changes. With 100 ms
+between the voters and 40 deletes a second, a push had not ended after 25 s. With the fix six took 3 to 7 s each.
+
+**Ways that were not taken.** Dropping the condition for a push would let a request whose outcome was unknown
 land after a delete. Looking up the deleted names when the command is applied would differ between voters that have
 pruned differently. Keeping the last delete for each of some hundred hashes of names would do, but it is new replicated
 state that voters of 9cc68fa drop, and voters that disagreed on it would make different entries. A fence that every
@@ -28,9 +32,7 @@ write at risk for a wait that needs dozens of deletes a second, and loses nothin
 
 **Test.** `TestDeletesInOtherDatabasesDoNotHoldAMirrorUp` in `internal/dolt/mirror`, seen to fail without the fix, and
 `TestADeposedLeadersCreationDoesNotOutliveALaterDelete` beside it. `TestDeletesInOtherDatabasesDoNotHoldAPushUp` in
-`internal/dolt/remote` is the expected failure for what is left.
+`internal/dolt/remote` was the expected failure, and was seen to fail without the lull. `internal/primary/lulls_test.go` tests the voters' part.
 
-**Cost.** None.
-
-**Known issue.** A `dolt push` or a single copy that creates a branch waits, and may fail, while other branches are
-deleted several times in each round trip between the voters. Create the branch in SQL first, or push after the clean-up.
+**Cost.** While such a push starves, a delete waits up to 2 s. The request travels as a notice that earlier releases take and ignore, so their
+voters do not give way. Nor is a lull long enough if the voters are much over 300 ms apart.

@@ -13,6 +13,10 @@
 **Fix.** None is possible on this route: no request ever names the deleted branch, or lists Dolt's refs. A mirror has no such
 loss.
 
+That was shown with Dolt 2.3.0. Two copies of a server each lost their remote for a while, and then made the same commit. Only one
+deleted a branch during the outage. What they had written to their remotes was the same in every file's name and bytes. So a
+remote that deleted the branch for the one would also delete the other's live branch.
+
 **Test.** `TestADeleteThatDoltFailedToPushArrivesWithTheNextPush` in `internal/dolt/remote/limits_test.go`, an expected failure.
 
 **Cost.** None.

@@ -29,5 +29,5 @@ source then has the root and the chunks of a forced move.
 
 **Cost.** One more request for each new root of another cluster.
 
-**Known issue.** A mirror of a `file://` remote, or of a Dolt server that collects during an outage, can merge a delete and a
+**Known issue.** A mirror of a `file://` remote, or of a source that collects or prunes its log during an outage, can merge a delete and a
 re-creation into one move. Follow a Dolt server or another cluster.

@@ -19,4 +19,4 @@ mirror is given another user. Demanding every delete of the feed would stop mirr
 that showed it passes.
 
 **Cost.** One more field in those stamps and in the cursor, which earlier releases ignore. Both clusters need this release. A true delete
-pauses the mirror if the grants changed in the same gap, and the feed no longer tells of it.
+pauses the mirror if the grants changed in the same gap, and the feed is pruned or [now hides it](delete-then-revoke-pauses-mirror.md).

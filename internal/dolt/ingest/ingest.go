@@ -14,6 +14,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
@@ -28,8 +29,13 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// maxTries bounds how often a write gives way to deletes of other refs.
-const maxTries = 100
+const (
+	// maxTries bounds how often a write gives way to deletes of other refs. After patientTries it asks them to wait.
+	maxTries     = 100
+	patientTries = 3
+	// lullTries is for how many tries' time they wait. The first may still meet deletes that were on their way.
+	lullTries = 3
+)
 
 // Reasons for which a write is not made, after which the writer should look at the refs again.
 var (
@@ -137,7 +143,8 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (refl
 		}
 	}
 	w.Since = view.Head().Position
-	for range maxTries {
+	began := time.Now()
+	for try := 1; try <= maxTries; try++ {
 		if !w.Fenced {
 			// Zero would mean no guard, but nothing can be deleted before position 2.
 			proposal.NoTombstoneSince = max(w.Since, 1)
@@ -148,6 +155,10 @@ func (w Write) Submit(ctx context.Context, node repo.Node, view repo.View) (refl
 		if !conflict && !errors.Is(err, reflog.ErrTombstoneSince) {
 			return position, err
 		}
+		if !conflict && try >= patientTries {
+			node.Sequencer().HoldDeletes(lullTries * time.Since(began))
+		}
+		began = time.Now()
 		if position, err = w.catchUp(ctx, node); position != 0 || err != nil {
 			return position, err
 		}

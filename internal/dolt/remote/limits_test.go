@@ -7,7 +7,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
-	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 )
 
 // With @@dolt_replicate_to_remote, Dolt drops a push that fails. Its next one edits the remote's own map of refs.
@@ -19,12 +18,4 @@ func TestADeleteThatDoltFailedToPushArrivesWithTheNextPush(t *testing.T) {
 	c.expect(true, c.prepare(targets{mainRef: later}))
 	refs := w.refs()
 	knownbug.Open(t, "q32-push-on-write-loses-delete", func(t require.TestingT) { require.NotContains(t, refs, topic) })
-}
-
-func TestDeletesInOtherDatabasesDoNotHoldAPushUp(t *testing.T) {
-	w := newWorld(t, 0)
-	push := w.open("writer").prepare(targets{"refs/heads/fresh": w.main})
-	remotetest.DeleteDuringEachWrite(t, w.Node, atlas)
-	_, err := push()
-	knownbug.Open(t, "deletes-elsewhere-starve-creation", func(t require.TestingT) { require.NoError(t, err) })
 }

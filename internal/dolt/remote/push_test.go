@@ -3,6 +3,7 @@ package remote_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -117,6 +118,25 @@ func TestADeleteOfAnotherRefDuringTheCommitIsNoObstacle(t *testing.T) {
 		return nil
 	}})
 	c.expect(true, c.prepare(targets{topic: w.main}))
+	require.Contains(t, w.refs(), topic)
+}
+
+func TestDeletesInOtherDatabasesDoNotHoldAPushUp(t *testing.T) {
+	w := newWorld(t, 0)
+	push := w.open("writer").prepare(targets{topic: w.main})
+	var held atomic.Bool
+	w.SetFaults(repotest.Faults{
+		HoldDeletes: func() { held.Store(true) },
+		BeforeSubmit: func(p *reflog.Proposal) error {
+			if p.Database == atlas && !held.Swap(false) {
+				remotetest.Point(t, w.Node, "other", topic, w.main)
+				remotetest.Point(t, w.Node, "other", topic, chunk.Addr{})
+			}
+			return nil
+		},
+	})
+	_, err := push()
+	require.NoError(t, err)
 	require.Contains(t, w.refs(), topic)
 }
 

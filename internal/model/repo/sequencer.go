@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -23,6 +24,9 @@ type Sequencer interface {
 	// Contest tells all voters that several of them write a ref. Contested is then true for a few seconds.
 	Contest(ref reflog.Ref)
 	Contested(ref reflog.Ref) bool
+	// HoldDeletes asks all voters to put off the writes that delete a ref, so that a creation with NoTombstoneSince can land.
+	// They do so for that long, or at most for a few seconds.
+	HoldDeletes(length time.Duration)
 	// AskLeader has the leader answer a question. The chunks that moves need go along from stage, which may be nil.
 	// It fails with ErrNotAsked, or else with an *UnansweredError.
 	AskLeader(ctx context.Context, q Question, stage Stage, moves ...reflog.Update) (Answer, error)

@@ -44,6 +44,8 @@ type Faults struct {
 	AfterSubmit error
 	// Fence stands for the landing of the writes whose outcome was unknown.
 	Fence func() error
+	// HoldDeletes is told of each such request.
+	HoldDeletes func()
 	// Spread stands for the other voters' fetching what a write builds on.
 	Spread func(context.Context, []chunk.Addr) error
 }

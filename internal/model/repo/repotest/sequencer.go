@@ -3,6 +3,7 @@ package repotest
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -35,6 +36,12 @@ func (sequencer) Contested(reflog.Ref) bool { return false }
 func (sequencer) Serve(repo.Answerer)       {}
 func (sequencer) TermOver(uint64) bool      { return false }
 func (sequencer) Tenure() uint64            { return 0 }
+
+func (s sequencer) HoldDeletes(time.Duration) {
+	if hold := s.node.faults.Load().HoldDeletes; hold != nil {
+		hold()
+	}
+}
 
 func (s sequencer) Fence(context.Context) error {
 	if fence := s.node.faults.Load().Fence; fence != nil {

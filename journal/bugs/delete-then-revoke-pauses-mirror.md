@@ -1,0 +1,28 @@
+# Deleting a branch at the source cluster, and then revoking its grant, pauses the mirror
+
+- **Root:** 4
+- **Grade:** 3
+- **State:** partly fixed
+
+**Found by** an independent, model-run test of [a fresh fix](source-grant-deletes-branches.md), at ee2addfa. No release had it.
+
+**How it showed.** The mirror's user had a grant for each branch. One was deleted and its grant revoked before the mirror looked. It paused.
+So it did at any change of the grants while a delete of the default branch was withheld.
+
+**Cause.** After a change of the grants each delete must be in the source's feed. That shows only the refs that its reader may read now. And
+a withheld delete lies before the part of the feed that is read.
+
+**Fix.** A withheld delete is no longer judged. If the default branch is hidden, the mirror shows as failing and keeps it.
+
+**What is left.** The source rightly tells a user nothing of a ref that the user may not read. So it answers alike whether the branch was
+deleted and then hidden, or only hidden. To tell them apart, its feed would have to show changes by grants that are gone, or say
+whether a hidden ref exists. Either takes back a promise about rights. The earlier fix stays, since to delete live branches
+on every replica unasked is the worse fault.
+
+**Test.** `TestANewGrantPausesNoMirrorThatWithholdsADelete` in `internal/dolt/mirror/clusters_test.go`, seen to fail without the fix.
+`TestADeleteBeforeTheRevokeOfItsGrantIsFollowed` in `limits_test.go` is the expected failure for what is left.
+
+**Cost.** None.
+
+**Known issue.** A mirror of another cluster pauses if a branch is deleted there, and its user loses the grant for that branch before the
+mirror has seen the delete. Revoke it once the mirror has caught up, or go on with `mirror --follow --yes`.
