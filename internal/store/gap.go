@@ -195,10 +195,10 @@ func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 			return gap, err
 		}
 		if s.opts.KeepHistory && logged.position > floor {
-			if !lost[logged.Old] {
+			if !lost.excuses(logged.Old, logged.position) {
 				add(logged.Old)
 			}
-			if !lost[logged.New] {
+			if !lost.excuses(logged.New, logged.position) {
 				add(logged.New)
 				continue
 			}

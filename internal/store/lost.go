@@ -8,19 +8,29 @@ import (
 )
 
 // A promotion may give up commits that no surviving node has. The log goes on naming them, and the first entry of the
-// new epoch lists them. A store is whole without them, unless a live ref comes to point at one again.
+// new epoch lists them. A store is whole without them, unless a later entry names one again.
+
+// givenUp has the position of the last entry that lists each such commit.
+type givenUp map[chunk.Addr]reflog.Position
+
+func (g givenUp) add(entry *reflog.Entry) {
+	for _, target := range entry.Lost {
+		g[target] = max(g[target], entry.Position)
+	}
+}
+
+// excuses reports whether the entry at a position may lack a target. A later one has brought the commit anew.
+func (g givenUp) excuses(target chunk.Addr, at reflog.Position) bool { return at <= g[target] }
 
 // lostTargets returns what the promotions in the log have given up.
-func (v *View) lostTargets() (map[chunk.Addr]bool, error) {
-	lost, oldest := map[chunk.Addr]bool{}, v.state.saved.oldest()
+func (v *View) lostTargets() (givenUp, error) {
+	lost, oldest := givenUp{}, v.state.saved.oldest()
 	for epoch := v.Head().Epoch; epoch.Start > oldest; {
 		first, err := v.entryAt(epoch.Start)
 		if err != nil {
 			return nil, err
 		}
-		for _, target := range first.Lost {
-			lost[target] = true
-		}
+		lost.add(first)
 		if first.After() <= oldest {
 			break
 		}
@@ -50,9 +60,7 @@ func (s *Store) neededTargets(records []Record) (targets []chunk.Addr, _ error) 
 		return nil, err
 	}
 	for _, r := range records {
-		for _, target := range r.Entry.Lost {
-			lost[target] = true
-		}
+		lost.add(r.Entry)
 	}
 	for _, r := range records {
 		targets = append(targets, loggedTargets(r.Entry, lost)...)
@@ -61,6 +69,8 @@ func (s *Store) neededTargets(records []Record) (targets []chunk.Addr, _ error) 
 }
 
 // loggedTargets lists the targets of an entry that a store with history must have.
-func loggedTargets(entry *reflog.Entry, lost map[chunk.Addr]bool) []chunk.Addr {
-	return slices.DeleteFunc(append(entry.OldTargets(), entry.Targets()...), func(a chunk.Addr) bool { return lost[a] })
+func loggedTargets(entry *reflog.Entry, lost givenUp) []chunk.Addr {
+	return slices.DeleteFunc(append(entry.OldTargets(), entry.Targets()...), func(target chunk.Addr) bool {
+		return lost.excuses(target, entry.Position)
+	})
 }

@@ -99,6 +99,7 @@ func TestSuite(t *testing.T) {
 	expectRoundedQuotients()
 	expectOurJoins()
 	expectSpeltOutViews()
+	expectViewsToNeedNoMode()
 	expectNullToKeepAUnionsType()
 	dropUnsupported(&queries.OnUpdateExprScripts)
 	dropUnsupported(&queries.JsonScripts)
@@ -183,6 +184,17 @@ func expectSpeltOutViews() {
 	for _, script := range slices.Concat(queries.InfoSchemaScripts, queries.ViewScripts) {
 		for _, assertion := range script.Assertions {
 			spellOut(assertion.Query, assertion.Expected)
+		}
+	}
+}
+
+// expectViewsToNeedNoMode has a view that was made under ANSI_QUOTES shown with backticks, so that its dump loads.
+func expectViewsToNeedNoMode() {
+	for _, script := range queries.AnsiQuotesTests {
+		for _, assertion := range script.Assertions {
+			if assertion.Query == "show create table view1;" {
+				assertion.Expected[0][1] = strings.ReplaceAll(assertion.Expected[0][1].(string), `"`, "`")
+			}
 		}
 	}
 }
