@@ -156,7 +156,7 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		if freed == nil {
 			// What follows must see the work of the last holder, whose last write may still be on its way.
 			s := sessionOf(ctx)
-			if err := s.engine.repo.Settle(ctx, vcs.AllDoubts); err != nil {
+			if err := l.awaitLastHolder(ctx, s.engine.repo); err != nil {
 				l.all.Release(name)
 				return nil, err
 			}
@@ -176,6 +176,17 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// awaitLastHolder also covers a holder at the last process, or at another node, whose write the leader has logged.
+func (l *namedLocks) awaitLastHolder(ctx context.Context, r *vcs.Repo) error {
+	if !l.all.Fenced.Load() {
+		if err := l.node.Sequencer().Fence(ctx); err != nil { // whose own outcome is of no concern
+			return fmt.Errorf("%w: a write of the last holder may still land: %s", repo.ErrStale, err.Error())
+		}
+		l.all.Fenced.Store(true)
+	}
+	return r.Settle(ctx, vcs.AllDoubts)
 }
 
 func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {

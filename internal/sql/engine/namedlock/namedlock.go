@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -43,6 +44,9 @@ func (t *Table) Of(tenure uint64) *Tenure {
 
 // Tenure has the locks of one tenure.
 type Tenure struct {
+	// Fenced is set once the writes of the holders before the tenure, which this process may not know of, have landed.
+	Fenced atomic.Bool
+
 	mu   sync.Mutex
 	held map[string]*heldLock
 	// awaited has the name of the lock that each waiting session wants.
