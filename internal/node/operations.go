@@ -89,7 +89,8 @@ func holdsFiles(dir string) bool {
 
 func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {
 	dir := filepath.Clean(request.Dir)
-	if inside, _ := filepath.Rel(i.Config().Data, dir); !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
+	inside, _ := filepath.Rel(withoutLinks(i.Config().Data), withoutLinks(dir))
+	if !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
 		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory",
 			request.Dir)
 	}
@@ -112,6 +113,17 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 	}
 	head, err := seed(ctx, dir)
 	return httpapi.Seeded{Dir: dir, Mark: head.Mark, Outdated: outdated}, err
+}
+
+// withoutLinks resolves the part of a path that exists.
+func withoutLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(withoutLinks(parent), filepath.Base(path))
+	}
+	return path
 }
 
 func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest) ([]primary.Voter, error) {

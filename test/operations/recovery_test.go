@@ -136,3 +136,15 @@ func TestRestoreTheWholeClusterFromABackup(t *testing.T) {
 	awaitPlaces(t, "1,2,5,6,7", c.Nodes()...)
 	assert.Equal(t, promoted.Epoch, awaitHealthy(t, ahead).Cluster.Epoch)
 }
+
+func TestNoBackupIsMadeInsideTheDataThroughALink(t *testing.T) {
+	t.Parallel()
+	n := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	cfg, err := config.Load(n.Config)
+	require.NoError(t, err)
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(cfg.Data, link))
+	for _, data := range []string{cfg.Data, link} {
+		assert.Contains(t, exits(t, 1, "seed", "--node", n.HTTP, filepath.Join(data, "rehearsal", "monday")), "outside")
+	}
+}
