@@ -2,8 +2,13 @@ package compat
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 func init() {
@@ -14,9 +19,61 @@ func init() {
 }
 
 func typed[T sql.Aggregation](name string, build func(sql.Expression) T) sql.Function {
-	return sql.Function1{Name: name, Fn: func(_ *sql.Context, e sql.Expression) sql.Expression {
-		return typedAggregate{build(e)}
+	return sql.Function1{Name: name, Fn: func(ctx *sql.Context, e sql.Expression) sql.Expression {
+		return typedAggregate{build(withPlacesOfChoice(ctx, e))}
 	}}
+}
+
+// withPlacesOfChoice gives each value of an IF or a CASE the places of all its branches, which an aggregate's result has.
+func withPlacesOfChoice(ctx *sql.Context, e sql.Expression) sql.Expression {
+	switch e := e.(type) {
+	case *expression.DistinctExpression:
+		return expression.NewDistinctExpression(withPlacesOfChoice(ctx, e.Child))
+	case tagged:
+		return tagged{withPlacesOfChoice(ctx, e.Expression), e.tag}
+	}
+	if e.Resolved() && e.Type(ctx).Equals(types.InternalDecimalType) {
+		if places, known := placesOfChoice(ctx, e); known && places < types.DecimalTypeMaxScale {
+			return castTo(e, digitCount{types.DecimalTypeMaxPrecision, places}.decimalType())
+		}
+	}
+	return e
+}
+
+// placesOfChoice follows the places that a type does not tell through nested choices, sums and products.
+func placesOfChoice(ctx *sql.Context, e sql.Expression) (places int32, known bool) {
+	typ := operandType(ctx, e)
+	if !typ.Equals(types.InternalDecimalType) {
+		places, known = coerce.Places(typ)
+		return places, known && !types.IsFloat(typ)
+	}
+	var parts []sql.Expression
+	multiplies := false
+	switch e := e.(type) {
+	case *expression.Case:
+		parts = resultsOfCase(e)
+	case *function.If:
+		parts = e.Children()[1:]
+	case *cast:
+		parts = e.Children()
+	case *formulaCall:
+		multiplies = e.name == operators[sqlparser.MultStr].names
+		if multiplies || e.name == negationFunction || e.name == operators[sqlparser.PlusStr].names ||
+			e.name == operators[sqlparser.MinusStr].names {
+			parts = e.args
+		}
+	}
+	for _, part := range parts {
+		own, known := placesOfChoice(ctx, part)
+		if !known {
+			return 0, false
+		}
+		if multiplies {
+			own += places
+		}
+		places = max(places, own)
+	}
+	return places, len(parts) > 0
 }
 
 // typedAggregate is one of the engine's SUM, AVG, MIN and MAX, with the type that MySQL gives it.

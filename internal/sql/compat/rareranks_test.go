@@ -1,0 +1,34 @@
+package compat_test
+
+import (
+	"testing"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+func TestRareComparisonsOfTextsGoByMySQLsRules(t *testing.T) {
+	open := func(query, want string) compattest.Case {
+		return compattest.Case{Query: query, Want: want, OpenBug: "rare-comparisons-of-texts-differ"}
+	}
+	compattest.Run(t, []string{
+		"CREATE TABLE t (name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, exact VARCHAR(9), at TIME, written VARCHAR(9))",
+		"INSERT INTO t VALUES ('Red', 'red', '09:05:00', '9:05')",
+	},
+		open("SELECT name = CAST('red' AS CHAR) FROM t", "0"),
+		open("SELECT CASE name WHEN 'RED' THEN 1 WHEN exact THEN 2 END FROM t", "NULL"),
+		open("SELECT FIELD('RED', name) FROM t", "0"),
+		open("SELECT COUNT(*) FROM t JOIN JSON_TABLE('[\"red\"]', '$[*]' COLUMNS (n VARCHAR(9) PATH '$')) x ON n = name", "0"),
+		open("SELECT LOCATE('c', 'ach' COLLATE utf8mb4_czech_ci)", "0"),
+		open("SELECT at = written FROM t", "0"))
+}
+
+func TestAViewKeepsItsMakersCollation(t *testing.T) {
+	compattest.Run(t, []string{
+		"SET collation_connection = 'utf8mb4_0900_ai_ci'",
+		"CREATE VIEW loose AS SELECT 'Open' = 'open' AS same",
+		"CREATE VIEW settled AS SELECT 'Open' = 'open' COLLATE utf8mb4_0900_ai_ci AS same",
+		"SET collation_connection = 'utf8mb4_0900_bin'",
+	},
+		asked("SELECT same FROM settled", "1"),
+		compattest.Case{Query: "SELECT same FROM loose", Want: "1", OpenBug: "view-follows-readers-collation"})
+}
