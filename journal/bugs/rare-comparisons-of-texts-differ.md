@@ -22,7 +22,7 @@ three match there too. A `TIME` that Dolt created has six places, so as a text i
 
 **Cost.** None.
 
-**Known issue.** A case-insensitive column decides a comparison with `CAST(... AS CHAR)`, a `JSON_TABLE` column, the first
-argument of `FIELD`, or one `WHEN` among several, where MySQL may go by a binary collation of the connection or of another
-operand. `LOCATE` finds the `'c'` in a Czech `'ch'`. A `TIME` and a text column are compared as times, and in MySQL as texts.
-Write `COLLATE` or `CAST`.
+**Known issue.** A case-insensitive column decides a comparison with `CAST(... AS CHAR)`, a `JSON_TABLE` column, a derived table's
+`MAX` of a text from no column, the first argument of `FIELD`, or one `WHEN` among several, where MySQL may go by a binary
+collation of the connection or of another operand. `LOCATE` finds the `'c'` in a Czech `'ch'`. A `TIME` and a text column are
+compared as times, and in MySQL as texts. Write `COLLATE` or `CAST`.

@@ -125,9 +125,13 @@ func coercibilitiesOfSubquery(ctx *sql.Context, query sql.Node) ([]byte, error) 
 		return nil, err
 	}
 	all := c.coercibilities(ctx, marked)
+	isColumnsText := func(e sql.Expression) bool {
+		return isOfType[*expression.GetField](e) && hasCollation(e.Type(ctx)) && !c.isCoercible(ctx, e)
+	}
 	if results := selectList(query); len(results) == len(all) && !hasNode(query, isSetOp) {
 		for i, result := range results {
-			if own := (computed{}).coercibility(ctx, result); own < ofLiteral && own != ofColumn {
+			own := computed{}.coercibility(ctx, result)
+			if own != ofColumn && (own <= ofLiteral || !hasPart(ctx, result, isColumnsText)) { // the engine ranks no aggregate
 				all[i] = own
 			}
 		}
@@ -145,7 +149,7 @@ func (c computed) coercibilityOfResult(ctx *sql.Context, e sql.Expression) byte 
 // isCoercible goes by the parts, since the engine does not know the coercibility of an aggregate or a subquery.
 func (c computed) isCoercible(ctx *sql.Context, e sql.Expression) bool {
 	if typ := e.Type(ctx); !types.IsTextOnly(typ) {
-		return types.IsNullType(typ) || types.IsNumber(typ) || isMoment(typ)
+		return types.IsNullType(typ) || types.IsNumber(typ) || isMoment(typ) || types.IsJSON(typ)
 	}
 	sources := e.Children()
 	switch e := e.(type) {
@@ -155,6 +159,8 @@ func (c computed) isCoercible(ctx *sql.Context, e sql.Expression) bool {
 		return c[e.Id()].coercibility == ofLiteral
 	case *plan.Subquery:
 		return c.coercibilities(ctx, e.Query)[0] == ofLiteral
+	case *expression.UserVar: // whose type has lost any other collation than the default
+		return textCollation(e.Type(ctx)) != ctx.GetCollation()
 	case *formulaCall:
 		if e.name == convertFunction { // which MySQL ranks with a column
 			return false
@@ -165,7 +171,10 @@ func (c computed) isCoercible(ctx *sql.Context, e sql.Expression) bool {
 		sources = resultsOfCase(e)
 	}
 	_, reported := coercibilityOf(ctx, e)
-	return reported >= ofLiteral && len(sources) > 0 &&
+	if len(sources) == 0 { // such as DATABASE()
+		return isOfType[sql.FunctionExpression](e) && reported > ofColumn
+	}
+	return reported >= ofLiteral &&
 		!slices.ContainsFunc(sources, func(source sql.Expression) bool { return !c.isCoercible(ctx, source) })
 }
 

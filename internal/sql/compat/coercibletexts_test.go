@@ -46,3 +46,16 @@ func TestATextFromAColumnKeepsItsRank(t *testing.T) {
 		asked("SELECT id FROM tags WHERE name = (SELECT MAX(exact) FROM tags)", ""),
 	)
 }
+
+func TestATextFromADocumentOrAVariableYieldsToAColumn(t *testing.T) {
+	compattest.Run(t, append([]string{
+		"CREATE TABLE events (doc JSON)", `INSERT INTO events VALUES ('{"tag": "red"}')`,
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET @wanted = 'red'",
+	}, colouredTags...),
+		asked("SELECT id FROM tags WHERE name IN (SELECT doc->>'$.tag' FROM events)", "1"),
+		asked("SELECT id FROM tags WHERE name = (SELECT MAX(doc->>'$.tag') FROM events)", "1"),
+		asked("SELECT id FROM tags JOIN (SELECT doc->>'$.tag' AS n FROM events) x ON n = name", "1"),
+		asked("SELECT id FROM tags WHERE name = (SELECT @wanted FROM events)", "1"),
+		afterWrite("DELETE FROM tags WHERE name NOT IN (SELECT doc->>'$.tag' FROM events)", "SELECT id FROM tags", "1"),
+	)
+}

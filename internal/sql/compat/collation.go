@@ -140,7 +140,7 @@ func underListedCollation(ctx *sql.Context, e sql.Expression) sql.Expression {
 // coercibilityOfOperand looks into a subquery, of which the engine does not know it.
 func coercibilityOfOperand(ctx *sql.Context, e sql.Expression) (sql.CollationID, byte) {
 	if query, ok := e.(*plan.Subquery); ok && !isOfNodeType[*plan.StrExpr](query.Query) {
-		if all, err := coercibilitiesOfSubquery(ctx, query.Query); err == nil && len(all) == 1 {
+		if all, err := coercibilitiesOfSubquery(ctx, query.Query); err == nil && len(all) == 1 && all[0] <= ofColumn {
 			return textCollation(e.Type(ctx)), all[0]
 		}
 	}

@@ -18,6 +18,7 @@ func TestRareComparisonsOfTextsGoByMySQLsRules(t *testing.T) {
 		open("SELECT CASE name WHEN 'RED' THEN 1 WHEN exact THEN 2 END FROM t", "NULL"),
 		open("SELECT FIELD('RED', name) FROM t", "0"),
 		open("SELECT COUNT(*) FROM t JOIN JSON_TABLE('[\"red\"]', '$[*]' COLUMNS (n VARCHAR(9) PATH '$')) x ON n = name", "0"),
+		open("SELECT COUNT(*) FROM t JOIN (SELECT MAX('red') AS n FROM t) x ON n = name", "0"),
 		open("SELECT LOCATE('c', 'ach' COLLATE utf8mb4_czech_ci)", "0"),
 		open("SELECT at = written FROM t", "0"))
 }
