@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -82,6 +83,29 @@ func TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown(t *testing.T) 
 	))
 	start(t, c, second)
 	add(5, "1,2,3,4,5")
+}
+
+func TestAPrimaryIsRestartedWhileTheThirdIsDownAndAFourthWaitsToBeAdded(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	first, second := c.Node("primary-1"), c.Node("primary-2")
+	addPlaces(t, first, 1, 1)
+	awaitPlaces(t, "1", c.Nodes(status.Primary)...)
+	c.Node("primary-3").Kill()
+	added, err := c.Add(config.Member{Name: "primary-4", Role: status.Primary})
+	require.NoError(t, err)
+	require.NoError(t, added[0].Start())
+	eventually(t, func(c *assert.CollectT) {
+		_, err := added[0].Client.Node(t.Context())
+		assert.NoError(c, err)
+	})
+	for _, n := range []*localcluster.Node{first, second} {
+		awaitPlaces(t, "1", first, second)
+		require.NoError(t, n.Stop())
+		time.Sleep(time.Second) // the fourth probes ten times
+		start(t, c, n)
+	}
+	awaitPlaces(t, "1", first, second)
 }
 
 // firstVerdict repeats a statement until it succeeds, or the node says that it has stopped.

@@ -175,7 +175,9 @@ func (c *Core) receive(from string, m Message) {
 		return
 	}
 	c.learn(from)
-	c.testimony.noteHeard(from, m.Probe)
+	if !c.isBystander(from, m) {
+		c.testimony.noteHeard(from, m.Probe)
+	}
 	switch {
 	case c.leave != nil:
 		c.receiveReceipt(from, m.Receipt)

@@ -1,6 +1,10 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // With one of three voters down, another that restarts cannot hear from all the others, and no leader can commit
 // without it. But a voter that stops cleanly can leave its bounds with a witness, which gives them to its next run in
@@ -9,7 +13,7 @@ import "slices"
 //
 //   - An answer from the witness. So the witness gives the bounds to the first run that asks, and to no other.
 //   - A new entry that the third voter has committed with the witness. So the witness forgets them when it hears from
-//     anyone else.
+//     the third, or from anyone else who claims to lead.
 //   - Other members. So neither has a change of members in its log, and one of them would have had to acknowledge it.
 //   - Another witness. So there is only one.
 //
@@ -47,7 +51,7 @@ type leave struct {
 
 // testimony is what a voter knows as a witness.
 type testimony struct {
-	// of is the only voter that has been heard in this lull.
+	// of is the only one that has been heard in this lull, besides bystanders.
 	of       string
 	lull     uint64
 	farewell *Farewell
@@ -110,7 +114,21 @@ func (c *Core) receiveReceipt(from string, r *Receipt) {
 	}
 }
 
-// noteHeard is called for every message, before it has any effect.
+// isBystander reports whether a message comes from a primary that has no vote and does not claim to lead. That can commit
+// nothing with the witness, and can gain a vote only by an entry that the witness commits with another voter.
+func (c *Core) isBystander(from string, m Message) bool {
+	if member, found := c.checkpoint.Find(from); found && !member.Learner || from == c.testimony.of {
+		return false
+	}
+	if m.Raft != nil && !slices.Contains(followersMessages, m.Raft.GetType()) {
+		return false
+	}
+	return m.Farewell == nil && len(c.checkpoint.Voters()) == 3
+}
+
+var followersMessages = []pb.MessageType{pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgReadIndex}
+
+// noteHeard is called for every message but a bystander's, before it has any effect.
 func (t *testimony) noteHeard(from string, probe uint64) {
 	if from != t.of || probe != 0 && t.heir != 0 && probe != t.heir {
 		*t = testimony{of: from, lull: t.lull + 1}

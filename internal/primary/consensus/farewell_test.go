@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // stopCleanly has a voter say farewell, and calls end once it has left or has waited long enough.
@@ -126,6 +128,47 @@ func TestTwoVotersOfThreeGoOnAfterOneOfThemStopsAndStarts(t *testing.T) {
 			w.leaver, w.witness = w.witness, w.leaver
 		}
 	})
+}
+
+// besideAFourth is eachTrio while a primary runs that is no member.
+func besideAFourth(t *testing.T, test func(w trio, fourth *simNode)) {
+	for turn := range 3 {
+		w := electedWorld(0, scenario{standbys: 1})
+		fourth := w.nodes[3]
+		parts := append(slices.DeleteFunc(w.others(w.leader()), func(n *simNode) bool { return n == fourth }), w.leader())
+		test(trio{w, t, parts[(5-turn)%3], parts[(6-turn)%3], parts[(7-turn)%3]}, fourth)
+	}
+}
+
+func TestAFarewellOutlastsTheProbesOfAPrimaryWithoutAVote(t *testing.T) {
+	besideAFourth(t, func(w trio, fourth *simNode) {
+		w.third.crash()
+		w.run(5 * time.Second)
+		w.stop()
+		w.run(5 * time.Second)
+		require.Nil(t, fourth.core.recovery.lastFarewell(), "it is for the leaver alone")
+		w.leaver.start()
+		w.run(5 * time.Second)
+		w.write(w.leaver)
+	})
+}
+
+func TestAFarewellEndsOnceTheThirdVoterOrAnotherLeaderIsHeard(t *testing.T) {
+	for _, byFourth := range []bool{false, true} {
+		besideAFourth(t, func(w trio, fourth *simNode) {
+			w.third.crash()
+			w.run(5 * time.Second)
+			w.stop()
+			witness := w.witness.core
+			require.NotNil(t, witness.testimony.farewell)
+			if byFourth {
+				witness.Receive(fourth.name, witness.sign(Message{Raft: &pb.Message{Type: pb.MsgHeartbeat.Enum()}}))
+			} else {
+				witness.Receive(w.third.name, witness.sign(Message{Probe: 1}))
+			}
+			require.Nil(t, witness.testimony.farewell)
+		})
+	}
 }
 
 func TestAFarewellWaitsForTheEntriesThatOnlyItsSenderHas(t *testing.T) {

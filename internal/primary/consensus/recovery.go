@@ -71,7 +71,9 @@ func (c *Core) tickRecovery() {
 func (c *Core) answer(to string, run uint64) {
 	a := c.ownAnswer()
 	a.Run, a.Vouch = run, c.vouch(to, run)
-	a.Farewell = c.testimony.farewell // the probe has ended any that is not for this run
+	if to == c.testimony.of {
+		a.Farewell = c.testimony.farewell // the probe has ended any that is not for this run
+	}
 	c.send(to, Message{Answer: a})
 }
 
