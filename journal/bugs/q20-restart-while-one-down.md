@@ -15,17 +15,17 @@ others what it may have forgotten.
 place of the missing answer, even on an old disk. The script passes. [A farewell](../a-farewell.md) has the rules, and shows
 that there is no fix for a crash.
 
-An independent, model-run test then showed that the probes of a fourth primary without a vote make the witness forget. A change that
-has the witness pass over such a node, unless it claims to lead, passed that test's script and 2,000 seeds. It is not in the
-product, since it touches Raft's safety and has had no independent test.
+An independent, model-run test then showed that the probes of a fourth primary without a vote make the witness forget. The witness now
+passes over such a node, unless it claims to lead or asks for votes, and never gives it the farewell. It can commit nothing with the
+witness, and gains a vote only by an entry that the witness commits with one of the other two. 2,000 seeds of clean stops pass.
 
 **Test.** `TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown` in `test/operations`, and `farewell_test.go` in
-`internal/primary/consensus`. `TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes` in `restart_test.go` beside it shows what is
+`internal/primary/consensus`, of which `TestAFarewellOutlastsTheProbesOfAPrimaryWithoutAVote` was seen to fail without that part.
+`TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes` in `restart_test.go` beside it shows what is
 left.
 
 **Cost.** Two new messages between voters, which an earlier release ignores. A primary's stop takes two round trips more, and
 3 s more if the others are connected and do not reply.
 
 **Known issue.** With three voters, if one is down and another crashes, the group stops until the third is back or you
-`promote`. So it does if the second was stopped before the first went down, if the last restarts meanwhile, or while a
-fourth primary runs that has no vote. Replace a dead voter soon, or run five.
+`promote`. So it does if the second was stopped before the first went down, or if the last restarts meanwhile. Replace a dead voter soon, or run five.
