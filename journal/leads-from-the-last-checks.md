@@ -33,5 +33,6 @@ These were seen or suspected, and have not been reproduced or mended.
 - What signed reports cost with thousands of followers is not measured.
 - Not run: relays of 9cc68fa that stay through a promotion; a commit that only a joined replica has, at a promotion;
   `OUT` parameters through real drivers.
-- `LOCATE` under the collations of languages, three rare orders, and a text against a `TIME` in a row differ from MySQL.
+- Three rare orders under the collations of languages differ from MySQL. `LOCATE` there, and a text against a `TIME`, are now
+  [a known bug](bugs/rare-comparisons-of-texts-differ.md). Two windows that are ordered by an `IN` subquery gave error 1105 once.
 - Mixed `USE` and `FORCE INDEX` hints are accepted, which MySQL refuses.

@@ -22,3 +22,14 @@ func TestAUserVariableHoldsAValueAsItIsShown(t *testing.T) {
 			"street,2020-01-02,2020-01-03"),
 	)
 }
+
+func TestAVariableKeepsItsCollation(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci)", "INSERT INTO t VALUES ('Red')",
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "SET @wanted = 'red'",
+	},
+		asked("SELECT name FROM t WHERE name = @wanted", "Red"),
+		asked("SELECT name = @wanted COLLATE utf8mb4_0900_ai_ci FROM t", "1"),
+		compattest.Case{Query: "SELECT name = @wanted FROM t", Want: "1", OpenBug: "user-variable-loses-collation"},
+		compattest.Case{Query: "SELECT @wanted = 'RED'", Want: "1", OpenBug: "user-variable-loses-collation"})
+}
