@@ -70,8 +70,8 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		p.Name, p.Position)
 	if p.InDoubt > 0 {
 		fmt.Fprintf(w, "Its Raft log has %d more writes that no node knows to be confirmed. They are kept, at positions "+
-			"of the new epoch. Their old positions count as lost, and a node that did not answer and has them stops.\n",
-			p.InDoubt)
+			"of the new epoch. Their old positions count as lost, and a node that did not answer and has them stops. "+
+			"If its leader had been replaced, their clients may have got an error.\n", p.InDoubt)
 	}
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +20,7 @@ import (
 )
 
 const (
-	// surveyPatience is how long a node has to answer, before it counts as down.
+	// surveyPatience is how long a node has to answer. It exceeds a client's patience with a dial.
 	surveyPatience = 10 * time.Second
 	// planPatience is how long a voter that has answered may take to say what its Raft log holds.
 	planPatience = time.Minute
@@ -127,15 +126,15 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
 }
 
-// isDown reports whether the failure of a question means that the node is silent. Whatever else fails, such as a port
-// that speaks another protocol, may be a slip of the operator's. So may a name that is unknown, unless it is from the
-// node's own configuration, which also gave its role.
+// isDown reports whether the failure of a question means that nothing takes the connection. A node that takes it and is
+// silent may be busy or paused. Whatever else fails, such as a port that speaks another protocol, may be a slip of the
+// operator's. So may a name that is unknown, unless it is from the node's own configuration, which also gave its role.
 func (s *Survivor) isDown(err error) bool {
 	if _, unknown := errors.AsType[*net.DNSError](err); unknown {
 		return s.role != ""
 	}
 	failed, isNetwork := errors.AsType[*net.OpError](err)
-	return isNetwork && failed.Op == "dial" || errors.Is(err, context.DeadlineExceeded) || os.IsTimeout(err)
+	return isNetwork && failed.Op == "dial"
 }
 
 // learn takes what a node's own plan says that it has.

@@ -55,6 +55,15 @@ func TestOnlyANodeThatIsSilentCountsAsDown(t *testing.T) {
 	assert.False(t, mayRun("localhost:7400", failing(os.ErrDeadlineExceeded)), "a dead machine")
 }
 
+func TestANodeThatTakesTheConnectionAndIsTooBusyToAnswerMayBeRunning(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // the call stays in its backlog
+	require.NoError(t, err)
+	defer listener.Close()
+	survivors, err := Survey(t.Context(), "", []string{listener.Addr().String()}, httpapi.Login{})
+	require.NoError(t, err)
+	assert.True(t, survivors[0].Unasked, survivors[0].Error)
+}
+
 func TestTheOrderOfAPromotionFitsARequestHoweverManyTheNodes(t *testing.T) {
 	var survivors []Survivor
 	for i := range 2000 {
