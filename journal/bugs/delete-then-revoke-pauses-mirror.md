@@ -12,7 +12,8 @@ So it did at any change of the grants while a delete of the default branch was w
 **Cause.** After a change of the grants each delete must be in the source's feed. That shows only the refs that its reader may read now. And
 a withheld delete lies before the part of the feed that is read.
 
-**Fix.** A withheld delete is no longer judged. If the default branch is hidden, the mirror shows as failing and keeps it.
+**Fix.** A delete that the last round withheld too is not judged again. To judge none
+[hid a worse fault](hidden-default-pauses-nothing.md).
 
 **What is left.** The source rightly tells a user nothing of a ref that the user may not read. So it answers alike whether the branch was
 deleted and then hidden, or only hidden. To tell them apart, its feed would have to show changes by grants that are gone, or say
@@ -22,7 +23,7 @@ on every replica unasked is the worse fault.
 **Test.** `TestANewGrantPausesNoMirrorThatWithholdsADelete` in `internal/dolt/mirror/clusters_test.go`, seen to fail without the fix.
 `TestADeleteBeforeTheRevokeOfItsGrantIsFollowed` in `limits_test.go` is the expected failure for what is left.
 
-**Cost.** None.
+**Cost.** A new leader has no last round, so it still pauses if the grants changed during the election while a delete is withheld.
 
 **Known issue.** A mirror of another cluster pauses if a branch is deleted there, and its user loses the grant for that branch before the
 mirror has seen the delete. Revoke it once the mirror has caught up, or go on with `mirror --follow --yes`.

@@ -135,3 +135,13 @@ func TestANewGrantPausesNoMirrorThatWithholdsADelete(t *testing.T) {
 	remotetest.Point(t, s, atlas, draft, s.main)
 	require.False(t, v.pausesOrLeaves(refs))
 }
+
+func TestAHiddenDefaultBranchPausesTheMirror(t *testing.T) {
+	s, v := clusterNode(t), newGroup(t).start(t.TempDir(), nil)
+	s.serveFeed()
+	s.grant("main", "topic")
+	v.insist(s.limitedURL(), true)
+	v.await(mirror.Following, "")
+	s.grant("topic")
+	v.await(mirror.Paused, "may no longer read branch 'main'")
+}

@@ -56,7 +56,7 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	if c.lasting {
 		skipped, err := c.skipped(ctx, view, next, was, at)
 		if err == nil {
-			err = c.checkHidden(write.Moves, was, at, skipped.deleted)
+			err = c.checkHidden(write.Moves, next, was, at, skipped.deleted)
 		}
 		if was.Gap != last.After { // some of those deletes may have been copied, and none may be repeated
 			skipped.deleted = nil

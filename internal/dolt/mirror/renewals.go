@@ -107,7 +107,7 @@ func (c *client) readFeed(ctx context.Context, after *reflog.Position) (page fee
 }
 
 // checkHidden refuses the deletes that the feed does not tell of, if the source may have begun to hide refs from the mirror.
-func (c *copier) checkHidden(moves []ingest.Move, was, at cursor, deleted map[string]bool) error {
+func (c *copier) checkHidden(moves []ingest.Move, next *synced, was, at cursor, deleted map[string]bool) error {
 	if c.caution == refuseNothing || at.Cluster != was.Cluster || at.Grants == "" || at.Grants == was.Grants {
 		return nil
 	}
@@ -115,6 +115,13 @@ func (c *copier) checkHidden(moves []ingest.Move, was, at cursor, deleted map[st
 	for _, move := range moves {
 		if move.To.IsZero() && !deleted[move.Ref] {
 			hidden = append(hidden, describeRef(move.Ref))
+		}
+	}
+	for _, u := range putOffDeletes(next.withheld) {
+		// A delete that the last round withheld lies before the part of the feed that was read.
+		old := c.synced != nil && slices.ContainsFunc(c.synced.withheld, func(h withheld) bool { return h.ref == u.Name })
+		if !old && !deleted[u.Name] {
+			hidden = append(hidden, describeRef(u.Name))
 		}
 	}
 	if len(hidden) == 0 {
