@@ -21,7 +21,7 @@ may itself be waiting for. So a checkpoint holds nothing, and a fill that needs 
 **What is left.** A second shipment, and one whose entry has yet to come. The manifest has a place for only one saved stage. Before the
 entry, the next run has no gap to fill, and takes the shipment again from its first byte. Neither was tried.
 
-**Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` and `TestAShipmentIsSavedWhileItArrives` in `internal/replication/follower`, each
+**Test.** `TestAnInterruptedShipmentGoesOnWhereItWas` and `TestAShipmentGoesOnAfterACrash` in `internal/replication/follower`, each
 seen to fail without its part, and `TestACheckpointOutlastsACrashAndSharesItsFilesWithNobody` in `internal/store`.
 `TestSeveralInterruptedShipmentsGoOnWhereTheyWere` is the expected failure.
 

@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -158,11 +161,44 @@ func (c countingFormat) Hash(data []byte) chunk.Addr {
 	return c.Format.Hash(data)
 }
 
+func openStoreOn(t *testing.T, disk vfs.FS) (st *store.Store, closeStore func()) {
+	st, err := store.Open(store.Options{
+		Dir: "/node", FS: disktest.Over(disk), Cluster: "test", Format: chunktest.Format{},
+		SyncInterval: 20 * time.Millisecond, Logger: quiet,
+	})
+	require.NoError(t, err)
+	return st, func() { assert.NoError(t, st.Close()) }
+}
+
+// savedOn counts the chunks of a commit that the saved stage would have after a power loss.
+func savedOn(t *testing.T, disk *vfs.MemFS, commit chunktest.Commit) (saved int) {
+	st, closeStore := openStoreOn(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer closeStore()
+	stage, err := st.ResumeStage(t.Context())
+	require.NoError(t, err)
+	defer stage.Close()
+	for _, c := range commit.Chunks {
+		held, err := stage.Holds(c.Addr)
+		require.NoError(t, err)
+		if held {
+			saved++
+		}
+	}
+	return saved
+}
+
 // interruptShipment stops a replica that has a part of a big commit, and returns the share of the commit that its next
-// run fetches. Before a crash it must have saved some by itself.
+// run fetches. Unless the stop is orderly, nothing that it saved while stopping is left.
 func interruptShipment(t *testing.T, orderly bool) (fetchedAgain float64) {
-	o := newOrigin(t)
-	leaf := o.start("leaf", status.Replica, o.address)
+	o, disk := newOrigin(t), vfs.NewCrashableMem()
+	leaf := &node{origin: o, credentials: o.cluster.Node(t, "leaf", status.Replica)}
+	boot := func(disk vfs.FS) {
+		st, closeStore := openStoreOn(t, disk)
+		t.Cleanup(closeStore)
+		leaf.store = st
+	}
+	boot(disk)
+	leaf.run(o.address)
 	o.create("small", 1)
 	leaf.requireCurrent()
 	leaf.stop()
@@ -177,7 +213,9 @@ func interruptShipment(t *testing.T, orderly bool) (fetchedAgain float64) {
 	eventually(t, func() bool { return leaf.store.HasGap() && hashed.Load() > int64(len(commit.Chunks)/3) },
 		"a part has come")
 	if !orderly {
-		eventually(t, leaf.store.HasSavedStage, "it saves what has come")
+		require.NoError(t, leaf.store.Sync(t.Context()))
+		eventually(t, func() bool { return savedOn(t, disk, commit) > len(commit.Chunks)/3 }, "it saves what has come")
+		boot(disk.CrashClone(vfs.CrashCloneCfg{}))
 	}
 	leaf.stop()
 	finish()
@@ -190,7 +228,7 @@ func TestAnInterruptedShipmentGoesOnWhereItWas(t *testing.T) {
 	require.Less(t, interruptShipment(t, true), 0.9)
 }
 
-func TestAShipmentIsSavedWhileItArrives(t *testing.T) {
+func TestAShipmentGoesOnAfterACrash(t *testing.T) {
 	require.Less(t, interruptShipment(t, false), 0.9)
 }
 
