@@ -568,3 +568,22 @@ restorations have had no other reader.
 | Three `DESCRIBE`s of the suite are skipped | Sound. MySQL contradicts them, and package `compat` has its answers |
 | `seed` of a node at a fork exits with 2; a relay must refuse a commit below the floor; `Müller` equals `Mueller` | Stricter. The last two were expected failures |
 | `textorder`, `reflog/epoch`, `repotest`, `consensus/sim`, `sim_node` and `restart`, `enginetest/clone`, the procedures' store, an address in `promote`'s message | As strict or stricter, with the same seeds and rounds |
+
+### Since `adbe729a`
+
+Every test file that lost a line was read by a model that wrote none of the changes. The verdicts are model-labelled. The new and changed
+tests of package `compat` were run on MySQL 9.6, and held. No skip was added, and nothing in `test/faults` or `internal/verify` changed.
+The restoration has had no other reader.
+
+| Change | Verdict |
+|---|---|
+| The expected failure of a shipment after a crash became a test that stopped its replica in order | **Weaker, and restored.** Such a stop saves the stage by itself, so the bound on the bytes said nothing of a crash. `TestAShipmentGoesOnAfterACrash` now starts from the disk as a power loss leaves it, with the same bound. It fails without checkpoints |
+| The source without a journal in `TestAnotherURLOfTheSameSourcePausesNothing` has `refs/internal/create` | **Weaker, of need.** One without it [cannot be told from a clone](bugs/moved-clone-without-remote-deletes-branches.md), and now pauses the mirror |
+| The clone in `TestAnotherURLOfACloneThatHasTheSourcesFilesPauses` deletes every branch in turn | **Narrower, of need.** Its old journal, with one delete, is what a user leaves, and [is now followed](bugs/different-urls-pause-mirror.md) |
+| A reboot without a goodbye lingers, in `roster/silence_test.go` | Follows the fix, and is stricter for `wait`. An orderly reboot must still not linger |
+| In `TestDeletesInOtherDatabasesDoNotHoldAPushUp`, the deletes give way when they are asked to | Follows the fix, and is no longer an expected failure. `primary/lulls_test.go` demands it of real voters; no test joins the two |
+| The suite's view that is made under `ANSI_QUOTES` is shown with backticks | As strict. MySQL shows backticks in the default mode. Under `ANSI_QUOTES` it quotes every name with `"`, as neither text does |
+| A view that reads itself gets 1146 for 1462; `CONVERT TO` beside a default collation runs, where it got 1235 | Stricter, and MySQL's answers |
+| Expected failures of a made-up follower, a missing column, Turkish cases, a virtual column's places and `MEMBER OF` | They became plain tests with the same or more cases. What is left of the first, third and fifth has a new one |
+| Other new expected failures: a revoke after a delete, several shipments, a look after a lost connection, a lock's last holder, and the collations of views, variables and rare comparisons | None replaces a test that passed, and each has a known issue |
+| `remotetest`, `follower/rig`, `server/doubts`, the mirror's padding, `operations/stale` and `decisions` | Helpers with more options, and more cases |

@@ -55,6 +55,6 @@ memory. A merge that is tried again, and then keeps other writers off the branch
 While a table is set aside, a row that the other side inserted needs a winner, and a change of its schema is refused.
 
 **Known issue.** If one commit of Dolt's drops a column and adds it again, or the whole table is dropped and created again, a merge
-takes the new column for the old one, and may put another branch's edits into it. So it does if a table with rows
-is renamed into the place of another. In Dolt, commit between the two statements and do
-not squash them, or give the new column another name.
+takes the new column for the old one, and may put another branch's edits into it. A merge or a revert also changes a table that had
+rows already when it took another's name, and never the one that it replaced. In Dolt, commit between such statements and do not
+squash them, or use another name.

@@ -12,7 +12,7 @@ MySQL's 1. Nine conditions of `SELECT`, `UPDATE` and `DELETE` with that variable
 
 **Cause.** The engine takes a variable's type from its Go value.
 
-**Fix.** None, and none was tried: it was found too late for a fix to be tested. `SET` (`engine/set.go`) and `SELECT ... INTO`
+**Fix.** None, and none was tried. `SET` (`engine/set.go`) and `SELECT ... INTO`
 would have to store the type of the expression.
 
 **Test.** `TestAVariableKeepsItsCollation` in `internal/sql/compat`, with expected failures.
