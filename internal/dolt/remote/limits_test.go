@@ -19,3 +19,15 @@ func TestADeleteThatDoltFailedToPushArrivesWithTheNextPush(t *testing.T) {
 	refs := w.refs()
 	knownbug.Open(t, "q32-push-on-write-loses-delete", func(t require.TestingT) { require.NotContains(t, refs, topic) })
 }
+
+// Dolt sends nothing under a chunk that is here, and gives up if it then finds a child absent.
+func TestAFreshLeftoverUploadCountsOnlyWithAllThatIsUnderIt(t *testing.T) {
+	w := newWorld(t, 0)
+	draft, twin := w.commit(topic, "draft"), w.open("writer")
+	leftover := dolttest.Commit(t, twin, "lost its race", draft)
+	require.NoError(t, twin.add())
+	w.deleteAndCollect(topic)
+	c := w.open("writer")
+	hasHead, hasParent := c.has(leftover), c.has(draft)
+	knownbug.Open(t, "twins-leftover-fails-pushes", func(t require.TestingT) { require.True(t, !hasHead || hasParent) })
+}
