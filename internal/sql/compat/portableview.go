@@ -1,7 +1,7 @@
 package compat
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,76 +22,60 @@ func PortableView(ctx *sql.Context, view sql.ViewDefinition) (sql.ViewDefinition
 		!strings.EqualFold(show.Table.Name.String(), view.Name) {
 		return view, nil
 	}
-	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
-	meant, err := parseView(ctx, view.CreateViewStatement, options)
-	if err != nil {
-		return view, nil //nolint:nilerr // a broken view is shown as it is stored
+	home := ""
+	if named := show.Table.DbQualifier.String(); named == "" || strings.EqualFold(named, ctx.GetCurrentDatabase()) {
+		home, _, _ = strings.Cut(ctx.GetCurrentDatabase(), "/")
 	}
-	text, names := view.CreateViewStatement, namesOfResults(meant)
+	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
+	text, err := portableText(ctx, view.CreateViewStatement, options, home)
+	if err != nil || text == view.CreateViewStatement {
+		return view, err
+	}
+	text, err = portableText(ctx, withAliases(ctx, view.CreateViewStatement, options), options, home)
+	return sql.ViewDefinition{Name: view.Name, CreateViewStatement: text}, err
+}
+
+func portableText(ctx *sql.Context, text string, options sqlparser.ParserOptions, home string) (string, error) {
+	meant, err := parseView(ctx, text, options)
+	if err != nil {
+		return text, nil //nolint:nilerr // a broken view is shown as it is stored
+	}
 	if options.AnsiQuotes || options.PipesAsConcat {
 		text = inDefaultMode(text, options)
 		restated, err := parseView(ctx, text, sqlparser.ParserOptions{})
 		if err != nil || meaningOf(restated) != meaningOf(meant) {
-			return view, Unsupported("showing this view outside its sql_mode; create it again with CONCAT for ||")
+			return text, Unsupported("showing this view outside its sql_mode; create it again with CONCAT for ||")
 		}
 	}
-	if named := show.Table.DbQualifier.String(); named == "" || strings.EqualFold(named, ctx.GetCurrentDatabase()) {
-		home, _, _ := strings.Cut(ctx.GetCurrentDatabase(), "/")
-		text = withoutHome(ctx, text, home)
+	if home == "" {
+		return text, nil
 	}
-	if text == view.CreateViewStatement {
-		return view, nil
-	}
-	return sql.ViewDefinition{Name: view.Name, CreateViewStatement: withNames(ctx, text, names)}, nil
+	return withoutHome(ctx, text, home), nil
 }
 
-// namesOfResults is nil for a view that lists its columns, or whose names could not be listed.
-func namesOfResults(statement sqlparser.Statement) (names []string) {
-	create, creates := statement.(*sqlparser.DDL)
-	if !creates || create.ViewSpec == nil || len(create.ViewSpec.Columns) > 0 {
-		return nil
-	}
-	var first *sqlparser.Select
-	for query := create.ViewSpec.ViewExpr; first == nil; {
-		switch q := query.(type) {
-		case *sqlparser.Select:
-			first = q
-		case *sqlparser.SetOp:
-			query = q.Left
-		case *sqlparser.ParenSelect:
-			query = q.Select
-		default:
-			return nil
-		}
-	}
-	for _, result := range first.SelectExprs {
-		aliased, ok := result.(*sqlparser.AliasedExpr)
-		if !ok {
-			return nil
-		}
-		name := cmp.Or(aliased.As.String(), aliased.InputExpression)
-		if column, ok := aliased.Expr.(*sqlparser.ColName); ok && aliased.As.IsEmpty() {
-			name = column.Name.String()
-		}
-		if name == "" || len(name) > sql.MaxIdentifierLength {
-			return nil
-		}
-		names = append(names, name)
-	}
-	return names
-}
-
-// withNames lists a view's columns if restating has renamed one, since a result without an alias is named by its text.
-func withNames(ctx *sql.Context, text string, names []string) string {
-	statement, err := parseView(ctx, text, sqlparser.ParserOptions{})
-	if err != nil || names == nil || slices.Equal(names, namesOfResults(statement)) {
+// withAliases keeps the name of each result that is named by its text, since restating may change that text.
+func withAliases(ctx *sql.Context, text string, options sqlparser.ParserOptions) string {
+	statement, err := sqlparser.ParseWithOptions(ctx, text, options)
+	if err != nil {
 		return text
 	}
-	tokens, rest := tokenize(text, sqlparser.ParserOptions{})
-	if as := slices.IndexFunc(tokens, func(token Token) bool { return token.Kind == sqlparser.AS }); as >= 0 {
-		tokens[as].source = " " + listOfColumns(names) + tokens[as].source
+	names := map[int]string{} // by the end of the result
+	walkSyntax(statement, func(node sqlparser.SQLNode) bool {
+		result, ok := node.(*sqlparser.AliasedExpr)
+		if !ok || !result.As.IsEmpty() || result.InputExpression == "" || result.EndParsePos > len(text) {
+			return true
+		}
+		name, written := result.InputExpression, strings.TrimRight(text[:result.EndParsePos], " \t\r\n")
+		if _, isColumn := result.Expr.(*sqlparser.ColName); !isColumn && strings.HasSuffix(written, name) &&
+			len(name) <= sql.MaxIdentifierLength {
+			names[len(written)] = name
+		}
+		return true
+	})
+	for _, end := range slices.Backward(slices.Sorted(maps.Keys(names))) {
+		text = text[:end] + " AS " + quoteName(names[end]) + " " + text[end:]
 	}
-	return sourceOf(tokens) + rest
+	return text
 }
 
 func parseView(ctx *sql.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, error) {
