@@ -42,7 +42,10 @@ both sides and one had dropped its backup, as an independent, model-run test fou
 `dolt_hashof_table` is the same before and after the two statements if the column was empty. No fix is possible for that. A table
 that is dropped and created again merges as a `DELETE` and an `INSERT`. That is meant: to take each of its columns for a new
 one would make every edit clash with a table that was loaded from its own dump. The same goes for a table whose name is taken by
-one that has rows already, so that a migration which swaps in a copy still merges. A commit of Dolt's, or a squash, that
+one that has rows already, so that a migration which swaps in a copy still merges, if both were created under one name. Otherwise their tags
+differ, and the merge is refused as for a new primary key. A copy with another schema is known only by its number of rows, so a new table
+whose first write happens to have that many passes for one. An independent, model-run test saw that too late for a change;
+`TestAsManyRowsOfAnotherSchemaAreNoCopy` is its expected failure. A commit of Dolt's, or a squash, that
 holds both a rename and the first rows of the new table looks just like that.
 
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
@@ -56,5 +59,6 @@ While a table is set aside, a row that the other side inserted needs a winner, a
 
 **Known issue.** If one commit of Dolt's drops a column and adds it again, or the whole table is dropped and created again, a merge
 takes the new column for the old one, and may put another branch's edits into it. A merge or a revert also changes a table that had
-rows already when it took another's name, and never the one that it replaced. In Dolt, commit between such statements and do not
+rows already when it took another's name, and never the one that it replaced. That includes a new table of another schema whose
+first write gave it as many rows as the old one had. In Dolt, commit between such statements and do not
 squash them, or use another name.

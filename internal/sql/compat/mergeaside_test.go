@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -95,4 +97,12 @@ func TestARevertPutsNoRowIntoTheSuccessorOfItsTable(t *testing.T) {
 	assert.Contains(t, conn.Ask("CALL dolt_revert('HEAD~3')"), begunAnew)
 	conn.Must(t, "CALL dolt_revert('HEAD')")
 	assert.Empty(t, conn.Ask("SELECT * FROM t"))
+}
+
+func TestAsManyRowsOfAnotherSchemaAreNoCopy(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')"), rotation, steps(addMemo,
+		"INSERT INTO t (id) VALUES (5), (6)", "DELETE FROM `db/edit`.t WHERE id = 2"))...)
+	answer := conn.Ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "q13-merge-into-column-added-again", func(t require.TestingT) { require.Contains(t, answer, begunAnew) })
 }
