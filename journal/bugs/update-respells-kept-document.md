@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** an independent, model-run test of SQL, as a lead. 9cc68fa did not have it.
 
@@ -12,6 +12,12 @@
 
 **Fix.** A document that is set to its own text stays.
 
-**Test.** `TestADocumentThatIsSetToItsOwnTextStays` in `internal/sql/compat/keptdocuments_test.go`, which fails without the fix.
+**What is left.** The fix goes by the text, so `SET j = '[1.50]'` over `JSON_ARRAY(1.50)` now changes no row. MySQL 9.6 counts it, and stores `[1.5]`,
+as adbe729a did. An independent, model-run test found that too late for a change. The number is the same, and the old fault rewrote rows that were to stay.
+
+**Test.** `TestADocumentThatIsSetToItsOwnTextStays` in `internal/sql/compat/keptdocuments_test.go`, which fails without the fix. Its last case is the expected failure.
 
 **Cost.** An `UPDATE` that gives a text to a JSON column prints the old document once more.
+
+**Known issue.** An `UPDATE` that sets a JSON column to the very text of its document changes no row, so a decimal such as 1.50 stays. MySQL counts
+the row, and stores 1.5. Assign `CAST(text AS JSON)`.

@@ -13,5 +13,10 @@ func TestADocumentThatIsSetToItsOwnTextStays(t *testing.T) {
 	},
 		afterWrite(update, "SELECT j FROM t ORDER BY id", `[2]; [1.50]; "4"`),
 		afterWrite("UPDATE t SET j = '4' WHERE id = 3", "SELECT JSON_TYPE(j) FROM t WHERE id = 3", "INTEGER"),
+		afterWrite("UPDATE t SET j = CAST('[1.50]' AS JSON) WHERE id = 2", "SELECT j FROM t WHERE id = 2", "[1.5]"),
+		compattest.Case{
+			Setup: []string{"UPDATE t SET j = '[1.50]' WHERE id = 2"}, Query: "SELECT j FROM t WHERE id = 2", Want: "[1.5]",
+			OpenBug: "update-respells-kept-document",
+		},
 	)
 }
