@@ -24,5 +24,6 @@ three match there too. A `TIME` that Dolt created has six places, so as a text i
 
 **Known issue.** A case-insensitive column decides a comparison with `CAST(... AS CHAR)`, a `JSON_TABLE` column, a derived table's
 `MAX` of a text from no column, the first argument of `FIELD`, or one `WHEN` among several, where MySQL may go by a binary
-collation of the connection or of another operand. `LOCATE` finds the `'c'` in a Czech `'ch'`. A `TIME` and a text column are
-compared as times, and in MySQL as texts. Write `COLLATE` or `CAST`.
+collation of the connection or of another operand. A few texts that are computed from literals alone, as by `COALESCE` or a nested
+subquery, heed case where MySQL does not. `LOCATE` finds the `'c'` in a Czech `'ch'`. A `TIME` and a text column are compared as
+times, and in MySQL as texts. Write `COLLATE` or `CAST`.

@@ -60,6 +60,13 @@ func (c computed) markOperands(ctx *sql.Context, e sql.Expression) (sql.Expressi
 	switch e := e.(type) {
 	case *expression.Alias, coercibleText:
 		return e, transform.SameTree, nil
+	case expression.Comparer, *expression.Like, *expression.Between:
+		// The engine has given a literal here the other side's first type, whose collation must not win a tie.
+		if len(slices.DeleteFunc(slices.Clone(e.Children()), func(operand sql.Expression) bool {
+			return isConstant(ctx, operand)
+		})) == 1 {
+			return e, transform.SameTree, nil
+		}
 	case *plan.Subquery:
 		query, same, err := transform.NodeWithOpaque(ctx, e.Query, c.markNode)
 		if same == transform.SameTree || err != nil {

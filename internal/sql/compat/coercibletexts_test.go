@@ -59,3 +59,10 @@ func TestATextFromADocumentOrAVariableYieldsToAColumn(t *testing.T) {
 		afterWrite("DELETE FROM tags WHERE name NOT IN (SELECT doc->>'$.tag' FROM events)", "SELECT id FROM tags", "1"),
 	)
 }
+
+func TestAUnionOfALabelAndANumberHasTheConnectionsCollation(t *testing.T) {
+	const report = "SELECT label FROM (SELECT id AS label FROM tags UNION ALL SELECT 'Total') r WHERE "
+	compattest.Run(t, append([]string{"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci"}, colouredTags...),
+		asked(report+"label = 'total'", "Total"), asked(report+"'total' <=> label", "Total"),
+		asked(report+"label LIKE 'tot%'", "Total"), asked(report+"label BETWEEN 'total' AND 'totam'", "Total"))
+}

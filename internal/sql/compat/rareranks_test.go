@@ -19,6 +19,7 @@ func TestRareComparisonsOfTextsGoByMySQLsRules(t *testing.T) {
 		open("SELECT FIELD('RED', name) FROM t", "0"),
 		open("SELECT COUNT(*) FROM t JOIN JSON_TABLE('[\"red\"]', '$[*]' COLUMNS (n VARCHAR(9) PATH '$')) x ON n = name", "0"),
 		open("SELECT COUNT(*) FROM t JOIN (SELECT MAX('red') AS n FROM t) x ON n = name", "0"),
+		open("SELECT COUNT(*) FROM (SELECT name FROM t UNION SELECT n FROM (SELECT (SELECT 'red') AS n) x) u", "1"),
 		open("SELECT LOCATE('c', 'ach' COLLATE utf8mb4_czech_ci)", "0"),
 		open("SELECT at = written FROM t", "0"))
 }
