@@ -15,10 +15,11 @@ keeps the ordinary ones, since Dolt and earlier releases have those. A first try
 under an index on `LOWER(name)` could no longer be changed or deleted, and a unique stored `UPPER` column took a second row with
 the same name. Tables that 9cc68fa wrote were changed and emptied after the second.
 
-**Test.** `TestTurkishHasTwoLettersI`, whose last case shows what is left, and `TestAnIndexOnATurkishTextsCaseChangesNoAnswer` in
+**Test.** `TestTurkishHasTwoLettersI`, whose last cases show what is left, and `TestAnIndexOnATurkishTextsCaseChangesNoAnswer` in
 `internal/sql/compat/expansions_test.go`.
 
 **Cost.** Under these collations `WHERE LOWER(name) = ...` scans the table. A generated `UPPER(name)` may differ from a query's.
 
 **Known issue.** In a generated column, a default, a check or an index, `UPPER('i')` is `'I'` and `LOWER('I')` is `'i'` under the
-`_turkish_ci` collations too, as in Dolt. Queries and MySQL give `'İ'` and `'ı'`. `REPLACE` that letter first.
+`_turkish_ci` collations too, as in Dolt. Queries and MySQL give `'İ'` and `'ı'`, so `WHERE u = UPPER(a)` misses such rows of a
+column `u AS (UPPER(a))`. `REPLACE` that letter first.

@@ -163,6 +163,10 @@ func TestAMissingColumnIsNoSystemVariable(t *testing.T) {
 		asked("SELECT autocommit FROM (SELECT @@autocommit AS autocommit) q", "1"),
 		afterAll("SELECT @@time_zone", "+01:00", "SET time_zone = (SELECT time_zone FROM (SELECT '+01:00' time_zone) q)"),
 		asked("SELECT @@port, port FROM t", "error: 1054"),
+		compattest.Case{
+			Query: "SELECT @@autocommit, autocommit FROM (SELECT 7 AS autocommit) q ORDER BY @@autocommit",
+			Want:  "1,7", OpenBug: "ordered-variable-beside-its-column-refused",
+		},
 		asked("DELETE FROM t WHERE timestamp < @@timestamp + 1", "error: 1054"),
 		asked("SET time_zone = (SELECT time_zone FROM t LIMIT 1)", "error: 1054"),
 		asked("SELECT @@autocommit, autocommit FROM (SELECT 7 AS autocommit) q", "1,7"),

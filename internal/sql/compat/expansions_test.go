@@ -183,6 +183,10 @@ func TestTurkishHasTwoLettersI(t *testing.T) {
 		compattest.Case{
 			Setup: []string{"ALTER TABLE t ADD capitals VARCHAR(9) AS (UPPER(old)) STORED"},
 			Query: "SELECT capitals FROM t", Want: "İIIİ", OpenBug: "turkish-capital-of-i",
+		},
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t ADD capitals VARCHAR(9) COLLATE utf8mb4_turkish_ci AS (UPPER(old))"},
+			Query: "SELECT COUNT(*) FROM t WHERE capitals = UPPER(old)", Want: "1", OpenBug: "turkish-capital-of-i",
 		})
 }
 
