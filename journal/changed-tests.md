@@ -572,7 +572,7 @@ restorations have had no other reader.
 ### Since `adbe729a`
 
 Every test file that lost a line was read by a model that wrote none of the changes. The verdicts are model-labelled. The new and changed
-tests of package `compat` were run on MySQL 9.6, and held. No skip was added, and nothing in `test/faults` or `internal/verify` changed.
+tests of package `compat`, as of `87df0c39`, were run on MySQL 9.6, and held. No skip was added, and nothing in `test/faults` or `internal/verify` changed.
 The restoration has had no other reader.
 
 | Change | Verdict |
@@ -585,5 +585,6 @@ The restoration has had no other reader.
 | The suite's view that is made under `ANSI_QUOTES` is shown with backticks | As strict. MySQL shows backticks in the default mode. Under `ANSI_QUOTES` it quotes every name with `"`, as neither text does |
 | A view that reads itself gets 1146 for 1462; `CONVERT TO` beside a default collation runs, where it got 1235 | Stricter, and MySQL's answers |
 | Expected failures of a made-up follower, a missing column, Turkish cases, a virtual column's places and `MEMBER OF` | They became plain tests with the same or more cases. What is left of the first, third and fifth has a new one |
-| Other new expected failures: a revoke after a delete, several shipments, a look after a lost connection, a lock's last holder, and the collations of views, variables and rare comparisons | None replaces a test that passed, and each has a known issue |
+| Other new expected failures: a revoke after a delete, several shipments, a look after a lost connection, a lock's last holder, a twin's leftover upload, a table that passes for a copy, and the collations of views, variables and rare comparisons | None replaces a test that passed, and each has a known issue |
+| New expected failures of `ORDER BY @@name`, a document that is set to its own text, and `u = UPPER(a)` under a Turkish collation | No test had them. They mark what fresh fixes brought, and each has a known issue |
 | `remotetest`, `follower/rig`, `server/doubts`, the mirror's padding, `operations/stale` and `decisions` | Helpers with more options, and more cases |

@@ -44,7 +44,7 @@ that is dropped and created again merges as a `DELETE` and an `INSERT`. That is 
 one would make every edit clash with a table that was loaded from its own dump. The same goes for a table whose name is taken by
 one that has rows already, so that a migration which swaps in a copy still merges, if both were created under one name. Otherwise their tags
 differ, and the merge is refused as for a new primary key. A copy with another schema is known only by its number of rows, so a new table
-whose first write happens to have that many passes for one. An independent, model-run test saw that too late for a change;
+whose first write happens to have that many passes for one. An independent, model-run test saw that, and no fix was tried;
 `TestAsManyRowsOfAnotherSchemaAreNoCopy` is its expected failure. A commit of Dolt's, or a squash, that
 holds both a rename and the first rows of the new table looks just like that.
 

@@ -13,7 +13,7 @@
 **Fix.** A document that is set to its own text stays.
 
 **What is left.** The fix goes by the text, so `SET j = '[1.50]'` over `JSON_ARRAY(1.50)` now changes no row. MySQL 9.6 counts it, and stores `[1.5]`,
-as adbe729a did. An independent, model-run test found that too late for a change. The number is the same, and the old fault rewrote rows that were to stay.
+as adbe729a did. An independent, model-run test found that, and no fix was tried. The number is the same, and the old fault rewrote rows that were to stay.
 
 **Test.** `TestADocumentThatIsSetToItsOwnTextStays` in `internal/sql/compat/keptdocuments_test.go`, which fails without the fix. Its last case is the expected failure.
 

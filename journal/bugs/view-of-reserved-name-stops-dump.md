@@ -18,5 +18,5 @@ an alias is named by its text, which the fix changed.
 **Test.** `TestAViewMeansTheSameAfterADumpAndALoadElsewhere` and `TestARestatedViewKeepsTheNamesOfItsColumns` in
 `internal/sql/server/dumpedviews_test.go`. Each fails without its part of the fix.
 
-**Cost.** [Aliases have since replaced the list](view-with-unnamed-inner-result-stops-dump.md). With it, a view that keeps a `*`, or has a result whose text is over 64 bytes, lists no columns, so such a result may
-still be renamed.
+**Cost.** [Aliases have since replaced the list](view-with-unnamed-inner-result-stops-dump.md). With it, a view that kept a `*`, or had a result
+whose text was over 64 bytes, listed no columns, so such a result could still be renamed.

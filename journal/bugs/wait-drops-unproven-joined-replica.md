@@ -2,7 +2,7 @@
 
 - **Root:** 3
 - **Grade:** 2
-- **State:** fixed
+- **State:** partly fixed
 
 **Found by** an independent, model-run test of the operator's tools, at adbe729a. 9cc68fa has it too.
 
@@ -20,9 +20,18 @@ the setting gives up what rests on proofs.
 The first try left such a replica out of the status, and went on counting it after `forget` and `--undo`. An independent, model-run test
 found `wait` blocked for good with no finding. It is now shown as `silent`, with the cure, and so is one whose goodbye was lost.
 
+**What is left.** The leader cannot learn of a setting that was made while the replica was cut off, and cannot tell a
+dead replica that has it from one that is cut off and serving. So `wait` misses the first, and the second stays past the
+promised 10 s. No expected failure is possible: in each case the leader hears the same as in one where the opposite is
+right.
+
 **Test.** `TestASilentJoinedReplicaThatServesWithoutProofIsShownUntilItIsForgotten` in `internal/replication/roster` and
 `TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten` in `test/operations`, each seen to fail without the fix.
 The script passes.
 
 **Cost.** Such a replica that dies must be forgotten, and holds the log until then, for at most `hold`. An optional field in joins,
 reports and the roster.
+
+**Known issue.** `wait` can pass while a joined replica serves old data, if that got `serve_without_proof` while it was
+cut off. Check such a replica yourself, or stop it. A joined replica with `serve_without_proof` does not leave after 10
+s of silence. If it dies, or the leader misses its stop, `wait` does not pass until you `forget` it.
