@@ -66,3 +66,24 @@ func TestAUnionOfALabelAndANumberHasTheConnectionsCollation(t *testing.T) {
 		asked(report+"label = 'total'", "Total"), asked(report+"'total' <=> label", "Total"),
 		asked(report+"label LIKE 'tot%'", "Total"), asked(report+"label BETWEEN 'total' AND 'totam'", "Total"))
 }
+
+func TestUtf8mb4DecidesBesideUtf8mb3(t *testing.T) {
+	for _, index := range []string{"", ", KEY (name)"} {
+		compattest.Run(t, []string{
+			"CREATE TABLE old (id INT PRIMARY KEY, name VARCHAR(9), state ENUM('Paid')" + index +
+				") COLLATE utf8mb3_general_ci",
+			"CREATE TABLE new (id INT PRIMARY KEY, name VARCHAR(9)" + index + ") COLLATE utf8mb4_0900_ai_ci",
+			"INSERT INTO old VALUES (1, 'Ann', 'Paid'), (2, 'Bob ', 'Paid'), (3, 'ss', 'Paid')",
+			"INSERT INTO new VALUES (1, 'ann'), (2, 'bob'), (3, 'ß'), (4, 'PAID')",
+		},
+			asked("SELECT new.id FROM new JOIN old ON new.name = old.name ORDER BY 1", "1; 3"),
+			asked("SELECT old.id FROM old LEFT JOIN new ON old.name = new.name WHERE new.id IS NULL", "2"),
+			asked("SELECT id FROM old WHERE name IN (SELECT name FROM new) ORDER BY 1", "1; 3"),
+			asked("SELECT id FROM new WHERE EXISTS (SELECT 1 FROM old WHERE old.name = new.name) ORDER BY 1", "1; 3"),
+			asked("SELECT new.id FROM new JOIN old USING (id) WHERE CONCAT(old.name, new.name) = 'ANNANN'", "1"),
+			asked("SELECT new.id FROM new JOIN old USING (id) WHERE old.name LIKE new.name", "1"),
+			asked("SELECT COUNT(*) FROM (SELECT state FROM old UNION SELECT name FROM new) d", "4"),
+			afterWrite("DELETE FROM new WHERE name NOT IN (SELECT name FROM old)", "SELECT id FROM new ORDER BY 1", "1; 3"),
+		)
+	}
+}

@@ -92,10 +92,24 @@ func resolve(ctx *sql.Context, exprs ...sql.Expression) (collation sql.Collation
 	for _, e := range exprs {
 		if isText(ctx, e) {
 			next, strength := coercibilityOfOperand(ctx, e)
-			collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, strength)
+			collation, coercibility = stronger(collation, coercibility, next, strength)
 		}
 	}
 	return collation, coercibility
+}
+
+// stronger picks one of two collations by their coercibility. At a tie the engine compares utf8mb3 with utf8mb4 as
+// bytes, where MySQL takes the latter, which has all characters of the former.
+func stronger(a sql.CollationID, ofA byte, b sql.CollationID, ofB byte) (sql.CollationID, byte) {
+	if ofA == ofB && a != sql.Collation_Unspecified && b != sql.Collation_Unspecified {
+		switch [2]sql.CharacterSetID{a.CharacterSet(), b.CharacterSet()} {
+		case [2]sql.CharacterSetID{sql.CharacterSet_utf8mb4, sql.CharacterSet_utf8mb3}:
+			return a, ofA
+		case [2]sql.CharacterSetID{sql.CharacterSet_utf8mb3, sql.CharacterSet_utf8mb4}:
+			return b, ofB
+		}
+	}
+	return sql.ResolveCoercibility(a, ofA, b, ofB)
 }
 
 // ComparesUnderOtherCollation reports whether a condition compares a text column in an order that its index lacks.

@@ -33,7 +33,7 @@ func commonType(a, b operandColumn) sql.Type {
 	case either(types.IsGeometry), either(types.IsBit), either(isBytes):
 		return types.LongBlob
 	case both(hasCollation):
-		collation, _ := sql.ResolveCoercibility(textCollation(a.typ), a.coercibility, textCollation(b.typ),
+		collation, _ := stronger(textCollation(a.typ), a.coercibility, textCollation(b.typ),
 			b.coercibility)
 		return types.CreateLongText(collation)
 	case hasCollation(a.typ):

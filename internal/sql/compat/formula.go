@@ -441,7 +441,7 @@ func sharedCollation(ctx *sql.Context, parts []sql.Expression) (collation sql.Co
 		case next == sql.Collation_binary:
 			next, strength = textCollation(typ), ofLiteral
 		}
-		collation, coercibility = sql.ResolveCoercibility(collation, coercibility, next, min(strength, ofLiteral))
+		collation, coercibility = stronger(collation, coercibility, next, min(strength, ofLiteral))
 	}
 	return collation, min(coercibility, ofLiteral)
 }

@@ -52,7 +52,9 @@ func (m *patternMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	if m.pattern == nil || pattern != m.pattern.text || escape != m.pattern.escape {
-		collation, _ := m.CollationCoercibility(ctx)
+		left, ofLeft := sql.GetCoercibility(ctx, m.LeftChild)
+		right, ofRight := sql.GetCoercibility(ctx, m.RightChild)
+		collation, _ := stronger(left, ofLeft, right, ofRight)
 		next := &wildcards{pattern, escape, collation.CharacterSet().Encoder(), textorder.Of(collation).CharacterWeights()}
 		if !next.isValid() {
 			invalid := sql.ErrCharSetInvalidString.New(collation.CharacterSet().Name(), pattern)

@@ -66,8 +66,9 @@ func withAliases(ctx *sql.Context, text string, options sqlparser.ParserOptions)
 			return true
 		}
 		name, written := result.InputExpression, strings.TrimRight(text[:result.EndParsePos], " \t\r\n")
-		if _, isColumn := result.Expr.(*sqlparser.ColName); !isColumn && strings.HasSuffix(written, name) &&
-			len(name) <= sql.MaxIdentifierLength {
+		_, isColumn := withoutParentheses(result.Expr).(*sqlparser.ColName)
+		if !isColumn && strings.HasSuffix(written, name) && len(name) <= sql.MaxIdentifierLength &&
+			!strings.Contains(name, memberFunction) {
 			names[len(written)] = name
 		}
 		return true

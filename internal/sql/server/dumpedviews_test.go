@@ -26,6 +26,7 @@ func TestAViewMeansTheSameAfterADumpAndALoadElsewhere(t *testing.T) {
 		`SELECT shop.id FROM shop.shop JOIN (SHOP . t) ON shop.id = t.id UNION ALL SELECT id FROM "shop".t`,
 		`SELECT COUNT(shop.order.id) AS n FROM shop.order UNION ALL SELECT COUNT(*) FROM shop.dual WHERE id < 0 OR id`,
 		`SELECT * FROM (SELECT shop.t.id+1, a || 'é' , UPPER("a") FROM shop.t) d`,
+		`SELECT d.id FROM (SELECT DISTINCT(id) FROM shop.t) d`,
 		`WITH w AS (SELECT (SELECT MIN(id) + 1 FROM shop.t), a||"a" FROM t) SELECT * FROM w`,
 		`WITH w AS (SELECT id FROM shop.t) SELECT (SELECT MAX(id) FROM shop.t) AS m, id FROM w`,
 	} {
