@@ -16,9 +16,26 @@ command is `relaychain bench --system relaychain --json` with a `--dir` of its o
 
 No run had a violation, a refused read or a failure.
 
-Reads per core are about a quarter lower, in every run. The cause was not traced. The host was contended in all three runs of the newer
+Reads per core were about a quarter lower in each of these runs, which later ones did not bear out. The host was contended in all three runs of the newer
 program, and the older one's most contended run had as much lag, so these runs say nothing sure about lag or writes: a tail that is
 several times longer is not ruled out.
+
+## The last commits
+
+The same was repeated twice, each time in turn with `9cc68fa`, without the writes. The second time the lag was measured for 35 s, and each
+kind of read for 8 s.
+
+| | 9cc68fa | 38d82e4 | 9cc68fa | 3db4254 |
+|---|---|---|---|---|
+| Lag, median, ms | | | 26, 12, 16 | 14, 12, 14 |
+| Lag, p99, ms | 40, 19, 32 | 62, 17, 29 | 122, 19, 90 | 50, 25, 47 |
+| Point queries a second and core | 22,036; 21,647; 22,630 | 22,924; 19,517; 21,477 | 18,656; 22,049; 17,137 | 20,618; 16,556; 17,726 |
+| Ranges | 15,321; 15,686; 15,684 | 15,527; 14,326; 15,078 | 13,122; 15,126; 12,428 | 13,356; 11,558; 11,841 |
+| Lookups by an index | 13,764; 13,525; 14,582 | 13,972; 12,171; 12,459 | 11,048; 13,878; 10,708 | 12,878; 9,670; 11,183 |
+| Seconds for which its cores waited for the host's | | | 254, 2, 50 | 19, 4, 17 |
+
+No run had a violation. The medians of the reads are from 1% higher to 10% lower, and the runs of one program differ by more than that.
+No change of the lag can be seen.
 
 ## Joins and subqueries
 
