@@ -50,6 +50,8 @@ These were seen or suspected, and have not been reproduced or mended.
 - With one voter dead, a restart of another during `voter add` stalled writes until the first returned, in three tries of four.
 - An `ALTER` with 1,000 `ADD ... DEFAULT` clauses took over 6 s. A self-join on a case-insensitive text key took 2.7 s, against 0.2 s in 9cc68fa.
 - If an earlier release renamed an index on an expression, a new such index with the old name gets error 1060.
+- Of 57,000 generated statements that mix collations, about 4,100 differed from MySQL both before and after the fixes to collations, and only
+  samples were read. 108 were right only before. Those that were read are listed bugs, or have a user variable beside a derived `CASE`.
 - Not run: `wait` after a real reboot; a power loss while a big commit is being saved in parts; the first `GET_LOCK` on a full disk; deletes that give
   way to a push beside voters of 9cc68fa.
 

@@ -76,12 +76,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`promote` passes over a voter that does not say what its Raft log has](promote-ignores-refused-survey.md) |
 | 1 | fixed | [`promote` never asks a replica that joined with a token](promote-passes-over-joined-replica.md) |
 | 1 | fixed | [`promote` refuses the crashed voter that has every write, and names a relay that has fewer](promote-points-to-worse-node.md) |
+| 1 | fixed | [`promote` takes a running replica for dead if its HTTP connections are all in use](promote-takes-busy-survivor-for-dead.md) |
 | 1 | fixed | [`promote --dir` takes a node that has moved for dead, and loses its confirmed writes](promote-takes-moved-node-for-dead.md) |
 | 1 | fixed | [`promote` takes a relay that never finished its first copy, with no `--force`](promote-takes-unfinished-copy.md) |
 | 1 | fixed | [`promote` takes a running node for dead if `--survivor` has its peer or SQL port](promote-takes-wrong-port-for-dead.md) |
 | 1 | fixed | [`promote` drops the confirmed writes that follow one unfetched commit in a voter's Raft log](promoted-voter-drops-its-log.md) |
 | 1 | fixed | [A promotion with no survey loses a confirmed row and brings a deleted branch back](q3-promotion-revives-branch.md) |
 | 1 | partly fixed | [Primaries that all start from old disks confirm a second write at a used position](q4-old-disk-takes-writes.md) |
+| 1 | fixed | [A commit that a promotion gave up, and that was pushed again, is not copied to a new voter](repushed-lost-commit-not-copied.md) |
 | 1 | fixed | [A replica that joins a backup on trial is sent to the living relays, and stops the living primaries](trial-join-stops-living-cluster.md) |
 | 1 | fixed | [After a promotion, `up` starts the old primaries, and they confirm writes](up-restarts-old-primaries-after-promotion.md) |
 | 1 | fixed | [`verify --data` passes a directory with no backup in it, and `promote` makes an empty cluster of it](verify-passes-no-backup.md) |
@@ -106,12 +108,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A backup of a contradicted primary cannot be restored if the cluster has a token](backup-of-contradicted-cannot-be-restored.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
-| 3 | fixed | [With a joined replica, the runbook and the refusal both lead to `promote --force`](no-account-can-promote-past-joined.md) |
+| 3 | partly fixed | [With a joined replica, the runbook and the refusal both lead to `promote --force`](no-account-can-promote-past-joined.md) |
 | 3 | partly fixed | [A relay's backup from 9cc68fa is restored without the forgotten names](old-relay-backup-readmits-forgotten.md) |
+| 3 | partly fixed | [Promoting a deposed leader can land writes whose clients got an error](promote-lands-refused-write.md) |
 | 3 | fixed | [`promote` says that a dead follower was not asked, though it was named](promote-refuses-named-dead-follower.md) |
 | 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
 | 3 | fixed | [With 1,000 long names, the order of a promotion is larger than a node takes](promotion-order-too-large.md) |
 | 3 | fixed | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
+| 3 | fixed | [`seed` writes a backup into the node's own data directory through a symbolic link](seed-into-own-data-through-link.md) |
 | 3 | fixed | [A voter that has not heard from most others lets an undo land without its watches](undo-drops-its-watches.md) |
 | 3 | fixed | [The plan of an `undo` passes, though it needs a commit that a promotion lost](undo-plan-passes-lost-commit.md) |
 | 3 | fixed | [In an upgrade from 1252a5d, a write that the steps allow makes upgraded followers fail reads](upgrade-small-commit-breaks-reads.md) |
@@ -162,7 +166,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A user who is shut out keeps its named locks](shut-out-user-keeps-named-lock.md) |
 | 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
 | 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
-| 2 | fixed | [`wait` passes while a cut-off joined replica with `serve_without_proof` serves a deleted branch](wait-drops-unproven-joined-replica.md) |
+| 2 | partly fixed | [`wait` passes while a cut-off joined replica with `serve_without_proof` serves a deleted branch](wait-drops-unproven-joined-replica.md) |
 | 2 | fixed | [`wait` passes while a cut-off replica serves, after a boot from its image, `forget --undo` or a promotion](wait-misses-process-out-of-sight.md) |
 | 2 | fixed | [`wait` passes while a cut-off replica serves a deleted branch, once its name is started elsewhere](wait-misses-replaced-process.md) |
 | 2 | fixed | [`wait` passes while a joined replica that has just come back serves a deleted branch](wait-misses-returned-replica.md) |
@@ -185,6 +189,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [A clone in the place of a source that changed unseen after a collection deletes branches](clone-after-collection-deletes-branches.md) |
 | 1 | fixed | [A source that is replaced by a `dolt clone` of itself makes the mirror delete every branch but main](clone-of-source-deletes-all-branches.md) |
 | 1 | fixed | [Once a delete is older than `min_history`, a copy or a restored source brings the branch back](copy-revives-branch-after-pruning.md) |
 | 1 | fixed | [After an election, a mirror of another cluster follows a lagging node backwards](mirror-goes-back-after-election.md) |
@@ -212,6 +217,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`mirror --follow`, run again, never ends while Dolt is busy](follow-again-never-ends.md) |
 | 2 | fixed | [A repeated `mirror --follow --yes` never ends while Dolt is busy](follow-yes-again-never-ends.md) |
 | 2 | fixed | [A mirror stays fresh for three minutes if its source freezes during the read of its feed](frozen-source-keeps-mirror-fresh.md) |
+| 2 | fixed | [A mirror whose user may no longer read the default branch goes on serving it](hidden-default-pauses-nothing.md) |
 | 2 | fixed | [A mirror that has lost its source goes on answering, even for `latest`](k10-stale-mirror.md) |
 | 2 | fixed | [Over a late link a mirror never gets past a commit of 8 MB](late-link-stalls-mirror.md) |
 | 2 | fixed | [A pause that races `mirror --stop` or `--follow --yes` undoes the confirmed command](late-pause-undoes-command.md) |
@@ -235,8 +241,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A mirror never gets a big commit over a link that breaks now and then](breaking-link-starves-mirror.md) |
 | 3 | fixed | [`mirror` fails if Dolt collects while it runs](collection-fails-mirror-command.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
+| 3 | partly fixed | [Deleting a branch at the source cluster, and then revoking its grant, pauses the mirror](delete-then-revoke-pauses-mirror.md) |
 | 3 | fixed | [A delete of a pushed branch, and a collection, pause the mirror](deleted-pushed-branch-pauses-mirror.md) |
-| 3 | partly fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
+| 3 | fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
+| 3 | fixed | [Primaries that name one Dolt server by different URLs pause its mirror at an election](different-urls-pause-mirror.md) |
 | 3 | fixed | [Each failed `mirror --follow` at the leader puts staleness off](failed-follow-resets-staleness.md) |
 | 3 | fixed | [A repeated `mirror --follow` takes minutes if the busy source has no journal](follow-again-without-journal-never-ends.md) |
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
@@ -252,11 +260,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [After a restart, the mirror of another cluster's quiet database misses a delete and a re-creation](quiet-mirror-misses-recreation.md) |
 | 3 | fixed | [A refused push makes a lawful push of the same commit fail](refused-push-drops-anothers-upload.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
+| 3 | fixed | [A push that must read the root again fails if a collection runs meanwhile](reread-push-dangles.md) |
 | 3 | fixed | [A stale mirror fails `information_schema` in databases whose names contain its own](stale-mirror-fails-namesakes.md) |
 | 3 | fixed | [A push fails because a twin of it has finished first](twin-push-drops-the-upload.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
+| 3 | open | [After twin pushes, a push of that commit can fail for a minute](twins-leftover-fails-pushes.md) |
 | 3 | fixed | [Two short cuts make a mirror that is busy copying stale](two-blips-make-copying-mirror-stale.md) |
 | 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
+| 3 | fixed | [`ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename](type-note-clashes-with-drop.md) |
 
 ## 5. The life of a transaction
 
@@ -283,6 +294,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A named lock that a change of voters has voided becomes valid again](k14-void-lock-valid-again.md) |
 | 2 | fixed | [An autocommitted INSERT ... WHERE NOT EXISTS inserts a row that a rival has just inserted](k2-insert-if-absent.md) |
 | 2 | fixed | [KILL frees a named lock while its holder's write is still on its way; the write lands under the next holder](lock-freed-before-write-lands.md) |
+| 2 | partly fixed | [After the first primary crashes, the last holder's write lands under the next holder of a named lock](lock-holders-write-outlives-restart.md) |
 | 2 | fixed | [A commit that protected an unchanged row of a busy branch starves, and holds up its own branch](lock-on-busy-branch-starves-commit.md) |
 | 2 | partly fixed | [After a lost connection a `latest` read misses the write, which then lands](look-after-lost-connection.md) |
 | 2 | fixed | [With autocommit off, PREPARE or USE forgets a savepoint that opened the transaction](prepare-drops-savepoint.md) |
@@ -321,6 +333,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A join on `constant AND (x OR y)` ignores the constant condition](join-with-or-drops-condition.md) |
 | 1 | fixed | [LEFT JOIN ... ON a.k = b.k AND b.kind = 'rail' matches only the first row if `kind` is an ENUM, and a DELETE removes the rest](left-join-on-enum-loses-matches.md) |
 | 1 | fixed | [DELETE from the optional side of a LEFT JOIN removes an unmatched row of NULLs from a table without a key](left-joined-delete-takes-null-row.md) |
+| 1 | fixed | [Literals in a derived table, `VALUES` or a `UNION` override a column's collation](listed-texts-override-column-collation.md) |
 | 1 | fixed | [A quotient does not equal the `MAX` of that quotient](quotient-misses-its-own-max.md) |
 | 1 | fixed | [`WHERE RAND() < 0.5` keeps all rows or none](random-condition-drawn-once.md) |
 | 1 | fixed | [A join on BETWEEN ignores the WHERE, so a SELECT counts and a DELETE removes rows that do not match](range-join-drops-where.md) |
@@ -332,10 +345,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A UNION of three parts gives two columns one value, if its first part has two columns of one name](union-of-three-mixes-columns.md) |
 | 1 | fixed | [A UNION turns TIME and binary values into NULL when the other side has a NULL or a text there](union-turns-values-into-null.md) |
 | 1 | fixed | [After JOIN ... USING, `t.*` gives the columns in another order, so INSERT ... SELECT stores values in the wrong columns](using-join-shifts-star-columns.md) |
+| 1 | fixed | [Case-insensitive columns of utf8mb3 and utf8mb4 are compared as bytes](utf8mb3-beside-utf8mb4-compares-bytes.md) |
 | 1 | fixed | [A VALUES table clamps its numbers to the type of the first row, so a batch updates the wrong row](values-rows-clamped.md) |
 | 1 | fixed | [A WITH takes the place of a table of the same name in another database or branch](with-hides-qualified-table.md) |
 | 1 | fixed | [After a WITH, an UPDATE or a DELETE of one table reads and writes the wrong columns](with-shifts-columns-of-a-write.md) |
 | 2 | fixed | [Under `unicode_ci` an upsert overwrites a row that has a space where the new one has a combining accent](accent-in-key-taken-for-space.md) |
+| 2 | fixed | [An aggregate of an `IF` or a `CASE` has too few places](aggregate-of-choice-loses-places.md) |
 | 2 | fixed | [Two ranks whose windows differ only in the case of a text give the same numbers](alike-ranks-merged.md) |
 | 2 | fixed | [`SELECT AVG(q) INTO @w` keeps four places](average-into-variable-rounded.md) |
 | 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
@@ -368,6 +383,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
 | 2 | fixed | [A column that no table has is read as the system variable of that name](missing-column-reads-system-variable.md) |
+| 2 | open | [`IFNULL` of a document's text from a view or derived table ignores case](nested-json-text-loses-its-case.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [A NULL in a `JSON` column counts as a value in a comparison of rows](null-document-in-row-is-known.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
@@ -386,6 +402,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A simple `CASE`, `BETWEEN` and `GROUP BY` evaluate `RAND()` several times for one row](random-group-and-case-drawn-twice.md) |
 | 2 | fixed | [`ORDER BY RAND() LIMIT 1` gives one of the last few rows](random-order-favours-last-rows.md) |
 | 2 | fixed | [A random sample in a derived table or a `WITH` is drawn again for each row or use](random-sample-drawn-again.md) |
+| 2 | open | [A few rare comparisons of texts go by another rule than MySQL's](rare-comparisons-of-texts-differ.md) |
 | 2 | fixed | [A merge loses a write to a column that both sides added again with another default](readded-column-with-new-default-loses-write.md) |
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
@@ -402,12 +419,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
 | 2 | fixed | [A user variable turns an ENUM or a SET into its number, and a DATE into a DATETIME(6)](user-variable-changes-value.md) |
+| 2 | open | [A text in a user variable loses its collation](user-variable-loses-collation.md) |
 | 2 | fixed | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
+| 2 | open | [A view's own texts take each reader's collation](view-follows-readers-collation.md) |
 | 2 | fixed | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
 | 2 | fixed | [`information_schema` leaves out the views of other databases than the current one](views-of-other-databases-unlisted.md) |
 | 2 | fixed | [`year_column IN (20, '00')` takes the text for a year](year-in-mixed-list.md) |
 | 3 | fixed | [An aggregate over a condition on a date, such as `SUM(made >= '2024-01-01')`, is refused as "nonaggregated"](aggregate-of-date-condition-refused.md) |
 | 3 | fixed | [`> ALL (SELECT AVG(...))` is refused](all-of-averages-refused.md) |
+| 3 | fixed | [`ANY_VALUE` in a `WHERE` gives an internal error](any-value-in-condition-fails.md) |
 | 3 | fixed | [`<=>` beside another equality on a binary key is an internal error](binary-key-with-two-equalities-panics.md) |
 | 3 | fixed | [A `CASE` that gives an `ENUM` from a `UNION` fails with an internal error](case-of-member-from-union.md) |
 | 3 | fixed | [Dropping a column of a renamed table makes merges of its successor clash](drop-in-archive-blocks-merge.md) |
@@ -419,12 +439,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
 | 3 | fixed | [`LIKE` prefixes joined by `OR` are each tested on every row](like-prefixes-joined-by-or-scan.md) |
 | 3 | fixed | [A list beside an `OR` reads a whole index for each of its items](list-reads-index-for-each-item.md) |
+| 3 | fixed | [An `OR` of plain conditions on a composite index fails with "overlapping ranges"](or-of-index-conditions-refused.md) |
 | 3 | fixed | [An `UPDATE` that respells a parent's key runs no action for a child with the new spelling](parent-taken-for-its-own-twin.md) |
 | 3 | fixed | [A cherry-pick is refused for a column that only its own branch once dropped](picked-column-blocks-next-pick.md) |
 | 3 | partly fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [Edits of a column still clash after its drop and its new add were reverted](reverted-readd-still-clashes.md) |
 | 3 | fixed | [`ROUND(?) + unsigned_column` is refused for a negative sum](rounded-parameter-loses-sign.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
+| 3 | fixed | [A view written `AS(SELECT ...)` makes the database's dump unloadable](view-after-bare-as-dumps-broken.md) |
 | 3 | fixed | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
 | 3 | fixed | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
 
@@ -442,6 +464,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [An UPDATE with a join or a subquery silently drops changes of case and accents](joined-update-drops-case-changes.md) |
 | 1 | fixed | [A joined UPDATE takes DEFAULT, and the inputs of a generated column, from the other table](joined-update-wrong-tables-columns.md) |
 | 1 | fixed | [A column `JSON DEFAULT NULL`, as every dump declares it, stores the JSON value null and not NULL, so a DELETE ... IS NOT NULL removes rows that it should keep](json-default-null-is-not-null.md) |
+| 1 | fixed | [A subquery's text from a document overrides a column's collation](json-text-in-subquery-overrides-collation.md) |
 | 1 | fixed | [Without a primary key, an UPDATE with IN (subquery) or EXISTS changes only one of several equal rows](keyless-update-misses-copies.md) |
 | 1 | fixed | [LOAD DATA ... IGNORE 1 LINES silently drops data rows after a header with a stray quote or space](load-ignore-lines-drops-rows.md) |
 | 1 | fixed | [After an INSERT of rows with and without keys, the driver is told another row's key, so GORM links and overwrites the wrong rows](mixed-insert-tells-wrong-key.md) |
@@ -517,7 +540,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
 | 2 | fixed | [A `TIME` is stored in a `JSON` column as its microseconds, and -2.5 in a `BIT` as 3](time-stored-in-json-as-number.md) |
 | 2 | partly fixed | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
+| 2 | fixed | [A derived `UNION` of a literal and a number is compared by case](union-of-label-and-number-compares-by-case.md) |
+| 2 | partly fixed | [`SET j = CASE ... THEN 'text' ELSE j END` rewrites the decimals of the documents that it should keep](update-respells-kept-document.md) |
 | 2 | fixed | [An upsert that meets two rows through two unique keys overwrites the other row than MySQL does](upsert-picks-key-by-name.md) |
+| 2 | fixed | [`INSERT ... SELECT ... ON DUPLICATE KEY UPDATE` reads an alias of the query for the column of its name](upsert-reads-alias-for-column.md) |
+| 2 | fixed | [A view of `SELECT DISTINCT(city)` is dumped with a column named `city)`](view-of-distinct-in-parentheses-dumps-wrong.md) |
 | 2 | fixed | [A view that reads itself stalls `information_schema`](view-of-itself-hangs-listings.md) |
 | 2 | fixed | [A virtual column of a date or an ENUM reads as Unix seconds, a text with a time, or a member's number](virtual-column-is-not-converted.md) |
 | 2 | fixed | [Three writes store other values than MySQL's, with no error](written-values-differ.md) |
@@ -529,6 +556,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [With sql_mode = '', an empty text for a number or an AUTO_INCREMENT key gets 1366; 9cc68fa and MySQL store 0 or the next key (regression of ccab689)](blank-text-refused-without-strict-mode.md) |
 | 3 | fixed | [Error 1451 from within a cascade lacks MySQL's words, or the database's name](cascade-error-names-no-database.md) |
 | 3 | fixed | [A column's own `CHECK` with `LIKE ... ESCAPE` is refused](column-check-with-escape-refused.md) |
+| 3 | open | [A view with `*/` inside a string cannot be loaded from a dump](comment-end-in-dumped-string.md) |
 | 3 | fixed | [An `ALTER TABLE` that moves a key of an `AUTO_INCREMENT` column or of a foreign key is refused](counter-and-key-in-one-alter-refused.md) |
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
 | 3 | fixed | [An `ALTER TABLE` is refused for a fault that exists only between two of its clauses](dropping-both-key-columns-refused.md) |
@@ -539,9 +567,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`FORCE INDEX (PRIMARY)` is a syntax error](hint-of-primary-refused.md) |
 | 3 | fixed | [A joined UPDATE from JSON_TABLE, and CREATE TABLE AS of one, fail with a false 1048 if a value is null or missing](json-table-columns-are-not-null.md) |
 | 3 | fixed | [A table's only column can be dropped, which leaves a table that no dump can restore](last-column-can-be-dropped.md) |
+| 3 | fixed | [Tables with a foreign key on a text cannot be converted to another collation](linked-tables-cannot-be-converted.md) |
 | 3 | fixed | [`LOAD DATA ... SET x = DEFAULT` fails](load-cannot-set-default.md) |
 | 3 | fixed | [Moving a foreign key's column is refused](moving-foreign-key-column-refused.md) |
 | 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
+| 3 | open | [`ORDER BY @@name` is refused beside a column of that name](ordered-variable-beside-its-column-refused.md) |
 | 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
@@ -551,6 +581,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
 | 3 | fixed | [INSERT ... SELECT ... ON DUPLICATE KEY UPDATE fails on a table with an index on an expression](upsert-of-query-refused-beside-expression-index.md) |
 | 3 | fixed | [CREATE VIEW fails with "unable to get sub statement" if anything follows it in a multi-statement query](view-in-script-is-refused.md) |
+| 3 | fixed | [A view over `shop.order` cannot be shown, and stops the dump of its database](view-of-reserved-name-stops-dump.md) |
+| 3 | fixed | [A shown view renames a result of its derived table, and the dump stops](view-with-unnamed-inner-result-stops-dump.md) |
 | 3 | fixed | [`LOW_PRIORITY`, `DELETE IGNORE`, `INSERT ... SET ... AS n` and `0b10` give errors](write-modifiers-are-syntax-errors.md) |
 
 ## 8. Merges, history and the change feed
@@ -629,6 +661,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A pushed procedure with an empty loop outlasts KILL and SIGTERM](q25-empty-loop-outlasts-sigterm.md) |
 | 2 | fixed | [A statement in planning outlasts KILL, and also keeps SIGTERM from stopping the node](q6-planning-outlasts-sigterm.md) |
 | 2 | fixed | [A sort by an expression ignores max_execution_time, KILL and SIGTERM](sort-ignores-kill.md) |
+| 3 | fixed | [A lookup that waits for its position cannot be killed](kill-misses-waiting-lookup.md) |
 | 3 | fixed | [A scan of a whole table is listed as "Sleep", and KILL QUERY says OK and does nothing](long-lookup-cannot-be-killed.md) |
 | 3 | fixed | [One statement that takes the memory fails the others that sort, group or join](memory-guard-stops-bystanders.md) |
 
@@ -637,6 +670,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | Grade | State | Bug |
 |--:|---|---|
 | 2 | fixed | [A link to the leader that fails for a second leaves a sound voter's writes in doubt](broken-link-leaves-write-in-doubt.md) |
+| 2 | fixed | [With one voter dead, an orderly restart of the leader under writes stops the group](farewell-names-unsaved-entries.md) |
 | 2 | fixed | [A replica stays incomplete for as long as its relay's disk hangs, beside a whole relay](fill-waits-on-hung-relay.md) |
 | 2 | fixed | [A relay whose disk hangs fails every cold read of its replicas, beside a sound relay](hung-relay-disk-fails-cold-reads.md) |
 | 2 | fixed | [A leader whose links grow slowly late stops all sound voters and replicas](l1-slow-leader.md) |

@@ -34,3 +34,14 @@ func TestAViewKeepsItsMakersCollation(t *testing.T) {
 		asked("SELECT same FROM settled", "1"),
 		compattest.Case{Query: "SELECT same FROM loose", Want: "1", OpenBug: "view-follows-readers-collation"})
 }
+
+func TestIfNullKeepsTheCaseOfADocumentsText(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE o (id INT PRIMARY KEY, j JSON)", `INSERT INTO o VALUES (1, '{"k": "Paid"}')`,
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci",
+	}, compattest.Case{
+		Query: "SELECT COUNT(*) FROM (SELECT IFNULL(x, 'none') AS x FROM (SELECT j->>'$.k' AS x FROM o) w) d " +
+			"WHERE x = 'paid'",
+		Want: "0", OpenBug: "nested-json-text-loses-its-case",
+	})
+}

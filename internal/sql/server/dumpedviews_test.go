@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestAViewMeansTheSameAfterADumpAndALoadElsewhere(t *testing.T) {
@@ -73,4 +75,11 @@ func TestARestatedViewKeepsTheNamesOfItsColumns(t *testing.T) {
 	create, _, _ := strings.Cut(strings.TrimPrefix(c.ask("SHOW CREATE VIEW v"), "v,"), ",utf8mb4")
 	c.must("SET sql_mode = DEFAULT", "DROP VIEW v", create)
 	c.expect(names, want)
+}
+
+func TestADumpedViewMayHaveTheEndOfACommentInAString(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("/*!50001 CREATE VIEW plain AS SELECT '*' AS x */")
+	answer := c.ask("/*!50001 CREATE VIEW v AS SELECT '*/' AS x */")
+	knownbug.Open(t, "comment-end-in-dumped-string", func(t require.TestingT) { require.Empty(t, answer) })
 }
