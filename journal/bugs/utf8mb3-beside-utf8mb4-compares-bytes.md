@@ -17,5 +17,7 @@ utf8mb4, which has all characters of utf8mb3.
 
 **Test.** `TestUtf8mb4DecidesBesideUtf8mb3` in `internal/sql/compat/coercibletexts_test.go`. It fails without the fix.
 
-**Cost.** Other pairs, such as utf16 beside utf8mb4, were not tried. Nor was a stored formula that compares columns of
-both character sets. No independent test has tried this fix.
+**Cost.** Formulas that compare columns of both character sets follow the new rule. On tables that 9cc68fa wrote, a row
+that passed such a check only by its case now fails it when it is updated. With an index on such a virtual column, a
+write to an affected row gets error 1235 until the index is dropped. Other pairs, such as utf16 beside utf8mb4, were not
+tried. No independent test has tried this fix.
