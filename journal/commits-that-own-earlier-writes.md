@@ -18,6 +18,7 @@ Only the last was built. The others fail on what they mean, and not on a number.
 
 The price is that `dolt_log` still lists the unnamed commits, and that Dolt will not cherry-pick or show it, and drops it in a rebase.
 In a clone, Dolt 2.3.0 reverts it whole, but its blame still names the unnamed commits. `TestDoltOnACommitThatOwnsEarlierWrites` checks all three.
+At first it also held the edits of its own transaction, which [a rebase then lost](bugs/rebase-drops-owning-commits-edits.md). They are now one more unnamed commit under it.
 
 ## Where the run begins
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -139,6 +140,11 @@ func (r *Repo) commitInPlaceOf(ctx *sql.Context, d *draft, head branchHead) (*co
 			return nil, err
 		}
 		parents = append(parents, parent)
+	}
+	if owns, err := adopts(ctx, tree.Source{Chunks: d.chunks, Cache: r.nodes}, head.Commit); err != nil {
+		return nil, err
+	} else if owns {
+		return r.commitAdopting(ctx, d, parents[0], parents[1])
 	}
 	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, parents...)
 }

@@ -111,8 +111,8 @@ func (c *change) findSpan(ctx *sql.Context, at Name, spec string) (span, error) 
 		if err != nil {
 			return span{}, err
 		}
-		adopts, err := c.adopts(ctx, to.Commit)
-		return span{from: parent, to: to.Commit, isMerge: len(to.Commit.Parents) > 1 && !adopts}, err
+		owns, err := adopts(ctx, c.History(), to.Commit)
+		return span{from: parent, to: to.Commit, isMerge: len(to.Commit.Parents) > 1 && !owns}, err
 	}
 	from, err := c.Resolve(ctx, at.Relative(start))
 	if err != nil {

@@ -52,9 +52,11 @@ type queue struct {
 // queuedCommit is on its way to the log.
 type queuedCommit struct {
 	*commit.Commit
-	state reflog.State
-	link  repo.Link
-	locks table.LockMark
+	// The branch moves from before to state.
+	before chunk.Addr
+	state  reflog.State
+	link   repo.Link
+	locks  table.LockMark
 	// broken is shared by the commits that build on each other, and is set when one of them fails.
 	broken *atomic.Bool
 	// position may be read once ended is closed.
@@ -128,7 +130,7 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	}
 	defer close(made.ended)
 	if made.position, err = made.link.Submit(ctx); err == nil {
-		return landing{Before: made.Parents[len(made.Parents)-1], Head: made.Addr, Position: made.position}, nil
+		return landing{Before: made.before, Head: made.Addr, Position: made.position}, nil
 	}
 	first := !made.broken.Swap(true)
 	_, moved := errors.AsType[*reflog.ConflictError](err)
@@ -186,7 +188,7 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 	if made.Commit, err = r.commitOn(ctx, &d, head.Commit); err != nil {
 		return nil, err
 	}
-	made.state = reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
+	made.before, made.state = head.Addr, reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
 	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
 	q.last = made
 	if made.locks = locksOf(d.Request); made.locks != 0 {

@@ -16,6 +16,7 @@ import (
 // A commit adopts such a run by having two parents: first the commit before the run, and then the run's last. Blame,
 // diffs, reverts and HEAD~1 go by the first parent, so they find the run's changes in that commit, as they do in Dolt.
 // The second parent keeps the move a fast-forward, so nothing that a replica or a clone has seen is rewritten.
+// Such a commit has the same tables as its second parent, because Dolt's rebase takes it for a merge and leaves it out.
 
 // DefaultMessage is for the commit of a transaction that gave none.
 const DefaultMessage = "Transaction commit"
@@ -104,7 +105,6 @@ func (a *adoption) extendTo(ctx context.Context, source tree.Source, head *commi
 
 // commitOn writes the commit of a draft that has been replayed on head.
 func (r *Repo) commitOn(ctx context.Context, d *draft, head *commit.Commit) (*commit.Commit, error) {
-	parents := []*commit.Commit{head}
 	if a := d.Adoption; a != nil {
 		if a.onlyOwn && a.Head != head.Addr {
 			return nil, errInterleaved
@@ -117,10 +117,22 @@ func (r *Repo) commitOn(ctx context.Context, d *draft, head *commit.Commit) (*co
 			if err != nil {
 				return nil, err
 			}
-			parents = []*commit.Commit{start, head}
+			return r.commitAdopting(ctx, d, start, head)
 		}
 	}
-	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, parents...)
+	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, head)
+}
+
+// commitAdopting writes the commit of a draft that adopts the run from start to last. Its edits join the run first.
+func (r *Repo) commitAdopting(ctx context.Context, d *draft, start, last *commit.Commit) (_ *commit.Commit, err error) {
+	if d.Root != last.Root {
+		unnamed := d.Meta
+		unnamed.Message = DefaultMessage
+		if last, err = commit.Write(ctx, d.staged(), r.nodes, d.Root, unnamed, last); err != nil {
+			return nil, err
+		}
+	}
+	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, start, last)
 }
 
 // createdAt returns the commit that an incarnation of a branch began with, or zero if the log no longer says.
@@ -137,22 +149,22 @@ func createdAt(view repo.View, branch reflog.Ref, incarnation reflog.Position) (
 }
 
 // adopts reports whether a commit has two parents only because it adopts unnamed commits, and so is no merge.
-func (t *Tx) adopts(ctx context.Context, c *commit.Commit) (bool, error) {
+func adopts(ctx context.Context, history tree.Source, c *commit.Commit) (bool, error) {
 	if len(c.Parents) != 2 {
 		return false, nil
 	}
-	last, err := commit.Load(ctx, t.chunks(), c.Parents[1])
+	last, err := commit.Load(ctx, history.Chunks, c.Parents[1])
 	if err != nil || !IsUnnamed(last) {
 		return false, err
 	}
-	start, err := commit.Load(ctx, t.chunks(), c.Parents[0])
+	start, err := commit.Load(ctx, history.Chunks, c.Parents[0])
 	if err != nil {
 		return false, err
 	}
-	if leads, err := commit.IsAncestor(ctx, t.History(), start, last); !leads {
+	if leads, err := commit.IsAncestor(ctx, history, start, last); !leads {
 		return false, err
 	}
-	for at, err := range commit.FirstParents(ctx, t.History(), last) {
+	for at, err := range commit.FirstParents(ctx, history, last) {
 		if err != nil {
 			return false, err
 		} else if at.Addr == start.Addr || !IsUnnamed(at) {
@@ -180,8 +192,8 @@ func (t *Tx) AsOwned(ctx context.Context, commits iter.Seq2[*commit.Commit, erro
 				}
 				continue
 			}
-			adopts, err := t.adopts(ctx, c)
-			if adopts {
+			owns, err := adopts(ctx, t.History(), c)
+			if owns {
 				startOf[c.Parents[1]] = c.Parents[0]
 				owner := *c
 				owner.Parents = c.Parents[:1]
