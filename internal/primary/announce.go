@@ -16,7 +16,7 @@ import (
 // The origin of a shipment sends each other voter its notice. That voter takes the shipment, answers when the commit is
 // durable, and keeps and announces it until the connection ends.
 var announceService = peer.Service{
-	Name: "relaychain.stage.2", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errNoShipment},
+	Name: "stage", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errNoShipment},
 }
 
 // errNoShipment is the answer of a voter that has reached its limit of shipments. It can still load the commit by hash.

@@ -20,7 +20,7 @@ import (
 // A voter asks the leader to make a write for it, or for a branch's turn, over one connection for each term. Each frame
 // starts with a uvarint: the number of its question, or the term in a ping. Both sides ping. When the connection ends,
 // the leader releases all that it holds for that voter.
-var askService = peer.Service{Name: "relaychain.ask.1", Servers: peer.Voters, Callers: peer.Voters}
+var askService = peer.Service{Name: "ask", Servers: peer.Voters, Callers: peer.Voters}
 
 const (
 	kindTerm     peer.Kind = iota + 1 // the first frame, and the ping

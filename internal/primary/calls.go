@@ -18,9 +18,9 @@ type leaderCall[Request, Reply any] struct {
 }
 
 var (
-	joinCall       = leaderCall[protocol.Join, uint64]{"relaychain.leader.join.1", (*Group).admit}
-	clusterCall    = leaderCall[struct{}, status.Cluster]{"relaychain.leader.cluster.1", (*Group).describe}
-	prefetchedCall = leaderCall[uint64, prefetchCount]{"relaychain.leader.staged.1", (*Group).countPrefetched}
+	joinCall       = leaderCall[protocol.Join, uint64]{"leader.join", (*Group).admit}
+	clusterCall    = leaderCall[struct{}, status.Cluster]{"leader.cluster", (*Group).describe}
+	prefetchedCall = leaderCall[uint64, prefetchCount]{"leader.staged", (*Group).countPrefetched}
 )
 
 func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {

@@ -37,7 +37,7 @@ const (
 	commandDecision
 	commandWatchedWrite
 
-	// withAuthor makes a kind that a voter of an earlier release knows to be from a later one.
+	// withAuthor is a bit of the kind.
 	withAuthor = 0x80
 )
 

@@ -9,13 +9,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -43,9 +41,6 @@ func (f Filler) PutIn(ctx context.Context, st *store.Store) error {
 
 // Decide puts an edit in the log, unless it changes nothing. The author is zero for the cluster itself.
 func (g *Group) Decide(ctx context.Context, author reflog.Author, edit decision.Edit) error {
-	if err := g.awaitUpgraded(ctx); err != nil {
-		return err
-	}
 	staged, err := g.NewStage()
 	if err != nil {
 		return err
@@ -68,17 +63,6 @@ func (g *Group) Decide(ctx context.Context, author reflog.Author, edit decision.
 		return nil
 	}
 	return err
-}
-
-// awaitUpgraded gives a voter that has just started the time to hear from the others.
-func (g *Group) awaitUpgraded(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	for {
-		if err := g.checkUpgraded(ctx); err == nil || !parallel.Sleep(ctx, consensus.TickInterval) {
-			return err
-		}
-	}
 }
 
 // Forget shuts out a follower or a former voter, and stops keeping the log for it. It also takes a token's ID, or a

@@ -10,7 +10,7 @@ import (
 
 // A voter whose link to the leader is cut or far too slow asks by way of a third voter, as Raft's messages go. That one
 // passes the frames of askService on, pings included, and so keeps nothing itself.
-var detourService = peer.Service{Name: "relaychain.detour.1", Servers: peer.Voters, Callers: peer.Voters}
+var detourService = peer.Service{Name: "detour", Servers: peer.Voters, Callers: peer.Voters}
 
 func (g *Group) serveDetour(ctx context.Context, asker *peer.Conn) error {
 	asker.Patience = linkPatience

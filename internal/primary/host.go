@@ -84,6 +84,10 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		return err
 	case kindContest:
 		return g.receiveContest(body)
+	case kindLull:
+		length, err := peer.Decode[time.Duration](body)
+		g.lull.begin(length)
+		return err
 	case kindBulletin:
 		news, err := peer.Decode[bulletin](body)
 		g.takeBulletin(news)

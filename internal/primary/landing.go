@@ -2,7 +2,6 @@ package primary
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 // A write has its time from when the leader takes it into its log, and lands only once a majority has saved it. A read
 // of the past must wait for it, or a later read of the same time would have another answer.
 
-var landingCall = leaderCall[struct{}, bool]{"relaychain.leader.landing.1", (*Group).awaitLanding}
+var landingCall = leaderCall[struct{}, bool]{"leader.landing", (*Group).awaitLanding}
 
 // landingPatience leaves the answer time to get back while repo.Landings waits for it.
 const landingPatience = time.Second
@@ -21,9 +20,6 @@ const landingPatience = time.Second
 // StillLanding implements follower.Source.
 func (g *Group) StillLanding(ctx context.Context) (bool, error) {
 	s := g.standing()
-	if heard, known := g.rooms.of(s.Leader); known && heard.Commands < commandLevel {
-		return false, errors.ErrUnsupported
-	}
 	if s.isCutFrom(s.Leader) { // a command can take a detour, and lands after all that the leader has taken
 		return false, g.orderNothing(ctx)
 	}

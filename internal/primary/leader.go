@@ -12,7 +12,6 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -135,7 +134,6 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 		return 0, err
 	}
 	if err := g.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
-		g.complainOfProvenance(err)
 		return 0, err
 	}
 	join.Provenance = protocol.Provenance{} // the Raft log has no use for it
@@ -148,32 +146,16 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	return o.start, o.err
 }
 
-// checkProvenance refuses what a relay says in the name of a follower that has not said it.
+// checkProvenance refuses what a relay says in the name of a follower that has not signed it.
 func (g *Group) checkProvenance(name string, role status.Role, from protocol.Provenance, claim func() []byte) error {
-	var refusal error
-	evidence := evidenceIn(from)
-	if from.Relayed && evidence.Signed {
-		refusal = g.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
-	} else if evidence.Introduced {
-		refusal = g.opts.Credentials.CheckIntroduced(name, role, from.Signature)
+	if !from.Relayed {
+		return nil
 	}
-	if refusal == nil {
-		if err := g.leading(func(t *term) { refusal = t.tracker.Believe(t.roster, name, role, evidence) }); err != nil {
-			return err
-		}
-	}
-	return refusal
-}
-
-func evidenceIn(from protocol.Provenance) roster.Evidence {
-	introduced := peer.IsIntroduction(from.Signature)
-	return roster.Evidence{Relayed: from.Relayed, Signed: len(from.Signature) > 0 && !introduced, Introduced: introduced}
-}
-
-func (g *Group) complainOfProvenance(err error) {
-	if err != nil && !errors.Is(err, errNotLeader) {
+	err := g.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
+	if err != nil {
 		g.complain("ignoring what a relay says in another follower's name", err)
 	}
+	return err
 }
 
 // checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
@@ -223,15 +205,8 @@ func (l *leadership) queue(reports []protocol.Report) {
 func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
 	isFalse := func(r protocol.Report) bool {
 		// An entry's MAC proves by itself that the group has lost the entry, whoever shows it.
-		if g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil {
-			return true
-		}
-		err := g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim)
-		// The last reports of a process from before an upgrade may be overtaken by its successor's Join.
-		if err != nil && (evidenceIn(r.Provenance).Signed || g.roster().Traits[r.Name].Signs) {
-			g.complainOfProvenance(err)
-		}
-		return err != nil
+		return g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil ||
+			g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
 	}
 	reports = slices.DeleteFunc(reports, isFalse)
 	_ = g.leading(func(t *term) {

@@ -18,7 +18,7 @@ import (
 // A link carries frames one way, after a hello; only pings and a final error come back. Each voter has two to each
 // other, so that heartbeats and votes never wait behind entries.
 var linkService = peer.Service{
-	Name: "relaychain.raft.1", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errLaterEpoch},
+	Name: "raft", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errLaterEpoch},
 }
 
 const (
@@ -28,7 +28,8 @@ const (
 	kindReports  // to the leader: []protocol.Report
 	kindStatus   // to the leader: status.Node
 	kindBulletin // from the leader: a bulletin
-	kindContest  // a database and the name of a ref, or none and the length of a lull
+	kindContest  // a database and the name of a ref
+	kindLull     // its length: a time.Duration
 )
 
 const (

@@ -38,11 +38,10 @@ func (l *lull) left() time.Duration {
 	return time.Until(l.end)
 }
 
-// HoldDeletes implements repo.Sequencer. The request travels as a contest without a database, whose name is the length,
-// since a voter of an earlier release hangs up at a frame of a new kind.
+// HoldDeletes implements repo.Sequencer.
 func (g sequencer) HoldDeletes(length time.Duration) {
 	g.lull.begin(length)
-	g.postContest(reflog.Ref{Name: length.String()})
+	postValue(g.links, kindLull, length, g.standing().others()...)
 }
 
 // awaitLull holds back a write that deletes a ref. It heeds no later request, so that deletes do not starve in turn. A write

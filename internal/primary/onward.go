@@ -11,7 +11,7 @@ import (
 
 // A voter whose direct links reach no majority cannot get a big commit onto one. So the leader pulls the commit from it,
 // and has each of the rest pull it in turn, before the Raft log has to wait for that.
-var onwardService = peer.Service{Name: "relaychain.onward.1", Servers: peer.Voters, Callers: peer.Voters}
+var onwardService = peer.Service{Name: "onward", Servers: peer.Voters, Callers: peer.Voters}
 
 // onward is the value of kindRoots in that service.
 type onward struct {

@@ -1,13 +1,10 @@
 package primary
 
 import (
-	"context"
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
@@ -38,7 +35,7 @@ func (n *node) believes(report protocol.Report) (believed bool) {
 	return believed
 }
 
-func TestARelayCannotSpeakForAFollowerThatSigns(t *testing.T) {
+func TestARelayCannotSpeakForAFollower(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, nil)
 	n, _ := r.roles()
@@ -46,7 +43,7 @@ func TestARelayCannotSpeakForAFollowerThatSigns(t *testing.T) {
 	foreign := peertest.NewCluster(t).Node(t, "r1", status.Replica)
 	follower, err := n.join("r1", 1, "here")
 	require.NoError(t, err)
-	require.True(t, n.believes(follower.relayed(nil)), "it may be of release 9cc68fa")
+	require.False(t, n.believes(follower.relayed(nil)), "even if it has never signed")
 	require.True(t, n.believes(follower.relayed(own)))
 
 	refusesForgeries := func() {
@@ -76,7 +73,6 @@ func TestARelayCannotSpeakForAFollowerThatSigns(t *testing.T) {
 	}
 	refusesForgeries()
 
-	r.await("the roster to note the signer", func() bool { return n.roster().Traits["r1"].Signs })
 	n.stop()
 	n.start()
 	n, _ = r.roles()
@@ -91,72 +87,19 @@ func TestARelayCannotSpeakForAFollowerThatSigns(t *testing.T) {
 	require.Greater(t, start, follower.Start)
 }
 
-func TestSignaturesAreDemandedOnlyOnceEveryRelayPassesThemOn(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, nil)
-	n, _ := r.roles()
-	follower, err := n.join("r1", 1, "here")
-	require.NoError(t, err)
-	require.True(t, n.believes(follower.relayed(r.authority.Node(t, "r1", status.Replica))))
-
-	old := protocol.Join{Name: "old", Role: status.Relay, Instance: 1, Provenance: protocol.Provenance{Relayed: true}}
-	_, err = n.Join(t.Context(), old)
-	require.ErrorContains(t, err, "signature", "a relay cannot make up one that drops signatures")
-	require.False(t, n.believes(follower.relayed(nil)))
-
-	old.Relayed = false
-	_, err = n.Join(t.Context(), old)
-	require.NoError(t, err)
-	require.True(t, n.believes(follower.relayed(nil)))
-
-	old.Signature = r.authority.Node(t, "old", status.Relay).Vouch(old.Claim())
-	_, err = n.Join(t.Context(), old)
-	require.NoError(t, err)
-	require.False(t, n.believes(follower.relayed(nil)))
-}
-
-// introductionOf is what a relay would put in a node's messages, if it signed nothing.
-func introductionOf(t *testing.T, r *rig, name string) []byte {
-	method := peer.Method[struct{}, []byte]{Name: "introduce", Servers: peer.Everyone, Callers: peer.Everyone}
-	server := peer.NewServer(r.authority.Node(t, "relay", status.Relay), slog.New(slog.DiscardHandler))
-	method.Handle(server, func(ctx context.Context, _ peer.Identity, _ struct{}) ([]byte, error) {
-		return peer.Introduce(ctx), nil
-	})
-	address, _ := peertest.Serve(t, server)
-	introduction, err := method.Call(t.Context(), r.authority.Node(t, name, status.Replica), address, struct{}{})
-	require.NoError(t, err)
-	return introduction
-}
-
 func TestARelayCannotMakeAFollowerUp(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, nil)
 	n, _ := r.roles()
-	join := func(name string, introduction []byte) error {
-		_, err := n.Join(t.Context(), protocol.Join{
-			Name: name, Role: status.Replica, Instance: 1,
-			Provenance: protocol.Provenance{Relayed: true, Signature: introduction},
-		})
-		return err
+	for _, role := range []status.Role{status.Replica, status.Relay} {
+		for _, key := range []*peer.Credentials{nil, r.authority.Node(t, "relay", status.Relay)} {
+			join := protocol.Join{Name: "nobody", Role: role, Instance: 1}
+			if join.Relayed = true; key != nil {
+				join.Signature = key.Vouch(join.Claim())
+			}
+			_, err := n.Join(t.Context(), join)
+			require.ErrorContains(t, err, "sign")
+		}
 	}
-	old := introductionOf(t, r, "old")
-	require.Error(t, join("nobody", nil))
-	require.Error(t, join("nobody", old))
-	require.NoError(t, join("old", old), "it runs release 9cc68fa")
-
-	signer, err := n.join("signer", 1, "here")
-	require.NoError(t, err)
-	require.True(t, n.believes(signer.relayed(r.authority.Node(t, "signer", status.Replica))))
-	report := signer.relayed(nil)
-	report.Signature = introductionOf(t, r, "signer")
-	require.False(t, n.believes(report), "a certificate is no signature")
-}
-
-func TestARelayCannotSpeakForAReplicaThatSignsNothing(t *testing.T) {
-	t.Parallel()
-	n, _ := newRig(t, 1, nil).roles()
-	old, err := n.join("old", 1, "here")
-	require.NoError(t, err)
-	believed := n.believes(old.relayed(nil))
-	knownbug.Open(t, "q10-relay-reports-for-anyone", func(t require.TestingT) { require.False(t, believed) })
+	require.Empty(t, n.roster().Members)
 }

@@ -28,15 +28,6 @@ func (g *Group) redate(data []byte) []byte {
 	if late := now.Sub(timeOfWrite(data)); late <= maxLateness || late > repo.MaxDisorder {
 		return data
 	}
-	// An earlier release applies a write as it first saw it, and so would make another entry. A learner sees one before
-	// it is committed only as its origin, and so not while it is away.
-	for _, member := range g.core.Status().Members {
-		_, inTouch := g.rooms.of(member.Name)
-		mayHaveSeen := !member.Learner || inTouch || !g.links.isDown(member.Name)
-		if mayHaveSeen && g.rooms.levelOf(member.Name) < commandLevel {
-			return data
-		}
-	}
 	data = slices.Clone(data)
 	binary.LittleEndian.PutUint64(data[1:], uint64(now.UnixMicro()))
 	return data

@@ -35,25 +35,12 @@ func (n *node) requireRedated(from *branch) {
 	}
 }
 
-// awaitPings returns once each of the voters has heard from each other that it knows the releases of all.
-func (r *rig) awaitPings(nodes ...*node) {
-	for _, n := range nodes {
-		for _, other := range nodes {
-			r.await("the voters to hear of each other's release", func() bool {
-				heard, _ := n.rooms.of(other.name)
-				return len(heard.Levels) == len(r.nodes)
-			})
-		}
-	}
-}
-
 func TestAWriteThatComesLateIsDatedByTheLeader(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
 	leader, others := r.roles()
 	main := leader.create("main", small)
 	r.agree(main)
-	r.awaitPings(r.nodes...)
 	for _, origin := range []*node{leader, others[0]} {
 		origin.requireRedated(main)
 		r.agree(main)
@@ -65,25 +52,14 @@ func TestALateWriteIsDatedAnewThoughAMemberHasBeenAwaySinceBeforeTheOthersStarte
 	r := newRig(t, 5, nil)
 	main, living := r.nodes[0].create("main", small), r.nodes[:4]
 	r.agree(main)
-	r.awaitPings(r.nodes...)
 	r.nodes[4].stop()
 	for _, n := range living {
 		n.stop()
 		n.start()
 		r.awaitReady(living...)
-		r.awaitPings(living...)
 	}
 	r.agree(main)
 	living[0].requireRedated(main)
-}
-
-func TestAVotersOwnWordOnItsReleaseOutranksHearsay(t *testing.T) {
-	var heard rooms
-	heard.note("p1", room{Commands: commandLevel, Levels: map[string]int{"p2": commandLevel}})
-	require.Equal(t, commandLevel, heard.levelOf("p2"))
-	require.Zero(t, heard.levelOf("p3"))
-	heard.note("p2", room{})
-	require.Zero(t, heard.levelOf("p2"))
 }
 
 func TestAWatchTravelsWithItsWrite(t *testing.T) {
@@ -91,7 +67,6 @@ func TestAWatchTravelsWithItsWrite(t *testing.T) {
 	r := newRig(t, 1, nil)
 	n := r.nodes[0]
 	main := n.create("main", small)
-	require.NoError(t, n.awaitUpgraded(t.Context()))
 	view := n.store.View()
 	defer view.Release()
 	watch, err := reflog.NewWatch(view, database, "bots/*")

@@ -30,20 +30,15 @@ type census struct {
 	files map[string]decision.Retention
 	// complete says that every voter has had time to speak.
 	complete bool
-	// mixed says that one runs an earlier release, which a decision would hold up.
-	mixed bool
 }
 
 func (g *Group) census(t *term) census {
 	c := census{files: map[string]decision.Retention{g.name: g.settings.Load().Retention()}, complete: true}
 	for _, name := range t.others() {
-		switch heard, ok := t.voters[name]; {
-		case !ok || time.Since(heard.at) >= protocol.Silence:
-			c.complete = c.complete && time.Since(t.began) >= protocol.Silence
-		case heard.Retention == nil:
-			c.mixed = true
-		default:
+		if heard, ok := t.voters[name]; ok && time.Since(heard.at) < protocol.Silence && heard.Retention != nil {
 			c.files[name] = *heard.Retention
+		} else {
+			c.complete = c.complete && time.Since(t.began) >= protocol.Silence
 		}
 	}
 	return c
@@ -81,7 +76,7 @@ func (g *Group) keepDecisions(ctx context.Context) {
 		var due bool
 		_ = g.leading(func(t *term) {
 			c, decided := g.census(t), g.Decided()
-			if !t.current || !c.complete || c.mixed {
+			if !t.current || !c.complete {
 				return
 			}
 			files := c.inEpoch(t.Group.Epoch)

@@ -49,17 +49,12 @@ type room struct {
 	// Spare is the free bytes beyond the reserve and the margin, and may be negative. Used is the size of the store.
 	Spare, Used    int64
 	Ample, SitsOut bool
-	// Capacity is the size to which the store could grow. Margin is zero from an earlier release, which gives neither.
+	// Capacity is the size to which the store could grow.
 	Capacity, Margin int64
 	// Saved is what the voter could give to one that empties itself.
 	Saved LogEnd
 	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
 	Floor reflog.Position
-	// Commands is the voter's commandLevel.
-	Commands int
-	// Levels has those of the members, as far as the voter has heard. It keeps that of an absent one known while the
-	// others restart in turn, and a group that starts from cold hears from all.
-	Levels map[string]int `cbor:",omitempty"`
 
 	at time.Time
 }
@@ -108,7 +103,7 @@ func (r *rooms) anyBelow(voters []string, bytes int64) bool {
 
 // outlasts reports whether a voter could go on for a good while after another is full.
 func (r room) outlasts(other room) bool {
-	return r.Ample || r.Margin > 0 && other.Margin > 0 && r.Capacity-r.Margin > other.Capacity
+	return r.Ample || r.Capacity-r.Margin > other.Capacity
 }
 
 func takesEntries(r room) bool { return !r.SitsOut }
@@ -176,14 +171,13 @@ func (g *Group) watchRoom(ctx context.Context) {
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
 		margin := marginOf(disk)
-		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0, Commands: commandLevel}
+		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
 		s, lasting := g.standing(), leeway.observe(disk)
 		own.Capacity, own.Margin = lasting.Used+lasting.Spare-margin, margin
 		if g.store.Stats().Failure != nil { // it may be out of inodes or over a quota, with blocks to spare
 			own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)
 		}
 		own.Floor, own.Saved = g.roster().Rules.Floor, g.observeSaved(&saved, s)
-		own.Levels = g.rooms.levelsOf(s.Members)
 		own.Ample = own.Spare > min(disk.Total/4, maxAmple)
 		g.rooms.note(g.name, own)
 		if g.isCramped(s) {

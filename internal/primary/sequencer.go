@@ -44,10 +44,6 @@ func (g sequencer) Contest(ref reflog.Ref) {
 		return
 	}
 	g.contests.note(ref)
-	g.postContest(ref)
-}
-
-func (g *Group) postContest(ref reflog.Ref) {
 	notice := frame{kind: kindContest, body: codec.AppendBytes(codec.AppendBytes(nil, ref.Database), ref.Name)}
 	for _, name := range g.standing().others() {
 		g.links.post(linkKey{name: name}, notice)
@@ -84,11 +80,6 @@ func (g *Group) receiveContest(body []byte) error {
 	if err := r.Close(); err != nil {
 		return err
 	}
-	if ref.Database != "" {
-		g.contests.note(ref)
-		return nil
-	}
-	length, err := time.ParseDuration(ref.Name)
-	g.lull.begin(length)
-	return err
+	g.contests.note(ref)
+	return nil
 }

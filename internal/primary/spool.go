@@ -17,7 +17,7 @@ import (
 // While a voter takes a snapshot, the group may write more Raft log than anyone keeps. So the source also sends it the
 // entries that it applies meanwhile, and the voter spools them to its own disk and applies them after the snapshot.
 // They come in whole batches only: what is less than a batch is still in the source's log, and Raft sends that.
-var spoolService = peer.Service{Name: "relaychain.spool.1", Servers: peer.Voters, Callers: peer.Voters}
+var spoolService = peer.Service{Name: "spool", Servers: peer.Voters, Callers: peer.Voters}
 
 const (
 	// kindWaiting says that no batch is full yet. The first one also says that no later entry will be left out.

@@ -13,7 +13,7 @@ import (
 // A write may build on chunks that only its own voter has: the remains of an earlier try, or of a branch that the
 // others have already collected. They would pull those while the Raft log waits. So the writer lists what it builds on,
 // and each other voter answers when it has that.
-var spreadService = peer.Service{Name: "relaychain.spread.1", Servers: peer.Voters, Callers: peer.Voters}
+var spreadService = peer.Service{Name: "spread", Servers: peer.Voters, Callers: peer.Voters}
 
 const (
 	kindRoots peer.Kind = iota + 1 // []chunk.Addr

@@ -71,9 +71,6 @@ func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Pro
 }
 
 func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
-	if p, err = g.withKnownWatches(ctx, p); err != nil {
-		return 0, err
-	}
 	w := &write{Proposal: p}
 	if staged != nil {
 		if w.bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {

@@ -26,8 +26,7 @@ type Landings struct{ last atomic.Pointer[landing] }
 type landing struct{ asked, answered time.Time }
 
 // Await takes the first step of a read that has TakenBy, and gives what the read then needs. A proof cannot stand in for
-// the leader's answer, since proofs go on while disks stall. It must do only if a release on the way lacks the question,
-// which stillLanding says with errors.ErrUnsupported.
+// the leader's answer, since proofs go on while disks stall.
 func (l *Landings) Await(
 	ctx context.Context, need Need, stillLanding func(context.Context) (bool, error),
 ) (Need, error) {
@@ -53,9 +52,6 @@ func (l *Landings) Await(
 	case <-time.After(landingWait):
 		err = leaderUnasked(errors.New("it has yet to answer"))
 	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		return need, nil
-	}
 	need.Latest = true
 	return need, err
 }
@@ -70,8 +66,6 @@ func (l *Landings) ask(ctx context.Context, stillLanding func(context.Context) (
 		case err == nil:
 			l.last.Store(&landing{asked, time.Now()})
 			return nil
-		case errors.Is(err, errors.ErrUnsupported):
-			return err
 		case time.Since(began) >= retryFor || !parallel.Sleep(ctx, retryInterval):
 			return leaderUnasked(err)
 		}

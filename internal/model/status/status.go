@@ -117,7 +117,7 @@ type Node struct {
 	// Accounts has a digest for each account in the node's own users file. It travels between nodes, and is not in the
 	// JSON.
 	Accounts map[string]uint32 `json:"-" cbor:",omitempty"`
-	// Retention is what the node's file asks to keep. It is not in the JSON either, and is nil from an earlier release.
+	// Retention is what the node's file asks to keep. It is not in the JSON either.
 	Retention *decision.Retention `json:"-" cbor:",omitempty"`
 }
 

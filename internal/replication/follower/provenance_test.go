@@ -53,35 +53,6 @@ func TestWhatRelaysPassUpIsSignedAndMarked(t *testing.T) {
 	}
 }
 
-func TestARelayIntroducesAReplicaThatSignsNothing(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	leader, seen := o.cluster.Node(t, "origin", status.Primary), joinsSeen{o, make(chan protocol.Join, 1)}
-	server := peer.NewServer(leader, quiet)
-	follower.Serve(server, o.store, o.exchange, seen)
-	address, _ := peertest.Serve(t, server)
-	relay := o.start("relay", status.Relay, address)
-	relay.requireCurrent()
-
-	// This is all that release 9cc68fa sends.
-	const kindUp = 1
-	type call struct{ Request protocol.Join }
-	leaf := o.cluster.Node(t, "leaf", status.Replica)
-	join := peer.Method[call, uint64]{Name: "relaychain.join.1", Servers: peer.Distributors}
-	_, err := join.Call(t.Context(), leaf, relay.address, call{protocol.Join{Name: "leaf", Role: status.Replica}})
-	require.NoError(t, err)
-	conn, err := leaf.Dial(t.Context(), relay.address, peer.Service{Name: "relaychain.follow.1", Servers: peer.Distributors})
-	require.NoError(t, err)
-	defer conn.Close()
-	for counter := range uint64(2) { // the second time, the link leaves the certificate out
-		report := protocol.Report{Process: protocol.Process{Name: "leaf", Start: 1}, Counter: counter + 1}
-		require.NoError(t, peer.SendValue(conn, kindUp, protocol.Up{Reports: []protocol.Report{report}}))
-		eventually(t, func() bool { return o.reportOf("leaf").Counter == report.Counter }, "the report arrives")
-		require.NoError(t, leader.CheckIntroduced("leaf", status.Replica, o.reportOf("leaf").Signature))
-	}
-	require.NoError(t, leader.CheckIntroduced("leaf", status.Replica, (<-seen.joins).Signature))
-}
-
 func TestARelayDoesNotSignWhatAnotherSaysInItsName(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)

@@ -144,17 +144,17 @@ func TestAReadOfThePastAsksAgainThroughANewParent(t *testing.T) {
 	}, "the answer")
 }
 
-func TestAReadOfThePastGoesByProofsOnlyWhereAnEarlierReleaseLacksTheQuestion(t *testing.T) {
+func TestAReadOfThePastNeverGoesByProofsAlone(t *testing.T) {
 	o := newOrigin(t)
 	leaf := o.start("leaf", status.Replica, o.start("relay", status.Relay, o.address).address)
 	leaf.requireCurrent()
 	need := repo.Need{MaxStaleness: time.Hour, TakenBy: time.Now()}
-	o.lacksLanding.Store(true)
 	view, err := leaf.Read(t.Context(), need)
 	require.NoError(t, err)
 	view.Release()
 
 	o.stop()
+	need.TakenBy = time.Now()
 	_, err = leaf.Read(t.Context(), need)
 	require.ErrorIs(t, err, repo.ErrStale)
 }

@@ -2,7 +2,6 @@ package follower_test
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -53,7 +52,6 @@ func openStore(t testing.TB, role status.Role) *store.Store {
 // origin stands in for the primary group: a store that the test writes to, and a Source that the test steers.
 type origin struct {
 	stillLanding atomic.Bool
-	lacksLanding atomic.Bool
 	t            testing.TB
 	cluster      peertest.Cluster
 	graph        *chunktest.Graph
@@ -105,9 +103,6 @@ func (o *origin) StillLanding(ctx context.Context) (bool, error) {
 		close(*swallowed)
 		<-ctx.Done()
 		return false, ctx.Err()
-	}
-	if o.lacksLanding.Load() {
-		return false, errors.ErrUnsupported
 	}
 	return o.stillLanding.Load(), nil
 }

@@ -20,17 +20,11 @@ import (
 func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
 	shutOutForgotten(server, source)
 	exchange.Serve(server)
-	introduce := func(ctx context.Context) []byte {
-		if _, isRelay := source.(*Follower); !isRelay { // a voter's own word is taken
-			return nil
-		}
-		return peer.Introduce(ctx)
-	}
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
 		conn.Patience = followerPatience
 		s := &sender{
 			conn: conn, began: time.Now(), store: st, source: source,
-			downstream: protocol.Downstream{Name: conn.Peer.Name, Role: conn.Peer.Role, Introduction: introduce(ctx)},
+			downstream: protocol.Downstream{Name: conn.Peer.Name, Role: conn.Peer.Role},
 			budget:     rate.NewLimiter(protocol.SmallRate, protocol.SmallBurst),
 			moved:      make(chan struct{}, 1),
 		}
@@ -43,9 +37,6 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 		}
 		if join.Role == status.Primary || join.Name == caller.Name && join.Role != caller.Role {
 			return 0, fmt.Errorf("%s may not join %q as a %s", caller.Name, join.Name, join.Role)
-		}
-		if !join.Relayed && len(join.Signature) == 0 {
-			join.Signature = introduce(ctx)
 		}
 		return source.Join(withHops(ctx, call.Hops), join)
 	})

@@ -35,12 +35,12 @@ func TestAReplicaServesOnlySiblingsThatAreNotForgotten(t *testing.T) {
 		}()
 		return <-heard
 	}
-	require.NoError(t, greet("sibling", status.Replica, "relaychain.sibling.1"))
-	require.ErrorContains(t, greet("forgotten", status.Replica, "relaychain.sibling.1"), "forgotten")
-	require.ErrorContains(t, greet("relay", status.Relay, "relaychain.sibling.1"), "may not use")
-	require.NoError(t, greet("heir", status.Relay, "relaychain.bulk.1"), "a node that is being promoted")
-	require.ErrorContains(t, greet("forgotten", status.Relay, "relaychain.bulk.1"), "forgotten")
-	for _, service := range []string{"relaychain.follow.1", "relaychain.snapshot.1"} {
-		require.ErrorContains(t, greet("sibling", status.Replica, service), "no application protocol")
+	require.NoError(t, greet("sibling", status.Replica, "sibling"))
+	require.ErrorContains(t, greet("forgotten", status.Replica, "sibling"), "forgotten")
+	require.ErrorContains(t, greet("relay", status.Relay, "sibling"), "may not use")
+	require.NoError(t, greet("heir", status.Relay, "bulk"), "a node that is being promoted")
+	require.ErrorContains(t, greet("forgotten", status.Relay, "bulk"), "forgotten")
+	for _, service := range []string{"follow", "snapshot"} {
+		require.ErrorContains(t, greet("sibling", status.Replica, service), "has no service")
 	}
 }

@@ -117,7 +117,7 @@ func askUp[Reply any](ctx context.Context, f *Follower, method peer.Method[upwar
 		select {
 		case <-changed:
 		case got := <-outcomes:
-			if waiting--; got.err == nil || waiting == 0 || errors.Is(got.err, errors.ErrUnsupported) {
+			if waiting--; got.err == nil || waiting == 0 {
 				return got.reply, got.err
 			}
 		}

@@ -1,7 +1,6 @@
 package follower
 
 import (
-	"errors"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -10,7 +9,7 @@ import (
 // followService is a follower's link to an upstream. Frames of kindUp go to the upstream, and the other kinds come
 // back.
 var followService = peer.Service{
-	Name: "relaychain.follow.1", Servers: peer.Distributors, Callers: []status.Role{status.Relay, status.Replica},
+	Name: "follow", Servers: peer.Distributors, Callers: []status.Role{status.Relay, status.Replica},
 	Refusals: []error{protocol.ErrForgotten},
 }
 
@@ -40,17 +39,16 @@ const maxHops = protocol.MaxHops
 
 var (
 	joinMethod = peer.Method[joinCall, uint64]{
-		Name: "relaychain.join.1", Servers: peer.Distributors, Callers: followService.Callers,
+		Name: "join", Servers: peer.Distributors, Callers: followService.Callers,
 		Refusals: protocol.JoinRefusals,
 	}
 	rulesMethod = peer.Method[rulesCall, signedRules]{
-		Name: "relaychain.rules.1", Servers: peer.Distributors, Callers: followService.Callers,
+		Name: "rules", Servers: peer.Distributors, Callers: followService.Callers,
 	}
 	landingMethod = peer.Method[landingCall, bool]{
-		Name: "relaychain.landing.1", Servers: peer.Distributors, Callers: followService.Callers,
-		Refusals: []error{errors.ErrUnsupported},
+		Name: "landing", Servers: peer.Distributors, Callers: followService.Callers,
 	}
 	clusterMethod = peer.Method[clusterCall, status.Cluster]{
-		Name: "relaychain.cluster.1", Servers: peer.Distributors, Callers: followService.Callers,
+		Name: "cluster", Servers: peer.Distributors, Callers: followService.Callers,
 	}
 )

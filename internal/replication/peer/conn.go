@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -214,17 +213,15 @@ func (p patient) Write(b []byte) (written int, err error) {
 // Stream carries the bytes of one connection, once each end knows the other and the service.
 type Stream struct {
 	net.Conn
-	Peer    Identity
+	Peer Identity
+	// Service is what the caller asked for: see Service.Offer.
 	Service string
-	// chain has the peer's certificates.
-	chain []*x509.Certificate
 }
 
 // streamOf takes a connection whose handshake is done.
 func streamOf(secured *tls.Conn) Stream {
 	state := secured.ConnectionState()
-	chain := state.PeerCertificates
-	return Stream{Conn: secured, Peer: identityOf(chain[0]), Service: state.NegotiatedProtocol, chain: chain}
+	return Stream{Conn: secured, Peer: identityOf(state.PeerCertificates[0]), Service: state.NegotiatedProtocol}
 }
 
 // socket is the connection beneath TLS.

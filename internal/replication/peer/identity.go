@@ -1,4 +1,4 @@
-// Package peer is the transport between nodes: framed messages over mutual TLS, with the service and its version
+// Package peer is the transport between nodes: framed messages over mutual TLS, with the version and the service
 // chosen by ALPN. A node is whoever its certificate says, wherever it is reached.
 package peer
 
@@ -10,7 +10,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -43,9 +42,7 @@ type Credentials struct {
 
 	keys     atomic.Pointer[Keys]
 	lateness lateness
-	// unoffered has as its keys the offers that Lacks reports.
-	unoffered sync.Map
-	signers   signers
+	signers  signers
 }
 
 // Keys are the part of Credentials that may be replaced while a node runs.
@@ -131,10 +128,10 @@ func (c *Credentials) verify(chain []*x509.Certificate) error {
 	return nil
 }
 
-func (c *Credentials) tlsConfig(services ...string) *tls.Config {
+func (c *Credentials) tlsConfig(offered ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
-		NextProtos:     services,
+		NextProtos:     offered,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.Keys().Certificate, nil },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.Keys().Certificate, nil

@@ -21,9 +21,9 @@ import (
 var (
 	errNoName = errors.New("no name given")
 	greet     = peer.Method[string, string]{
-		Name: "test.greet.1", Servers: peer.Distributors, Callers: peer.Distributors, Refusals: []error{errNoName},
+		Name: "greet", Servers: peer.Distributors, Callers: peer.Distributors, Refusals: []error{errNoName},
 	}
-	echo = peer.Service{Name: "test.echo.1", Servers: peer.Everyone, Callers: peer.Everyone}
+	echo = peer.Service{Name: "echo", Servers: peer.Everyone, Callers: peer.Everyone}
 )
 
 func serve(t *testing.T, credentials *peer.Credentials) string {
@@ -54,8 +54,8 @@ func TestCallCarriesIdentityAndErrors(t *testing.T) {
 	require.Equal(t, "r greets you", reply)
 	_, err = greet.Call(t.Context(), relay, address, "")
 	require.ErrorIs(t, err, errNoName)
-	_, err = relay.Dial(t.Context(), address, peer.Service{Name: "test.greet.2", Servers: peer.Distributors})
-	require.ErrorContains(t, err, "test.greet.2")
+	_, err = peer.Method[string, string]{Name: "wave", Servers: peer.Distributors}.Call(t.Context(), relay, address, "you")
+	require.ErrorContains(t, err, `p has no service "wave"`)
 }
 
 func TestRolesBindBothSides(t *testing.T) {
@@ -110,7 +110,7 @@ func TestFramesUpToTheLimitArriveWhole(t *testing.T) {
 func TestOversizedFrameIsRefusedBeforeItsBody(t *testing.T) {
 	relay := peertest.NewCluster(t).Node(t, "r", status.Relay)
 	conn, err := tls.Dial("tcp", serve(t, relay), &tls.Config{
-		Certificates: []tls.Certificate{relay.Keys().Certificate}, NextProtos: []string{echo.Name},
+		Certificates: []tls.Certificate{relay.Keys().Certificate}, NextProtos: []string{echo.Offer()},
 		InsecureSkipVerify: true,
 	})
 	require.NoError(t, err)

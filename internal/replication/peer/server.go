@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -54,7 +53,7 @@ func NewServer(credentials *Credentials, logger *slog.Logger) *Server {
 
 // Handle adds a service. It must be called before Serve.
 func (s *Server) Handle(service Service, handler Handler) {
-	s.handlers[service.Name] = func(ctx context.Context, conn *Conn) error {
+	s.handlers[service.Offer()] = func(ctx context.Context, conn *Conn) error {
 		if !slices.Contains(service.Callers, conn.Peer.Role) {
 			return fmt.Errorf("%s is a %s, which may not use %s", conn.Peer.Name, conn.Peer.Role, service.Name)
 		}
@@ -77,7 +76,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	config := s.credentials.tlsConfig(slices.Sorted(maps.Keys(s.handlers))...)
+	// Any offer passes the handshake, so that a refusal can name both nodes and say why.
+	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return s.credentials.tlsConfig(hello.SupportedProtos...), nil
+	}}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	if s.Admit != nil {
 		handlers.Go(func() { s.callers.evictRefused(ctx, s.Admit) })
@@ -135,9 +137,10 @@ func (s *Server) ServeStream(ctx context.Context, stream Stream) {
 	chooseBBR(conn)
 	handler, ok := s.handlers[stream.Service]
 	if !ok {
-		return
+		refusal := refusalOf(stream.Service, s.credentials.Name, conn.Peer.Name)
+		s.complaints.Do(func() { s.logger.Warn("refused a peer", "error", refusal) })
+		handler = func(context.Context, *Conn) error { return refusal }
 	}
-	ctx = context.WithValue(ctx, chainKey{}, stream.chain)
 	if err := handler(ctx, conn); err != nil && conn.Send(kindError, []byte(err.Error())) == nil {
 		// Closing with unread input resets the connection, which could overtake the message.
 		_ = stream.SetReadDeadline(time.Now().Add(time.Second))

@@ -3,9 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +14,6 @@ import (
 
 // Service is one kind of conversation, and who may take each side of it.
 type Service struct {
-	// Name carries the version of its messages, as in "relaychain.follow.1".
 	Name             string
 	Servers, Callers []status.Role
 	// Refusals are the sentinel errors that errors.Is finds in a server's *RemoteError. Others are hidden, so that the
@@ -45,15 +42,11 @@ func (e *RemoteError) Is(target error) bool {
 	return slices.Contains(e.refusals, target) && strings.Contains(e.Message, target.Error())
 }
 
-// Dial connects to a service. The connection closes when ctx ends. If the node has no such service, the error wraps
-// errors.ErrUnsupported.
+// Dial connects to a service. The connection closes when ctx ends.
 func (c *Credentials) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
 	stream, err := c.handshake(ctx, address, service, handshakeTimeout+c.Slack(address))
-	if offer := (offer{address, service.Name}); isNoSuchService(err) {
-		c.unoffered.Store(offer, true)
-		err = fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
-	} else if err == nil {
-		c.unoffered.Delete(offer)
+	if isOfferRefused(err) {
+		err = fmt.Errorf("that node speaks another protocol than version %d: %s", Version, upgradeAdvice)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s for %s: %w", address, service.Name, err)
@@ -69,20 +62,6 @@ func (c *Credentials) Dial(ctx context.Context, address string, service Service)
 	return conn, nil
 }
 
-type offer struct{ address, service string }
-
-// isNoSuchService goes by the text, since crypto/tls gives the alert of a peer no exported type.
-func isNoSuchService(err error) bool {
-	alert, ok := errors.AsType[*net.OpError](err)
-	return ok && alert.Op == "remote error" && alert.Err.Error() == "tls: no application protocol"
-}
-
-// Lacks reports whether the node at an address said, when it was last reached for a service, that it has none such.
-func (c *Credentials) Lacks(address string, service Service) bool {
-	_, lacks := c.unoffered.Load(offer{address, service.Name})
-	return lacks
-}
-
 func (c *Credentials) handshake(
 	ctx context.Context, address string, service Service, timeout time.Duration,
 ) (_ Stream, err error) {
@@ -94,13 +73,13 @@ func (c *Credentials) handshake(
 		}
 	}(time.Now())
 	if c.Connect != nil {
-		return c.Connect(ctx, address, service.Name)
+		return c.Connect(ctx, address, service.Offer())
 	}
 	raw, err := dialTCP(ctx, address)
 	if err != nil {
 		return Stream{}, err
 	}
-	secured := tls.Client(rawio.Wrap(raw), c.tlsConfig(service.Name))
+	secured := tls.Client(rawio.Wrap(raw), c.tlsConfig(service.Offer()))
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return Stream{}, err

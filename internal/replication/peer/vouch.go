@@ -50,6 +50,9 @@ func (c *Credentials) Vouch(claim []byte) []byte {
 
 // CheckVouched checks that this cluster's node of a name and a role has vouched for a claim.
 func (c *Credentials) CheckVouched(name string, role status.Role, claim, vouched []byte) error {
+	if len(vouched) == 0 {
+		return fmt.Errorf("what is said in the name of %.80q has no signature", name)
+	}
 	v, err := Decode[voucher](vouched)
 	var by signer
 	if err == nil {

@@ -40,8 +40,6 @@ type Downstream struct {
 	// Name and Role are the follower's, from its certificate.
 	Name string
 	Role status.Role
-	// Introduction goes with those of its own reports that it has not signed.
-	Introduction []byte
 
 	subscription uint64
 	wants        Entries
@@ -66,9 +64,6 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 		}
 		if err := report.ComesFrom(d.Name, d.Role, report.Name); err != nil {
 			return err
-		}
-		if !report.Relayed && len(report.Signature) == 0 && report.size()+len(d.Introduction) <= maxReportSize {
-			report.Signature = d.Introduction
 		}
 	}
 	if m.Subscription > d.subscription {

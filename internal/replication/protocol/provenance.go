@@ -6,10 +6,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// Provenance shows the leader whose word a Report or a Join is. A node of release 9cc68fa drops it in passing.
+// Provenance shows the leader whose word a Report or a Join is.
 type Provenance struct {
-	// Signature is that of the named follower, over the message's Claim. If that signs nothing, its relay puts an
-	// introduction here: see peer.Introduce.
+	// Signature is that of the named follower, over the message's Claim.
 	Signature []byte `cbor:",omitempty"`
 	// Relayed says that some node had the message from another than the named follower. A relay cannot hide that, since
 	// its own upstream sets it again.
@@ -28,8 +27,7 @@ func (p *Provenance) ComesFrom(caller string, role status.Role, name string) err
 	return nil
 }
 
-// Claim is the text that a follower signs: all of the report that holds, names, routes and waits depend on. It is part
-// of the protocol. It lists its fields, since a relay of an earlier release drops those that it does not know.
+// Claim is the text that a follower signs: all of the report that holds, names, routes and waits depend on.
 func (r *Report) Claim() []byte {
 	n := &r.Status
 	return fmt.Appendf(nil, "report %q %d %d %d %d %d %x %d %d %d %t %q %q %d %d %d %d %t %d %d",

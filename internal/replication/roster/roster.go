@@ -59,8 +59,6 @@ type Traits struct {
 	StalenessLimit time.Duration `cbor:",omitempty"`
 	// Unbounded says that its latest process answers without proof, and so whatever that limit is.
 	Unbounded bool `cbor:",omitempty"`
-	// Signs says that it has signed a report, so that no relay is believed about it without its signature.
-	Signs bool `cbor:",omitempty"`
 	// Peer is a relay's address, which a replica needs that joins below it.
 	Peer string `cbor:",omitempty"`
 	// HTTP is the address by which an operator names it to a promotion.
@@ -78,7 +76,7 @@ func (t Traits) over(old Traits) Traits {
 	}
 	return Traits{
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
-		Signs: t.Signs || old.Signs, Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
+		Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
 		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced, Unbounded: t.Unbounded,
 	}
 }

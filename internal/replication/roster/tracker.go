@@ -32,8 +32,6 @@ type Tracker struct {
 	admissions map[string]admission
 	// dismissedAt is when this leader first saw each of Roster.Dismissed.
 	dismissedAt map[Dismissal]time.Duration
-	// signers have signed a report or a Join in this term.
-	signers map[string]bool
 	// superseded has the processes that still report although they have lost their name. rivals has the processes whose
 	// Join was refused. twins has the names that two live processes are known to use.
 	superseded recent[protocol.Process]
@@ -97,40 +95,14 @@ type admission struct {
 // NewTracker starts a term.
 func NewTracker(now time.Duration) *Tracker {
 	return &Tracker{
-		since: now, counted: now, listening: now, missed: map[string]bool{}, signers: map[string]bool{},
+		since: now, counted: now, listening: now, missed: map[string]bool{},
 		inherited: map[string]heard{}, latest: map[string]heard{}, admissions: map[string]admission{},
 		superseded: recent[protocol.Process]{}, rivals: recent[protocol.Rival]{}, twins: recent[string]{},
 		dismissedAt: map[Dismissal]time.Duration{},
 	}
 }
 
-// Evidence is what shows that a report or a Join is of the follower that it names. The caller has verified it.
-type Evidence struct {
-	// Relayed is as in protocol.Provenance. Introduced says that the follower has a certificate, and has not Signed.
-	Relayed, Signed, Introduced bool
-}
-
-// Believe decides whether that is enough. Release 9cc68fa signs nothing, and its relays drop signatures. So a relay's
-// word is taken for a replica that exists and has never signed, and for anybody while some relay has never signed. No
-// relay's word can make up such a one.
-func (t *Tracker) Believe(r *Roster, name string, role status.Role, from Evidence) error {
-	_, member := r.index(name)
-	signs := func(name string) bool { return t.signers[name] || r.Traits[name].Signs }
-	dropsSignatures := func(m Member) bool { return m.Role == status.Relay && !signs(m.Name) }
-	switch {
-	case from.Signed:
-		if len(t.signers) < MaxMembers && !r.Rules.Forgets(name) {
-			t.signers[name] = true
-		}
-	case from.Relayed && (signs(name) || role == status.Relay || !member && !from.Introduced) &&
-		!slices.ContainsFunc(r.Members, dropsSignatures):
-		return fmt.Errorf("a relay speaks for %s without its signature. Upgrade any follower that runs an earlier "+
-			"release. If there is none, a relay's key is in other hands", name)
-	}
-	return nil
-}
-
-// Observe takes a follower's report. The caller has checked it with Believe and Contradiction, and has set Durable to
+// Observe takes a follower's report. The caller has checked its provenance and Contradiction, and has set Durable to
 // zero if the report is of another history.
 func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) {
 	member, _ := r.Member(report.Name)
@@ -219,7 +191,7 @@ func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now t
 		if a.Start > member.Start || noted != member {
 			p.Advances = append(p.Advances, a)
 		}
-		traits := last.traits().over(r.Traits[name]).over(Traits{Signs: t.signers[name]})
+		traits := last.traits().over(r.Traits[name])
 		traits.Replaced = t.predecessorLingers(r, name, now)
 		if traits != r.Traits[name] {
 			p.Traits = withTraits(p.Traits, name, traits)
@@ -234,7 +206,6 @@ func (t *Tracker) Drop(name string) {
 	delete(t.admissions, name)
 	delete(t.inherited, name)
 	delete(t.missed, name)
-	delete(t.signers, name)
 }
 
 // Resume restarts the count of time. Call it once a Progress command is applied: the command samples the log at that

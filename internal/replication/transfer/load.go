@@ -205,11 +205,7 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 		}
 		return l.hand(i, c, packed)
 	}
-	err := l.session(address, l.urgency.service()).get(ctx, request, patience{l.patience, l.givesUp}, take)
-	if errors.Is(err, errOutage) && l.opts.Credentials.Lacks(address, l.urgency.service()) {
-		return l.getFromOldRelease(ctx, address, request.addrs, take)
-	}
-	return err
+	return l.session(address, l.urgency.service()).get(ctx, request, patience{l.patience, l.givesUp}, take)
 }
 
 // Read returns a chunk that a view of the store lacks, and says whether it had to come from another node. It waits up

@@ -9,7 +9,7 @@ import (
 )
 
 // logStart dates the entry before a copy's log. Without it the copy could not tell that nothing changed from then until
-// its first entry, which may be days later. It is zero if the sender does not know, or runs release 9cc68fa.
+// its first entry, which may be days later. It is zero if the sender does not know.
 type logStart struct {
 	After     reflog.Position
 	UnixMicro int64

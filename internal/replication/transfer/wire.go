@@ -17,13 +17,13 @@ import (
 // urgentService and bulkService use the same frames. They are separate so that a query's chunks never queue behind
 // bulk.
 var (
-	urgentService = peer.Service{Name: "relaychain.read.1", Servers: peer.Distributors, Callers: peer.Everyone}
-	bulkService   = peer.Service{Name: "relaychain.bulk.1", Servers: peer.Everyone, Callers: peer.Everyone}
+	urgentService = peer.Service{Name: "read", Servers: peer.Distributors, Callers: peer.Everyone}
+	bulkService   = peer.Service{Name: "bulk", Servers: peer.Everyone, Callers: peer.Everyone}
 	// A replica serves bulk to its siblings under a name of its own, so that it is never taken for an upstream.
-	siblingService  = peer.Service{Name: "relaychain.sibling.1", Servers: peer.Replicas, Callers: peer.Replicas}
-	snapshotService = peer.Service{Name: "relaychain.snapshot.1", Servers: peer.Distributors, Callers: peer.Everyone}
-	copyService     = peer.Service{Name: "relaychain.copy.1", Servers: peer.Distributors, Callers: peer.Everyone}
-	backfillService = peer.Service{Name: "relaychain.backfill.1", Servers: peer.Distributors, Callers: peer.Everyone}
+	siblingService  = peer.Service{Name: "sibling", Servers: peer.Replicas, Callers: peer.Replicas}
+	snapshotService = peer.Service{Name: "snapshot", Servers: peer.Distributors, Callers: peer.Everyone}
+	copyService     = peer.Service{Name: "copy", Servers: peer.Distributors, Callers: peer.Everyone}
+	backfillService = peer.Service{Name: "backfill", Servers: peer.Distributors, Callers: peer.Everyone}
 )
 
 // carrier is the connection of a session: a plain one for urgent chunks, and a link of package bulk for the rest.

@@ -3,10 +3,10 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
@@ -30,7 +30,7 @@ type outgoing struct {
 }
 
 func (s *socket) serves(name string) bool {
-	return strings.HasPrefix(s.service, "relaychain."+name+".")
+	return s.service == peer.Service{Name: name}.Offer()
 }
 
 // unreliable marks the protocol's own messages. They are lost, doubled and reordered, which is worse than TCP does.
