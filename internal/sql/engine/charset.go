@@ -26,6 +26,8 @@ const (
 	varClientCharset     = "character_set_client"
 	varConnectionCharset = "character_set_connection"
 	varResultsCharset    = "character_set_results"
+
+	varConnectionCollation = "collation_connection"
 )
 
 // clientCharsets are those in which a client may speak. Inside, all text is UTF-8, so only latin1 has to be recoded.
@@ -61,29 +63,42 @@ func init() {
 	}
 }
 
-// AdoptCharset takes up the character set of the collation that a client names when it logs in. Those that are a part
-// of utf8mb4 stay utf8mb4, and so does a number that MySQL would not know either.
-func (s *Session) AdoptCharset(collation uint16) error {
-	id := sql.CollationID(collation)
-	if collation == 0 || collation > uint16(sql.Collation_utf8mb4_0900_bin) || id.Name() == "" {
+// AdoptCharset takes up the collation that a client names when it logs in, and its character set, as SET NAMES does.
+// A number that we do not know leaves the defaults, as in MySQL.
+func (s *Session) AdoptCharset(number uint16) error {
+	collation := sql.CollationID(number)
+	if number == 0 || collation > sql.Collation_utf8mb4_0900_bin || collation.Name() == "" {
 		return nil
 	}
-	charset := id.CharacterSet()
-	if err := checkClientCharset(charset.Name()); err != nil {
+	if err := checkClientCharset(collation.CharacterSet().Name()); err != nil {
 		return err
 	}
-	if charset != sql.CharacterSet_latin1 && charset != sql.CharacterSet_binary {
-		return nil
+	if collation = widened(collation); collation.Sorter() == nil {
+		collation = collation.CharacterSet().DefaultCollation()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ctx := s.Context(context.Background())
-	for _, name := range []string{varClientCharset, varResultsCharset} {
-		if err := s.SetSessionVariable(ctx, name, charset.Name()); err != nil {
+	for _, name := range []string{varClientCharset, varConnectionCharset, varResultsCharset} {
+		if err := s.SetSessionVariable(ctx, name, collation.CharacterSet().Name()); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.SetSessionVariable(ctx, varConnectionCollation, collation.Name())
+}
+
+// widened gives the namesake in utf8mb4 of a collation of utf8mb3 or ascii. Many clients name those by default, and
+// then send all of UTF-8.
+func widened(collation sql.CollationID) sql.CollationID {
+	charset := collation.CharacterSet()
+	if charset != sql.CharacterSet_utf8mb3 && charset != sql.CharacterSet_ascii {
+		return collation
+	}
+	namesake, err := sql.ParseCollation("", "utf8mb4"+strings.TrimPrefix(collation.Name(), charset.Name()), false)
+	if err != nil {
+		return sql.Collation_utf8mb4_general_ci
+	}
+	return namesake
 }
 
 func isASCII[Text string | []byte](text Text) bool {

@@ -103,7 +103,7 @@ func (s *Session) readSettings(ctx *sql.Context) {
 		minPosition:  s.settings.minPosition,
 		latest:       get(varConsistency) == "latest",
 		ordinary: selectLimit >= noSelectLimit && executionTime == 0 && !mode.ModeEnabled(sql.NoBackslashEscapes) &&
-			s.GetCharacterSetResults() == sql.CharacterSet_utf8mb4 && get("character_set_connection") == "utf8mb4",
+			s.GetCharacterSetResults() == sql.CharacterSet_utf8mb4 && get(varConnectionCharset) != "binary",
 	}
 	if epoch, _ := get(varMinEpoch).(int64); epoch >= 0 {
 		s.settings.minEpoch = new(uint64(epoch))
