@@ -7,8 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 var speltTables = []string{
@@ -31,7 +31,9 @@ const typesOfC = "SELECT column_type FROM information_schema.columns " +
 	"WHERE table_schema = 'db' AND table_name = 'c' ORDER BY ordinal_position"
 
 func TestTableOptionsInEverySpelling(t *testing.T) {
-	compattest.Run(t, speltTables,
+	compattest.Run(
+		t,
+		speltTables,
 		afterAll(optionsOf("t"), "latin1_swedish_ci,", "ALTER TABLE t DEFAULT CHARSET=latin1"),
 		afterAll(optionsOf("t"), "latin1_bin,charset engine", "ALTER TABLE t ENGINE='InnoDB' DEFAULT CHARSET latin1 "+
 			"DEFAULT COLLATE=latin1_bin COMMENT 'charset engine' ROW_FORMAT=DYNAMIC, ADD engine INT"),
@@ -40,23 +42,37 @@ func TestTableOptionsInEverySpelling(t *testing.T) {
 		asked("ALTER TABLE t CHARSET latin1, COLLATE utf8mb4_bin", "error"),
 		afterAll(optionsOf("c"), "latin1_swedish_ci,copy",
 			"CREATE TABLE c ENGINE=InnoDB CHARSET=latin1 COMMENT='copy' AS SELECT id FROM t"),
-		afterAll("SELECT * FROM c", "1", "CREATE TABLE c ENGINE='InnoDB' (SELECT engine = 'x' a FROM (SELECT 'x' engine) q)"),
+		afterAll(
+			"SELECT * FROM c",
+			"1",
+			"CREATE TABLE c ENGINE='InnoDB' (SELECT engine = 'x' a FROM (SELECT 'x' engine) q)",
+		),
 	)
 }
 
 func TestKeysAndTypesInEverySpelling(t *testing.T) {
 	const keysOfT = "SELECT index_name FROM information_schema.statistics " +
 		"WHERE table_schema = 'db' AND table_name = 't' AND column_name <> 'id'"
-	compattest.Run(t, speltTables,
+	compattest.Run(
+		t,
+		speltTables,
 		afterAll(keysOfT, "algorithm", "CREATE UNIQUE INDEX algorithm ON t (s) /*!50100 ALGORITHM=INPLACE */ LOCK NONE",
 			"DROP INDEX kn ON t LOCK=DEFAULT ALGORITHM COPY"),
 		afterAll("INSERT INTO bare VALUES (1), (1)", "error: 1062",
 			"ALTER TABLE bare ADD CONSTRAINT PRIMARY KEY USING BTREE (id)"),
-		afterAll(typesOfC, "tinyblob; blob; mediumblob; longblob; year; int", "CREATE TABLE c (a BLOB(255), b BLOB(256), "+
-			"c BLOB(65536), d BLOB(16777216), year YEAR(4), e INT DEFAULT +1, KEY k USING BTREE (e))"),
+		afterAll(
+			typesOfC,
+			"tinyblob; blob; mediumblob; longblob; year; int",
+			"CREATE TABLE c (a BLOB(255), b BLOB(256), "+
+				"c BLOB(65536), d BLOB(16777216), year YEAR(4), e INT DEFAULT +1, KEY k USING BTREE (e))",
+		),
 		afterAll(typesOfC, "tinytext; text; mediumtext; tinytext",
 			"CREATE TABLE c (a TEXT(63), b TEXT(64), c TEXT(20000), d TEXT(255) CHARSET latin1)"),
-		afterAll(typesOfC, "text; mediumtext; longtext", "CREATE TABLE c (a TEXT(255), b TEXT(65535), c TEXT(16777215))"),
+		afterAll(
+			typesOfC,
+			"text; mediumtext; longtext",
+			"CREATE TABLE c (a TEXT(255), b TEXT(65535), c TEXT(16777215))",
+		),
 		afterAll("SELECT LENGTH(s) FROM t WHERE id = 1", "1000", "ALTER TABLE t MODIFY s TEXT(100) CHARSET utf8mb4",
 			"UPDATE t SET s = REPEAT('a', 1000)"),
 		afterAll(typesOfC, "int; int; json", "CREATE TABLE c (LIKE t)", "ALTER TABLE c DROP COLUMN s CASCADE"),
@@ -116,36 +132,59 @@ func TestAlterViewNeedsAView(t *testing.T) {
 }
 
 func TestMemberOf(t *testing.T) {
-	compattest.Corrects(t, speltTables,
+	compattest.Corrects(
+		t,
+		speltTables,
 		asked("SELECT n + 1 - 1 MEMBER OF (j), 'x' member of(j), '1' MEMBER OF (j), NOT 1.0 MEMBER OF (j), "+
 			"j MEMBER OF (j) FROM t ORDER BY id", "1,1,0,0,0; 0,0,0,1,1; NULL,NULL,NULL,NULL,NULL"),
-		asked("SELECT NULL MEMBER OF ('[null]'), 'X' MEMBER OF ('[\"x\"]'), '1 MEMBER OF (j)'", "NULL,0,1 MEMBER OF (j)"),
-		afterAll("SELECT `1 MEMBER OF (j)` FROM w", "1", "CREATE VIEW w AS SELECT 1 MEMBER OF (j) FROM t WHERE 'x' MEMBER OF (j)"),
+		asked(
+			"SELECT NULL MEMBER OF ('[null]'), 'X' MEMBER OF ('[\"x\"]'), '1 MEMBER OF (j)'",
+			"NULL,0,1 MEMBER OF (j)",
+		),
+		afterAll(
+			"SELECT `1 MEMBER OF (j)` FROM w",
+			"1",
+			"CREATE VIEW w AS SELECT 1 MEMBER OF (j) FROM t WHERE 'x' MEMBER OF (j)",
+		),
 		compattest.Case{Query: "SELECT id FROM t WHERE ? MEMBER OF (j) AND id > ?", Args: []any{1, 0}, Want: "1"},
 	)
 }
 
 func TestAnUpsertMayReadItsOwnTable(t *testing.T) {
 	const numbers = "SELECT id, n FROM t ORDER BY id"
-	compattest.Run(t, speltTables,
+	compattest.Run(
+		t,
+		speltTables,
 		afterAll(numbers, "1,1; 2,1; 3,5; 4,3",
 			"INSERT INTO t (id, n) SELECT t.id + 1, n FROM t ON DUPLICATE KEY UPDATE n = VALUES(n)"),
-		afterAll(numbers, "1,2; 2,6; 3,4", "INSERT INTO t SELECT * FROM t ON DUPLICATE KEY UPDATE t.n = VALUES(t.n) + 1"),
-		afterAll(numbers, "1,1; 2,1; 3,3; 9,9",
-			"INSERT INTO t (id, n) SELECT 2, n FROM t WHERE id = 1 UNION SELECT 9, 9 ON DUPLICATE KEY UPDATE n = VALUES(n)"),
+		afterAll(
+			numbers,
+			"1,2; 2,6; 3,4",
+			"INSERT INTO t SELECT * FROM t ON DUPLICATE KEY UPDATE t.n = VALUES(t.n) + 1",
+		),
+		afterAll(
+			numbers,
+			"1,1; 2,1; 3,3; 9,9",
+			"INSERT INTO t (id, n) SELECT 2, n FROM t WHERE id = 1 UNION SELECT 9, 9 ON DUPLICATE KEY UPDATE n = VALUES(n)",
+		),
 		asked("INSERT INTO t (id, n) SELECT id, n FROM t ON DUPLICATE KEY UPDATE n = t.n + VALUES(n)", "error: 1052"),
 	)
 }
 
 func TestADocumentOrATimeIsACondition(t *testing.T) {
-	compattest.Corrects(t, speltTables,
+	compattest.Corrects(
+		t,
+		speltTables,
 		asked("SELECT id FROM t WHERE j ORDER BY id", "1; 2"),
 		asked("SELECT id FROM t WHERE j->'$.n'", ""),
 		asked("SELECT t.id, v.id FROM t LEFT JOIN v ON j->'$[1]' AND v.id = 3 ORDER BY 1", "1,3; 2,NULL; 3,NULL"),
 		afterAll("SELECT id FROM t", "3", "DELETE FROM t WHERE j"),
 		asked(`SELECT IF(j, 1, 0), CASE WHEN j THEN 1 ELSE 0 END FROM JSON_TABLE('[0, 0.4, true, false, "a"]', '$[*]' `+
 			"COLUMNS (j JSON PATH '$')) x", "0,0; 1,1; 1,1; 0,0; 0,0"),
-		asked("SELECT id, CASE WHEN SEC_TO_TIME(id) THEN 1 END FROM t WHERE SEC_TO_TIME(id - 1) ORDER BY id", "2,1; 3,1"),
+		asked(
+			"SELECT id, CASE WHEN SEC_TO_TIME(id) THEN 1 END FROM t WHERE SEC_TO_TIME(id - 1) ORDER BY id",
+			"2,1; 3,1",
+		),
 	)
 }
 
@@ -159,9 +198,15 @@ func TestAMissingColumnIsNoSystemVariable(t *testing.T) {
 		cases = append(cases, asked(query, "error: 1054"))
 	}
 	compattest.Corrects(t, speltTables, cases...)
-	compattest.Run(t, speltTables,
+	compattest.Run(
+		t,
+		speltTables,
 		asked("SELECT autocommit FROM (SELECT @@autocommit AS autocommit) q", "1"),
-		afterAll("SELECT @@time_zone", "+01:00", "SET time_zone = (SELECT time_zone FROM (SELECT '+01:00' time_zone) q)"),
+		afterAll(
+			"SELECT @@time_zone",
+			"+01:00",
+			"SET time_zone = (SELECT time_zone FROM (SELECT '+01:00' time_zone) q)",
+		),
 		asked("SELECT @@port, port FROM t", "error: 1054"),
 		compattest.Case{
 			Query: "SELECT @@autocommit, autocommit FROM (SELECT 7 AS autocommit) q ORDER BY @@autocommit",
@@ -196,16 +241,28 @@ func TestAViewThatLostAColumnReadsNoSystemVariable(t *testing.T) {
 }
 
 func TestNamesNeedNoQuotes(t *testing.T) {
-	compattest.Run(t, speltTables,
-		asked("SELECT event.*, comment.n FROM v event JOIN t AS comment ON comment.id = event.id WHERE event.id = 2", "2,5"),
-		afterAll("SELECT next, off FROM format file WHERE 'a' LIKE 'a' ESCAPE '!'", "1,2",
+	compattest.Run(
+		t,
+		speltTables,
+		asked(
+			"SELECT event.*, comment.n FROM v event JOIN t AS comment ON comment.id = event.id WHERE event.id = 2",
+			"2,5",
+		),
+		afterAll(
+			"SELECT next, off FROM format file WHERE 'a' LIKE 'a' ESCAPE '!'",
+			"1,2",
 			"CREATE TABLE format (next INT, off INT COMMENT 'file', KEY account (off)) COMMENT 'x'",
-			"INSERT INTO format VALUES (1, 2)", "ALTER TABLE format ADD password INT FIRST, ADD INDEX password (password)"),
+			"INSERT INTO format VALUES (1, 2)",
+			"ALTER TABLE format ADD password INT FIRST, ADD INDEX password (password)",
+		),
 		afterAll(`SELECT 表.año, a$b, 5--3, 'é x', 'é_' LIKE 'é\_', 'éa' LIKE 'é\_' FROM 表 /* é */ WHERE NOT año > 1`,
 			"1,2,8,é x,1,0", "CREATE TABLE 表 (año INT, a$b INT)", "INSERT INTO 表 VALUES (1, 2)"),
 		asked("SELECT 1 é, 5--'3\né' > 0, LENGTH(--'é') > 0, 2 ü", "1,1,1,2"),
 		afterAll("SELECT `名前` FROM w", "1", "CREATE VIEW w AS SELECT account.id AS 名前 FROM t account WHERE id = 1"),
-		asked("SELECT EXISTS (SELECT 1) = TRUE, !EXISTS (SELECT 1), 1 + EXISTS ((SELECT 1)), NOT EXISTS (SELECT 1) = 2", "1,0,2,1"),
+		asked(
+			"SELECT EXISTS (SELECT 1) = TRUE, !EXISTS (SELECT 1), 1 + EXISTS ((SELECT 1)), NOT EXISTS (SELECT 1) = 2",
+			"1,0,2,1",
+		),
 	)
 }
 
@@ -263,7 +320,7 @@ func TestAMistakeStaysASyntaxError(t *testing.T) {
 
 func TestAStatementWithAGapIsRestatedWithoutAPanic(t *testing.T) {
 	compattest.Ours(t)
-	parser := compat.NewParser(sql.NewMysqlParser())
+	parser := syntax.NewParser(sql.NewMysqlParser())
 	statements := []string{
 		"CREATE TABLE IF NOT EXISTS d . c ( a BLOB ( 1 ) REFERENCES d . t ( id ) ON DELETE SET NULL ) , ENGINE = 'x' AS ( SELECT 1 )",
 		"CREATE TABLE c ( LIKE t ) DEFAULT CHARSET = x , COMMENT 'y'",

@@ -7,7 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -27,7 +27,7 @@ func (s executor) run(ctx *sql.Context, statement Statement, bindings Bindings) 
 
 // alter runs all steps but the last, which it may only begin.
 func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Schema, _ sql.RowIter, err error) {
-	var altered compat.Altered
+	var altered tabledef.Altered
 	s.current.movesColumn = false
 	t, _ := s.tableNamed(ctx, alter.Table) // the engine reports a table that it cannot find or read
 	stored, isStored := t.(*table.Table)
@@ -36,7 +36,7 @@ func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Sc
 			return nil, nil, err
 		}
 	}
-	plan, err := compat.AlterSteps(alter, altered)
+	plan, err := tabledef.AlterSteps(alter, altered)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,7 +46,7 @@ func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Sc
 			return nil, nil, err
 		}
 		if plan.CountsOn {
-			ctx = compat.WithFirstKey(ctx, next)
+			ctx = tabledef.WithFirstKey(ctx, next)
 		}
 	}
 	steps := slices.Concat(plan.Early, plan.Late)
@@ -54,7 +54,10 @@ func (s executor) alter(ctx *sql.Context, alter *sqlparser.AlterTable) (_ sql.Sc
 	lastOfColumns := -1
 	if isStored && stored.CheckFormulaOrder() == nil {
 		for i, step := range steps {
-			if slices.ContainsFunc(step.Statements, func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil }) {
+			if slices.ContainsFunc(
+				step.Statements,
+				func(c *sqlparser.DDL) bool { return c.ColumnAction != "" || c.DefaultSpec != nil },
+			) {
 				lastOfColumns = i
 			}
 		}
@@ -106,7 +109,10 @@ func (s executor) runStep(ctx *sql.Context, step sqlparser.Statement) error {
 // convertColumns runs the clause CONVERT TO, of which the engine takes only the table's new default. The parser has
 // left it first among those that set a collation.
 func (s executor) convertColumns(ctx *sql.Context, alter *sqlparser.AlterTable) error {
-	i := slices.IndexFunc(alter.Statements, func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil })
+	i := slices.IndexFunc(
+		alter.Statements,
+		func(clause *sqlparser.DDL) bool { return clause.AlterCollationSpec != nil },
+	)
 	if i < 0 || !s.current.meant.converts {
 		return nil
 	}

@@ -11,8 +11,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -77,13 +78,13 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 			return restore, err
 		case then == nil:
 			return restore,
-				compat.Unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
+				hook.Unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
 		}
 		originals[source] = *source
 		// The engine refuses a statement that does not use all its bindings.
-		compat.Inspect(selectOf(source.AsOf.Time),
+		syntax.Inspect(selectOf(source.AsOf.Time),
 			func(node sqlparser.SQLNode) { delete(bindings, parameterName(node)) })
-		compat.Inspect(statement.AST, func(node sqlparser.SQLNode) {
+		syntax.Inspect(statement.AST, func(node sqlparser.SQLNode) {
 			if column, ok := node.(*sqlparser.ColName); ok && !column.Qualifier.DbQualifier.IsEmpty() &&
 				strings.EqualFold(column.Qualifier.DbQualifier.String(), head.name) &&
 				strings.EqualFold(column.Qualifier.Name.String(), name.Name.String()) {
@@ -117,7 +118,7 @@ func sourcesAsOf(ast sqlparser.Statement) (sources []*sqlparser.AliasedTableExpr
 			return nil, false
 		}
 	}
-	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+	syntax.Inspect(ast, func(node sqlparser.SQLNode) {
 		switch node := node.(type) {
 		case *sqlparser.MatchExpr:
 			searches = true

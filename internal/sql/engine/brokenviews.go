@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 )
 
 type listingReader = func(*sql.Context, sql.Catalog) (sql.RowIter, error)
@@ -44,7 +44,7 @@ func withBrokenViews(planned listingReader) listingReader {
 		}
 		for _, row := range rows {
 			if definition, ok := row[definitionColumn].(string); ok {
-				row[definitionColumn] = compat.WithMemberOf(definition)
+				row[definitionColumn] = functions.WithMemberOf(definition)
 			}
 		}
 		return sql.RowsToRowIter(rows...), nil

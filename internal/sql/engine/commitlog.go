@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -22,7 +22,7 @@ import (
 func (c *call) commitNamed(spec string) (*commit.Commit, error) {
 	if strings.EqualFold(spec, "WORKING") || strings.EqualFold(spec, "STAGED") {
 		if c.session.tx.Edited() != nil {
-			return nil, compat.Unsupported("the changes of an open transaction cannot be compared; commit them first")
+			return nil, hook.Unsupported("the changes of an open transaction cannot be compared; commit them first")
 		}
 		spec = "HEAD"
 	}

@@ -11,12 +11,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // conditionsExtension goes before the corrections that restate comparisons.
-var conditionsExtension = compat.Correction{Name: "conditions", Order: -100, Plan: compat.OverPlan(tellConditions)}
+var conditionsExtension = hook.Correction{Name: "conditions", Plan: hook.OverPlan(tellConditions)}
 
 // conditions are what a WHERE demands of the rows of one computed table.
 type conditions struct {

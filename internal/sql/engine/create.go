@@ -8,13 +8,13 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // createTable runs the kinds of CREATE TABLE that the engine cannot, and returns no rows for any other statement.
 func (s executor) createTable(ctx *sql.Context, create *sqlparser.DDL, bindings Bindings) (sql.RowIter, error) {
-	bare, additions := compat.CreateSteps(create)
+	bare, additions := tabledef.CreateSteps(create)
 	isLike := create.OptLike != nil && len(create.OptLike.LikeTables) == 1 && create.TableSpec == nil
 	if !isLike && additions == nil && (create.OptSelect == nil || !create.IfNotExists) {
 		return nil, nil

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/information_schema"
 
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/show"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -36,7 +36,8 @@ func (provider) Database(ctx *sql.Context, name string) (sql.Database, error) {
 	if name != s.GetCurrentDatabase() {
 		if err := s.checkDatabase(ctx, name); err != nil {
 			// The table of routines opens each listed database by name, even one whose default branch is out of reach.
-			if listed := (described{database{name}, true}); s.current.mayList && listed.unlessBranchless(ctx, err) == nil {
+			if listed := (described{database{name}, true}); s.current.mayList &&
+				listed.unlessBranchless(ctx, err) == nil {
 				return listed, nil
 			}
 			return nil, err
@@ -134,7 +135,7 @@ func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql
 	} else if ok && listing.Name() == information_schema.ViewsTableName {
 		listing.Reader = withBrokenViews(listing.Reader)
 	} else if strings.EqualFold(name, information_schema.StatisticsTableName) {
-		t = compat.NewStatistics()
+		t = show.NewStatistics()
 	}
 	return t, found, err
 }

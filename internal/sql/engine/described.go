@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -117,7 +117,7 @@ func (d described) DropTrigger(ctx *sql.Context, name string) error {
 	return d.withRoot(ctx, func(root *table.Root) error { return root.DropTrigger(ctx, name) })
 }
 
-var errPrograms = compat.Unsupported(
+var errPrograms = hook.Unsupported(
 	"triggers, stored procedures and events can be defined only in Dolt; a trigger can be dropped here")
 
 func (described) CreateTrigger(*sql.Context, sql.TriggerDefinition) error { return errPrograms }

@@ -26,6 +26,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -138,7 +139,7 @@ func DeclareVariables() {
 	})
 	declareInnoDBVariables()
 	declareSQLMode()
-	compat.DeclareTextVariables()
+	functions.DeclareTextVariables()
 	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
 	values := map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none", "lc_time_names": "en_US"}
 	if err := sql.SystemVariables.AssignValues(values); err != nil {

@@ -26,7 +26,7 @@ var _ sql.NonDeterministicExpression = (*function)(nil)
 
 type evaluator func(s *Session, ctx *sql.Context, args []string) (any, error)
 
-var functions = map[string]function{
+var ownFunctions = map[string]function{
 	"active_branch":       {kind: types.Text, eval: activeBranch},
 	"hashof":              {arity: 1, kind: types.Text, eval: hashOf, steady: true},
 	"dolt_hashof":         {arity: 1, kind: types.Text, eval: hashOf, steady: true},
@@ -42,7 +42,7 @@ var functions = map[string]function{
 }
 
 func (provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {
-	f, found := functions[strings.ToLower(name)]
+	f, found := ownFunctions[strings.ToLower(name)]
 	if !found {
 		return nil, false
 	}

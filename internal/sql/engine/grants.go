@@ -12,7 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
 // isAboutUsers picks the tables of information_schema that go-mysql-server would fill from its database "mysql".
@@ -24,7 +24,7 @@ func isAboutUsers(table string) bool {
 	return false
 }
 
-var errUsers = compat.Unsupported("users are managed with `relaychain user`, not in SQL")
+var errUsers = hook.Unsupported("users are managed with `relaychain user`, not in SQL")
 
 // CheckAccess fails once the session's user has been removed.
 func (s *Session) CheckAccess() error { return unlessPresent(s.client.Rights(), s.client.User) }

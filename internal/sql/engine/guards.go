@@ -15,7 +15,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
 // guards are the variables by which a client limits its own statements.
@@ -92,7 +93,7 @@ func (g guards) limitTime(ctx context.Context, ast sqlparser.Statement) (context
 func (g guards) check(ast sqlparser.Statement) error {
 	for _, hint := range hintsOf(ast) {
 		if variableHint.Match(hint) {
-			return compat.Unsupported("the hint SET_VAR is not supported; use SET")
+			return hook.Unsupported("the hint SET_VAR is not supported; use SET")
 		}
 	}
 	where, limit, isEdit := editClauses(ast)
@@ -159,7 +160,7 @@ func (g guards) checkJoinSize(ctx *sql.Context, join *plan.JoinNode) error {
 func examinedRows(ctx *sql.Context, node sql.Node) float64 {
 	switch node := node.(type) {
 	case *plan.ResolvedTable:
-		if table, ok := compat.TableOf(node).(sql.StatisticsTable); ok {
+		if table, ok := plantree.TableOf(node).(sql.StatisticsTable); ok {
 			count, _, _ := table.RowCount(ctx)
 			return float64(count)
 		}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -222,7 +222,7 @@ func (p past) commitDiff() (*computedTable, error) {
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		from, to := where.texts(ctx, "from_commit"), where.texts(ctx, "to_commit")
 		if len(from) != 1 || len(to) != 1 {
-			return compat.Unsupported("dolt_commit_diff_%s needs WHERE from_commit = '...' AND to_commit = '...'",
+			return hook.Unsupported("dolt_commit_diff_%s needs WHERE from_commit = '...' AND to_commit = '...'",
 				p.table)
 		}
 		at, err := (&call{ctx: ctx, session: sessionOf(ctx), at: p.at}).step(from[0], to[0])
@@ -300,7 +300,7 @@ func (p past) history() (*computedTable, error) {
 // has found them all.
 func (p past) blame() (*computedTable, error) {
 	if p.columns.IsKeyless() {
-		return nil, compat.Unsupported("dolt_blame_%s needs a table with a primary key", p.table)
+		return nil, hook.Unsupported("dolt_blame_%s needs a table with a primary key", p.table)
 	}
 	list := func(ctx *sql.Context, where conditions, emit emitter) error {
 		sessionOf(ctx).current.share.Gathers()

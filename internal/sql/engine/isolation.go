@@ -6,7 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -82,7 +82,7 @@ func readsData(ast sqlparser.Statement) (reads bool) {
 	default:
 		return usesPosition(ast)
 	}
-	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+	syntax.Inspect(ast, func(node sqlparser.SQLNode) {
 		switch node := node.(type) {
 		case *sqlparser.TableFuncExpr:
 			reads = true
@@ -90,7 +90,7 @@ func readsData(ast sqlparser.Statement) (reads bool) {
 			name, named := node.Expr.(sqlparser.TableName)
 			reads = reads || named && !strings.EqualFold(name.Name.String(), "dual")
 		case *sqlparser.FuncExpr:
-			f, ours := functions[node.Name.Lowered()]
+			f, ours := ownFunctions[node.Name.Lowered()]
 			reads = reads || ours && !f.onLocks
 		}
 	})

@@ -3,7 +3,7 @@ package engine
 import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -21,7 +21,7 @@ func (s executor) readMode() table.ReadMode {
 	selects := writes && selectsOrJoins(ast)
 	switch {
 	case isEdit && s.traits.isolation == serializable && s.spansStatements(),
-		(selects || !writes) && compat.HasLockingRead(ast): // which spares a long INSERT a second walk
+		(selects || !writes) && syntax.HasLockingRead(ast): // which spares a long INSERT a second walk
 		return table.LockingReads
 	case s.endsWithStatement() && (selects || isEdit || isInsert):
 		// It runs again after a clash, so the client never sees one.
@@ -41,7 +41,7 @@ func selectsOrJoins(ast sqlparser.Statement) (found bool) {
 	case *sqlparser.Delete:
 		found = len(ast.TableExprs) > 1
 	}
-	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+	syntax.Inspect(ast, func(node sqlparser.SQLNode) {
 		switch node.(type) {
 		case *sqlparser.Select, *sqlparser.JoinTableExpr:
 			found = true

@@ -16,7 +16,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 )
 
 // preparedStatements are those of PREPARE, by name.
@@ -173,7 +173,7 @@ func (s executor) describe(ctx *sql.Context, statement Statement) (d Description
 	if err != nil {
 		return d, err
 	}
-	d.whole = compat.WholeParameters(ctx, node)
+	d.whole = functions.WholeParameters(ctx, node)
 	switch node := node.(type) {
 	case *plan.InsertInto:
 		if node.Returning == nil {

@@ -8,8 +8,11 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // block has what one run of a BEGIN ... END has declared, by names in lower case.
@@ -60,9 +63,9 @@ func (b *block) typeOf(name string) (sql.Type, coerce.Bounds) {
 func (b *block) assign(ctx *sql.Context, names []string, schema sql.Schema, row sql.Row) (err error) {
 	for i, name := range names {
 		if users, isUsers := strings.CutPrefix(name, "@"); isUsers {
-			err = compat.SetUserVariable(ctx, users, row[i], schema[i].Type)
+			err = typing.SetUserVariable(ctx, users, row[i], schema[i].Type)
 		} else if v := b.variable(name); v != nil {
-			err = v.set(ctx, row[i], compat.SourceTypeOf(schema[i]))
+			err = v.set(ctx, row[i], scalar.SourceTypeOf(schema[i]))
 		} else {
 			const erUndeclaredVariable = 1327
 			err = mysql.NewSQLError(erUndeclaredVariable, "42000", "the procedure has no variable %s", name)
@@ -82,16 +85,16 @@ type procedureVariable struct {
 }
 
 func (r *procedureRun) newVariable(name string, declared *sqlparser.ColumnType) (*procedureVariable, error) {
-	typ, err := compat.DeclaredType(declared, r.collation)
+	typ, err := naming.DeclaredType(declared, r.collation)
 	if err != nil {
 		return nil, err
 	}
-	return &procedureVariable{name: name, typ: typ, bounds: compat.DeclaredBounds(declared, typ)}, nil
+	return &procedureVariable{name: name, typ: typ, bounds: tabledef.DeclaredBounds(declared, typ)}, nil
 }
 
 // set converts a value as a column of the variable's type would. One that does not fit leaves NULL.
 func (v *procedureVariable) set(ctx *sql.Context, value any, from sql.Type) error {
-	fitted, err := compat.Destination{Name: v.name, Type: v.typ, Row: 1}.Fit(ctx, value, from)
+	fitted, err := scalar.Destination{Name: v.name, Type: v.typ, Row: 1}.Fit(ctx, value, from)
 	if err == nil {
 		fitted, err = v.bounds.Fit(fitted, v.typ)
 	}
@@ -105,7 +108,7 @@ func (v *procedureVariable) set(ctx *sql.Context, value any, from sql.Type) erro
 func (r *procedureRun) compute(in *block, v *procedureVariable, e *sqlparser.Expr) error {
 	found, err := r.evaluate(in, e)
 	if err == nil {
-		return v.set(r.ctx, found.rows[0][0], compat.SourceTypeOf(found.schema[0]))
+		return v.set(r.ctx, found.rows[0][0], scalar.SourceTypeOf(found.schema[0]))
 	}
 	if MySQLError(err).Num != mysql.ERNoSuchTable {
 		v.value = nil

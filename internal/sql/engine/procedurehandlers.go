@@ -11,8 +11,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -43,7 +43,13 @@ func (r *procedureRun) handle(in *block, err error) error {
 		return err
 	}
 	condition := MySQLError(err)
-	uncatchable := []int{mysql.ERNotSupportedYet, mysql.ERQueryInterrupted, erTemporary, erInternal, limits.ErrMemory.Num}
+	uncatchable := []int{
+		mysql.ERNotSupportedYet,
+		mysql.ERQueryInterrupted,
+		erTemporary,
+		erInternal,
+		limits.ErrMemory.Num,
+	}
 	if r.ctx.Err() != nil || slices.Contains(uncatchable, condition.Num) {
 		return fatal{cmp.Or(r.ctx.Err(), err)}
 	}
@@ -104,7 +110,7 @@ func (b *block) addHandler(handler *sqlparser.DeclareHandler) error {
 		if value.ValueType != sqlparser.DeclareHandlerCondition_NotFound &&
 			value.ValueType != sqlparser.DeclareHandlerCondition_SqlException ||
 			handler.Action == sqlparser.DeclareHandlerAction_Undo {
-			return compat.Unsupported("a handler must CONTINUE or EXIT, and be for NOT FOUND or SQLEXCEPTION")
+			return hook.Unsupported("a handler must CONTINUE or EXIT, and be for NOT FOUND or SQLEXCEPTION")
 		}
 	}
 	b.handlers = append(b.handlers, handler)

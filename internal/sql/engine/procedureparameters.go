@@ -11,7 +11,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 func isWritten(parameter sqlparser.ProcedureParam) bool {
@@ -37,7 +38,11 @@ func (st *statementState) receiver(node *plan.Call, i int) (userVariable string,
 }
 
 // bindParameters makes the outermost block.
-func (r *procedureRun) bindParameters(procedure *sqlparser.ProcedureSpec, node *plan.Call, row sql.Row) (*block, error) {
+func (r *procedureRun) bindParameters(
+	procedure *sqlparser.ProcedureSpec,
+	node *plan.Call,
+	row sql.Row,
+) (*block, error) {
 	if len(node.Params) != len(procedure.Params) {
 		return nil, sql.ErrCallIncorrectParameterCount.New(node.Name, len(procedure.Params), len(node.Params))
 	}
@@ -51,14 +56,20 @@ func (r *procedureRun) bindParameters(procedure *sqlparser.ProcedureSpec, node *
 		outermost.variables[strings.ToLower(parameter.Name)] = v
 		if _, found := r.session.current.receiver(node, i); !found && isWritten(parameter) {
 			const erNotVariable = 1414
-			return nil, mysql.NewSQLError(erNotVariable, "42000", "argument %d of %s must be a variable", i+1, node.Name)
+			return nil, mysql.NewSQLError(
+				erNotVariable,
+				"42000",
+				"argument %d of %s must be a variable",
+				i+1,
+				node.Name,
+			)
 		}
 		if parameter.Direction == sqlparser.ProcedureParamDirection_Out {
 			continue
 		}
 		value, err := given.Eval(r.ctx, row)
 		if err == nil {
-			err = v.set(r.ctx, value, compat.SourceType(r.ctx, given))
+			err = v.set(r.ctx, value, scalar.SourceType(r.ctx, given))
 		}
 		if err != nil {
 			return nil, err
@@ -68,7 +79,11 @@ func (r *procedureRun) bindParameters(procedure *sqlparser.ProcedureSpec, node *
 }
 
 // giveParameters hands out the OUT and INOUT ones, once the procedure has ended.
-func (r *procedureRun) giveParameters(procedure *sqlparser.ProcedureSpec, node *plan.Call, outermost *block) (err error) {
+func (r *procedureRun) giveParameters(
+	procedure *sqlparser.ProcedureSpec,
+	node *plan.Call,
+	outermost *block,
+) (err error) {
 	var schema sql.Schema
 	var row sql.Row
 	current := &r.session.current
@@ -80,7 +95,7 @@ func (r *procedureRun) giveParameters(procedure *sqlparser.ProcedureSpec, node *
 			schema = append(schema, &sql.Column{Name: v.name, Type: v.typ, Nullable: true, Source: node.Name})
 			row = append(row, v.value)
 		default:
-			if err := compat.SetUserVariable(r.ctx, name, v.value, v.typ); err != nil {
+			if err := typing.SetUserVariable(r.ctx, name, v.value, v.typ); err != nil {
 				return err
 			}
 		}

@@ -5,7 +5,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 )
 
 // restate applies the corrections of a statement that need the catalog, until restore is called.
@@ -15,12 +15,12 @@ func (s executor) restate(ctx *sql.Context, statement Statement, bindings Bindin
 	if err != nil || statement.AST == nil {
 		return unpin, err
 	}
-	unshare, err := compat.ResolveNames(statement.AST, s.columnNames(ctx, bindings))
+	unshare, err := naming.ResolveNames(statement.AST, s.columnNames(ctx, bindings))
 	return func() { unshare(); unpin() }, err
 }
 
 // columnNames plans each table once for a query, however many views name it.
-func (s executor) columnNames(ctx *sql.Context, bindings Bindings) compat.ColumnNames {
+func (s executor) columnNames(ctx *sql.Context, bindings Bindings) naming.ColumnNames {
 	return func(table sqlparser.TableExpr) (names []string, _ error) {
 		key := s.GetCurrentDatabase() + " " + sqlparser.String(table)
 		if known, found := s.current.columnNames[key]; found {
@@ -31,7 +31,11 @@ func (s executor) columnNames(ctx *sql.Context, bindings Bindings) compat.Column
 			builder.SetBindings(bindings)
 		}
 		all := sqlparser.SelectExprs{&sqlparser.StarExpr{}}
-		node, _, err := builder.BindOnly(&sqlparser.Select{SelectExprs: all, From: sqlparser.TableExprs{table}}, "", nil)
+		node, _, err := builder.BindOnly(
+			&sqlparser.Select{SelectExprs: all, From: sqlparser.TableExprs{table}},
+			"",
+			nil,
+		)
 		if err != nil {
 			return nil, err
 		}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
 // effectiveVariables do what they do in MySQL, or in Dolt. So do all that begin with ownPrefix.
@@ -89,5 +89,5 @@ func checkSetting(ctx *sql.Context, variable sql.SystemVariable, old, value any)
 	if err == nil && old == value {
 		return nil
 	}
-	return compat.Unsupported("setting %s to '%v' is not supported, as it would have no effect", name, value)
+	return hook.Unsupported("setting %s to '%v' is not supported, as it would have no effect", name, value)
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // acceptedModes are the flags that @@sql_mode may have.
@@ -41,7 +42,7 @@ func withImpliedModes(flags string) string {
 func checkSQLMode(flags string) error {
 	for flag := range strings.SplitSeq(strings.ToUpper(flags), ",") {
 		if flag != "" && !acceptedModes[flag] {
-			return compat.Unsupported("sql_mode %s is not supported", flag)
+			return hook.Unsupported("sql_mode %s is not supported", flag)
 		}
 	}
 	return nil
@@ -78,7 +79,7 @@ func (mode sqlMode) apply(statement Statement) error {
 		switch kind {
 		case sqlparser.REAL:
 			if mode.realAsFloat {
-				return compat.Unsupported(
+				return hook.Unsupported(
 					"under sql_mode ANSI or REAL_AS_FLOAT, write FLOAT or DOUBLE in place of REAL")
 			}
 		case sqlparser.LIKE:
@@ -93,7 +94,7 @@ func (mode sqlMode) apply(statement Statement) error {
 		return nil
 	}
 	if _, isLoad := statement.AST.(*sqlparser.Load); isLoad && !escaped {
-		return compat.Unsupported("under sql_mode NO_BACKSLASH_ESCAPES, LOAD DATA needs ESCAPED BY")
+		return hook.Unsupported("under sql_mode NO_BACKSLASH_ESCAPES, LOAD DATA needs ESCAPED BY")
 	}
 	if ddl, ok := statement.AST.(*sqlparser.DDL); isShow || ok && ddl.OptLike != nil {
 		return nil
@@ -103,7 +104,7 @@ func (mode sqlMode) apply(statement Statement) error {
 		likes -= dropDefaultEscapes(statement.AST)
 	}
 	if likes > escapes {
-		return compat.Unsupported("under sql_mode NO_BACKSLASH_ESCAPES, this LIKE needs an ESCAPE clause")
+		return hook.Unsupported("under sql_mode NO_BACKSLASH_ESCAPES, this LIKE needs an ESCAPE clause")
 	}
 	return nil
 }
@@ -166,7 +167,7 @@ func firstPiece(text string) string {
 
 // failsStatement reports whether the mode makes an error of a warning.
 func (mode sqlMode) failsStatement(ast sqlparser.Statement, warning *sql.Warning) bool {
-	undefined := warning.Code == expression.ERDivisionByZero || warning.Code == compat.ErInvalidLogarithm
+	undefined := warning.Code == expression.ERDivisionByZero || warning.Code == scalar.ErInvalidLogarithm
 	if !undefined || !mode.divisionByZeroFails {
 		return false
 	}

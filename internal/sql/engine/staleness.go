@@ -12,7 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/duration"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 const varMaxStaleness = "relaychain_max_staleness"
@@ -75,7 +75,7 @@ func (st *statementState) mayName(database string) (found bool) {
 	if _, isQuery := st.meant.AST.(sqlparser.SelectStatement); !isQuery {
 		return hasWord(st.text, database)
 	}
-	compat.Inspect(st.meant.AST, func(node sqlparser.SQLNode) {
+	syntax.Inspect(st.meant.AST, func(node sqlparser.SQLNode) {
 		switch n := node.(type) {
 		case *sqlparser.SQLVal:
 			found = found || n.Type == sqlparser.StrVal && hasWord(string(n.Val), database)

@@ -8,7 +8,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -40,7 +43,7 @@ type resultSet struct {
 // callStored runs a procedure to its end, with its own database as the current one.
 func (s executor) callStored(ctx *sql.Context, node *plan.Call, row sql.Row) (sql.RowIter, error) {
 	if node.AsOf() != nil {
-		return nil, compat.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
+		return nil, hook.Unsupported("CALL takes no AS OF; write CALL `database/revision`.%s(...)", node.Name)
 	}
 	procedure, err := s.parseProcedure(ctx, node)
 	if err != nil {
@@ -78,17 +81,17 @@ func (s executor) parseProcedure(ctx *sql.Context, node *plan.Call) (*sqlparser.
 		return nil, cmp.Or[error](err, sql.ErrStoredProcedureDoesNotExist.New(node.Name))
 	}
 	options := sql.NewSqlModeFromString(stored.SqlMode).ParserOptions()
-	parsed, text, _, err := compat.NewProcedureParser(limits.NewParser()).
+	parsed, text, _, err := typing.NewProcedureParser(limits.NewParser()).
 		ParseWithOptions(ctx.Context, stored.CreateStatement, ';', false, options)
 	if create, ok := parsed.(*sqlparser.DDL); ok && create.ProcedureSpec != nil {
-		compat.NameResults(create.ProcedureSpec.Body, text)
+		naming.NameResults(create.ProcedureSpec.Body, text)
 		return create.ProcedureSpec, err
 	}
-	return nil, cmp.Or(err, compat.Unsupported("the definition of %s is not that of a procedure", node.Name))
+	return nil, cmp.Or(err, hook.Unsupported("the definition of %s is not that of a procedure", node.Name))
 }
 
 func errOnlyReads(statement sqlparser.Statement) error {
-	return compat.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; it has: %.80s",
+	return hook.Unsupported("a stored procedure may only SELECT, without locks, and SET user variables; it has: %.80s",
 		sqlparser.String(statement))
 }
 
@@ -101,7 +104,7 @@ type queryKey struct {
 // procedureQuery is a statement with places for the values of variables.
 type procedureQuery struct {
 	statement sqlparser.Statement
-	places    []compat.Placeholder
+	places    []naming.Placeholder
 	// into names the variables that take its row.
 	into []string
 }
@@ -109,20 +112,20 @@ type procedureQuery struct {
 // prepare is for a SELECT, or for a SET of one user variable.
 func (r *procedureRun) prepare(in *block, statement sqlparser.Statement) (q *procedureQuery, err error) {
 	q = &procedureQuery{statement: statement}
-	if compat.HasLockingRead(statement) {
+	if syntax.HasLockingRead(statement) {
 		return nil, errOnlyReads(statement)
 	}
-	compat.ReadAtHome(statement, r.session.GetCurrentDatabase())
+	naming.ReadAtHome(statement, r.session.GetCurrentDatabase())
 	switch s := statement.(type) {
 	case *sqlparser.Set:
-		q.places, err = compat.PlaceVariables(&s.Exprs[0].Expr, in.typeOf)
+		q.places, err = naming.PlaceVariables(&s.Exprs[0].Expr, in.typeOf)
 		return q, err
 	case *sqlparser.Select:
 		q.takeInto(&s.Into)
 	case *sqlparser.SetOp:
 		q.takeInto(&s.Into)
 	}
-	q.places, err = compat.PlaceVariables(&q.statement, in.typeOf)
+	q.places, err = naming.PlaceVariables(&q.statement, in.typeOf)
 	return q, err
 }
 
@@ -152,7 +155,7 @@ func (r *procedureRun) query(
 	}
 	for _, place := range q.places {
 		v := in.variable(place.Variable)
-		literal, err := compat.LiteralOf(r.ctx, v.value, v.typ, r.collation)
+		literal, err := naming.LiteralOf(r.ctx, v.value, v.typ, r.collation)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -202,18 +205,22 @@ func (r *procedureRun) selectStatement(in *block, statement sqlparser.SelectStat
 
 // evaluate gives a result of one row and one column.
 func (r *procedureRun) evaluate(in *block, e *sqlparser.Expr) (*resultSet, error) {
-	_, found, err := r.query(in, queryKey{expression: e}, func() (sqlparser.Statement, error) { return selectOf(*e), nil })
+	_, found, err := r.query(
+		in,
+		queryKey{expression: e},
+		func() (sqlparser.Statement, error) { return selectOf(*e), nil },
+	)
 	return found, err
 }
 
-// choose evaluates compat.Choice, and gives -1 for NULL. There is at least one value.
+// choose evaluates naming.Choice, and gives -1 for NULL. There is at least one value.
 func (r *procedureRun) choose(in *block, subject sqlparser.Expr, values ...*sqlparser.Expr) (int, error) {
 	_, found, err := r.query(in, queryKey{expression: values[0]}, func() (sqlparser.Statement, error) {
 		var all []sqlparser.Expr
 		for _, value := range values {
 			all = append(all, *value)
 		}
-		choice, err := compat.Choice(subject, all...)
+		choice, err := naming.Choice(subject, all...)
 		return selectOf(choice), err
 	})
 	if err != nil || found.rows[0][0] == nil {
@@ -228,7 +235,11 @@ func (r *procedureRun) choose(in *block, subject sqlparser.Expr, values ...*sqlp
 func (r *procedureRun) set(in *block, statement *sqlparser.Set) error {
 	e := statement.Exprs[0]
 	if e.Scope == sqlparser.SetScope_User {
-		_, _, err := r.query(in, queryKey{statement: statement}, func() (sqlparser.Statement, error) { return statement, nil })
+		_, _, err := r.query(
+			in,
+			queryKey{statement: statement},
+			func() (sqlparser.Statement, error) { return statement, nil },
+		)
 		r.ctx.GetLastQueryInfo().RowCount.Store(0)
 		return err
 	}

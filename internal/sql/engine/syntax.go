@@ -138,5 +138,5 @@ func (mode sqlMode) hasRevisionParameter(statement Statement) bool {
 	return false
 }
 
-// Statement implements compat.Session.
+// Statement implements hook.Session.
 func (s *Session) Statement() sqlparser.Statement { return s.current.meant.AST }

@@ -12,7 +12,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/spf13/pflag"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // tableFunctions take their arguments as procedures do. They are called while a statement is planned, since the
@@ -86,7 +87,7 @@ func (f tableFunction) argument(ctx *sql.Context, arg sql.Expression) (string, e
 		return false
 	})
 	if needsRows {
-		return "", compat.Unsupported("the arguments of %s cannot use columns or subqueries; set a variable first",
+		return "", hook.Unsupported("the arguments of %s cannot use columns or subqueries; set a variable first",
 			f.name)
 	}
 	value, err := arg.Eval(ctx, nil)
@@ -101,7 +102,7 @@ func (f tableFunction) argument(ctx *sql.Context, arg sql.Expression) (string, e
 
 // hasTableFunction reports whether a statement's columns may depend on more than the tables that it names.
 func hasTableFunction(ast sqlparser.Statement) (found bool) {
-	compat.Inspect(ast, func(node sqlparser.SQLNode) {
+	syntax.Inspect(ast, func(node sqlparser.SQLNode) {
 		_, calls := node.(*sqlparser.TableFuncExpr)
 		found = found || calls
 	})

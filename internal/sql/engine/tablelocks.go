@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -86,7 +86,7 @@ func tablesRead(ctx *sql.Context, node sql.Node) (tables []sql.TableNode) {
 		if holder, ok := node.(sql.Expressioner); ok {
 			for _, expression := range holder.Expressions() {
 				sql.Inspect(ctx, expression, func(_ *sql.Context, e sql.Expression) bool {
-					if subquery := compat.SubqueryPlan(e); subquery != nil {
+					if subquery := plantree.SubqueryPlan(e); subquery != nil {
 						tables = append(tables, tablesRead(ctx, subquery)...)
 					}
 					return true

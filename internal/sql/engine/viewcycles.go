@@ -7,7 +7,8 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -31,7 +32,7 @@ func viewKey(db, name string) [2]string {
 
 // inQuery searches the views that a query reads in its home database.
 func (c viewCycles) inQuery(ctx *sql.Context, home string, query sqlparser.Statement) bool {
-	for _, name := range compat.PresentTables(query, home) {
+	for _, name := range naming.PresentTables(query, home) {
 		if c.inView(ctx, database{name.DbQualifier.String()}, name.Name.String()) {
 			return true
 		}
@@ -55,7 +56,7 @@ func (c viewCycles) inView(ctx *sql.Context, db database, name string) bool {
 		return false
 	}
 	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
-	parsed, _, _, err := compat.NewParser(limits.NewParser()).
+	parsed, _, _, err := syntax.NewParser(limits.NewParser()).
 		ParseWithOptions(ctx.Context, view.CreateViewStatement, ';', false, options)
 	create, ok := parsed.(*sqlparser.DDL)
 	c[key] = true

@@ -8,7 +8,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // settleView fixes what the text of a new view means. It is stored as a text, and read in the view's own database.
@@ -19,11 +21,11 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 		return statement, nil
 	}
 	home, current := create.ViewSpec.ViewName.DbQualifier.String(), s.GetCurrentDatabase()
-	if home != "" && current != "" && !isSameDatabase(home, current) && compat.NamesBareTable(create) {
-		return statement, compat.Unsupported(
+	if home != "" && current != "" && !isSameDatabase(home, current) && naming.NamesBareTable(create) {
+		return statement, hook.Unsupported(
 			"a view in another database must name the database of each table; or USE `%s` first", home)
 	}
-	text, alters := compat.AltersView(view.Text)
+	text, alters := syntax.AltersView(view.Text)
 	if alters {
 		if err := s.requireView(ctx, create.ViewSpec.ViewName); err != nil {
 			return statement, err
@@ -40,7 +42,7 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 		parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
 		return parsed, err
 	}
-	text, err := compat.SpellOutStars(text, options, parse, s.columnNames(ctx, nil))
+	text, err := naming.SpellOutStars(text, options, parse, s.columnNames(ctx, nil))
 	if text == view.Text || err != nil {
 		return statement, err
 	}
@@ -80,7 +82,7 @@ func (st *statementState) noteView(home string, view sql.ViewDefinition) {
 	}
 }
 
-// ViewMentions implements compat.Session.
+// ViewMentions implements hook.Session.
 func (s *Session) ViewMentions(text string) bool {
 	for definition := range s.current.viewNames {
 		if strings.Contains(strings.ToLower(definition), text) {
@@ -90,7 +92,7 @@ func (s *Session) ViewMentions(text string) bool {
 	return false
 }
 
-// RestateView implements compat.Session. The query of a view is restated as a statement of its database is.
+// RestateView implements hook.Session. The query of a view is restated as a statement of its database is.
 func (s *Session) RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error {
 	name, stored := s.current.viewNames[text]
 	show, shows := s.Statement().(*sqlparser.Show)
@@ -100,7 +102,7 @@ func (s *Session) RestateView(ctx *sql.Context, text string, view *sqlparser.DDL
 	// The text keeps the names that the view and its database had when it was made.
 	home := name.DbQualifier.String()
 	view.Table.DbQualifier, view.ViewSpec.ViewName = name.DbQualifier, name
-	compat.ReadAtHome(view.ViewSpec.ViewExpr, home)
+	naming.ReadAtHome(view.ViewSpec.ViewExpr, home)
 	current := s.GetCurrentDatabase()
 	defer func() { s.SetCurrentDatabase(current) }()
 	s.SetCurrentDatabase(home)

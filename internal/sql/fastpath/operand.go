@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -35,7 +35,8 @@ func isSortable(c layout.Codec) bool {
 // isText leaves out a text that SQL orders otherwise than its fields are.
 func isText(c layout.Codec) bool {
 	text, ok := c.Type.(sql.StringType)
-	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 && !compat.OrdersUnlikeKeys(c.Type)
+	return ok && c.Encoding == tuple.Text && text.CharacterSet() == sql.CharacterSet_utf8mb4 &&
+		!scalar.OrdersUnlikeKeys(c.Type)
 }
 
 // encode reports false for a literal that is not a value of its column's type.

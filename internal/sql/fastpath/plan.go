@@ -9,7 +9,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -170,7 +170,7 @@ func (p *planner) bindItems() bool {
 func (p *planner) bindOrder() bool {
 	for _, by := range p.order {
 		c, ok := p.find(by.column)
-		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || compat.OrdersUnlikeKeys(p.describe(c).Codec.Type) {
+		if _, shown := p.loaded[c]; !ok || p.distinct && !shown || scalar.OrdersUnlikeKeys(p.describe(c).Codec.Type) {
 			return false
 		}
 		p.load(c)

@@ -11,7 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 )
 
 // totalKind is an aggregate that can be computed from stored fields.
@@ -136,7 +136,7 @@ func (t *runningTotal) text(r *run, o *output) ([]byte, error) {
 	case o.total == sum:
 		return strconv.AppendInt(nil, t.sum, 10), nil
 	case o.total == average:
-		average, err := compat.Average(apd.New(t.sum, 0), t.count)
+		average, err := functions.Average(apd.New(t.sum, 0), t.count)
 		return average.Append(nil, 'f'), err
 	}
 	value, err := r.inputs[o.from.source].reader.Decode(r.ctx, o.from.position, t.extreme)

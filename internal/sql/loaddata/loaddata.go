@@ -21,8 +21,10 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // Rows are the lines of a file, in the order of the table's columns. Those in Columns have values that fit them.
@@ -130,7 +132,7 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 	for column := range schema {
 		isRead := func(t target) bool { return t.variable == "" && t.column == column }
 		if slices.Contains(defaulted, column) && slices.ContainsFunc(r.targets, isRead) {
-			return compat.Unsupported("LOAD DATA cannot both read %s and SET it to DEFAULT; send its field to a variable",
+			return hook.Unsupported("LOAD DATA cannot both read %s and SET it to DEFAULT; send its field to a variable",
 				schema[column].Name)
 		}
 		if len(r.assignments) > 0 && !slices.ContainsFunc(r.targets, isRead) {
@@ -172,7 +174,7 @@ func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (s
 	if err != nil {
 		return nil, err
 	}
-	return compat.AsItRuns(ctx, value)
+	return execution.AsItRuns(ctx, value)
 }
 
 // Next implements sql.RowIter.
@@ -242,7 +244,7 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole sql.R
 	for _, position := range r.unread {
 		whole[position] = nil
 		if initial := schema[position].Default; initial != nil && initial.IsLiteral() {
-			if whole[position], err = compat.FittedDefault(initial).Eval(ctx, nil); err != nil {
+			if whole[position], err = scalar.FittedDefault(initial).Eval(ctx, nil); err != nil {
 				return err
 			}
 		}
@@ -253,7 +255,7 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole sql.R
 			return err
 		}
 		if whole[set.column], err = convert(ctx, schema[set.column], value,
-			compat.SourceType(ctx, set.value)); err != nil {
+			scalar.SourceType(ctx, set.value)); err != nil {
 			return err
 		}
 	}
@@ -294,7 +296,7 @@ func convert(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (an
 	if value == nil && !column.Nullable && !column.AutoIncrement {
 		return nil, fmt.Errorf("column %s has no value, and cannot be NULL", column.Name)
 	}
-	destination := compat.Destination{Name: column.Name, Type: column.Type, Bounds: coerce.BoundsOf(column), Row: 1}
+	destination := scalar.Destination{Name: column.Name, Type: column.Type, Bounds: coerce.BoundsOf(column), Row: 1}
 	stored, err := destination.Fit(ctx, value, from)
 	if sql.ErrInvalidValue.Is(err) {
 		return nil, mysql.NewSQLError(mysql.ERTruncatedWrongValueForField, mysql.SSUnknownSQLState,

@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -102,7 +102,7 @@ func encodeValue(ctx *sql.Context, typ sql.Type, value any) ([]byte, error) {
 	if text, ok := value.(string); ok && !binary {
 		return json.Marshal(text)
 	}
-	shown, err := compat.WireValue(ctx, typ, nil, value)
+	shown, err := scalar.WireValue(ctx, typ, nil, value)
 	if err != nil {
 		return nil, err
 	}

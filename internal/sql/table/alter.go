@@ -11,7 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -89,10 +89,10 @@ func sameEntries(oldLayout *layout.Layout, old *layout.Index, l *layout.Layout, 
 }
 
 // AsAltered describes the table for the planning of an ALTER TABLE.
-func (t *Table) AsAltered(ctx *sql.Context) (compat.Altered, error) {
-	l, altered := t.currentLayout(), compat.Altered{Columns: t.Schema(ctx)}
+func (t *Table) AsAltered(ctx *sql.Context) (tabledef.Altered, error) {
+	l, altered := t.currentLayout(), tabledef.Altered{Columns: t.Schema(ctx)}
 	for _, index := range append([]*layout.Index{l.Primary}, l.Indexes...) {
-		key := compat.TableKey{Name: index.Name, Primary: index == l.Primary, Unique: index.Unique}
+		key := tabledef.TableKey{Name: index.Name, Primary: index == l.Primary, Unique: index.Unique}
 		for _, column := range index.Declared {
 			key.Columns = append(key.Columns, l.Columns[column].Name)
 		}
@@ -109,8 +109,13 @@ func (t *Table) AsAltered(ctx *sql.Context) (compat.Altered, error) {
 			if !strings.EqualFold(end.Table, t.name) {
 				continue
 			}
-			if e, err := t.root.end(ctx, key.Name, end); err == nil && e.table != nil { // or else it has no index to lose
-				altered.Links = append(altered.Links, compat.TableKey{Name: key.Name, Columns: e.stored().Columns})
+			if e, err := t.root.end(
+				ctx,
+				key.Name,
+				end,
+			); err == nil &&
+				e.table != nil { // or else it has no index to lose
+				altered.Links = append(altered.Links, tabledef.TableKey{Name: key.Name, Columns: e.stored().Columns})
 			}
 		}
 	}
@@ -135,7 +140,8 @@ func (t *Table) EndCounter(ctx *sql.Context) (next uint64, _ error) {
 func indexesCounter(d *layout.Definition) bool {
 	at := slices.IndexFunc(d.Columns, func(c serial.Column) bool { return c.AutoIncrement })
 	leads := func(tags []uint64) bool { return at >= 0 && len(tags) > 0 && tags[0] == d.Columns[at].Tag }
-	return leads(d.PrimaryKey) || slices.ContainsFunc(d.Indexes, func(index layout.IndexDefinition) bool { return leads(index.Tags) })
+	return leads(d.PrimaryKey) ||
+		slices.ContainsFunc(d.Indexes, func(index layout.IndexDefinition) bool { return leads(index.Tags) })
 }
 
 // CreateIndex implements sql.IndexAlterableTable.
@@ -249,7 +255,10 @@ func (t *Table) CreateCheck(ctx *sql.Context, check *sql.CheckDefinition) error 
 		} else if checkNamed(d, name) >= 0 {
 			return fmt.Errorf("duplicate check constraint name '%s'", name)
 		}
-		d.Checks = append(d.Checks, serial.Check{Name: name, Expression: check.CheckExpression, Enforced: check.Enforced})
+		d.Checks = append(
+			d.Checks,
+			serial.Check{Name: name, Expression: check.CheckExpression, Enforced: check.Enforced},
+		)
 		return nil
 	})
 }

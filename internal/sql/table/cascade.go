@@ -13,7 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -103,7 +103,7 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 	e.rules.Schema = schema.Copy()
 	for _, column := range e.rules.Schema {
 		// A change of case alone is a change of the key.
-		column.Type = compat.ComparingExactly(column.Type)
+		column.Type = scalar.ComparingExactly(column.Type)
 		column.Nullable = true // the writer tests that, and knows which columns were left unread
 	}
 	for _, key := range e.cascade.keys {
@@ -119,7 +119,7 @@ func (e *enforcer) addReferences(ctx *sql.Context) error {
 			return err
 		}
 		if isSelfReferential(key) {
-			reference.SelfCols, reference.RowMapper.SourceSch = positionsByName(schema), compat.ComparingAsSQL(schema)
+			reference.SelfCols, reference.RowMapper.SourceSch = positionsByName(schema), scalar.ComparingAsSQL(schema)
 		}
 		e.rules.References = append(e.rules.References, reference)
 	}

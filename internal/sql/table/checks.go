@@ -30,7 +30,7 @@ func keepCheckedColumn(l *layout.Layout, name string, changed *sql.Column) error
 	return nil
 }
 
-// HiddenChecks implements compat.Table.
+// HiddenChecks implements plantree.Table.
 func (t *Table) HiddenChecks() (checks sql.CheckConstraints) {
 	if l := t.currentLayout(); hidesChecks(l) {
 		for _, check := range l.Message.Checks {

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -50,9 +50,9 @@ func (c *coder) Fit(ctx *sql.Context, position int, value any, from sql.Type) (a
 	return c.excuse(ctx, stored, err)
 }
 
-func (c *coder) destination(position int) compat.Destination {
+func (c *coder) destination(position int) scalar.Destination {
 	column := &c.layout.Columns[position]
-	return compat.Destination{Name: column.Name, Type: column.Codec.Type, Bounds: column.Bounds,
+	return scalar.Destination{Name: column.Name, Type: column.Codec.Type, Bounds: column.Bounds,
 		Row: max(c.rowNumber, 1)}
 }
 
@@ -61,7 +61,7 @@ func emptyValue(column *layout.Column) any {
 	if types.IsGeometry(column.Codec.Type) {
 		return nil
 	}
-	return compat.EmptyValue(column.Codec.Type)
+	return scalar.EmptyValue(column.Codec.Type)
 }
 
 // excuse turns the error about a value into a warning under IGNORE, provided that there is a nearest value.
@@ -97,7 +97,7 @@ func (c *coder) evaluate(ctx *sql.Context, position int, e sql.Expression, row s
 	if err != nil {
 		return nil, err
 	}
-	return c.Fit(ctx, position, value, compat.SourceType(ctx, e))
+	return c.Fit(ctx, position, value, scalar.SourceType(ctx, e))
 }
 
 // Decode gives all of a row's values, virtual ones too.
@@ -127,7 +127,7 @@ func (c *coder) virtualBy(ctx *sql.Context, formula sql.Expression, position int
 		return nil, err
 	}
 	destination := c.destination(position)
-	if value, err = destination.Fit(ctx, value, compat.SourceType(ctx, formula)); value == nil {
+	if value, err = destination.Fit(ctx, value, scalar.SourceType(ctx, formula)); value == nil {
 		return nil, err
 	}
 	return value, nil
@@ -184,7 +184,7 @@ func (c *coder) Default(ctx *sql.Context, position int, values sql.Row) (any, er
 	if column.Default == "" && column.Nullable {
 		return nil, nil
 	} else if column.Default == "" {
-		return compat.ImplicitDefault(column.Codec.Type), nil
+		return scalar.ImplicitDefault(column.Codec.Type), nil
 	}
 	if instant, constant := column.DefaultInstant(); constant { // whose text in the session's zone may mean two
 		return calendar.ViewOf(ctx).Show(instant), nil

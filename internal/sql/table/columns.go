@@ -11,8 +11,9 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -132,12 +133,12 @@ func (t *Table) tagOfAdded(ctx *sql.Context, d *layout.Definition, column *sql.C
 }
 
 func (t *Table) dropColumn(ctx *sql.Context, d *layout.Definition, position int) error {
-	column, added := d.Columns[position], compat.AddedColumns(ctx)
+	column, added := d.Columns[position], tabledef.AddedColumns(ctx)
 	hasColumn := func(index layout.IndexDefinition) bool { return slices.Contains(index.Tags, column.Tag) }
 	if slices.Contains(added, strings.ToLower(column.Name)) &&
 		(slices.ContainsFunc(d.Indexes, hasColumn) || slices.Contains(d.PrimaryKey, column.Tag)) {
 		// MySQL would keep the index, on the new column.
-		return compat.Unsupported("an ALTER TABLE cannot drop the indexed column %s and add it again; "+
+		return hook.Unsupported("an ALTER TABLE cannot drop the indexed column %s and add it again; "+
 			"use two statements", column.Name)
 	}
 	d.DropColumn(position)

@@ -7,7 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
 func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
@@ -39,7 +39,7 @@ func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
 // deletesAll reports whether the statement is a DELETE of one table without a condition. The plan cannot tell, since a
 // condition may have gone into the read of the table.
 func deletesAll(ctx *sql.Context) bool {
-	session, ours := ctx.Session.(compat.Session)
+	session, ours := ctx.Session.(hook.Session)
 	if !ours {
 		return false
 	}

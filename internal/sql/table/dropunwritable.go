@@ -8,12 +8,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Triggers and full-text indexes come only from Dolt, and keep their tables from being written. They can be dropped.
-var errNewFullText = compat.Unsupported("a full-text index can be created only in Dolt; it can be dropped here")
+var errNewFullText = hook.Unsupported("a full-text index can be created only in Dolt; it can be dropped here")
 
 // dropFullText takes the place of the engine, which drops a full-text index only from tables that could maintain one.
 // It also refuses a new one.
@@ -45,7 +46,7 @@ func dropFullText(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.
 
 // dropFullTextOf drops the chosen full-text indexes of a node's table, and the tables in which Dolt keeps their words.
 func dropFullTextOf(ctx *sql.Context, node sql.Node, isChosen func(name string) bool) (found bool, _ error) {
-	t, _ := compat.TableOf(node).(*Table)
+	t, _ := plantree.TableOf(node).(*Table)
 	isDropped := func(index *layout.Index) bool { return index.FullText && isChosen(index.Name) }
 	if t == nil || !slices.ContainsFunc(t.currentLayout().Indexes, isDropped) {
 		return false, nil

@@ -9,7 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -19,7 +21,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	if len(group.GroupByExprs) > 0 || len(group.SelectDeps) != 1 {
 		return group
 	}
-	argument, greatest := compat.Extreme(group.SelectDeps[0])
+	argument, greatest := functions.Extreme(group.SelectDeps[0])
 	column, ok := argument.(*expression.GetField)
 	if !ok || types.IsEnum(column.Type(ctx)) || types.IsSet(column.Type(ctx)) {
 		// The keys of an ENUM or a SET are in the order of their numbers, not their texts.
@@ -30,7 +32,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	if filtered {
 		source = filter.Child
 	}
-	read, id := compat.TableUnder(source)
+	read, id := plantree.TableUnder(source)
 	if search, ok := read.(*plan.IndexedTableAccess); id != column.TableId() ||
 		ok && (search.Index().ID() != layout.PrimaryName || !ascendsInFirstColumn(ctx, search)) {
 		return group
@@ -38,7 +40,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 	read, same := swapTable(read, func(t *Table) bool {
 		l := t.currentLayout()
 		t.backwards = greatest
-		return !l.Keyless && l.Primary.IsOrdered() && !compat.OrdersUnlikeKeys(column.Type(ctx)) &&
+		return !l.Keyless && l.Primary.IsOrdered() && !scalar.OrdersUnlikeKeys(column.Type(ctx)) &&
 			strings.EqualFold(l.Columns[l.Primary.Declared[0]].Name, column.Name())
 	})
 	if same == transform.SameTree {

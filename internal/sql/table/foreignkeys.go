@@ -10,7 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
 // This file keeps the definitions of foreign keys. As in Dolt, a key is resolved once it names the tags and an index
@@ -245,9 +245,9 @@ func (t *Table) AddForeignKey(ctx *sql.Context, wanted sql.ForeignKeyConstraint)
 		slices.Index(referentialActions, wanted.OnDelete)
 	switch {
 	case !strings.EqualFold(wanted.Database, wanted.ParentDatabase):
-		return compat.Unsupported("a foreign key cannot refer to another database or branch")
+		return hook.Unsupported("a foreign key cannot refer to another database or branch")
 	case onUpdate < 0 || onDelete < 0:
-		return compat.Unsupported("a foreign key cannot have the action SET DEFAULT")
+		return hook.Unsupported("a foreign key cannot have the action SET DEFAULT")
 	}
 	key := serial.ForeignKey{
 		Name: wanted.Name, OnUpdate: serial.Action(onUpdate), OnDelete: serial.Action(onDelete),

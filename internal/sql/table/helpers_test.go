@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
 
@@ -104,7 +105,7 @@ func (s *session) GetTableInsensitive(ctx *sql.Context, name string) (sql.Table,
 func (s *session) GetTableNames(ctx *sql.Context) ([]string, error) { return s.TableNames(ctx) }
 
 func (s *session) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
-	return compat.Build(ctx, s.engine.Analyzer.ExecBuilder, node, row)
+	return hook.Build(ctx, s.engine.Analyzer.ExecBuilder, node, row)
 }
 
 // ask gives rows as "a,b; c,d", a write as "N affected", and an error as "error: message".

@@ -6,7 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
@@ -32,7 +33,7 @@ func (t *Table) newIndex(l *layout.Layout, described *layout.Index) *index {
 	for i, position := range described.Declared {
 		ix.names[i] = t.name + "." + l.Columns[position].Name
 		ix.columns[i] = sql.ColumnExpressionType{
-			Expression: ix.names[i], Type: compat.BoundType(l.Columns[position].Codec.Type),
+			Expression: ix.names[i], Type: typing.BoundType(l.Columns[position].Codec.Type),
 		}
 	}
 	return ix
@@ -51,8 +52,8 @@ func (t *Table) GetIndexes(*sql.Context) ([]sql.Index, error) {
 	return slices.DeleteFunc(indexes, func(ix sql.Index) bool { return slices.Contains(t.hiddenIndexes, ix.ID()) }), nil
 }
 
-// WithoutIndexes implements compat.Table.
-func (t *Table) WithoutIndexes(names []string) compat.Table {
+// WithoutIndexes implements plantree.Table.
+func (t *Table) WithoutIndexes(names []string) plantree.Table {
 	copied := *t
 	copied.hiddenIndexes = names
 	return &copied

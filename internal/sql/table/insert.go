@@ -12,8 +12,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -120,7 +121,7 @@ func (in *insertion) fromValues(ctx *sql.Context, source *plan.Values, columns [
 			if err != nil {
 				return err
 			}
-			if err := in.set(ctx, row, a.column, value, compat.SourceType(ctx, a.value)); err != nil {
+			if err := in.set(ctx, row, a.column, value, scalar.SourceType(ctx, a.value)); err != nil {
 				return err
 			}
 		}
@@ -137,7 +138,7 @@ func (in *insertion) fromValues(ctx *sql.Context, source *plan.Values, columns [
 // readsTable reports whether a value has a subquery on a table of some name. As in MySQL, that sees the earlier rows.
 func readsTable(ctx *sql.Context, value sql.Expression, name string) (reads bool) {
 	return transform.InspectExpr(ctx, value, func(ctx *sql.Context, e sql.Expression) bool {
-		if subquery := compat.SubqueryPlan(e); subquery != nil {
+		if subquery := plantree.SubqueryPlan(e); subquery != nil {
 			transform.InspectWithOpaque(ctx, subquery, func(ctx *sql.Context, node sql.Node) bool {
 				if table, ok := node.(sql.TableNode); ok {
 					reads = reads || strings.EqualFold(table.UnderlyingTable().Name(), name)
@@ -165,7 +166,7 @@ func (in *insertion) fromQuery(ctx *sql.Context, query sql.Node, columns []int) 
 			if in.coder.layout.Columns[column].Generated {
 				continue
 			}
-			if err := in.set(ctx, row, column, found[i], compat.SourceTypeOf(schema[i])); err != nil {
+			if err := in.set(ctx, row, column, found[i], scalar.SourceTypeOf(schema[i])); err != nil {
 				return err
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -52,7 +52,11 @@ func (r *Root) link(ctx *sql.Context, key serial.ForeignKey) (*link, error) {
 }
 
 // linkIf is link with another test of the columns' types.
-func (r *Root) linkIf(ctx *sql.Context, key serial.ForeignKey, match func(a, b layout.Codec) bool) (_ *link, err error) {
+func (r *Root) linkIf(
+	ctx *sql.Context,
+	key serial.ForeignKey,
+	match func(a, b layout.Codec) bool,
+) (_ *link, err error) {
 	l := &link{key: key}
 	if l.child, err = r.end(ctx, key.Name, key.Child); err != nil {
 		return nil, err
@@ -120,7 +124,7 @@ func (r *Root) end(ctx *sql.Context, key string, stored serial.ForeignKeyEnd) (e
 			"foreign key %s needs the columns %v of table %s", key, stored.Columns, e.name)
 	}
 	if slices.ContainsFunc(e.columns, func(i int) bool { return l.Columns[i].Virtual || l.Columns[i].MayBeLarge() }) {
-		return e, compat.Unsupported("foreign key %s cannot have a virtual, TEXT, BLOB, JSON or spatial column", key)
+		return e, hook.Unsupported("foreign key %s cannot have a virtual, TEXT, BLOB, JSON or spatial column", key)
 	}
 	if e.position = e.chooseIndex(stored.Index); e.position < 0 {
 		return e, mysql.NewSQLError(numberIndexNeeded, "",

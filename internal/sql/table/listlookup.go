@@ -9,7 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -55,7 +56,8 @@ func (t *Table) listLookup(
 			best = keys
 		}
 	}
-	if best.index == nil || ranges <= maxPlannedRanges && !best.areUnique() && best.haveRival(ctx, l, indexes, conditions) {
+	if best.index == nil ||
+		ranges <= maxPlannedRanges && !best.areUnique() && best.haveRival(ctx, l, indexes, conditions) {
 		return sql.IndexLookup{}, nil, false
 	}
 	rest = slices.DeleteFunc(slices.Clone(conditions), func(e sql.Expression) bool {
@@ -136,22 +138,23 @@ func nearestValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, 
 		return nil, false
 	}
 	value, given := literal.Value(), literal.Type(ctx)
-	if number := compat.DecimalIn(literal); number != nil && (types.IsDecimal(typ) || types.IsFloat(typ)) {
+	if number := typing.DecimalIn(literal); number != nil && (types.IsDecimal(typ) || types.IsFloat(typ)) {
 		value, given = number, types.InternalDecimalType
 	}
 	exact := types.IsInteger(given) || types.IsDecimal(given)
 	switch _, isText := value.(string); {
-	case types.IsTextOnly(typ) && isText && compat.OrdersUnlikeKeys(typ):
+	case types.IsTextOnly(typ) && isText && scalar.OrdersUnlikeKeys(typ):
 		return value, types.IsTextOnly(given)
 	case types.IsText(typ) && types.IsBinaryType(typ) && types.IsText(given):
-	case types.IsTextOnly(typ) && types.IsTextOnly(given) && !compat.IsLenient(typ):
+	case types.IsTextOnly(typ) && types.IsTextOnly(given) && !scalar.IsLenient(typ):
 	case (types.IsInteger(typ) || types.IsDecimal(typ)) && exact, types.IsFloat(typ) && (exact || types.IsFloat(given)):
 	case typ.Equals(given) && (types.IsTimespan(typ) || types.IsTime(typ) && !types.IsTimestampType(typ)):
 	default:
 		return nil, false
 	}
 	value, inRange, err := typ.Convert(ctx, value)
-	if types.ErrLengthBeyondLimit.Is(err) || types.ErrConvertToDecimalLimit.Is(err) || err == nil && inRange != sql.InRange {
+	if types.ErrLengthBeyondLimit.Is(err) || types.ErrConvertToDecimalLimit.Is(err) ||
+		err == nil && inRange != sql.InRange {
 		return nil, true
 	}
 	return value, err == nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -148,7 +148,7 @@ func edgeOf(ctx *sql.Context, codec layout.Codec, cut sql.MySQLRangeCut, isLow b
 }
 
 func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (edge, error) {
-	if text, ok := value.(string); ok && compat.OrdersUnlikeKeys(codec.Type) { // which may be too long for the column
+	if text, ok := value.(string); ok && scalar.OrdersUnlikeKeys(codec.Type) { // which may be too long for the column
 		return edge{field: textEdge(text).field, set: true, inclusive: inclusive}, nil
 	}
 	field, err := codec.Append(ctx, nil, nil, value)
@@ -160,7 +160,7 @@ func edgeAt(ctx *sql.Context, codec layout.Codec, value any, inclusive bool) (ed
 // A prefix is cut by bytes, but a collation weighs runes: under it, equal texts may keep different numbers of runes,
 // the last of them broken. So, unless equal means identical, only the runes that always survive the cut can be used.
 func (iv *interval) widenToPrefix(field layout.KeyField) {
-	byBytes := iv.order.Collation == nil || iv.isPoint() && !compat.IsLenient(field.Codec.Type)
+	byBytes := iv.order.Collation == nil || iv.isPoint() && !scalar.IsLenient(field.Codec.Type)
 	if !byBytes {
 		iv.runes = field.Prefix / utf8.UTFMax
 	}

@@ -12,7 +12,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -38,13 +39,13 @@ func buildLimit(ctx *sql.Context, executor sql.NodeExecBuilder, limit *plan.Limi
 func buildLookupJoin(
 	ctx *sql.Context, executor sql.NodeExecBuilder, join *plan.JoinNode, outer sql.Row,
 ) (sql.RowIter, error) {
-	right, _ := compat.TableUnder(join.Right())
+	right, _ := plantree.TableUnder(join.Right())
 	search, ok := right.(*plan.IndexedTableAccess)
 	if !ok || len(outer) > 0 || join.ScopeLen > 0 ||
 		join.Op != plan.JoinTypeLookup && join.Op != plan.JoinTypeLeftOuterLookup {
 		return nil, nil
 	}
-	table, _ := compat.TableOf(search).(*Table)
+	table, _ := plantree.TableOf(search).(*Table)
 	if table == nil || table.currentLayout().HasVirtual {
 		return nil, nil
 	}
@@ -57,7 +58,7 @@ func buildLookupJoin(
 		size = fewProbes
 	}
 	return &lookupJoin{
-		join: join, left: left, search: search, doubtful: compat.DoubtfulKeys(ctx, search), table: table, size: size,
+		join: join, left: left, search: search, doubtful: execution.DoubtfulKeys(ctx, search), table: table, size: size,
 		leftWidth: len(join.Left().Schema(ctx)), rightWidth: len(search.Schema(ctx)),
 	}, nil
 }
@@ -66,7 +67,7 @@ type lookupJoin struct {
 	join                  *plan.JoinNode
 	left                  sql.RowIter
 	search                *plan.IndexedTableAccess
-	doubtful              []compat.DoubtfulKey
+	doubtful              []execution.DoubtfulKey
 	table                 *Table
 	leftWidth, rightWidth int
 
@@ -150,7 +151,7 @@ func scoutProbe(ctx *sql.Context, p probe) error {
 }
 
 func (j *lookupJoin) find(ctx *sql.Context, left sql.Row) (*Rows, error) {
-	if fit, err := compat.FitAll(ctx, j.doubtful, left); !fit {
+	if fit, err := execution.FitAll(ctx, j.doubtful, left); !fit {
 		return nil, err
 	}
 	lookup, possible, err := j.search.GetLookup(ctx, left)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -183,7 +183,11 @@ func (r *rowMerger) keepsKeys(ctx *sql.Context, before, after layout.Row) (bool,
 		}
 		was, wasErr := r.writer.coder.IndexKey(ctx, index, before, nil)
 		is, isErr := r.writer.coder.IndexKey(ctx, index, after, nil)
-		if err := cmp.Or(wasErr, isErr); err != nil || index.HasPrefix || index.Order[:len(index.Declared)].Compare(was, is) != 0 {
+		if err := cmp.Or(
+			wasErr,
+			isErr,
+		); err != nil || index.HasPrefix ||
+			index.Order[:len(index.Declared)].Compare(was, is) != 0 {
 			return false, err
 		}
 	}
@@ -326,7 +330,7 @@ func strictly(ctx *sql.Context, evaluate func() error) error {
 		return err
 	}
 	newest := ctx.Warnings()[:ctx.WarningCount()-before]
-	if i := slices.IndexFunc(newest, compat.FailsStrictWrite); i >= 0 {
+	if i := slices.IndexFunc(newest, scalar.FailsStrictWrite); i >= 0 {
 		return rowClash(newest[i].Message)
 	}
 	return nil

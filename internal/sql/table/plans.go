@@ -6,19 +6,20 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
 
 // Extensions are the hooks by which our tables take part in a plan. They are for compat.Install.
-var Extensions = []compat.Correction{
+var Extensions = []hook.Correction{
 	{Name: "dropunwritable", Iterator: dropFullText},
 	{Name: "fulltext", Expression: matchStoredRows, Node: searchByWords},
 	{Name: "statement", Iterator: runWrite},
 	{Name: "virtual", Node: readVirtualColumns},
 	// These two change no answer. They hand parts of a plan to our tables, which run them faster.
-	{Name: "tables", Order: compat.OrderOfSpeedUps, Node: pushDown, Iterator: runFaster},
+	{Name: "tables", Node: pushDown, Iterator: runFaster},
 }
 
 func pushDown(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -44,7 +45,7 @@ func pushDown(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity
 // pushFilterDown hands what it can of a filter to the table under it.
 func pushFilterDown(ctx *sql.Context, filter *plan.Filter) (sql.Node, transform.TreeIdentity) {
 	var rest []sql.Expression
-	read, id := compat.TableUnder(filter.Child)
+	read, id := plantree.TableUnder(filter.Child)
 	filtered, same := swapTable(read, func(t *Table) bool {
 		if t.filter != nil {
 			return false
@@ -86,7 +87,7 @@ func runFaster(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, ro
 
 // swapTable replaces the Table that a node reads by a changed copy, unless change returns false.
 func swapTable(node sql.Node, change func(copied *Table) bool) (sql.Node, transform.TreeIdentity) {
-	return compat.SwapTable(node, func(table compat.Table) compat.Table {
+	return plantree.SwapTable(node, func(table plantree.Table) plantree.Table {
 		if copied := *table.(*Table); change(&copied) {
 			return &copied
 		}

@@ -10,7 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -81,7 +82,7 @@ func (c *coder) haveSamePrefixes(ctx *sql.Context, index *layout.Index, a, b lay
 // errSameEntry refuses a row that is no duplicate, but that a clone in Dolt would take for one. It must not look like a
 // duplicate, or REPLACE would remove the other row.
 func errSameEntry(table string, index *layout.Index) error {
-	return compat.Unsupported("unique key %s of %s keeps its prefix in bytes, and cannot tell this row from another "+
+	return hook.Unsupported("unique key %s of %s keeps its prefix in bytes, and cannot tell this row from another "+
 		"that begins alike; make the prefix longer, or index the whole column", index.Name, table)
 }
 
@@ -92,7 +93,7 @@ func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row) ([
 	entries := []tuple.Tuple{ix.after}
 	identity := ix.index.Order[:len(ix.index.Declared)]
 	for i, field := range ix.index.Fields[:len(identity)] {
-		if !cutsText(field) || field.Codec.Type.Equals(compat.ComparingExactly(field.Codec.Type)) {
+		if !cutsText(field) || field.Codec.Type.Equals(scalar.ComparingExactly(field.Codec.Type)) {
 			continue
 		}
 		prefix, err := w.coder.prefixOf(ctx, field, row)
@@ -110,7 +111,10 @@ func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row) ([
 					return nil, err
 				}
 				for _, cut := range found {
-					if !slices.ContainsFunc(entries, func(e tuple.Tuple) bool { return identity.Compare(e, cut) == 0 }) {
+					if !slices.ContainsFunc(
+						entries,
+						func(e tuple.Tuple) bool { return identity.Compare(e, cut) == 0 },
+					) {
 						entries = append(entries, cut)
 					}
 				}

@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -63,7 +63,7 @@ func (r *Root) Procedures(ctx *sql.Context) (procedures []sql.StoredProcedureDet
 		sqlMode := valueOf[string](l, row, "sql_mode")
 		procedures = append(procedures, sql.StoredProcedureDetails{
 			Name:            valueOf[string](l, row, "name"),
-			CreateStatement: compat.AsParsed(valueOf[string](l, row, "create_stmt"), sqlMode),
+			CreateStatement: syntax.AsParsed(valueOf[string](l, row, "create_stmt"), sqlMode),
 			SqlMode:         sqlMode,
 			CreatedAt:       valueOf[time.Time](l, row, "created_at"),
 			ModifiedAt:      valueOf[time.Time](l, row, "modified_at"),

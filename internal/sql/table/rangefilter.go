@@ -10,7 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // RangeFilter restates the conditions that the engine would turn into wrong index ranges. It belongs in
@@ -36,7 +37,7 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
-	if missesMembers(e) || compat.ComparesUnderOtherCollation(e) || hasUnfitBound(e, false) {
+	if missesMembers(e) || typing.ComparesUnderOtherCollation(e) || hasUnfitBound(e, false) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
 	switch e := e.(type) {
@@ -57,7 +58,7 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 			return append(dst, expression.NewIsTrue(e)), true
 		}
 		// The engine sorts a lone list by its bytes, so that 'a' and 'A' would each find the rows of both.
-		if list, ok := e.Right().(expression.Tuple); ok && len(list) > 1 && comparesColumn(e, compat.IsLenient) {
+		if list, ok := e.Right().(expression.Tuple); ok && len(list) > 1 && comparesColumn(e, scalar.IsLenient) {
 			half := len(list) / 2
 			either := expression.NewOr(expression.NewInTuple(e.Left(), list[:half]),
 				expression.NewInTuple(e.Left(), list[half:]))

@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -139,6 +139,6 @@ func (r *Reader) AppendText(ctx *sql.Context, dst []byte, column int, field []by
 	if err != nil {
 		return dst, err
 	}
-	text, err := compat.WireValue(ctx, codec.Type, dst[len(dst):], value)
+	text, err := scalar.WireValue(ctx, codec.Type, dst[len(dst):], value)
 	return append(dst, text.Raw()...), err
 }

@@ -9,8 +9,9 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -56,7 +57,7 @@ func arrange(d *layout.Definition, schema sql.PrimaryKeySchema, reorders bool) e
 	if reorders {
 		place := func(c serial.Column) int { return schema.IndexOfColName(c.Name) }
 		if slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return place(c) < 0 }) {
-			return compat.Unsupported("these clauses cannot be in one ALTER TABLE; use several statements")
+			return hook.Unsupported("these clauses cannot be in one ALTER TABLE; use several statements")
 		}
 		slices.SortFunc(d.Columns, func(a, b serial.Column) int { return place(a) - place(b) })
 	}
@@ -83,7 +84,7 @@ func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.De
 	}
 	empty := emptyContents(l)
 	if l.AutoIncrement >= 0 {
-		empty.autoIncrement = max(table.autoIncrement, compat.FirstKey(ctx))
+		empty.autoIncrement = max(table.autoIncrement, tabledef.FirstKey(ctx))
 	}
 	r := &rewriter{table: t, old: newCoder(table.layout, t.name, &t.root.storage),
 		writer: t.root.newWriter(t.name, empty)}
@@ -118,14 +119,14 @@ type rewriter struct {
 	changesValues bool
 	// numbers is set if a column becomes AUTO_INCREMENT.
 	numbers bool
-	// oldPlace and newPlace are the positions of compat.PlaceColumn, or -1.
+	// oldPlace and newPlace are the positions of tabledef.PlaceColumn, or -1.
 	oldPlace, newPlace int
 	copied             uint64
 }
 
 func (r *rewriter) plan(ctx *sql.Context) (err error) {
-	r.oldPlace = r.old.layout.ColumnByName(compat.PlaceColumn)
-	r.newPlace = r.writer.coder.layout.ColumnByName(compat.PlaceColumn)
+	r.oldPlace = r.old.layout.ColumnByName(tabledef.PlaceColumn)
+	r.newPlace = r.writer.coder.layout.ColumnByName(tabledef.PlaceColumn)
 	var fresh, retyped []int
 	for i, column := range r.writer.coder.layout.Columns {
 		source := r.old.layout.ColumnByTag(column.Tag)
@@ -161,7 +162,8 @@ func (r *rewriter) keepsKey(index *layout.Index, changed []int) bool {
 			!old.Columns[source].Codec.Type.Equals(l.Columns[column].Codec.Type)
 	}
 	isSame := func(was *layout.Index) bool { return was.Unique && slices.Equal(tagsOf(old, was), tagsOf(l, index)) }
-	return !slices.ContainsFunc(index.Declared, isChanged) && (isSame(old.Primary) || slices.ContainsFunc(old.Indexes, isSame))
+	return !slices.ContainsFunc(index.Declared, isChanged) &&
+		(isSame(old.Primary) || slices.ContainsFunc(old.Indexes, isSame))
 }
 
 func hasSameFormula(a, b layout.Column) bool {
@@ -198,7 +200,7 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 		if text, declared := from.Bounds.Text(values[i]); declared && types.IsText(to.Codec.Type) {
 			values[i], typ = text, types.LongText
 		}
-		if values[i], err = compat.Modified(ctx, values[i], typ, to.Name, to.Codec.Type); err != nil {
+		if values[i], err = tabledef.Modified(ctx, values[i], typ, to.Name, to.Codec.Type); err != nil {
 			return err
 		}
 		if values[i], err = to.Bounds.Fit(values[i], to.Codec.Type); err != nil {
@@ -240,7 +242,7 @@ func (r *rewriter) number(ctx *sql.Context, values sql.Row, place uint64) (err e
 	key, isNegative := keyOf(values[column])
 	switch {
 	case r.sources[column] < 0:
-		key = compat.FirstKey(ctx) + place - 1
+		key = tabledef.FirstKey(ctx) + place - 1
 	case isNegative:
 		return nil
 	case values[column] == nil || key == 0 && !sql.LoadSqlMode(ctx).ModeEnabled(sql.NoAutoValueOnZero):
@@ -256,7 +258,7 @@ func (r *rewriter) number(ctx *sql.Context, values sql.Row, place uint64) (err e
 // ModifyStoredCollation is CONVERT TO CHARACTER SET. It gives the collation to the table and to all its texts.
 func (t *Table) ModifyStoredCollation(ctx *sql.Context, collation sql.CollationID) error {
 	if collation == sql.Collation_binary {
-		return compat.Unsupported("a table cannot be converted to binary; MODIFY each column instead")
+		return hook.Unsupported("a table cannot be converted to binary; MODIFY each column instead")
 	}
 	table, err := t.writable(ctx)
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -77,7 +79,7 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 			updates[i] = addExpression(column.OnUpdate)
 		}
 	}
-	resolved, err := c.resolve(ctx, compat.NewDefinitionBuilder(ctx), schema)
+	resolved, err := c.resolve(ctx, tabledef.NewDefinitionBuilder(ctx), schema)
 	if err != nil {
 		return nil, err
 	}
@@ -92,14 +94,14 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 		}
 		r.inputs[i] = positionsRead(ctx, value.Expr)
 		if schema[i].Virtual {
-			if r.keyed[i], err = compat.AsItRuns(ctx, value.Expr); err != nil {
+			if r.keyed[i], err = execution.AsItRuns(ctx, value.Expr); err != nil {
 				return nil, err
 			}
 		}
-		if all[i], err = compat.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+		if all[i], err = typing.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
 			return nil, err
 		}
-		if all[i], err = compat.AsItRuns(ctx, all[i]); err != nil {
+		if all[i], err = execution.AsItRuns(ctx, all[i]); err != nil {
 			return nil, err
 		}
 	}

@@ -14,7 +14,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // runWrite runs an INSERT, an UPDATE or a DELETE in the engine's place. The engine's plan only finds the rows and the
@@ -34,7 +35,7 @@ func runWrite(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, out
 	}
 	s := &statement{executor: executor, outer: outer}
 	for _, e := range returning {
-		e, err := compat.AsItRuns(ctx, e)
+		e, err := execution.AsItRuns(ctx, e)
 		if err != nil {
 			return nil, err
 		}
@@ -215,7 +216,7 @@ func newAssignment(ctx *sql.Context, c *coder, column int, value sql.Expression)
 		call, ok := e.(*function.LastInsertId)
 		return ok && call.Child != nil
 	})
-	a.value, err = compat.AsItRuns(ctx, value)
+	a.value, err = execution.AsItRuns(ctx, value)
 	return a, err
 }
 
@@ -240,7 +241,7 @@ func (s *statement) assigned(ctx *sql.Context, c *coder, a assignment, row, own 
 	} else if document, isJSON := own[a.column].(sql.JSONWrapper); isText && isJSON && isSameValue(ctx, document, text) {
 		return document, nil // whose decimals would be read again as doubles
 	}
-	return c.Fit(ctx, a.column, value, compat.SourceType(ctx, a.value))
+	return c.Fit(ctx, a.column, value, scalar.SourceType(ctx, a.value))
 }
 
 func columnsOf(assignments []assignment) (columns []int) {

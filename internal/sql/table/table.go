@@ -7,7 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -97,7 +97,7 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 		return layout.InSessionZone(ctx, t.schema)
 	}
 	schema := l.Schema(t.database, t.name)
-	if ctx != nil && compat.UpdatesJoin(ctx) { // in which the engine would mix up the rules of several tables
+	if ctx != nil && execution.UpdatesJoin(ctx) { // in which the engine would mix up the rules of several tables
 		for _, column := range schema {
 			column.Default, column.OnUpdate, column.Generated = nil, nil, nil
 		}

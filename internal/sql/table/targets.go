@@ -9,7 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
 // target is a table that an UPDATE or a DELETE changes, under one of its names in the statement.
@@ -50,7 +51,7 @@ func (s *statement) openTarget(ctx *sql.Context, source sql.Node, alias string, 
 		return nil, err
 	}
 	if t.first = t.placeIn(source.Schema(ctx)); t.first < 0 {
-		return nil, compat.Unsupported("this statement cannot change %s, since its plan does not give whole rows",
+		return nil, hook.Unsupported("this statement cannot change %s, since its plan does not give whole rows",
 			alias)
 	}
 	t.first += len(s.outer)
@@ -75,10 +76,10 @@ func tablesIn(node sql.Node, optional bool) (reads []tableRead) {
 	switch n := node.(type) {
 	case *plan.TableAlias, *plan.ResolvedTable, *plan.IndexedTableAccess, *plan.SubqueryAlias:
 		read := node
-		for compat.TableOf(read) == nil && len(read.Children()) == 1 && !isDerived(read) {
+		for plantree.TableOf(read) == nil && len(read.Children()) == 1 && !isDerived(read) {
 			read = read.Children()[0]
 		}
-		table, _ := compat.TableOf(read).(*Table)
+		table, _ := plantree.TableOf(read).(*Table)
 		return []tableRead{{node.(sql.Nameable).Name(), table, optional}}
 	case *plan.Concat: // several searches of one table
 		return tablesIn(n.Left(), optional)
@@ -149,7 +150,7 @@ func (t *target) meet(ctx *sql.Context, values sql.Row) (copies uint64, _ error)
 		return 0, err
 	}
 	if t.optional && !slices.ContainsFunc(values, func(value any) bool { return value != nil }) {
-		return 0, compat.Unsupported("%s has no primary key and a row of only NULLs, which an outer join cannot tell "+
+		return 0, hook.Unsupported("%s has no primary key and a row of only NULLs, which an outer join cannot tell "+
 			"from a missing one; use an inner join or a subquery", t.coder.table)
 	}
 	return tuple.Copies(stored.Value), nil

@@ -4,7 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -22,8 +22,12 @@ func (w *writer) refuseLookAlike(index *layout.Index, key, stored tuple.Tuple) e
 	if index.Order[:count].Compare(edits.Plain(index, count, key), edits.Plain(index, count, stored)) == 0 {
 		return nil
 	}
-	return compat.Unsupported("key %s of %s cannot tell this text from another row's, which differs only by an accent or a "+
-		"control character; store texts in NFC, or use utf8mb4_0900_ai_ci", index.Name, w.name)
+	return hook.Unsupported(
+		"key %s of %s cannot tell this text from another row's, which differs only by an accent or a "+
+			"control character; store texts in NFC, or use utf8mb4_0900_ai_ci",
+		index.Name,
+		w.name,
+	)
 }
 
 // refuseTwinned is for a row that a REPLACE would remove. If it has a twin, that would be in the way next.
@@ -48,7 +52,7 @@ func (w *writer) refuseTwinned(ctx *sql.Context, values sql.Row) error {
 		if twin, err := ix.FindTwin(ctx, key, nil); err != nil {
 			return err
 		} else if twin.Exists() {
-			return compat.Unsupported("REPLACE would remove two rows of %s that are spelt differently and equal under "+
+			return hook.Unsupported("REPLACE would remove two rows of %s that are spelt differently and equal under "+
 				"key %s; UPDATE the one that is meant", w.name, ix.index.Name)
 		}
 	}

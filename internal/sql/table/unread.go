@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -44,7 +44,7 @@ func onlyTable(write sql.Node) *Table {
 		case *plan.Update, *plan.DeleteFrom, *plan.UpdateSource, *plan.Filter, *plan.Limit, *plan.Sort, *plan.TopN,
 			*plan.TableAlias:
 		default:
-			t, _ := compat.TableOf(node).(*Table)
+			t, _ := plantree.TableOf(node).(*Table)
 			return t
 		}
 	}

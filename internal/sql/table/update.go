@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
 // updateTarget is a table that an UPDATE assigns to.
@@ -173,7 +173,7 @@ func refuseMovingTwice(targets []*updateTarget) error {
 		switch {
 		case other < 0:
 		case l.Keyless:
-			return compat.Unsupported("%s has no primary key, so an UPDATE can change it under one name only",
+			return hook.Unsupported("%s has no primary key, so an UPDATE can change it under one name only",
 				t.coder.table)
 		case slices.ContainsFunc(t.columns, func(i int) bool { return l.Columns[i].Place.InKey }):
 			const erMultiUpdateKeyConflict = 1706

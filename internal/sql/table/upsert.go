@@ -11,7 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -78,12 +79,13 @@ func (in *insertion) firstRival(ctx *sql.Context, values sql.Row) (sql.Row, erro
 		}
 	}
 	if alsoThrough != nil {
-		return nil, compat.Unsupported("the new row matches one row of %s through key %s and another through %s, so "+
+		return nil, hook.Unsupported("the new row matches one row of %s through key %s and another through %s, so "+
 			"ON DUPLICATE KEY UPDATE cannot choose; UPDATE the one that is meant",
 			w.name, through.Name, alsoThrough.Name)
 	}
 	for _, ix := range free { // a row under such a key would have come first
-		if reads := in.editor.checkedReads(); reads != nil && through != nil && w.rankOf(ix.index) <= w.rankOf(through) {
+		if reads := in.editor.checkedReads(); reads != nil && through != nil &&
+			w.rankOf(ix.index) <= w.rankOf(through) {
 			reads.addPrefix(w.name, ix.index, len(ix.index.Declared), ix.after)
 		}
 	}
@@ -131,7 +133,7 @@ func (in *insertion) bindOnDuplicate(ctx *sql.Context, node *plan.InsertInto, so
 		return -1
 	}
 	bind := func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-		if column, isInserted := compat.InsertedColumn(e); isInserted {
+		if column, isInserted := execution.InsertedColumn(e); isInserted {
 			at := l.ColumnByName(column.Name())
 			return expression.NewGetField(width+at, l.Columns[at].Codec.Type, column.Name(),
 				true), transform.NewTree, nil

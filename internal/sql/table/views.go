@@ -9,7 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/show"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -78,7 +79,7 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 		text := func(column string) string { return valueOf[string](table.layout, row, column) }
 		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
 			found = append(found, fragment{
-				name: text("name"), text: compat.AsParsed(text("fragment"), text("sql_mode")),
+				name: text("name"), text: syntax.AsParsed(text("fragment"), text("sql_mode")),
 				sqlMode: text("sql_mode"), row: row,
 			})
 		}
@@ -101,8 +102,8 @@ func (r *Root) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinit
 	if len(found) == 0 || name == "" {
 		return sql.ViewDefinition{}, false, err
 	}
-	view, unshown := compat.PortableView(ctx, found[0].view())
-	return compat.ViewToShow(ctx, view), true, cmp.Or(err, unshown)
+	view, unshown := show.PortableView(ctx, found[0].view())
+	return show.ViewToShow(ctx, view), true, cmp.Or(err, unshown)
 }
 
 // AllViews implements sql.ViewDatabase.

@@ -7,13 +7,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
 // readVirtualColumns has a table's coder compute its virtual columns for a query too. The engine does so inside a
 // wrapper of the table, where no correction reaches.
 func readVirtualColumns(_ *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
-	swapped, same := compat.SwapWrapped(node, func(wrapped sql.Table) sql.Table {
+	swapped, same := plantree.SwapWrapped(node, func(wrapped sql.Table) sql.Table {
 		wrapper, ok := wrapped.(*plan.VirtualColumnTable)
 		if !ok {
 			return nil

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -39,7 +39,7 @@ func (c *coder) IndexKey(
 		return nil, err
 	}
 	if inDolt, err := c.keyInDolt(ctx, index, row, values.Copy()); err != nil || !bytes.Equal(inDolt, key) {
-		return nil, compat.Unsupported("index %s of %s cannot hold the key %s, since Dolt would compute another; "+
+		return nil, hook.Unsupported("index %s of %s cannot hold the key %s, since Dolt would compute another; "+
 			"drop the index, and index a STORED generated column instead",
 			index.Name, c.table, describeKey(ctx, c.layout, index.Declared, values))
 	}
@@ -100,7 +100,7 @@ func (c *coder) resolveAsDolt(ctx *sql.Context, position int) (sql.Expression, e
 			column.Default, column.Generated, column.OnUpdate = nil, nil, nil
 		}
 	}
-	all, err := c.resolve(ctx, planbuilder.New(ctx, sql.MapCatalog{Funcs: compat.EngineFunctions}, nil), schema)
+	all, err := c.resolve(ctx, planbuilder.New(ctx, sql.MapCatalog{Funcs: hook.EngineFunctions}, nil), schema)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -20,7 +20,7 @@ import (
 
 // errTwoDatabases refuses locks, and serializable transactions, that span databases: no entry could make them safe.
 func errTwoDatabases(written, read string) error {
-	return compat.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
+	return hook.Unsupported("a transaction cannot write to one database (%s) and protect rows of another (%s)",
 		written, read)
 }
 

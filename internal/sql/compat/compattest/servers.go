@@ -18,7 +18,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/server"
 )
 
@@ -50,7 +50,7 @@ func MySQL(t testing.TB) *Server {
 type bareProvider struct{ *memory.DbProvider }
 
 func (bareProvider) Function(ctx *sql.Context, schema, name string) (sql.Function, bool) {
-	return compat.EngineFunctions.Function(ctx, schema, strings.ToLower(name))
+	return hook.EngineFunctions.Function(ctx, schema, strings.ToLower(name))
 }
 
 // Bare starts go-mysql-server without any correction.

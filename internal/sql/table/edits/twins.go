@@ -10,7 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -20,7 +20,7 @@ import (
 
 // TextOrder returns SQL's order of a field, if that differs from the stored one.
 func TextOrder(field layout.KeyField) (_ textorder.Order, differs bool) {
-	if !compat.OrdersUnlikeKeys(field.Codec.Type) {
+	if !scalar.OrdersUnlikeKeys(field.Codec.Type) {
 		return textorder.Order{}, false
 	}
 	return textorder.Of(field.Codec.Type.(sql.StringType).Collation()), true
@@ -29,7 +29,7 @@ func TextOrder(field layout.KeyField) (_ textorder.Order, differs bool) {
 // MayHaveTwins reports whether SQL orders the declared columns of an index otherwise than its entries are stored.
 func MayHaveTwins(index *layout.Index) bool {
 	return slices.ContainsFunc(index.Fields[:len(index.Declared)], func(field layout.KeyField) bool {
-		return compat.OrdersUnlikeKeys(field.Codec.Type)
+		return scalar.OrdersUnlikeKeys(field.Codec.Type)
 	})
 }
 
@@ -119,7 +119,8 @@ func (w *Writer) FindTwin(ctx context.Context, key, leaving tuple.Tuple) (layout
 			continue
 		}
 		twin, err := w.Find(ctx, candidate)
-		if err != nil || twin.Exists() && identity.Compare(Plain(w.index, count, twin.Key), Plain(w.index, count, key)) == 0 {
+		if err != nil ||
+			twin.Exists() && identity.Compare(Plain(w.index, count, twin.Key), Plain(w.index, count, key)) == 0 {
 			return twin, err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -53,7 +53,7 @@ func Mentions(text, column string) bool {
 // ColumnsIn names the columns that a stored expression reads.
 func ColumnsIn(text string) (names []string) {
 	if statement, err := limits.Parse("SELECT " + text); err == nil {
-		compat.Inspect(statement, func(node sqlparser.SQLNode) {
+		syntax.Inspect(statement, func(node sqlparser.SQLNode) {
 			if name, ok := node.(*sqlparser.ColName); ok {
 				names = append(names, name.Name.String())
 			}

@@ -6,7 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -101,7 +101,7 @@ func ExactValue(ctx *sql.Context, typ sql.Type, literal *expression.Literal) (va
 	given := literal.Type(ctx)
 	if alike := types.IsInteger(typ) && types.IsInteger(given) ||
 		types.IsTextOnly(typ) && types.IsTextOnly(given); !alike ||
-		compat.OrdersUnlikeKeys(typ) {
+		scalar.OrdersUnlikeKeys(typ) {
 		return nil, false
 	}
 	value, inRange, err := typ.Convert(ctx, literal.Value())

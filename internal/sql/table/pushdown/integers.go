@@ -10,7 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 )
 
 // integer is an expression that is computed from stored fields, with the very result that the engine would get.
@@ -78,7 +78,7 @@ func (s translator) integer(e sql.Expression) (_ integer, ok bool) {
 				true
 		}
 	}
-	switch operator, operands := compat.OperatorOf(e), e.Children(); operator {
+	switch operator, operands := functions.OperatorOf(e), e.Children(); operator {
 	case "%":
 		dividend, ok := s.integer(operands[0])
 		if divisor, constant := s.constant(operands[1]); ok && constant && divisor > 0 { // zero would raise a warning

@@ -1,0 +1,3 @@
+// Package execution runs the nodes that the engine runs wrongly or slowly: groups, sorts, windows and the rows of
+// writes.
+package execution

@@ -1,0 +1,120 @@
+package naming
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+)
+
+// In HAVING, outside of aggregates, a name that is neither a result nor grouped is an outer query's column. The engine
+// takes the query's own, if an aggregate reads one of that name, and beside such a name it has the faults that
+// havingcolumns.go avoids. So the name is given its table, and the condition then goes the way of any other.
+
+// mayReadOuterInHaving goes by what havingAsOrder has left to the engine.
+func mayReadOuterInHaving(query *sqlparser.Select, statement sqlparser.Statement) bool {
+	return sqlparser.SQLNode(query) != statement && query.Having != nil && len(query.From) > 0
+}
+
+func (r *columnResolver) settleOuterInHaving(query *sqlparser.Select, scope *nameScope) {
+	if query.Having == nil || len(query.From) == 0 || r.err != nil {
+		return
+	}
+	condition, settled := r.copy(query.Having.Expr), false
+	if r.err != nil {
+		return
+	}
+	eachOutsideAggregates(condition, func(name *sqlparser.ColName) {
+		outer := scope.outer.find(name.Name.String())
+		if len(outer) != 1 || name.StoredProcVal != nil || isKnownToHaving(query, scope.from, name) {
+			return
+		}
+		if !scope.hides(outer[0]) {
+			name.Qualifier, settled = outer[0].table, true
+		} else if isAggregated(query, name) {
+			r.err = cmp.Or(r.err, hook.Unsupported("%s in HAVING is a column of the outer table %s; give that an alias",
+				name.Name, outer[0].table.Name))
+		}
+	})
+	if !settled {
+		return
+	}
+	restated, moved := *query, sqlparser.Expr(nil)
+	restated.Having, restated.OrderBy = sqlparser.NewWhere(sqlparser.HavingStr, condition), slices.Clone(query.OrderBy)
+	if len(query.OrderBy) > 0 {
+		if call, ok := query.OrderBy[0].Expr.(*sqlparser.FuncExpr); ok && call.Name.EqualString(havingFunction) {
+			if argument, ok := call.Exprs[0].(*sqlparser.AliasedExpr); ok {
+				restated.OrderBy, moved = restated.OrderBy[1:], argument.Expr
+			}
+		}
+	}
+	if r.err = cmp.Or(r.err, moveHaving(&restated, moved)); r.err == nil {
+		change(r, &query.Having, restated.Having)
+		change(r, &query.OrderBy, restated.OrderBy)
+	}
+}
+
+func isKnownToHaving(query *sqlparser.Select, from fromColumns, name *sqlparser.ColName) (known bool) {
+	isIt := func(e sqlparser.Expr) bool {
+		column, ok := syntax.WithoutParentheses(e).(*sqlparser.ColName)
+		return ok && column.Name.Equal(name.Name)
+	}
+	for _, result := range query.SelectExprs {
+		e, ok := result.(*sqlparser.AliasedExpr)
+		known = known || ok && isIt(e.Expr)
+	}
+	return known || slices.ContainsFunc(query.GroupBy, isIt) || resultCalled(query, name) != nil ||
+		len(starColumnsCalled(query, from, name)) > 0
+}
+
+// hides reports whether a query nearer than a column's own has a table of the same name.
+func (s *nameScope) hides(column fromColumn) bool {
+	isNamesake := func(c fromColumn) bool { return strings.EqualFold(c.table.Name.String(), column.table.Name.String()) }
+	if slices.ContainsFunc(s.from.all, isNamesake) {
+		return true
+	}
+	for s = s.outer; len(called(s.from.shown, column.name)) == 0; s = s.outer {
+		if slices.ContainsFunc(s.from.all, isNamesake) {
+			return true
+		}
+	}
+	return false
+}
+
+// isAggregated reports whether an aggregate among the results or in HAVING reads a column of that name.
+func isAggregated(query *sqlparser.Select, name *sqlparser.ColName) (found bool) {
+	for _, clause := range []sqlparser.SQLNode{query.SelectExprs, query.Having} {
+		syntax.WalkSyntax(clause, func(node sqlparser.SQLNode) bool {
+			if isAggregateSyntax(node) {
+				syntax.WalkSyntax(node, func(part sqlparser.SQLNode) bool {
+					column, ok := part.(*sqlparser.ColName)
+					found = found || ok && column.Name.Equal(name.Name)
+					return !found
+				})
+			}
+			return !found
+		})
+	}
+	return found
+}
+
+// eachOutsideAggregates visits the bare names of a condition that are in no subquery either.
+func eachOutsideAggregates(condition sqlparser.Expr, visit func(*sqlparser.ColName)) {
+	syntax.WalkWhole(condition, func(node sqlparser.SQLNode) bool {
+		if name := BareName(node); name != nil {
+			visit(name)
+		}
+		_, nested := node.(*sqlparser.Subquery)
+		return !nested && !isAggregateSyntax(node)
+	})
+}
+
+func isAggregateSyntax(node sqlparser.SQLNode) bool {
+	call, calls := node.(*sqlparser.FuncExpr)
+	_, lists := node.(*sqlparser.GroupConcatExpr)
+	return lists || calls && syntax.IsAggregateCall(call)
+}

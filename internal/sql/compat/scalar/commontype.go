@@ -1,0 +1,167 @@
+package scalar
+
+import (
+	"github.com/cockroachdb/apd/v3"
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+)
+
+// CommonType is that of a column which takes the values of two others, as in a UNION.
+func CommonType(a, b OperandColumn) sql.Type {
+	if types.IsNullType(a.Typ) {
+		a = b
+	} else if types.IsNullType(b.Typ) {
+		b = a
+	}
+	both := func(is func(sql.Type) bool) bool { return is(a.Typ) && is(b.Typ) }
+	either := func(is func(sql.Type) bool) bool { return is(a.Typ) || is(b.Typ) }
+	switch {
+	case a.Typ.Equals(b.Typ) && !coerce.IsMember(a.Typ):
+		return a.Typ
+	case both(func(typ sql.Type) bool { return types.IsNumber(typ) || types.IsYear(typ) || types.IsBit(typ) }):
+		return commonNumber(a.Typ, b.Typ)
+	case both(coerce.IsTimespan):
+		return types.Time
+	case both(IsMoment):
+		return DatetimeType(max(digitsOfMoment(a.Typ), digitsOfMoment(b.Typ)))
+	case both(types.IsGeometry):
+		return types.GeometryType{}
+	case either(types.IsGeometry), either(types.IsBit), either(IsBytes):
+		return types.LongBlob
+	case both(HasCollation):
+		collation, _ := Stronger(TextCollation(a.Typ), a.Coercibility, TextCollation(b.Typ),
+			b.Coercibility)
+		return types.CreateLongText(collation)
+	case HasCollation(a.Typ):
+		return types.CreateLongText(TextCollation(a.Typ))
+	case HasCollation(b.Typ):
+		return types.CreateLongText(TextCollation(b.Typ))
+	}
+	return types.LongText
+}
+
+func IsBytes(typ sql.Type) bool { return types.IsText(typ) && !types.IsTextOnly(typ) }
+
+func HasCollation(typ sql.Type) bool { return types.IsTextOnly(typ) || coerce.IsMember(typ) }
+
+func commonNumber(a, b sql.Type) sql.Type {
+	switch {
+	case types.IsFloat(a) || types.IsFloat(b):
+		return types.Float64
+	case needsDecimal(a, b) || needsDecimal(b, a):
+		scale := uint8(0)
+		for _, typ := range []sql.Type{a, b} {
+			if decimal, ok := typ.(sql.DecimalType); ok {
+				scale = max(scale, decimal.Scale())
+			}
+		}
+		return types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, scale)
+	case isLarge(a) || isLarge(b):
+		return types.Uint64
+	}
+	return types.Int64
+}
+
+func isLarge(typ sql.Type) bool {
+	bits, ok := typ.(types.BitType)
+	return typ.Equals(types.Uint64) || ok && bits.NumberOfBits() == 64
+}
+
+func needsDecimal(a, b sql.Type) bool {
+	return types.IsDecimal(a) || isLarge(a) && types.IsSigned(b)
+}
+
+// Cast converts a value to a type that can hold it. It prints as the value does.
+type Cast struct {
+	expression.UnaryExpressionStub
+	Typ sql.Type
+}
+
+func CastTo(e sql.Expression, typ sql.Type) sql.Expression {
+	return &Cast{expression.UnaryExpressionStub{Child: e}, typ}
+}
+
+func (c *Cast) String() string { return c.Child.String() }
+
+func (c *Cast) Type(*sql.Context) sql.Type { return c.Typ }
+
+func (c *Cast) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
+	collation, _ := c.Typ.CollationCoercibility(ctx)
+	if from := c.Child.Type(ctx); !types.IsText(from) && !coerce.IsMember(from) {
+		return collation, OfNumber
+	}
+	return collation, OfColumn
+}
+
+func (c *Cast) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := c.Child.Eval(ctx, row)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	return CastValue(ctx, value, c.Child.Type(ctx), c.Typ)
+}
+
+func CastValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
+	switch {
+	case types.IsTextOnly(to):
+		return coerce.Text(ctx, value, from)
+	case types.IsText(to):
+		data, err := coerce.Bytes(ctx, value, from)
+		return []byte(data), err
+	case types.IsDecimal(to):
+		// The engine's type for a computed decimal may have too few places, so a value only ever gains some.
+		n, err := coerce.NumberOf(ctx, value, from)
+		d := n.Decimal(ctx)
+		if places, known := coerce.Places(to); known && places > -d.Exponent {
+			d = coerce.Round(d, places, apd.RoundHalfUp)
+		}
+		return d, err
+	case types.IsTime(to) && coerce.IsTimespan(from):
+		reading, _ := Operand{value, from}.ParseDate(ctx)
+		return reading.Date, nil
+	case to == types.Float64:
+		n, err := coerce.NumberOf(ctx, value, from)
+		return n.Float(ctx), err
+	}
+	value, _, err := to.Convert(ctx, value)
+	return value, err
+}
+
+func (c *Cast) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	return CastTo(children[0], c.Typ), nil
+}
+
+// TextCollation takes a text, an ENUM or a SET.
+func TextCollation(typ sql.Type) sql.CollationID {
+	return typ.(interface{ Collation() sql.CollationID }).Collation()
+}
+
+func digitsOfMoment(typ sql.Type) int {
+	if places, known := coerce.Places(typ); known {
+		return int(places)
+	}
+	return calendar.MaxDigits
+}
+
+func IsMoment(typ sql.Type) bool { return types.IsTime(typ) || coerce.IsTimespan(typ) }
+
+func IsConstant(ctx *sql.Context, e sql.Expression) bool {
+	return !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
+		switch e.(type) {
+		case *expression.GetField, *plan.Subquery, *expression.BindVar:
+			return true
+		}
+		return false
+	})
+}
+
+type OperandColumn struct {
+	Typ          sql.Type
+	Coercibility byte
+}

@@ -1,0 +1,2 @@
+// Package show corrects the answers to SHOW, and the texts in which views are shown.
+package show

@@ -1,0 +1,217 @@
+package show
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/lex"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+)
+
+// PortableView restates the view that the session's SHOW CREATE names, so that it means the same when a dump is loaded.
+// A dump carries no sql_mode for a view, and may go into a database of another name.
+func PortableView(ctx *sql.Context, view sql.ViewDefinition) (sql.ViewDefinition, error) {
+	session, ours := ctx.Session.(hook.Session)
+	if !ours {
+		return view, nil
+	}
+	show, shows := session.Statement().(*sqlparser.Show)
+	if !shows || !strings.HasPrefix(strings.ToLower(show.Type), "create") ||
+		!strings.EqualFold(show.Table.Name.String(), view.Name) {
+		return view, nil
+	}
+	home := ""
+	if named := show.Table.DbQualifier.String(); named == "" || strings.EqualFold(named, ctx.GetCurrentDatabase()) {
+		home, _, _ = strings.Cut(ctx.GetCurrentDatabase(), "/")
+	}
+	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
+	text, err := portableText(ctx, view.CreateViewStatement, options, home)
+	if err != nil || text == view.CreateViewStatement {
+		return view, err
+	}
+	text, err = portableText(ctx, withAliases(ctx, view.CreateViewStatement, options), options, home)
+	return sql.ViewDefinition{Name: view.Name, CreateViewStatement: text}, err
+}
+
+func portableText(ctx *sql.Context, text string, options sqlparser.ParserOptions, home string) (string, error) {
+	meant, err := parseView(ctx, text, options)
+	if err != nil {
+		return text, nil //nolint:nilerr // a broken view is shown as it is stored
+	}
+	if options.AnsiQuotes || options.PipesAsConcat {
+		text = inDefaultMode(text, options)
+		restated, err := parseView(ctx, text, sqlparser.ParserOptions{})
+		if err != nil || meaningOf(restated) != meaningOf(meant) {
+			return text, hook.Unsupported("showing this view outside its sql_mode; create it again with CONCAT for ||")
+		}
+	}
+	if home == "" {
+		return text, nil
+	}
+	return withoutHome(ctx, text, home), nil
+}
+
+// withAliases keeps the name of each result that is named by its text, since restating may change that text.
+func withAliases(ctx *sql.Context, text string, options sqlparser.ParserOptions) string {
+	statement, err := sqlparser.ParseWithOptions(ctx, text, options)
+	if err != nil {
+		return text
+	}
+	names := map[int]string{} // by the end of the result
+	syntax.WalkSyntax(statement, func(node sqlparser.SQLNode) bool {
+		result, ok := node.(*sqlparser.AliasedExpr)
+		if !ok || !result.As.IsEmpty() || result.InputExpression == "" || result.EndParsePos > len(text) {
+			return true
+		}
+		name, written := result.InputExpression, strings.TrimRight(text[:result.EndParsePos], " \t\r\n")
+		_, isColumn := syntax.WithoutParentheses(result.Expr).(*sqlparser.ColName)
+		if !isColumn && strings.HasSuffix(written, name) && len(name) <= sql.MaxIdentifierLength &&
+			!strings.Contains(name, functions.MemberFunction) {
+			names[len(written)] = name
+		}
+		return true
+	})
+	for _, end := range slices.Backward(slices.Sorted(maps.Keys(names))) {
+		text = text[:end] + " AS " + naming.QuoteName(names[end]) + " " + text[end:]
+	}
+	return text
+}
+
+func parseView(ctx *sql.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, error) {
+	statement, _, _, err := syntax.NewParser(sql.NewMysqlParser()).
+		ParseWithOptions(ctx.Context, text, ';', false, options)
+	return statement, err
+}
+
+// meaningOf prints a statement without the spelling of its results.
+func meaningOf(statement sqlparser.Statement) string {
+	syntax.WalkSyntax(statement, func(node sqlparser.SQLNode) bool {
+		if result, ok := node.(*sqlparser.AliasedExpr); ok {
+			result.InputExpression = ""
+		}
+		return true
+	})
+	return sqlparser.String(statement)
+}
+
+// inDefaultMode restates names in double quotes, and `a || b`. It knows only plain operands, so the result must be
+// checked.
+func inDefaultMode(text string, options sqlparser.ParserOptions) string {
+	tokens, rest := lex.Tokenize(text, options)
+	for i, token := range tokens {
+		if quoted := `"` + strings.ReplaceAll(token.Value, `"`, `""`) + `"`; token.Kind == sqlparser.ID {
+			if before, found := strings.CutSuffix(token.Source, quoted); found {
+				tokens[i].Source = before + naming.QuoteName(token.Value)
+			}
+		}
+	}
+	for i := 1; options.PipesAsConcat && i+1 < len(tokens); i++ {
+		if tokens[i].Kind == sqlparser.STRING || !strings.HasSuffix(tokens[i].Source, "||") {
+			continue
+		}
+		first, last := operandEnd(tokens, i-1, -1), operandEnd(tokens, i+1, 1)
+		tokens[i], tokens[first].Source = lex.Token{Kind: ',', Source: ","}, strings.TrimLeft(tokens[first].Source, " ")
+		tokens = slices.Insert(tokens, last+1, lex.Token{Kind: ')', Source: ")"})
+		concat := lex.Token{Kind: sqlparser.ID, Value: "CONCAT", Source: " CONCAT"}
+		tokens = slices.Insert(tokens, first, concat, lex.Token{Kind: '(', Source: "("})
+	}
+	return naming.SourceOf(tokens) + rest
+}
+
+// operandEnd walks from one end of a name, literal, call, CASE or parenthesis to its other end.
+func operandEnd(tokens []lex.Token, at, step int) int {
+	for depth := 0; ; at += step {
+		switch tokens[at].Kind {
+		case '(', sqlparser.CASE:
+			depth += step
+		case ')', sqlparser.END:
+			depth -= step
+		}
+		next := at + step
+		if next < 0 || next == len(tokens) || depth <= 0 && !areJoined(tokens[min(at, next)], tokens[max(at, next)]) {
+			return at
+		}
+	}
+}
+
+// areJoined reports whether two neighbours are parts of one name, or a function and its parenthesis.
+func areJoined(left, right lex.Token) bool {
+	return left.Kind == '.' || right.Kind == '.' || right.Source == "(" && isWord(left.Value)
+}
+
+func isWord(text string) bool {
+	return text != "" && strings.Trim(strings.ToLower(text), "abcdefghijklmnopqrstuvwxyz_0123456789") == ""
+}
+
+// withoutHome leaves out the name of the view's own database, as MySQL does if the view names no other. Only the syntax
+// tells that from a table of the same name, so each such word is parsed as a name that is made of its place.
+func withoutHome(ctx *sql.Context, text, home string) string {
+	tokens, rest := lex.Tokenize(text, sqlparser.ParserOptions{})
+	marked, places := slices.Clone(tokens), map[string]int{}
+	for i := 1; i+1 < len(tokens); i++ {
+		if strings.EqualFold(tokens[i].Value, home) && tokens[i+1].Kind == '.' && tokens[i-1].Kind != '.' {
+			mark := "*" + strconv.Itoa(i)
+			marked[i].Source, places[mark] = " "+naming.QuoteName(mark), i
+		}
+	}
+	if len(places) == 0 {
+		return text
+	}
+	statement, err := parseView(ctx, naming.SourceOf(marked)+rest, sqlparser.ParserOptions{})
+	create, creates := statement.(*sqlparser.DDL)
+	if err != nil || !creates || create.ViewSpec == nil {
+		return text
+	}
+	var named []sqlparser.TableName
+	syntax.WalkSyntax(create.ViewSpec.ViewExpr, func(node sqlparser.SQLNode) bool {
+		switch node := node.(type) {
+		case sqlparser.TableName:
+			named = append(named, node)
+		case *sqlparser.ColName:
+			named = append(named, node.Qualifier)
+		case *sqlparser.StarExpr:
+			named = append(named, node.TableName)
+		}
+		return true
+	})
+	for _, name := range named {
+		if name.DbQualifier.IsEmpty() {
+			continue
+		}
+		place, isHome := places[name.DbQualifier.String()]
+		if !isHome || mayDefine(tokens, name.Name.String()) {
+			return text
+		}
+		tokens[place].Source, tokens[place+1].Source = "", ""
+		tokens[place+2].Source = naming.QuoteName(
+			tokens[place+2].Value,
+		) // only after a dot may a reserved word go unquoted
+		if tokens[place-1].Kind != '(' {
+			tokens[place].Source = " "
+		}
+	}
+	return naming.SourceOf(tokens) + rest
+}
+
+// mayDefine reports whether a WITH may have this name, and so would stand in for a table without its database. It goes
+// by the tokens, since the corrected syntax need not have the names as they were written.
+func mayDefine(tokens []lex.Token, name string) bool {
+	inWith := false
+	for i := 1; i+1 < len(tokens); i++ {
+		before, after := tokens[i-1].Kind, tokens[i+1].Kind
+		inWith = inWith || before == sqlparser.WITH
+		if inWith && before != '.' && (after == sqlparser.AS || after == '(') &&
+			strings.EqualFold(tokens[i].Value, name) {
+			return true
+		}
+	}
+	return false
+}

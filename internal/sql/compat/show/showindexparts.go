@@ -1,0 +1,69 @@
+package show
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/information_schema"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+)
+
+// The engine's SHOW INDEX leaves the columns Collation and Sub_part NULL.
+func IndexParts() hook.Correction {
+	return hook.Correction{Name: "showindexparts", Iterator: completeShownIndexes}
+}
+
+// showingIndexes is the key that marks a context in which the engine's own SHOW INDEX is wanted.
+type showingIndexes struct{}
+
+func completeShownIndexes(
+	ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row,
+) (sql.RowIter, error) {
+	show, ok := node.(*plan.ShowIndexes)
+	if !ok || ctx.Value(showingIndexes{}) != nil {
+		return nil, nil
+	}
+	iterator, err := executor.Build(ctx.WithContext(context.WithValue(ctx.Context, showingIndexes{}, true)), node, row)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sql.RowIterToRows(ctx, iterator)
+	if err != nil {
+		return nil, err
+	}
+	const keyName, sequence, collation, subPart = 2, 3, 5, 7
+	for _, shown := range rows {
+		isShown := func(index sql.Index) bool { return index.ID() == shown[keyName] }
+		index := show.IndexesToShow[slices.IndexFunc(show.IndexesToShow, isShown)]
+		if !index.IsFullText() && !index.IsVector() {
+			shown[collation] = "A"
+		}
+		if lengths, part := index.PrefixLengths(), shown[sequence].(int)-1; part < len(lengths) && lengths[part] > 0 {
+			shown[subPart] = int64(lengths[part])
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
+}
+
+// NewStatistics is information_schema.statistics. The engine's gives a whole column beside a prefix the Sub_part 0.
+func NewStatistics() sql.Table {
+	listing := information_schema.NewDefaultStats()
+	list, subPart := listing.Reader, listing.TableSchema.IndexOfColName("sub_part")
+	listing.Reader = func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
+		rows, err := list(ctx, catalog)
+		if err != nil {
+			return nil, err
+		}
+		return &plantree.Filtered{RowIter: rows, Keep: func(_ *sql.Context, row sql.Row) (bool, error) {
+			if row[subPart] == int64(0) {
+				row[subPart] = nil
+			}
+			return true, nil
+		}}, nil
+	}
+	return listing
+}

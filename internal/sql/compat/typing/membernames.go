@@ -1,0 +1,55 @@
+package typing
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+)
+
+// In MySQL, an ENUM or a SET comes out of a window function or a subquery as a text, and so is sorted by its name. The
+// engine keeps its type, and sorts by its number.
+func MemberNames() hook.Correction {
+	return hook.Correction{
+		Name: "membernames", Syntax: nameMembers,
+		Functions: []sql.Function{sql.Function1{Name: memberNameFunction, Fn: asMemberName}},
+	}
+}
+
+const memberNameFunction = "relaychain_member_name"
+
+func nameMembers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	named := func(e sqlparser.Expr) sqlparser.Expr { return syntax.Apply(memberNameFunction, e) }
+	ofSubquery := func(e sqlparser.Expr) sqlparser.Expr {
+		if syntax.SubqueryIn(e) == nil {
+			return e
+		}
+		return named(e)
+	}
+	switch n := node.(type) {
+	case *sqlparser.FuncExpr:
+		if n.Over != nil && len(n.Exprs) > 0 &&
+			slices.Contains([]string{"lag", "lead", "first_value", "last_value", "min", "max"}, n.Name.Lowered()) {
+			syntax.EachResult(n.Exprs[:1], named)
+		}
+	case *sqlparser.Select:
+		syntax.EachResult(n.SelectExprs, ofSubquery)
+		for _, key := range n.OrderBy {
+			key.Expr = ofSubquery(key.Expr)
+		}
+	}
+	return node, nil
+}
+
+func asMemberName(ctx *sql.Context, e sql.Expression) sql.Expression {
+	if typ := e.Type(ctx); coerce.IsMember(typ) {
+		return scalar.CastTo(e, types.CreateLongText(scalar.TextCollation(typ)))
+	}
+	return e
+}

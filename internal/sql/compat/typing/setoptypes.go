@@ -1,0 +1,233 @@
+package typing
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+)
+
+// mendSetOp gives the columns of a UNION, INTERSECT or EXCEPT the types that MySQL does. Where the sides differ, the
+// engine casts most to text of the default collation, and finds each column by its name, which two may share. Here
+// they are known by their places alone.
+func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
+	sides, castsWithin := c.sidesOf(ctx, op)
+	if sides[0].typedAmong() > len(sides) { // a wider union has given it its types
+		return op, transform.SameTree, nil
+	}
+	common := commonTypes(sides)
+	same := transform.SameTree
+	// Once a part has cast its sides, all are marked as this union's, or the part would go on changing them.
+	if castsWithin || slices.ContainsFunc(sides, func(s side) bool {
+		return !s.gives(ctx, common) || s.typedAmong() != 0 && s.typedAmong() != len(sides)
+	}) {
+		cast := make([]sql.Node, len(sides))
+		for i, s := range sides {
+			cast[i] = s.castTo(ctx, common, len(sides), nil)
+		}
+		mended, err := withSides(ctx, op, &cast)
+		if err != nil {
+			return nil, same, err
+		}
+		op, same = mended.(*plan.SetOp), transform.NewTree
+	}
+	sorted, sameOrder, err := transform.OneNodeExpressions(ctx, op,
+		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			place := -1
+			switch e := e.(type) {
+			case *expression.GetField:
+				place = op.Schema(ctx).IndexOfColName(e.Name())
+			case naming.ColumnAt:
+				if place = e.Place; place < 0 || place >= len(common) {
+					return nil, transform.SameTree, sql.ErrUnknownColumn.New(strconv.Itoa(place+1), "order clause")
+				} else if e.Column.Type.Equals(common[place]) {
+					return e, transform.SameTree, nil
+				}
+			}
+			if place >= 0 {
+				return naming.ColumnAt{Place: place, Column: op.Schema(ctx)[place]}, transform.NewTree, nil
+			}
+			return mendText(ctx, e)
+		})
+	return sorted, same && sameOrder, err
+}
+
+// partOfUnion is nil unless a side is a union whose queries count as the operation's own. Each of those is converted
+// once, to the type of all: an integer does not gain the places of a decimal on its way to a text.
+func partOfUnion(ctx *sql.Context, op *plan.SetOp, side sql.Node) *plan.SetOp {
+	part, ok := withoutCasts(ctx, side).(*plan.SetOp)
+	if !ok || op.SetOpType != plan.UnionType || part.SetOpType != plan.UnionType || part.Distinct && !op.Distinct ||
+		part.Limit != nil || part.Offset != nil || len(part.SortConditions) > 0 {
+		return nil
+	}
+	return part
+}
+
+// sidesOf also reports whether a part is cast as a whole.
+func (c computed) sidesOf(ctx *sql.Context, op *plan.SetOp) (sides []side, castsWithin bool) {
+	for _, child := range op.Children() {
+		if part := partOfUnion(ctx, op, child); part != nil {
+			inner, casts := c.sidesOf(ctx, part)
+			sides, castsWithin = append(sides, inner...), castsWithin || casts || child != sql.Node(part)
+		} else {
+			sides = append(sides, c.sideOf(ctx, child))
+		}
+	}
+	return sides, castsWithin
+}
+
+// withSides takes the nodes that stand for those of sidesOf from the front of a list.
+func withSides(ctx *sql.Context, op *plan.SetOp, sides *[]sql.Node) (sql.Node, error) {
+	return plantree.MapChildren(ctx, op, func(ctx *sql.Context, child sql.Node) (sql.Node, error) {
+		if part := partOfUnion(ctx, op, child); part != nil {
+			return withSides(ctx, part, sides)
+		}
+		child, *sides = (*sides)[0], (*sides)[1:]
+		return child, nil
+	})
+}
+
+func commonTypes(sides []side) (common []sql.Type) {
+	for i, column := range sides[0].columns {
+		for _, s := range sides[1:] {
+			column = scalar.OperandColumn{
+				Typ:          scalar.CommonType(column, s.columns[i]),
+				Coercibility: min(column.Coercibility, s.columns[i].Coercibility),
+			}
+		}
+		common = append(common, column.Typ)
+	}
+	return common
+}
+
+// sideColumn is a column of a side, which has been given the type of a union of so many.
+type sideColumn struct {
+	naming.ColumnAt
+	among int
+	// rounding is withPlaces of the column, for a float that the union keeps to so many places, and otherwise nil.
+	rounding sql.Expression
+}
+
+func (c sideColumn) Type(ctx *sql.Context) sql.Type {
+	return cmp.Or[sql.Expression](c.rounding, c.ColumnAt).Type(ctx)
+}
+
+func (c sideColumn) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if c.rounding != nil {
+		return c.rounding.Eval(ctx, row)
+	}
+	return c.ColumnAt.Eval(ctx, row)
+}
+
+func (c sideColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
+	return c, nil
+}
+
+// side is one query of a set operation.
+type side struct {
+	// query is as it was written, and given as the set operation has it now.
+	query, given sql.Node
+	columns      []scalar.OperandColumn
+}
+
+func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
+	s := side{query: withoutCasts(ctx, node), given: node}
+	selected, coercibilities := plantree.SelectList(s.query), c.coercibilities(ctx, s.query)
+	for i, column := range s.query.Schema(ctx) {
+		own := scalar.OperandColumn{Typ: column.Type, Coercibility: coercibilities[i]}
+		if i < len(selected) {
+			own = scalar.OperandColumn{
+				Typ:          functions.StoredType(ctx, selected[i], column.Type),
+				Coercibility: c.coercibility(ctx, selected[i]),
+			}
+		}
+		s.columns = append(s.columns, own)
+	}
+	return s
+}
+
+func withoutCasts(ctx *sql.Context, node sql.Node) sql.Node {
+	if project, ok := node.(*plan.Project); ok && OnlyCasts(ctx, project) {
+		return project.Child
+	}
+	return node
+}
+
+// typedAmong is 0 for a side that no union has cast.
+func (s side) typedAmong() int {
+	if project, ok := s.given.(*plan.Project); ok && project.Child == s.query {
+		column, _ := uncast(project.Projections[0]).(sideColumn)
+		return column.among
+	}
+	return 0
+}
+
+// gives reports whether the side has these types already, and none of the engine's casts.
+func (s side) gives(ctx *sql.Context, types []sql.Type) bool {
+	if project, ok := s.given.(*plan.Project); ok && project.Child == s.query {
+		for i, column := range s.query.Schema(ctx) {
+			if at, ours := uncast(project.Projections[i]).(sideColumn); !ours || !at.Column.Type.Equals(column.Type) {
+				return false
+			}
+		}
+	}
+	return slices.EqualFunc(
+		s.given.Schema(ctx),
+		types,
+		func(c *sql.Column, t sql.Type) bool { return c.Type.Equals(t) },
+	)
+}
+
+// CastTo also rounds the columns whose positions are in places.
+func (s side) castTo(ctx *sql.Context, to []sql.Type, among int, places map[int]int) sql.Node {
+	var results []sql.Expression
+	for i, column := range s.query.Schema(ctx) {
+		own := sideColumn{ColumnAt: naming.ColumnAt{Place: i, Column: column}, among: among}
+		if kept, rounded := places[i]; rounded {
+			own.rounding = withPlaces{own.ColumnAt, kept, types.Float64}
+		}
+		result := sql.Expression(own)
+		if !column.Type.Equals(to[i]) {
+			result = scalar.CastTo(result, to[i])
+		}
+		results = append(results, expression.NewAlias(ctx, column.Name, result))
+	}
+	return plan.NewProject(ctx, results, s.query)
+}
+
+// OnlyCasts recognises the projection that a set operation has added to a query. Its references are to no table, and
+// its aliases have no id, which those that a user wrote have unless they cannot be referred to.
+func OnlyCasts(ctx *sql.Context, project *plan.Project) bool {
+	casts := 0
+	for _, e := range project.Projections {
+		if alias, ok := e.(*expression.Alias); ok && alias.Id() == 0 && !alias.Unreferencable() {
+			casts++
+		} else if ok {
+			return false
+		}
+		if field, ok := uncast(e).(*expression.GetField); (!ok || field.TableId() != 0) &&
+			!plantree.IsOfType[naming.ColumnAt](uncast(e)) &&
+			!plantree.IsOfType[sideColumn](uncast(e)) {
+			return false
+		}
+	}
+	return casts > 0 && len(project.Projections) == len(project.Child.Schema(ctx))
+}
+
+func uncast(e sql.Expression) sql.Expression {
+	switch e.(type) {
+	case *expression.Alias, *expression.Convert, *scalar.Cast, *expression.EnumToString:
+		return uncast(e.Children()[0])
+	}
+	return e
+}

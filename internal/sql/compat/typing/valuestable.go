@@ -1,0 +1,62 @@
+package typing
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+)
+
+// The engine gives a column of VALUES the type of its first row, and clamps the others to that. In MySQL the rows are
+// like the sides of a UNION.
+func ValuesTable() hook.Correction {
+	return hook.Correction{Name: "valuestable", Iterator: readValues}
+}
+
+func (c computed) mendValues(
+	ctx *sql.Context,
+	table *plan.ValueDerivedTable,
+) (sql.Node, transform.TreeIdentity, error) {
+	var columns []scalar.OperandColumn
+	for _, row := range table.ExpressionTuples {
+		for i, value := range row {
+			if !value.Resolved() {
+				return table, transform.SameTree, nil
+			}
+			own := scalar.OperandColumn{Typ: value.Type(ctx), Coercibility: c.coercibility(ctx, value)}
+			if i == len(columns) {
+				columns = append(columns, own)
+			}
+			columns[i] = scalar.OperandColumn{
+				Typ:          scalar.CommonType(columns[i], own),
+				Coercibility: min(columns[i].Coercibility, own.Coercibility),
+			}
+		}
+	}
+	values, same := table.Expressions(), transform.SameTree
+	for i, value := range values {
+		if typ := columns[i%len(columns)].Typ; !typ.Equals(value.Type(ctx)) {
+			values[i], same = scalar.CastTo(value, typ), transform.NewTree
+		}
+	}
+	mended, err := table.WithExpressions(ctx, values...)
+	return mended, same, err
+}
+
+// readValues leaves out the engine's conversion, which panics on a NULL among decimals.
+func readValues(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, outer sql.Row) (_ sql.RowIter, err error) {
+	table, ok := node.(*plan.ValueDerivedTable)
+	if !ok {
+		return nil, nil
+	}
+	rows := make([]sql.Row, len(table.ExpressionTuples))
+	for i, values := range table.ExpressionTuples {
+		if rows[i], err = plantree.Evaluate(ctx, nil, values, outer); err != nil {
+			return nil, err
+		}
+	}
+	return sql.RowsToRowIter(rows...), nil
+}
