@@ -39,10 +39,10 @@ type arrival struct {
 	at       time.Time
 }
 
-// followed is a real Dolt server and a cluster that follows it. What the writers did is known from SQL alone.
+// followed is a Dolt server and a cluster that follows it. What the writers did is known from their own record alone.
 type followed struct {
 	t       testing.TB
-	dolt    *dolttest.Server
+	dolt    *dolttest.Server // nil if the source is a stand-in
 	link    *faultnet.Proxy
 	cluster *localcluster.Cluster
 	edits   [writers][]edit
@@ -63,7 +63,15 @@ func follow(t testing.TB) *followed {
 	f := &followed{t: t, dolt: dolt.ServeRemote(), arrivals: make(map[string][]arrival)}
 	_, err := f.dolt.DB.Exec("CALL dolt_commit('--allow-empty', '-m', 'Begin the journal')")
 	require.NoError(t, err)
-	f.link, err = faultnet.Listen(f.dolt.Remote)
+	f.startCluster(f.dolt.Remote)
+	return f
+}
+
+// startCluster starts a cluster that follows the server at an address, and notes what its last replica gets.
+func (f *followed) startCluster(source string) {
+	t := f.t
+	var err error
+	f.link, err = faultnet.Listen(source)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = f.link.Close() })
 	f.cluster = localtest.Up(t, config.Standard(3, 2, 4))
@@ -74,7 +82,6 @@ func follow(t testing.TB) *followed {
 	reading.Go(func() { _ = last.Follow(ctx, httpapi.LogQuery{}, f.note, func(error) {}) })
 	t.Cleanup(func() { stop(); reading.Wait() })
 	require.Eventually(t, func() bool { return len(f.arrived("refs/heads/main")) > 0 }, time.Minute, time.Millisecond)
-	return f
 }
 
 func (f *followed) note(event httpapi.Event) error {
@@ -179,6 +186,12 @@ func (f *followed) check() (lags []time.Duration) {
 	return lags
 }
 
+func (f *followed) killLeader() {
+	status, err := f.cluster.Node("primary-1").Client.Status(f.t.Context())
+	require.NoError(f.t, err)
+	f.cluster.Node(status.Cluster.Leader).Kill()
+}
+
 func TestTheLogEqualsDoltsChangesThroughFaults(t *testing.T) {
 	f := follow(t)
 	during := func(fault func()) {
@@ -188,11 +201,7 @@ func TestTheLogEqualsDoltsChangesThroughFaults(t *testing.T) {
 		fault()
 		require.NoError(t, writing.Wait())
 	}
-	during(func() {
-		status, err := f.cluster.Node("primary-1").Client.Status(t.Context())
-		require.NoError(t, err)
-		f.cluster.Node(status.Cluster.Leader).Kill()
-	})
+	during(f.killLeader)
 	f.check()
 	during(f.link.Cut)
 	f.dolt.Kill()

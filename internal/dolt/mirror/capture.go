@@ -20,6 +20,10 @@ import (
 // errLostTrack means that the journal cannot lead on from the database's state, so states must be compared.
 var errLostTrack = errors.New("the database does not match its place in the source's journal")
 
+// confirmInterval bounds the time for which damage that looks like padding can hide a source's changes. Each check
+// costs the source a SQL session.
+const confirmInterval = 10 * time.Second
+
 // capture is a copier's progress through a journal.
 type capture struct {
 	tail   *journal.Tail
@@ -32,11 +36,13 @@ type capture struct {
 	noWipeUpTo int64
 	// ahead is the part that was read while the last one was submitted, or nil.
 	ahead *journalPart
-	// goal is a size that the journal was seen to have, and that the mirror has yet to reach. It measures the lag.
+	// goal is an end that the journal was seen to have, and that the mirror has yet to reach. It measures the lag.
 	goal struct {
-		size int64
+		end  int64
 		seen time.Time
 	}
+	// confirmed is when the source last bore out the end of its journal.
+	confirmed time.Time
 }
 
 // bookmark is where the last round that succeeded left a capture. Only a change of a ref moves the database's cursor,
@@ -50,15 +56,18 @@ type bookmark struct {
 type journalPart struct {
 	roots  []journal.Root
 	chunks []journal.Record
-	end    journal.Place
-	more   bool
-	err    error
+	// end is that of the part, and journalEnd is journal.Tail.End.
+	end        journal.Place
+	journalEnd int64
+	err        error
 }
+
+func (p *journalPart) more() bool { return p.journalEnd > p.end.Offset }
 
 func (c *capture) read(ctx context.Context) *journalPart {
 	part := new(journalPart)
 	part.roots, part.err = c.tail.Next(ctx, func(r journal.Record) { part.chunks = append(part.chunks, r) })
-	part.end, part.more = c.tail.Reached(), c.tail.More()
+	part.end, part.journalEnd = c.tail.Reached(), c.tail.End()
 	return part
 }
 
@@ -72,7 +81,19 @@ func (c *capture) take(ctx context.Context) (*journalPart, error) {
 	for _, record := range part.chunks {
 		c.chunks.keep(record)
 	}
+	if part.err == nil && len(part.roots) == 0 && !part.more() {
+		return part, c.confirmEnd(ctx)
+	}
 	return part, part.err
+}
+
+// confirmEnd is called when all roots up to the journal's end have been taken.
+func (c *capture) confirmEnd(ctx context.Context) error {
+	if !c.tail.Obstructed() && time.Since(c.confirmed) < confirmInterval {
+		return nil
+	}
+	c.confirmed = time.Now()
+	return c.tail.ConfirmEnd(ctx, c.last.Addr)
 }
 
 // behind reports whether the journal is known to have more than the last round took.
@@ -91,6 +112,7 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 	if err != nil {
 		return round, err
 	}
+	c.noteAim(cursor{First: c.capture.cursor.First, Last: journal.Root{Place: journal.Place{Offset: part.journalEnd}}})
 	roots := part.roots
 	if len(roots) > 0 {
 		var reading sync.WaitGroup
@@ -100,7 +122,7 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 	if len(roots) == 0 && len(c.synced.withheld) > 0 {
 		roots = []journal.Root{c.capture.last} // an operator may have made way for what was withheld
 	}
-	for rest := (batch{roots: roots, more: part.more}); len(rest.roots) > 0; rest.roots = rest.roots[1:] {
+	for rest := (batch{roots: roots, more: part.more()}); len(rest.roots) > 0; rest.roots = rest.roots[1:] {
 		changed, err := c.step(ctx, &rest)
 		if err != nil {
 			return round, err
@@ -138,7 +160,6 @@ func (c *copier) resume(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	c.noteAim(cursor{First: at.First, Last: journal.Root{Place: journal.Place{Offset: tail.Size()}}})
 	next, err := c.load(ctx, c.store, at.Last.Addr)
 	if err != nil {
 		return err

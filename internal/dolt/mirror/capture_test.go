@@ -47,7 +47,7 @@ func (g *group) awaitLog(want ...string) {
 
 func followFakeDolt(t *testing.T) (*fakeDolt, *voter) {
 	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
-	result, err := v.copy(d.url(), true)
+	result, err := v.copy(d.URL(), true)
 	require.NoError(t, err)
 	require.True(t, result.Exact)
 	v.await(mirror.Following, "")
@@ -56,15 +56,15 @@ func followFakeDolt(t *testing.T) (*fakeDolt, *voter) {
 
 // flicker creates and deletes a branch, which leaves the root as it was.
 func (d *fakeDolt) flicker() {
-	d.set(targets{topic: d.main})
-	d.set(targets{topic: {}})
+	d.Set(targets{topic: d.Main})
+	d.Set(targets{topic: {}})
 }
 
 func (v *voter) during(d *fakeDolt, outage func()) {
-	d.cut.Store(true)
+	d.Cut.Store(true)
 	v.await(mirror.Failing, "")
 	outage()
-	d.cut.Store(false)
+	d.Cut.Store(false)
 }
 
 func TestQuickDeletesAndCreatesAllArrive(t *testing.T) {
@@ -94,22 +94,22 @@ func TestTheLogEqualsTheJournalThroughFaults(t *testing.T) {
 	live := make(map[string]bool)
 	for i := range 300 {
 		name := fmt.Sprint("b", random.IntN(4))
-		kind, target := "force", d.commit(fmt.Sprint(i))
+		kind, target := "force", d.NewCommit(fmt.Sprint(i))
 		if !live[name] {
 			kind = "create"
 		} else if random.IntN(2) == 0 {
 			kind, target = "delete", chunk.Addr{}
 		}
-		d.set(targets{"workingSets/heads/" + name: target})
-		d.set(targets{refname.Branch(name): target})
+		d.Set(targets{"workingSets/heads/" + name: target})
+		d.Set(targets{refname.Branch(name): target})
 		live[name], want = kind != "delete", append(want, kind+" "+name)
 		switch i % 60 {
 		case 10:
 			g.leader.Store(voters[i/60%2])
 		case 20:
-			d.starts.Add(1)
+			d.Starts.Add(1)
 		case 30, 40:
-			d.cut.Store(!d.cut.Load())
+			d.Cut.Store(!d.Cut.Load())
 		case 50:
 			g.awaitLog(want...)
 		}
@@ -121,14 +121,14 @@ func TestACollectionLeavesAGapNoLongerThanItMust(t *testing.T) {
 	d, v := followFakeDolt(t)
 	v.during(d, func() {
 		d.flicker()
-		d.set(targets{"refs/heads/kept": d.main})
-		d.collect()
+		d.Set(targets{"refs/heads/kept": d.Main})
+		d.Collect()
 		d.flicker()
 	})
 	want := []string{"create kept, gap", "create topic", "delete topic"}
 	v.awaitLog(want...)
 
-	d.collect()
+	d.Collect()
 	want = append(want, "gap")
 	v.awaitLog(want...)
 	require.Eventually(t, func() bool { return !v.Statuses()[0].Exact }, time.Minute, time.Millisecond)
@@ -143,19 +143,19 @@ func TestACollectionLeavesAGapNoLongerThanItMust(t *testing.T) {
 
 func TestWhatACollectionTookIsAGapAndNoRestore(t *testing.T) {
 	for want, undo := range map[string]func(d *fakeDolt){
-		"delete topic": func(d *fakeDolt) { d.set(targets{topic: {}}) },
-		"force topic":  func(d *fakeDolt) { d.set(targets{topic: {}}); d.set(targets{topic: d.main}) },
+		"delete topic": func(d *fakeDolt) { d.Set(targets{topic: {}}) },
+		"force topic":  func(d *fakeDolt) { d.Set(targets{topic: {}}); d.Set(targets{topic: d.Main}) },
 	} {
 		for _, writesAfter := range []bool{false, true} {
 			d, v := followFakeDolt(t)
-			d.set(targets{topic: d.commit("work")})
+			d.Set(targets{topic: d.NewCommit("work")})
 			v.awaitLog("create topic")
 			log := []string{"create topic", want + ", gap"}
 			v.during(d, func() {
 				undo(d)
-				d.collect()
+				d.Collect()
 				if writesAfter {
-					d.set(targets{"refs/heads/later": d.main})
+					d.Set(targets{"refs/heads/later": d.Main})
 					log = append(log, "create later")
 				}
 			})
@@ -167,25 +167,25 @@ func TestWhatACollectionTookIsAGapAndNoRestore(t *testing.T) {
 func TestARestoreAfterAnEarlierCollectionPauses(t *testing.T) {
 	d, v := followFakeDolt(t)
 	v.during(d, func() {
-		d.collect()
+		d.Collect()
 		d.flicker()
 	})
-	backup := d.backup()
-	d.set(targets{mainRef: d.commit("lost")})
+	backup := d.Backup()
+	d.Set(targets{mainRef: d.NewCommit("lost")})
 	v.awaitLog("gap", "create topic", "delete topic", "move main")
-	d.edit(func(k *disk) { *k = backup })
+	d.Edit(func(k *disk) { *k = backup })
 	v.await(mirror.Paused, "restored from an older backup")
 }
 
 func TestARestoredJournalPausesAndIsNeverReplayed(t *testing.T) {
 	d, v := followFakeDolt(t)
 	d.flicker()
-	backup := d.backup()
-	d.set(targets{mainRef: d.commit("lost")})
+	backup := d.Backup()
+	d.Set(targets{mainRef: d.NewCommit("lost")})
 	v.awaitLog("create topic", "delete topic", "move main")
-	d.edit(func(k *disk) { *k = backup })
+	d.Edit(func(k *disk) { *k = backup })
 	v.await(mirror.Paused, "restored from an older backup")
-	v.insist(d.url(), true)
+	v.insist(d.URL(), true)
 	d.flicker()
 	v.awaitLog("create topic", "delete topic", "move main", "force main, gap", "create topic", "delete topic")
 }
@@ -193,8 +193,8 @@ func TestARestoredJournalPausesAndIsNeverReplayed(t *testing.T) {
 func TestADamagedJournalFallsBackToStates(t *testing.T) {
 	d, v := followFakeDolt(t)
 	v.during(d, func() {
-		d.edit(func(k *disk) { k.journal = append(k.journal, "no record"...) })
-		d.set(targets{topic: d.main})
+		d.Edit(func(k *disk) { k.Journal = append(k.Journal, "no record"...) })
+		d.Set(targets{topic: d.Main})
 	})
 	v.awaitLog("create topic, gap")
 	v.await(mirror.Following, "")
@@ -211,8 +211,8 @@ func TestARootThatTheLogRefusesIsPassedWithAGap(t *testing.T) {
 		return nil
 	}})
 	v.during(d, func() {
-		d.set(targets{refused: d.main})
-		d.set(targets{refused: {}, topic: d.main})
+		d.Set(targets{refused: d.Main})
+		d.Set(targets{refused: {}, topic: d.Main})
 	})
 	v.awaitLog("create topic, gap")
 }
@@ -220,11 +220,11 @@ func TestARootThatTheLogRefusesIsPassedWithAGap(t *testing.T) {
 func TestANameThatTheLogRefusesHoldsUpNothingElse(t *testing.T) {
 	for _, name := range []string{"no good", "HEAD", strings.Repeat("d4", 16), strings.Repeat("x", 1025)} {
 		d, v := followFakeDolt(t)
-		d.set(targets{refname.Branch(name): d.main})
+		d.Set(targets{refname.Branch(name): d.Main})
 		d.flicker()
 		v.awaitLog("gap", "create topic", "delete topic")
 		v.await(mirror.Failing, "is not a valid name")
-		d.set(targets{refname.Branch(name): {}, topic: d.main})
+		d.Set(targets{refname.Branch(name): {}, topic: d.Main})
 		v.awaitLog("gap", "create topic", "delete topic", "create topic, gap")
 		v.await(mirror.Following, "")
 	}
@@ -233,8 +233,8 @@ func TestANameThatTheLogRefusesHoldsUpNothingElse(t *testing.T) {
 func TestTheCursorIsVoidAfterWritesOfTheClustersOwn(t *testing.T) {
 	d, v := followFakeDolt(t)
 	require.NoError(t, v.Stop(t.Context(), atlas))
-	remotetest.Point(t, v, atlas, topic, d.main)
-	v.insist(d.url(), true)
+	remotetest.Point(t, v, atlas, topic, d.Main)
+	v.insist(d.URL(), true)
 	v.awaitLog("create topic", "delete topic, gap")
 }
 
@@ -249,12 +249,12 @@ func TestEachChangeOfASourceWithoutAJournalIsMarked(t *testing.T) {
 
 func TestAWithheldChangeIsAGap(t *testing.T) {
 	d, v := followFakeDolt(t)
-	d.set(targets{topic: d.main})
-	d.set(targets{mainRef: {}})
-	d.set(targets{mainRef: d.main})
+	d.Set(targets{topic: d.Main})
+	d.Set(targets{mainRef: {}})
+	d.Set(targets{mainRef: d.Main})
 	v.awaitLog("create topic", "gap", "gap")
 
-	d.set(targets{mainRef: {}})
+	d.Set(targets{mainRef: {}})
 	v.awaitLog("create topic", "gap", "gap", "gap") // until then the status may be that of the first delete
 	v.await(mirror.Failing, "stays here as the default")
 	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
@@ -269,7 +269,7 @@ func TestARestartBetweenListingAndReadingIsNoGap(t *testing.T) {
 	d, v := followFakeDolt(t)
 	v.during(d, func() {
 		d.flicker()
-		d.restartAfterList.Store(true)
+		d.RestartAfterList.Store(true)
 	})
 	v.awaitLog("create topic", "delete topic")
 }

@@ -14,11 +14,11 @@ import (
 // worthless the URLs that it has given.
 func (d *fakeDolt) collectAtRequest(n int64) (happened func() bool) {
 	var requests atomic.Int64
-	d.beforeAnswer.Store(new(func(*http.Request) {
+	d.BeforeAnswer.Store(new(func(*http.Request) {
 		if requests.Add(1) == n {
-			d.set(targets{draft: d.commit("during the command")})
-			d.collect()
-			d.starts.Add(1)
+			d.Set(targets{draft: d.NewCommit("during the command")})
+			d.Collect()
+			d.Starts.Add(1)
 		}
 	}))
 	return func() bool { return requests.Load() >= n }
@@ -35,13 +35,13 @@ func TestACommandOutlastsACollectionAtAnyOfItsRequests(t *testing.T) {
 				d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
 				v.leader.Store(nil) // so that only the command asks the source
 				if c.again {
-					v.insist(d.url(), true)
+					v.insist(d.URL(), true)
 					v.await(mirror.OnLeader, "")
 				}
-				before := d.commit("before the command")
-				d.set(targets{topic: before})
+				before := d.NewCommit("before the command")
+				d.Set(targets{topic: before})
 				happened := d.collectAtRequest(n)
-				_, err := v.copy(d.url(), c.follow)
+				_, err := v.copy(d.URL(), c.follow)
 				require.NoError(t, err, "at request %d", n)
 				require.Equal(t, before, refsOf(t, v)[topic], "at request %d", n)
 				collected = happened()

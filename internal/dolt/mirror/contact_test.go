@@ -35,24 +35,24 @@ func TestAMirrorIsStaleWhileItsSourceIsOfNoUse(t *testing.T) {
 	t.Parallel()
 	for name, outage := range map[string]func(*story) (end func()){
 		"it refuses": func(s *story) func() {
-			s.dolt.cut.Store(true)
-			return func() { s.dolt.cut.Store(false) }
+			s.dolt.Cut.Store(true)
+			return func() { s.dolt.Cut.Store(false) }
 		},
 		"it hangs": func(s *story) func() {
 			resumed := make(chan struct{})
-			s.dolt.beforeAnswer.Store(new(func(r *http.Request) { _ = parallel.Await(r.Context(), resumed) }))
+			s.dolt.BeforeAnswer.Store(new(func(r *http.Request) { _ = parallel.Await(r.Context(), resumed) }))
 			return func() { close(resumed) }
 		},
 		"a change after a big one is refused": func(s *story) func() {
 			s.voter.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { return errors.New("protected") }})
-			s.dolt.set(targets{topic: s.dolt.commit(noise(0, 1<<20))})
+			s.dolt.Set(targets{topic: s.dolt.NewCommit(noise(0, 1<<20))})
 			return func() { s.voter.SetFaults(repotest.Faults{}) }
 		},
 		"it was restored": func(s *story) func() {
-			backup := s.dolt.backup()
-			s.change(mainRef, s.dolt.commit("lost"))
-			s.dolt.restore(backup)
-			return func() { s.voter.insist(s.dolt.url(), true) }
+			backup := s.dolt.Backup()
+			s.change(mainRef, s.dolt.NewCommit("lost"))
+			s.dolt.Restore(backup)
+			return func() { s.voter.insist(s.dolt.URL(), true) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -89,7 +89,7 @@ func TestAMirrorThatWaitsForItsOwnClusterIsNotStale(t *testing.T) {
 			s := newStory(t, false)
 			s.voter.await(mirror.Following, "")
 			end := trouble(s)
-			s.dolt.set(targets{topic: s.dolt.main})
+			s.dolt.Set(targets{topic: s.dolt.Main})
 			require.Never(t, func() bool { _, times := s.voter.mark(); return times > 0 }, 3*maxStaleness, 10*time.Millisecond)
 			end()
 			s.voter.awaitLog("create topic")
@@ -112,12 +112,12 @@ func TestACopyThatDiedWithItsVoterGivesTheDatabaseBack(t *testing.T) {
 func TestAStaleMirrorStaysSoUntilItHasReplayedTheJournalThatACollectionBegan(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, false)
-	s.change(topic, s.dolt.main)
-	s.dolt.cut.Store(true)
+	s.change(topic, s.dolt.Main)
+	s.dolt.Cut.Store(true)
 	s.voter.awaitStale(true)
-	s.dolt.collect()
-	s.dolt.set(targets{mainRef: s.dolt.commit("later")})
-	s.dolt.set(targets{topic: {}})
+	s.dolt.Collect()
+	s.dolt.Set(targets{mainRef: s.dolt.NewCommit("later")})
+	s.dolt.Set(targets{topic: {}})
 
 	// The first entry takes the journal's first root, and the second is held up.
 	var entries atomic.Int64
@@ -128,7 +128,7 @@ func TestAStaleMirrorStaysSoUntilItHasReplayedTheJournalThatACollectionBegan(t *
 			_ = parallel.Await(s.Context(), resumed)
 		}
 	}))
-	s.dolt.cut.Store(false)
+	s.dolt.Cut.Store(false)
 	<-held
 	require.Contains(t, refsOf(t, s.voter), topic)
 	require.Never(t, func() bool { stale, _ := s.voter.mark(); return !stale }, maxStaleness/2, time.Millisecond)
@@ -141,9 +141,9 @@ func TestACommandThatFailsDoesNotPutStalenessOff(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, false)
 	s.voter.await(mirror.Following, "")
-	s.dolt.cut.Store(true)
+	s.dolt.Cut.Store(true)
 	require.Eventually(t, func() bool {
-		_, err := s.voter.copy(s.dolt.url(), true)
+		_, err := s.voter.copy(s.dolt.URL(), true)
 		stale, _ := s.voter.mark()
 		return err != nil && stale
 	}, time.Minute, maxStaleness/4)
@@ -167,15 +167,15 @@ func TestAMirrorGetsThroughALongJournalOverALinkThatKeepsBreaking(t *testing.T) 
 	s.voter.await(mirror.Following, "")
 	s.voter.leader.Store(nil)
 	s.voter.await(mirror.OnLeader, "")
-	s.dolt.edit(func(k *disk) {
-		for len(k.journal) < 30<<20 {
-			k.journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.journal)
+	s.dolt.Edit(func(k *disk) {
+		for len(k.Journal) < 30<<20 {
+			k.Journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.Journal)
 		}
 	})
-	s.dolt.set(targets{topic: s.dolt.main})
+	s.dolt.Set(targets{topic: s.dolt.Main})
 	// A download is refused after each 12 MiB or so, which fails its round.
 	var downloads atomic.Int64
-	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+	s.dolt.BeforeAnswer.Store(new(func(r *http.Request) {
 		if r.Method == http.MethodGet && downloads.Add(1)%200 == 0 {
 			r.Header.Set("If-Match", `"another"`)
 		}
@@ -192,21 +192,21 @@ func TestTwoFailuresWithProgressBetweenThemAreNotOneOutage(t *testing.T) {
 	s.voter.leader.Store(nil)
 	s.voter.await(mirror.OnLeader, "")
 	padTo := func(size int) {
-		s.dolt.edit(func(k *disk) {
-			for len(k.journal) < size {
-				k.journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.journal)
+		s.dolt.Edit(func(k *disk) {
+			for len(k.Journal) < size {
+				k.Journal = journal.Record{Payload: make([]byte, 1<<20)}.Append(k.Journal)
 			}
 		})
 	}
 	padTo(part * 3 / 2)
-	s.dolt.set(targets{}) // a root that changes no ref
+	s.dolt.Set(targets{}) // a root that changes no ref
 	padTo(part * 4)
-	s.dolt.set(targets{topic: s.dolt.main})
+	s.dolt.Set(targets{topic: s.dolt.Main})
 
 	// One download fails in the journal's first part, and one in its fourth.
 	var failures atomic.Int64
 	var inSecondPart atomic.Bool
-	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+	s.dolt.BeforeAnswer.Store(new(func(r *http.Request) {
 		var offset int64
 		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &offset) // a call has no range
 		inSecondPart.CompareAndSwap(false, offset > part*5/4)

@@ -89,7 +89,7 @@ func (c *client) get(ctx context.Context, address string, start, end uint64) ([]
 	for start < end {
 		more, err := withRetries(ctx, func() ([]byte, error) {
 			more, _, err := c.readRange(ctx, address, start, end)
-			if len(more) > 0 { // if it broke off, the rest is asked for next
+			if len(more) > 0 && !errors.Is(err, errFileChanged) { // if it broke off, the rest is asked for next
 				err = nil
 			}
 			return more, err

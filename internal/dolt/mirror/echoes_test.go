@@ -20,11 +20,11 @@ func TestALoopThroughDoltBringsNoBranchBack(t *testing.T) {
 		for _, together := range []bool{false, true} {
 			t.Run(fmt.Sprintf("new leader %t, one root %t", newLeader, together), func(t *testing.T) {
 				s := newStory(t, false)
-				s.change(topic, s.dolt.main)
+				s.change(topic, s.dolt.Main)
 				s.change(topic, chunk.Addr{})
-				roots := []targets{{topic: s.dolt.main}, {tracking: s.dolt.main}, {tracking: {}}}
+				roots := []targets{{topic: s.dolt.Main}, {tracking: s.dolt.Main}, {tracking: {}}}
 				if together {
-					roots = []targets{{topic: s.dolt.main, tracking: s.dolt.main}}
+					roots = []targets{{topic: s.dolt.Main, tracking: s.dolt.Main}}
 				}
 				if newLeader {
 					require.True(t, s.pauses(func() { s.dolt.setInAMoment(roots) }))
@@ -43,13 +43,13 @@ func TestALoopThroughDoltBringsNoBranchBack(t *testing.T) {
 func (d *fakeDolt) setInAMoment(roots []targets) {
 	began, done := time.Now(), make(chan struct{})
 	defer close(done)
-	d.beforeAnswer.Store(new(func(*http.Request) {
+	d.BeforeAnswer.Store(new(func(*http.Request) {
 		if time.Since(began) > 100*time.Millisecond {
 			<-done
 		}
 	}))
 	for _, root := range roots {
-		d.set(root)
+		d.Set(root)
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -57,11 +57,11 @@ func (d *fakeDolt) setInAMoment(roots []targets) {
 func TestRemotesOfTheSourceAreNoLoop(t *testing.T) {
 	d, v := followFakeDolt(t)
 	for _, root := range []targets{
-		{topic: d.main}, {tracking: d.main}, // a new branch is pushed
-		{topic: {}}, {topic: d.main}, // and checked out again
-		{"refs/remotes/cluster/main": d.main},
+		{topic: d.Main}, {tracking: d.Main}, // a new branch is pushed
+		{topic: {}}, {topic: d.Main}, // and checked out again
+		{"refs/remotes/cluster/main": d.Main},
 	} {
-		d.set(root)
+		d.Set(root)
 	}
 	v.awaitLog("create topic", "delete topic", "create topic")
 }

@@ -110,7 +110,8 @@ func (f *journalFile) ask(ctx context.Context, start, end int64) ([]byte, int64,
 		defer cancel()
 	}
 	data, header, err := f.readRange(ctx, f.url, uint64(start), uint64(end))
-	if err != nil {
+	// Pieces also disagree if Dolt wrote over its padding between them. Those that agree with the first are of use.
+	if err != nil && !errors.Is(err, errFileChanged) {
 		return nil, 0, err
 	}
 	_, total, _ := strings.Cut(header.Get("Content-Range"), "/")

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // damagedJournalPause is how long states are compared before a journal that could not be read is tried again.
@@ -26,7 +28,7 @@ func (c *copier) landing(ctx context.Context, was cursor, present *synced) (*syn
 	} else if err != nil {
 		return nil, cursor{}, err
 	}
-	at, err := c.search(ctx, file, was)
+	at, err := c.search(ctx, file, was, present.root)
 	if errors.Is(err, journal.ErrDamaged) {
 		c.shunJournalUntil = time.Now().Add(damagedJournalPause)
 		return present, stateCursor(present), nil
@@ -41,17 +43,14 @@ func (c *copier) landing(ctx context.Context, was cursor, present *synced) (*syn
 // as can be. That is its first, if it began after the cursor. But Dolt lists a journal only once it has a chunk, so a
 // cursor without a place may be any of the roots before that chunk: the last that equals it is safe. Of any other
 // journal, search finds the latest root, since the database may have had the earlier ones.
-func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at cursor, _ error) {
-	_, size, err := file.ReadRange(ctx, 0, 1)
-	if err != nil {
-		return at, err
-	}
+func (c *copier) search(ctx context.Context, file *journalFile, was cursor, present chunk.Addr) (at cursor, _ error) {
 	collected, err := file.hasCollected(ctx)
 	if err != nil {
 		return at, err
 	}
 	var earliest journal.Root
-	unlisted := true // whether all records so far are roots
+	unlisted := true            // whether all records so far are roots
+	end := int64(math.MaxInt64) // the earliest that was seen: a busy journal always has more, but soon passes that
 	for tail := journal.NewTail(file, journal.Place{}); ; {
 		roots, err := tail.Next(ctx, func(journal.Record) {})
 		if err != nil {
@@ -73,9 +72,15 @@ func (c *copier) search(ctx context.Context, file *journalFile, was cursor) (at 
 		if !at.hasPlace() && !tail.More() {
 			return at, fmt.Errorf("%w: it has no root", journal.ErrDamaged)
 		}
-		ended := at.Last.Offset >= size || !tail.More()
+		if !tail.More() && at.Last.Addr != present {
+			if err := tail.ConfirmEnd(ctx, at.Last.Addr); err != nil {
+				return at, err
+			}
+		}
+		end = min(end, tail.End())
+		ended := at.Last.Offset > end || !tail.More()
 		if c.caution == refuseRestores && earliest.Offset != 0 && (ended || !unlisted) {
-			c.landedEarly = earliest.Offset < size
+			c.landedEarly = earliest.Offset < end
 			return cursor{First: at.First, Last: earliest}, nil
 		}
 		if ended {

@@ -15,17 +15,17 @@ import (
 // Dolt leaves no trace if the branch's tracking ref is still there from an earlier pull.
 func TestALoopThroughDoltBringsNoPulledBranchBack(t *testing.T) {
 	s := newStory(t, false)
-	s.dolt.set(targets{tracking: s.dolt.main})
-	s.change(topic, s.dolt.main)
+	s.dolt.Set(targets{tracking: s.dolt.Main})
+	s.change(topic, s.dolt.Main)
 	s.change(topic, chunk.Addr{})
-	s.dolt.set(targets{topic: s.dolt.main})
+	s.dolt.Set(targets{topic: s.dolt.Main})
 	paused := s.voter.pausesOrLeaves(s.refs)
 	knownbug.Open(t, "q33-loop-through-dolt", func(t require.TestingT) { require.True(t, paused) })
 }
 
 func TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation(t *testing.T) {
 	s := newStory(t, true)
-	s.change(topic, s.dolt.main)
+	s.change(topic, s.dolt.Main)
 	incarnation := func() reflog.Position {
 		view, err := s.voter.Read(t.Context(), repo.Need{})
 		require.NoError(t, err)
@@ -36,8 +36,8 @@ func TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation(t *testing.T) 
 	}
 	first := incarnation()
 	require.False(t, s.pauses(func() {
-		s.dolt.push(targets{topic: {}})
-		s.dolt.push(targets{topic: s.dolt.commit("another")})
+		s.dolt.Push(targets{topic: {}})
+		s.dolt.Push(targets{topic: s.dolt.NewCommit("another")})
 	}))
 	second := incarnation()
 	knownbug.Open(t, "q34-recreation-keeps-incarnation", func(t require.TestingT) { require.Greater(t, second, first) })
@@ -45,11 +45,11 @@ func TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation(t *testing.T) 
 
 func TestARestoreThatLostOnlyNewBranchesIsNotFollowed(t *testing.T) {
 	s := newStory(t, false)
-	backup := s.dolt.backup()
-	s.change(topic, s.dolt.commit("lost"))
+	backup := s.dolt.Backup()
+	s.change(topic, s.dolt.NewCommit("lost"))
 	paused := s.pauses(func() {
-		s.dolt.restore(backup)
-		s.dolt.collect()
+		s.dolt.Restore(backup)
+		s.dolt.Collect()
 	})
 	knownbug.Open(t, "q1-restore-looks-like-collection", func(t require.TestingT) { require.True(t, paused) })
 }

@@ -12,9 +12,9 @@ import (
 // has then succeeded once the leader has brought the database as far as the source was when the command reached it.
 
 // noteAim takes a state of the source, of which only the place or the mark counts. The first one stays for as long
-// as its journal does.
+// as its journal does, unless its place turns out to lie in the padding.
 func (c *copier) noteAim(seen cursor) {
-	if c.repeats && (c.aim == nil || !sameRoot(c.aim.First, seen.First)) {
+	if c.repeats && (c.aim == nil || !sameRoot(c.aim.First, seen.First) || seen.Last.Offset < c.aim.Last.Offset) {
 		c.aim = &seen
 	}
 }

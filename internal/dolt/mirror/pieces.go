@@ -59,7 +59,7 @@ func (c *client) readRange(ctx context.Context, address string, start, end uint6
 	data := append(make([]byte, 0, end-start), pieces[0]...)
 	for _, piece := range pieces[1:] {
 		if !bytes.HasSuffix(data, piece[:overlap]) {
-			return nil, nil, errFileChanged
+			return data, last, errFileChanged
 		}
 		data = append(data, piece[overlap:]...)
 	}

@@ -25,29 +25,29 @@ func TestEveryDownloadFitsTheSocketOfAFrozenLeader(t *testing.T) {
 	const socketBuffer = 64 << 10
 	for _, pushes := range []bool{false, true} {
 		s := newStory(t, pushes)
-		s.change(topic, s.dolt.commit(noise(0, 1<<20)))
+		s.change(topic, s.dolt.NewCommit(noise(0, 1<<20)))
 		s.voter.await(mirror.Following, "")
-		require.LessOrEqual(t, s.dolt.largestRange.Load(), int64(socketBuffer))
+		require.LessOrEqual(t, s.dolt.LargestRange.Load(), int64(socketBuffer))
 	}
 }
 
 func TestPiecesOfTwoJournalsAreNotJoined(t *testing.T) {
 	s := newStory(t, false)
 	s.voter.await(mirror.Following, "")
-	before := s.dolt.backup()
+	before := s.dolt.Backup()
 	// The journal loses its unsynced end after the first piece, and gains another of the same size.
 	var replaced sync.Once
-	kept := s.dolt.commit(noise(2, 100<<10))
-	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+	kept := s.dolt.NewCommit(noise(2, 100<<10))
+	s.dolt.BeforeAnswer.Store(new(func(r *http.Request) {
 		first, _, _ := strings.Cut(strings.TrimPrefix(r.Header.Get("Range"), "bytes="), "-")
-		if start, _ := strconv.Atoi(first); start > len(before.journal)+32<<10 {
+		if start, _ := strconv.Atoi(first); start > len(before.Journal)+32<<10 {
 			replaced.Do(func() {
-				require.Eventually(t, func() bool { return s.dolt.largestRange.Load() == 64<<10 }, time.Minute, time.Millisecond)
-				s.dolt.restore(before)
-				s.dolt.set(targets{draft: kept})
+				require.Eventually(t, func() bool { return s.dolt.LargestRange.Load() == 64<<10 }, time.Minute, time.Millisecond)
+				s.dolt.Restore(before)
+				s.dolt.Set(targets{draft: kept})
 			})
 		}
 	}))
-	s.dolt.set(targets{topic: s.dolt.commit(noise(1, 100<<10))})
+	s.dolt.Set(targets{topic: s.dolt.NewCommit(noise(1, 100<<10))})
 	s.voter.awaitLog("create draft")
 }

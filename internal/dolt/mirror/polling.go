@@ -53,12 +53,13 @@ func (c *copier) syncedAt(began, last time.Time) time.Time {
 	if c.landedEarly {
 		return last
 	}
-	// A busy journal always has more, so the mirror measures when it passes a size that the journal had earlier.
-	if goal := &c.capture.goal; c.capture.last.Offset >= goal.size {
+	// A busy journal always has more, so the mirror measures when it passes an end that the journal had earlier.
+	goal, end := &c.capture.goal, c.capture.tail.End()
+	if goal.end = min(goal.end, end); c.capture.last.Offset >= goal.end { // the first may have counted the padding
 		if goal.seen.After(last) {
 			last = goal.seen
 		}
-		goal.size, goal.seen = c.capture.tail.Size(), began
+		goal.end, goal.seen = end, began
 	}
 	return last
 }

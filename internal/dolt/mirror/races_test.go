@@ -27,8 +27,8 @@ func (s *story) delayPause() (other *voter, proceed func()) {
 	other = leader.start(s.TempDir(), nil)
 	leader.leader.Store(leader)
 	other.await(mirror.OnLeader, "")
-	backup := s.dolt.backup()
-	s.change(mainRef, s.dolt.commit("lost"))
+	backup := s.dolt.Backup()
+	s.change(mainRef, s.dolt.NewCommit("lost"))
 
 	reached, released, decided := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	var first sync.Once
@@ -45,7 +45,7 @@ func (s *story) delayPause() (other *voter, proceed func()) {
 		decide()
 	}
 	leader.around.Store(&around)
-	s.dolt.restore(backup)
+	s.dolt.Restore(backup)
 	<-reached
 	return other, sync.OnceFunc(func() {
 		close(released)
@@ -61,13 +61,13 @@ func TestALatePauseUndoesNoConsent(t *testing.T) {
 			if pauseComes == "before the entry" {
 				other.beforeSubmit.Store(&pause)
 			}
-			request := mirror.Request{Database: atlas, Source: s.dolt.url(), Follow: true, Yes: true}
+			request := mirror.Request{Database: atlas, Source: s.dolt.URL(), Follow: true, Yes: true}
 			_, err := other.Copy(t.Context(), request, func(uint64, uint64) {})
 			require.NoError(t, err)
 			pause()
 			require.Regexp(t, "^follow ", other.Mirrors()[atlas])
-			s.refs = targets{mainRef: s.dolt.main}
-			s.change(topic, s.dolt.main)
+			s.refs = targets{mainRef: s.dolt.Main}
+			s.change(topic, s.dolt.Main)
 		})
 	}
 }
@@ -88,7 +88,7 @@ func TestFollowFailsIfTheMirrorIsStoppedBeforeItsLastStep(t *testing.T) {
 		decide()
 	}
 	v.around.Store(&around)
-	_, err := v.copy(d.url(), true)
+	_, err := v.copy(d.URL(), true)
 	require.ErrorContains(t, err, "was stopped")
 	require.Never(t, func() bool { return len(v.Mirrors()) > 0 }, 300*time.Millisecond, 10*time.Millisecond)
 }
@@ -97,7 +97,7 @@ func TestDeletesInOtherDatabasesDoNotHoldAMirrorUp(t *testing.T) {
 	for _, pushes := range []bool{false, true} {
 		s := newStory(t, pushes)
 		remotetest.DeleteDuringEachWrite(t, s.voter.Node, atlas)
-		s.change(topic, s.dolt.main)
+		s.change(topic, s.dolt.Main)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestADeposedLeadersCreationDoesNotOutliveALaterDelete(t *testing.T) {
 			_ = parallel.Await(t.Context(), released)
 			return nil
 		}})
-		s.dolt.write(targets{topic: s.dolt.main}, pushes)
+		s.dolt.Write(targets{topic: s.dolt.Main}, pushes)
 		<-reached
 		deposed := s.voter
 		s.voter = deposed.start(t.TempDir(), nil)
@@ -131,15 +131,15 @@ func TestFollowRunAgainEndsAlthoughTheSourceNeverRests(t *testing.T) {
 	s.voter.await(mirror.Following, "")
 	s.voter.leader.Store(nil)
 	s.voter.await(mirror.OnLeader, "")
-	s.dolt.set(targets{draft: s.dolt.main})
+	s.dolt.Set(targets{draft: s.dolt.Main})
 	// The source gains a root before each read of its journal.
 	var commits atomic.Int64
-	s.dolt.beforeAnswer.Store(new(func(r *http.Request) {
+	s.dolt.BeforeAnswer.Store(new(func(r *http.Request) {
 		if r.Method == http.MethodGet && commits.Load() < 1000 {
-			s.dolt.set(targets{topic: s.dolt.commit(fmt.Sprint(commits.Add(1)))})
+			s.dolt.Set(targets{topic: s.dolt.NewCommit(fmt.Sprint(commits.Add(1)))})
 		}
 	}))
-	_, err := s.voter.copy(s.dolt.url(), true)
+	_, err := s.voter.copy(s.dolt.URL(), true)
 	require.NoError(t, err)
 	require.Less(t, commits.Load(), int64(1000))
 	require.Contains(t, refsOf(t, s.voter), draft)
@@ -161,10 +161,10 @@ func followBehindTheLeader(s *story, yes bool) {
 	var commits atomic.Int64
 	g.afterRead.Store(new(func(ctx context.Context) {
 		if ctx.Value(commandKey{}) != nil && commits.Load() < 100 {
-			s.change(topic, s.dolt.commit(fmt.Sprint(commits.Add(1))))
+			s.change(topic, s.dolt.NewCommit(fmt.Sprint(commits.Add(1))))
 		}
 	}))
-	request := mirror.Request{Database: atlas, Source: s.dolt.url(), Follow: true, Yes: yes}
+	request := mirror.Request{Database: atlas, Source: s.dolt.URL(), Follow: true, Yes: yes}
 	_, err := other.Copy(context.WithValue(t.Context(), commandKey{}, true), request, func(uint64, uint64) {})
 	require.NoError(t, err)
 	require.Less(t, commits.Load(), int64(100))

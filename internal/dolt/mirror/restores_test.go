@@ -38,16 +38,16 @@ type story struct {
 func newStory(t *testing.T, pushes bool) *story {
 	d := newFakeDolt(t)
 	if pushes {
-		d.collect()
+		d.Collect()
 	}
-	s := &story{T: t, dolt: d, voter: newGroup(t).start(t.TempDir(), nil), pushes: pushes, refs: targets{mainRef: d.main}}
-	s.voter.insist(d.url(), true)
+	s := &story{T: t, dolt: d, voter: newGroup(t).start(t.TempDir(), nil), pushes: pushes, refs: targets{mainRef: d.Main}}
+	s.voter.insist(d.URL(), true)
 	return s
 }
 
 func (s *story) change(ref string, target chunk.Addr) {
 	s.Helper()
-	s.dolt.write(targets{ref: target}, s.pushes)
+	s.dolt.Write(targets{ref: target}, s.pushes)
 	if s.refs[ref] = target; target.IsZero() {
 		delete(s.refs, ref)
 	}
@@ -77,37 +77,37 @@ func (v *voter) pausesOrLeaves(refs targets) bool {
 func TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards(t *testing.T) {
 	undone := map[string]func(s *story) disk{
 		"a commit": func(s *story) disk {
-			backup := s.dolt.backup()
-			s.change(mainRef, s.dolt.commit("lost"))
+			backup := s.dolt.Backup()
+			s.change(mainRef, s.dolt.NewCommit("lost"))
 			return backup
 		},
 		"a fast-forward": func(s *story) disk {
-			work := s.dolt.commit("work")
+			work := s.dolt.NewCommit("work")
 			s.change(draft, work)
-			backup := s.dolt.backup()
+			backup := s.dolt.Backup()
 			s.change(mainRef, work)
 			s.change(topic, work)
 			return backup
 		},
 		"a delete": func(s *story) disk {
-			s.change(topic, s.dolt.main)
-			s.change(mainRef, s.dolt.commit("other work"))
-			backup := s.dolt.backup()
+			s.change(topic, s.dolt.Main)
+			s.change(mainRef, s.dolt.NewCommit("other work"))
+			backup := s.dolt.Backup()
 			s.change(topic, chunk.Addr{})
 			return backup
 		},
 		"a delete that led back to an earlier root": func(s *story) disk {
-			wrong := s.dolt.commit("wrong")
+			wrong := s.dolt.NewCommit("wrong")
 			s.change(topic, wrong)
-			backup := s.dolt.backup()
-			s.change(topic, dolttest.Commit(s, s.dolt.chunks, "worse", wrong))
+			backup := s.dolt.Backup()
+			s.change(topic, dolttest.Commit(s, s.dolt.Chunks, "worse", wrong))
 			s.change(topic, chunk.Addr{})
 			return backup
 		},
 		"a delete that the log has pruned": func(s *story) disk {
-			s.change(topic, s.dolt.main)
-			s.change(mainRef, s.dolt.commit("other work"))
-			backup := s.dolt.backup()
+			s.change(topic, s.dolt.Main)
+			s.change(mainRef, s.dolt.NewCommit("other work"))
+			backup := s.dolt.Backup()
 			s.change(topic, chunk.Addr{})
 			s.voter.Prune()
 			return backup
@@ -120,9 +120,9 @@ func TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards(t *testing.T) {
 				s := newStory(t, how == "of pushes alone")
 				backup := lose(s)
 				require.True(t, s.pauses(func() {
-					s.dolt.restore(backup)
+					s.dolt.Restore(backup)
 					if how == "collected at once" {
-						s.dolt.collect()
+						s.dolt.Collect()
 					}
 				}))
 			})
@@ -133,18 +133,18 @@ func TestNoKindOfRestoreBringsARefBackOrMovesOneBackwards(t *testing.T) {
 // cloneAt is a server that has one branch, at a commit of d, and none of d's roots.
 func (d *fakeDolt) cloneAt(head chunk.Addr) *fakeDolt {
 	clone := newFakeDolt(d.t)
-	for _, c := range dolttest.Reach(d.t, d.chunks, head) {
-		_, err := clone.chunks.Put(d.t.Context(), c.Data)
+	for _, c := range dolttest.Reach(d.t, d.Chunks, head) {
+		_, err := clone.Chunks.Put(d.t.Context(), c.Data)
 		require.NoError(d.t, err)
 	}
-	clone.set(targets{mainRef: head, "refs/remotes/origin/main": head})
+	clone.Set(targets{mainRef: head, "refs/remotes/origin/main": head})
 	return clone
 }
 
 // rebuild replaces the server's store with a new one that has these refs.
 func (d *fakeDolt) rebuild(refs targets) {
-	d.edit(func(k *disk) { *k = disk{stored: make(map[chunk.Addr]bool)} })
-	d.push(refs)
+	d.Edit(func(k *disk) { *k = disk{Stored: make(map[chunk.Addr]bool)} })
+	d.Push(refs)
 }
 
 func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
@@ -153,8 +153,8 @@ func TestASourceThatWasRebuiltByACloneDeletesNoBranch(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, c.pushes)
-			s.change(topic, s.dolt.commit("work"))
-			s.change(mainRef, s.dolt.commit("the latest change"))
+			s.change(topic, s.dolt.NewCommit("work"))
+			s.change(mainRef, s.dolt.NewCommit("the latest change"))
 			clone := targets{mainRef: s.refs[mainRef]}
 			if c.tracks {
 				clone[tracking] = s.refs[topic]
@@ -169,16 +169,16 @@ func TestACloneThatHasTheSourcesJournalDeletesNoBranch(t *testing.T) {
 	for _, padding := range []int{0, 9} {
 		s := newStory(t, false)
 		for _, branch := range []string{draft, topic, topic + "2"} {
-			s.change(branch, s.dolt.main)
+			s.change(branch, s.dolt.Main)
 		}
 		require.True(t, s.pauses(func() {
 			for i, branch := range slices.Sorted(maps.Keys(s.refs)) {
 				if i == 3 {
-					s.dolt.pad(padding)
+					s.dolt.grow(padding)
 				}
-				s.dolt.set(targets{branch: {}})
+				s.dolt.Set(targets{branch: {}})
 			}
-			s.dolt.set(targets{mainRef: s.dolt.main, tracking: s.dolt.main})
+			s.dolt.Set(targets{mainRef: s.dolt.Main, tracking: s.dolt.Main})
 		}))
 		s.voter.await(mirror.Paused, "replaced by a clone")
 	}
@@ -187,30 +187,30 @@ func TestACloneThatHasTheSourcesJournalDeletesNoBranch(t *testing.T) {
 func TestDeletesOfAllBranchesButOneAreFollowed(t *testing.T) {
 	d, v := followFakeDolt(t)
 	v.during(d, func() {
-		d.set(targets{draft: d.main})
-		d.set(targets{topic: d.main})
-		d.set(targets{draft: {}})
-		d.set(targets{topic: {}})
+		d.Set(targets{draft: d.Main})
+		d.Set(targets{topic: d.Main})
+		d.Set(targets{draft: {}})
+		d.Set(targets{topic: {}})
 	})
 	v.awaitLog("create draft", "create topic", "delete draft", "delete topic")
 }
 
 func TestARebuiltSourceBringsNoDeletedBranchBack(t *testing.T) {
 	s := newStory(t, false)
-	s.change(topic, s.dolt.main)
+	s.change(topic, s.dolt.Main)
 	s.change(topic, chunk.Addr{})
-	s.change(mainRef, s.dolt.commit("the latest change"))
-	require.True(t, s.pauses(func() { s.dolt.rebuild(targets{mainRef: s.refs[mainRef], topic: s.dolt.main}) }))
+	s.change(mainRef, s.dolt.NewCommit("the latest change"))
+	require.True(t, s.pauses(func() { s.dolt.rebuild(targets{mainRef: s.refs[mainRef], topic: s.dolt.Main}) }))
 }
 
 func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
 	s := newStory(t, false)
-	s.dolt.set(targets{tracking: s.dolt.main})
-	s.change(topic, s.dolt.main)
-	s.change(mainRef, s.dolt.commit("later"))
+	s.dolt.Set(targets{tracking: s.dolt.Main})
+	s.change(topic, s.dolt.Main)
+	s.change(mainRef, s.dolt.NewCommit("later"))
 	require.False(t, s.pauses(func() {
-		s.dolt.set(targets{topic: {}})
-		s.dolt.collect()
+		s.dolt.Set(targets{topic: {}})
+		s.dolt.Collect()
 	}))
 }
 
@@ -218,52 +218,52 @@ func TestAnotherURLOfTheSameSourcePausesNothing(t *testing.T) {
 	for _, pushes := range []bool{false, true} {
 		s := newStory(t, pushes)
 		if pushes { // without a journal, only this shows it to be no clone
-			s.dolt.push(targets{firstCommit: s.dolt.main})
+			s.dolt.Push(targets{firstCommit: s.dolt.Main})
 		}
-		s.change(topic, s.dolt.main)
-		s.change(mainRef, s.dolt.commit("work"))
+		s.change(topic, s.dolt.Main)
+		s.change(mainRef, s.dolt.NewCommit("work"))
 		s.voter.leader.Store(nil)
 		s.voter.await(mirror.OnLeader, "")
 		s.voter.Prune()
-		s.dolt.write(targets{topic: {}, draft: s.dolt.main}, pushes)
-		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"}) // the server ignores the name
+		s.dolt.Write(targets{topic: {}, draft: s.dolt.Main}, pushes)
+		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.URL() + "-again"}) // the server ignores the name
 		require.False(t, v.pausesOrLeaves(s.refs))
 		v.await(mirror.Following, "")
-		require.Equal(t, targets{mainRef: s.refs[mainRef], draft: s.dolt.main}, refsOf(t, v))
+		require.Equal(t, targets{mainRef: s.refs[mainRef], draft: s.dolt.Main}, refsOf(t, v))
 	}
 }
 
 func TestAnotherURLOfACloneThatHasTheSourcesFilesPauses(t *testing.T) {
 	for _, pushes := range []bool{false, true} {
 		s := newStory(t, pushes)
-		s.change(topic, s.dolt.commit("work"))
-		s.change(mainRef, s.dolt.commit("the latest change"))
+		s.change(topic, s.dolt.NewCommit("work"))
+		s.change(mainRef, s.dolt.NewCommit("the latest change"))
 		s.voter.leader.Store(nil)
 		s.voter.await(mirror.OnLeader, "")
 		s.clone(targets{tracking: s.refs[topic]})
-		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.url() + "-again"})
+		v := s.voter.start(t.TempDir(), map[string]string{atlas: s.dolt.URL() + "-again"})
 		require.True(t, v.pausesOrLeaves(s.refs))
 	}
 }
 
 func TestAnotherURLInTheSettingIsNoConsentToALoss(t *testing.T) {
 	s := newStory(t, false)
-	s.change(topic, s.dolt.commit("work"))
-	s.change(mainRef, s.dolt.commit("the latest change"))
+	s.change(topic, s.dolt.NewCommit("work"))
+	s.change(mainRef, s.dolt.NewCommit("the latest change"))
 	other := s.dolt.cloneAt(s.refs[mainRef])
-	other.collect() // so that nothing shows it to be another store
-	s.voter = s.voter.start(t.TempDir(), map[string]string{atlas: other.url()})
+	other.Collect() // so that nothing shows it to be another store
+	s.voter = s.voter.start(t.TempDir(), map[string]string{atlas: other.URL()})
 	require.True(t, s.voter.pausesOrLeaves(s.refs))
 	s.voter.await(mirror.Paused, "delete branch 'topic'")
 }
 
 func TestADefaultBranchThatARestoreLostIsNoLaterWork(t *testing.T) {
 	s := newStory(t, false)
-	backup := s.dolt.backup()
-	s.change(mainRef, s.dolt.commit("lost"))
-	s.change(topic, s.dolt.main)
+	backup := s.dolt.Backup()
+	s.change(mainRef, s.dolt.NewCommit("lost"))
+	s.change(topic, s.dolt.Main)
 	s.voter.chooseDefault(topic)
-	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+	require.True(t, s.pauses(func() { s.dolt.Restore(backup) }))
 }
 
 func (g *group) chooseDefault(ref string) {
@@ -276,39 +276,39 @@ func (g *group) chooseDefault(ref string) {
 
 func TestARestoreThatLostOnlyTheDefaultBranchPausesTheMirror(t *testing.T) {
 	s := newStory(t, false)
-	backup := s.dolt.backup()
-	s.change(topic, s.dolt.commit("lost"))
+	backup := s.dolt.Backup()
+	s.change(topic, s.dolt.NewCommit("lost"))
 	s.voter.chooseDefault(topic)
-	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+	require.True(t, s.pauses(func() { s.dolt.Restore(backup) }))
 }
 
 func TestADefaultBranchThatTheSourceLacksIsALossToALastingMirror(t *testing.T) {
 	for _, sourceHasMoved := range []bool{false, true} {
 		d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
-		v.insist(d.url(), false)
-		remotetest.Point(t, v, atlas, topic, d.main)
+		v.insist(d.URL(), false)
+		remotetest.Point(t, v, atlas, topic, d.Main)
 		v.chooseDefault(topic)
 		if sourceHasMoved {
-			d.set(targets{mainRef: d.commit("later")})
+			d.Set(targets{mainRef: d.NewCommit("later")})
 		}
-		_, err := v.copy(d.url(), true)
+		_, err := v.copy(d.URL(), true)
 		require.ErrorIs(t, err, mirror.ErrWouldLose)
 		require.ErrorContains(t, err, "delete branch 'topic'")
 
-		v = v.start(t.TempDir(), map[string]string{atlas: d.url()})
+		v = v.start(t.TempDir(), map[string]string{atlas: d.URL()})
 		v.await(mirror.Paused, "delete branch 'topic'")
-		require.Equal(t, targets{mainRef: d.main, topic: d.main}, refsOf(t, v))
-		v.insist(d.url(), true)
+		require.Equal(t, targets{mainRef: d.Main, topic: d.Main}, refsOf(t, v))
+		v.insist(d.URL(), true)
 		v.await(mirror.Failing, "stays here as the default")
 	}
 }
 
 func TestASingleCopyLeavesADefaultBranchThatTheSourceLacks(t *testing.T) {
 	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
-	v.insist(d.url(), false)
-	remotetest.Point(t, v, atlas, topic, d.main)
+	v.insist(d.URL(), false)
+	remotetest.Point(t, v, atlas, topic, d.Main)
 	v.chooseDefault(topic)
-	result, err := v.copy(d.url(), false)
+	result, err := v.copy(d.URL(), false)
 	require.NoError(t, err)
 	require.Contains(t, result.Withheld, "stays here as the default")
 }
@@ -317,73 +317,73 @@ func TestADeleteThatLedBackToAnEarlierRootIsRememberedBeyondTheLog(t *testing.T)
 	for what, remove := range map[string]func(s *story){
 		"alone": func(s *story) { s.change(topic, chunk.Addr{}) },
 		"after more work": func(s *story) {
-			s.change(topic, s.dolt.commit("more"))
+			s.change(topic, s.dolt.NewCommit("more"))
 			s.change(topic, chunk.Addr{})
 		},
 		"among too many to list": func(s *story) {
 			s.change(topic, chunk.Addr{})
-			for _, target := range []chunk.Addr{s.dolt.main, {}} {
+			for _, target := range []chunk.Addr{s.dolt.Main, {}} {
 				many := targets{}
 				for i := range 100 {
 					many[fmt.Sprint(draft, i)] = target
 				}
-				s.dolt.push(many)
+				s.dolt.Push(many)
 				require.Eventually(s, func() bool { return refsOf(s.T, s.voter)[draft+"0"] == target }, 30*time.Second,
 					time.Millisecond)
 			}
 		},
 		"before work on main that was taken back": func(s *story) {
 			s.change(topic, chunk.Addr{})
-			s.change(mainRef, s.dolt.commit("mistake"))
-			s.change(draft, s.dolt.main)
+			s.change(mainRef, s.dolt.NewCommit("mistake"))
+			s.change(draft, s.dolt.Main)
 			s.change(draft, chunk.Addr{})
-			s.change(mainRef, s.dolt.main)
+			s.change(mainRef, s.dolt.Main)
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
 			t.Parallel()
 			s := newStory(t, true)
-			s.change(topic, s.dolt.main)
-			backup := s.dolt.backup()
+			s.change(topic, s.dolt.Main)
+			backup := s.dolt.Backup()
 			remove(s)
 			s.voter.Prune()
-			require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+			require.True(t, s.pauses(func() { s.dolt.Restore(backup) }))
 		})
 	}
 }
 
 func TestOldDeletesPauseNoOtherCreation(t *testing.T) {
 	s := newStory(t, true)
-	work := s.dolt.commit("work")
+	work := s.dolt.NewCommit("work")
 	forget := func(ref string) {
 		s.change(ref, chunk.Addr{})
 		s.voter.Prune()
 	}
 	s.change(topic, work)
 	forget(topic)
-	s.change(draft, s.dolt.main) // another name
+	s.change(draft, s.dolt.Main) // another name
 	forget(draft)
-	s.change(topic, s.dolt.main) // the source has what a backup would lack
+	s.change(topic, s.dolt.Main) // the source has what a backup would lack
 	forget(topic)
 	s.change(mainRef, work)
 	s.voter.Prune()
-	s.change(topic, s.dolt.main) // and here too
+	s.change(topic, s.dolt.Main) // and here too
 }
 
 func TestRewritesByPushAreFollowed(t *testing.T) {
 	s := newStory(t, true)
-	work := s.dolt.commit("work")
-	for _, target := range []chunk.Addr{s.dolt.main, work, s.dolt.main, work, {}, s.dolt.main, {}, s.dolt.commit("new")} {
+	work := s.dolt.NewCommit("work")
+	for _, target := range []chunk.Addr{s.dolt.Main, work, s.dolt.Main, work, {}, s.dolt.Main, {}, s.dolt.NewCommit("new")} {
 		s.change(topic, target)
 	}
 	s.change(topic, chunk.Addr{})
 	s.change(mainRef, work)
-	s.change(topic, s.dolt.main)
+	s.change(topic, s.dolt.Main)
 	s.voter.Prune()
 	s.change(draft, work)
 	require.False(t, s.pauses(func() {
-		s.dolt.push(targets{draft: s.dolt.commit("rebased")})
-		s.dolt.collect()
+		s.dolt.Push(targets{draft: s.dolt.NewCommit("rebased")})
+		s.dolt.Collect()
 	}))
 }
 
@@ -391,32 +391,32 @@ func TestNewWorkAfterAQuietTimeIsNoReturn(t *testing.T) {
 	s := newStory(t, false)
 	s.voter.Prune()
 	later := time.Now().Add(time.Second)
-	main, err := commit.Load(t.Context(), s.dolt.chunks, s.dolt.main)
+	main, err := commit.Load(t.Context(), s.dolt.Chunks, s.dolt.Main)
 	require.NoError(t, err)
 	work := main.Commit
 	work.Committer.Time = later
-	tag := serial.Tag{Commit: s.dolt.main, Written: later}
+	tag := serial.Tag{Commit: s.dolt.Main, Written: later}
 	news := targets{}
 	for ref, data := range map[string][]byte{topic: work.Encode(), "refs/tags/v1": tag.Encode()} {
-		news[ref], err = s.dolt.chunks.Put(t.Context(), data)
+		news[ref], err = s.dolt.Chunks.Put(t.Context(), data)
 		require.NoError(t, err)
 	}
 	require.False(t, s.pauses(func() {
-		s.dolt.set(news)
-		s.dolt.collect()
+		s.dolt.Set(news)
+		s.dolt.Collect()
 	}))
 }
 
 func TestRootsFromBeforeAJournalWasListedAreNotTakenAgain(t *testing.T) {
 	s := newStory(t, true)
-	s.change(draft, s.dolt.main)
+	s.change(draft, s.dolt.Main)
 	s.pushes = false
 	s.change(draft, chunk.Addr{}) // begins a journal, and needs no new chunk
 	s.pushes = true
-	s.change(topic, s.dolt.main)
-	s.change(mainRef, s.dolt.commit("work"))
+	s.change(topic, s.dolt.Main)
+	s.change(mainRef, s.dolt.NewCommit("work"))
 	s.change(topic, chunk.Addr{})
-	s.dolt.set(targets{"refs/heads/later": s.dolt.main})
+	s.dolt.Set(targets{"refs/heads/later": s.dolt.Main})
 	s.voter.awaitLog("create draft, gap", "delete draft, gap", "create topic, gap", "move main, gap",
 		"delete topic, gap", "gap", "create later")
 }
@@ -461,7 +461,7 @@ func TestANewLeaderCatchesUpWithAClusterThatHasCollected(t *testing.T) {
 
 func TestAMirrorCopiesAgainWhatAPromotionOfItsOwnClusterLost(t *testing.T) {
 	s := newStory(t, false)
-	s.change(topic, s.dolt.commit("work"))
+	s.change(topic, s.dolt.NewCommit("work"))
 	s.voter.leader.Store(nil)
 	s.voter.await(mirror.OnLeader, "")
 	view, err := s.voter.Read(t.Context(), repo.Need{})
@@ -503,13 +503,13 @@ func TestPromotionsThatLoseNothingDoNotPauseAMirror(t *testing.T) {
 
 func TestTheSettingIsNoConsentToLoseTheClustersOwnWrites(t *testing.T) {
 	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
-	d.collect()
-	v.insist(d.url(), false)
+	d.Collect()
+	v.insist(d.URL(), false)
 	remotetest.Set(t, v, atlas, func(stage chunk.ReadWriter) targets {
-		return targets{topic: dolttest.Commit(t, stage, "ours", d.main)}
+		return targets{topic: dolttest.Commit(t, stage, "ours", d.Main)}
 	})
 	ours := refsOf(t, v)
-	v = v.start(t.TempDir(), map[string]string{atlas: d.url()})
+	v = v.start(t.TempDir(), map[string]string{atlas: d.URL()})
 	require.True(t, v.pausesOrLeaves(ours))
 	v.await(mirror.Paused, "delete branch 'topic'")
 }
@@ -533,16 +533,16 @@ func (g *group) noteRecords() func() []string {
 
 func TestOnlyACommandThatSucceedsEndsAPause(t *testing.T) {
 	s := newStory(t, false)
-	backup := s.dolt.backup()
-	s.change(topic, s.dolt.commit("lost"))
-	require.True(t, s.pauses(func() { s.dolt.restore(backup) }))
+	backup := s.dolt.Backup()
+	s.change(topic, s.dolt.NewCommit("lost"))
+	require.True(t, s.pauses(func() { s.dolt.Restore(backup) }))
 
 	recorded := s.voter.noteRecords()
-	_, err := s.voter.copy(s.dolt.url(), true)
+	_, err := s.voter.copy(s.dolt.URL(), true)
 	require.ErrorIs(t, err, mirror.ErrWouldLose)
 	require.Empty(t, recorded())
 
-	s.voter.start(s.TempDir(), map[string]string{atlas: "http://another:login@" + s.dolt.host + "/" + atlas})
+	s.voter.start(s.TempDir(), map[string]string{atlas: "http://another:login@" + s.dolt.Host + "/" + atlas})
 	require.Eventually(t, func() bool { return len(recorded()) > 0 }, 30*time.Second, time.Millisecond)
 	require.Regexp(t, "^paused http://another:", recorded()[0])
 }

@@ -174,23 +174,23 @@ func TestANamesakeOfAProtectedRefHoldsUpNothingElse(t *testing.T) {
 			defer view.Release()
 			policy, err := new(access.Policies).At(view)
 			require.NoError(t, err)
-			protect, err := policy.Propose(access.Edit{Action: access.Protect, Pattern: atlas + "/v*"}, s.dolt.main)
+			protect, err := policy.Propose(access.Edit{Action: access.Protect, Pattern: atlas + "/v*"}, s.dolt.Main)
 			require.NoError(t, err)
 			_, err = s.voter.Node.Submit(t.Context(), protect, nil)
 			require.NoError(t, err)
-			tagged, err := s.dolt.chunks.Put(t.Context(), (&serial.Tag{Commit: s.dolt.main}).Encode())
+			tagged, err := s.dolt.Chunks.Put(t.Context(), (&serial.Tag{Commit: s.dolt.Main}).Encode())
 			require.NoError(t, err)
 
-			all := targets{branch: s.dolt.main, tag: tagged}
+			all := targets{branch: s.dolt.Main, tag: tagged}
 			for _, refs := range c.roots {
 				root := targets{}
 				for _, ref := range refs {
 					root[ref] = all[ref]
 				}
-				s.dolt.set(root)
+				s.dolt.Set(root)
 			}
 			s.refs[c.arrives] = all[c.arrives]
-			s.change(topic, s.dolt.main)
+			s.change(topic, s.dolt.Main)
 			s.voter.await(mirror.Failing, "a branch and a tag 'v1'")
 
 			delete(all, c.arrives)

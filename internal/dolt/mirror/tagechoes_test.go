@@ -16,12 +16,12 @@ func TestALoopThroughDoltBringsNoTagBack(t *testing.T) {
 	var tag chunk.Addr
 	for _, message := range []string{"first", "made anew"} {
 		var err error
-		tag, err = s.dolt.chunks.Put(t.Context(), (&serial.Tag{Commit: s.dolt.main, Message: message}).Encode())
+		tag, err = s.dolt.Chunks.Put(t.Context(), (&serial.Tag{Commit: s.dolt.Main, Message: message}).Encode())
 		require.NoError(t, err)
 		s.change(release, tag)
 		s.change(release, chunk.Addr{})
 	}
-	s.dolt.set(targets{release: tag})
+	s.dolt.Set(targets{release: tag})
 	s.voter.await(mirror.Paused, "deleted tag 'v1'")
 	require.Equal(t, s.refs, refsOf(t, s.voter))
 }

@@ -282,3 +282,19 @@ func TestAPushDoesNotMakeADatabaseThatSQLCannotName(t *testing.T) {
 	c.path = "Information_Schema"
 	requireRefusal(t, c.rebase(), codes.FailedPrecondition, "not a valid database name")
 }
+
+// Dolt 2.9.1 sends this for `dolt push origin :refs/tags/v1`.
+func TestAPushDeletesATag(t *testing.T) {
+	const tag = "refs/tags/v1"
+	w := newWorld(t, 0)
+	late := w.open("writer")
+	w.commit(topic, "so that the two pushes are not one that is repeated")
+	c := w.open("writer")
+	made, want := w.refs()[tag], w.refs()
+	c.expect(true, c.prepare(targets{tag: {}}))
+	delete(want, tag)
+	require.Equal(t, want, w.refs())
+
+	w.point(tag, made)
+	late.expect(false, late.prepare(targets{tag: {}})) // it saw an earlier incarnation
+}

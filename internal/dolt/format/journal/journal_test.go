@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -65,6 +66,8 @@ type flakyFile struct {
 	synced  []chunk.Addr
 	clock   uint64
 	idle    bool
+	// padding is how many zeros are written whenever the records pass size, which is that of the file.
+	padding, size int
 }
 
 func (f *flakyFile) sync() {
@@ -79,13 +82,15 @@ func (f *flakyFile) act() {
 		f.clock++
 		switch step := f.random.IntN(10); {
 		case step == 0:
-			f.data, f.visible, f.syncing = f.data[:f.durable], f.durable, nil
+			f.data, f.visible, f.size, f.syncing = f.data[:f.durable], f.durable, f.durable, nil
 		case step < 4:
 			f.visible = min(len(f.data), f.visible+f.random.IntN(200))
 		case f.syncing != nil:
 			f.sync()
 		case step < 7:
 			f.data = journal.Record{Payload: make([]byte, f.random.IntN(90))}.Append(f.data)
+		case step == 7 && f.random.IntN(8) == 0:
+			f.data = journal.Record{Payload: bytes.Repeat([]byte{1}, f.random.IntN(200<<10))}.Append(f.data)
 		default:
 			f.syncing = &chunk.Addr{byte(f.random.IntN(3))} // the same root often comes back
 			f.data = journal.Record{Addr: *f.syncing, Time: f.clock}.Append(f.data)
@@ -95,10 +100,25 @@ func (f *flakyFile) act() {
 
 func (f *flakyFile) ReadRange(_ context.Context, start, end int64) ([]byte, int64, error) {
 	f.act()
-	if end > int64(f.visible) {
+	if f.visible > f.size {
+		f.size = f.visible + f.padding
+	}
+	if end > int64(f.size) {
 		return nil, 0, journal.ErrReplaced
 	}
-	return append([]byte(nil), f.data[start:end]...), int64(f.visible), nil
+	data := make([]byte, end-start)
+	fill := func(from int) { copy(data[from:], f.data[min(int(start)+from, f.visible):f.visible]) }
+	fill(0)
+	if f.padding > 0 && !f.idle && f.random.IntN(2) == 0 { // the writer overtakes the reader, and so leaves it a hole
+		f.visible = len(f.data)
+		fill(f.random.IntN(min(len(data), 400)))
+	}
+	return data, int64(f.size), nil
+}
+
+func (f *flakyFile) Root(ctx context.Context) (chunk.Addr, error) {
+	err := f.AwaitSync(ctx)
+	return f.synced[len(f.synced)-1], err
 }
 
 func (f *flakyFile) AwaitSync(context.Context) error {
@@ -108,8 +128,8 @@ func (f *flakyFile) AwaitSync(context.Context) error {
 }
 
 func TestATailGivesEverySyncedRootOnceAndNoOther(t *testing.T) {
-	for seed := range uint64(200) {
-		f := &flakyFile{random: rand.New(rand.NewPCG(seed, 1))}
+	for seed := range uint64(600) {
+		f := &flakyFile{random: rand.New(rand.NewPCG(seed, 1)), padding: []int{0, 150, 4 << 20}[seed%3]}
 		f.syncing, f.data = &chunk.Addr{}, journal.Record{}.Append(nil)
 		f.sync()
 		var last journal.Place
@@ -119,15 +139,46 @@ func TestATailGivesEverySyncedRootOnceAndNoOther(t *testing.T) {
 				f.sync()
 			}
 			roots, err := tail.Next(t.Context(), func(journal.Record) {})
-			if err != nil {
-				require.ErrorIs(t, err, journal.ErrReplaced)
-				tail = journal.NewTail(f, last)
-			}
 			for _, root := range roots {
 				taken, last = append(taken, root.Addr), root.Place
+			}
+			if err == nil && !tail.More() {
+				err = tail.ConfirmEnd(t.Context(), taken[len(taken)-1])
+			}
+			if err != nil {
+				require.ErrorIs(t, err, journal.ErrReplaced, "seed %d", seed)
+				tail = journal.NewTail(f, last)
 			}
 			require.LessOrEqual(t, last.Offset, int64(f.durable), "seed %d", seed)
 		}
 		require.Equal(t, f.synced, taken, "seed %d", seed)
+	}
+}
+
+func TestDamageAnywhereIsToldFromTheEnd(t *testing.T) {
+	var whole []byte
+	for i := range byte(3) {
+		whole = journal.Record{Payload: []byte{i}}.Append(whole)
+		whole = journal.Record{Addr: chunk.Addr{i + 1}, Time: 1}.Append(whole)
+	}
+	for _, padding := range []int{0, 4 << 20} {
+		for at := range whole {
+			flipped, zeroed := bytes.Clone(whole), bytes.Clone(whole)
+			flipped[at] ^= 0x10
+			clear(zeroed[at:])
+			for _, data := range [][]byte{flipped, zeroed} {
+				f := &flakyFile{data: data, visible: len(data), padding: padding, idle: true, synced: []chunk.Addr{{3}}}
+				tail := journal.NewTail(f, journal.Place{})
+				var last chunk.Addr
+				for more := true; more; more = tail.More() {
+					roots, err := tail.Next(t.Context(), func(journal.Record) {})
+					require.NoError(t, err)
+					for _, root := range roots {
+						last = root.Addr
+					}
+				}
+				require.ErrorIs(t, tail.ConfirmEnd(t.Context(), last), journal.ErrDamaged, "byte %d", at)
+			}
+		}
 	}
 }

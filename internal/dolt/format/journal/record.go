@@ -65,6 +65,11 @@ func (r Record) Append(dst []byte) []byte {
 	return binary.BigEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 }
 
+// isPadding reports whether data begins with the length zero, which no record has.
+func isPadding(data []byte) bool {
+	return len(data) >= lengthSize && binary.BigEndian.Uint32(data) == 0
+}
+
 // Parse reads the record that data begins with. Its size is zero if data ends inside it. The payload is part of data.
 func Parse(data []byte) (_ Record, size int, _ error) {
 	if len(data) < lengthSize {

@@ -82,6 +82,7 @@ func (w *walker) walk(root object) {
 		w.object(root, 7, stateSlots) // a rebase has no addresses that Dolt follows, unless it gained a field
 	case KindArtifacts:
 		w.positions(root, 2, 0)
+		w.positions(root, 9, 3)
 		w.list(root, 5)
 	case KindVectorIndex:
 		w.list(root, 4)

@@ -77,9 +77,7 @@ func (k Kind) slots() int {
 		return 7
 	case KindWorkingSet, KindSchema:
 		return 8
-	case KindArtifacts:
-		return 9
-	case KindVectorIndex:
+	case KindArtifacts, KindVectorIndex:
 		return 10
 	case KindTupleMap:
 		return 11

@@ -104,13 +104,35 @@ func message(kind string, slots int, value int64) []byte {
 	b := flatbuffers.NewBuilder(0)
 	b.StartObject(slots)
 	b.PrependInt64Slot(slots-1, value, 0)
+	return framed(b, kind)
+}
+
+func framed(b *flatbuffers.Builder, kind string) []byte {
 	b.FinishWithFileIdentifier(b.EndObject(), []byte(kind))
 	return append(binary.BigEndian.AppendUint32(nil, 27<<24|uint32(b.Offset())), b.FinishedBytes()...)
+}
+
+// Dolt 2.9.1 lists them in a field that 2.3.0 lacks.
+func TestTheAddressesInAConflictsValueAreItsChildren(t *testing.T) {
+	base, b := chunk.Addr{1, 2, 3}, flatbuffers.NewBuilder(0)
+	values := b.CreateByteVector(append([]byte("value"), base[:]...))
+	b.StartVector(2, 1, 2)
+	b.PrependUint16(uint16(len("value")))
+	positions := b.EndVector(1)
+	b.StartObject(10)
+	b.PrependUOffsetTSlot(3, values, 0)
+	b.PrependUOffsetTSlot(9, positions, 0)
+	children, err := serial.Format{}.Children(nil, framed(b, "ARTM"))
+	require.NoError(t, err)
+	require.Equal(t, []chunk.Addr{base}, children)
 }
 
 func TestNewerDataIsRefusedByName(t *testing.T) {
 	for complaint, data := range map[string][]byte{
 		`unknown kind of message "DGRV"`: message("DGRV", 1, 1),
+		`unknown kind of message "DBRV"`: message("DBRV", 1, 1),
+		"TUPM message has 12 fields":     message("TUPM", 12, 1),
+		"ARTM message has 11 fields":     message("ARTM", 11, 1),
 		"DCMT message has 13 fields":     message("DCMT", 13, 1),
 		"feature version 8":              message("RTVL", 1, 8),
 	} {
