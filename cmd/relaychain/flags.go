@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -17,7 +18,7 @@ type remote struct {
 	Node     string `placeholder:"HOST:PORT" default:"127.0.0.1:7400" env:"RELAYCHAIN_NODE" help:"A node's HTTP address, or the directory with its configuration."`
 	User     string `default:"root" env:"RELAYCHAIN_USER" help:"The user to log in as."`
 	Password string `env:"RELAYCHAIN_PASSWORD" help:"The password to log in with."`
-	CA       string `name:"ca" placeholder:"FILE" env:"RELAYCHAIN_CA" help:"The cluster's ca.pem, for TLS."`
+	CA       string `type:"local" name:"ca" placeholder:"FILE" env:"RELAYCHAIN_CA" help:"The cluster's ca.pem, for TLS."`
 	output
 }
 
@@ -44,6 +45,9 @@ func (r remote) ProvideVoter(ctx context.Context) (voterClient, error) {
 type configFile string
 
 func (f *configFile) UnmarshalText(text []byte) error {
+	if err := config.CheckLocalPath(string(text)); err != nil {
+		return err
+	}
 	path, err := provision.FindConfig(string(text))
 	*f = configFile(path)
 	return err

@@ -19,8 +19,8 @@ import (
 )
 
 type initCmd struct {
-	Topology string   `required:"" placeholder:"FILE" help:"The nodes and their links."`
-	Dir      string   `required:"" placeholder:"DIR" help:"Where to write. It holds the cluster's authority, so keep it safe."`
+	Topology string   `type:"local" required:"" placeholder:"FILE" help:"The nodes and their links."`
+	Dir      string   `type:"local" required:"" placeholder:"DIR" help:"Where to write. It holds the cluster's authority, so keep it safe."`
 	Password string   `env:"RELAYCHAIN_PASSWORD" help:"The password of root. Beyond loopback, one is made up if none is given."`
 	Renew    []string `placeholder:"NAME" help:"Give nodes that exist new certificates and keys: names, or patterns such as 'primary-*'."`
 	output

@@ -23,7 +23,7 @@ import (
 type joinCmd struct {
 	Token    string           `arg:"" optional:"" env:"RELAYCHAIN_TOKEN" help:"What relaychain token printed."`
 	Primary  []string         `placeholder:"HOST:PORT" help:"The HTTP address of a primary to ask, in place of those in the token. May be repeated."`
-	Dir      string           `default:"relaychain-replica" help:"Where the replica keeps its files."`
+	Dir      string           `type:"local" default:"relaychain-replica" help:"Where the replica keeps its files."`
 	Name     string           `help:"The start of its name, to which a random suffix is added. The default is the machine's."`
 	Host     string           `help:"The name or address by which others reach it. The default is the one from which it reaches the primary."`
 	Bind     string           `help:"The local address to listen on, if that is not the host."`

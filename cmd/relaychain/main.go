@@ -55,6 +55,7 @@ func newParser(ctx context.Context) *kong.Kong {
 			"through chains of relays.\n\nTo try it: relaychain up --dir cluster"),
 		kong.Vars{"version": "relaychain " + version},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.NamedMapper("local", localPath(asTyped)), kong.NamedMapper("path", localPath(kong.ExpandPath)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -35,6 +36,26 @@ func TestEveryCommandHasJSONAndAnExampleThatParses(t *testing.T) {
 			hasJSON = hasJSON || slices.ContainsFunc(node.Flags, func(f *kong.Flag) bool { return f.Name == "json" })
 		}
 		assert.True(t, hasJSON || command.Name == "demo", "%s has no --json", command.Path())
+	}
+}
+
+func TestNoPathIsTakenFromAURL(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, line := range []string{
+		"seed %s", "up --dir %s", "up --dir d --topology %s", "init --topology t --dir %s", "join --dir %s",
+		"promote --dir %s", "promote --config %s", "verify --config c --data %s", "serve --config %s", "bench --dir %s",
+		"user add ada --users %s", "user import %s", "status --ca %s",
+	} {
+		parse := func(path string) error {
+			_, err := newParser(t.Context()).Parse(strings.Fields(fmt.Sprintf(line, path)))
+			return err
+		}
+		for _, url := range []string{"s3://bucket/atlas", "gs:/bucket", "file:///backups", "ada@host:/backups", "./s3://b"} {
+			assert.ErrorContains(t, parse(url), "only a local path", line)
+		}
+		for _, path := range []string{"backup", "/backups/s3:", "2027-01-08T12:00:00/atlas"} {
+			assert.NoError(t, parse(path), line)
+		}
 	}
 }
 

@@ -18,8 +18,9 @@ import (
 type promoteCmd struct {
 	remote
 	Config   configFile `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
-	Dir      string     `placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
+	Dir      string     `type:"local" placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
 	Survivor []string   `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
+	AllNamed bool       `help:"Say that --survivor names every replica that joined with a token and still exists."`
 	Yes      bool       `help:"Act. Without it, the plan is shown and nothing changes."`
 	Force    bool       `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
 }
@@ -57,6 +58,7 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 		return err
 	}
 	plan.Succeed(dir.LastEpoch())
+	plan.MayMissJoined = plan.MayMissJoined && !c.AllNamed
 	if !c.JSON {
 		console.Promotion(os.Stdout, plan)
 	}

@@ -11,7 +11,7 @@ import (
 
 type seedCmd struct {
 	remote
-	Dir string `arg:"" help:"An absent or empty directory on the node's machine."`
+	Dir string `type:"local" arg:"" help:"An absent or empty directory on the node's machine."`
 }
 
 func (*seedCmd) Help() string {

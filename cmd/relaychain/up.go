@@ -19,11 +19,11 @@ import (
 )
 
 type upCmd struct {
-	Dir       string           `required:"" placeholder:"DIR" help:"Where the cluster keeps its files."`
+	Dir       string           `type:"local" required:"" placeholder:"DIR" help:"Where the cluster keeps its files."`
 	Primaries uint             `default:"3" help:"Voters in the primary group."`
 	Relays    uint             `default:"2" help:"Relays. Half of them feed from other relays."`
 	Replicas  uint             `default:"4" help:"Read replicas."`
-	Topology  string           `placeholder:"FILE" help:"Take the nodes and links from a file instead."`
+	Topology  string           `type:"local" placeholder:"FILE" help:"Take the nodes and links from a file instead."`
 	Set       config.Overrides `placeholder:"KEY=VALUE" mapsep:"none" help:"A setting for every node. May be repeated."`
 	output
 }

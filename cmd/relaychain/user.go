@@ -84,7 +84,7 @@ func (r remote) readAccess(ctx context.Context) (httpapi.Access, error) {
 // usersCmd is what the commands share that work on either the cluster or a file.
 type usersCmd struct {
 	remote
-	Users string `placeholder:"FILE" env:"RELAYCHAIN_USERS" help:"Work on this users file of a node, and not on the cluster."`
+	Users string `type:"local" placeholder:"FILE" env:"RELAYCHAIN_USERS" help:"Work on this users file of a node, and not on the cluster."`
 }
 
 // AfterApply lets --node prevail over a file that only the environment names.
@@ -211,7 +211,7 @@ func (c *userRevokeCmd) Run(ctx context.Context) error {
 
 type userImportCmd struct {
 	remote
-	File string `arg:"" help:"The users file, which stays as it is."`
+	File string `type:"local" arg:"" help:"The users file, which stays as it is."`
 }
 
 func (*userImportCmd) Help() string {

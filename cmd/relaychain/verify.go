@@ -18,15 +18,15 @@ import (
 type verifyCmd struct {
 	remote
 	Config configFile `placeholder:"FILE" help:"Check the node of this configuration, which must be stopped."`
-	Data   string     `placeholder:"DIR" help:"With --config: check this directory, such as a backup, in place of the node's own."`
+	Data   string     `type:"local" placeholder:"DIR" help:"With --config: check this directory, such as a backup, in place of the node's own."`
 }
 
 func (*verifyCmd) Help() string {
 	return `Checks every chunk against its hash, that nothing is missing, the log's chain and the digest of the refs. A
 damaged chunk is fetched again from the node's upstreams.
 
-Exit code: 0 if the data is whole, 2 if damage remains or the directory of --data lacks data, 1 if it could not be
-checked.
+Exit code: 0 if the data is whole, 2 if damage remains or promote would refuse the directory of --data, 1 if it could
+not be checked.
 
 Examples:
 
@@ -39,16 +39,9 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		return c.verify(ctx, progress)
 	})
 	if errors.Is(err, store.ErrCorrupt) {
-		verified.Problems = append(verified.Problems, err.Error())
+		verified.Add(err)
 	} else if err != nil {
 		return err
-	}
-	if c.Data != "" && verified.Partial {
-		verified.Problems = append(verified.Problems,
-			c.Data+" is no backup: its node kept only some refs, or was still filling in")
-	}
-	if c.Data != "" && verified.Position == 0 && len(verified.Problems) == 0 {
-		verified.Problems = append(verified.Problems, c.Data+" is no backup: its node had no data")
 	}
 	err = report(c.output, verified, func(w io.Writer) { console.Verified(w, verified) })
 	if err == nil && len(verified.Problems) > 0 {

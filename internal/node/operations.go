@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -46,29 +45,6 @@ func (i *instance) needGroup() error {
 	return nil
 }
 
-func (i *instance) verify(ctx context.Context, _ struct{}, progress func(httpapi.Progress)) (store.Verified, error) {
-	return verify(ctx, i.store, progress)
-}
-
-func verify(ctx context.Context, st *store.Store, progress func(httpapi.Progress)) (store.Verified, error) {
-	return st.Verify(ctx, func(done, total uint64) { progress(httpapi.Progress{Done: done, Total: total}) })
-}
-
-// VerifyStopped checks the data of a stopped node, or a backup in dir, and repairs it from the node's upstreams.
-func (n *Node) VerifyStopped(ctx context.Context, dir string, progress func(httpapi.Progress)) (store.Verified, error) {
-	options := n.storeOptions()
-	options.Dir, options.HistoryAsFound = cmp.Or(dir, options.Dir), true
-	st, err := openExisting(options)
-	if err != nil {
-		return store.Verified{}, err
-	}
-	if err := primary.SpareForRaftLog(st, disk.System, options.Dir); err != nil {
-		return store.Verified{}, errors.Join(err, st.Close())
-	}
-	verified, err := verify(ctx, st, progress)
-	return verified, errors.Join(err, st.Close())
-}
-
 func openExisting(options store.Options) (*store.Store, error) {
 	if !store.Exists(options.Dir) {
 		return nil, fmt.Errorf("%s has no data of a node: it is absent, empty or unreadable, or has other files only",
@@ -88,6 +64,9 @@ func holdsFiles(dir string) bool {
 }
 
 func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {
+	if err := config.CheckLocalPath(request.Dir); err != nil {
+		return httpapi.Seeded{}, err
+	}
 	dir := filepath.Clean(request.Dir)
 	inside, _ := filepath.Rel(withoutLinks(i.Config().Data), withoutLinks(dir))
 	if !filepath.IsAbs(dir) || filepath.IsLocal(inside) {

@@ -30,6 +30,33 @@ type Promotion struct {
 	Running map[string]string `json:"running,omitempty"`
 }
 
+// Flaw says what is wrong with the data itself, whatever other nodes have, and calls its node by a name. It is the one
+// rule by which promote refuses a node, and verify a backup.
+func (p Promotion) Flaw(name string) error {
+	switch {
+	case p.SetAside != "":
+		return fmt.Errorf("%s found damage, and has not copied its data afresh; what it had is in %s, and can be "+
+			"moved back while the node is stopped", name, p.SetAside)
+	case p.Head.Position == 0:
+		return fmt.Errorf("%s has no data, so the cluster would be empty", name)
+	case p.Damage != "":
+		return fmt.Errorf("confirmed writes may be missing, since %s", p.Damage)
+	}
+	for _, lost := range p.Lost {
+		if lost.Since == 0 || p.Unfinished {
+			return fmt.Errorf("%s had not finished copying %s/%s, which would be lost", name, lost.Database, lost.Ref)
+		}
+	}
+	return nil
+}
+
+func setAsideIn(data string) string {
+	if kept := filepath.Join(data, keptName); store.Exists(kept) {
+		return kept
+	}
+	return ""
+}
+
 // PlanPromotion says what Promote would do to a node that is not running. First it fetches what the node lacks.
 func (n *Node) PlanPromotion(ctx context.Context, request httpapi.PromoteRequest) (plan Promotion, err error) {
 	err = n.whileStopped(func(st *store.Store) (err error) {
@@ -49,9 +76,7 @@ func (n *Node) planWith(
 		return err
 	})
 	result.Others = result.Others || n.Config().Role != status.Primary
-	if kept := filepath.Join(n.Config().Data, keptName); store.Exists(kept) {
-		result.SetAside = kept
-	}
+	result.SetAside = setAsideIn(n.Config().Data)
 	if err == nil && result.Others { // a backup may be tried out beside the living cluster
 		cfg := n.Config()
 		result.Running = n.findRunning(ctx,
@@ -113,16 +138,22 @@ func (n *Node) whileStopped(use func(*store.Store) error) error {
 	return errors.Join(use(st), st.Close())
 }
 
+// promoteOptions are for a store in dir, and know of no other node.
+func (n *Node) promoteOptions(st *store.Store, dir string) primary.PromoteOptions {
+	cfg := n.Config()
+	return primary.PromoteOptions{
+		Store: st, Format: serial.Format{}, Dir: dir, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
+		Peers: slices.Collect(maps.Keys(cfg.Voters)), IsPrimary: cfg.Role == status.Primary,
+		Milestone: n.milestonePlaces().inUse(), Cluster: n.ClusterID(), Amend: keepDefaultBranches, Filler: filler,
+	}
+}
+
 // withOptions calls use with options that can fetch from the request's sources until it returns.
 func (n *Node) withOptions(
 	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, use func(primary.PromoteOptions) error,
 ) error {
-	cfg := n.Config()
-	options := primary.PromoteOptions{
-		Store: st, Format: serial.Format{}, Dir: cfg.Data, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
-		Peers: slices.Collect(maps.Keys(cfg.Voters)), Shown: request.Shown, IsPrimary: cfg.Role == status.Primary,
-		Milestone: n.milestonePlaces().inUse(), Cluster: n.ClusterID(), Amend: keepDefaultBranches, Filler: filler,
-	}
+	options := n.promoteOptions(st, n.Config().Data)
+	options.Shown = request.Shown
 	for name, role := range request.Roles {
 		if role == status.Primary {
 			options.Peers = append(options.Peers, name)

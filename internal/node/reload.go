@@ -51,11 +51,13 @@ func (i *instance) watch(ctx context.Context) {
 		case <-i.opts.Reload:
 			i.reload(stamps())
 		case <-ticks:
-			if damage := i.store.Stats().Damage; damage != nil && i.mayCopyAfresh() {
-				i.stop(damage)
+			if i.checkFiles() {
+				if damage := i.store.Stats().Damage; damage != nil && i.mayCopyAfresh() {
+					i.stop(damage)
+				}
+				i.recordEpoch()
+				i.tidyKeptData()
 			}
-			i.recordEpoch()
-			i.tidyKeptData()
 			// A file can become readable without a change to its stamp.
 			if changed := stamps(); changed != i.read || i.users.ShutOut() {
 				time.Sleep(settleTime)

@@ -31,6 +31,9 @@ func (g *Group) writeLog(ctx context.Context, record consensus.Record) {
 // appendRecord makes all that the entries reach durable. A chunk that came with an earlier entry is in the Raft log
 // until the store has it on disk. Any other came by a stage, and may be present but not yet flushed.
 func (g *Group) appendRecord(ctx context.Context, record consensus.Record) error {
+	if err := g.displaced(); err != nil {
+		return err
+	}
 	if len(record.Entries) > 0 {
 		if err := g.store.SyncAdmitted(ctx); err != nil {
 			return err
@@ -72,7 +75,7 @@ func (g *Group) tidyLog(ctx context.Context) {
 				debug.FreeOSMemory()
 			}
 		}
-		if g.failed(troubleTidy, status.Disk, g.log.Tidy(compacted)) {
+		if g.displaced() == nil && g.failed(troubleTidy, status.Disk, g.log.Tidy(compacted)) {
 			parallel.Sleep(ctx, 5*time.Second)
 		}
 	}

@@ -41,6 +41,11 @@ type Promotion struct {
 	// Followers has those of the others that are in its roster, with their HTTP addresses where it knows them. Only a
 	// voter has one.
 	Followers map[string]string `json:"followers,omitempty"`
+	// AdmitsReplicas is set if replicas may have joined by tokens. Only a voter's roster names those, and it may be old.
+	// It is not set for a restored backup, which is meant to give up what came later.
+	AdmitsReplicas bool `json:"admits_replicas,omitempty"`
+	// GroupSize counts the voters of the node's group, if it is one of them and has a sound Raft log.
+	GroupSize int `json:"group_size,omitempty"`
 	// Voters has the peer addresses that the node's group has recorded.
 	Voters []string `json:"-"`
 
@@ -251,7 +256,11 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 			plan.Followers[follower.Name] = roster.Traits[follower.Name].HTTP
 		}
 		plan.Others = len(m.checkpoint.Members) > 1 || len(plan.Followers) > 0
+		if voters := m.checkpoint.Voters(); plan.tail.damage == nil && slices.Contains(voters, opts.Self.Name) {
+			plan.GroupSize = len(voters)
+		}
 	}
+	plan.AdmitsReplicas = m.state.Load().decided.AdmitsReplicas() && !plan.isRestored(opts)
 	if st.HasGap() {
 		_, plan.Lost, err = (&salvage{store: st, format: opts.Format}).loss()
 		plan.Unfinished = len(plan.Lost) > 0 && st.WholeAt() == 0

@@ -108,15 +108,16 @@ func tailOf(log consensus.Record, checkpoint consensus.Checkpoint) (t tail) {
 }
 
 // SpareForRaftLog keeps the store of a node that is not running from collecting, if the Raft log in dir may have a
-// write that the store has yet to apply. The chunks of such a write look like garbage.
-func SpareForRaftLog(st *store.Store, filesystem disk.FS, dir string) error {
+// write that the store has yet to apply. The chunks of such a write look like garbage. It also says why that log may
+// lack entries.
+func SpareForRaftLog(st *store.Store, filesystem disk.FS, dir string) (damage, _ error) {
 	progress, _, err := readNotes(st)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	t, err := readTail(filesystem, dir, progress.checkpoint)
 	if t.damage != nil || t.hasWrites() {
 		st.Spare(errors.New("the Raft log has writes that may need any chunk: start the node, and verify it then"))
 	}
-	return err
+	return t.damage, err
 }

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
 
@@ -46,7 +47,7 @@ func TestAStoppedVoterCollectsNothingWhileItsRaftLogHasWrites(t *testing.T) {
 	n.stop()
 	st := n.openStore()
 	require.Zero(t, st.Head().Position, "only the Raft log has the entry")
-	require.NoError(t, SpareForRaftLog(st, disktest.Over(n.fs()), n.dir))
+	require.NoError(t, errors.Join(SpareForRaftLog(st, disktest.Over(n.fs()), n.dir)))
 	_, err := st.Collect(t.Context(), store.CollectOptions{Full: true})
 	require.ErrorContains(t, err, "Raft log")
 	require.NoError(t, st.Close())

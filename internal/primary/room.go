@@ -150,6 +150,9 @@ func (g *Group) claimRoom(ctx context.Context, bytes int64) error {
 	// A collection that is under way may soon give room back, or another voter take the lead.
 	for range collectionPatience / tidyInterval {
 		s := g.standing()
+		if err := g.displaced(); err != nil {
+			return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+		}
 		full = g.rooms.claim(s.Voters(), s.Leader, copiesOnDisk*bytes)
 		if full == nil {
 			return nil
@@ -211,8 +214,11 @@ func (g *Group) watchRoom(ctx context.Context) {
 		if satOut == 0 && max(time.Since(lowAt), time.Since(shortAt)) < shortageShownFor {
 			problem = fmt.Errorf("the disk of %s is nearly full. Free some space there, or delete branches", g.name)
 		}
-		g.troubles.set(troubleRoom, status.Disk, problem)
 		handsOver := dispensable && s.Leader == g.name && own.Spare < margin/8
+		if g.displaced() != nil { // it can open its directory afresh only once another leads
+			problem, handsOver = nil, g.rooms.haveMajority(s.Voters(), g.name, takesEntries)
+		}
+		g.troubles.set(troubleRoom, status.Disk, problem)
 		// A backlog can come faster than this loop runs, so the core is told how much of it fits.
 		credit := leeway.left(disk) / copiesOnDisk
 		g.tell(func() {

@@ -27,6 +27,7 @@ const (
 	troubleApply   trouble = "apply"
 	troubleRoom    trouble = "room"
 	troubleHistory trouble = "history"
+	troubleFiles   trouble = "files"
 )
 
 // troubles has the parts that are failing now. No other lock is taken under its own.
@@ -45,6 +46,13 @@ func (ts *troubles) set(part trouble, kind status.ProblemKind, err error) {
 	} else {
 		ts.byPart[part] = status.Problem{Kind: kind, Detail: err.Error()}
 	}
+}
+
+func (ts *troubles) of(part trouble) (_ status.Problem, found bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	problem, found := ts.byPart[part]
+	return problem, found
 }
 
 func (ts *troubles) list() (problems []status.Problem) {

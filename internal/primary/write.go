@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,7 +128,7 @@ func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)
 	result, refusal := make(chan outcome, 1), errStopping
 	var id consensus.ID
 	g.tell(func() {
-		refusal = g.refusal()
+		refusal = cmp.Or(g.refusal(), g.displaced())
 		if refusal == nil && len(g.waiters) >= maxWaiters {
 			refusal = fmt.Errorf("%d writes are under way on %s, which is the limit", maxWaiters, g.name)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -201,6 +202,9 @@ func (f *flusher) saveCut(cut *state, edit func(*catalog)) error {
 
 // write makes cut durable, and returns it as a state in which nothing waits.
 func (f *flusher) write(cut *state, edit func(*catalog), made *heldFiles) (*state, error) {
+	if err := cmp.Or(f.store.Displaced(), f.store.dir.CheckNamed(nil)); err != nil {
+		return nil, err
+	}
 	saved := cut.saved.clone()
 	saved.History, saved.Head, saved.RefCount, saved.Notes = f.store.opts.KeepHistory, cut.head, cut.refCount, cut.notes
 	stored, err := f.appendChunks(cut, saved, made)

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
@@ -42,29 +44,29 @@ func (s *Store) Clone(ctx context.Context, dir string) (*Store, error) {
 	return open(opts, s.limits)
 }
 
-func (s *Store) cloneIf(
-	ctx context.Context, dir string, check func(notes map[string][]byte) error,
-) (head reflog.Head, err error) {
+// notesCheck refuses a state by its notes.
+type notesCheck func(notes map[string][]byte) error
+
+func (s *Store) cloneIf(ctx context.Context, dir string, check notesCheck) (head reflog.Head, err error) {
 	target, err := files.Lock(s.opts.FS, dir)
 	if err != nil {
 		return head, err
 	}
+	var made heldFiles
+	defer made.release() // after Close, so that the files stay
 	defer func() { err = errors.Join(err, target.Close()) }()
 	if err := checkUnused(target); err != nil {
 		return head, fmt.Errorf("seed %s: %w", dir, err)
 	}
-	sealed, held, err := s.seal(ctx)
+	if errors.Is(s.CheckFiles(), disk.ErrDisplaced) {
+		head, err = s.rescueInto(ctx, target, check, &made)
+	} else {
+		head, err = s.linkInto(ctx, target, check)
+	}
 	if err != nil {
-		return head, err
+		return reflog.Head{}, errors.Join(fmt.Errorf("seed %s: %w", dir, err), empty(target))
 	}
-	defer held.release()
-	if err := check(sealed.Notes); err != nil {
-		return head, fmt.Errorf("seed %s: %w", dir, err)
-	}
-	if err := copyInto(ctx, target, sealed); err != nil {
-		return head, errors.Join(fmt.Errorf("seed %s: %w", dir, err), empty(target))
-	}
-	return sealed.Head, nil
+	return head, nil
 }
 
 func checkUnused(dir *files.Dir) error {
@@ -95,20 +97,56 @@ func (s *Store) seal(ctx context.Context) (*catalog, *fileSet, error) {
 	return sealed, held, err
 }
 
-func copyInto(ctx context.Context, target *files.Dir, sealed *catalog) error {
+func (s *Store) linkInto(ctx context.Context, target *files.Dir, check notesCheck) (head reflog.Head, _ error) {
+	sealed, held, err := s.seal(ctx)
+	if err != nil {
+		return head, err
+	}
+	defer held.release()
+	if err := check(sealed.Notes); err != nil {
+		return head, err
+	}
 	seeded := sealed.clone()
-	seeded.Partial = nil
-	seeded.Notes = withNotes(seeded.Notes, map[string][]byte{noteSeeded: encodePosition(seeded.Head.Position)})
+	markAsSeed(seeded)
 	for f := range seeded.files() {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := target.Link(f); err != nil {
-			return err
+		if err := cmp.Or(ctx.Err(), target.Link(f)); err != nil {
+			return head, err
 		}
 	}
+	_, err = writeManifest(target, seeded)
+	return seeded.Head, err
+}
+
+// rescueInto needs no name in the store's own directory, and writes nothing there. It copies the open files, and
+// flushes what waits in memory to the target, in files that it adds to made.
+func (s *Store) rescueInto(
+	ctx context.Context, target *files.Dir, check notesCheck, made *heldFiles,
+) (head reflog.Head, _ error) {
+	view := s.View()
+	defer view.Release()
+	if view.released.Load() {
+		return head, ErrClosed
+	}
+	if err := check(view.state.notes); err != nil {
+		return head, err
+	}
+	for f, size := range view.state.saved.files() {
+		if err := cmp.Or(ctx.Err(), target.Copy(f, size)); err != nil {
+			return head, err
+		}
+	}
+	elsewhere := flusher{store: &Store{opts: s.opts, limits: s.limits, dir: target}}
+	written, err := elsewhere.write(view.state, markAsSeed, made)
+	if err != nil {
+		return head, err
+	}
+	written.held.release()
+	return written.head, nil
+}
+
+func markAsSeed(c *catalog) {
+	c.Partial, c.Appending = nil, false
+	c.Notes = withNotes(c.Notes, map[string][]byte{noteSeeded: encodePosition(c.Head.Position)})
 	// In the new store every run is old and shared, so only a full pass reads those files or replaces them.
-	seeded.Old, seeded.Shared, seeded.Orphans = len(seeded.Index), len(seeded.Index), 0
-	_, err := writeManifest(target, seeded)
-	return err
+	c.Old, c.Shared, c.Orphans = len(c.Index), len(c.Index), 0
 }

@@ -13,6 +13,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -124,6 +125,8 @@ type Store struct {
 	changed parallel.Signal
 	// damage is the first damage that was found and cannot be repaired.
 	damage atomic.Pointer[error]
+	// displaced is the failure of the latest CheckFiles, or nil.
+	displaced atomic.Pointer[error]
 }
 
 // Head is the end of the prefix of the log that readers see.
@@ -188,6 +191,7 @@ func (s *Store) Stats() Stats {
 	if failure := s.flusher.failure.Load(); failure != nil {
 		stats.Failure = *failure
 	}
+	stats.Failure = cmp.Or(s.Displaced(), stats.Failure)
 	if damage := s.damage.Load(); damage != nil {
 		stats.Damage = *damage
 	}

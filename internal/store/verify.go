@@ -30,8 +30,15 @@ type Verified struct {
 
 const maxProblems = 100
 
-// Verify checks every hash, completeness, the log's chain and the ref digest, and repairs chunks if it can.
-// progress, which may be nil, is told the chunks done and the total.
+// Add notes a problem, unless it is nil.
+func (v *Verified) Add(problem error) {
+	if problem != nil && len(v.Problems) < maxProblems {
+		v.Problems = append(v.Problems, problem.Error())
+	}
+}
+
+// Verify checks every hash, completeness, the log's chain, the ref digest and the files' names and lengths, and
+// repairs chunks if it can. progress, which may be nil, is told the chunks done and the total.
 func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
 	ctx, cancel := s.untilClosed(ctx)
 	defer cancel()
@@ -43,6 +50,7 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	if view.released.Load() {
 		return v.result, ErrClosed
 	}
+	v.report(s.CheckFiles())
 	v.checkRefs(ctx)
 	v.checkLog(ctx)
 	v.checkChunks(ctx)
@@ -57,6 +65,7 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	if v.result.Repaired > 0 {
 		v.report(s.Sync(ctx))
 	}
+	v.report(s.CheckLengths())
 	return v.result, nil
 }
 
@@ -91,9 +100,7 @@ func (v *verifier) report(problem error) {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.result.Problems) < maxProblems {
-		v.result.Problems = append(v.result.Problems, problem.Error())
-	}
+	v.result.Add(problem)
 }
 
 // absent returns an error for the first of addrs that is not present.

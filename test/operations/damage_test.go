@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 // spoilText changes the first byte of a text in the files that match a pattern.
@@ -116,6 +117,31 @@ func TestABackupThatWasCutShortIsNotPromoted(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.Truncate(paths[0], info.Size()/2))
 		assert.Contains(t, exits(t, 1, "promote", "--config", primary.Config, "--yes"), filepath.Base(paths[0]))
+	}
+}
+
+func TestVerifyAndPromoteAgreeOnABackup(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary := c.Node("primary-1")
+	addPlaces(t, primary, 1, 3)
+	join(t, t.TempDir(), tokenOf(t, primary).Token) // which leaves a note after the last entry
+	awaitMembers(t, primary, 2)
+	backup := backUp(t, primary)
+	flaws := map[string]func() error{
+		"found damage": func() error { return os.CopyFS(filepath.Join(primary.Data, "damaged"), os.DirFS(backup)) },
+	}
+	entries, err := os.ReadDir(backup)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if info, _ := entry.Info(); files.IsNumbered(entry.Name()) {
+			flaws[entry.Name()] = func() error { return os.Truncate(filepath.Join(primary.Data, entry.Name()), info.Size()-1) }
+		}
+	}
+	for named, spoil := range flaws {
+		require.NoError(t, errors.Join(primary.Wipe(), os.CopyFS(primary.Data, os.DirFS(backup)), spoil()))
+		assert.Contains(t, exits(t, 2, "verify", "--config", primary.Config, "--data", primary.Data), named)
+		assert.Contains(t, exits(t, 1, "promote", "--config", primary.Config, "--yes"), named)
 	}
 }
 

@@ -73,7 +73,7 @@ func TestDecisionsOutlastTheLossOfAllPrimaries(t *testing.T) {
 				require.NoError(t, lost.Set(config.Overrides{"min_history": "7d"}))
 			}
 			require.NoError(t, relay.Stop())
-			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 			require.NoError(t, heir.Start())
 			if heir != relay {
 				require.NoError(t, relay.Start())

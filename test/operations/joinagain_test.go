@@ -80,9 +80,35 @@ func TestATokenOutlastsThePrimariesThatItNames(t *testing.T) {
 	exits(t, 0, "forget", "--node", lost.HTTP, revoked.ID)
 	exits(t, 0, "wait", "--whole", "--node", lost.HTTP)
 	require.NoError(t, errors.Join(lost.Wipe(), heir.Stop()))
-	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, heir)
 	assert.Contains(t, tryJoin(t, 1, good.Token), "--primary")
 	assert.Contains(t, tryJoin(t, 1, "--primary", heir.HTTP, revoked.Token), "revoked")
 	tryJoin(t, 0, "--primary", heir.HTTP, good.Token)
+}
+
+func TestAPromotionIsRefusedWhileAJoinedReplicaThatNobodyListsMayHaveMore(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"relay-1", "primary-3"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Up(t, config.Standard(3, 1, 0))
+			first, heir := c.Node("primary-1"), c.Node(name)
+			addPlaces(t, first, 1, 1)
+			token := tokenOf(t, first, "--upstream", first.Name).Token
+			exits(t, 0, "wait", "--whole", "--node", first.HTTP)
+			require.NoError(t, errors.Join(c.Node("relay-1").Stop(), heir.Stop()))
+			replica := join(t, t.TempDir(), token)
+			addPlaces(t, first, 2, 2)
+			awaitPlaces(t, "1,2", replica.Node)
+			for _, n := range c.Nodes() {
+				n.Kill()
+			}
+			promote := []string{"promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes"}
+			assert.Contains(t, exits(t, 1, promote...), "joined with a token")
+			assert.Contains(t, exits(t, 1, append(promote, "--survivor", replica.HTTP, "--all-named")...),
+				replica.Name+" has more")
+			exits(t, 0, append(promote, "--all-named")...)
+		})
+	}
 }

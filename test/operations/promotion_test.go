@@ -24,14 +24,14 @@ import (
 )
 
 // relayTakesOver loses all primaries, and promotes relay-1 as the runbook says.
-func relayTakesOver(t *testing.T, c *localcluster.Cluster) *localcluster.Node {
+func relayTakesOver(t *testing.T, c *localcluster.Cluster, flags ...string) *localcluster.Node {
 	relay := c.Node("relay-1")
 	exits(t, 0, "wait", "--node", relay.HTTP, "--whole")
 	for _, n := range c.Nodes(status.Primary) {
 		n.Kill()
 	}
 	require.NoError(t, relay.Stop())
-	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, append([]string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}, flags...)...)
 	start(t, c, relay)
 	return relay
 }

@@ -156,7 +156,7 @@ func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows(t *testing.T) 
 	replica, _ := joinThroughProxy(t, c.Node("primary-1")) // its only upstream is about to be lost
 	awaitPlaces(t, "1", replica.Node)
 
-	relay := relayTakesOver(t, c)
+	relay := relayTakesOver(t, c, "--all-named")
 	addPlaces(t, relay, 2, 2)
 	exits(t, 0, "wait", "--node", relay.HTTP)
 	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")

@@ -117,6 +117,9 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	if len(p.Unnamed) > 0 {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they were not asked: %s\n", Names(p.Unnamed))
 	}
+	if p.MayMissJoined {
+		fmt.Fprintln(w, "Replicas have had tokens to join with. Anything later that only an unnamed one has is lost.")
+	}
 	if p.Leader != "" {
 		fmt.Fprintf(w, "The primary group still works, led by %s.\n", plain(p.Leader))
 	}

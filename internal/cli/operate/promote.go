@@ -52,6 +52,8 @@ type Promotion struct {
 	SetAside string `json:"set_aside,omitempty"`
 	// Unnamed lists the followers that were not asked, since neither the directory nor an address led to them.
 	Unnamed []string `json:"unnamed,omitempty"`
+	// MayMissJoined says that a replica which joined with a token may have more, and be unknown to all that were asked.
+	MayMissJoined bool `json:"may_miss_joined,omitempty"`
 	// Leader names a leader that still works.
 	Leader    string     `json:"leader,omitempty"`
 	Survivors []Survivor `json:"survivors"`
@@ -59,10 +61,10 @@ type Promotion struct {
 
 	// hasOthers says that the node knows of other nodes, which may have more.
 	hasOthers bool
-	// unfinished says that its first copy or a resync never ended.
-	unfinished bool
-	self       Survivor
-	request    httpapi.PromoteRequest
+	// flaw is that of the node's own data.
+	flaw    error
+	self    Survivor
+	request httpapi.PromoteRequest
 }
 
 // PlanPromotion changes nothing that any node shows.
@@ -76,14 +78,14 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Name: self.Name, Position: self.Confirmed.Position, InDoubt: uint64(self.Head.Position - self.Confirmed.Position),
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped,
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
-		hasOthers: self.Others, unfinished: self.Unfinished, request: request,
+		hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Promotion)
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	plan.Survivors = withOverlooked(plan.Survivors, plan.self)
 	all := append(slices.Clone(plan.Survivors), plan.self)
-	plan.Unnamed = unnamed(all)
+	plan.Unnamed, plan.MayMissJoined = unnamed(all), self.AdmitsReplicas && !coverEveryMajority(all)
 	var above uint64
 	for _, s := range all {
 		above, plan.Leader = max(above, s.Epoch, uint64(s.Position)), cmp.Or(plan.Leader, s.Leader)
@@ -191,23 +193,13 @@ func (p Promotion) Objection() error {
 		return fmt.Errorf("the primary group still works, led by %s; stop it first, or use --force", p.Leader)
 	case len(p.Ahead) > 0:
 		return p.objectToAhead()
-	case p.SetAside != "":
-		return fmt.Errorf("%s found damage, and has not copied its data afresh; what it had is in %s. Promote another "+
-			"node, or stop this one, move those files back and promote it with --config, or use --force",
-			p.Name, p.SetAside)
-	case p.Position == 0 && p.InDoubt == 0:
-		return fmt.Errorf("%s has no data, so the cluster would be empty; promote another node, or use --force", p.Name)
-	case p.Damage != "":
-		return fmt.Errorf("confirmed writes may be missing, since %s; promote another node, or use --force", p.Damage)
+	case p.flaw != nil:
+		return fmt.Errorf("%w; promote another node, or use --force", p.flaw)
 	case len(p.Survivors) == 0 && p.hasOthers:
 		return errors.New("no other node was asked, and one may have more; name the others with --dir or --survivor, " +
 			"or use --force")
 	}
 	for _, lost := range p.LostRefs {
-		if lost.Since == 0 || p.unfinished {
-			return fmt.Errorf("%s had not finished copying %s/%s, which would be lost; "+
-				"promote another node, or use --force", p.Name, lost.Database, lost.Ref)
-		}
 		for _, s := range p.Survivors {
 			switch {
 			case s.Whole < lost.Since || !s.keeps.Has(reflog.Ref{Database: lost.Database, Name: lost.Ref}):
@@ -231,6 +223,10 @@ func (p Promotion) Objection() error {
 	if len(p.Unnamed) > 0 {
 		return fmt.Errorf("%s was not asked, and may have more; name each such follower with --survivor, "+
 			"or use --force if it is dead", p.Unnamed[0])
+	}
+	if p.MayMissJoined {
+		return errors.New("a replica that joined with a token may have more, and the nodes that were asked cannot " +
+			"list those; name each with --survivor, and then say that there is no other with --all-named")
 	}
 	return nil
 }

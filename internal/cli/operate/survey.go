@@ -55,6 +55,8 @@ type Survivor struct {
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
 	doubtful reflog.Mark
 	log      primary.LogEnd
+	// groupSize is primary.Promotion.GroupSize.
+	groupSize int
 	// followers are those in a voter's roster.
 	followers map[string]string
 	// upstreams are the peer addresses that a follower lists. running is node.Promotion.Running of a voter's plan.
@@ -141,6 +143,7 @@ func (s *Survivor) isDown(err error) bool {
 func (s *Survivor) learn(plan primary.Promotion) {
 	s.Epoch, s.Position = plan.Head.Epoch.Number, plan.Head.Position
 	s.head, s.doubtful, s.log, s.followers = plan.Confirmed, plan.Head, plan.Log, plan.Followers
+	s.groupSize = plan.GroupSize
 }
 
 // logLacks is false unless a voter says so, since its writes may be confirmed ones.
@@ -222,6 +225,18 @@ func withOverlooked(survivors []Survivor, self Survivor) []Survivor {
 		survivors[i].Error = "it answers other nodes at " + running[name] + ", so give its HTTP address as --survivor"
 	}
 	return survivors
+}
+
+// coverEveryMajority reports whether nodes has at least half of a group's voters. Every confirmed write is then in the
+// Raft log of one of them, so no follower can have more.
+func coverEveryMajority(nodes []Survivor) bool {
+	voters, size := map[string]bool{}, 0
+	for _, s := range nodes {
+		if s.groupSize > 0 {
+			voters[s.Name], size = true, max(size, s.groupSize)
+		}
+	}
+	return size > 0 && 2*len(voters) >= size
 }
 
 // unnamed lists the followers that a voter among nodes knows of, and that are not among them. One that joined with a

@@ -145,6 +145,9 @@ func (n Node) Check() error {
 		errs = append(errs,
 			errors.New("data, authority, cert, key: none may be empty; remove the key to get its default"))
 	}
+	if err := CheckLocalPath(n.Data); err != nil {
+		errs = append(errs, fmt.Errorf("data: %w", err))
+	}
 	if (n.ClientCert == "") != (n.ClientKey == "") {
 		errs = append(errs, errors.New("client_facing_cert, client_facing_key: set both or neither"))
 	}

@@ -23,18 +23,20 @@ const (
 	recycledName = "spare"
 )
 
-// Log is a directory of segments. Append and Close are for one goroutine; Tidy may run beside them in another.
+// Log is a directory of segments. Append and Close are for one goroutine; Tidy and CheckFiles may run beside them.
 type Log struct {
 	fs  disk.FS
 	dir string
 
-	// file is the last segment, or nil if the next record must start a new one.
+	// file is the last segment, or nil if the next record must start a new one. It changes only under mu.
 	file     disk.File
 	salt     salt
 	offset   int64
 	sequence uint64
 	buffer   []byte
 
+	// tidying is held while segments are dropped, and is taken before mu.
+	tidying  sync.Mutex
 	mu       sync.Mutex
 	segments []segment
 	// hasRecycled is set while a file is ready to become the next segment.
@@ -100,6 +102,9 @@ func (l *Log) wrote(sequence uint64, size int, r consensus.Record) {
 func (l *Log) Append(r consensus.Record) error {
 	l.buffer = appendFrame(l.buffer[:0], l.salt, l.sequence+1, r)
 	if l.file == nil || l.offset > int64(headerSize) && l.offset+int64(len(l.buffer)) > SegmentSize {
+		if err := l.checkLast(); err != nil {
+			return err
+		}
 		if err := l.startSegment(); err != nil {
 			return err
 		}
@@ -109,11 +114,39 @@ func (l *Log) Append(r consensus.Record) error {
 	if err := writeAt(l.file, l.buffer, l.offset); err != nil {
 		return err
 	}
+	if err := l.checkLast(); err != nil {
+		return err
+	}
 	l.wrote(l.sequence+1, len(l.buffer), r)
 	if cap(l.buffer) > SegmentSize {
 		l.buffer = nil
 	}
 	return nil
+}
+
+// checkLast fails with disk.ErrDisplaced unless the next start would find what is written to the last segment.
+func (l *Log) checkLast() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return nil
+	}
+	return disk.CheckNamed(l.fs, l.path(l.segments[len(l.segments)-1].number), l.file)
+}
+
+// CheckFiles fails with disk.ErrDisplaced if a segment is no longer under its name.
+func (l *Log) CheckFiles() error {
+	l.tidying.Lock()
+	defer l.tidying.Unlock()
+	l.mu.Lock()
+	segments := slices.Clone(l.segments)
+	l.mu.Unlock()
+	for _, s := range segments {
+		if err := disk.CheckNamed(l.fs, l.path(s.number), nil); err != nil {
+			return err
+		}
+	}
+	return l.checkLast()
 }
 
 func writeAt(file disk.File, data []byte, offset int64) error {
@@ -176,6 +209,8 @@ func syncDir(filesystem disk.FS, dir string) error {
 
 // Tidy drops the oldest segments while they have no entry after index, and gets a file ready for the next one.
 func (l *Log) Tidy(index uint64) error {
+	l.tidying.Lock()
+	defer l.tidying.Unlock()
 	recycled := filepath.Join(l.dir, recycledName)
 	for {
 		l.mu.Lock()
@@ -227,8 +262,10 @@ func (l *Log) fill(path string) error {
 
 // Close closes the last segment.
 func (l *Log) Close() error {
+	l.mu.Lock()
 	file := l.file
 	l.file = nil
+	l.mu.Unlock()
 	if file == nil {
 		return nil
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -222,5 +224,17 @@ func BenchmarkAppend(b *testing.B) {
 			}
 			require.NoError(b, log.Close())
 		})
+	}
+}
+
+func TestAnAppendToASegmentThatHasLostItsNameFails(t *testing.T) {
+	for _, size := range []int{10, SegmentSize} { // the larger begins the next segment
+		dir := filepath.Join(t.TempDir(), "raft")
+		log, _, err := Open(disk.System, dir, 0)
+		require.NoError(t, errors.Join(err, log.Append(record(2, 1, 1, 10))))
+		require.NoError(t, errors.Join(os.Rename(dir, dir+".away"), os.CopyFS(dir, os.DirFS(dir+".away"))))
+		require.ErrorIs(t, log.Append(record(2, 2, 1, size)), disk.ErrDisplaced)
+		require.NoError(t, errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)))
+		require.NoError(t, errors.Join(log.Append(record(2, 2, 1, size)), log.Close()))
 	}
 }

@@ -33,6 +33,11 @@ type Dir struct {
 	// mu orders removals before Close: afterwards the names may belong to another process.
 	mu     sync.RWMutex
 	closed bool
+
+	// swapping is held while a small file is replaced or checked, and guards checksums.
+	swapping sync.Mutex
+	// checksums has those of the small files, as they were last read or swapped.
+	checksums map[string]uint32
 }
 
 // Lock creates the directory if need be, and locks it.
@@ -50,7 +55,7 @@ func Lock(filesystem disk.FS, path string) (*Dir, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	d := &Dir{fs: filesystem, path: path, lock: lock, self: self}
+	d := &Dir{fs: filesystem, path: path, lock: lock, self: self, checksums: map[string]uint32{}}
 	found, err := d.List()
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -93,13 +98,37 @@ func (d *Dir) Sync() error {
 	return d.whileOpen(d.self.Sync)
 }
 
+// whileOpen changes no names in a directory that has taken this one's place.
 func (d *Dir) whileOpen(change func() error) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.closed {
 		return fs.ErrClosed
 	}
+	if err := disk.CheckNamed(d.fs, d.path, d.self); err != nil {
+		return err
+	}
 	return change()
+}
+
+// CheckNamed fails with disk.ErrDisplaced unless the directory and each of held are still under their names.
+func (d *Dir) CheckNamed(held []*File) error {
+	err := disk.CheckNamed(d.fs, d.path, d.self)
+	for i := 0; err == nil && i < len(held); i++ {
+		err = disk.CheckNamed(d.fs, d.join(held[i].String()), held[i].handle)
+	}
+	return err
+}
+
+// CheckUnchanged fails with disk.ErrDisplaced if a small file is not as ReadAll or Swap left it.
+func (d *Dir) CheckUnchanged(name string) error {
+	d.swapping.Lock()
+	defer d.swapping.Unlock()
+	content, err := d.read(name)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && Checksum(0, content) != d.checksums[name] {
+		return fmt.Errorf("%s %w", d.join(name), disk.ErrDisplaced)
+	}
+	return nil
 }
 
 // IsNumbered reports whether List would return a file of that name.
@@ -131,6 +160,14 @@ func (d *Dir) Remove(name string) error {
 
 // ReadAll returns the content of a small file.
 func (d *Dir) ReadAll(name string) ([]byte, error) {
+	d.swapping.Lock()
+	defer d.swapping.Unlock()
+	content, err := d.read(name)
+	d.checksums[name] = Checksum(0, content)
+	return content, err
+}
+
+func (d *Dir) read(name string) ([]byte, error) {
 	handle, err := d.fs.Open(d.join(name))
 	if err != nil {
 		return nil, err
@@ -155,13 +192,34 @@ func (d *Dir) Swap(name string, content []byte) (swapped bool, err error) {
 		if err := d.self.Sync(); err != nil {
 			return err
 		}
-		if err := d.fs.Rename(draft, d.join(name)); err != nil {
+		if err := d.replace(name, draft, content); err != nil {
 			return err
 		}
 		swapped = true
 		return d.self.Sync()
 	})
 	return swapped, err
+}
+
+func (d *Dir) replace(name, draft string, content []byte) error {
+	d.swapping.Lock()
+	defer d.swapping.Unlock()
+	err := d.fs.Rename(draft, d.join(name))
+	if err == nil {
+		d.checksums[name] = Checksum(0, content)
+	}
+	return err
+}
+
+// Copy is Link for a file that may have lost its name, or may still grow. It takes the first size bytes.
+func (d *Dir) Copy(f *File, size int64) error {
+	copied, err := d.fs.Create(d.join(f.String()))
+	if err != nil {
+		return err
+	}
+	d.lastID.Store(max(d.lastID.Load(), f.ID))
+	_, err = io.CopyN(copied, io.NewSectionReader(f, 0, size), size)
+	return errors.Join(err, copied.Sync(), copied.Close())
 }
 
 // Link gives the directory a sealed file of another one, by a hard link if the filesystem allows.

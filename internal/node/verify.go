@@ -1,0 +1,61 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+func (i *instance) verify(ctx context.Context, _ struct{}, progress func(httpapi.Progress)) (store.Verified, error) {
+	verified, err := verify(ctx, i.store, progress)
+	if i.group != nil {
+		verified.Add(i.group.CheckRaftLog())
+	}
+	return verified, err
+}
+
+func verify(ctx context.Context, st *store.Store, progress func(httpapi.Progress)) (store.Verified, error) {
+	return st.Verify(ctx, func(done, total uint64) { progress(httpapi.Progress{Done: done, Total: total}) })
+}
+
+// VerifyStopped checks the data of a stopped node, or else a backup, and repairs it from the node's upstreams. A backup
+// passes only if a promotion would take it.
+func (n *Node) VerifyStopped(ctx context.Context, backup string, progress func(httpapi.Progress)) (store.Verified, error) {
+	options := n.storeOptions()
+	options.Dir, options.HistoryAsFound = cmp.Or(backup, options.Dir), true
+	st, err := openExisting(options)
+	if err != nil {
+		return store.Verified{}, err
+	}
+	damage, err := primary.SpareForRaftLog(st, disk.System, options.Dir)
+	if err != nil {
+		return store.Verified{}, errors.Join(err, st.Close())
+	}
+	verified, err := verify(ctx, st, progress)
+	verified.Add(damage)
+	switch {
+	case err != nil || backup == "":
+	case verified.Partial:
+		verified.Add(fmt.Errorf("%s is no backup: its node kept only some refs, or was still filling in", backup))
+	case len(verified.Problems) == 0:
+		if flaw := n.flawOf(ctx, st, backup); flaw != nil {
+			verified.Add(fmt.Errorf("%s is no backup: %w", backup, flaw))
+		}
+	}
+	return verified, errors.Join(err, st.Close())
+}
+
+// flawOf plans the promotion of a backup.
+func (n *Node) flawOf(ctx context.Context, st *store.Store, backup string) error {
+	plan, err := primary.PlanPromotion(ctx, n.promoteOptions(st, backup))
+	if err != nil {
+		return err
+	}
+	return Promotion{Promotion: plan, SetAside: setAsideIn(backup)}.Flaw("its node")
+}
