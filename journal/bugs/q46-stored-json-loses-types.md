@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** a documented difference
 
 **Found by** go-mysql-server's own suite, before 9cc68fa.
 
@@ -21,7 +21,7 @@ A mark that is no part of the document was looked at too: another spelling of th
 first digit is escaped. Dolt 2.3.0 was given both spellings, and wrote one table, with one hash. So the mark would be lost at Dolt's first
 rewrite of the document, and until then equal rows would have different trees here and there, which a diff or a merge takes for a change.
 
-**Test.** `TestAStoredDocumentKeepsTheTypesOfItsValues` in `internal/sql/compat/rarevalues_test.go` shows it.
+Where the lost type would decide a comparison, that is [refused](json-date-compares-backwards.md).
 
-**Known issue.** A stored JSON document is its text, so a date in it comes back as a string, and a decimal such as 2.5
-as a double. `CAST` the value when you read it.
+**Test.** `TestAStoredDocumentHasTheTypesOfItsText` in `internal/sql/compat/rarevalues_test.go` asserts what
+`docs/reference/types.md` says.

@@ -120,7 +120,14 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 
 // compareCasesAsDates spells out the comparisons of CASE date WHEN ....
 func compareCasesAsDates(ctx *sql.Context, c *expression.Case) (sql.Expression, transform.TreeIdentity, error) {
-	if c.Expr == nil || !c.Resolved() || !scalar.IsMoment(c.Expr.Type(ctx)) {
+	if c.Expr == nil || !c.Resolved() {
+		return c, transform.SameTree, nil
+	}
+	hasMoment := func(b expression.CaseBranch) bool { return scalar.IsMoment(b.Cond.Type(ctx)) }
+	if typ := c.Expr.Type(
+		ctx,
+	); !scalar.IsMoment(typ) &&
+		!(types.IsJSON(typ) && slices.ContainsFunc(c.Branches, hasMoment)) {
 		return c, transform.SameTree, nil
 	}
 	branches := slices.Clone(c.Branches)
@@ -150,6 +157,10 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		if types.IsTimestampType(typ) && types.IsTimestampType(otherType) && repeatsHours(ctx) {
 			return functions.InstantOf.Of(ctx, left), functions.InstantOf.Of(ctx, right), transform.NewTree
 		}
+		if scalar.IsMoment(typ) && types.IsJSON(otherType) {
+			*other = documentBeside(typ).Of(ctx, *other)
+			return left, right, transform.NewTree
+		}
 		if !scalar.IsMoment(typ) || !types.IsText(otherType) && !types.IsNumber(otherType) || types.IsYear(otherType) {
 			return left, right, transform.SameTree
 		}
@@ -174,6 +185,19 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 			*other = operandAsDate.Of(ctx, *other)
 		}
 		return left, right, transform.NewTree
+	}
+}
+
+// documentBeside stands for a document that is compared with a date or a time. MySQL goes by the type that the value had
+// when it entered the document, which a stored one does not remember. The refusal waits for a value, so that a table
+// that has such a check can still be opened.
+func documentBeside(moment sql.Type) functions.Formula {
+	return functions.Formula{
+		Names: "as_moment", Fewest: 1, Most: 1, Result: functions.AlwaysOf(moment),
+		Evaluate: func(*functions.Evaluation) (any, error) {
+			return nil, hook.Unsupported("a JSON value cannot be compared with a date or a time; " +
+				"take its text with ->> or JSON_UNQUOTE")
+		},
 	}
 }
 
