@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -191,18 +192,18 @@ func logRow(c *commit.Commit) sql.Row {
 }
 
 // changes fails if the range names a first position that was pruned or lost, so that a reader who follows the log
-// cannot miss a change. A range from the beginning gets what the node has.
+// cannot miss a change. A range from the beginning gets what the cluster keeps, or more. A node that has yet to fill
+// that in refuses, but going backwards only on arrival, so that its last changes can be read.
 func (s scan) changes() rows {
 	after, last := s.view.OldestEvent(), s.view.Head().Position
 	holes := s.view.Head().Holes()
+	wanted := reflog.Position(0)
 	if low, _ := s.low.(uint64); low > 1 {
-		after = reflog.Position(low - 1)
+		wanted = reflog.Position(low - 1)
+		after = wanted
 		// A range may begin at the first position of an epoch, or just after the last that its promotion kept.
 		if err := holes.Check(after); err != nil && holes.Check(after+1) != nil {
-			return func(yield func(sql.Row, error) bool) { yield(nil, err) }
-		}
-		if err := sessionOf(s.ctx).tx.CheckLog(s.ctx, after); err != nil {
-			return func(yield func(sql.Row, error) bool) { yield(nil, err) }
+			return failing(err)
 		}
 	} else if after > 0 {
 		s.ctx.Warn(erTemporary, "%s", (&reflog.PrunedError{Oldest: after}).Error())
@@ -210,9 +211,21 @@ func (s scan) changes() rows {
 	if high, bounded := s.high.(uint64); bounded {
 		last = min(last, reflog.Position(high))
 	}
-	if !s.reverse {
-		return s.changesIn(after, last)
+	checkLog := sync.OnceValue(func() error { return sessionOf(s.ctx).tx.CheckLog(s.ctx, wanted) })
+	if s.reverse {
+		return s.changesBackwards(after, last, checkLog)
 	}
+	if err := checkLog(); err != nil {
+		return failing(err)
+	}
+	return s.changesIn(after, last)
+}
+
+func failing(err error) rows { return func(yield func(sql.Row, error) bool) { yield(nil, err) } }
+
+// changesBackwards is changesIn from the end. It calls checkLog before it leaves the entries that the view has unbroken.
+func (s scan) changesBackwards(after, last reflog.Position, checkLog func() error) rows {
+	holes, unbroken := s.view.Head().Holes(), repo.Unbroken(s.view)
 	return func(yield func(sql.Row, error) bool) {
 		for last > after {
 			start := max(after, holes.Back(last, logWindow))
@@ -229,12 +242,18 @@ func (s scan) changes() rows {
 					start = jump.After
 				}
 			}
+			if start < unbroken && checkLog() != nil {
+				break
+			}
 			for row, err := range reversed(s.changesIn(start, last)) {
 				if !yield(row, err) {
 					return
 				}
 			}
 			last = start
+		}
+		if err := checkLog(); err != nil {
+			yield(nil, err)
 		}
 	}
 }

@@ -17,6 +17,8 @@ type flooredNode struct {
 	floor atomic.Uint64
 	// While it is filling, its views have no log. A read that waits for the log ends that, unless it is stuck.
 	filling, stuck atomic.Bool
+	// filled is how many of the last entries it has all the same.
+	filled reflog.Position
 }
 
 func (n *flooredNode) Floor() reflog.Position { return reflog.Position(n.floor.Load()) }
@@ -29,14 +31,17 @@ func (n *flooredNode) Read(ctx context.Context, need repo.Need) (repo.View, erro
 	}
 	view, err := n.Node.Read(ctx, need)
 	if err == nil && n.filling.Load() {
-		view = withoutLog{view}
+		view = withoutLog{view, n.filled}
 	}
 	return view, err
 }
 
-type withoutLog struct{ repo.View }
+type withoutLog struct {
+	repo.View
+	filled reflog.Position
+}
 
-func (v withoutLog) OldestEvent() reflog.Position { return v.Head().Position }
+func (v withoutLog) OldestEvent() reflog.Position { return v.Head().Position - v.filled }
 
 // leftCommit returns the hash of a commit that no branch reaches any more.
 func leftCommit(c testClient) string {
@@ -95,4 +100,35 @@ func TestAQueryThatMeetsAnUnfilledLogAmongItsRowsIsNotRunAgain(t *testing.T) {
 		c.refused(query, 1297, "try again")
 		c.must(query)
 	}
+}
+
+func TestANodeThatIsFillingInItsLogGivesNoPartOfItForTheWhole(t *testing.T) {
+	node := &flooredNode{Node: newNode(t)}
+	c := serve(t, Options{Node: node}).withTable()
+	leftCommit(c)
+	for _, query := range []string{
+		"SELECT COUNT(*) FROM relaychain_log WHERE kind = 'delete'",
+		"SELECT MIN(position) FROM relaychain_log",
+		"SELECT position FROM relaychain_log WHERE position >= 1",
+		"SELECT position FROM relaychain_log ORDER BY position DESC",
+		"SELECT position FROM relaychain_log WHERE position < 3 ORDER BY position DESC LIMIT 1",
+	} {
+		whole := c.ask(query)
+		node.filling.Store(true)
+		node.stuck.Store(true)
+		c.refused(query, 1297, "yet to fill in")
+		node.stuck.Store(false)
+		c.refused(query, 1297, "try again")
+		c.expect(query, whole)
+	}
+}
+
+func TestANodeThatIsFillingInItsLogGivesItsLastChange(t *testing.T) {
+	node := &flooredNode{Node: newNode(t), filled: 1}
+	c := serve(t, Options{Node: node}).withTable()
+	leftCommit(c)
+	node.filling.Store(true)
+	node.stuck.Store(true)
+	c.expect("SELECT kind FROM relaychain_log ORDER BY position DESC LIMIT 1", "delete")
+	c.refused("SELECT kind FROM relaychain_log ORDER BY position DESC LIMIT 2", 1297, "yet to fill in")
 }
