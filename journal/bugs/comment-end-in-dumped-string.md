@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of SQL clients, at adbe729.
 
@@ -11,12 +11,9 @@
 **Cause.** Dump tools put a view inside `/*!50001 ... */`. The parser ends such a comment at the first `*/`, even within
 a string.
 
-**Fix.** None, and none was tried.
+**Fix.** `lengthOfCode` finds the true end, past strings, quoted names and inner comments. If that is not the first `*/`,
+both delimiters become spaces, so that offsets into the text stay right. Other comments reach the parser as before.
 
-**Test.** `TestADumpedViewMayHaveTheEndOfACommentInAString` in `internal/sql/server/dumpedviews_test.go`, an expected
-failure.
+**Test.** `TestADumpedViewMayHaveTheEndOfACommentInAString` in `internal/sql/server/dumpedviews_test.go`.
 
-**Cost.** None.
-
-**Known issue.** A view with `*/` inside a string cannot be loaded from a dump: the load stops with error 1064. Write
-`CONCAT('*', '/')`.
+**Cost.** The rest of the statement is scanned again after each such comment, so a statement may have 64 of them.

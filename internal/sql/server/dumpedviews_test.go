@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestAViewMeansTheSameAfterADumpAndALoadElsewhere(t *testing.T) {
@@ -80,6 +78,17 @@ func TestARestatedViewKeepsTheNamesOfItsColumns(t *testing.T) {
 func TestADumpedViewMayHaveTheEndOfACommentInAString(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("/*!50001 CREATE VIEW plain AS SELECT '*' AS x */")
-	answer := c.ask("/*!50001 CREATE VIEW v AS SELECT '*/' AS x */")
-	knownbug.Open(t, "comment-end-in-dumped-string", func(t require.TestingT) { require.Empty(t, answer) })
+	for _, view := range []struct{ create, want string }{
+		{"/*!50001 CREATE VIEW v AS SELECT '*/' AS x */", "*/"},
+		{"/*!50001 CREATE*/ /*!50013 SQL SECURITY DEFINER */ /*!50001 VIEW v AS SELECT 'a''*/;', \"/*\" AS `*/` */", "a'*/;,/*"},
+		{`/*!50001 CREATE VIEW v AS SELECT '\'*/' AS x*/ /*!99999 it's skipped */ /*!50001 , '*/*' AS y */`, "'*/,*/*"},
+		{"/*! CREATE VIEW v AS SELECT 2 /* it's two */ * 3 */", "6"},
+	} {
+		c.must(view.create)
+		c.expect("SELECT * FROM v", view.want)
+		shown, _, _ := strings.Cut(strings.TrimPrefix(c.ask("SHOW CREATE VIEW v"), "v,"), ",utf8mb4")
+		c.must("DROP VIEW v", "/*!50001 "+shown+" */")
+		c.expect("SELECT * FROM v", view.want)
+		c.must("DROP VIEW v")
+	}
 }

@@ -19,21 +19,72 @@ func settleVersionComments(text string, options sqlparser.ParserOptions) string 
 		return text
 	}
 	var settled strings.Builder
+	for range maxRescans {
+		var rescan bool
+		if text, rescan = settleUntilMisread(&settled, text, options); !rescan {
+			break
+		}
+	}
+	return settled.String() + text
+}
+
+// maxRescans bounds the comments of one statement that the scanner would end too early.
+const maxRescans = 64
+
+// settleUntilMisread writes the beginning of text to settled, and returns the rest. It stops after a comment that the
+// scanner ends too early, at a */ in a string or at the end of an inner comment. That one loses its delimiters.
+func settleUntilMisread(
+	settled *strings.Builder,
+	text string,
+	options sqlparser.ParserOptions,
+) (rest string, misread bool) {
 	scanner, copied := lex.NewScanner(text, options), 0
 	scanner.SkipSpecialComments = true
 	for {
 		kind, value := scanner.Scan()
 		if kind == 0 || kind == ';' || kind == sqlparser.LEX_ERROR {
-			return settled.String() + text[copied:]
+			return text[copied:], false
 		}
 		if kind != sqlparser.COMMENT || !strings.HasPrefix(string(value), "/*") {
 			continue
 		}
 		body, end := strings.TrimLeft(string(value[1:]), "*"), min(scanner.Position-1, len(text))
-		if at := strings.LastIndex(text[copied:end], "/*"+body); at >= 0 {
-			settled.WriteString(text[copied:copied+at] + "/*" + settleComment(body))
-			copied += at + len("/*") + len(body)
+		at := strings.LastIndex(text[copied:end], "/*"+body)
+		if at < 0 {
+			continue
 		}
+		settled.WriteString(text[copied : copied+at])
+		start := copied + at + len("/*")
+		copied = start + len(body)
+		body = settleComment(body)
+		if code, runs := strings.CutPrefix(
+			body,
+			"!",
+		); runs &&
+			strings.ContainsAny(strings.TrimSuffix(code, "*/"), "'\"`*") {
+			if more := lengthOfCode(text[start:]) - (copied - start); more > 0 {
+				code += text[copied : copied+more]
+				settled.WriteString("   " + strings.TrimSuffix(code, "*/") + "  ")
+				return text[copied+more:], true
+			} else if more < 0 { // a quote that never ends, which the parser will refuse
+				return "/*" + body + text[copied:], false
+			}
+		}
+		settled.WriteString("/*" + body)
+	}
+}
+
+// lengthOfCode finds where a comment that holds SQL ends, with its */. It is 0 if it does not.
+func lengthOfCode(text string) int {
+	for at := 0; ; {
+		found := QuotedOrComment.FindStringIndex(text[at:])
+		if found == nil {
+			return 0
+		}
+		if strings.HasPrefix(text[at+found[0]:], "*/") {
+			return at + found[0] + len("*/")
+		}
+		at += found[1]
 	}
 }
 
