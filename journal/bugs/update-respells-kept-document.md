@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of SQL, as a lead. 9cc68fa did not have it.
 
@@ -10,14 +10,12 @@
 
 **Cause.** Such a `CASE` gives a text, as in MySQL, and the column read that anew, with a double for the decimal.
 
-**Fix.** A document that is set to its own text stays.
+**Fix.** When an `IF`, `CASE`, `IFNULL` or `COALESCE` is assigned to a JSON column, each branch is converted by itself, so
+`ELSE j` stays a document (`functions.KeepingDocuments`).
 
-**What is left.** The fix goes by the text, so `SET j = '[1.50]'` over `JSON_ARRAY(1.50)` now changes no row. MySQL 9.6 counts it, and stores `[1.5]`,
-as adbe729a did. An independent, model-run test found that, and no fix was tried. The number is the same, and the old fault rewrote rows that were to stay.
+The first fix kept a document that was set to its own text. So `SET j = '[1.50]'` over `JSON_ARRAY(1.50)` changed no row, where
+MySQL stores `[1.5]`. Where a value came from decides, and its text cannot tell that.
 
-**Test.** `TestADocumentThatIsSetToItsOwnTextStays` in `internal/sql/compat/keptdocuments_test.go`, which fails without the fix. Its last case is the expected failure.
+**Test.** `TestADocumentThatIsSetToItsOwnTextStays` in `internal/sql/compat/keptdocuments_test.go`.
 
-**Cost.** An `UPDATE` that gives a text to a JSON column prints the old document once more.
-
-**Known issue.** An `UPDATE` that sets a JSON column to the very text of its document changes no row, so a decimal such as 1.50 stays. MySQL counts
-the row, and stores 1.5. Assign `CAST(text AS JSON)`.
+**Cost.** None.

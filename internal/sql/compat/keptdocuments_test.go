@@ -14,9 +14,13 @@ func TestADocumentThatIsSetToItsOwnTextStays(t *testing.T) {
 		afterWrite(update, "SELECT j FROM t ORDER BY id", `[2]; [1.50]; "4"`),
 		afterWrite("UPDATE t SET j = '4' WHERE id = 3", "SELECT JSON_TYPE(j) FROM t WHERE id = 3", "INTEGER"),
 		afterWrite("UPDATE t SET j = CAST('[1.50]' AS JSON) WHERE id = 2", "SELECT j FROM t WHERE id = 2", "[1.5]"),
-		compattest.Case{
-			Setup: []string{"UPDATE t SET j = '[1.50]' WHERE id = 2"}, Query: "SELECT j FROM t WHERE id = 2", Want: "[1.5]",
-			OpenBug: "update-respells-kept-document",
-		},
+		afterWrite("UPDATE t SET j = '[1.50]' WHERE id = 2", "SELECT j FROM t WHERE id = 2", "[1.5]"),
+		afterWrite("UPDATE t SET j = IF(id = 1, '[2.50]', j)", "SELECT j FROM t ORDER BY id", `[2.5]; [1.50]; "4"`),
+		afterWrite("UPDATE t SET j = COALESCE(j, '{}')", "SELECT j FROM t ORDER BY id", `[1]; [1.50]; "4"`),
+		afterWrite("UPDATE t SET j = IFNULL(IF(id = 1, NULL, j), '{}')", "SELECT j FROM t ORDER BY id", `{}; [1.50]; "4"`),
+		afterWrite("UPDATE t SET j = IF(id > 1, IF(id = 3, '5', j), NULL)", "SELECT j FROM t ORDER BY id", `NULL; [1.50]; 5`),
+		afterWrite("INSERT INTO t VALUES (2, '[]') ON DUPLICATE KEY UPDATE j = IF(id = 1, '[]', j)",
+			"SELECT j FROM t WHERE id = 2", "[1.50]"),
+		asked("UPDATE t SET j = IF(id = 1, 'no document', j)", "error"),
 	)
 }

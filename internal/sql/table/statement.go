@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
@@ -216,6 +217,9 @@ func newAssignment(ctx *sql.Context, c *coder, column int, value sql.Expression)
 		call, ok := e.(*function.LastInsertId)
 		return ok && call.Child != nil
 	})
+	if types.IsJSON(c.layout.Columns[column].Codec.Type) {
+		value = functions.KeepingDocuments(ctx, value)
+	}
 	a.value, err = execution.AsItRuns(ctx, value)
 	return a, err
 }
@@ -238,8 +242,6 @@ func (s *statement) assigned(ctx *sql.Context, c *coder, a assignment, row, own 
 	// A text that is there already stays, since Dolt stores any character in any column.
 	if text, isText := value.(string); isText && own[a.column] == text {
 		return text, nil
-	} else if document, isJSON := own[a.column].(sql.JSONWrapper); isText && isJSON && isSameValue(ctx, document, text) {
-		return document, nil // whose decimals would be read again as doubles
 	}
 	return c.Fit(ctx, a.column, value, scalar.SourceType(ctx, a.value))
 }
