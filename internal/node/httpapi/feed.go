@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -30,14 +32,18 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 	}
 	timeout := time.NewTimer(q.Wait)
 	defer timeout.Stop()
+	task := &turns.Task{User: RightsOf(r.Context()).Name, Kind: turns.Feed}
+	ctx := turns.With(r.Context(), task)
 	for {
+		_ = turns.Await(ctx) // a request whose client has gone ends below
 		changed := s.opts.Node.Changed()
 		need := repo.Need{History: q.Rows, HistoryAfter: q.After}
-		page, err := s.readPage(r.Context(), q, need, fromOldest)
+		page, err := s.readPage(ctx, q, need, fromOldest)
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok && s.lacksLog(pruned).Status != http.StatusGone {
 			need.Log, need.LogAfter = true, pruned.After
-			page, err = s.readPage(r.Context(), q, need, fromOldest)
+			page, err = s.readPage(ctx, q, need, fromOldest)
 		}
+		task.End()
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
 			return page, s.lacksLog(pruned)
 		}
@@ -144,7 +150,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 	}
 	scanned := 0
 	for event, err := range events {
-		if err != nil {
+		if err = cmp.Or(err, turns.Step(ctx)); err != nil {
 			return page, err
 		}
 		shown, selected := q.show(event)

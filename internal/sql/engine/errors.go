@@ -33,6 +33,8 @@ var (
 	errTooOld     = errors.New("the transaction reached the maximum age")
 	errPanic      = errors.New("internal error")
 	errAfterWrite = errors.New("the statement then failed")
+	errOverloaded = mysql.NewSQLError(erTemporary, mysql.SSUnknownSQLState,
+		"the node is overloaded with long queries; it is safe to try again, later or on another node")
 )
 
 // mayHaveWritten picks the errors that no other may replace.

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -88,7 +89,7 @@ type gatekeeper struct{}
 
 func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIter, error) {
 	// Joins and recursion build a node for each row, and may never reach a table, which would notice this.
-	if err := ctx.Err(); err != nil {
+	if err := turns.SmallStep(ctx); err != nil {
 		return nil, err
 	}
 	s := sessionOf(ctx)

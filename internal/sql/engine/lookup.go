@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
@@ -22,6 +23,9 @@ type lookups struct {
 	scanner fastpath.Scanner
 	// context serves them all. Its query and time are those of the first, and none of them uses either.
 	context *sql.Context
+	// parent is the context that it was made from.
+	parent context.Context
+	task   turns.Task
 	// questions and selects count those that SHOW STATUS does not have yet.
 	questions, selects int
 	// send takes the batches of the one that runs. killed is nil until that is listed as a process.
@@ -53,9 +57,10 @@ func (s *Session) Lookup(
 	}
 	s.lookups.send = send
 	defer s.endLookup()
-	if s.lookups.context == nil || s.lookups.context.Context != ctx {
-		s.lookups.context = s.Context(ctx)
+	if s.lookups.parent != ctx {
+		s.lookups.parent, s.lookups.context = ctx, s.Context(turns.With(ctx, &s.lookups.task))
 	}
+	s.lookups.task.Restart()
 	s.current.params = params
 	err = s.settle(s.lookups.context, func(ctx *sql.Context) (err error) {
 		if (admission{s}).checkPosition(ctx) != nil {
@@ -145,7 +150,7 @@ func (l lookupSource) GoesOn() error {
 	if l.s.lookups.killed.Load() {
 		return context.Canceled
 	}
-	return l.s.lookups.context.Err()
+	return turns.Step(l.s.lookups.context)
 }
 
 func (l lookupSource) LastWrite() int64 { return int64(l.s.lastWrite) }

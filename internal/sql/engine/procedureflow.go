@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/base/turns"
 )
 
 // jump is the error with which a statement goes on elsewhere: after the block that it exits, or after or at the start of
@@ -20,7 +22,7 @@ func (j jump) Error() string { return "the procedure has no label " + j.label }
 
 // statements runs each, and gives what fails to the handlers. Its own error is a jump or a fatal.
 func (r *procedureRun) statements(in *block, all sqlparser.Statements) error {
-	if err := r.ctx.Err(); err != nil { // a loop may have no statement
+	if err := turns.SmallStep(r.ctx); err != nil { // a loop may have no statement
 		return fatal{err}
 	}
 	for _, statement := range all {

@@ -14,6 +14,7 @@ import (
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
@@ -111,7 +112,7 @@ func (st *statementState) encode(
 			size < fastpath.BatchBytes && len(batch.Rows) < fastpath.BatchRows {
 			continue
 		}
-		if err := errors.Join(ctx.Err(), send(batch)); err != nil {
+		if err := errors.Join(turns.Step(ctx), send(batch)); err != nil {
 			return nil, err
 		}
 		batch, size = &sqltypes.Result{Fields: batch.Fields}, 0

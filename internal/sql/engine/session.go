@@ -95,6 +95,7 @@ func (e *Engine) NewSession(client Client) *Session {
 	s := &Session{engine: e, client: client, ended: make(chan struct{})}
 	s.namedLocks = namedLocks{node: e.config.Node, table: &e.locks, all: e.locks.Of(0)}
 	s.namedLocks.holder = namedlock.Holder{Connection: client.ID}
+	s.lookups.task.User = client.User
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -167,7 +168,19 @@ func (s *Session) inTransaction(
 	defer s.current.share.End()
 	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
 	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
+	task := s.newTask(stop)
+	defer task.End()
+	ctx = turns.With(ctx, task)
+	_ = turns.Join(ctx) // body sees an ended context for itself
 	return s.settle(s.Context(ctx), body)
+}
+
+// newTask is for the statement that has entered. Only a query is shed, since nothing is lost with it.
+func (s *Session) newTask(stop context.CancelCauseFunc) *turns.Task {
+	if !s.current.meant.IsQuery() {
+		return &turns.Task{User: s.client.User, Kind: turns.Write}
+	}
+	return &turns.Task{User: s.client.User, Kind: turns.Read, Shed: func() { stop(errOverloaded) }}
 }
 
 // enter checks that the session may go on, and makes sure that there is a transaction.
@@ -241,7 +254,7 @@ func (s *Session) explain(ctx *sql.Context, err error) error {
 		return s.Undelivered(err)
 	case cause == nil || mayHaveWritten(err) || errors.Is(err, errPanic) || reportsRollback(err):
 		return err
-	case errors.Is(cause, errExecutionTime), errors.Is(cause, limits.ErrMemory):
+	case errors.Is(cause, errExecutionTime), errors.Is(cause, limits.ErrMemory), errors.Is(cause, errOverloaded):
 		return cause
 	case errors.Is(cause, context.DeadlineExceeded):
 		return s.engine.tooOld()

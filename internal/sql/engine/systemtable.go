@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -183,7 +184,7 @@ func pull(ctx *sql.Context, all rows) *pulledRows {
 }
 
 func (p *pulledRows) Next(ctx *sql.Context) (sql.Row, error) {
-	for ctx.Err() == nil {
+	for turns.SmallStep(ctx) == nil {
 		row, err, more := p.next()
 		if !more {
 			return nil, io.EOF

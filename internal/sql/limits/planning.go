@@ -9,6 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+
+	"github.com/relaychain/relaychain/internal/base/turns"
 )
 
 // A plan may use one part in many places, such as a table of a WITH, or the operand of a BETWEEN. A rule of the
@@ -53,7 +55,7 @@ func unlessStopped(apply analyzer.RuleFunc) analyzer.RuleFunc {
 		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
 		flags *sql.QueryFlags,
 	) (sql.Node, transform.TreeIdentity, error) {
-		if err := ctx.Err(); err != nil {
+		if err := turns.SmallStep(ctx); err != nil {
 			return nil, transform.SameTree, err
 		}
 		return apply(ctx, a, root, scope, selector, flags)

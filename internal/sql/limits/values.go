@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
 
@@ -48,7 +49,7 @@ func claim(ctx *sql.Context, size int64) error {
 	if !ok || size < smallValue {
 		return nil
 	}
-	if err := ctx.Err(); err != nil {
+	if err := turns.SmallStep(ctx); err != nil {
 		return err
 	}
 	return session.Share().Claim(size)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
@@ -272,6 +273,7 @@ func (r *Rows) Field(i int) []byte { return r.row.At(r.outputs[i].place) }
 
 // Next implements sql.RowIter. It leaves virtual columns to the engine.
 func (r *Rows) Next(ctx *sql.Context) (_ sql.Row, err error) {
+	err = turns.SmallStep(ctx)
 	for found := false; err == nil; {
 		switch {
 		case found:

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -147,6 +148,9 @@ func (t Tree) Addr(ctx context.Context, name string) (chunk.Addr, error) {
 
 // child loads the node under entry i. Since levels fall by one and counts add up, no walk can loop or lose its place.
 func (s Source) child(ctx context.Context, parent *Node, i int) (*Node, error) {
+	if parent.level == 1 {
+		_ = turns.Step(ctx) // an ended context fails only the reads that miss the cache
+	}
 	addr := chunk.Addr(parent.values.at(i))
 	n, err := s.node(ctx, addr, parent.level == 1)
 	if err != nil {

@@ -1,0 +1,113 @@
+// Package turns keeps clients' work from delaying replication, Raft and short reads.
+//
+// Long work calls Step as it goes, and so takes turns in half as many slots as Go has processors. Give a node twice as
+// many processors as it has cores. A slot lapses if its holder blocks or ends, so no wait can deadlock on one.
+package turns
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	leastQuantum = 500 * time.Microsecond
+	quantum      = 2 * time.Millisecond
+	smallPerStep = 16
+	// longAfter is the work from which a task is long.
+	longAfter = 10 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+func now() time.Duration { return time.Since(processStart) }
+
+// Kind is a sort of work that should not queue behind the other sorts.
+type Kind uint8
+
+// The kinds. A write has its own since others may wait for what it holds.
+const (
+	Read Kind = iota
+	Write
+	Feed
+)
+
+// Task is one statement or request. Several goroutines may work on it at once.
+type Task struct {
+	// Each user's work of each kind gets an equal share of the turns, for its short tasks and again for its long ones.
+	User string
+	Kind Kind
+	// Shed, if not nil, must end the task's context. It is called if the task becomes long when too many are.
+	Shed func()
+
+	// ends is when the present turn does. It is zero until the first has begun.
+	ends atomic.Int64
+	// worked is the length of all turns that have ended.
+	worked atomic.Int64
+}
+
+type taskKey struct{}
+
+// With returns a context whose Steps are those of t.
+func With(ctx context.Context, t *Task) context.Context { return context.WithValue(ctx, taskKey{}, t) }
+
+// Restart makes t stand for new work, so that very short requests need not each have a Task and a context.
+func (t *Task) Restart() {
+	t.ends.Store(0)
+	t.worked.Store(0)
+}
+
+// Step may wait for the next turn of ctx's task, if it has one, and returns ctx.Err(). A loop that can run for long
+// calls it at least every 100 µs, in place of ctx.Err. It costs about 50 ns.
+func Step(ctx context.Context) error {
+	t, found := ctx.Value(taskKey{}).(*Task)
+	if !found {
+		return ctx.Err()
+	}
+	switch ends := time.Duration(t.ends.Load()); {
+	case ends == 0:
+		t.ends.Store(int64(now() + leastQuantum))
+	case now() >= ends:
+		length := quantum
+		worked := time.Duration(t.worked.Add(int64(length)))
+		long := worked >= longAfter
+		if long && worked-length < longAfter && t.Shed != nil && waiting.isFullFor(t.lane(long)) {
+			t.Shed()
+		}
+		t.await(ctx, long)
+	}
+	return ctx.Err()
+}
+
+// SmallStep is Step for a loop over rows or the like, whose passes may cost little more than a Step does.
+func SmallStep(ctx context.Context) error {
+	if rand.Uint32()%smallPerStep != 0 { //nolint:gosec // cheaper than a count that goroutines share
+		return ctx.Err()
+	}
+	return Step(ctx)
+}
+
+// Join comes before work that is short by itself, but of which there may be any amount. While others wait for their
+// turns, so does it.
+func Join(ctx context.Context) error {
+	if waiting.length.Load() == 0 {
+		return Step(ctx)
+	}
+	return Await(ctx)
+}
+
+// Await is Join for work of which one event may wake thousands at once, when the queue is still empty.
+func Await(ctx context.Context) error {
+	if t, found := ctx.Value(taskKey{}).(*Task); found {
+		t.await(ctx, false)
+	}
+	return ctx.Err()
+}
+
+func (t *Task) await(ctx context.Context, long bool) {
+	waiting.await(ctx, t, t.lane(long))
+	t.ends.Store(int64(now() + quantum))
+}
+
+func (t *Task) lane(long bool) laneKey { return laneKey{t.User, t.Kind, long} }
