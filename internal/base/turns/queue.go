@@ -3,23 +3,17 @@ package turns
 import (
 	"container/list"
 	"context"
-	"maps"
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // longPerProcessor bounds the long reads that share one processor. Each then takes that many times as long.
 const longPerProcessor = 128
 
-// waiting is the process's queue.
-var waiting = queue{lanes: map[laneKey]*lane{}, holders: map[*Task]time.Duration{}}
-
-type waiter struct {
-	task *Task
-	turn chan struct{}
-}
+// waiting is the process's queue. It has two bells, since with one dispatcher a processor often ended its turn while
+// that ran on another, and went to sleep.
+var waiting = queue{lanes: map[laneKey]*lane{}, bells: []bell{openBell(), openBell()}}
 
 type laneKey struct {
 	user string
@@ -43,15 +37,14 @@ type queue struct {
 	mu    sync.Mutex
 	lanes map[laneKey]*lane
 	order list.List
-	// holders has the time at which each slot lapses.
-	holders  map[*Task]time.Duration
-	watching bool
+	// bells are those that no dispatcher has. While there is a waiter, there is a dispatcher.
+	bells []bell
 }
 
 // await returns when the caller's turn has come, or ctx has ended.
-func (q *queue) await(ctx context.Context, t *Task, key laneKey) {
+func (q *queue) await(ctx context.Context, key laneKey) {
 	turn := make(chan struct{})
-	l, place := q.add(key, waiter{t, turn})
+	l, waiter := q.add(key, turn)
 	select {
 	case <-turn:
 	case <-ctx.Done():
@@ -60,12 +53,12 @@ func (q *queue) await(ctx context.Context, t *Task, key laneKey) {
 		select {
 		case <-turn:
 		default:
-			q.remove(l, place)
+			q.remove(l, waiter)
 		}
 	}
 }
 
-func (q *queue) add(key laneKey, w waiter) (*lane, *list.Element) {
+func (q *queue) add(key laneKey, turn chan struct{}) (*lane, *list.Element) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lanes[key]
@@ -73,11 +66,12 @@ func (q *queue) add(key laneKey, w waiter) (*lane, *list.Element) {
 		l = &lane{key: key}
 		l.place, q.lanes[key] = q.order.PushBack(l), l
 	}
+	if last := len(q.bells) - 1; last >= 0 {
+		go q.dispatch(q.bells[last])
+		q.bells = q.bells[:last]
+	}
 	q.length.Add(1)
-	place := l.waiters.PushBack(w)
-	delete(q.holders, w.task)
-	q.fill()
-	return l, place
+	return l, l.waiters.PushBack(turn)
 }
 
 func (q *queue) remove(l *lane, waiter *list.Element) {
@@ -88,35 +82,38 @@ func (q *queue) remove(l *lane, waiter *list.Element) {
 	}
 }
 
-// fill gives out the slots that are free or have lapsed.
-func (q *queue) fill() {
-	maps.DeleteFunc(q.holders, func(_ *Task, lapses time.Duration) bool { return now() > lapses })
-	for q.order.Len() > 0 && len(q.holders) < max(1, runtime.GOMAXPROCS(0)/2) {
-		l := q.order.Front().Value.(*lane)
-		q.order.MoveToBack(l.place)
-		first := l.waiters.Front()
-		w := first.Value.(waiter)
-		q.holders[w.task] = now() + 2*quantum
-		close(w.turn)
-		q.remove(l, first)
-	}
-	if q.order.Len() > 0 && !q.watching {
-		q.watching = true
-		time.AfterFunc(quantum, func() {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			q.watching = false
-			q.fill()
-		})
+// dispatch gives out turns whenever a processor has nothing else to do, until nobody waits.
+func (q *queue) dispatch(b bell) {
+	for more := true; more; {
+		began := now()
+		b.awaitIdleness()
+		// Work that takes no turns, such as point reads, may leave no processor idle. The queue still gets a share.
+		owed := min(int((now()-began)/(leastShare*quantum())), mostOwed)
+		more = q.release(1+max(idleProcessors(), owed), b)
 	}
 }
 
-// End frees t's slot at once.
-func (t *Task) End() {
-	waiting.mu.Lock()
-	defer waiting.mu.Unlock()
-	delete(waiting.holders, t)
-	waiting.fill()
+const (
+	// One part in leastShare of a processor's time goes to the queue, in up to mostOwed turns at once.
+	leastShare = 4
+	mostOwed   = 8
+)
+
+// release lets up to count waiters go on, and reports whether any are left. If not, it takes the bell back.
+func (q *queue) release(count int, b bell) (more bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for ; count > 0 && q.order.Len() > 0; count-- {
+		l := q.order.Front().Value.(*lane)
+		q.order.MoveToBack(l.place)
+		first := l.waiters.Front()
+		close(first.Value.(chan struct{}))
+		q.remove(l, first)
+	}
+	if more = q.order.Len() > 0; !more {
+		q.bells = append(q.bells, b)
+	}
+	return more
 }
 
 // isFullFor reports whether a lane of long reads has its share of all that the process takes.

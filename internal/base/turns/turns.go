@@ -1,20 +1,29 @@
 // Package turns keeps clients' work from delaying replication, Raft and short reads.
 //
-// Long work calls Step as it goes, and so takes turns in half as many slots as Go has processors. Give a node twice as
-// many processors as it has cores. A slot lapses if its holder blocks or ends, so no wait can deadlock on one.
+// Go has no priorities: a goroutine keeps its processor for 10 ms, and the network is looked at only when a processor
+// has nothing else to run. So long work calls Step as it goes. After each quantum, unless a processor is idle, that
+// puts it in a queue, which it leaves when a processor has run all else that was ready, and has polled the network.
+//
+// A turn is not owned, and is never given back. Work that blocks just leaves its processor to the next in the queue,
+// so no wait for a client, a lock or another node has to be marked, and none can deadlock on a turn.
+//
+// The processors belong to the process, and so does the queue. journal/taking-turns.md has the measurements.
 package turns
 
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	leastQuantum = 500 * time.Microsecond
-	quantum      = 2 * time.Millisecond
-	smallPerStep = 16
+	// pollInterval is how often some processor of a busy process ends a turn, and so attends to the network.
+	pollInterval = 250 * time.Microsecond
+	// Turns are kept long enough to dwarf their cost, and short enough for what waits behind one.
+	leastQuantum, mostQuantum = 500 * time.Microsecond, 4 * time.Millisecond
+	smallPerStep              = 16
 	// longAfter is the work from which a task is long.
 	longAfter = 10 * time.Millisecond
 )
@@ -22,6 +31,10 @@ const (
 var processStart = time.Now()
 
 func now() time.Duration { return time.Since(processStart) }
+
+func quantum() time.Duration {
+	return min(max(time.Duration(runtime.GOMAXPROCS(0))*pollInterval, leastQuantum), mostQuantum)
+}
 
 // Kind is a sort of work that should not queue behind the other sorts.
 type Kind uint8
@@ -69,7 +82,7 @@ func Step(ctx context.Context) error {
 	case ends == 0:
 		t.ends.Store(int64(now() + leastQuantum))
 	case now() >= ends:
-		length := quantum
+		length := quantum()
 		worked := time.Duration(t.worked.Add(int64(length)))
 		long := worked >= longAfter
 		if long && worked-length < longAfter && t.Shed != nil && waiting.isFullFor(t.lane(long)) {
@@ -106,8 +119,12 @@ func Await(ctx context.Context) error {
 }
 
 func (t *Task) await(ctx context.Context, long bool) {
-	waiting.await(ctx, t, t.lane(long))
-	t.ends.Store(int64(now() + quantum))
+	if waiting.length.Load() > 0 || idleProcessors() <= 0 {
+		waiting.await(ctx, t.lane(long))
+	}
+	// Turns of one length would stay in step, and end on all processors at once.
+	length := quantum()
+	t.ends.Store(int64(now() + length/2 + rand.N(length))) //nolint:gosec // no secret
 }
 
 func (t *Task) lane(long bool) laneKey { return laneKey{t.User, t.Kind, long} }

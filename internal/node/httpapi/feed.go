@@ -32,8 +32,7 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 	}
 	timeout := time.NewTimer(q.Wait)
 	defer timeout.Stop()
-	task := &turns.Task{User: RightsOf(r.Context()).Name, Kind: turns.Feed}
-	ctx := turns.With(r.Context(), task)
+	ctx := turns.With(r.Context(), &turns.Task{User: RightsOf(r.Context()).Name, Kind: turns.Feed})
 	for {
 		_ = turns.Await(ctx) // a request whose client has gone ends below
 		changed := s.opts.Node.Changed()
@@ -43,7 +42,6 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 			need.Log, need.LogAfter = true, pruned.After
 			page, err = s.readPage(ctx, q, need, fromOldest)
 		}
-		task.End()
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
 			return page, s.lacksLog(pruned)
 		}

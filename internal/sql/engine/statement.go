@@ -168,9 +168,7 @@ func (s *Session) inTransaction(
 	defer s.current.share.End()
 	s.activity.begin(statement.Text, s.GetCurrentDatabase(), cancel)
 	defer func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }()
-	task := s.newTask(stop)
-	defer task.End()
-	ctx = turns.With(ctx, task)
+	ctx = turns.With(ctx, s.newTask(stop))
 	_ = turns.Join(ctx) // body sees an ended context for itself
 	return s.settle(s.Context(ctx), body)
 }
