@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -125,7 +126,7 @@ func (in *insertion) fromValues(ctx *sql.Context, source *plan.Values, columns [
 				return err
 			}
 		}
-		if err := ctx.Err(); err != nil {
+		if err := turns.SmallStep(ctx); err != nil {
 			return err
 		}
 		if err := in.add(ctx, row, nil); err != nil {

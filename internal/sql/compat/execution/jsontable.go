@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
@@ -89,7 +90,7 @@ func (s jsonSource) appendRows(
 	ctx *sql.Context, rows []sql.Row, outer sql.Row, value jsondoc.Value,
 ) (_ []sql.Row, err error) {
 	for i, match := range s.path.Values(value) {
-		if err := ctx.Err(); err != nil {
+		if err := turns.SmallStep(ctx); err != nil {
 			return nil, err
 		}
 		row, before := slices.Clone(outer), len(rows)

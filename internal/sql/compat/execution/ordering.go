@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
@@ -59,7 +60,7 @@ func sortStably[T any](ctx *sql.Context, o ordering, items []T, valuesOf func(T)
 			return 0
 		}
 		order, err := o.compare(ctx, valuesOf(a), valuesOf(b))
-		failure = cmp.Or(err, ctx.Err())
+		failure = cmp.Or(err, turns.SmallStep(ctx))
 		return order
 	})
 	return failure

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/limits"
@@ -65,7 +66,7 @@ func stoppableOrder(order sql.SortConditions) sql.SortConditions {
 type stoppableKey struct{ sql.Expression }
 
 func (k stoppableKey) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	if err := ctx.Err(); err != nil {
+	if err := turns.SmallStep(ctx); err != nil {
 		return nil, err
 	}
 	return k.Expression.Eval(ctx, row)

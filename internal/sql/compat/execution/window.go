@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -87,7 +88,7 @@ func computeColumn(ctx *sql.Context, e sql.Expression, rows []sql.Row, set func(
 		}
 		for i := partition.Start; i < partition.End; i++ {
 			value, err := next(i)
-			if err = cmp.Or(err, ctx.Err()); err != nil {
+			if err = cmp.Or(err, turns.SmallStep(ctx)); err != nil {
 				return err
 			}
 			set(s.entries[i].origin, value)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/encodings"
+
+	"github.com/relaychain/relaychain/internal/base/turns"
 )
 
 // wildcards matches without taking memory, in at most as many steps as the lengths of pattern and text multiplied.
@@ -37,11 +39,11 @@ func (p wildcards) characterAt(text string, at int) (_ rune, size int, ok bool) 
 }
 
 func (p wildcards) matches(ctx context.Context, text string) (bool, error) {
-	const stepsPerCheck = 1 << 16
+	const stepsPerCheck = 1 << 12
 	// If the rest fails to match, only the last % needs to take another character. It has taken the text up to taken.
 	inPattern, inText, afterPercent, taken := 0, 0, -1, 0
 	for step := 1; ; step++ {
-		if step%stepsPerCheck == 0 && ctx.Err() != nil {
+		if step%stepsPerCheck == 0 && turns.Step(ctx) != nil {
 			return false, ctx.Err()
 		}
 		wanted, wantedSize, wants := p.characterAt(p.text, inPattern)

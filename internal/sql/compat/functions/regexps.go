@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/icu"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
@@ -106,7 +107,7 @@ func (s regexpSearch) matches(most int) [][]int {
 		}
 		found := s.FindAllStringSubmatchIndex(s.text, count)
 		release()
-		if s.args.fail(s.args.ctx.Err()); len(found) < count || count == most || s.args.err != nil {
+		if s.args.fail(turns.SmallStep(s.args.ctx)); len(found) < count || count == most || s.args.err != nil {
 			return found
 		}
 	}
@@ -148,7 +149,7 @@ type stoppableText struct {
 }
 
 func (t *stoppableText) ReadRune() (rune, int, error) {
-	if err := t.args.ctx.Err(); err != nil {
+	if err := turns.SmallStep(t.args.ctx); err != nil {
 		t.args.fail(err)
 		return 0, 0, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -396,7 +397,7 @@ func locating(sought, within int) func(*formulaArgs) any {
 				}
 				return at + 1
 			}
-			if at%1024 == 0 && a.ctx.Err() != nil {
+			if at%1024 == 0 && turns.Step(a.ctx) != nil {
 				return a.fail(a.ctx.Err())
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
@@ -168,7 +169,7 @@ func (t *joinTree) cheapestChain(ctx *sql.Context) ([]joinStep, error) {
 	beginnings = beginnings[:min(len(beginnings), maxBeginnings)]
 	for i := range beginnings {
 		for range t.members[1:] {
-			if err := ctx.Err(); err != nil {
+			if err := turns.SmallStep(ctx); err != nil {
 				return nil, err
 			}
 			beginnings[i] = t.extend(ctx, beginnings[i])

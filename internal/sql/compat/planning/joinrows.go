@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
@@ -233,7 +234,7 @@ func (r *pairs) Next(ctx *sql.Context) (sql.Row, error) {
 		copyEnd(r.row[r.rightAt:], right)
 		if holds, err := r.Eval(ctx, r.row); err != nil || sql.IsTrue(holds) {
 			r.matched = true
-			return slices.Clone(r.row[r.leftAt:]), cmp.Or(err, ctx.Err())
+			return slices.Clone(r.row[r.leftAt:]), cmp.Or(err, turns.SmallStep(ctx))
 		}
 	}
 }
@@ -242,7 +243,7 @@ func (r *pairs) Next(ctx *sql.Context) (sql.Row, error) {
 func copyEnd(dst, row sql.Row) { copy(dst, row[len(row)-len(dst):]) }
 
 func (r *pairs) advance(ctx *sql.Context) error {
-	if err := ctx.Err(); err != nil {
+	if err := turns.SmallStep(ctx); err != nil {
 		return err
 	}
 	left, err := r.lefts.Next(ctx)

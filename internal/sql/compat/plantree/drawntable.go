@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -60,5 +61,5 @@ func (r *drawnRows) Next(ctx *sql.Context) (row sql.Row, _ error) {
 		return nil, io.EOF
 	}
 	row, r.rest = r.rest[0], r.rest[1:]
-	return row.Copy(), ctx.Err()
+	return row.Copy(), turns.SmallStep(ctx)
 }
