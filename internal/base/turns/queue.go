@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // longPerProcessor bounds the long reads that share one processor. Each then takes that many times as long.
@@ -33,6 +34,8 @@ type lane struct {
 type queue struct {
 	// length counts the waiters. It changes under mu.
 	length atomic.Int64
+	// spent is about how long all turns have taken, however far they overran.
+	spent atomic.Int64
 
 	mu    sync.Mutex
 	lanes map[laneKey]*lane
@@ -85,10 +88,11 @@ func (q *queue) remove(l *lane, waiter *list.Element) {
 // dispatch gives out turns whenever a processor has nothing else to do, until nobody waits.
 func (q *queue) dispatch(b bell) {
 	for more := true; more; {
-		began := now()
+		began, spent := now(), q.spent.Load()
 		b.awaitIdleness()
 		// Work that takes no turns, such as point reads, may leave no processor idle. The queue still gets a share.
-		owed := min(int((now()-began)/(leastShare*quantum())), mostOwed)
+		due := (now()-began)/leastShare - time.Duration(q.spent.Load()-spent)
+		owed := min(max(int(due/quantum()), 0), mostOwed)
 		more = q.release(1+max(idleProcessors(), owed), b)
 	}
 }

@@ -83,6 +83,7 @@ func Step(ctx context.Context) error {
 		t.ends.Store(int64(now() + leastQuantum))
 	case now() >= ends:
 		length := quantum()
+		waiting.spent.Add(int64(now() - ends + length))
 		worked := time.Duration(t.worked.Add(int64(length)))
 		long := worked >= longAfter
 		if long && worked-length < longAfter && t.Shed != nil && waiting.isFullFor(t.lane(long)) {

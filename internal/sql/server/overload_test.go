@@ -32,7 +32,7 @@ func TestTooManyLongQueriesAreRefusedWhileShortOnesAreAnswered(t *testing.T) {
 		c.must("UPDATE t SET v = v + 1 WHERE id = 3")
 		hangUp()
 		for range clients - 1 {
-			<-ended
+			assert.Error(t, <-ended)
 		}
 	}
 }

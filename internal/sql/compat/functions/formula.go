@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/icu"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -283,7 +284,7 @@ func (c *FormulaCall) unrounded(ctx *sql.Context, row sql.Row) (_ any, err error
 		}
 		a.values = append(a.values, value)
 	}
-	if err := ctx.Err(); err != nil {
+	if err := turns.SmallStep(ctx); err != nil {
 		return nil, err
 	}
 	if c.Evaluate != nil {

@@ -216,6 +216,9 @@ type pairs struct {
 
 func (r *pairs) Next(ctx *sql.Context) (sql.Row, error) {
 	for {
+		if err := turns.SmallStep(ctx); err != nil {
+			return nil, err
+		}
 		if r.rights == nil {
 			if err := r.advance(ctx); err != nil {
 				return nil, err
@@ -234,7 +237,7 @@ func (r *pairs) Next(ctx *sql.Context) (sql.Row, error) {
 		copyEnd(r.row[r.rightAt:], right)
 		if holds, err := r.Eval(ctx, r.row); err != nil || sql.IsTrue(holds) {
 			r.matched = true
-			return slices.Clone(r.row[r.leftAt:]), cmp.Or(err, turns.SmallStep(ctx))
+			return slices.Clone(r.row[r.leftAt:]), cmp.Or(err, ctx.Err())
 		}
 	}
 }
@@ -243,9 +246,6 @@ func (r *pairs) Next(ctx *sql.Context) (sql.Row, error) {
 func copyEnd(dst, row sql.Row) { copy(dst, row[len(row)-len(dst):]) }
 
 func (r *pairs) advance(ctx *sql.Context) error {
-	if err := turns.SmallStep(ctx); err != nil {
-		return err
-	}
 	left, err := r.lefts.Next(ctx)
 	if err != nil {
 		return err
