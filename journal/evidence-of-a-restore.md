@@ -17,8 +17,8 @@ part of its evidence in the leader's memory. Each excuse held for more cases tha
 
 ## The rule
 
-The cursor has the source's last root for every kind of source, and the epoch and position of another cluster. `lineageOf` gives one of four grades:
-proven later, has the root, unknown, and broken. The root alone is no proof, since a delete leads back to an earlier root.
+The cursor has the source's last root for every kind of source, and the epoch and position of another cluster. `lineageOf` gives one of five grades:
+proven later, has the root, unknown, [unwatched](#a-collection-that-nobody-watched), and broken. The root alone is no proof, since a delete leads back to an earlier root.
 
 A restore undoes the latest changes. So a change is never suspect if its ref last changed before a commit or a new name that still stands. Of the rest:
 
@@ -27,9 +27,29 @@ A restore undoes the latest changes. So a change is never suspect if its ref las
 - A return, or a move back, pauses. Dolt rewrites a branch's working set when a user creates or forces it, and dates that by the second. A date after the
   cursor's shows a user and not a backup. That kept the old test of forcing a branch back during an outage, which would otherwise have paused.
 
+## A collection that nobody watched
+
+At first any collection made the lineage unknown, and so excused a delete or a rewrite. Three bugs came of that: [a restore that lost only new
+branches](bugs/q1-restore-looks-like-collection.md), [one that was then written to](bugs/restore-then-write-is-followed.md), and [a collected
+clone](bugs/upgraded-mirror-follows-collected-clone.md). The files are the same as after a user's changes, to the byte. But a directory is replaced while
+its server is down, and `dolt_gc()` closes no connection. So a collection now excuses a loss only to a leader whose connection has lasted since it
+last saw the database's state there (`continuity.go`). Otherwise any delete, force or known return pauses the mirror.
+
+| Option | Why not |
+|---|---|
+| Count any failed round as a break | A collection itself fails rounds: files go, and a long one holds up polls. A bot's deletes would then pause the mirror at an ordinary collection. So after a failure the client makes a call that no server knows, and keeps its connection if that is refused in the ordinary way |
+| Count only new connections | A proxy keeps the mirror's connection through a restart of Dolt. So its errors count too |
+| Keep one of Dolt's signed URLs, whose key dies with the process | It would outlast a cut link, but for 15 minutes at most, and no election, since it is a credential. It would also excuse a restore inside a running server during that cut |
+| Spare a ref that last changed before a commit that still stands, as the other grades do | After a restore, editors push `main` again and bots make their branches again. Then those stand, and the rest is lost |
+| Pause at any new name that the pruned log cannot vouch for | New work during an outage would pause the mirror. Such a name is still judged by its dates |
+
+The cost is availability. If a source both collects and deletes or forces during an outage or an election, an operator must run `--follow --yes`.
+Dolt collects by itself, so a long outage of a source with bots will often end so. `TestPausedPrimariesDoNotHoldUpDoltsCollection` met it at once: it
+froze the primaries with deletes unread, and collected. With a leader that stayed connected, 35 collections under a bot that deleted 314 branches paused nothing.
+
 ## What cannot be told
 
-A restore that is followed by new work and a collection, all before the mirror looks, leaves the bytes of a rewrite. It is followed. A branch that is
+A restore inside a running server that is followed by a collection, both between two polls, leaves the bytes of a rewrite and breaks no connection. It is followed. A branch that is
 deleted from a `file://` remote and pushed again at the same commit, with nothing else changed, leaves the bytes of a restore. It pauses.
 A branch that is forced back within the second of its last change, and then collected, leaves them too: with Dolt 2.3.0 the root and
 every table file equalled those of a restored and collected copy. It pauses as well.

@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 1
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a reading of the journal, and then an independent, model-run test of the Dolt connector and the change feed, at
 9cc68fa.
@@ -30,13 +30,12 @@ lacked it. So the cursor now notes whether its root has that ref, and a source t
 The cursor has one more field. An earlier release drops it, and a mirror gains it with its next entry. A source that is itself a
 clone has no such ref to lose: it can push its branches, delete them and collect, and then has the refs of its own clone.
 
-**What is left.** A restore that lost only new branches or tags, from a store that was collected. No mirror can tell it
+**A restore that lost only new branches or tags,** from a store that was collected, was left at first. The files do not tell it
 from a user's deletes. With Dolt 2.3.0, a collected store was copied. In the original a branch was created, given a
 commit and deleted, and `dolt_gc()` was run. Its root and every table file, in name and bytes, then equalled those of
 the copy, whether or not that was collected again. In other runs the files differed, with the same root, and with the
 same sizes where those were compared, so a difference is no evidence either. A server gives a client nothing but that
-root and those files. So a mirror must treat both alike. Pausing was the first design: it stopped mirrors whenever a bot
-cleaned up, and kept the deleted branch on every replica. `TestARestoreThatLostOnlyNewBranchesIsNotFollowed` is the
-expected failure.
-
-**Known issue.** If a mirror's source is restored from a copy made just after a collection, or is collected before the mirror looks, and the restore lost only new branches or tags, the mirror deletes those. If the source is itself a clone, the mirror also deletes the branches that another clone lacks, if that is collected and then served in its place. Stop the mirror before a restore; `relaychain undo` brings them back.
+root and those files. Pausing at every such delete was the first design: it stopped mirrors whenever a bot
+cleaned up. The connection does tell them apart, so the mirror now pauses after
+[a collection that it did not watch](../evidence-of-a-restore.md#a-collection-that-nobody-watched). That also covers the clone of a clone.
+`TestACollectionHidesNoRestoreFromAMirrorThatWasAway` in `continuity_test.go` was seen to fail without it.

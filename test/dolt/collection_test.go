@@ -50,6 +50,8 @@ func (f *followed) awaitLoud(detail, metric string) {
 		assert.True(c, slices.ContainsFunc(seen.Findings, func(finding httpapi.Finding) bool {
 			return finding.Fault && strings.Contains(finding.Detail, detail)
 		}), "%v", seen.Findings)
+		require.NotNil(c, seen.Cluster)
+		require.NotEmpty(c, seen.Cluster.Leader)
 		response, err := http.Get("http://" + f.cluster.Node(seen.Cluster.Leader).HTTP + "/metrics")
 		require.NoError(c, err)
 		defer response.Body.Close()
@@ -59,16 +61,16 @@ func (f *followed) awaitLoud(detail, metric string) {
 	}, time.Minute, 100*time.Millisecond)
 }
 
-func TestWhatDoltCollectedDuringAnOutageIsAGap(t *testing.T) {
+// A restore that was collected leaves the same files.
+func TestALossThatDoltCollectedDuringAnOutageNeedsConsent(t *testing.T) {
 	f := follow(t)
 	primaries := f.cluster.Nodes(status.Primary)
 	for i, undo := range [][]string{
 		{"CALL dolt_branch('-D', 'b')", "CALL dolt_gc()"},
-		{"CALL dolt_branch('-f', 'b', 'main')", "CALL dolt_gc('--full')"},
-		{"CALL dolt_branch('-D', 'b')", "CALL dolt_branch('b')", "CALL dolt_gc()", "CALL dolt_tag('later')"},
+		{"CALL dolt_branch('-f', 'b', 'main~1')", "CALL dolt_gc('--full')"},
+		{"CALL dolt_branch('-D', 'b')", "CALL dolt_branch('b', 'main~1')", "CALL dolt_gc()", "CALL dolt_tag('later')"},
 	} {
-		f.exec("CALL dolt_branch('-f', 'b')",
-			fmt.Sprintf("CALL `atlas/b`.dolt_commit('--allow-empty', '-m', 'Work %d')", i))
+		f.exec(fmt.Sprintf("CALL dolt_commit('--allow-empty', '-m', 'Work %d')", i), "CALL dolt_branch('-f', 'b')")
 		f.awaitSame(t)
 		gaps := f.gapCount()
 		for _, n := range primaries {
@@ -76,24 +78,23 @@ func TestWhatDoltCollectedDuringAnOutageIsAGap(t *testing.T) {
 		}
 		f.exec(undo...)
 		require.NoError(t, f.cluster.Start(t.Context(), primaries...))
+		f.awaitLoud("collected while the mirror was not connected", `relaychain_mirror_paused{database="atlas"} 1`)
+		mirror(t, primaries[0], "--follow", "--yes", "http://root@"+f.link.Addr()+"/atlas", "atlas")
 		f.awaitSame(t)
 		require.Eventually(t, func() bool { return f.gapCount() > gaps }, time.Minute, time.Millisecond)
 	}
 }
 
-func TestABranchThatWasForcedBackDuringAnOutageIsAGap(t *testing.T) {
+func TestABranchThatIsForcedBackBeforeACollectionIsAGap(t *testing.T) {
 	f := follow(t)
-	primaries := f.cluster.Nodes(status.Primary)
 	f.exec("CALL dolt_branch('b')", "CALL dolt_commit('--allow-empty', '-m', 'Work')", "CALL dolt_branch('-f', 'b', 'main')")
 	f.awaitSame(t)
 	gaps := f.gapCount()
 	// Dolt dates a branch by the second. Within that of its last change, going back leaves the bytes of a restore.
 	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-	for _, n := range primaries {
-		require.NoError(t, n.Stop())
-	}
+	f.link.Set(faultnet.Conditions{Delay: time.Second}) // so that the collection comes before the next poll
 	f.exec("CALL dolt_branch('-f', 'b', 'main~1')", "CALL dolt_gc('--full')")
-	require.NoError(t, f.cluster.Start(t.Context(), primaries...))
+	f.link.Heal()
 	f.awaitSame(t)
 	require.Eventually(t, func() bool { return f.gapCount() > gaps }, time.Minute, time.Millisecond)
 }
@@ -147,6 +148,7 @@ func TestAMirrorThatIsBehindIsLoud(t *testing.T) {
 func TestPausedPrimariesDoNotHoldUpDoltsCollection(t *testing.T) {
 	f := follow(t)
 	require.NoError(t, f.write(1, 0))
+	f.check() // a delete that a new leader found collected would pause the mirror
 	each := func(do func(*localcluster.Node) error) {
 		for _, n := range f.cluster.Nodes(status.Primary) {
 			require.NoError(t, do(n))

@@ -174,6 +174,7 @@ func (c *copier) resume(ctx context.Context) error {
 	if c.gap, err = readJSON[Gap](ctx, view, c.database, property.Gap); err != nil {
 		return err
 	}
+	server.continuity.noteState()
 	c.synced, c.reached = next, next.position
 	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at, last: c.bookmark.last}
 	return nil

@@ -151,7 +151,7 @@ func TestWhatACollectionTookIsAGapAndNoRestore(t *testing.T) {
 			d.Set(targets{topic: d.NewCommit("work")})
 			v.awaitLog("create topic")
 			log := []string{"create topic", want + ", gap"}
-			v.during(d, func() {
+			v.betweenRequests(d, func() {
 				undo(d)
 				d.Collect()
 				if writesAfter {

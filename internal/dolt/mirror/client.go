@@ -54,8 +54,9 @@ type client struct {
 	// follows tells a cluster that this is a lasting mirror, which must grow stale with it.
 	follows bool
 
-	contact *contact
-	pieces  *window
+	contact    *contact
+	continuity *continuity
+	pieces     *window
 	// isNode says that the source is a node of a cluster, which has a deadline for each answer. Like Root, it is set
 	// while nothing is fetched.
 	isNode bool
@@ -74,16 +75,18 @@ func dial(u url.URL, contact *contact) (*client, error) {
 	if u.Scheme == "https" {
 		transport, port = credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS12}), "443"
 	}
+	continuity := new(continuity)
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)),
 		grpc.WithTransportCredentials(transport), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: pollTimeout}))
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: pollTimeout}),
+		grpc.WithStatsHandler(continuity))
 	if err != nil {
 		return nil, err
 	}
 	c := &client{
 		conn: conn, rpc: remotesapi.NewChunkStoreServiceClient(conn), path: strings.Trim(u.Path, "/"),
 		origin: u.Scheme + "://" + u.Host, idle: make(chan locator, concurrentCalls), contact: contact,
-		pieces: newWindow(),
+		pieces: newWindow(), continuity: continuity,
 		http: &http.Client{
 			Transport: &http.Transport{
 				Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: concurrentPieces,

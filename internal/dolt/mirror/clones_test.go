@@ -79,7 +79,7 @@ func TestACloneThatWasCollectedDeletesNoBranch(t *testing.T) {
 
 func TestADeleteThatLeavesOneBranchOfAnOriginalIsFollowedAfterACollection(t *testing.T) {
 	s := newOriginalStory(t, false)
-	require.False(t, s.pauses(func() {
+	require.False(t, s.pausesWhileWatching(func() {
 		s.dolt.Set(targets{topic: {}, tracking: s.refs[topic]})
 		s.dolt.Collect()
 	}))

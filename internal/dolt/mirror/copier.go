@@ -62,7 +62,7 @@ type copier struct {
 	progress    func(done, known uint64)
 	contact     *contact
 
-	// store is nil until the source is opened, and after a failure.
+	// store is nil until the source is opened, and after a failure that may be the connection's.
 	store   store
 	refMaps refMaps
 	// compacted is the number of nodes that refMaps had after its last compaction.
@@ -126,11 +126,17 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 			}
 			continue // a former leader's last entry came in between
 		}
-		if err != nil {
-			c.close()
-			err = fmt.Errorf("mirror %s: %w", c.source, err)
+		server, isServer := c.store.(*client)
+		if err == nil {
+			if isServer {
+				server.continuity.noteState()
+			}
+			return round, nil
 		}
-		return round, err
+		if c.capture = nil; !isServer || !server.isStillWatching(ctx) {
+			c.close()
+		}
+		return round, fmt.Errorf("mirror %s: %w", c.source, err)
 	}
 }
 
@@ -145,6 +151,9 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 			server.follows = c.lasting
 		}
 		c.store = opened
+	}
+	if server, isServer := c.store.(*client); isServer {
+		server.continuity.beginRound()
 	}
 	// A journal that has the cursor's place leads on from it at any URL. That of a clone does so only to its wipe.
 	if !c.lasting || c.caution != refuseRestores && !c.moved {

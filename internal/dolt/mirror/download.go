@@ -120,9 +120,17 @@ func downloadFailed(request *http.Request, cause error) error {
 	return fmt.Errorf("download from %s: %w", request.URL.Host, cause)
 }
 
+// isGatewayFailure reports whether a status is a proxy's word that it cannot reach the server.
+func isGatewayFailure(code int) bool {
+	return code == http.StatusBadGateway || code == http.StatusServiceUnavailable || code == http.StatusGatewayTimeout
+}
+
 // send returns a response only if it is a success.
 func (c *client) send(request *http.Request) (*http.Response, error) {
 	response, err := c.http.Do(request)
+	if err != nil && request.Context().Err() == nil || err == nil && isGatewayFailure(response.StatusCode) {
+		c.continuity.breaks.Add(1)
+	}
 	if err != nil {
 		return nil, transient{downloadFailed(request, errors.Unwrap(err))}
 	}

@@ -43,17 +43,6 @@ func TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation(t *testing.T) 
 	knownbug.Open(t, "q34-recreation-keeps-incarnation", func(t require.TestingT) { require.Greater(t, second, first) })
 }
 
-func TestARestoreThatLostOnlyNewBranchesIsNotFollowed(t *testing.T) {
-	s := newStory(t, false)
-	backup := s.dolt.Backup()
-	s.change(topic, s.dolt.NewCommit("lost"))
-	paused := s.pauses(func() {
-		s.dolt.Restore(backup)
-		s.dolt.Collect()
-	})
-	knownbug.Open(t, "q1-restore-looks-like-collection", func(t require.TestingT) { require.True(t, paused) })
-}
-
 // The feed hides the delete of a ref that its reader may no longer read, so this source answers as for a revoke alone.
 func TestADeleteBeforeTheRevokeOfItsGrantIsFollowed(t *testing.T) {
 	s, v := clusterNode(t), newGroup(t).start(t.TempDir(), nil)

@@ -21,7 +21,8 @@ import (
 
 // Users can delete, force and create their way to any earlier state, so the refs do not tell them from a restore. A
 // mirror asks first what the source shows of having passed through the cursor, and then judges each change by that.
-// All the evidence is in the log or at the source, so every leader judges alike.
+// The evidence is in the log or at the source, so every leader judges alike, except that a collection excuses a loss
+// only to the leader that was connected throughout.
 
 // ErrRestored pauses a mirror, before anything is changed.
 var ErrRestored = errors.New("the source seems to have been restored from an older backup")
@@ -38,8 +39,10 @@ const (
 	later lineage = iota
 	// hasRoot means that the source has the cursor's root. So has a copy from before it, if that root had recurred.
 	hasRoot
-	// unknown means that the evidence may be gone, as after a collection.
+	// unknown means that the evidence may be gone, as after a collection that the mirror has watched.
 	unknown
+	// unwatched means that the source has collected while the mirror was not connected, perhaps after a restore.
+	unwatched
 	// broken means that the source has lost the cursor's state, and not by a collection.
 	broken
 )
@@ -80,12 +83,16 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (l
 			return hasRoot, nil
 		}
 	}
-	if isServer {
-		if collected, err := server.hasCollected(ctx); collected || err != nil {
-			return unknown, err
-		}
+	if !isServer {
+		return broken, nil
 	}
-	return broken, nil
+	switch collected, err := server.hasCollected(ctx); {
+	case !collected || err != nil:
+		return broken, err
+	case server.continuity.unbroken():
+		return unknown, nil
+	}
+	return unwatched, nil
 }
 
 func (c *copier) lacks(ctx context.Context, addr chunk.Addr) (bool, error) {
@@ -127,8 +134,11 @@ func (c *copier) checkRestored(
 	if len(undone) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: nothing shows that it went on from what it last gave, and following it would %s",
-		ErrRestored, listSome(describe(undone, e.past), ", "))
+	why := "nothing shows that it went on from what it last gave"
+	if e.lineage == unwatched {
+		why = "it has collected while the mirror was not connected, so " + why
+	}
+	return fmt.Errorf("%w: %s, and following it would %s", ErrRestored, why, listSome(describe(undone, e.past), ", "))
 }
 
 // evidence is what one state of the source is judged by.
@@ -174,6 +184,9 @@ func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
 	// A source that has had a journal would show a collection, so this is another copy. It need not be an earlier one: a
 	// clone has the latest commit, and only one branch.
 	case e.lineage == broken && (e.was.Last.Time != 0 || e.at.wiped), u.Target.IsZero() && e.cloned[u.Name]:
+		return true, nil
+	// Its users may have made again what still stands. A name of which the log knows nothing is judged by its dates.
+	case e.lineage == unwatched && (drops(u) || e.past.revives(u)):
 		return true, nil
 	// A restore undoes the latest changes, and so none from before one that still stands.
 	case e.past.changedAt(u.Name) < e.kept:

@@ -3,9 +3,11 @@ package mirror_test
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,6 +65,29 @@ func (s *story) pauses(outage func()) bool {
 		outage()
 	})
 	return s.voter.pausesOrLeaves(s.refs)
+}
+
+// pausesWhileWatching is pauses for changes that the leader finds all at once, with no fault of its connection.
+func (s *story) pausesWhileWatching(changes func()) bool {
+	s.Helper()
+	s.voter.betweenRequests(s.dolt, changes)
+	return s.voter.pausesOrLeaves(s.refs)
+}
+
+// betweenRequests makes changes while the source is slow to answer.
+func (v *voter) betweenRequests(d *fakeDolt, changes func()) {
+	v.awaitRound()
+	held, done := make(chan struct{}), make(chan struct{})
+	defer close(done)
+	hold := sync.OnceFunc(func() { close(held) })
+	d.BeforeAnswer.Store(new(func(r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/StreamDownloadLocations") { // that may be opened in the background
+			hold()
+			<-done
+		}
+	}))
+	<-held
+	changes()
 }
 
 func (v *voter) pausesOrLeaves(refs targets) bool {
@@ -208,7 +233,7 @@ func TestADeleteOfAPushedBranchBeforeACollectionIsFollowed(t *testing.T) {
 	s.dolt.Set(targets{tracking: s.dolt.Main})
 	s.change(topic, s.dolt.Main)
 	s.change(mainRef, s.dolt.NewCommit("later"))
-	require.False(t, s.pauses(func() {
+	require.False(t, s.pausesWhileWatching(func() {
 		s.dolt.Set(targets{topic: {}})
 		s.dolt.Collect()
 	}))
@@ -381,7 +406,7 @@ func TestRewritesByPushAreFollowed(t *testing.T) {
 	s.change(topic, s.dolt.Main)
 	s.voter.Prune()
 	s.change(draft, work)
-	require.False(t, s.pauses(func() {
+	require.False(t, s.pausesWhileWatching(func() {
 		s.dolt.Push(targets{draft: s.dolt.NewCommit("rebased")})
 		s.dolt.Collect()
 	}))
