@@ -220,16 +220,18 @@ func (e *end) search(
 	ctx context.Context, storage *edits.Storage, entries edits.Map, reference tuple.Tuple,
 ) iter.Seq2[tuple.Tuple, error] {
 	return func(yield func(tuple.Tuple, error) bool) {
-		t, err := entries.Tree(ctx, storage, e.index())
-		if err != nil {
-			yield(nil, err)
-			return
-		}
 		fields := make([][]byte, len(e.columns))
 		for i := range fields {
 			fields[i] = reference.Field(i)
 		}
-		twins, err := edits.Twins(ctx, t, e.index(), fields)
+		var twins [][][]byte
+		t, err := entries.Search(ctx, storage, e.index(), func(t tree.Tree) (err error) {
+			twins, err = edits.Twins(ctx, t, e.index(), fields)
+			for i := 0; i < len(twins) && err == nil && len(fields) > e.index().AgreedFields; i++ {
+				err = t.WillScan(ctx, func(key []byte) int { return edits.CompareStart(e.index(), key, twins[i]) })
+			}
+			return err
+		})
 		for i := 0; i < len(twins) && err == nil; i++ {
 			place := func(key []byte) int { return edits.CompareStart(e.index(), key, twins[i]) }
 			var cursor *tree.Cursor

@@ -71,7 +71,7 @@ func (r *Rows) cut(ctx *sql.Context) (_ *pieces, err error) {
 	}
 	p.span.spellings, r.scouted = nil, 0
 	r.finishSpan()
-	if p.tree, err = r.table.maps[r.position].Tree(ctx, r.storage, r.index); err != nil {
+	if p.tree, err = r.treeOf(ctx, &p.span); err != nil {
 		return nil, err
 	}
 	if err := p.ahead.Reach(ctx, p.next); err != nil {
@@ -139,7 +139,7 @@ func (p *pieces) fill(ctx *sql.Context, piece *piece, due bool) error {
 	r, scratch := p.read.inScratch()
 	defer scratch.Reset()
 	t := p.tree
-	t.Source = r.storage.Source
+	t.Source.Scratch = scratch
 	cursor, err := t.SeekOrdinal(ctx, piece.next)
 	if err != nil {
 		return err

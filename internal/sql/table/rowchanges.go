@@ -77,5 +77,5 @@ func (r *Root) differ(ctx context.Context, from, to *contents) (*tree.Differ, er
 	if err != nil {
 		return nil, err
 	}
-	return tree.NewDiffer(before, after), nil
+	return tree.NewDiffer(ctx, before, after)
 }

@@ -132,8 +132,8 @@ func (r *Rows) try(ctx *sql.Context) (bool, error) {
 
 // nextEntry returns the next entry of the first span, or the zero Row. It drops the span once that is finished.
 func (r *Rows) nextEntry(ctx *sql.Context, s *span) (entry layout.Row, err error) {
-	if s.spelt > 0 {
-		if err := r.spell(ctx, s); err != nil {
+	if r.cursor == nil && r.needsPreparing() {
+		if err := r.prepare(ctx); err != nil {
 			return layout.Row{}, err
 		}
 	}
@@ -183,7 +183,7 @@ func (r *Rows) step(ctx *sql.Context) error {
 }
 
 func (r *Rows) seek(ctx *sql.Context, locate func(tuple.Tuple) int) error {
-	t, err := r.table.maps[r.position].Tree(ctx, r.storage, r.index)
+	t, err := r.treeOf(ctx, &r.spans[0])
 	if err != nil {
 		return err
 	}

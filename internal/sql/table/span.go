@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 )
 
@@ -22,6 +23,10 @@ type span struct {
 	// otherwise. spellings are those that are left to read after the present one.
 	spelt     int
 	spellings [][][]byte
+	// stretched says that the span has only some of the keys of a range, and that its neighbours have the others.
+	stretched bool
+	// entries is the tree to read, once prepare has chosen it. Most spans need no choice.
+	entries *tree.Tree
 	// key is room for onlyKey.
 	key tuple.Tuple
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -59,7 +60,7 @@ func widenedSpans(index *layout.Index, fields []interval) (spans []span) {
 		if !stretch.Endless {
 			narrow[stretched].high = textEdge(stretch.High)
 		}
-		spans = append(spans, span{fields: narrow, contiguous: stretched + 1})
+		spans = append(spans, span{fields: narrow, contiguous: stretched + 1, stretched: true})
 	}
 	for i := range spans {
 		spans[i].spelt = spelt
@@ -108,22 +109,64 @@ func (t *textInterval) holds(field []byte) bool {
 	return within(t.low, above) && within(t.high, below)
 }
 
-// spell gives a span the spellings that the index has of its leading points, and moves it to the first.
-func (r *Rows) spell(ctx *sql.Context, s *span) error {
-	t, err := r.table.maps[r.position].Tree(ctx, r.storage, r.index)
-	if err != nil {
+// needsPreparing reports whether the first span depends on how the index spells or orders texts.
+func (r *Rows) needsPreparing() bool {
+	s, agreed := &r.spans[0], r.index.AgreedFields
+	// A partial read counts on having passed only lower keys.
+	return s.entries == nil && (s.spelt > 0 || s.contiguous > agreed || r.partial != nil && agreed < len(r.index.Fields))
+}
+
+// prepare finds the spellings of the first span, and a tree that is in order there. The stretches of a range need the
+// same one, since a key may be stored in one of them and belong in another.
+func (r *Rows) prepare(ctx *sql.Context) error {
+	count := 1
+	for count < len(r.spans) && r.spans[0].stretched && r.spans[count].stretched {
+		count++
+	}
+	prepared := make([]span, count)
+	entries, err := r.table.maps[r.position].Search(ctx, r.storage, r.index, func(t tree.Tree) (err error) {
+		for i := 0; i < count && err == nil; i++ {
+			prepared[i] = r.spans[i]
+			err = prepared[i].prepare(ctx, t, r.index)
+		}
 		return err
-	}
-	points := make([][]byte, s.spelt)
-	for i := range points {
-		points[i] = s.fields[i].low.field
-	}
-	spellings, err := edits.Twins(ctx, t, r.index, points)
-	if err == nil {
-		s.spelt, s.spellings = 0, spellings
-		s.nextSpelling()
+	})
+	for i := 0; i < count && err == nil; i++ {
+		r.spans[i] = prepared[i]
+		r.spans[i].entries = &entries
 	}
 	return err
+}
+
+// prepare gives a span the spellings that the index has of its leading points, and moves it to the first.
+func (s *span) prepare(ctx *sql.Context, t tree.Tree, index *layout.Index) (err error) {
+	if s.spelt > 0 {
+		points := make([][]byte, s.spelt)
+		for i := range points {
+			points[i] = s.fields[i].low.field
+		}
+		if s.spellings, err = edits.Twins(ctx, t, index, points); err != nil {
+			return err
+		}
+		s.spelt = 0
+		s.nextSpelling()
+	}
+	for spelling := *s; ; spelling.nextSpelling() {
+		if !index.Primary || spelling.onlyKey(len(index.Fields)) == nil { // or else it is found, and not scanned
+			err = t.WillScan(ctx, func(key []byte) int { return spelling.locate(key) })
+		}
+		if err != nil || len(spelling.spellings) == 0 {
+			return err
+		}
+	}
+}
+
+// treeOf returns the tree in which to read a span.
+func (r *Rows) treeOf(ctx *sql.Context, s *span) (tree.Tree, error) {
+	if s.entries != nil {
+		return *s.entries, nil
+	}
+	return r.table.maps[r.position].Tree(ctx, r.storage, r.index)
 }
 
 // nextSpelling leaves the intervals as they are for the span's copies.

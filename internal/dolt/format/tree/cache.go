@@ -13,15 +13,20 @@ import (
 type Cache struct {
 	// Inner nodes have a budget of their own, so that a scan cannot push them out.
 	inner, leaves *addrcache.Cache[*Node]
+	sorted        sortedCopies
 }
 
 // NewCache returns a cache of about maxBytes, which it takes only as it fills.
+// Sorted copies of trees may take as much again, or minSortedBytes.
 func NewCache(maxBytes int64) *Cache {
 	const overhead = 256 // a Node, and the cache's record of it
 	part := func(bytes int64) *addrcache.Cache[*Node] {
 		return addrcache.New(bytes, targetNodeSize, func(n *Node) int { return overhead + cap(n.data) + 8*len(n.ends) })
 	}
-	return &Cache{inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4)}
+	return &Cache{
+		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4),
+		sorted: sortedCopies{maxBytes: max(maxBytes, minSortedBytes), making: make(chan struct{}, 1)},
+	}
 }
 
 func (c *Cache) part(leaf bool) *addrcache.Cache[*Node] {
@@ -52,6 +57,8 @@ type Source struct {
 	Scratch *Scratch
 	// Around may be nil.
 	Around *ReadAround
+	// wary is nil unless SortedFor is trying a stored tree of this layout.
+	wary *Layout
 }
 
 // node loads a node. Whether it is expected to be a leaf only says where to look in the cache.

@@ -44,7 +44,11 @@ type side struct {
 }
 
 // NewDiffer starts before the first difference.
-func NewDiffer(from, to Tree) *Differ {
+func NewDiffer(ctx context.Context, from, to Tree) (*Differ, error) {
+	return ResumeDiffer(ctx, from, to, SameEntries, Progress{})
+}
+
+func newDiffer(from, to Tree) *Differ {
 	return &Differ{
 		compare: to.Layout.compare,
 		from:    side{source: from.Source, path: []frame{{node: from.Root}}},
@@ -69,7 +73,11 @@ type Progress struct{ From, To uint64 }
 
 // ResumeDiffer starts where a Differ of the same trees had got to. The zero Progress is the start.
 func ResumeDiffer(ctx context.Context, from, to Tree, likeness Likeness, at Progress) (*Differ, error) {
-	d := NewDiffer(from, to)
+	from, to, err := sortedForDiff(ctx, from, to, likeness)
+	if err != nil {
+		return nil, err
+	}
+	d := newDiffer(from, to)
 	d.exhaustive = likeness != SameEntries
 	if likeness == Unrelated {
 		d.compare = func(context.Context, []byte, []byte) (int, error) { return -1, nil }
@@ -203,7 +211,12 @@ func (s *side) descend(ctx context.Context) error {
 // Diff yields what a Differ gives, or ends with an error.
 func Diff(ctx context.Context, from, to Tree) iter.Seq2[Difference, error] {
 	return func(yield func(Difference, error) bool) {
-		for d := NewDiffer(from, to); ; {
+		d, err := NewDiffer(ctx, from, to)
+		if err != nil {
+			yield(Difference{}, err)
+			return
+		}
+		for {
 			difference, ok, err := d.Next(ctx)
 			if !ok && err == nil || !yield(difference, err) || err != nil {
 				return

@@ -42,7 +42,8 @@ func TestANarrowedDiffIsThePartOfTheWholeInItsRange(t *testing.T) {
 		far := &farChunks{Getter: store, sentFor: map[chunk.Addr]bool{}, read: map[chunk.Addr]bool{}}
 		a, b := from, to
 		a.Source, b.Source = tree.Source{Chunks: far}, tree.Source{Chunks: far}
-		differ := tree.NewDiffer(a, b)
+		differ, err := tree.NewDiffer(t.Context(), a, b)
+		require.NoError(t, err)
 		differ.Narrow(within)
 		for {
 			difference, found, err := differ.Next(t.Context())

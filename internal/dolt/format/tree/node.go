@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -19,6 +20,8 @@ type Node struct {
 	// ends[i] is the number of leaf entries under children 0 to i. A leaf has none.
 	ends []uint64
 	data []byte
+	// verdict is nil until the node has been read under a layout with a Doubt.
+	verdict atomic.Pointer[verdict]
 }
 
 // items are byte strings back to back, with offsets, or all of one width, or both.

@@ -62,7 +62,7 @@ func (m Map) StoredRoot() []byte {
 // Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
 func (m Map) Pending() int { return m.memory() }
 
-// Tree opens the tree, which lacks any pending edits.
+// Tree opens the tree, which lacks any pending edits. Only a scan may use it as it is: see Search.
 func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
 	if m.root != nil {
 		return tree.Tree{Source: storage.Source, Layout: index.TreeLayout(storage), Root: m.root}, nil
@@ -70,14 +70,33 @@ func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (t
 	return storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
 }
 
-// Settle returns the same entries with no pending edits. It cuts many edits into parts, applies each to the old tree on
-// a spare core, and splices the results.
-func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
-	const worthAPart, worthABulkPart = 128, 8192
+// Search is tree.Tree.SortedFor on the map's Tree, which another release of Dolt may have ordered otherwise.
+func (m Map) Search(
+	ctx context.Context, storage *Storage, index *layout.Index, reads func(tree.Tree) error,
+) (tree.Tree, error) {
+	t, err := m.Tree(ctx, storage, index)
+	if err != nil {
+		return t, err
+	}
+	return t.SortedFor(ctx, reads)
+}
+
+// Settle returns the same entries with no pending edits.
+func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (settled Map, err error) {
 	if m.isEmpty() {
 		return m, nil
 	}
-	old, err := m.Tree(ctx, storage, index)
+	_, err = m.Search(ctx, storage, index, func(old tree.Tree) (err error) {
+		settled, err = m.settleOn(ctx, storage, old)
+		return err
+	})
+	return settled, err
+}
+
+// settleOn cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
+func (m Map) settleOn(ctx context.Context, storage *Storage, old tree.Tree) (Map, error) {
+	const worthAPart, worthABulkPart = 128, 8192
+	err := old.MakeEditable(ctx, storage.Out)
 	if err != nil {
 		return Map{}, err
 	}
@@ -170,40 +189,41 @@ func identifying(index *layout.Index) int {
 
 func (m Map) findSettled(
 	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple,
-) (layout.Row, error) {
+) (entry layout.Row, err error) {
 	if index.Primary {
-		t, err := m.Tree(ctx, storage, index)
-		if err != nil {
-			return layout.Row{}, err
-		}
-		stored, value, found, err := t.Find(ctx, key)
-		if !found {
-			return layout.Row{}, err
-		}
-		return layout.Row{Key: stored, Value: value}, err
+		_, err = m.Search(ctx, storage, index, func(t tree.Tree) (err error) {
+			entry.Key, entry.Value, _, err = t.Find(ctx, key)
+			return err
+		})
+		return entry, err
 	}
-	cursor, err := m.seekSettled(ctx, storage, index, key, identifying(index))
-	if err != nil || !cursor.Valid() {
+	if entry, err = m.seekSettled(ctx, storage, index, key, identifying(index)); !entry.Exists() {
+		return entry, err
+	}
+	if order, err := index.CompareLeading(ctx, storage, identifying(index), entry.Key, key); order != 0 || err != nil {
 		return layout.Row{}, err
 	}
-	if order, err := index.CompareLeading(ctx, storage, identifying(index), cursor.Key(), key); order != 0 || err != nil {
-		return layout.Row{}, err
-	}
-	return layout.Row{Key: cursor.Key(), Value: cursor.Value()}, nil
+	return entry, nil
 }
 
-// seekSettled goes to the tree's first entry whose first count fields are not below those of key.
+// seekSettled gives the tree's first entry whose first count fields are not below those of key, or the zero Row.
 func (m Map) seekSettled(
 	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple, count int,
-) (*tree.Cursor, error) {
-	t, err := m.Tree(ctx, storage, index)
-	if err != nil {
-		return nil, err
-	}
-	return t.Seek(ctx, func(stored []byte) (bool, error) {
-		order, err := index.CompareLeading(ctx, storage, count, stored, key)
-		return order >= 0, err
+) (entry layout.Row, err error) {
+	_, err = m.Search(ctx, storage, index, func(t tree.Tree) error {
+		if err := t.WillSeek(key); err != nil {
+			return err
+		}
+		cursor, err := t.Seek(ctx, func(stored []byte) (bool, error) {
+			order, err := index.CompareLeading(ctx, storage, count, stored, key)
+			return order >= 0, err
+		})
+		if err == nil && cursor.Valid() {
+			entry = layout.Row{Key: cursor.Key(), Value: cursor.Value()}
+		}
+		return err
 	})
+	return entry, err
 }
 
 func rowAfter(edit tree.Edit) layout.Row {

@@ -135,16 +135,18 @@ func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple,
 	if err := w.readyToSearch(ctx); err != nil {
 		return nil, err
 	}
-	t, err := w.base.Tree(ctx, w.storage, w.index)
-	if err != nil {
-		return nil, err
-	}
-	next := followingIn(ctx, t, w.index)
+	fields := leadingFields(key, identifying(w.index))
+	var twins [][][]byte
+	var err error
 	// A pending twin that has the plain key is always listed. Where texts are cut, twins of the first fields count too.
 	if w.unplain != nil && (w.index.HasPrefix || w.unplain.mayHave(w.plainSortKey(key))) {
-		next = w.followingNow(ctx)
+		twins, err = twinsBy(w.followingNow(ctx), w.index, fields)
+	} else {
+		_, err = w.base.Search(ctx, w.storage, w.index, func(t tree.Tree) (err error) {
+			twins, err = Twins(ctx, t, w.index, fields)
+			return err
+		})
 	}
-	twins, err := twinsBy(next, w.index, leadingFields(key, identifying(w.index)))
 	keys := make([]tuple.Tuple, 0, len(twins)+1)
 	for _, twin := range twins {
 		if tuple.Size(twin) <= tuple.MaxSize {
@@ -157,6 +159,11 @@ func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple,
 // Twins takes the leading fields of a key, and lists others of as many fields, no two of them equal in the stored order.
 // Among them are the plain ones, and the starts of all twins in the tree.
 func Twins(ctx context.Context, t tree.Tree, index *layout.Index, fields [][]byte) ([][][]byte, error) {
+	if len(fields) > index.AgreedFields && tuple.Size(fields) <= tuple.MaxSize {
+		if err := t.WillSeek(tuple.Append(nil, fields...)); err != nil {
+			return nil, err
+		}
+	}
 	return twinsBy(followingIn(ctx, t, index), index, fields)
 }
 

@@ -27,7 +27,7 @@ type Writer struct {
 	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
 	inherited []*spilledRun
 
-	// highest is a sort key that no entry lies above, once it is known. It spares keys that come in order any search.
+	// highest is a sort key that only odd keys may lie above, once it is known. It spares keys that come in order any search.
 	highest []byte
 	// err is the failure of a move, after which the entries are unknown.
 	err error
@@ -135,7 +135,7 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	if err := w.readyToSearch(ctx); err != nil {
 		return layout.Row{}, err
 	}
-	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
+	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 && !w.index.IsOdd(key) {
 		return layout.Row{}, nil
 	}
 	edit, found := w.recent.findLast(identity, w.sortKey)
@@ -171,8 +171,8 @@ func (w *Writer) Following(ctx context.Context, key tuple.Tuple, position int) (
 	settled, err := w.base.seekSettled(ctx, w.storage, w.index, key, position+1)
 	if err != nil {
 		return nil, err
-	} else if settled.Valid() {
-		firsts = append(firsts, settled.Key())
+	} else if settled.Exists() {
+		firsts = append(firsts, settled.Key)
 	}
 	for _, first := range firsts {
 		if order, err := w.index.CompareLeading(ctx, w.storage, position, first, key); err != nil {
@@ -217,11 +217,11 @@ func (w *Writer) readyToSearch(ctx context.Context) error {
 const worthKnowingHighest = 16
 
 func (w *Writer) findHighest(ctx context.Context) error {
-	t, err := w.base.Tree(ctx, w.storage, w.index)
-	if err != nil {
+	var last *tree.Cursor
+	_, err := w.base.Search(ctx, w.storage, w.index, func(t tree.Tree) (err error) {
+		last, err = t.Last(ctx)
 		return err
-	}
-	last, err := t.Last(ctx)
+	})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"unique"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -35,12 +37,16 @@ type Index struct {
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
 	HasLargeField bool
+	// AgreedFields is how many leading fields all releases of Dolt order alike. A search or an edit that goes by more must
+	// use tree.Tree.SortedFor.
+	AgreedFields int
 
 	// primaryFields are where this index's keys have the fields of the row's key.
 	primaryFields []int
 	unwritable    string
 	valueAddrs    tree.ValueAddrs
 	tree          tree.Layout
+	doubt         *tree.Doubt
 }
 
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
@@ -135,15 +141,38 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 		index.HasLargeField = index.HasLargeField || isLarge(field.Codec.Encoding)
 	}
 	index.Searchable = !index.HasLargeField
+	if index.AgreedFields = slices.IndexFunc(index.Order, tuple.FieldOrder.MayBeOdd); index.AgreedFields < 0 {
+		index.AgreedFields = len(index.Order)
+	} else {
+		index.doubt = l.doubtOf(index)
+	}
 	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
 		return index.Order.Compare(a, b), nil
-	}, index.valueAddrs)
+	}, index.valueAddrs).Doubting(index.doubt)
 	if len(index.Order) > 0 && index.Order[0].IsInteger() {
 		index.tree = index.tree.Numbered(func(key []byte) int64 {
 			return index.Order[0].Number(tuple.Tuple(key).Field(0))
 		})
 	}
 	return nil
+}
+
+func (l *Layout) doubtOf(index *Index) *tree.Doubt {
+	var order, columns []string
+	for i, field := range index.Fields {
+		var collation sql.CollationID
+		if index.Order[i].Collation != nil {
+			collation = field.Codec.Type.(sql.TypeWithCollation).Collation()
+		}
+		order = append(order, fmt.Sprint(field.Codec.Encoding, uint16(collation)))
+		if field.Column >= 0 {
+			columns = append(columns, l.Columns[field.Column].Name)
+		}
+	}
+	return &tree.Doubt{
+		IsOdd: index.Order.IsOdd, Order: unique.Make(strings.Join(order, ",")),
+		Name: fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", ")),
+	}
 }
 
 func (l *Layout) keyField(index *Index, i, position int) KeyField {
@@ -183,8 +212,11 @@ func (ix *Index) TreeLayout(blobs Blobs) tree.Layout {
 	}
 	return tree.Tuples(func(ctx context.Context, a, b []byte) (int, error) {
 		return ix.CompareLeading(ctx, blobs, len(ix.Fields), a, b)
-	}, ix.valueAddrs)
+	}, ix.valueAddrs).Doubting(ix.doubt)
 }
+
+// IsOdd reports whether releases of Dolt may disagree on the place of a key.
+func (ix *Index) IsOdd(key tuple.Tuple) bool { return ix.tree.IsOdd(key) }
 
 // CompareLeading orders two keys by their first n fields, and reads blobs where it has to.
 func (ix *Index) CompareLeading(ctx context.Context, blobs Blobs, n int, a, b tuple.Tuple) (int, error) {

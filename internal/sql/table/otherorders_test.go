@@ -1,0 +1,250 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
+	"github.com/relaychain/relaychain/internal/sql/table/edits"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+const nonJoiner = "\u200c"
+
+// skippingOrder is that of Dolt 2.7.8 and later.
+func skippingOrder(index *layout.Index, a, b tuple.Tuple) int {
+	skipped := func(key tuple.Tuple) tuple.Tuple {
+		fields := make([][]byte, len(index.Fields))
+		for i, field := range index.Fields {
+			if fields[i] = key.Field(i); index.Order[i].Collation != nil && fields[i] != nil {
+				text := strings.ReplaceAll(string(fields[i][:len(fields[i])-1]), nonJoiner, "")
+				if textorder.Of(field.Codec.Type.(sql.StringType).Collation()).Pads() {
+					text = strings.TrimRight(text, " ")
+				}
+				fields[i] = append([]byte(text), 0)
+			}
+		}
+		return tuple.Append(nil, fields...)
+	}
+	return index.Order.Compare(skipped(a), skipped(b))
+}
+
+// reordered stores the trees of t as a newer Dolt would have. It finds some entries there in our order, and adds the
+// others one by one. So keeping none gives its order, and keeping half gives neither.
+func (f *fixture) reordered(addr chunk.Addr, keeps func(i int) bool) chunk.Addr {
+	s := f.open(addr)
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(f, err)
+	table = table.copy()
+	for position, stored := range table.maps {
+		index := table.index(position)
+		ours, err := stored.Tree(s.ctx, &s.storage, index)
+		require.NoError(f, err)
+		var added []tree.Entry
+		editor, count := s.storage.Source.Empty(ours.Layout).Edit(f.chunks), 0
+		for entry, err := range ours.All(s.ctx) {
+			require.NoError(f, err)
+			if count++; keeps(count) {
+				require.NoError(f, editor.Put(s.ctx, entry.Key, entry.Value))
+			} else {
+				added = append(added, entry)
+			}
+		}
+		theirs, err := editor.Finish(s.ctx)
+		theirs.Layout = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) { return skippingOrder(index, a, b), nil }, nil)
+		for i := 0; i < len(added) && err == nil; i++ {
+			editor = theirs.Edit(f.chunks)
+			require.NoError(f, editor.Put(s.ctx, added[i].Key, added[i].Value))
+			theirs, err = editor.Finish(s.ctx)
+		}
+		require.NoError(f, err)
+		table.maps[position] = edits.FromRoot(theirs.Root)
+	}
+	s.set("t", table)
+	return s.flush()
+}
+
+// restart forgets all that is known about the stored trees.
+func (f *fixture) restart() { f.store.Cache = NewCache(32 << 20) }
+
+// persianNames are distinct under any collation. One in every few has a character without weight, or ends in a space.
+func persianNames(chance *rand.Rand, count, every int) (names []string) {
+	for i := range count {
+		stem, ending := []string{"mi", "mir", "ket", "kh", "z"}[chance.IntN(5)], fmt.Sprintf("%c%dx", 'a'+chance.IntN(26), i)
+		switch i % (2 * every) {
+		case every / 2:
+			stem += nonJoiner
+		case every + every/2:
+			ending += " "
+		}
+		names = append(names, stem+ending)
+	}
+	return names
+}
+
+func (f *fixture) withNames(columns, collation string, names []string) chunk.Addr {
+	s := f.open(f.commit(chunk.Addr{},
+		"CREATE TABLE t (id INT NOT NULL, name VARCHAR(20) COLLATE "+collation+" NOT NULL, n INT, "+columns+")"))
+	s.insert("t", len(names), func(i int) sql.Row { return sql.Row{int32(i), names[i], int32(i % 7)} })
+	return s.flush()
+}
+
+func (f *fixture) changesBetween(from, to chunk.Addr) (changes []string) {
+	diff, err := DiffTable(f.Context(), f.store, from, to, "t", "t")
+	require.NoError(f, err)
+	for row, err := range diff.Rows(sql.NewContext(f.Context()), tree.Progress{}) {
+		require.NoError(f, err)
+		changes = append(changes, fmt.Sprint(row.Before, row.After))
+	}
+	return changes
+}
+
+func TestTreesInAnotherOrderAnswerAsOursDo(t *testing.T) {
+	writers := map[string]func(int) bool{
+		"newer": func(int) bool { return false }, "upgraded": func(i int) bool { return i%2 == 0 },
+	}
+	for seed, c := range []struct {
+		keys, collation string
+		every           int
+	}{
+		{"PRIMARY KEY (id), KEY (name)", "utf8mb4_0900_ai_ci", 20},
+		{"PRIMARY KEY (id), UNIQUE (name)", "utf8mb4_unicode_ci", 500},
+		{"PRIMARY KEY (name), KEY (n)", "utf8mb4_0900_ai_ci", 500},
+		{"PRIMARY KEY (name), UNIQUE (id)", "utf8mb4_persian_ci", 10},
+		{"PRIMARY KEY (id), KEY (n, name(12))", "utf8mb4_0900_as_cs", 20},
+		{"UNIQUE (name, n)", "utf8mb4_unicode_520_ci", 20},
+	} {
+		for writer, keeps := range writers {
+			t.Run(writer+" "+c.keys, func(t *testing.T) {
+				f, chance := newFixture(t), rand.New(rand.NewPCG(uint64(seed), 0))
+				names := persianNames(chance, 1500, c.every)
+				ours := f.withNames(c.keys, c.collation, names)
+				theirs := f.reordered(ours, keeps)
+				require.NotEqual(t, ours, theirs)
+				require.Empty(t, f.changesBetween(ours, theirs))
+				for round := range 6 {
+					odd := c.every/2 + c.every*chance.IntN(len(names)/c.every)
+					f.requireAlike(ours, theirs, names[odd], names[chance.IntN(len(names))], round)
+				}
+			})
+		}
+	}
+}
+
+// requireAlike tries each kind of statement on a node that has just started, and so has checked nothing.
+func (f *fixture) requireAlike(ours, theirs chunk.Addr, odd, other string, round int) {
+	plain := strings.ReplaceAll(odd, nonJoiner, "")
+	spelt := strings.NewReplacer("$odd", odd, "$plain", plain, "$other", other, "$stem", plain[:3]).Replace
+	for _, where := range []string{
+		"name = '$odd'", "name = '$plain'", "name = '$other'", "name IN ('$other', '$plain')", "name LIKE '$stem%'",
+		"name BETWEEN '$plain' AND '$plainz'", "name > '$other'", "n = 3 AND name < '$plain'", "n = 2",
+		"name IN (SELECT name FROM t WHERE id % 50 = 10)",
+	} {
+		query := spelt("SELECT id, name FROM t WHERE " + where + " ORDER BY name")
+		want := f.open(ours).ask(query)
+		f.restart()
+		require.Equal(f, want, f.open(theirs).ask(query), query)
+	}
+	write := spelt([]string{
+		"INSERT INTO t SELECT -1, '$plain', n FROM t WHERE name = '$odd'", "DELETE FROM t WHERE name = '$odd'",
+		"UPDATE t SET n = 9 WHERE name = '$other'", "INSERT INTO t SELECT -1, name, n FROM t WHERE name = '$other'",
+		"UPDATE t SET name = CONCAT(name, 'y') WHERE id % 10 = 0", "INSERT INTO t VALUES (-1, '$plainy', 1)",
+	}[round%6])
+	var merged [2]chunk.Addr
+	var outcomes [2][]string
+	for i, base := range []chunk.Addr{ours, theirs} {
+		f.restart()
+		s := f.open(base)
+		answer, _, _ := strings.Cut(s.ask(write), "[") // a duplicate may be named by either spelling
+		written, rival := s.flush(), f.commit(base, "DELETE FROM t WHERE id = 1499")
+		f.restart()
+		var err error
+		merged[i], err = RowChanges(nil).Merge(s.ctx, f.store, MergeBranches, base, rival, written)
+		require.NoError(f, err, write)
+		f.restart()
+		outcomes[i] = append(f.changesBetween(base, written), answer,
+			f.open(merged[i]).ask(spelt("SELECT * FROM t WHERE name IN ('$odd', '$other', '$plainy') ORDER BY id")))
+	}
+	require.Equal(f, outcomes[0], outcomes[1], write)
+	require.Empty(f, f.changesBetween(merged[0], merged[1]), write)
+}
+
+func TestEachVersionOfATreeInAnotherOrderIsSortedFromTheLast(t *testing.T) {
+	f, chance := newFixture(t), rand.New(rand.NewPCG(1, 1))
+	names := persianNames(chance, 1500, 10)
+	versions := []chunk.Addr{f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names)}
+	for _, write := range []string{
+		"DELETE FROM t WHERE id = 5", "UPDATE t SET n = 0 WHERE id < 100", "DELETE FROM t WHERE id > 40", "INSERT INTO t VALUES (0, 'm', 0)",
+	} {
+		versions = append(versions, f.commit(versions[len(versions)-1], write))
+	}
+	for _, ours := range append(versions, versions[0]) {
+		require.Empty(t, f.changesBetween(ours, f.reordered(ours, func(int) bool { return false })))
+	}
+}
+
+func TestKeysThatOnlyANewerDoltTellsApartAreRefusedByName(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_bin", []string{"mi a", "mia0", "mi" + nonJoiner + "a"}))
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(t, err)
+	definition, relabelled := table.layout.Definition(), table.copy()
+	definition.Columns[1].SQLType = "varchar(20) COLLATE utf8mb4_unicode_ci"
+	relabelled.layout, err = definition.Build()
+	require.NoError(t, err)
+	s.set("t", relabelled)
+	s = f.open(s.flush())
+	require.Equal(t, "0; 1; 2", s.ask("SELECT id FROM t ORDER BY id"))
+	for _, statement := range []string{"SELECT id FROM t WHERE name = 'mia'", "INSERT INTO t VALUES (3, 'mia', 0)"} {
+		require.Regexp(t, `index PRIMARY \(name\).*invisible character`, s.ask(statement))
+	}
+}
+
+type countedChunks struct {
+	chunk.ReadWriter
+	gets atomic.Int64
+}
+
+func (c *countedChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
+	c.gets.Add(1)
+	return c.ReadWriter.Get(ctx, addr)
+}
+
+func TestATreeOfOrdinaryKeysIsNotReadWhole(t *testing.T) {
+	f := newFixture(t)
+	names := persianNames(rand.New(rand.NewPCG(1, 1)), 40_000, 1<<30)
+	base := f.withNames("PRIMARY KEY (name), KEY (n)", "utf8mb4_0900_ai_ci", names)
+	counted := &countedChunks{ReadWriter: f.chunks}
+	f.store.Chunks, f.store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
+	f.restart()
+	s := f.open(base)
+	s.must("SELECT * FROM t WHERE name = '"+names[7]+"'", "SELECT * FROM t WHERE name LIKE 'kha12%'",
+		"SELECT * FROM t LIMIT 1", "SELECT * FROM t WHERE n = 2 LIMIT 1", "DELETE FROM t WHERE name = '"+names[9]+"'")
+	require.Len(t, f.changesBetween(base, s.flush()), 1)
+	require.Less(t, counted.gets.Load(), int64(60), "of about 500 nodes")
+}
+
+// A search passes over the odd keys only of those collations that it takes to order texts otherwise than keys.
+func TestEveryCollationWithOddKeysHasItsOwnOrderOfTexts(t *testing.T) {
+	collations := sql.NewCollationsIterator()
+	for collation, more := collations.Next(); more; collation, more = collations.Next() {
+		if collation.Sorter == nil {
+			continue
+		}
+		mayBeOdd := tuple.FieldOrder{Collation: tuple.NewCollation(collation.Sorter)}.MayBeOdd()
+		isUnicode := strings.HasPrefix(collation.Name, "u") && !strings.HasSuffix(collation.Name, "_bin") &&
+			!strings.Contains(collation.Name, "general") && !strings.Contains(collation.Name, "tolower")
+		require.Equal(t, isUnicode, mayBeOdd, collation.Name)
+		require.True(t, !mayBeOdd || textorder.Of(collation.ID).Plain("a"+nonJoiner+"b") == "ab", collation.Name)
+	}
+}
