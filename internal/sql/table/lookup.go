@@ -109,6 +109,9 @@ func spansOf(ctx *sql.Context, index *layout.Index, ranges []sql.MySQLRange) ([]
 			if err != nil {
 				return nil, err
 			}
+			if index.Order[i].Descending { // NULL then comes last, or the index is not searched
+				low, high = high, low
+			}
 			fields[i] = interval{order: index.Order[i], low: low, high: high, runes: -1}
 		}
 		if !index.HasPrefix && !edits.MayHaveTwins(index) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,7 +41,7 @@ func skippingOrder(index *layout.Index, a, b tuple.Tuple) int {
 }
 
 // reordered stores the trees of t as a newer Dolt would have. It finds some entries there in our order, and adds the
-// others one by one. So keeping none gives its order, and keeping half gives neither.
+// others in many commits. So keeping none gives its order, and keeping half gives neither.
 func (f *fixture) reordered(addr chunk.Addr, keeps func(i int) bool) chunk.Addr {
 	s := f.open(addr)
 	table, err := s.table("t").writable(s.ctx)
@@ -62,9 +63,13 @@ func (f *fixture) reordered(addr chunk.Addr, keeps func(i int) bool) chunk.Addr 
 		}
 		theirs, err := editor.Finish(s.ctx)
 		theirs.Layout = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) { return skippingOrder(index, a, b), nil }, nil)
-		for i := 0; i < len(added) && err == nil; i++ {
+		slices.SortFunc(added, func(a, b tree.Entry) int { return skippingOrder(index, a.Key, b.Key) })
+		for batch := range slices.Chunk(added, max(len(added)/100, 1)) {
+			require.NoError(f, err)
 			editor = theirs.Edit(f.chunks)
-			require.NoError(f, editor.Put(s.ctx, added[i].Key, added[i].Value))
+			for _, entry := range batch {
+				require.NoError(f, editor.Put(s.ctx, entry.Key, entry.Value))
+			}
 			theirs, err = editor.Finish(s.ctx)
 		}
 		require.NoError(f, err)
@@ -75,7 +80,7 @@ func (f *fixture) reordered(addr chunk.Addr, keeps func(i int) bool) chunk.Addr 
 }
 
 // restart forgets all that is known about the stored trees.
-func (f *fixture) restart() { f.store.Cache = NewCache(32 << 20) }
+func (f *fixture) restart() { f.store.Cache = NewCache(1 << 20) }
 
 // persianNames are distinct under any collation. One in every few has a character without weight, or ends in a space.
 func persianNames(chance *rand.Rand, count, every int) (names []string) {
@@ -126,6 +131,7 @@ func TestTreesInAnotherOrderAnswerAsOursDo(t *testing.T) {
 	} {
 		for writer, keeps := range writers {
 			t.Run(writer+" "+c.keys, func(t *testing.T) {
+				t.Parallel()
 				f, chance := newFixture(t), rand.New(rand.NewPCG(uint64(seed), 0))
 				names := persianNames(chance, 1500, c.every)
 				ours := f.withNames(c.keys, c.collation, names)
@@ -246,5 +252,39 @@ func TestEveryCollationWithOddKeysHasItsOwnOrderOfTexts(t *testing.T) {
 			!strings.Contains(collation.Name, "general") && !strings.Contains(collation.Name, "tolower")
 		require.Equal(t, isUnicode, mayBeOdd, collation.Name)
 		require.True(t, !mayBeOdd || textorder.Of(collation.ID).Plain("a"+nonJoiner+"b") == "ab", collation.Name)
+	}
+}
+
+// BenchmarkKeysUnderAUnicodeCollation times a lookup on a node that has just started, one on a warm node, and a write.
+func BenchmarkKeysUnderAUnicodeCollation(b *testing.B) {
+	const count = 500_000
+	for _, keys := range []string{"ordinary", "odd", "newer"} {
+		f, every := newFixture(b), 100
+		if keys == "ordinary" {
+			every = 2 * count
+		}
+		names := persianNames(rand.New(rand.NewPCG(1, 1)), count, every)
+		head := f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1])
+		if keys == "newer" {
+			head = f.reordered(head, func(int) bool { return false })
+		}
+		lookUp := func(s *session, i int) { s.must("SELECT id FROM t WHERE name = '" + names[i*7919%count] + "'") }
+		b.Run(keys+"/first", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				f.store.Cache = NewCache(256 << 20)
+				lookUp(f.open(head), i)
+			}
+		})
+		b.Run(keys+"/warm", func(b *testing.B) {
+			for s, i := f.open(head), 0; b.Loop(); i++ {
+				lookUp(s, i)
+			}
+		})
+		b.Run(keys+"/write", func(b *testing.B) {
+			for s, i := f.open(head), 0; b.Loop(); i++ {
+				s.must(fmt.Sprintf("UPDATE t SET n = %d WHERE name = '%s'", -i, names[i*7919%count]))
+				s.flush()
+			}
+		})
 	}
 }

@@ -115,6 +115,13 @@ func (w *writer) stored(ctx *sql.Context, values sql.Row) (row layout.Row, err e
 	if w.key, err = w.coder.EncodeKey(ctx, values, w.key); err != nil {
 		return row, err
 	}
+	if row, err = w.rows.Find(ctx, w.key); row.Exists() || err != nil || !w.table.layout.Keyless {
+		return row, err
+	}
+	// A newer Dolt may have stored the same values in other bytes, and so under another key.
+	if w.key, err = w.coder.Spilling(tuple.ExactSpill).EncodeKey(ctx, values, w.key); err != nil {
+		return row, err
+	}
 	return w.rows.Find(ctx, w.key)
 }
 

@@ -48,6 +48,7 @@ func (w *walker) walk(root object) {
 	case KindTupleMap:
 		w.positions(root, 6, 3)
 		w.list(root, 7)
+		w.positions(root, 11, 0)
 	case KindAddressMap:
 		w.list(root, 2)
 	case KindClosure:

@@ -79,9 +79,7 @@ func (k Kind) slots() int {
 		return 8
 	case KindArtifacts, KindVectorIndex:
 		return 10
-	case KindTupleMap:
-		return 11
-	case KindCommit:
+	case KindTupleMap, KindCommit:
 		return 12
 	}
 	return 0
@@ -128,6 +126,14 @@ func (b builder) uint16s(values []uint16) offset {
 		b.PlaceUint16(values[i])
 	}
 	return b.EndVector(len(values))
+}
+
+func (b builder) flags(n int, flag func(i int) bool) offset {
+	b.StartVector(1, n, 1)
+	for i := n - 1; i >= 0; i-- {
+		b.PrependBool(flag(i))
+	}
+	return b.EndVector(n)
 }
 
 // list writes n tables or strings, last first, and then the vector of them.

@@ -30,8 +30,11 @@ func DecodeNode(data []byte) (Node, error) {
 	var r reader
 	o := r.open(data)
 	n := Node{Kind: r.kind}
-	// Every kind ends with the counts, the total and the level.
+	// Every kind ends with the counts, the total and the level, but for the positions of the addresses in a TUPM's keys.
 	last := r.kind.slots() - 1
+	if r.kind == KindTupleMap {
+		last--
+	}
 	switch {
 	case r.err != nil:
 		return n, r.err

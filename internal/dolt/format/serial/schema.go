@@ -2,6 +2,7 @@ package serial
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -9,8 +10,8 @@ import (
 const DefaultTargetRowSize = 2048
 
 const (
-	columnSlots   = 17
-	indexSlots    = 15
+	columnSlots   = 18
+	indexSlots    = 19
 	fullTextSlots = 8
 	vectorSlots   = 1
 	checkSlots    = 4
@@ -51,6 +52,8 @@ type Index struct {
 	// Columns are the declared ones. Of a clustered index, only KeyColumns and ValueColumns are written.
 	Columns, KeyColumns, ValueColumns []uint16
 	PrefixLengths                     []uint16
+	// Directions has one for each declared column, or none if all are zero.
+	Directions []Direction
 
 	Primary, Unique, SystemDefined, Spatial, FullText, Vector bool
 
@@ -59,6 +62,9 @@ type Index struct {
 	// Predicate is not empty for a partial index.
 	Predicate string
 }
+
+// Direction is how an index orders a column. The zero Direction ascends from NULL.
+type Direction struct{ Descending, NullsLast bool }
 
 // FullTextInfo names the ordinary tables that hold a full-text index.
 type FullTextInfo struct {
@@ -119,6 +125,16 @@ func readIndex(r *reader, o object) Index {
 		Primary: r.flag(o, 5), Unique: r.flag(o, 6), SystemDefined: r.flag(o, 7), PrefixLengths: r.uint16s(o, 8),
 		Spatial: r.flag(o, 9), FullText: r.flag(o, 10), Vector: r.flag(o, 12),
 		VectorDistance: r.uint8(r.object(o, 13, vectorSlots), 0), Predicate: r.string(o, 14),
+	}
+	descending, nullsLast := r.charge(r.bytes(o, 15)), r.bytes(o, 16)
+	if len(descending) != len(nullsLast) || len(descending) > len(index.Columns) {
+		r.fail("the directions of an index do not fit its columns")
+	}
+	for i := 0; i < len(descending) && r.err == nil; i++ {
+		index.Directions = append(index.Directions, Direction{descending[i] != 0, nullsLast[i] != 0})
+	}
+	if (o.has(17) || r.flag(o, 18)) && r.err == nil { // which only Doltgres writes
+		r.err = fmt.Errorf("%w: index %s has an operator class, or NULLS NOT DISTINCT", ErrUnsupported, index.Name)
 	}
 	info := r.object(o, 11, fullTextSlots)
 	index.FullTextInfo = FullTextInfo{
@@ -216,7 +232,11 @@ func (b builder) clusteredIndex(index *Index) offset {
 func (b builder) secondaryIndex(index *Index) offset {
 	name, comment, predicate := b.CreateString(index.Name), b.CreateString(index.Comment), b.optional(index.Predicate)
 	columns, keys, prefixes := b.uint16s(index.Columns), b.uint16s(index.KeyColumns), b.uint16s(index.PrefixLengths)
-	var fullText, vector offset
+	var descending, nullsLast, fullText, vector offset
+	if slices.ContainsFunc(index.Directions, func(d Direction) bool { return d != Direction{} }) {
+		descending = b.flags(len(index.Directions), func(i int) bool { return index.Directions[i].Descending })
+		nullsLast = b.flags(len(index.Directions), func(i int) bool { return index.Directions[i].NullsLast })
+	}
 	if index.FullText {
 		fullText = b.fullText(&index.FullTextInfo)
 	}
@@ -239,6 +259,8 @@ func (b builder) secondaryIndex(index *Index) offset {
 	b.flag(12, index.Vector)
 	b.set(13, vector)
 	b.set(14, predicate)
+	b.set(15, descending)
+	b.set(16, nullsLast)
 	return b.EndObject()
 }
 

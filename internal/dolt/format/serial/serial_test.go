@@ -127,11 +127,46 @@ func TestTheAddressesInAConflictsValueAreItsChildren(t *testing.T) {
 	require.Equal(t, []chunk.Addr{base}, children)
 }
 
+// Dolt 2.9.1 lists them for a unique index on a whole TEXT column, whose long values are in blobs.
+func TestTheAddressesInKeysAreChildren(t *testing.T) {
+	blob, b := chunk.Addr{1, 2, 3}, flatbuffers.NewBuilder(0)
+	key := append([]byte("key"), blob[:]...)
+	keys := b.CreateByteVector(key)
+	b.StartVector(2, 1, 2)
+	b.PrependUint16(uint16(len("key")))
+	positions := b.EndVector(1)
+	b.StartObject(12)
+	b.PrependUOffsetTSlot(0, keys, 0)
+	b.PrependUint64Slot(9, 1, 0)
+	b.PrependUOffsetTSlot(11, positions, 0)
+	data := framed(b, "TUPM")
+	children, err := serial.Format{}.Children(nil, data)
+	require.NoError(t, err)
+	require.Equal(t, []chunk.Addr{blob}, children)
+	node, err := serial.DecodeNode(data)
+	require.NoError(t, err)
+	require.Equal(t, serial.Node{Kind: serial.KindTupleMap, Total: 1, Keys: key}, node)
+}
+
+func TestAnIndexOfDoltgresIsRefusedByName(t *testing.T) {
+	b := flatbuffers.NewBuilder(0)
+	name := b.CreateString("once")
+	b.StartObject(19)
+	b.PrependUOffsetTSlot(0, name, 0)
+	b.PrependBoolSlot(18, true, false)
+	index := b.EndObject()
+	b.StartObject(2)
+	b.PrependUOffsetTSlot(1, index, 0)
+	_, err := serial.DecodeSchema(framed(b, "DSCH"))
+	require.ErrorIs(t, err, serial.ErrUnsupported)
+	require.ErrorContains(t, err, "index once has an operator class, or NULLS NOT DISTINCT")
+}
+
 func TestNewerDataIsRefusedByName(t *testing.T) {
 	for complaint, data := range map[string][]byte{
 		`unknown kind of message "DGRV"`: message("DGRV", 1, 1),
 		`unknown kind of message "DBRV"`: message("DBRV", 1, 1),
-		"TUPM message has 12 fields":     message("TUPM", 12, 1),
+		"TUPM message has 13 fields":     message("TUPM", 13, 1),
 		"ARTM message has 11 fields":     message("ARTM", 11, 1),
 		"DCMT message has 13 fields":     message("DCMT", 13, 1),
 		"feature version 8":              message("RTVL", 1, 8),

@@ -33,34 +33,64 @@ func Content(e Encoding, field []byte) (inline []byte, blob chunk.Addr, err erro
 	}
 }
 
+// SpillRule is how a writer reckons what it saves by moving a value into a blob. The rules differ for a row that comes
+// within a few bytes of its target. That matters only without a primary key, where a row is known by its bytes.
+type SpillRule int
+
+const (
+	// EstimatedSpill is that of RelayChain, and of Dolt before 2.8.5.
+	EstimatedSpill SpillRule = iota
+	// ExactSpill is that of later releases of Dolt.
+	ExactSpill
+)
+
+// leastReference is the size of the shortest reference to a blob.
+const leastReference = chunk.AddrSize + 1
+
+// saving is for an inline field of a length.
+func (r SpillRule) saving(length, target int) int {
+	if r == EstimatedSpill && length <= target {
+		return length - leastReference
+	}
+	var room [9]byte
+	return length - chunk.AddrSize - len(appendVarint(room[:0], uint64(length-1)))
+}
+
+// rank says which field moves first.
+func (r SpillRule) rank(length, target int) int {
+	if r == EstimatedSpill {
+		return length
+	}
+	return r.saving(length, target)
+}
+
 // Spill moves inline adaptive fields into blobs until the fields add up to at most target bytes: the longest first,
 // and the earlier of equals. The choice depends only on the content, so equal rows give equal tuples.
-func Spill(fields [][]byte, encodings []Encoding, target int, store func(content []byte) (chunk.Addr, error)) error {
-	const assumedSize = chunk.AddrSize + 1 // Dolt's estimate of a reference, for values that could have been inline
+func (r SpillRule) Spill(
+	fields [][]byte, encodings []Encoding, target int, store func(content []byte) (chunk.Addr, error),
+) error {
 	total := 0
 	for _, field := range fields {
 		total += len(field)
 	}
 	for total > target {
-		longest, length := -1, assumedSize
+		longest, highest := -1, 0
 		for i, field := range fields {
-			if encodings[i].IsAdaptive() && len(field) > length && field[0] == InlineMarker {
-				longest, length = i, len(field)
+			if encodings[i].IsAdaptive() && len(field) > leastReference && field[0] == InlineMarker &&
+				r.rank(len(field), target) > highest {
+				longest, highest = i, r.rank(len(field), target)
 			}
 		}
 		if longest < 0 {
 			return nil
 		}
-		addr, err := store(fields[longest][1:])
+		content := fields[longest][1:]
+		addr, err := store(content)
 		if err != nil {
 			return err
 		}
-		fields[longest] = append(appendVarint(nil, uint64(length-1)), addr[:]...)
-		if length > target {
-			total -= length - len(fields[longest])
-		} else {
-			total -= length - assumedSize
-		}
+		total -= r.saving(len(fields[longest]), target)
+		fields[longest] = append(appendVarint(nil, uint64(len(content))), addr[:]...)
 	}
 	return nil
 }
@@ -73,7 +103,7 @@ func MustSpill(field []byte, target int) bool {
 	}
 	// These varints order as their values do.
 	size := field[:len(field)-chunk.AddrSize]
-	return bytes.Compare(size, appendVarint(nil, uint64(max(target, chunk.AddrSize+1)))) >= 0
+	return bytes.Compare(size, appendVarint(nil, uint64(max(target, leastReference)))) >= 0
 }
 
 // appendVarint writes SQLite4's varint.

@@ -79,17 +79,24 @@ func (c *Collation) appendSortKey(dst, text []byte) []byte {
 	return append(dst, 0)
 }
 
-// FieldOrder is the order of one field of a key. NULL comes first.
+// FieldOrder is the order of one field of a key.
 type FieldOrder struct {
 	Encoding Encoding
 	// Collation is nil unless the field is text.
 	Collation *Collation
+	// Descending is about the values, and leaves NULL where NullsLast puts it.
+	Descending, NullsLast bool
 }
 
 // Compare orders two fields. Adaptive fields must be inline.
 func (f FieldOrder) Compare(a, b []byte) int {
 	if len(a) == 0 || len(b) == 0 {
+		if f.NullsLast {
+			a, b = b, a
+		}
 		return cmp.Compare(len(a), len(b))
+	} else if f.Descending {
+		a, b = b, a
 	}
 	switch e := f.Encoding; e {
 	case Int8, Int16, Int32, Int64, Time, Datetime:
@@ -113,10 +120,26 @@ func (f FieldOrder) Compare(a, b []byte) int {
 
 // AppendSortKey appends bytes that order as Compare does, and that are no prefix of another field's.
 func (f FieldOrder) AppendSortKey(dst, field []byte) []byte {
-	if len(field) == 0 {
-		return append(dst, 0)
+	const nullFirst, value, nullLast = 0, 1, 2
+	if len(field) == 0 && f.NullsLast {
+		return append(dst, nullLast)
+	} else if len(field) == 0 {
+		return append(dst, nullFirst)
 	}
-	dst = append(dst, 1)
+	start := len(dst) + 1
+	if dst = f.appendAscending(append(dst, value), field); f.Descending {
+		invert(dst[start:])
+	}
+	return dst
+}
+
+func invert(key []byte) {
+	for i := range key {
+		key[i] = ^key[i]
+	}
+}
+
+func (f FieldOrder) appendAscending(dst, field []byte) []byte {
 	switch e := f.Encoding; e {
 	case Int8, Int16, Int32, Int64, Time, Datetime:
 		return appendHigh(dst, Uint(field)<<unusedBits(e)^1<<63, e.Width())
@@ -194,9 +217,7 @@ func appendDecimalSortKey(dst, field []byte) []byte {
 	dst = be.AppendUint32(append(dst, positive), (le.Uint32(field)+uint32(len(digits)))^1<<31)
 	dst = append(append(dst, bytes.TrimRight(digits, "0")...), 0)
 	if sign < 0 {
-		for i := start; i < len(dst); i++ {
-			dst[i] = ^dst[i]
-		}
+		invert(dst[start:])
 		dst[start] = negative
 	}
 	return dst
@@ -223,11 +244,11 @@ func (o Order) AppendSortKey(dst []byte, key Tuple) []byte {
 	return dst
 }
 
-// IsInteger reports whether Number can read the field.
+// IsInteger reports whether Number can read the field, and rises with it.
 func (f FieldOrder) IsInteger() bool {
 	switch f.Encoding {
 	case Int8, Int16, Int32, Int64, Uint8, Uint16, Uint32, Uint64:
-		return true
+		return !f.Descending
 	default:
 		return false
 	}

@@ -92,7 +92,7 @@ func TestSpillMovesTheLongestValues(t *testing.T) {
 		for _, length := range lengths {
 			fields, encodings = append(fields, make([]byte, 1+length)), append(encodings, AdaptiveBytes)
 		}
-		require.NoError(t, Spill(fields, encodings, 2048,
+		require.NoError(t, EstimatedSpill.Spill(fields, encodings, 2048,
 			func([]byte) (chunk.Addr, error) { return chunk.Addr{1}, nil }))
 		for _, field := range fields {
 			_, blob, err := Content(AdaptiveBytes, field)

@@ -21,6 +21,7 @@ type Coder struct {
 	layout *Layout
 	blobs  Blobs
 	table  string
+	spill  tuple.SpillRule
 
 	// Scratch space for the tuple being built.
 	bytes  []byte
@@ -30,6 +31,11 @@ type Coder struct {
 // NewCoder returns a coder for the table of that name.
 func (l *Layout) NewCoder(table string, blobs Blobs) *Coder {
 	return &Coder{layout: l, blobs: blobs, table: table}
+}
+
+// Spilling returns a coder that stores large values as another writer does.
+func (c *Coder) Spilling(rule tuple.SpillRule) *Coder {
+	return &Coder{layout: c.layout, blobs: c.blobs, table: c.table, spill: rule}
 }
 
 // Encode returns a row's tuples, built in the memory of reuse. A keyless row comes out as one copy.
@@ -115,7 +121,7 @@ func (c *Coder) encode(ctx context.Context, values sql.Row, kept Kept, reuse Row
 		c.fields[0] = tuple.AppendUint(nil, 1, tuple.CopiesSize)
 	}
 	store := func(content []byte) (chunk.Addr, error) { return c.blobs.WriteBlob(ctx, content) }
-	if err := tuple.Spill(c.fields, l.valueEncodings, l.TargetRowSize(), store); err != nil {
+	if err := c.spill.Spill(c.fields, l.valueEncodings, l.TargetRowSize(), store); err != nil {
 		return Row{}, err
 	}
 	if row.Value, err = c.finish(reuse.Value); err != nil {

@@ -224,6 +224,9 @@ func (d *Definition) DropColumn(position int) {
 			if at < len(index.PrefixLengths) {
 				index.PrefixLengths = slices.Delete(slices.Clone(index.PrefixLengths), at, at+1)
 			}
+			if at < len(index.Directions) {
+				index.Directions = slices.Delete(slices.Clone(index.Directions), at, at+1)
+			}
 		}
 	}
 	d.Indexes = slices.DeleteFunc(d.Indexes, func(index IndexDefinition) bool { return len(index.Tags) == 0 })

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
 
 // PrimaryName is what the engine calls the primary key.
@@ -51,7 +52,7 @@ type Index struct {
 
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
 func (ix *Index) IsOrdered() bool {
-	return ix.Searchable && !ix.HasPrefix && !ix.Spatial && !ix.HasJSONText
+	return ix.Searchable && !ix.HasPrefix && !ix.Spatial && !ix.HasJSONText && ix.Directions == nil
 }
 
 // KeyField is one field of an index's keys.
@@ -100,6 +101,8 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 		index.unwritable = "a partial index"
 	case slices.Contains(index.primaryFields, -1):
 		index.unwritable = "an index on a prefix of a primary key column"
+	case index.Unique && index.descendsByText():
+		index.unwritable = "a unique index that descends by a prefix, or by a text that has several spellings"
 	}
 	// Without a primary key, Dolt forgets to cut a value that is in a blob, so such an entry is not where it belongs.
 	misplaced := l.Keyless && slices.ContainsFunc(index.Fields, func(f KeyField) bool {
@@ -108,9 +111,22 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 	computed := l.VirtualInputs(index)
 	index.MayBeMistyped = slices.ContainsFunc(computed, l.mayBeMistyped)
 	index.Searchable = index.Searchable && index.unwritable == "" && !misplaced && !index.MayBeMistyped &&
-		!slices.ContainsFunc(computed, l.mayDifferInDolt)
+		!slices.ContainsFunc(computed, l.mayDifferInDolt) && !index.descendsByText() &&
+		!slices.ContainsFunc(index.Directions, func(d serial.Direction) bool { return d.Descending != d.NullsLast })
 	index.HasJSONText = slices.ContainsFunc(computed, l.unquotesJSON)
 	return index, nil
+}
+
+// descendsByText reports whether a descending field may hold equal values in several places, which searches find only
+// by going up.
+func (ix *Index) descendsByText() bool {
+	for i, direction := range ix.Directions {
+		text, isText := ix.Fields[i].Codec.Type.(sql.StringType)
+		if direction.Descending && isText && (ix.Fields[i].Prefix > 0 || textorder.Differs(text.Collation())) {
+			return true
+		}
+	}
+	return false
 }
 
 func isLarge(e tuple.Encoding) bool { return e.IsAdaptive() || e.IsAddr() }
@@ -131,10 +147,13 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 	if l.Keyless {
 		index.Fields = append(index.Fields, KeyField{Column: -1, Codec: Codec{Encoding: tuple.Hash128}})
 	}
-	for _, field := range index.Fields {
+	for i, field := range index.Fields {
 		order, err := field.Codec.order()
 		if err != nil {
 			return err
+		}
+		if i < len(index.Directions) {
+			order.Descending, order.NullsLast = index.Directions[i].Descending, index.Directions[i].NullsLast
 		}
 		index.Order = append(index.Order, order)
 		index.HasPrefix = index.HasPrefix || field.Prefix > 0
@@ -161,10 +180,11 @@ func (l *Layout) doubtOf(index *Index) *tree.Doubt {
 	var order, columns []string
 	for i, field := range index.Fields {
 		var collation sql.CollationID
-		if index.Order[i].Collation != nil {
+		f := index.Order[i]
+		if f.Collation != nil {
 			collation = field.Codec.Type.(sql.TypeWithCollation).Collation()
 		}
-		order = append(order, fmt.Sprint(field.Codec.Encoding, uint16(collation)))
+		order = append(order, fmt.Sprint(field.Codec.Encoding, uint16(collation), f.Descending, f.NullsLast))
 		if field.Column >= 0 {
 			columns = append(columns, l.Columns[field.Column].Name)
 		}

@@ -1,0 +1,131 @@
+package table
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// declaredByDolt makes an empty table t with a schema that our SQL cannot declare.
+func (f *fixture) declaredByDolt(create string, change func(*serial.Schema)) chunk.Addr {
+	s := f.open(f.commit(chunk.Addr{}, create))
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(f, err)
+	message, err := serial.DecodeSchema(table.layout.Bytes)
+	require.NoError(f, err)
+	change(message)
+	changed := *table.layout
+	changed.Bytes = message.Encode()
+	changed.Addr = serial.Format{}.Hash(changed.Bytes)
+	s.set("t", emptyContents(&changed))
+	defer f.restart()
+	return s.flush()
+}
+
+func directed(directions ...serial.Direction) func(*serial.Schema) {
+	return func(message *serial.Schema) { message.Indexes[0].Directions = directions }
+}
+
+var down = serial.Direction{Descending: true, NullsLast: true}
+
+func TestADescendingIndexIsKeptInDoltsOrder(t *testing.T) {
+	for want, direction := range map[string]serial.Direction{
+		"3 1 2 4": down, "4 3 1 2": {Descending: true}, "2 1 3 4": {NullsLast: true},
+	} {
+		f := newFixture(t)
+		s := f.open(f.commit(f.declaredByDolt("CREATE TABLE t (id INT PRIMARY KEY, a INT, KEY (a))", directed(direction)),
+			"INSERT INTO t VALUES (1, 0), (2, -5), (4, NULL)", "INSERT INTO t VALUES (3, 300)"))
+		table, err := s.table("t").current(s.ctx)
+		require.NoError(t, err)
+		entries, err := table.maps[1].Tree(s.ctx, &s.storage, table.index(1))
+		require.NoError(t, err)
+		var ids []string
+		for entry, err := range entries.All(s.ctx) {
+			require.NoError(t, err)
+			ids = append(ids, fmt.Sprint(tuple.Int(tuple.Tuple(entry.Key).Field(1))))
+		}
+		require.Equal(t, want, strings.Join(ids, " "))
+	}
+}
+
+func TestADescendingIndexAnswersAsAnAscendingOne(t *testing.T) {
+	for keys, directions := range map[string][]serial.Direction{
+		"KEY (a, b)": {down, {}}, "KEY (b, a)": {{}, down}, "UNIQUE (a, id)": {down, down}, "KEY (b, id)": {down, down},
+		"KEY (c, a)": {down, {}}, "KEY (a, c)": {{Descending: true}, {}}, "UNIQUE (c, a, id)": {{}, down, {NullsLast: true}},
+		"UNIQUE (c, id)": {{}, down},
+	} {
+		f, chance := newFixture(t), rand.New(rand.NewPCG(1, 2))
+		create := "CREATE TABLE t (id INT PRIMARY KEY, a INT, b VARCHAR(5), c VARCHAR(5) COLLATE utf8mb4_0900_ai_ci, " + keys + ")"
+		plain, descending := f.open(f.commit(chunk.Addr{}, create)), f.open(f.declaredByDolt(create, directed(directions...)))
+		rows := make([]sql.Row, 900)
+		for i := range rows {
+			rows[i] = sql.Row{int32(i), chance.Int32N(20) - 10, fmt.Sprint(chance.IntN(20)), fmt.Sprint("k", chance.IntN(20))}
+			if i%5 == 0 {
+				rows[i][1+chance.IntN(3)] = nil
+			}
+		}
+		for _, s := range []*session{plain, descending} {
+			s.insert("t", len(rows), func(i int) sql.Row { return rows[i] })
+		}
+		for _, where := range []string{
+			"a = 3", "a < 3", "a >= -2", "a IS NULL", "a IS NOT NULL", "a IN (1, -7) AND b > '15'", "a <> 0", "b LIKE '1%'",
+			"b = '7' AND a BETWEEN -4 AND 4", "c = 'K3' AND a > 0", "c < 'k12'", "c = 'k5' AND id < 400", "b = '3' AND id > 500",
+		} {
+			for _, statement := range []string{
+				"SELECT * FROM t WHERE % ORDER BY id", "SELECT a FROM t WHERE % ORDER BY a LIMIT 9",
+				"SELECT b FROM t WHERE % ORDER BY b DESC LIMIT 9", "SELECT MIN(a), MAX(a), MIN(b) FROM t WHERE %",
+				"UPDATE t SET a = -a, b = REVERSE(b) WHERE % AND id MOD 3 = 0", "DELETE FROM t WHERE % AND id MOD 17 = 0",
+			} {
+				statement = strings.Replace(statement, "%", where, 1)
+				require.Equal(t, plain.ask(statement), descending.ask(statement), "%s: %s", keys, statement)
+			}
+		}
+		for _, statement := range []string{
+			"SELECT COUNT(*) FROM t x JOIN t y ON x.a = y.a AND x.b = y.b", "ALTER TABLE t DROP a", "SELECT id FROM t WHERE b < '2' ORDER BY id",
+		} {
+			require.Equal(t, plain.ask(statement), descending.ask(statement), "%s: %s", keys, statement)
+		}
+	}
+}
+
+func TestADescendingKeyStaysUnique(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(f.commit(f.declaredByDolt("CREATE TABLE t (id INT PRIMARY KEY, a INT UNIQUE)", directed(down)),
+		"INSERT INTO t VALUES (1, 1), (2, 2), (3, NULL), (4, NULL), (5, 5)"))
+	require.Contains(t, s.ask("INSERT INTO t VALUES (6, 2)"), "duplicate")
+	require.Contains(t, s.ask("INSERT INTO t VALUES (6, 6), (7, 6)"), "duplicate")
+
+	s = f.open(f.declaredByDolt("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_general_ci UNIQUE)", directed(down)))
+	require.Empty(t, s.ask("SELECT * FROM t WHERE name = 'a'"))
+	require.Regexp(t, `unique index that descends.*\(name\)`, s.ask("INSERT INTO t VALUES (1, 'a')"))
+}
+
+func TestARowThatANewerDoltSpilledOtherwiseCanBeChanged(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(f.commit(chunk.Addr{}, "CREATE TABLE t (a TEXT, b TEXT, c TEXT)"))
+	// With a in a blob, the row is one byte over its target, which the estimate hides.
+	values := sql.Row{strings.Repeat("a", 1500), strings.Repeat("b", 1017), strings.Repeat("c", 1000)}
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(t, err)
+	w := s.newWriter("t", table)
+	ours, err := w.coder.Encode(s.ctx, values, layout.Row{})
+	require.NoError(t, err)
+	theirs, err := w.coder.Spilling(tuple.ExactSpill).Encode(s.ctx, values, layout.Row{})
+	require.NoError(t, err)
+	require.Equal(t, []int{1018, 22}, []int{len(ours.Value.Field(2)), len(theirs.Value.Field(2))})
+	require.NoError(t, w.insertEncoded(s.ctx, withCopies(theirs, 2)))
+	table, err = w.finish()
+	require.NoError(t, err)
+	s.set("t", table)
+	s.must("UPDATE t SET c = 'c' LIMIT 1", "DELETE FROM t WHERE c <> 'c'")
+	require.Equal(t, "1017,c", s.ask("SELECT LENGTH(b), c FROM t"))
+}
