@@ -1,0 +1,77 @@
+# Keys in two orders
+
+## The problem
+
+Since 2.7.8, Dolt passes over characters without weight when it compares keys under a Unicode collation, and over trailing spaces if the collation pads
+(`CompareCollatedStrings` in its `go/store/val/codec.go`). Its feature version stayed 7, and nothing in a tree says who wrote it. With a stand-in for that order,
+50 of 5,000 names had U+200C, as is usual in Persian. Lookups missed 49 of those, and 180 of the others, because a binary search that meets one misplaced key turns
+the wrong way.
+
+Call a key *odd* if it has such a character. Three kinds of tree exist: ours and those of older Dolt; those of newer Dolt; and those that a newer Dolt went on
+writing after an upgrade, which are in neither order. The last is probably the commonest.
+
+The new weights are in a version of go-mysql-server that was not available, so they are known only from Dolt's code and tests. Those also hint that a tab's weight
+has changed. A design that needs the exact new order could not be checked.
+
+## Options
+
+Only the last was built. The second is its fallback, so its cost could be measured.
+
+| | Why not |
+|---|---|
+| Find out which order a tree has, and use that one | It needs the exact weights, has no answer for an upgraded tree, and a diff across the two orders pairs the wrong rows |
+| Check each tree whole before its first use | 50 ms for 500,000 keys on a node that has them, and a download of the whole index on one that reads through. Every index under `utf8mb4_0900_ai_ci`, MySQL's default, would pay that after each start |
+| Search both ways at each key on which the orders disagree | Cursors, the editor, splices and the differ would each need it, and a range would have to gather strays from its neighbours |
+| Sort at a push or in the mirror | It changes hashes, and misses what is stored already |
+| Mark the tables that we have checked | A mirror's tables can never be marked, and ours would no longer have Dolt's bytes |
+| **Read warily, and check only on meeting an odd key** | Taken |
+
+## How it works
+
+The orders agree on all other keys. So a search that reads no node with an odd key has made the same turns that any writer would have, and has seen the place where
+a newer Dolt would have put an odd spelling of its text. `Tree.SortedFor` (`internal/dolt/format/tree/doubt.go`) first runs a search, an edit or a diff on the stored tree,
+and stops it at a node that has an odd key or is out of order. Only then is the tree checked. Each node keeps its verdict, so the next version costs what changed.
+
+A tree that fails gives way to a sorted copy in memory (`sortedcopy.go`). The copy of the next version is made from that one, and sorts only the leaves that differ.
+The first write that needs the copy stores it, after which the tree is ours.
+
+A scan cannot start again once it has sent rows, so it looks over its leaves first. Past 32 leaves it asks for the check instead, since with a `LIMIT` it would look far more
+than it reads. A diff does the same up to 4,096 differences. A diff never takes a short cut by what the node already knows: a cursor of the change feed counts entries,
+and must mean the same on every node.
+
+## What it costs
+
+Rough figures from a busy machine, for a primary key of 500,000 names in memory, through the engine (`BenchmarkKeysUnderAUnicodeCollation`):
+
+| Keys | First lookup after a start | Later lookup | Update and flush |
+|---|--:|--:|--:|
+| ordinary, without this change | 2.8 ms | 137 µs | 229 µs |
+| ordinary | 3.2 ms | 134 µs | 190 µs |
+| 1% odd, in our order, without this change | 3.1 ms | 175 µs | 228 µs |
+| 1% odd, in our order | 53 ms | 144 µs | 296 µs |
+| 1% odd, in the newer order | 583 ms | 162 µs | 261 µs |
+
+The warm figures differ by no more than the noise. Keys under any other collation pay one test of a pointer for each node.
+
+## A wrong guess
+
+I expected wariness to cover every upgraded tree. A first stand-in for one, which inserted by a binary search over a flat list, disproved that: an odd key sent an
+ordinary one far from its place, and a lookup of that one met only clean nodes. In a real tree only a key of an inner node can do so, and it then lies on the path of
+that lookup too. With a stand-in that inserts through the tree, all answers were right. But if Dolt later deletes that odd key, or it ceases to end a leaf, the stray is found only by
+a read that meets it. Dolt misses that row as well.
+
+## What is left
+
+- Our writes keep our order. A clone in a newer Dolt can miss odd keys, as it can in any tree of an older one.
+- Under the collations that pad, our order gives a character without weight the weight of a space. A primary key with both `'a b'` and `'a\u200cb'` cannot be sorted, so searches and
+  writes that need the copy are refused.
+- So are those of a tree that takes more than half of `cache_size`, or 128 MiB if that is more. A copy in a temporary file would lift this.
+
+## The rest of Dolt 2.9.1
+
+| Change | Here |
+|---|---|
+| Descending indexes | Read, searched and kept up. `ORDER BY` sorts instead of using one. The search for a text's other spellings only goes up, so an index that descends by such a text, or by a prefix, is not searched, and is read-only if it is unique |
+| A value's saving when it moves to a blob is exact since 2.8.5 | It changes a row that ends within a few bytes of its target. Only a table without a primary key finds rows by their bytes, and tries both rules. We write by the old one, so that our own stored rows keep their keys |
+| Addresses in the keys of a `TUPM` | Followed. They are not only Doltgres's: a unique index on a whole `TEXT` column has them |
+| Operator classes, `NULLS NOT DISTINCT`, a column of commit addresses | Refused by name. The first two are Doltgres's, and the last is only in the plan of a rebase |
