@@ -48,6 +48,9 @@ type cli struct {
 // errUnhealthy ends a command that worked, and has printed what is wrong with the cluster or its data.
 var errUnhealthy = errors.New("problems were found")
 
+// errReported ends a command that failed, and has printed why.
+var errReported = errors.New("the command failed")
+
 func newParser(ctx context.Context) *kong.Kong {
 	return kong.Must(&cli{},
 		kong.Name("relaychain"),
@@ -72,6 +75,8 @@ func main() {
 	parser.FatalIfErrorf(err)
 	if err := command.Run(); errors.Is(err, errUnhealthy) {
 		os.Exit(2)
+	} else if errors.Is(err, errReported) {
+		os.Exit(1)
 	} else if err != nil {
 		fmt.Fprintln(os.Stderr, "relaychain:", err)
 		if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {

@@ -2,14 +2,17 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/linequeue"
 	"github.com/relaychain/relaychain/internal/node"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
@@ -30,16 +33,37 @@ Example:
   relaychain serve --config atlas/relay-1/relaychain.toml`
 }
 
+const (
+	// maxQueuedLines is in bytes, and holds some thousands of lines.
+	maxQueuedLines = 1 << 20
+	// lastLinesPatience is how long a node that ends waits for the reader of its standard error.
+	lastLinesPatience = time.Second
+)
+
+// Run writes to standard error only through a queue, so that no reader of that can stop the node or keep it from ending.
 func (c *serveCmd) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGPIPE)
+	var logger *slog.Logger
+	stderr := linequeue.New(os.Stderr, maxQueuedLines, func(dropped uint64) {
+		logger.Error("lines were lost while standard error was not read", "lines", dropped)
+	})
+	defer stderr.Flush(lastLinesPatience)
+	level := new(slog.LevelVar)
+	if logger = slog.New(slog.NewTextHandler(stderr, &slog.HandlerOptions{Level: level})); c.JSON {
+		logger = slog.New(slog.NewJSONHandler(stderr, &slog.HandlerOptions{Level: level}))
+	}
+	if err := c.serve(ctx, logger, level, stderr); err != nil {
+		fmt.Fprintln(stderr, "relaychain:", err)
+		return errReported
+	}
+	return nil
+}
+
+func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.LevelVar, stderr *linequeue.Queue) error {
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
-	level := new(slog.LevelVar)
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})
-	if c.JSON {
-		handler = slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})
-	}
 	n, err := node.Open(node.Options{
-		Config: string(c.Config), Version: version, Logger: slog.New(handler), Reload: reload,
+		Config: string(c.Config), Version: version, Logger: logger, DroppedLines: stderr.Dropped, Reload: reload,
 		Tune: func(settings config.Live) {
 			level.Set(settings.LogLevel)
 			tuneRuntime(settings)

@@ -56,6 +56,9 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("gc_passes_total", "Collection passes that finished.", s.collector.passes.Load())
 	out.counter("gc_failures_total", "Collection passes that failed.", s.collector.failures.Load())
 	out.counter("gc_freed_bytes_total", "Bytes that collection freed.", s.collector.bytesFreed.Load())
+	if dropped := s.opts.DroppedLines; dropped != nil {
+		out.counter("stderr_dropped_lines_total", "Lines that were lost while standard error was not read.", dropped())
+	}
 	out.gauge("sql_connections", "Open SQL connections.", float64(sql.Connections))
 	out.counter("sql_refused_total", "SQL connections refused for the limit or their credentials.", sql.Refused)
 	out.counter("sql_queries_total", "SQL statements.", sql.Queries)

@@ -29,6 +29,8 @@ type Options struct {
 	Config  string
 	Version string
 	Logger  *slog.Logger
+	// DroppedLines, if set, counts the lines that Logger has lost.
+	DroppedLines func() uint64
 	// Tune, if set, is given the live settings at the start and after each change, for what is process-wide.
 	Tune func(config.Live)
 	// Reload makes the node read its files again. It also does so by itself when they change.
