@@ -11,10 +11,12 @@ import (
 	"regexp"
 	"sort"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/runenames"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 )
@@ -86,8 +88,9 @@ func Decode[T any](text []byte, into *T) error {
 		return &Error{line, key, "unknown key; correct or remove it (docs/reference/settings.md lists the keys)"}
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return &Error{line, strings.Join(bad.Key(), "."), withoutGoNames(strings.TrimPrefix(bad.Error(), "toml: "))}
+		line, column := bad.Position()
+		message := withWholeCharacter(strings.TrimPrefix(bad.Error(), "toml: "), text, line, column)
+		return &Error{line, strings.Join(bad.Key(), "."), withoutGoNames(message)}
 	}
 	// The library gives no line when a type that reads text meets a number, as in hold = 30. So search for the shortest
 	// start of the file that has the same error.
@@ -98,6 +101,16 @@ func Decode[T any](text []byte, into *T) error {
 	})
 	key, _, _ := bytes.Cut(lines[at], []byte("="))
 	return &Error{at + 1, string(bytes.Trim(key, " \t\"")), err.Error()}
+}
+
+// withWholeCharacter mends the library's name for a character beyond ASCII, which is that of its first byte.
+func withWholeCharacter(message string, text []byte, line, column int) string {
+	rest := bytes.SplitAfter(text, []byte("\n"))[line-1]
+	if rest = rest[min(column-1, len(rest)):]; len(rest) == 0 {
+		return message
+	}
+	whole, _ := utf8.DecodeRune(rest)
+	return strings.Replace(message, fmt.Sprintf("%#U", rest[0]), fmt.Sprintf("%U (%s)", whole, runenames.Name(whole)), 1)
 }
 
 var wrongKind = regexp.MustCompile(`^cannot decode TOML (.+) into struct field \S+ of type (\S+)$`)
