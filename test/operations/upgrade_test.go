@@ -29,7 +29,9 @@ type release struct {
 	voters, replicas int
 }
 
-var releases = []release{{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"9cc68fa", 3, 2}, {"1252a5d-lone-voter", 1, 1}}
+var releases = []release{
+	{"1252a5d", 3, 2}, {"5677a85", 3, 2}, {"9cc68fa", 3, 2}, {"db34dfc", 3, 2}, {"1252a5d-lone-voter", 1, 1},
+}
 
 func (r release) file(name string) string { return filepath.Join("testdata", r.folder, name) }
 
@@ -83,6 +85,12 @@ func (r release) testDataOpensWhole(t *testing.T) {
 	start(t, c, nodes...)
 	requireAnswers(t, recorded, c.Nodes()...)
 
+	if r.folder == "db34dfc" { // which stored these with the latitude first, and could not search them
+		const nearBonn = "ST_GeomFromText('POLYGON((50 7,50 8,51 8,51 7,50 7))', 4258)"
+		requireAnswers(t, []answer{{
+			"SELECT id, ST_Longitude(spot) FROM parcels WHERE MBRWithin(spot, " + nearBonn + ")", []string{"1\t7.1"},
+		}}, primary)
+	}
 	db := connect(t, primary.DSN("atlas"))
 	_, err = db.Exec("INSERT INTO places VALUES (901, 'place 77', 0, 0, '', POINT(0, 0))")
 	require.ErrorContains(t, err, "1062")
@@ -105,7 +113,7 @@ func (r release) testDataOpensWhole(t *testing.T) {
 // open gives the old data directories new certificates and ports.
 func (r release) open(t *testing.T) *localcluster.Cluster {
 	topology := config.Standard(r.voters, 1, r.replicas)
-	if r.folder == "5677a85" || r.folder == "9cc68fa" {
+	if r.voters > 1 && r.folder != "1252a5d" {
 		topology.Nodes[len(topology.Nodes)-1].Settings = config.Overrides{"keep": `["*/main"]`}
 	}
 	c := localtest.Open(t, localcluster.Options{Topology: topology})

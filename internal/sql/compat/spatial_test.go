@@ -25,7 +25,7 @@ func TestSpatialFunctions(t *testing.T) {
 		{Query: "SELECT ST_Intersects(POINT(0, 0), " + equator + ")", Want: "error: 3033"},
 		{Query: "SELECT ST_GeomFromText('POINT(91 0)', 4326)", Want: "error: 3617"},
 		{Query: "SELECT ST_AsText(" + nad83 + "), ST_X(" + nad83 + ")", Want: "POINT(40 -100),40"},
-		{Query: "SELECT ST_Distance(" + nad83 + ", " + nad83 + ")", Want: "error: only 4326", Refused: true},
+		{Query: "SELECT ST_Distance(" + nad83 + ", " + nad83 + ")", Want: "0"},
 		{
 			Setup: []string{
 				"CREATE TABLE t (id INT PRIMARY KEY, g POINT NOT NULL SRID 4326, north DOUBLE AS (ST_Latitude(g)) " +

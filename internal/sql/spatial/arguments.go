@@ -114,8 +114,8 @@ func (a *arguments) geometry(i int) value { return a.inRange(a.unchecked(i)) }
 func (a *arguments) inRange(g value) value {
 	if !isWellFormed(g) {
 		a.invalid()
-	} else if a.system(g.GetSRID()) == wgs84 {
-		eachVertex(g, a.checkPlace)
+	} else if globe := a.system(g.GetSRID()).Globe; globe != nil {
+		a.checkPlaces(g, globe.HalfTurn)
 	}
 	if a.err != nil {
 		return types.Point{}
@@ -123,12 +123,14 @@ func (a *arguments) inRange(g value) value {
 	return g
 }
 
-func (a *arguments) checkPlace(p types.Point) {
-	if math.Abs(p.X) > 180 {
-		a.fail(erLongitudeRange, "%s was given the longitude %v, which is not between -180 and 180", p.X)
-	} else if math.Abs(p.Y) > 90 {
-		a.fail(erLatitudeRange, "%s was given the latitude %v, which is not between -90 and 90", p.Y)
-	}
+func (a *arguments) checkPlaces(g value, halfTurn float64) {
+	eachVertex(g, func(p types.Point) {
+		if math.Abs(p.X) > halfTurn {
+			a.fail(erLongitudeRange, "%s was given the longitude %v, which is not between -%v and %[3]v", p.X, halfTurn)
+		} else if math.Abs(p.Y) > halfTurn/2 {
+			a.fail(erLatitudeRange, "%s was given the latitude %v, which is not between -%v and %[3]v", p.Y, halfTurn/2)
+		}
+	})
 }
 
 // shape gives one of the first two arguments, ready for computing.
@@ -137,7 +139,6 @@ func (a *arguments) shape(i int) *geometry.Shape {
 		return prepared
 	}
 	g := a.geometry(i)
-	a.requireComputable(g.GetSRID())
 	if _, constant := a.call.args[i].(*expression.Literal); constant && a.err == nil {
 		shape := geometry.New(g)
 		a.call.prepared[i].Store(shape)

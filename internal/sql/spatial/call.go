@@ -1,7 +1,7 @@
 // Package spatial is MySQL's spatial functions, for go-mysql-server.
 //
-// Values are the engine's own, so they are stored as Dolt stores them. In SRID 4326 their X is the longitude, although
-// text, WKB, ST_X and ST_Y put the latitude first.
+// Values are the engine's own, with MySQL's meaning. In a geographic system their X is the longitude, although text, WKB,
+// ST_X and ST_Y mostly put the latitude first.
 package spatial
 
 import (

@@ -6,12 +6,15 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // coordinates has the functions that read or change coordinates and their reference system.
 func coordinates() map[string]function {
-	latitudeFirst := func(_ *arguments, srid uint32) bool { return srid == geometry.WGS84 }
+	latitudeFirst := func(a *arguments, srid uint32) bool {
+		globe := a.system(srid).Globe
+		return globe != nil && globe.LatitudeFirst
+	}
 	return map[string]function{
 		"st_x":         coordinate(latitudeFirst),
 		"st_y":         coordinate(func(a *arguments, srid uint32) bool { return !latitudeFirst(a, srid) }),
@@ -22,19 +25,14 @@ func coordinates() map[string]function {
 			if !a.has(1) {
 				return g.GetSRID()
 			}
-			srid := a.srid(1)
-			if srid != g.GetSRID() {
-				a.requireComputable(srid)
-				a.requireComputable(g.GetSRID())
-			}
-			return a.inRange(g.SetSRID(srid))
+			return a.inRange(g.SetSRID(a.srid(1)))
 		}},
 		"st_transform": {least: 2, most: 2, result: anyGeometry, evaluate: reproject},
 	}
 }
 
 func (a *arguments) requireGeographic(srid uint32) {
-	if a.requireComputable(srid); a.system(srid) == plane {
+	if a.system(srid).Globe == nil {
 		a.fail(erNotGeographic, "%s needs longitudes and latitudes, but SRID %d is a plane", srid)
 	}
 }
@@ -95,19 +93,20 @@ func orientRings(g value, eastward func(difference float64) float64) value {
 }
 
 func reproject(a *arguments) any {
-	const metresPerDegree = geometry.EquatorialRadius * math.Pi / 180
+	radius := srs.GlobeOf(srs.WGS84).Radius
+	metresPerDegree := radius * math.Pi / 180
 	g, to := a.geometry(0), a.srid(1)
 	switch from := g.GetSRID(); {
 	case from == to:
 		return g
-	case from == geometry.WGS84 && to == webMercator:
+	case from == srs.WGS84 && to == webMercator:
 		return a.inRange(moveVertices(orientRings(g, eastwardInDegrees), func(p types.Point) types.Point {
-			north := geometry.EquatorialRadius * math.Atanh(math.Sin(p.Y*math.Pi/180))
+			north := radius * math.Atanh(math.Sin(p.Y*math.Pi/180))
 			return types.Point{X: p.X * metresPerDegree, Y: north}
 		}).SetSRID(to))
-	case from == webMercator && to == geometry.WGS84:
+	case from == webMercator && to == srs.WGS84:
 		return moveVertices(orientRings(g, func(x float64) float64 { return x }), func(p types.Point) types.Point {
-			latitude := math.Atan(math.Sinh(p.Y/geometry.EquatorialRadius)) * 180 / math.Pi
+			latitude := math.Atan(math.Sinh(p.Y/radius)) * 180 / math.Pi
 			return types.Point{X: math.Remainder(p.X/metresPerDegree, 360), Y: latitude}
 		}).SetSRID(to)
 	default:

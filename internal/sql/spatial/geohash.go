@@ -6,7 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 const (
@@ -25,7 +25,6 @@ func geohashes() map[string]function {
 			return a.geohash().Y
 		}},
 		"st_pointfromgeohash": {least: 2, most: 2, result: typeOf[pointKind], evaluate: func(a *arguments) any {
-			a.requireComputable(a.srid(1))
 			return a.geohash().SetSRID(a.srid(1))
 		}},
 	}
@@ -64,10 +63,10 @@ func encodeGeohash(a *arguments) any {
 	var place types.Point
 	if a.has(2) {
 		place = types.Point{X: a.number(0), Y: a.number(1)}
-	} else if place = a.point(0); place.SRID != 0 && place.SRID != geometry.WGS84 {
+	} else if place = a.point(0); place.SRID != 0 && place.SRID != srs.WGS84 {
 		return a.fail(erWrongArguments, "%s takes a point in SRID 0 or 4326")
 	}
-	a.checkPlace(place)
+	a.checkPlaces(place, 180)
 	length := a.integerBetween(len(a.values)-1, 1, longestGeohash)
 	open, wanted := wholeGlobe(), [2]float64{place.X, place.Y}
 	var hash []byte

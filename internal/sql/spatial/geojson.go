@@ -12,7 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
-	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 func geoJSON() map[string]function {
@@ -40,7 +40,6 @@ const (
 func asGeoJSON(a *arguments) any {
 	g, flags := a.geometry(0), int64(0)
 	srid := g.GetSRID()
-	a.requireComputable(srid)
 	if a.has(1) {
 		scale := math.Pow10(int(a.integerBetween(1, 0, math.MaxInt32)))
 		round := func(x float64) float64 {
@@ -99,7 +98,7 @@ func coordinatesOf(g value) (coordinates []any) {
 }
 
 func fromGeoJSON(a *arguments) any {
-	r := geoJSONReader{arguments: a, srid: geometry.WGS84, dropsHeights: a.has(1) && a.integerBetween(1, 1, 4) > 1}
+	r := geoJSONReader{arguments: a, srid: srs.WGS84, dropsHeights: a.has(1) && a.integerBetween(1, 1, 4) > 1}
 	var text []byte
 	switch given := a.values[0].(type) {
 	case string:
@@ -125,7 +124,7 @@ func fromGeoJSON(a *arguments) any {
 	if a.has(2) {
 		r.srid = a.srid(2)
 	}
-	if a.requireComputable(r.srid); g == nil || a.err != nil {
+	if g == nil || a.err != nil {
 		return nil
 	}
 	return a.inRange(g.SetSRID(r.srid))
@@ -242,7 +241,7 @@ func (r *geoJSONReader) readCRS(node any) {
 		r.refuse("the member 'crs' does not name a reference system")
 		return
 	}
-	srid := uint64(geometry.WGS84)
+	srid := uint64(srs.WGS84)
 	if match[1] != "" {
 		srid, _ = strconv.ParseUint(match[1], 10, 32)
 	}

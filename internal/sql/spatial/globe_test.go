@@ -44,3 +44,40 @@ func TestDistanceIsToTheNearestPlaceOnAnEdge(t *testing.T) {
 		assert.InEpsilon(t, metres, got, 2e-5)
 	}
 }
+
+// These have the latitude first.
+const (
+	cutCountry = "MULTIPOLYGON(((60 170,60 180,70 180,70 170,60 170)),((62 -180,62 -170,70 -170,70 -180,62 -180)),((0 0,0 1,1 1,0 0)))"
+	antarctica = "POLYGON((-90 -180,-90 180,-70 180,-72 90,-70 0,-75 -90,-70 -180,-90 -180))"
+	belt       = "POLYGON((0 -180,0 -90,0 0,0 90,0 180,9 180,9 90,9 0,9 -90,9 -180,0 -180),(2 2,2 3,3 3,2 2))"
+)
+
+func TestAShapeThatIsCutAtTheDateLineIsOneArea(t *testing.T) {
+	conn := compattest.Ours(t).Connect(t)
+	for shape, valid := range map[string]string{
+		cutCountry: "1", antarctica: "1", belt: "1",
+		"MULTIPOLYGON(((60 170,60 180,70 180,60 170)),((60 175,60 180,70 180,60 175)))":               "0",
+		"MULTIPOLYGON(((60 170,60 180,70 180,70 170,60 170)),((60 160,60 170,70 170,70 160,60 160)))": "0",
+		"POLYGON((60 170,70 180,60 180,70 170,60 170))":                                               "0",
+	} {
+		assert.Equal(t, valid, conn.Ask("SELECT ST_IsValid(ST_GeomFromText('"+shape+"',4326))"), shape)
+	}
+	for _, c := range [][4]string{
+		{"ST_Contains", cutCountry, "LINESTRING(65 172,66 173)", "1"},
+		{"ST_Contains", cutCountry, "LINESTRING(65 175,65 -175)", "1"},
+		{"ST_Contains", cutCountry, "POINT(65 180)", "1"},
+		{"ST_Touches", cutCountry, "POINT(65 -180)", "0"},
+		{"ST_Touches", cutCountry, "POINT(61 180)", "1"},
+		{"ST_Contains", cutCountry, "LINESTRING(61 175,61 -175)", "0"},
+		{"ST_Touches", cutCountry, "POLYGON((60 160,60 170,70 170,70 160,60 160))", "1"},
+		{"ST_Equals", cutCountry, cutCountry, "1"},
+		{"ST_Contains", antarctica, "LINESTRING(-85 170,-85 -170)", "1"},
+		{"ST_Contains", antarctica, "POINT(-90 0)", "1"},
+		{"ST_Overlaps", antarctica, "POLYGON((-85 10,-85 20,-60 20,-60 10,-85 10))", "1"},
+		{"ST_Contains", belt, "LINESTRING(4 170,4 -170)", "1"},
+		{"ST_Contains", belt, "LINESTRING(2.1 1,2.1 4)", "0"},
+		{"ST_Crosses", "LINESTRING(4 170,40 -170)", belt, "1"},
+	} {
+		assert.Equal(t, c[3], conn.Ask(onGlobe(c[0], c[1], c[2])), c)
+	}
+}

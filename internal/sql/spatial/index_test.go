@@ -33,7 +33,7 @@ func twoTables(t *testing.T, conn compattest.Conn, srid int, shapes []string) {
 
 func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 	conn, found := compattest.Ours(t).Fresh(t), 0
-	for seed := range *seeds / 10 {
+	for seed := range *seeds / 10 * 3 / 2 {
 		g := newGenerator(seed)
 		var shapes []string
 		for range 30 {
@@ -44,13 +44,18 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 				shapes = append(shapes, "ST_GeomFromText('"+text+"',4326)")
 			}
 		}
-		twoTables(t, conn, g.srid, shapes)
+		srid := g.srid
+		if srid == 4326 && seed/uint64(len(regions))%2 == 1 {
+			srid = 4258 // which is stored with the latitude first
+		}
+		inSystem := strings.NewReplacer(",4326)", fmt.Sprintf(",%d)", srid)).Replace
+		twoTables(t, conn, srid, strings.Split(inSystem(strings.Join(shapes, ";")), ";"))
 		relation := func() string {
 			return fmt.Sprintf(g.pick("%s(g,%s)", "%s(%s,g)"), g.pick(relations...),
 				g.pick(g.shape(), g.pick(shapes...)))
 		}
 		for range 20 {
-			filter := relation() + g.pick("", "", " = 1", g.pick(" AND ", " OR ", " AND NOT ")+relation())
+			filter := inSystem(relation() + g.pick("", "", " = 1", g.pick(" AND ", " OR ", " AND NOT ")+relation()))
 			want := conn.Ask("SELECT id FROM plain WHERE " + filter + " ORDER BY id")
 			require.NotContains(t, want, "error", filter)
 			query, args := withParameters("id FROM indexed WHERE " + filter + " ORDER BY id")

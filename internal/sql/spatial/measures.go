@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // measures has the functions that compute something from a whole shape.
@@ -135,9 +136,9 @@ const defaultRadius = 6_370_986
 
 func distanceOnSphere(a *arguments) any {
 	first, _, _ := a.shapes()
-	radius := float64(defaultRadius)
-	if first.SRID() == geometry.WGS84 {
-		radius = geometry.MeanRadius
+	globe, radius := srs.GlobeOf(srs.WGS84), float64(defaultRadius)
+	if own := srs.GlobeOf(first.SRID()); own != nil {
+		globe, radius = own, own.MeanRadius()
 	} else if first.SRID() != 0 {
 		return a.fail(erNotForCartesian, "%s needs longitudes and latitudes, not a projection")
 	}
@@ -153,8 +154,8 @@ func distanceOnSphere(a *arguments) any {
 		if kind := kindOf(g); kind != pointKind && kind != multiPointKind {
 			return a.fail(erNotForCartesian, "%s takes points, not a %s", kind)
 		}
-		eachVertex(g, a.checkPlace)
-		eachVertex(g, func(p types.Point) { places[i] = append(places[i], p) })
+		a.checkPlaces(g, globe.HalfTurn)
+		eachVertex(g, func(p types.Point) { places[i] = append(places[i], globe.InDegrees(p)) })
 	}
 	least := math.Inf(1)
 	for _, p := range places[0] {

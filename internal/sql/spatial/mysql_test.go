@@ -3,9 +3,11 @@ package spatial_test
 import (
 	"encoding/hex"
 	"flag"
+	"fmt"
 	"math"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -33,12 +35,12 @@ func agree(expression, want, got string) bool {
 	if want == got || !computed.MatchString(expression) {
 		return want == got
 	}
-	relative, absolute := 1e-9, 1e-8
-	if strings.Contains(expression, ",4326)") && strings.HasPrefix(expression, "ST_Distance(") {
+	relative, absolute, onGlobe := 1e-9, 1e-8, isGeographic(expression)
+	if onGlobe && strings.HasPrefix(expression, "ST_Distance(") {
 		relative, absolute = 1e-2, 0.2 // MySQL only comes near the nearest place on an edge
-	} else if strings.Contains(expression, ",4326)") && strings.HasPrefix(expression, "ST_Area(") {
+	} else if onGlobe && strings.HasPrefix(expression, "ST_Area(") {
 		relative = 5e-4 // MySQL gives mirror images areas that differ by this much
-	} else if strings.Contains(expression, ",4326)") && strings.HasPrefix(expression, "ST_Length(") {
+	} else if onGlobe && strings.HasPrefix(expression, "ST_Length(") {
 		relative = 1e-7
 	}
 	if number.ReplaceAllString(want, "#") != number.ReplaceAllString(got, "#") {
@@ -53,6 +55,12 @@ func agree(expression, want, got string) bool {
 		}
 	}
 	return true
+}
+
+func isGeographic(expression string) bool {
+	return slices.ContainsFunc(append([]int{4326}, otherGlobes...), func(srid int) bool {
+		return strings.Contains(expression, fmt.Sprintf(",%d)", srid))
+	})
 }
 
 // compare checks our answers, as text and prepared, against MySQL's: live if there is a server, or else recorded.

@@ -28,6 +28,9 @@ func SearchFor(ctx *sql.Context, filter sql.Expression) (Search, bool) {
 			v, err := other.Eval(ctx, nil)
 			a := arguments{ctx: ctx, call: c, values: []any{v, v}, err: err}
 			shape := a.shape(1 - i)
+			if globe := shape.Box().Globe; globe != nil && globe.HalfTurn != 180 { // the box is in degrees, and the index is not
+				break
+			}
 			if typed, ok := column.Type(ctx).(sql.SpatialColumnType); ok {
 				srid, defined := typed.GetSpatialTypeSRID()
 				return Search{column, shape.Box()}, a.err == nil && !shape.IsEmpty() &&

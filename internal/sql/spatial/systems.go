@@ -2,41 +2,17 @@ package spatial
 
 import (
 	"math"
-	"regexp"
-	"strconv"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
-// system is a kind of spatial reference system.
-type system int
-
-const (
-	// plane is SRID 0, or a projection.
-	plane system = iota
-	wgs84
-	// otherGeographic is any other system of latitudes and longitudes. Dolt stores its coordinates in the order in
-	// which they were written, where MySQL puts the longitude first, so stored values may be in either order.
-	otherGeographic
-)
-
-func (a *arguments) system(srid uint32) system {
-	switch srid {
-	case 0:
-		return plane
-	case geometry.WGS84:
-		return wgs84
-	}
-	described, ok := types.SupportedSRIDs[srid]
-	if !ok {
+func (a *arguments) system(srid uint32) srs.System {
+	system, known := srs.Of(srid)
+	if !known {
 		a.fail(erNoSuchSRS, "%s does not know the SRID %d", srid)
-	} else if strings.HasPrefix(described.Definition, "GEOGCS") {
-		return otherGeographic
 	}
-	return plane
+	return system
 }
 
 func (a *arguments) srid(i int) uint32 {
@@ -49,21 +25,14 @@ func (a *arguments) srid(i int) uint32 {
 	return uint32(srid)
 }
 
-func (a *arguments) requireComputable(srid uint32) {
-	if a.system(srid) == otherGeographic {
-		a.fail(erNotSupported,
-			"%s is not supported in SRID %d; of the geographic reference systems, only 4326 is", srid)
-	}
-}
-
 func (a *arguments) requirePlane(srid uint32) {
-	if a.system(srid) != plane {
+	if a.system(srid).Globe != nil {
 		a.fail(erNotForGeographic, "%s works only on a plane")
 	}
 }
 
 // swapsAxes reads the option axis-order, which may be argument i, and says whether text and WKB have the coordinates
-// in the other order than a stored value.
+// in the other order than a value.
 func (a *arguments) swapsAxes(srid uint32, i int) bool {
 	order := "srid-defined"
 	if a.has(i) && strings.TrimSpace(a.text(i)) != "" {
@@ -75,19 +44,8 @@ func (a *arguments) swapsAxes(srid uint32, i int) bool {
 				a.text(i))
 		}
 	}
-	switch a.system(srid) {
-	case wgs84:
-		return order != "long-lat"
-	case otherGeographic:
-		return order == "long-lat" && isLatitudeFirst(srid) || order == "lat-long" && !isLatitudeFirst(srid)
-	default:
-		return false
-	}
-}
-
-func isLatitudeFirst(srid uint32) bool {
-	definition := types.SupportedSRIDs[srid].Definition
-	return strings.Index(definition, ",NORTH]") < strings.Index(definition, ",EAST]")
+	globe := a.system(srid).Globe
+	return globe != nil && (order == "lat-long" || order != "long-lat" && globe.LatitudeFirst)
 }
 
 // metresPer has the units of length that a measure can be asked for.
@@ -96,9 +54,6 @@ var metresPer = map[string]float64{
 	"fathom": 1.8288, "statute mile": 1609.344, "nautical mile": 1852,
 	"us survey foot": 0.30480060960121924, "us survey mile": 1609.3472186944375,
 }
-
-// lastUnit finds the unit of a projection, which follows that of the system which it projects.
-var lastUnit = regexp.MustCompile(`.*UNIT\["[^"]*",([0-9.]+)`)
 
 // inUnit converts a length to the unit that argument i names, if there is one.
 func (a *arguments) inUnit(length float64, srid uint32, i int) any {
@@ -112,10 +67,8 @@ func (a *arguments) inUnit(length float64, srid uint32, i int) any {
 	if !ok {
 		return a.fail(erUnknownUnit, "%s knows no unit called '%s'", a.text(i))
 	}
-	if a.system(srid) == plane {
-		metres, err := strconv.ParseFloat(lastUnit.FindStringSubmatch(types.SupportedSRIDs[srid].Definition)[1], 64)
-		a.check(err)
-		length *= metres
+	if system := a.system(srid); system.Globe == nil {
+		length *= system.MetresPerUnit
 	}
 	return a.finite(length / unit)
 }

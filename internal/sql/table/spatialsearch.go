@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/spatial"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -54,8 +55,8 @@ func listsKeys(l *layout.Layout, filters []sql.Expression) bool {
 // rangeOf carries a box through the engine's plan to boxOf.
 func rangeOf(box geometry.Box, column sql.Type) sql.MySQLRangeCollection {
 	low, high := types.Point{X: box.West, Y: box.South}, types.Point{X: box.East, Y: box.North}
-	if box.Geographic {
-		low.SRID, high.SRID = geometry.WGS84, geometry.WGS84
+	if box.Globe != nil {
+		low.SRID, high.SRID = box.Globe.SRID, box.Globe.SRID
 	}
 	return sql.MySQLRangeCollection{{{
 		LowerBound: sql.Below{Key: low, Typ: column}, UpperBound: sql.Above{Key: high, Typ: column}, Typ: column,
@@ -71,7 +72,7 @@ func boxOf(lookup sql.IndexLookup, ranges []sql.MySQLRange) (box geometry.Box, o
 	to, _ := ranges[0][0].UpperBound.(sql.Above)
 	low, hasLow := from.Key.(types.Point)
 	high, hasHigh := to.Key.(types.Point)
-	box = geometry.Box{West: low.X, South: low.Y, East: high.X, North: high.Y, Geographic: low.SRID == geometry.WGS84}
+	box = geometry.Box{West: low.X, South: low.Y, East: high.X, North: high.Y, Globe: srs.GlobeOf(low.SRID)}
 	return box, hasLow && hasHigh
 }
 
@@ -97,6 +98,9 @@ func (s *cellSearch) next(from tuple.Cell) (next tuple.Cell, found bool) {
 			s.rectangles, s.count = s.box.VertexBoxes(math.Ldexp(1, int(s.level)-45))
 		}
 		for _, r := range s.rectangles[:s.count] {
+			if s.box.Globe.IsStoredSwapped() {
+				r.West, r.South, r.East, r.North = r.South, r.West, r.North, r.East
+			}
 			cell, ok := tuple.Box{MinX: r.West, MinY: r.South, MaxX: r.East, MaxY: r.North}.NextCell(from)
 			if ok && cell[0] == s.level && (!found || bytes.Compare(cell[:], next[:]) < 0) {
 				next, found = cell, true

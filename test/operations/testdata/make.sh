@@ -47,6 +47,8 @@ CREATE TABLE places (id INT PRIMARY KEY, name VARCHAR(40), zone INT, height INT,
   UNIQUE (name), KEY (zone, height), KEY (note(7)), SPATIAL KEY (spot));
 INSERT INTO places WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900)
   SELECT i, CONCAT('place ', i), i % 7, i * 37 % 1000, CONCAT('note ', i), POINT(i % 30, i DIV 30) FROM n;
+CREATE TABLE parcels (id INT PRIMARY KEY, spot POINT NOT NULL SRID 4258, SPATIAL KEY (spot));
+INSERT INTO parcels VALUES (1, ST_GeomFromText('POINT(50.7 7.1)', 4258)), (2, ST_GeomFromText('POINT(7.1 50.7)', 4258));
 CREATE TABLE visits (who VARCHAR(9), times INT);
 INSERT INTO visits VALUES ('ann', 1), ('ann', 1), ('bo', NULL);
 CREATE VIEW peaks AS SELECT id, height FROM places WHERE height > 995;

@@ -22,3 +22,4 @@ SELECT * FROM atlas.peaks ORDER BY id
 SELECT * FROM atlas.visits ORDER BY who
 SELECT COUNT(*), SUM(LENGTH(filler)), SUM(CRC32(filler)) FROM `atlas/import`.tiles
 SELECT * FROM ledger.tickets ORDER BY id
+SELECT id, ST_AsText(spot), ST_X(spot) FROM atlas.parcels ORDER BY id

@@ -6,12 +6,15 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // Box is a bounding rectangle, edges included. One that crosses the date line has West > East.
 type Box struct {
 	West, South, East, North float64
-	Geographic               bool
+	// Globe is nil on a plane.
+	Globe *srs.Globe
 }
 
 // interval is a box's extent along one axis.
@@ -41,10 +44,10 @@ func (b Box) onBothAxes(holds func(a, b interval) bool, other Box) bool {
 	if holds(b.horizontal(0), other.horizontal(0)) {
 		return true
 	}
-	if b.Geographic && b.East-b.West == 360 {
+	if b.Globe != nil && b.East-b.West == 360 {
 		return holds(interval{-720, 720}, other.horizontal(0))
 	}
-	return b.Geographic && (holds(b.horizontal(1), other.horizontal(0)) || holds(b.horizontal(0), other.horizontal(1)))
+	return b.Globe != nil && (holds(b.horizontal(1), other.horizontal(0)) || holds(b.horizontal(0), other.horizontal(1)))
 }
 
 // Intersects reports whether the boxes share a point.
@@ -74,9 +77,9 @@ func (b Box) interiorsMeet(other Box) bool { return b.onBothAxes(interval.interi
 func (s *Shape) geographicBox() Box {
 	if s.Dimension() == 0 && len(s.points) == 1 {
 		p := s.points[0]
-		return Box{West: p.X, South: p.Y, East: p.X, North: p.Y, Geographic: true}
+		return Box{West: p.X, South: p.Y, East: p.X, North: p.Y, Globe: s.globe}
 	}
-	box := Box{South: math.Inf(1), North: math.Inf(-1), Geographic: true}
+	box := Box{South: math.Inf(1), North: math.Inf(-1), Globe: s.globe}
 	include := func(latitude float64) { box.South, box.North = min(box.South, latitude), max(box.North, latitude) }
 	spans := make([]interval, 0, 4)
 	for path := range s.paths() {
@@ -89,13 +92,13 @@ func (s *Shape) geographicBox() Box {
 				continue
 			}
 			spans = extend(spans, a.X, b.X)
-			if latitude, ok := apexBetween(a, b); ok {
+			if latitude, ok := apexBetween(s.globe, a, b); ok {
 				include(latitude)
 			}
 		}
 	}
 	for _, polygon := range s.polygons {
-		if pole := enclosedPole(polygon.Lines[0].Points); pole != 0 {
+		if pole := enclosedPole(s.globe, polygon.Lines[0].Points); pole != 0 {
 			include(pole)
 		}
 	}
@@ -104,11 +107,11 @@ func (s *Shape) geographicBox() Box {
 	return box
 }
 
-func apexBetween(a, b types.Point) (latitude float64, ok bool) {
+func apexBetween(globe *srs.Globe, a, b types.Point) (latitude float64, ok bool) {
 	if width := eastward(a.X, b.X); width == 0 || math.Abs(a.Y-b.Y) > 4*maxSag(width) {
 		return 0, false
 	}
-	return newGeodesic(a, b).apex()
+	return newGeodesic(globe, a, b).apex()
 }
 
 // extend grows the last span, which holds one longitude, to another. At the date line it starts a new span.
@@ -149,11 +152,11 @@ func aroundWidestGap(spans []interval) (west, east float64) {
 // box meets this one, and its vertices all have longitudes of one sign and at most width apart, then the rectangle
 // around its vertices meets one of the results.
 func (b Box) VertexBoxes(width float64) (boxes [2]Box, count int) {
-	if !b.Geographic {
+	if b.Globe == nil {
 		return [2]Box{b}, 1
 	}
 	// An edge bulges toward the nearer pole, so its ends may lie closer to the equator than the box does.
-	shrink := max(0, math.Cos(min(width, 180)*degree/2/(1-2*flattening)))
+	shrink := max(0, math.Cos(min(width, 180)*degree/2/(1-2*b.Globe.Flattening)))
 	lowest := func(latitude float64) float64 {
 		return max(0, math.Atan(math.Tan(latitude*degree)*shrink)/degree-1e-9)
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/peterstace/simplefeatures/geom"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // maxCrossings bounds the vertices that a drawing adds, and with them its time and memory.
@@ -18,11 +20,11 @@ const maxCrossings = 2_000_000
 // wherever anything meets them, so that all touching happens at shared vertices, which rounding cannot part. The
 // drawing is a view from above one pole, which has no date line.
 func draw(shapes ...*Shape) ([]geom.Geometry, error) {
-	if !shapes[0].geographic {
+	if !shapes[0].geographic() {
 		return each(shapes, (*Shape).planar), nil
 	}
 	var north, south bool
-	d := drawing{latitudes: make(map[float64][]float64)}
+	d := drawing{globe: shapes[0].globe, latitudes: make(map[float64][]float64)}
 	for _, s := range shapes {
 		north, south = north || s.box.North == 90, south || s.box.South == -90
 		for path := range s.paths() {
@@ -53,6 +55,7 @@ func draw(shapes ...*Shape) ([]geom.Geometry, error) {
 }
 
 type drawing struct {
+	globe     *srs.Globe
 	centre    float64
 	meridians []float64
 	// latitudes has the vertices on each meridian.
@@ -87,7 +90,7 @@ func (d *drawing) cutAtMeridians(path []types.Point) []types.Point {
 			crossed = d.between(d.meridians, a.X, b.X)
 		}
 		if len(crossed) > 0 {
-			edge := newGeodesic(a, b)
+			edge := newGeodesic(d.globe, a, b)
 			for _, longitude := range crossed {
 				cut = append(cut, types.Point{X: longitude, Y: edge.latitudeAt(longitude)})
 			}

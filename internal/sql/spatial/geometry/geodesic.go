@@ -4,15 +4,8 @@ import (
 	"math"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
-)
 
-// The WGS 84 ellipsoid, in metres.
-const (
-	EquatorialRadius = 6378137.0
-	flattening       = 1 / 298.257223563
-	// MeanRadius is that of the sphere which stands in for the ellipsoid.
-	MeanRadius          = EquatorialRadius * (1 - flattening/3)
-	eccentricitySquared = flattening * (2 - flattening)
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 const degree = math.Pi / 180
@@ -36,7 +29,7 @@ func CentralAngle(a, b types.Point) float64 {
 }
 
 // metresBetween uses Andoyer's formula, because MySQL does. It is off by about one part in 100,000.
-func metresBetween(a, b types.Point) float64 {
+func metresBetween(globe *srs.Globe, a, b types.Point) float64 {
 	angle := CentralAngle(a, b)
 	if angle == 0 || isPole(a) && a.Y == b.Y {
 		return 0
@@ -48,7 +41,7 @@ func metresBetween(a, b types.Point) float64 {
 	if cos > 1e-8 {
 		correction += (angle - 6*sin*cos) * square(sinMean*cosHalf/cos)
 	}
-	return EquatorialRadius * (angle - flattening/2*correction)
+	return globe.Radius * (angle - globe.Flattening/2*correction)
 }
 
 func square(x float64) float64 { return x * x }
@@ -76,8 +69,9 @@ func direction(longitude, latitude float64) vector {
 // geodesic is an edge, as an arc of a great circle on Bessel's auxiliary sphere. There, latitudes are reduced, and
 // longitudes run ahead of the ellipsoid's in proportion to the way gone. That holds to first order in the flattening.
 type geodesic struct {
-	start    types.Point
-	from, to vector
+	flattening float64
+	start      types.Point
+	from, to   vector
 	// width is the difference in longitude on the sphere, and arc the length there, in radians.
 	width, arc float64
 	// lead is how far the sphere's longitude runs ahead for each radian of arc.
@@ -88,12 +82,13 @@ type geodesic struct {
 const refinements = 5
 
 // newGeodesic gives the same result for either order of the ends, so that shapes which share an edge agree on it.
-func newGeodesic(a, b types.Point) geodesic {
+func newGeodesic(globe *srs.Globe, a, b types.Point) geodesic {
+	flattening := globe.Flattening
 	if eastward(a.X, b.X) < 0 {
 		a, b = b, a
 	}
 	reduced := func(latitude float64) float64 { return math.Atan((1 - flattening) * math.Tan(latitude*degree)) }
-	g := geodesic{start: a, from: direction(0, reduced(a.Y))}
+	g := geodesic{flattening: flattening, start: a, from: direction(0, reduced(a.Y))}
 	width, latitude := eastward(a.X, b.X)*degree, reduced(b.Y)
 	for range refinements {
 		g.width = min(width+g.lead*g.arc, math.Pi)
@@ -107,8 +102,8 @@ func newGeodesic(a, b types.Point) geodesic {
 	return g
 }
 
-func latitudeOf(v vector) float64 {
-	return math.Atan2(v.z, (1-flattening)*math.Hypot(v.x, v.y)) / degree
+func (g geodesic) latitudeOf(v vector) float64 {
+	return math.Atan2(v.z, (1-g.flattening)*math.Hypot(v.x, v.y)) / degree
 }
 
 // at returns the place at a fraction of the way from the western end. Its longitude may exceed 180.
@@ -118,7 +113,7 @@ func (g geodesic) at(fraction float64) types.Point {
 	}
 	p, q := math.Sin((1-fraction)*g.arc), math.Sin(fraction*g.arc)
 	v := vector{p*g.from.x + q*g.to.x, p*g.from.y + q*g.to.y, p*g.from.z + q*g.to.z}
-	return types.Point{X: g.start.X + (math.Atan2(v.y, v.x)-g.lead*g.arc*fraction)/degree, Y: latitudeOf(v)}
+	return types.Point{X: g.start.X + (math.Atan2(v.y, v.x)-g.lead*g.arc*fraction)/degree, Y: g.latitudeOf(v)}
 }
 
 // latitudeAt returns where the edge crosses a meridian that lies strictly between its ends.
@@ -132,7 +127,7 @@ func (g geodesic) latitudeAt(longitude float64) float64 {
 		v.z = (tanFrom*math.Sin(g.width-ahead) + tanTo*v.y) / math.Sin(g.width)
 		ahead = east + g.lead*g.from.angle(v)
 	}
-	return latitudeOf(v)
+	return g.latitudeOf(v)
 }
 
 // apex returns the latitude at which the edge turns back from a pole, if it does.
@@ -142,7 +137,7 @@ func (g geodesic) apex() (latitude float64, ok bool) {
 	if risingAtStart*risingAtEnd >= 0 {
 		return 0, false
 	}
-	return math.Copysign(latitudeOf(vector{x: normal.z, z: math.Hypot(normal.x, normal.y)}), risingAtStart), true
+	return math.Copysign(g.latitudeOf(vector{x: normal.z, z: math.Hypot(normal.x, normal.y)}), risingAtStart), true
 }
 
 // maxSag bounds, without trigonometry, how far in latitude an edge of this width strays from a straight line on a

@@ -17,7 +17,7 @@ const (
 )
 
 // canLocate is false for shapes that reach both poles, where no pole is known to be outside a ring.
-func (s *Shape) canLocate() bool { return !s.geographic || s.box.North < 90 || s.box.South > -90 }
+func (s *Shape) canLocate() bool { return !s.geographic() || s.box.North < 90 || s.box.South > -90 }
 
 // locate answers the commonest question without building a topology. For a collection, it may mistake the interior
 // for the boundary and the reverse.
@@ -53,12 +53,12 @@ func (s *Shape) locate(p types.Point) location {
 }
 
 func (s *Shape) same(p, q types.Point) bool {
-	return p.Y == q.Y && (p.X == q.X || s.geographic && isPole(p))
+	return p.Y == q.Y && (p.X == q.X || s.geographic() && isPole(p))
 }
 
 func (s *Shape) locateInPolygon(p types.Point, polygon types.Polygon) location {
 	outward := 1
-	if s.geographic && s.box.North == 90 {
+	if s.geographic() && s.box.North == 90 {
 		outward = -1
 	}
 	total := 0
@@ -79,13 +79,13 @@ func (s *Shape) locateInPolygon(p types.Point, polygon types.Polygon) location {
 func (s *Shape) crossings(p types.Point, path []types.Point, heading int) (count int, touched bool) {
 	for a, b := range edges(path) {
 		toA, toB := a.X-p.X, b.X-p.X
-		if s.geographic {
+		if s.geographic() {
 			toA, toB = eastward(p.X, a.X), eastward(p.X, b.X)
 		}
 		switch {
 		case s.same(p, a), s.same(p, b), toA == 0 && toB == 0 && (a.Y < p.Y) != (b.Y < p.Y):
 			return 0, true
-		case (toA <= 0) == (toB <= 0), s.geographic && math.Abs(toA-toB) >= 180:
+		case (toA <= 0) == (toB <= 0), s.geographic() && math.Abs(toA-toB) >= 180:
 			continue
 		}
 		switch s.edgeAbove(p, a, b) {
@@ -100,7 +100,7 @@ func (s *Shape) crossings(p types.Point, path []types.Point, heading int) (count
 
 // edgeAbove compares the height of an edge at p.X with p.Y.
 func (s *Shape) edgeAbove(p, a, b types.Point) int {
-	if !s.geographic {
+	if !s.geographic() {
 		if a.X > b.X {
 			a, b = b, a
 		}
@@ -113,5 +113,5 @@ func (s *Shape) edgeAbove(p, a, b types.Point) int {
 	case p.X == a.X, isPole(a), p.Y < min(a.Y, b.Y)-sag, p.Y > max(a.Y, b.Y)+sag:
 		return cmp.Compare(a.Y, p.Y)
 	}
-	return cmp.Compare(newGeodesic(a, b).latitudeAt(p.X), p.Y)
+	return cmp.Compare(newGeodesic(s.globe, a, b).latitudeAt(p.X), p.Y)
 }

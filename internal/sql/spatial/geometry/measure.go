@@ -6,14 +6,16 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/peterstace/simplefeatures/geom"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // Length adds up the lines and the rings.
 func (s *Shape) Length() (length float64) {
 	for path := range s.paths() {
 		for a, b := range edges(path) {
-			if s.geographic {
-				length += metresBetween(a, b)
+			if s.geographic() {
+				length += metresBetween(s.globe, a, b)
 			} else {
 				length += math.Sqrt(float64(square(b.X-a.X)) + float64(square(b.Y-a.Y)))
 			}
@@ -24,30 +26,33 @@ func (s *Shape) Length() (length float64) {
 
 // Area adds up the polygons.
 func (s *Shape) Area() (area float64) {
-	if !s.geographic {
+	if !s.geographic() {
 		return s.planar().Area()
 	}
 	for _, polygon := range s.polygons {
-		area += ringArea(polygon.Lines[0].Points)
+		area += ringArea(s.globe, polygon.Lines[0].Points)
 		for _, hole := range polygon.Lines[1:] {
-			area -= ringArea(hole.Points)
+			area -= ringArea(s.globe, hole.Points)
 		}
 	}
 	return area
 }
 
 // zoneArea is the area between the equator and a latitude, for each radian of longitude.
-func zoneArea(latitude float64) float64 {
-	sin, e := math.Sin(latitude*degree), math.Sqrt(eccentricitySquared)
-	return square(EquatorialRadius) * (1 - e*e) / 2 * (sin/(1-square(e*sin)) + math.Atanh(e*sin)/e)
+func zoneArea(globe *srs.Globe, latitude float64) float64 {
+	sin, e := math.Sin(latitude*degree), math.Sqrt(globe.Flattening*(2-globe.Flattening))
+	if e == 0 {
+		return square(globe.Radius) * sin
+	}
+	return square(globe.Radius) * (1 - e*e) / 2 * (sin/(1-square(e*sin)) + math.Atanh(e*sin)/e)
 }
 
-func ringArea(ring []types.Point) float64 {
+func ringArea(globe *srs.Globe, ring []types.Point) float64 {
 	var turn float64
 	for a, b := range edges(ring) {
 		turn += eastward(a.X, b.X)
 	}
-	area, hemisphere := math.Abs(areaToEquator(ring)), 2*math.Pi*zoneArea(90)
+	area, hemisphere := math.Abs(areaToEquator(globe, ring)), 2*math.Pi*zoneArea(globe, 90)
 	if math.Abs(turn) > 180 {
 		return math.Abs(hemisphere - area)
 	}
@@ -56,11 +61,11 @@ func ringArea(ring []types.Point) float64 {
 
 // areaToEquator is the signed area between a path and the equator. It cuts the edges into pieces that are short enough
 // to be great circles on the sphere of equal area.
-func areaToEquator(path []types.Point) (area float64) {
+func areaToEquator(globe *srs.Globe, path []types.Point) (area float64) {
 	const piecesPerRadian = 500
-	radiusSquared := zoneArea(90)
+	radiusSquared := zoneArea(globe, 90)
 	halfTangent := func(p types.Point) float64 {
-		return math.Tan(math.Asin(max(-1, min(1, zoneArea(p.Y)/radiusSquared))) / 2)
+		return math.Tan(math.Asin(max(-1, min(1, zoneArea(globe, p.Y)/radiusSquared))) / 2)
 	}
 	below := func(a, b types.Point) float64 {
 		p, q := halfTangent(a), halfTangent(b)
@@ -72,7 +77,7 @@ func areaToEquator(path []types.Point) (area float64) {
 			area += below(a, b)
 			continue
 		}
-		edge, sign := newGeodesic(a, b), math.Copysign(1, eastward(a.X, b.X))
+		edge, sign := newGeodesic(globe, a, b), math.Copysign(1, eastward(a.X, b.X))
 		for i := range int(pieces) {
 			area += sign * below(edge.at(float64(i)/pieces), edge.at(float64(i+1)/pieces))
 		}
@@ -85,7 +90,7 @@ const maxPairs = 1e9
 
 // Distance is the length of the shortest way between two shapes that are not empty.
 func Distance(a, b *Shape) (float64, error) {
-	if !a.geographic {
+	if !a.geographic() {
 		if distance, ok := geom.Distance(a.planar(), b.planar()); ok {
 			return distance, nil
 		}
@@ -109,6 +114,7 @@ func Distance(a, b *Shape) (float64, error) {
 		}
 	}
 	best := p.distance(q)
+	leastRadius := a.globe.Radius * (1 - 2.1*a.globe.Flattening - 1e-4) // below that of the curvature everywhere
 	for _, f := range first {
 		for _, s := range second {
 			if f.centre.chord(s.centre)*leastRadius-f.reach-s.reach < best {
@@ -119,11 +125,9 @@ func Distance(a, b *Shape) (float64, error) {
 	return best, nil
 }
 
-// leastRadius is below the ellipsoid's radius of curvature everywhere.
-const leastRadius = 6_330_000
-
 // piece is a point or an edge, within a ball around its first end.
 type piece struct {
+	globe  *srs.Globe
 	a, b   types.Point
 	centre vector
 	reach  float64
@@ -135,7 +139,7 @@ func (s *Shape) pieces() (all []piece) {
 			path = []types.Point{path[0], path[0]}
 		}
 		for a, b := range edges(path) {
-			all = append(all, piece{a, b, direction(a.X*degree, a.Y*degree), metresBetween(a, b)})
+			all = append(all, piece{s.globe, a, b, direction(a.X*degree, a.Y*degree), metresBetween(s.globe, a, b)})
 		}
 	}
 	return all
@@ -147,12 +151,12 @@ func (p piece) distance(q piece) float64 {
 
 // distanceTo finds the nearest place on the edge by a golden-section search.
 func (p piece) distanceTo(to types.Point) float64 {
-	ends := min(metresBetween(p.a, to), metresBetween(p.b, to))
+	ends := min(metresBetween(p.globe, p.a, to), metresBetween(p.globe, p.b, to))
 	if p.reach == 0 {
 		return ends
 	}
-	edge := newGeodesic(p.a, p.b)
-	from := func(fraction float64) float64 { return metresBetween(edge.at(fraction), to) }
+	edge := newGeodesic(p.globe, p.a, p.b)
+	from := func(fraction float64) float64 { return metresBetween(p.globe, edge.at(fraction), to) }
 	outer, inner, far := 0.0, 2-math.Phi, 1.0
 	best := from(inner)
 	for math.Abs(far-outer)*p.reach > 1e-6 {

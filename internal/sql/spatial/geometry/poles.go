@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 func isPole(p types.Point) bool { return math.Abs(p.Y) == 90 }
@@ -57,7 +59,7 @@ func normalizePath(path []types.Point) []types.Point {
 }
 
 // enclosedPole returns the latitude of the pole that a ring goes around, or 0 if there is none.
-func enclosedPole(ring []types.Point) float64 {
+func enclosedPole(globe *srs.Globe, ring []types.Point) float64 {
 	var turn float64
 	for a, b := range edges(ring) {
 		if isPole(a) {
@@ -68,5 +70,5 @@ func enclosedPole(ring []types.Point) float64 {
 	if math.Abs(turn) < 180 {
 		return 0
 	}
-	return math.Copysign(90, areaToEquator(ring)*turn)
+	return math.Copysign(90, areaToEquator(globe, ring)*turn)
 }

@@ -14,7 +14,7 @@ import (
 func apart(a, b *Shape) bool { return !a.box.Intersects(b.box) && !sharePole(a.box, b.box) }
 
 func sharePole(a, b Box) bool {
-	return a.Geographic && (a.North == 90 && b.North == 90 || a.South == -90 && b.South == -90)
+	return a.Globe != nil && (a.North == 90 && b.North == 90 || a.South == -90 && b.South == -90)
 }
 
 // Intersects reports whether the shapes share a point. They need not be valid.
@@ -42,7 +42,7 @@ func Intersects(a, b *Shape) (bool, error) {
 
 // Within reports whether a lies in b, and not only on its boundary.
 func Within(a, b *Shape) (bool, error) {
-	if apart(a, b) || a.Dimension() > b.Dimension() || !a.geographic && !b.box.Covers(a.box) {
+	if apart(a, b) || a.Dimension() > b.Dimension() || !a.geographic() && !b.box.Covers(a.box) {
 		return false, nil
 	}
 	for path := range a.paths() {
@@ -50,7 +50,7 @@ func Within(a, b *Shape) (bool, error) {
 			return false, nil
 		}
 	}
-	if a.Dimension() > 0 || b.collection || !b.canLocate() {
+	if a.Dimension() > 0 || b.collection || !b.canLocate() || b.cut != nil && !a.box.isPlain() {
 		return relate(a, b, func(m matrix) bool { return m.interiorsMeet() && !m.firstSticksOut() })
 	}
 	best := exterior
@@ -67,13 +67,13 @@ func Within(a, b *Shape) (bool, error) {
 // staysClear is a quick test that never errs when it says yes: no point or edge of the shape comes near the box. The
 // box is then wholly inside the shape or wholly outside.
 func (s *Shape) staysClear(box Box) bool {
-	if len(s.points) > 0 || s.geographic && !(s.box.isPlain() && box.isPlain()) {
+	if len(s.points) > 0 || s.geographic() && !(s.box.isPlain() && box.isPlain()) {
 		return false
 	}
 	for path := range s.paths() {
 		for a, b := range edges(path) {
 			near := Box{West: min(a.X, b.X), South: min(a.Y, b.Y), East: max(a.X, b.X), North: max(a.Y, b.Y)}
-			if s.geographic {
+			if s.geographic() {
 				sag := maxSag(a.X - b.X)
 				near.South, near.North = near.South-sag, near.North+sag
 			}
@@ -87,7 +87,7 @@ func (s *Shape) staysClear(box Box) bool {
 
 // Equals reports whether the shapes have the same points.
 func Equals(a, b *Shape) (bool, error) {
-	if a.Dimension() != b.Dimension() || !a.geographic && a.box != b.box {
+	if a.Dimension() != b.Dimension() || !a.geographic() && a.box != b.box {
 		return false, nil
 	}
 	return relate(a, b, func(m matrix) bool { return !m.firstSticksOut() && !m.secondSticksOut() })
@@ -153,9 +153,15 @@ func relate(a, b *Shape, holds func(matrix) bool) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	for i, g := range drawn {
+	for i, s := range []*Shape{a, b} {
+		g := drawn[i]
 		if g.Validate() != nil {
-			return false, ErrInvalid
+			if !s.isValidAsCut() {
+				return false, ErrInvalid
+			}
+			if g, err = sew(g); err != nil {
+				return false, fmt.Errorf("joining the parts at the date line: %w", err)
+			}
 		}
 		if drawn[i], err = mergePolygons(g); err != nil {
 			return false, fmt.Errorf("merging the polygons of a collection: %w", err)
@@ -195,7 +201,7 @@ func mergePolygons(g geom.Geometry) (geom.Geometry, error) {
 // IsValid reports whether the shape follows the OGC's rules: for example, rings do not cross.
 func (s *Shape) IsValid() (bool, error) {
 	drawn, err := draw(s)
-	return err == nil && drawn[0].Validate() == nil, err
+	return err == nil && (drawn[0].Validate() == nil || s.isValidAsCut()), err
 }
 
 // IsSimple reports whether points are distinct, and lines meet only at their ends. It is not for collections.
@@ -205,5 +211,5 @@ func (s *Shape) IsSimple() (bool, error) {
 		return false, err
 	}
 	simple, _ := drawn[0].IsSimple()
-	return simple, nil
+	return simple || len(s.lines)+len(s.points) == 0 && s.isValidAsCut(), nil
 }

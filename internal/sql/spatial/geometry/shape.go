@@ -1,4 +1,4 @@
-// Package geometry relates and measures shapes, on a plane or on the WGS 84 ellipsoid.
+// Package geometry relates and measures shapes, on a plane or on an ellipsoid.
 //
 // On the ellipsoid, X is the longitude and Y the latitude, in degrees. An edge is the shortest path between its ends,
 // and measures are in metres. A ring encloses the side without a pole, or its smaller side if each has one. Planar
@@ -11,10 +11,9 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
-)
 
-// WGS84 is the SRID of shapes on the ellipsoid. Any other is taken for a plane.
-const WGS84 = types.GeoSpatialSRID
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
+)
 
 // The reasons for which a question about shapes has no answer.
 var (
@@ -30,11 +29,14 @@ type Shape struct {
 	polygons []types.Polygon
 	// collection is true if the polygons may overlap.
 	collection bool
-	geographic bool
-	srid       uint32
-	box        Box
+	// globe is nil on a plane.
+	globe *srs.Globe
+	srid  uint32
+	box   Box
 	// halves has the longitudes of the edges that join opposite meridians, as they were written.
 	halves []interval
+	// cut has the polygons as they were written, if one has an edge along the date line.
+	cut []types.Polygon
 }
 
 // New takes a geometry apart. If it is geographic, its coordinates must be in range.
@@ -48,10 +50,14 @@ func New(value types.GeometryValue) *Shape {
 func (s *Shape) Reset(value types.GeometryValue) {
 	srid := value.GetSRID()
 	*s = Shape{
-		points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, geographic: srid == WGS84,
+		points: s.points[:0], lines: s.lines[:0], polygons: s.polygons[:0], srid: srid, globe: srs.GlobeOf(srid),
 	}
 	s.add(value)
-	if s.geographic {
+	if s.geographic() {
+		if s.globe.HalfTurn != 180 {
+			*s = *s.withPaths(func(path []types.Point) []types.Point { return each(path, s.globe.InDegrees) })
+		}
+		s.noteCut()
 		s.normalize()
 		s.box = s.geographicBox()
 	} else {
@@ -96,6 +102,8 @@ func (s *Shape) Dimension() int {
 
 // SRID names the reference system.
 func (s *Shape) SRID() uint32 { return s.srid }
+
+func (s *Shape) geographic() bool { return s.globe != nil }
 
 // IsEmpty reports whether the shape has no point at all.
 func (s *Shape) IsEmpty() bool { return s.Dimension() < 0 }

@@ -20,6 +20,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
 
 // Blobs keeps the values that are too long for their row.
@@ -188,7 +189,10 @@ func (c Codec) decodeContent(ctx context.Context, blobs Blobs, field []byte) (an
 			return nil, err
 		}
 		shape, _, err := types.GeometryType{}.Convert(ctx, content)
-		return shape, err
+		if err != nil {
+			return nil, err
+		}
+		return srs.SwapForStorage(shape.(types.GeometryValue)), nil
 	default:
 		return slices.Clone(content), nil // some of the engine's functions change their argument
 	}
@@ -252,7 +256,7 @@ func (c Codec) appendExact(ctx context.Context, blobs Blobs, dst []byte, v any) 
 				return nil, false, sql.ErrNotMatchingSRID.New(v.GetSRID(), srid)
 			}
 		}
-		content, ok = v.Serialize(), kind == tuple.AdaptiveGeometry
+		content, ok = srs.SwapForStorage(v).Serialize(), kind == tuple.AdaptiveGeometry
 	case sql.JSONWrapper:
 		content, err = marshalJSON(ctx, v)
 		ok = kind == tuple.AdaptiveJSON
