@@ -22,7 +22,7 @@ Datagrams, fencing tokens and new kinds of record would each have added a row.
 | Speak the last version too | Halves the table above, and keeps its kind of bug |
 | **One number, and a refusal** | The upgrade across versions has a pause in writes, and stale reads |
 
-Removing the first took out about 450 lines of the product. What reads old *data* stays, the Raft log's old commands included.
+Removing the first took out 449 lines of the product, and added 121. What reads old *data* stays, the Raft log's old commands included.
 
 ## Refusing by name
 
