@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of [a fresh fix](everyday-spellings-are-syntax-errors.md). In 9cc68fa these
 spellings were syntax errors.
@@ -16,10 +16,15 @@ spellings were syntax errors.
 (`compat/writtennames.go`). `SHOW CREATE VIEW` and `information_schema.views`, and so a dump, have `MEMBER OF` again. A view's
 stored text stays the restated one, since Dolt's parser would fail on the other.
 
-**Test.** `TestAViewKeepsTheSpellingOfMemberOf` and `TestAResultIsNamedAsItWasWritten` in `internal/sql/compat`. The last case of
-the second shows what is left.
+A view lost those names, since it is read again from its stored text. Now, if any result of a new view would have another name
+there, each gets its written one as an alias (`naming/viewresults.go`). Other views are stored as they were written.
 
-**Cost.** A statement that was restated is scanned twice more.
+The test also showed that the parser names no result in the `WITH` of a `UNION`, so that one came out as
+`relaychain_negate(id)`. That is mended too, except in views that are stored already, whose stars may be spelt out with the old
+name.
 
-**Known issue.** Dolt cannot query a view that uses `MEMBER OF`; write `JSON_CONTAINS`. In a view, a result such as `SUM(größe)`
-or `CAST(1 AS SIGNED INT)` may have another name than in MySQL; give it an alias.
+**Test.** `TestAViewKeepsTheSpellingOfMemberOf`, `TestAResultIsNamedAsItWasWritten` and `TestAViewKeepsTheWrittenNamesOfItsResults`
+in `internal/sql/compat`.
+
+**Cost.** A statement that was restated is scanned twice more. That Dolt lacks `MEMBER OF` stays, and is in
+`docs/reference/types.md`.

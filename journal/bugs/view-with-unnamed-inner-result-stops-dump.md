@@ -18,5 +18,8 @@ replaces the list of columns.
 **Test.** `TestAViewMeansTheSameAfterADumpAndALoadElsewhere` in `internal/sql/server/dumpedviews_test.go`. Its new cases
 fail without the fix.
 
-**Cost.** A result whose text is over 64 bytes gets no alias, and may still be renamed. If another query reads it by
-that name, the dump or its load fails aloud.
+A text of over 64 characters cannot be an alias. Such a result of a new view is called `Name_exp_N`, as in MySQL, before its
+stars are spelt out (`TestAViewWithALongUnnamedResultCanBeDumped`).
+
+**Cost.** In a view of an earlier release such a result has no alias, and a dump may still rename it. If another query reads it by
+that name, the dump or its load fails aloud. Creating the view again mends that.

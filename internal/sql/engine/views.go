@@ -25,7 +25,15 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 		return statement, hook.Unsupported(
 			"a view in another database must name the database of each table; or USE `%s` first", home)
 	}
-	text, alters := syntax.AltersView(view.Text)
+	options := s.settings.mode.parser
+	parse := func(text string) (sqlparser.Statement, error) {
+		parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
+		return parsed, err
+	}
+	spellOutStars := func(text string) (string, error) {
+		return naming.SpellOutStars(text, options, parse, s.columnNames(ctx, nil))
+	}
+	text, alters := syntax.AltersView(naming.NameResultsOfView(ctx, view.Text, options, create, spellOutStars))
 	if alters {
 		if err := s.requireView(ctx, create.ViewSpec.ViewName); err != nil {
 			return statement, err
@@ -37,12 +45,7 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 		return statement, mysql.NewSQLError(mysql.ERNoSuchTable, mysql.SSUnknownTable,
 			"table not found: %s; a view cannot read itself", name)
 	}
-	options := s.settings.mode.parser
-	parse := func(text string) (sqlparser.Statement, error) {
-		parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
-		return parsed, err
-	}
-	text, err := naming.SpellOutStars(text, options, parse, s.columnNames(ctx, nil))
+	text, err := spellOutStars(text)
 	if text == view.Text || err != nil {
 		return statement, err
 	}

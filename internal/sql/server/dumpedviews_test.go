@@ -75,6 +75,14 @@ func TestARestatedViewKeepsTheNamesOfItsColumns(t *testing.T) {
 	c.expect(names, want)
 }
 
+func TestAViewWithALongUnnamedResultCanBeDumped(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE VIEW v AS SELECT * FROM (SELECT db.t.v" + strings.Repeat("+1", 40) + " FROM db.t) d")
+	shown, _, _ := strings.Cut(strings.TrimPrefix(c.ask("SHOW CREATE VIEW v"), "v,"), ",utf8mb4")
+	c.must("DROP VIEW v", shown)
+	c.expect("SELECT Name_exp_1 FROM v", "50; 60")
+}
+
 func TestADumpedViewMayHaveTheEndOfACommentInAString(t *testing.T) {
 	c := serve(t, Options{Node: newNode(t)}).withTable()
 	c.must("/*!50001 CREATE VIEW plain AS SELECT '*' AS x */")

@@ -1,7 +1,6 @@
 package show
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -65,24 +64,10 @@ func withAliases(ctx *sql.Context, text string, options sqlparser.ParserOptions)
 	if err != nil {
 		return text
 	}
-	names := map[int]string{} // by the end of the result
-	syntax.WalkSyntax(statement, func(node sqlparser.SQLNode) bool {
-		result, ok := node.(*sqlparser.AliasedExpr)
-		if !ok || !result.As.IsEmpty() || result.InputExpression == "" || result.EndParsePos > len(text) {
-			return true
-		}
-		name, written := result.InputExpression, strings.TrimRight(text[:result.EndParsePos], " \t\r\n")
-		_, isColumn := syntax.WithoutParentheses(result.Expr).(*sqlparser.ColName)
-		if !isColumn && strings.HasSuffix(written, name) && len(name) <= sql.MaxIdentifierLength &&
-			!strings.Contains(name, functions.MemberFunction) {
-			names[len(written)] = name
-		}
-		return true
+	results := slices.DeleteFunc(naming.UnnamedResults(statement, text), func(result naming.UnnamedResult) bool {
+		return !result.FitsColumn() || strings.Contains(result.Name, functions.MemberFunction)
 	})
-	for _, end := range slices.Backward(slices.Sorted(maps.Keys(names))) {
-		text = text[:end] + " AS " + naming.QuoteName(names[end]) + " " + text[end:]
-	}
-	return text
+	return naming.WithAliases(text, results)
 }
 
 func parseView(ctx *sql.Context, text string, options sqlparser.ParserOptions) (sqlparser.Statement, error) {

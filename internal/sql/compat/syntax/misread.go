@@ -37,7 +37,7 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 		isSet = isSet || last.Kind == 0 && token.Kind == sqlparser.SET
 		token.Source = wildcardEscapes.Replace(token.Source)
 		switch {
-		case token.Kind == sqlparser.ID && hasWildcardEscape(token.Value):
+		case token.Kind == sqlparser.ID && HasWildcardEscape(token.Value):
 			failure = cmp.Or(failure, hook.Unsupported(`a name cannot have \_ or \%%`))
 		case token.Kind == sqlparser.STRING && beginsDateLiteral(before, last):
 			typ, err := typeOfDateLiteral(last, token.Value)
@@ -59,7 +59,7 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 // mayBeMisread spares most statements a second scan. Only their tokens decide what is changed.
 func mayBeMisread(text string) bool {
 	const longestSet = 4096
-	return hasWildcardEscape(text) || mayHavePrefixedText(text) || mayHaveBitNumber(text) ||
+	return HasWildcardEscape(text) || mayHavePrefixedText(text) || mayHaveBitNumber(text) ||
 		len(text) <= longestSet && strings.Contains(strings.ToLower(text), "names")
 }
 
@@ -77,7 +77,7 @@ func mayHaveBitNumber(text string) bool {
 
 var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
 
-func hasWildcardEscape(text string) bool {
+func HasWildcardEscape(text string) bool {
 	return strings.Contains(text, `\_`) || strings.Contains(text, `\%`)
 }
 

@@ -34,6 +34,10 @@ func (p correctedParser) ParseWithOptions(
 ) (statement sqlparser.Statement, first, rest string, err error) {
 	statement, err = parseCorrected(text, options, func(text string) (parsed sqlparser.Statement, err error) {
 		parsed, first, rest, err = p.inner.ParseWithOptions(ctx, text, delimiter, multi, options)
+		// A stored view may read such a result by the name that the engine gives it. A new one gets aliases.
+		if ddl, _ := parsed.(*sqlparser.DDL); err == nil && (ddl == nil || ddl.ViewSpec == nil) {
+			NameResultsInWith(parsed, first)
+		}
 		return parsed, err
 	})
 	if ddl, isDDL := statement.(*sqlparser.DDL); isDDL && ddl.ViewSpec != nil {

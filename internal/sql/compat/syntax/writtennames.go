@@ -40,6 +40,24 @@ func nameAsWritten(statement sqlparser.Statement, written, restated string, opti
 	})
 }
 
+// NameResultsInWith gives their texts to the results in the WITH of a UNION, which the parser passes over. It reports
+// whether there were any.
+func NameResultsInWith(statement sqlparser.Statement, text string) (found bool) {
+	if len(text) > hook.MaxRestatedBytes || !strings.Contains(strings.ToLower(text), "with") ||
+		strings.Contains(text, "/*!") {
+		return false
+	}
+	EachSyntaxNode(statement, func(result *sqlparser.AliasedExpr) {
+		_, isColumn := result.Expr.(*sqlparser.ColName)
+		_, isLiteral := result.Expr.(*sqlparser.SQLVal)
+		if start, end := result.StartParsePos, result.EndParsePos; !isColumn && !isLiteral && result.As.IsEmpty() &&
+			result.InputExpression == "" && start < end && end <= len(text) {
+			result.InputExpression, found = strings.TrimSpace(text[start:end]), true
+		}
+	})
+	return found
+}
+
 const endsResults = "from|into|where|group|having|window|order|limit|union|except|intersect|for|lock"
 
 // textsOfResults lists the results of all queries in the first statement of a text, other than stars.
