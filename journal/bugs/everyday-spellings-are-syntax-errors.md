@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed; `:=` is refused clearly
 
 **Found by** an independent, model-run comparison of everyday statements with MySQL, and by a second one during the fix, which also put
 each keyword that MySQL does not reserve in 36 places.
@@ -24,7 +24,7 @@ keyword is quoted only where the parser has stopped at it (`barenames.go`). If t
 `@n := @n + 1` was not attempted. Its value depends on the order in which rows and expressions are evaluated, which MySQL leaves
 undefined and the planner here chooses otherwise, so running it could turn an error into other numbers than MySQL's.
 
-**Known issue.** An assignment inside an expression, as in `SELECT @n := @n + 1`, gets error 1235. Use `SET`, `SELECT ... INTO`, or a window
+An assignment inside an expression, as in `SELECT @n := @n + 1`, gets error 1235. Use `SET`, `SELECT ... INTO`, or a window
 function such as `ROW_NUMBER()`.
 
 **Test.** `internal/sql/compat/everydaysyntax_test.go` and `namecase_test.go`, as text and prepared, and checked against MySQL 9.6.

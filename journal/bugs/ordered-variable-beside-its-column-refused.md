@@ -2,19 +2,18 @@
 
 - **Root:** 7
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of [a fresh fix](missing-column-reads-system-variable.md), which brought it.
 
 **How it showed.** `SELECT @@time_zone, time_zone FROM t ORDER BY @@time_zone` gets error 1054.
 
-**Cause.** Not traced. The fix gives the variable its scope there, and probably the key then no longer has the name of the result.
+**Cause.** The column was a wrong guess. The engine takes any key of `ORDER BY` or `GROUP BY` that is only a variable for a column, and
+found one only where a result had the same name.
 
-**Fix.** None, and none was tried. The fix stays, since it ended wrong answers and this is a refusal.
+**Fix.** Such a key goes through `COALESCE`, which makes it an expression. Dropping the key would do for an order, but would hide an
+unknown variable, and change what a `GROUP BY` gives for no rows.
 
-**Test.** `TestAMissingColumnIsNoSystemVariable` in `internal/sql/compat` has it as an expected failure.
+**Test.** `TestAVariableMayBeAKeyOfTheOrderOrTheGroups` in `internal/sql/compat`.
 
 **Cost.** None.
-
-**Known issue.** A query that selects both `@@name` and a column of that name, and is ordered by `@@name`, gets error 1054. Leave
-that key out, since it is a constant.

@@ -208,10 +208,6 @@ func TestAMissingColumnIsNoSystemVariable(t *testing.T) {
 			"SET time_zone = (SELECT time_zone FROM (SELECT '+01:00' time_zone) q)",
 		),
 		asked("SELECT @@port, port FROM t", "error: 1054"),
-		compattest.Case{
-			Query: "SELECT @@autocommit, autocommit FROM (SELECT 7 AS autocommit) q ORDER BY @@autocommit",
-			Want:  "1,7", OpenBug: "ordered-variable-beside-its-column-refused",
-		},
 		asked("DELETE FROM t WHERE timestamp < @@timestamp + 1", "error: 1054"),
 		asked("SET time_zone = (SELECT time_zone FROM t LIMIT 1)", "error: 1054"),
 		asked("SELECT @@autocommit, autocommit FROM (SELECT 7 AS autocommit) q", "1,7"),
@@ -302,11 +298,24 @@ func TestSyntaxThatIsLackedIsNamed(t *testing.T) {
 	}
 }
 
-func TestAVariableIsAssignedInAQuery(t *testing.T) {
+func TestAVariableIsNotAssignedInAQuery(t *testing.T) {
 	compattest.Run(t, speltTables, compattest.Case{
-		Query: "SELECT @r := @r + 1 FROM t, (SELECT @r := 0) first", Want: "1; 2; 3",
-		OpenBug: "everyday-spellings-are-syntax-errors",
+		Query: "SELECT @r := @r + 1 FROM t, (SELECT @r := 0) first", Want: "error: 1235", Refused: true,
 	})
+}
+
+func TestAVariableMayBeAKeyOfTheOrderOrTheGroups(t *testing.T) {
+	const from = " FROM (SELECT 7 AS autocommit UNION SELECT 8) q "
+	compattest.Run(t, nil,
+		asked("SELECT @@autocommit, autocommit"+from+"ORDER BY @@autocommit, 2", "1,7; 1,8"),
+		asked("SELECT autocommit"+from+"ORDER BY @@session.autocommit, @unset, autocommit DESC", "8; 7"),
+		asked("SELECT DISTINCT @@autocommit, autocommit"+from+"ORDER BY (@@autocommit), 2", "1,7; 1,8"),
+		asked("SELECT DISTINCT autocommit"+from+"ORDER BY @@version, 1", "7; 8"),
+		asked("SELECT @@autocommit, MAX(autocommit)"+from+"GROUP BY @@autocommit", "1,8"),
+		asked("SELECT @unset, COUNT(*)"+from+"GROUP BY @unset", "NULL,2"),
+		asked("SELECT COUNT(*)"+from+"WHERE FALSE GROUP BY @@autocommit", ""),
+		asked("SELECT (SELECT autocommit"+from+"ORDER BY @@autocommit, 1 LIMIT 1)", "7"),
+		asked("SELECT 1"+from+"ORDER BY @@no_such_variable", "error: 1193"))
 }
 
 func TestAMistakeStaysASyntaxError(t *testing.T) {

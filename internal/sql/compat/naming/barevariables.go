@@ -20,9 +20,28 @@ import (
 // be confused: beside a column of its name, and in a subquery or a view.
 func BareVariables() hook.Correction {
 	return hook.Correction{
-		Name: "barevariables", Statement: scopeVariables, Plan: hook.OverPlan(refuseBareVariables),
-		PlansSimpleWrites: true,
+		Name: "barevariables", Syntax: computeVariableKeys, Statement: scopeVariables,
+		Plan: hook.OverPlan(refuseBareVariables), PlansSimpleWrites: true,
 	}
+}
+
+// computeVariableKeys is for a key of ORDER BY or GROUP BY that is only a variable, which the engine takes for a column.
+func computeVariableKeys(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	compute := func(key *sqlparser.Expr) {
+		if name, ok := syntax.WithoutParentheses(*key).(*sqlparser.ColName); ok &&
+			strings.HasPrefix(name.Name.String(), "@") {
+			*key = syntax.Apply("coalesce", name)
+		}
+	}
+	if query, ok := node.(*sqlparser.Select); ok {
+		for i := range query.GroupBy {
+			compute(&query.GroupBy[i])
+		}
+		for _, key := range query.OrderBy {
+			compute(&key.Expr)
+		}
+	}
+	return node, nil
 }
 
 func scopeVariables(statement sqlparser.Statement) (sqlparser.Statement, error) {
