@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed; the rest is a documented difference
 
 **Found by** generated SQL against MySQL, before 9cc68fa.
 
@@ -33,11 +33,6 @@ the change, a directory that 9cc68fa had written behaved so:
 To round only in queries would make `pct = a / b * 100` false for the row's own generated column. To refuse would refuse every percentage.
 
 **Test.** `TestABitLiteralIsBytesUnlessANumberIsWanted` and `TestAQuotientKeepsItsFurtherPlaces` in
-`internal/sql/compat/rarevalues_test.go`. The second has the example of the manual, and as an expected failure the 0.9999 of
-MySQL 9.6.
+`internal/sql/compat/rarevalues_test.go`. The second has the example of the manual. It asserts our values, which `docs/reference/types.md` gives.
 
 **Cost.** None.
-
-**Known issue.** A quotient keeps its further places inside an expression, as MySQL's manual says and its version 9.6 does
-not. So `1/3*3` is 1.0000 here and 0.9999 there, and `1/30000*100` is 0.0033 here and 0 there. Write `ROUND(a / b, 4)` for the
-value of 9.6.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed; no wrong answer is open
 
 **Found by** generated SQL against MySQL, before 9cc68fa.
 
@@ -35,13 +35,19 @@ error 1146. That condition was left to the engine, since it named a subquery wit
 is now written out if it is small, and an `AND` in parentheses is split. The spatial runs were not repeated. Seeds 500057, 500194, 600137 and one of the last run each
 have a statement that was stopped after 5 s on loaded cores. They were not traced.
 
-**Test.** Each fault has its own. `TestEveryPlanAnswersAsNestedScansDo` judges joins and subqueries without MySQL. `TestHavingFindsAJoinedTableBesideASubqueryThatHasItsOwn`
-in `internal/sql/compat/rarevalues_test.go` shows that, and the refusal that is left. No test shows the slow statements.
+Error 1146 was left in two cases, in which the engine still resolved the condition:
+
+- **An outer table with a namesake in the subquery.** The inner table now gets a private alias, since its names are all in one query.
+  If that query has subqueries of its own, nothing is renamed, and the statement may be refused.
+- **The alias of a random value.** It now stays a name in the moved condition. That alone gave wrong rows, since the engine draws again
+  for an alias inside an expression of `ORDER BY`. So the value is computed below the condition. An alias with a capital, which the
+  engine misses there, is still refused.
+
+**Test.** Each fault has its own. `TestEveryPlanAnswersAsNestedScansDo` judges joins and subqueries without MySQL. The tests
+`TestHaving...` in `internal/sql/compat/rarevalues_test.go` have the cases of error 1146. No test shows the slow statements.
 
 **Cost.** None.
 
-**Known issue.** About one generated statement in 350,000 has had a wrong answer through a fault of ours. Those are mended, but
+**The rates.** About one generated statement in 350,000 has had a wrong answer through a fault of ours. Those are mended, but
 more may remain. One in 100,000 takes seconds on small tables, such as a `LATERAL` table in a correlated subquery;
-`max_execution_time` stops it. A condition of `HAVING` may get error 1146 if it has both an aggregate of a joined table and either
-the alias of a random value or a column of an outer table that has a namesake in the subquery. Test the alias outside a derived
-table, or give the outer table an alias.
+`max_execution_time` stops it.

@@ -23,8 +23,9 @@ func TestANameThatHavingDoesNotKnowIsAnOuterQuerys(t *testing.T) {
 		asked(within+"(SELECT 1 FROM a u HAVING COUNT(*) * 10 > cost)", "1"),
 		afterWrite("DELETE FROM u WHERE NOT EXISTS (SELECT 1 FROM a GROUP BY a.id HAVING MIN(a.x) < x - 10)",
 			"SELECT id FROM u", "2"),
+		asked("SELECT id FROM a WHERE EXISTS (SELECT 1 FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)", "2"),
 		compattest.Case{
-			Query: "SELECT id FROM a WHERE EXISTS (SELECT 1 FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)",
+			Query: "SELECT id FROM a WHERE EXISTS (SELECT (SELECT 1) FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)",
 			Want:  "error: give that an alias", Refused: true,
 		})
 }

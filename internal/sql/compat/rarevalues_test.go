@@ -1,6 +1,8 @@
 package compat_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,8 +25,9 @@ func TestABitLiteralIsBytesUnlessANumberIsWanted(t *testing.T) {
 
 // The manual of MySQL has this example. Its version 9.6 gives 0.57692308.
 func TestAQuotientKeepsItsFurtherPlaces(t *testing.T) {
-	assert.Equal(t, "0.60288653", compattest.Ours(t).Fresh(t).Ask("SELECT (14620 / 9432456) / (24250 / 9432456)"))
-	compattest.Run(t, nil, compattest.Case{Query: "SELECT 1/3*3", Want: "0.9999", OpenBug: "q50-rare-values-differ"})
+	conn := compattest.Ours(t).Fresh(t)
+	assert.Equal(t, "0.60288653", conn.Ask("SELECT (14620 / 9432456) / (24250 / 9432456)"))
+	assert.Equal(t, "1.0000,0.0033", conn.Ask("SELECT 1/3*3, 1/30000*100"))
 }
 
 func TestAQuotientIsComparedAsItIsShown(t *testing.T) {
@@ -56,10 +59,35 @@ func TestHavingFindsAJoinedTableBesideASubqueryThatHasItsOwn(t *testing.T) {
 	},
 		asked(top+"HAVING (top > 0 AND MIN(u.id + u.cost) = 6)", "1"), asked(top+"HAVING top + MIN(u.id + u.cost) = 7", "1"),
 		asked("SELECT FLOOR(RAND()) AS r FROM t JOIN u HAVING (r = 0 AND MIN(u.id + u.cost) = 6)", "0"),
-		compattest.Case{
-			Query: "SELECT FLOOR(RAND()) AS r FROM t JOIN u HAVING r + MIN(u.id + u.cost) = 6",
-			Want:  "0", OpenBug: "q51-generated-runs-differ",
-		})
+		asked("SELECT FLOOR(RAND()) AS r FROM t JOIN u HAVING r + MIN(u.id + u.cost) = 6", "0"))
+}
+
+func TestHavingTestsTheDrawThatIsShownBesideAnAggregateOfAJoin(t *testing.T) {
+	const draws = "SELECT t.id, FLOOR(RAND() * 2) AS %s FROM t JOIN u GROUP BY t.id HAVING %[1]s + MIN(u.id + u.cost) = 7"
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (id INT)", fill("t", "i", 100), "CREATE TABLE u (id INT, cost INT)", "INSERT INTO u VALUES (1, 5)")
+	for _, alias := range []string{"r", "draw_2"} {
+		query := fmt.Sprintf(draws, alias)
+		for _, asked := range []string{query, query + " ORDER BY t.id DESC LIMIT 90", query + " ORDER BY " + alias,
+			query + " AND " + alias + " * COUNT(*) > 0", strings.Replace(query, "SELECT", "SELECT DISTINCT", 1), "SELECT * FROM (" + query + ") d"} {
+			assert.Regexp(t, `^([0-9]+,1; ){2,98}[0-9]+,1$`, conn.Ask(asked), asked)
+		}
+	}
+}
+
+func TestHavingReadsAnOuterTableThatTheSubqueryJoinsToo(t *testing.T) {
+	outer := func(subquery, want string) compattest.Case {
+		return asked("SELECT ("+subquery+") FROM t ORDER BY id", want)
+	}
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT, g INT)", "CREATE TABLE u (id INT, cost INT)",
+		"INSERT INTO t VALUES (1, 1), (2, 1), (3, 2)", "INSERT INTO u VALUES (1, 5), (2, 7)",
+	},
+		outer("SELECT MIN(u.cost) FROM t JOIN u HAVING MIN(u.id + u.cost) > g + 4", "5; 5; NULL"),
+		outer("SELECT MAX(db.t.g) FROM t JOIN u ON t.id = u.id WHERE t.id < 3 HAVING MIN(u.id + u.cost) > g + 4", "1; 1; NULL"),
+		outer("SELECT MAX(g) FROM t JOIN u USING (id) HAVING MIN(u.id + cost) > g + 4", "1; 1; NULL"),
+		outer("SELECT SUM(g) FROM t HAVING SUM(g) > g * 3", "4; 4; NULL"),
+		outer("SELECT t.id FROM t JOIN u GROUP BY t.id HAVING MIN(u.id + u.cost) - g - t.id = 3", "2; 2; 1"))
 }
 
 func TestAConditionThatDrawsIsTestedForEachRow(t *testing.T) {

@@ -1,12 +1,14 @@
 package naming
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -47,15 +49,18 @@ func havingAsOrder(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	if query.Having == nil || len(query.From) == 0 {
 		return node, nil
 	}
-	return node, moveHaving(query, nil)
+	return node, moveHaving(query, nil, func(*sqlparser.ColName) sqlparser.Expr { return nil })
 }
 
+// meaningOfName gives nil for a name that the engine must resolve.
+type meaningOfName func(*sqlparser.ColName) sqlparser.Expr
+
 // moveHaving makes the order's first key of the conditions that it can, after those that were moved before.
-func moveHaving(query *sqlparser.Select, moved sqlparser.Expr) error {
+func moveHaving(query *sqlparser.Select, moved sqlparser.Expr, otherwise meaningOfName) error {
 	var kept sqlparser.Expr
 	budget := syntax.BudgetFor(query.SelectExprs, query.Having)
 	for _, condition := range splitConditions(query.Having.Expr) {
-		if restated, err := withResultsSpeltOut(query, condition, budget); err != nil {
+		if restated, err := withResultsSpeltOut(query, condition, budget, otherwise); err != nil {
 			return err
 		} else if restated != nil {
 			moved = bothConditions(moved, restated)
@@ -107,9 +112,7 @@ func resultCalled(query *sqlparser.Select, name sqlparser.SQLNode) sqlparser.Exp
 // withResultsSpeltOut replaces the names of results in a condition of HAVING. It returns nil, and changes nothing, if
 // the engine must resolve the condition.
 func withResultsSpeltOut(
-	query *sqlparser.Select,
-	condition sqlparser.Expr,
-	budget *syntax.CopyBudget,
+	query *sqlparser.Select, condition sqlparser.Expr, budget *syntax.CopyBudget, otherwise meaningOfName,
 ) (sqlparser.Expr, error) {
 	byName := make(map[string]sqlparser.Expr)
 	meanings, possible := make(map[sqlparser.SQLNode]sqlparser.Expr), true
@@ -123,7 +126,7 @@ func withResultsSpeltOut(
 		case *sqlparser.ColName:
 			if BareName(n) != nil {
 				if _, known := byName[n.Name.Lowered()]; !known {
-					byName[n.Name.Lowered()] = meaningInHaving(query, n)
+					byName[n.Name.Lowered()] = cmp.Or(meaningInHaving(query, n), otherwise(n))
 				}
 				meanings[n] = byName[n.Name.Lowered()]
 				possible = possible && meanings[n] != nil
@@ -243,7 +246,10 @@ func orderAsHaving(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIde
 			if !ok || condition.Tag != havingFunction {
 				return node, transform.SameTree, nil
 			}
-			node, err := beforeWindows(ctx, condition.Expression, sort.Child)
+			tested, rows, err := drawAliasesOnce(ctx, condition.Expression, sort.Child)
+			if err == nil {
+				node, err = beforeWindows(ctx, tested, rows)
+			}
 			if err != nil {
 				return nil, transform.SameTree, err
 			}
@@ -252,6 +258,38 @@ func orderAsHaving(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIde
 			}
 			return node, transform.NewTree, nil
 		})
+}
+
+// drawAliasesOnce computes below a condition each random result that it names, so that the value shown is tested.
+func drawAliasesOnce(ctx *sql.Context, condition sql.Expression, rows sql.Node) (sql.Expression, sql.Node, error) {
+	var drawn []sql.Expression
+	given := plantree.ColumnsGivenBy(rows)
+	condition, _, _ = transform.Expr(ctx, condition, // which cannot fail
+		func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			alias, ok := e.(*expression.Alias)
+			if !ok || !plantree.HasPart(ctx, alias, plantree.IsVolatileExpression) {
+				return e, transform.SameTree, nil
+			}
+			if !given.Contains(alias.Id()) {
+				given, drawn = given.Union(sql.NewColSet(alias.Id())), append(drawn, alias)
+			}
+			return expression.NewGetField(int(alias.Id()), alias.Type(ctx), alias.Name(), true), transform.NewTree, nil
+		})
+	if len(drawn) == 0 {
+		return condition, rows, nil
+	}
+	groups, grouped := rows.(sql.Projector)
+	if !grouped {
+		return nil, nil, hook.Unsupported("testing this random result in HAVING; use a derived table")
+	}
+	var fields []sql.Expression
+	for i, column := range rows.Schema(ctx) {
+		if e, ok := groups.ProjectedExprs()[i].(sql.IdExpression); ok {
+			fields = append(fields,
+				expression.NewGetFieldWithTable(int(e.Id()), 0, column.Type, "", column.Source, column.Name, true))
+		}
+	}
+	return condition, plan.NewProject(ctx, append(fields, drawn...), rows), nil
 }
 
 // beforeWindows applies a HAVING. The engine would do so only after the window functions have seen all rows.

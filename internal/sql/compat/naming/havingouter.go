@@ -3,6 +3,7 @@ package naming
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -17,14 +18,37 @@ import (
 
 // mayReadOuterInHaving goes by what havingAsOrder has left to the engine.
 func mayReadOuterInHaving(query *sqlparser.Select, statement sqlparser.Statement) bool {
-	return sqlparser.SQLNode(query) != statement && query.Having != nil && len(query.From) > 0
+	return query.Having != nil && len(query.From) > 0 &&
+		(sqlparser.SQLNode(query) != statement || aggregatesJoinInHaving(query))
+}
+
+func aggregatesJoinInHaving(query *sqlparser.Select) (found bool) {
+	if _, single := query.From[0].(*sqlparser.AliasedTableExpr); single && len(query.From) == 1 {
+		return false
+	}
+	syntax.WalkSyntax(query.Having, func(node sqlparser.SQLNode) bool {
+		found = found || isAggregateSyntax(node)
+		return !found
+	})
+	return found
 }
 
 func (r *columnResolver) settleOuterInHaving(query *sqlparser.Select, scope *nameScope) {
 	if query.Having == nil || len(query.From) == 0 || r.err != nil {
 		return
 	}
-	condition, settled := r.copy(query.Having.Expr), false
+	r.unhideOuterTables(query, scope)
+	// An alias that no column shares means the result in ORDER BY too, so one that draws can stay there.
+	// The engine misses one with a capital, which would be spelt out and drawn again.
+	drawn := func(name *sqlparser.ColName) sqlparser.Expr {
+		result := aliasCalled(query, name)
+		if result == nil || hasCapital(result.As) || len(scope.find(name.Name.String())) > 0 ||
+			hasWindow(query.SelectExprs) || !aggregatesJoinInHaving(query) {
+			return nil
+		}
+		return &sqlparser.ColName{Name: result.As}
+	}
+	condition, settled := r.copy(query.Having.Expr), aggregatesJoinInHaving(query)
 	if r.err != nil {
 		return
 	}
@@ -52,9 +76,76 @@ func (r *columnResolver) settleOuterInHaving(query *sqlparser.Select, scope *nam
 			}
 		}
 	}
-	if r.err = cmp.Or(r.err, moveHaving(&restated, moved)); r.err == nil {
+	if r.err = cmp.Or(r.err, moveHaving(&restated, moved, drawn)); r.err == nil {
 		change(r, &query.Having, restated.Having)
 		change(r, &query.OrderBy, restated.OrderBy)
+	}
+}
+
+func hasWindow(e sqlparser.SQLNode) (found bool) {
+	syntax.WalkSyntax(e, func(node sqlparser.SQLNode) bool {
+		call, ok := node.(*sqlparser.FuncExpr)
+		found = found || ok && call.Over != nil
+		return !found
+	})
+	return found
+}
+
+// unhideOuterTables gives a private alias to each table of the query that has the name of an outer one whose column the
+// HAVING reads.
+func (r *columnResolver) unhideOuterTables(query *sqlparser.Select, scope *nameScope) {
+	eachOutsideAggregates(query.Having.Expr, func(name *sqlparser.ColName) {
+		outer := scope.outer.find(name.Name.String())
+		if len(outer) == 1 && name.StoredProcVal == nil && !isKnownToHaving(query, scope.from, name) {
+			r.aliasPrivately(query, &scope.from, outer[0].table.Name.String())
+		}
+	})
+}
+
+// aliasPrivately leaves a query as it is if it has no table of that name, or has subqueries, where the name may mean
+// another.
+func (r *columnResolver) aliasPrivately(query *sqlparser.Select, from *fromColumns, table string) {
+	isIt := func(name sqlparser.TableIdent) bool { return strings.EqualFold(name.String(), table) }
+	var declared []*sqlparser.AliasedTableExpr
+	var qualifiers []*sqlparser.TableName
+	nested := false
+	syntax.WalkSyntax(query, func(node sqlparser.SQLNode) bool {
+		switch n := node.(type) {
+		case *sqlparser.Subquery:
+			nested = true
+		case *sqlparser.AliasedTableExpr:
+			if name, _ := n.Expr.(sqlparser.TableName); isIt(n.As) || n.As.IsEmpty() && isIt(name.Name) {
+				declared = append(declared, n)
+			}
+		case *sqlparser.StarExpr:
+			qualifiers = append(qualifiers, &n.TableName)
+		case *sqlparser.ColName:
+			if slices.ContainsFunc(
+				called(from.all, n.Name.String()),
+				func(c fromColumn) bool { return isIt(c.table.Name) },
+			) {
+				qualifiers = append(qualifiers, &n.Qualifier)
+			}
+		}
+		return !nested
+	})
+	if nested || len(declared) != 1 {
+		return
+	}
+	r.aliases++
+	private := sqlparser.TableName{Name: sqlparser.NewTableIdent("relaychain_inner_" + strconv.Itoa(r.aliases))}
+	change(r, &declared[0].As, private.Name)
+	for _, qualifier := range qualifiers {
+		if isIt(qualifier.Name) {
+			change(r, qualifier, private)
+		}
+	}
+	for _, columns := range [][]fromColumn{from.all, from.shown} {
+		for i := range columns {
+			if isIt(columns[i].table.Name) {
+				columns[i].table = private
+			}
+		}
 	}
 }
 

@@ -111,7 +111,9 @@ type columnResolver struct {
 	// froms has the columns of the tables of each query so far.
 	froms  map[*sqlparser.Select]fromColumns
 	copies *syntax.CopyBudget
-	err    error
+	// aliases counts those that aliasPrivately has given.
+	aliases int
+	err     error
 }
 
 func change[T any](r *columnResolver, place *T, value T) {
