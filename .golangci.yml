@@ -88,7 +88,7 @@ linters:
             - pkg: github.com/relaychain/relaychain/internal/cli
             - pkg: github.com/relaychain/relaychain/internal/verify
         cli:
-          files: ["**/internal/cli/**", "!$test"]
+          files: ["**/internal/cli/**", "**/cmd/relaychain/**", "!$test"]
           deny:
             - pkg: github.com/relaychain/relaychain/internal/verify
     staticcheck:

@@ -17,7 +17,7 @@ export CGO_ENABLED ?= 0
 .PHONY: build test race planted lint demo release clean
 
 build:
-	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/relaychain ./cmd/relaychain
+	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
 test:
 	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(filter-out $(BUSY) $(CLUSTERS),$(call packages,./...))

@@ -2,21 +2,27 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/relaychain/relaychain/internal/verify/bench"
-	"github.com/relaychain/relaychain/internal/verify/bench/drive"
-	"github.com/relaychain/relaychain/internal/verify/bench/postgres"
 )
 
-// benchPostgres is here so that the program that users deploy has no driver for PostgreSQL.
-type benchPostgres struct{ bench.Command }
+type benchCommand struct{ bench.Command }
 
-func (c *benchPostgres) Run() error {
+func (c *benchCommand) Run() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	c.System, c.Driver = string(drive.PostgreSQL), postgres.Connector
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	if c.Binary == "" {
+		own, err := os.Executable()
+		if err != nil {
+			return fmt.Errorf("name the nodes' program with --binary: %w", err)
+		}
+		c.Binary = filepath.Join(filepath.Dir(own), "relaychain")
+	}
 	return c.Command.Run(ctx)
 }

@@ -1,4 +1,5 @@
-// Command relaychain-check records what clients get from a running cluster, and judges that against the promises.
+// Command relaychain-check records what clients get from a running cluster, and judges that against the promises. It
+// also has the benchmark.
 package main
 
 import (
@@ -20,7 +21,7 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/checker/workload"
 )
 
-const description = `Checks a cluster's promises from outside, while you make its nodes fail.
+const description = `Checks a cluster's promises from outside, while you make its nodes fail, or measures it.
 
 Example: relaychain-check run --cluster /tmp/atlas/cluster.json --duration 5m record.gz
 
@@ -29,8 +30,7 @@ It exits with 0 only if the record has no violation.`
 type commands struct {
 	Run   runCommand   `cmd:"" help:"Write to a new database, read it from every node, and judge the record."`
 	Judge judgeCommand `cmd:"" help:"Judge a record again."`
-
-	BenchPostgres benchPostgres `cmd:"" name:"bench-postgresql" help:"Run 'relaychain bench' on PostgreSQL."`
+	Bench benchCommand `cmd:"" help:"Measure a cluster under load, checking every answer."`
 }
 
 type output struct {

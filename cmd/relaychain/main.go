@@ -11,8 +11,6 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-
-	"github.com/relaychain/relaychain/internal/verify/bench"
 )
 
 // version is set by the Makefile.
@@ -21,12 +19,11 @@ var version = "dev"
 type cli struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
-	Up    upCmd         `cmd:"" group:"Run" help:"Run a cluster on this machine."`
-	Init  initCmd       `cmd:"" group:"Run" help:"Write a configuration and a certificate for each node of a topology."`
-	Serve serveCmd      `cmd:"" group:"Run" help:"Run one node."`
-	Join  joinCmd       `cmd:"" group:"Run" help:"Make this machine a replica, with a token, and run it."`
-	Demo  demoCmd       `cmd:"" group:"Run" help:"Watch changes cross a small cluster."`
-	Bench bench.Command `cmd:"" group:"Run" help:"Measure a cluster under load, checking every answer."`
+	Up    upCmd    `cmd:"" group:"Run" help:"Run a cluster on this machine."`
+	Init  initCmd  `cmd:"" group:"Run" help:"Write a configuration and a certificate for each node of a topology."`
+	Serve serveCmd `cmd:"" group:"Run" help:"Run one node."`
+	Join  joinCmd  `cmd:"" group:"Run" help:"Make this machine a replica, with a token, and run it."`
+	Demo  demoCmd  `cmd:"" group:"Run" help:"Watch changes cross a small cluster."`
 
 	Status statusCmd `cmd:"" group:"Watch" help:"Show the whole cluster, problems first."`
 	Log    logCmd    `cmd:"" group:"Watch" help:"Print or follow the changes to branches and tags."`

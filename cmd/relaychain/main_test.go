@@ -43,7 +43,7 @@ func TestNoPathIsTakenFromAURL(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, line := range []string{
 		"seed %s", "up --dir %s", "up --dir d --topology %s", "init --topology t --dir %s", "join --dir %s",
-		"promote --dir %s", "promote --config %s", "verify --config c --data %s", "serve --config %s", "bench --dir %s",
+		"promote --dir %s", "promote --config %s", "verify --config c --data %s", "serve --config %s",
 		"user add ada --users %s", "user import %s", "status --ca %s",
 	} {
 		parse := func(path string) error {
@@ -74,11 +74,6 @@ func TestCommandsInTheDocsParse(t *testing.T) {
 		for _, block := range shellBlock.FindAllStringSubmatch(string(text), -1) {
 			commands.WriteString(block[1])
 		}
-	}
-	t.Chdir(t.TempDir())
-	require.NoError(t, os.Mkdir("test", 0o750))
-	for _, named := range []string{"cluster.json", "test/in-cgroup"} { // the parser looks for them
-		require.NoError(t, os.WriteFile(named, nil, 0o600))
 	}
 	assert.Greater(t, checkCommandLines(t, commands.String()), 20)
 }

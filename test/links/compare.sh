@@ -4,7 +4,7 @@
 #   test/links/compare.sh SET SYSTEM...
 #
 # SET is lag, outages, loss, round-trip, rate or bulk. A SYSTEM is the path of a build, or postgresql or mariadb.
-# It needs root, and bin/relaychain and bin/relaychain-check as the generators. JOBS runs go at once (4), each on about
+# It needs root, and bin/relaychain-check as the generator. JOBS runs go at once (4), each on about
 # one core. A run of lag has SAMPLES changes (1000) at RATE a second (5). Any run is given up after LIMIT seconds.
 set -euo pipefail
 bin=$(dirname "$0")/../../bin
@@ -52,10 +52,9 @@ esac
 shift
 
 measure() {
-	local command="$bin/relaychain bench --system relaychain --binary $1"
+	local command="$bin/relaychain-check bench --system relaychain --binary $1"
 	case $1 in
-	postgresql) command="$bin/relaychain-check bench-postgresql" ;;
-	mariadb) command="$bin/relaychain bench --system mariadb" ;;
+	postgresql | mariadb) command="$bin/relaychain-check bench --system $1" ;;
 	esac
 	# shellcheck disable=SC2086 # the flags are to be split
 	{ timeout "$LIMIT" $command $common $shared $2 2>&1 || true; } | awk -F '  +' -v label="${1##*/} $2:" '

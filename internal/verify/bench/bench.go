@@ -48,9 +48,6 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 	case isOrdinary && (!s.oneBranch || o.Cluster != ""):
 		return nil, fmt.Errorf("--system %s works without --cluster, and has only the scenarios "+
 			"big-commit, scattered, branch-lag and branch-writes", o.System)
-	case ordinary == drive.PostgreSQL && o.Driver == nil:
-		return nil, errors.New("this program has no driver for PostgreSQL: " +
-			"give the same flags to `relaychain-check bench-postgresql`")
 	case o.Pause > 0 && (o.Cluster != "" || o.Hops == 1 || o.Hops == 0 && o.Relays == 0):
 		return nil, errors.New("--pause needs a relay that the benchmark itself has started")
 	case o.Dir == "" && o.Cluster != "":
@@ -156,7 +153,7 @@ func (t *trial) open(ctx context.Context) (testbed.Bed, error) {
 	case t.system == dolt:
 		return testbed.OpenDolt(ctx, dir, dolt, t.layout)
 	case t.system != relayChain:
-		return testbed.OpenOrdinary(ctx, drive.Ordinary(t.system), t.Driver, t.layout, t.network)
+		return testbed.OpenOrdinary(ctx, drive.Ordinary(t.system), t.layout, t.network)
 	case t.Cluster != "":
 		return testbed.OpenExisting(t.Cluster, t.Login)
 	default:

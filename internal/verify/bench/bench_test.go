@@ -17,7 +17,6 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/bench"
-	"github.com/relaychain/relaychain/internal/verify/bench/postgres"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -32,9 +31,6 @@ func run(t *testing.T, flags string) (*bench.Result, error) {
 	}
 	if (o.RoundTrip > 0 || o.LinkRate > 0 || o.NodeRate > 0) && os.Getuid() != 0 {
 		t.Skip("links need root")
-	}
-	if o.System == "postgresql" {
-		o.Driver = postgres.Connector
 	}
 	if o.System != "dolt" {
 		o.Binary = localtest.Binary(t)

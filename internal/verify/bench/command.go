@@ -30,10 +30,10 @@ Scenarios:
 ` + listScenarios() + `
 Examples, the second on lossy links, and the third for two cores:
 
-  relaychain bench --duration 5m --json
-  relaychain bench --scenario branch-lag --round-trip 80ms --link-rate 100Mbit --loss 1 \
+  relaychain-check bench --duration 5m --json
+  relaychain-check bench --scenario branch-lag --round-trip 80ms --link-rate 100Mbit --loss 1 \
     --replicas 12 --two-upstreams 1 --data 20MB --branches 100 --changes 0/s --queries 0
-  relaychain bench --primaries 1 --relays 2 --replicas 4 --data 50MB --branches 2000 --queries 1000 \
+  relaychain-check bench --primaries 1 --relays 2 --replicas 4 --data 50MB --branches 2000 --queries 1000 \
     --changes 5/s --duration 30s`
 }
 

@@ -12,15 +12,14 @@ import (
 
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 	"github.com/relaychain/relaychain/internal/verify/bench/testbed"
 	"github.com/relaychain/relaychain/internal/verify/packetnet"
 )
 
-// Options are the flags of `relaychain bench`. The defaults are Ferngate Atlas, and want about 32 cores.
+// Options are the flags of `relaychain-check bench`. The defaults are Ferngate Atlas, and want about 32 cores.
 type Options struct {
 	Scenario string        `default:"mixed" help:"What to measure; see the list above."`
-	System   string        `default:"both" enum:"both,relaychain,dolt,postgresql,mariadb" help:"What to measure it on: ${enum}. Dolt is part of \"both\" only if it is on PATH and has such a scenario. The last two must be on PATH, and PostgreSQL needs 'relaychain-check bench-postgresql'."`
+	System   string        `default:"both" enum:"both,relaychain,dolt,postgresql,mariadb" help:"What to measure it on: ${enum}. Dolt is part of \"both\" only if it is on PATH and has such a scenario. The last two must be on PATH."`
 	Duration time.Duration `default:"5m" help:"How long the timed load runs."`
 	Warmup   time.Duration `default:"10s" help:"How long queries run before that."`
 	Seed     uint64        `default:"1" help:"Decides the data, the changes and the queries."`
@@ -28,7 +27,7 @@ type Options struct {
 	Audit    bool          `help:"Read each change's own row on every replica, however far behind, and at the end compare every replica's whole log and list of branches with the primary's."`
 
 	Cluster      string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Drive the running cluster in this cluster.json, in a new database called atlas, instead of starting one."`
-	Binary       string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes with another build of relaychain, to compare versions with one generator."`
+	Binary       string           `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"The nodes' program, if not the relaychain beside this one. It lets one generator compare versions."`
 	Primaries    int              `group:"Cluster" default:"3" help:"Voters."`
 	Relays       int              `group:"Cluster" default:"6" help:"Half of them feed from other relays."`
 	Replicas     int              `group:"Cluster" default:"240" help:"Each is a process."`
@@ -75,8 +74,6 @@ type Options struct {
 
 	// Login is for Cluster.
 	Login httpapi.Login `kong:"-"`
-	// Driver is for PostgreSQL.
-	Driver drive.Driver `kong:"-"`
 }
 
 // Rate is a number of events a second, written as in "200/s" or "3000/h".

@@ -41,8 +41,6 @@ type Target struct {
 	Dolt bool
 	// Ordinary is empty for RelayChain and Dolt.
 	Ordinary Ordinary
-	// Driver is nil for servers that speak MySQL's protocol.
-	Driver Driver
 	// Dial is nil unless the servers are on hosts of a packetnet.Network.
 	Dial DialFunc
 	// WaitWhole asks a node what SQL does not tell. It is nil for servers that have all the data that they show.
@@ -53,9 +51,6 @@ type Target struct {
 
 // DialFunc opens a connection.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
-
-// Driver connects to a server that does not speak MySQL's protocol.
-type Driver func(user, address string, dial DialFunc) (driver.Connector, error)
 
 // Patience is how long a change may take to be confirmed, or to reach a replica, before the run fails.
 const Patience = 5 * time.Minute
@@ -132,8 +127,8 @@ func (c *conn) open(ctx context.Context) error {
 }
 
 func (c *conn) connector(dial DialFunc) (driver.Connector, error) {
-	if c.target.Driver != nil {
-		return c.target.Driver(c.target.User, c.server.Address, dial)
+	if c.target.Ordinary == PostgreSQL {
+		return postgresConnector(c.target.User, c.server.Address, dial)
 	}
 	config := mysql.NewConfig()
 	config.Addr, config.DBName = c.server.Address, c.database

@@ -24,18 +24,15 @@ type Ordinary struct {
 	dir     string
 	layout  Layout
 	network *Network
-	driver  drive.Driver
 	servers
 }
 
 // nobody is the user that the servers run as in place of root, which they refuse.
 const nobody = 65534
 
-// OpenOrdinary starts all the servers, empty. Only PostgreSQL needs a driver.
-func OpenOrdinary(
-	ctx context.Context, kind drive.Ordinary, driver drive.Driver, layout Layout, network *Network,
-) (_ *Ordinary, err error) {
-	o := &Ordinary{kind: kind, layout: layout, network: network, driver: driver}
+// OpenOrdinary starts all the servers, empty.
+func OpenOrdinary(ctx context.Context, kind drive.Ordinary, layout Layout, network *Network) (_ *Ordinary, err error) {
+	o := &Ordinary{kind: kind, layout: layout, network: network}
 	if o.dir, err = os.MkdirTemp("", "relaychain-bench-"); err != nil {
 		return nil, err
 	}
@@ -144,7 +141,7 @@ func (o *Ordinary) run(ctx context.Context, args ...string) error {
 // Target implements Bed.
 func (o *Ordinary) Target(context.Context) (drive.Target, error) {
 	target := o.target()
-	target.Ordinary, target.Driver, target.Dial = o.kind, o.driver, o.network.dialer()
+	target.Ordinary, target.Dial = o.kind, o.network.dialer()
 	return target, nil
 }
 

@@ -1,5 +1,4 @@
-// Package postgres is the benchmark's driver for PostgreSQL. It stands apart so that relaychain need not contain it.
-package postgres
+package drive
 
 import (
 	"context"
@@ -9,12 +8,9 @@ import (
 	"time"
 
 	"github.com/lib/pq"
-
-	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 )
 
-// Connector is a drive.Driver.
-func Connector(user, address string, dial drive.DialFunc) (driver.Connector, error) {
+func postgresConnector(user, address string, dial DialFunc) (driver.Connector, error) {
 	connector, err := pq.NewConnector(fmt.Sprintf("postgres://%s@%s/postgres?sslmode=disable", user, address))
 	if err == nil {
 		connector.Dialer(dialer(dial))
@@ -22,7 +18,7 @@ func Connector(user, address string, dial drive.DialFunc) (driver.Connector, err
 	return connector, err
 }
 
-type dialer drive.DialFunc
+type dialer DialFunc
 
 func (d dialer) Dial(network, address string) (net.Conn, error) {
 	return d(context.Background(), network, address)
