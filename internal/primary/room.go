@@ -49,7 +49,8 @@ type room struct {
 	// Spare is the free bytes beyond the reserve and the margin, and may be negative. Used is the size of the store.
 	Spare, Used    int64
 	Ample, SitsOut bool
-	// Capacity is the size to which the store could grow.
+	// Capacity is the size to which the store and the Raft log could grow together. It does not depend on what the voter
+	// is doing, so one that helps a small voter to catch up does not come to look small itself.
 	Capacity, Margin int64
 	// Saved is what the voter could give to one that empties itself.
 	Saved LogEnd
@@ -78,15 +79,27 @@ func (r *rooms) note(name string, news room) {
 func (r *rooms) of(name string) (_ room, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.latest(name)
+}
+
+// latest is of for a caller that holds mu.
+func (r *rooms) latest(name string) (_ room, known bool) {
 	found := r.byName[name]
 	return found, time.Since(found.at) < roomPatience
 }
 
 // haveMajority reports whether most of the voters are in touch and meet a condition, not counting one of them.
 func (r *rooms) haveMajority(voters []string, except string, meets func(room) bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mostMeet(voters, except, meets)
+}
+
+// mostMeet is haveMajority for a caller that holds mu.
+func (r *rooms) mostMeet(voters []string, except string, meets func(room) bool) bool {
 	count := 0
 	for _, name := range voters {
-		if found, known := r.of(name); known && name != except && meets(found) {
+		if found, known := r.latest(name); known && name != except && meets(found) {
 			count++
 		}
 	}
@@ -112,16 +125,12 @@ func takesEntries(r room) bool { return !r.SitsOut }
 // A full voter is ignored if a majority outlasts it. But a full leader always counts, since it must store each entry
 // that it makes; it hands over the lead instead.
 func (r *rooms) claim(voters []string, leader string, bytes int64) (full []string) {
-	hasSay := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
-		own, _ := r.of(name)
-		return name != leader && r.haveMajority(voters, "", func(other room) bool {
-			return other.outlasts(own) && other.Spare >= bytes
-		})
-	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, name := range hasSay {
-		if found := r.byName[name]; !found.SitsOut && time.Since(found.at) < roomPatience && found.Spare < bytes {
+	for _, name := range voters {
+		own, known := r.latest(name)
+		goesOn := func(other room) bool { return other.outlasts(own) && other.Spare >= bytes }
+		if known && !own.SitsOut && own.Spare < bytes && (name == leader || !r.mostMeet(voters, "", goesOn)) {
 			full = append(full, name)
 		}
 	}
@@ -176,7 +185,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 		margin := marginOf(disk)
 		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
 		s, lasting := g.standing(), leeway.observe(disk)
-		own.Capacity, own.Margin = lasting.Used+lasting.Spare-margin, margin
+		own.Capacity, own.Margin = disk.Capacity+g.log.Bytes()-margin, margin
 		if g.store.Stats().Failure != nil { // it may be out of inodes or over a quota, with blocks to spare
 			own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)
 		}

@@ -63,6 +63,9 @@ type Room struct {
 	Spare, Used, Total int64
 	// Free counts the reserve too.
 	Free int64
+	// Capacity is the size to which the store could grow. Its own passing files take nothing from that: spools, stages,
+	// the copies of a pass, and old files that a view still holds.
+	Capacity int64
 	// Collecting says that a pass may have taken some of the spare bytes, and will give them back.
 	Collecting bool
 }
@@ -78,7 +81,7 @@ func (s *Store) Room() Room {
 	waiting := int64(s.state.Load().waitingBytes)
 	return Room{
 		Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Free: spare + reserve,
-		Collecting: !idle,
+		Capacity: spare + waiting + s.dir.Bytes(), Collecting: !idle,
 	}
 }
 

@@ -74,3 +74,28 @@ func TestAStageTakesRecordsWhereASpoolHasThem(t *testing.T) {
 	f.reopen()
 	f.requireSound()
 }
+
+func TestPassingFilesTakeNothingFromTheCapacity(t *testing.T) {
+	memory := vfs.NewMem()
+	disk := &spoolDisk{FS: memory, used: func() (bytes int64) {
+		names, _ := memory.List("/node")
+		for _, name := range names {
+			info, _ := memory.Stat("/node/" + name)
+			bytes += info.Size()
+		}
+		return bytes
+	}}
+	f := newFixture(t, testOptions(disk), roomyLimits())
+	f.stageTree("main", chunktest.Shape{Depth: 2, Fanout: 16, LeafSize: 4000})
+	f.reopen()
+	capacity, pinning, spool := f.Room().Capacity, f.View(), f.NewSpool()
+	requireSame := func() { require.InDelta(t, capacity, f.Room().Capacity, 4<<10) } // the manifest is not counted
+	require.NoError(t, spool.Append(make([]byte, 1<<20), true))
+	requireSame()
+	f.stageTree("main", smallTree)
+	require.Positive(t, f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true}).ChunksRemoved)
+	requireSame()
+	pinning.Release()
+	spool.Close()
+	requireSame()
+}

@@ -246,6 +246,17 @@ func (l *Log) Tidy(index uint64) error {
 	}
 }
 
+// Bytes is about the size of the log's files.
+func (l *Log) Bytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	files := len(l.segments)
+	if l.hasRecycled {
+		files++
+	}
+	return int64(files) * SegmentSize
+}
+
 // fill writes real zeros: space that is only reserved would still need the journal when it is first written.
 func (l *Log) fill(path string) error {
 	file, err := l.fs.Create(path)

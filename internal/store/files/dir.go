@@ -29,6 +29,8 @@ type Dir struct {
 	lock   io.Closer
 	self   disk.File
 	lastID atomic.Uint32
+	// bytes is the sum over the files that are held.
+	bytes atomic.Int64
 
 	// mu orders removals before Close: afterwards the names may belong to another process.
 	mu     sync.RWMutex
@@ -92,6 +94,9 @@ func (d *Dir) Close() error {
 	d.closed = true
 	return errors.Join(d.self.Close(), d.lock.Close())
 }
+
+// Bytes is the size of all files that are held, whether or not they still have names.
+func (d *Dir) Bytes() int64 { return d.bytes.Load() }
 
 // Sync makes the directory's names durable.
 func (d *Dir) Sync() error {

@@ -65,6 +65,8 @@ type File struct {
 	handle disk.File
 	mapped []byte
 	holds  atomic.Int32
+	// counted is its share of Dir.Bytes.
+	counted atomic.Int64
 }
 
 // Open opens a sealed file of which only the Name is set, and gives the caller a hold on it.
@@ -77,7 +79,14 @@ func (d *Dir) Open(f *File) error {
 	}
 	f.dir, f.handle = d, handle
 	f.Hold()
+	size, _ := f.Size() // the count is only for estimates
+	f.count(size)
 	return nil
+}
+
+func (f *File) count(bytes int64) {
+	f.counted.Add(bytes)
+	f.dir.bytes.Add(bytes)
 }
 
 // OpenOnDemand is Open for a file that should take a descriptor only during a read. Only ReadAt and Fill work on it.
@@ -113,6 +122,7 @@ func (f *File) Release() {
 		_ = f.handle.Close()
 	}
 	_ = f.dir.Remove(f.String())
+	f.count(-f.counted.Load())
 }
 
 // Sync makes the content durable. After a failure the unsynced part is lost for good, whatever a second call says.

@@ -58,7 +58,7 @@ func (w *Writer) Err() error { return w.err }
 func (w *Writer) Flush() error {
 	before := w.written
 	if w.err == nil && len(w.buffer) > 0 {
-		_, w.err = w.handle.Write(w.buffer)
+		w.write(w.buffer)
 	}
 	w.written, w.buffer = w.Offset(), w.buffer[:0]
 	if cap(w.buffer) > 2*bufferSize {
@@ -70,10 +70,16 @@ func (w *Writer) Flush() error {
 	return w.err
 }
 
+func (w *Writer) write(data []byte) {
+	var written int
+	written, w.err = w.handle.Write(data)
+	w.count(int64(written))
+}
+
 // WriteThrough hands data to the operating system without a copy, and leaves it to others to call WriteBack.
 func (w *Writer) WriteThrough(data []byte) error {
 	if w.Flush() == nil {
-		_, w.err = w.handle.Write(data)
+		w.write(data)
 	}
 	w.written += int64(len(data))
 	return w.err
