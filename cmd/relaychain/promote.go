@@ -12,17 +12,21 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
 )
 
 type promoteCmd struct {
 	remote
-	Config   configFile `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
-	Dir      string     `type:"local" placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
-	Survivor []string   `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
-	AllNamed bool       `help:"Say that --survivor names every replica that joined with a token and still exists."`
-	Yes      bool       `help:"Act. Without it, the plan is shown and nothing changes."`
-	Force    bool       `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
+	Config           configFile `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
+	Dir              string     `type:"local" placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
+	Survivor         []string   `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
+	SurvivorUser     string     `placeholder:"USER" help:"A second user, for the nodes that do not take the first."`
+	SurvivorPassword string     `env:"RELAYCHAIN_SURVIVOR_PASSWORD" help:"The password of that user."`
+	Admit            []string   `placeholder:"NAME" help:"For a backup that cannot know who was forgotten: a relay or replica that may join, or a pattern of those in --dir. May be repeated."`
+	AllNamed         bool       `help:"Say that --survivor names every replica that joined with a token and still exists."`
+	Yes              bool       `help:"Act. Without it, the plan is shown and nothing changes."`
+	Force            bool       `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
 }
 
 func (*promoteCmd) Help() string {
@@ -49,12 +53,15 @@ func (c *promoteCmd) Run(ctx context.Context) error {
 
 func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) error {
 	dir := provision.Dir(c.Dir)
-	survivors, err := operate.Survey(ctx, dir, c.Survivor, c.login())
+	survivors, err := operate.Survey(ctx, dir, c.Survivor, c.logins()...)
 	if err != nil {
 		return err
 	}
 	plan, err := operate.PlanPromotion(ctx, candidate, survivors)
 	if err != nil {
+		return err
+	}
+	if err := plan.Admit(c.Admit); err != nil {
 		return err
 	}
 	plan.Succeed(dir.LastEpoch())
@@ -84,6 +91,13 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 			fmt.Fprintln(w, "Nothing has changed. To act, run again with --yes.")
 		}
 	}))
+}
+
+func (c *promoteCmd) logins() []httpapi.Login {
+	if c.SurvivorUser == "" {
+		return []httpapi.Login{c.login()}
+	}
+	return []httpapi.Login{c.login(), {User: c.SurvivorUser, Password: c.SurvivorPassword, Authority: c.CA}}
 }
 
 func (c *promoteCmd) candidate() (operate.Candidate, error) {

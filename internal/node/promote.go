@@ -153,7 +153,7 @@ func (n *Node) withOptions(
 	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, use func(primary.PromoteOptions) error,
 ) error {
 	options := n.promoteOptions(st, n.Config().Data)
-	options.Shown = request.Shown
+	options.Shown, options.Admit = request.Shown, slices.Concat(request.Admit, options.Peers)
 	for name, role := range request.Roles {
 		if role == status.Primary {
 			options.Peers = append(options.Peers, name)

@@ -4,16 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -84,6 +83,11 @@ func (plan Promotion) checkFits(opts PromoteOptions) error {
 	if free, _, err := opts.filesystem().Space(opts.Dir); err == nil && free < neededRoom {
 		return fmt.Errorf("the disk of %s needs %d MiB free for a new Raft log", opts.Self.Name, neededRoom>>20)
 	}
+	for _, name := range opts.Admit {
+		if err := roster.CheckName(name); err != nil {
+			return err
+		}
+	}
 	var size int
 	for _, lost := range plan.Lost {
 		size += len(lost.Database) + len(lost.Ref) + bytesPerLoss
@@ -140,51 +144,11 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 	resumed.halted = "" // it was the old group that stopped, and all its commands are now applied or refused
 	m.state.Store(&resumed)
 	if begun == restoreBegun {
-		if err := m.endTokens(ctx, opts.Filler); err != nil {
+		if err := m.distrust(ctx, opts, plan); err != nil {
 			return err
 		}
 	}
 	return m.foundAlone(ctx, opts, plan.Dropped, floor)
-}
-
-// isRestored reports whether the node has a backup. On a primary that has no Raft log, or is a copy that is behind its
-// milestone.
-func (plan Promotion) isRestored(opts PromoteOptions) bool {
-	if string(opts.Store.Note(notePromotion)) == restoreBegun {
-		return true
-	}
-	if !opts.IsPrimary {
-		return opts.Store.IsSeed()
-	}
-	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
-	furthest, _ := readMilestone(opts.Milestone, opts.Cluster) // without one, a copy looks like a survivor
-	return noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
-		plan.Log.Yields(LogEnd{Group: furthest.Group, Last: furthest.Applied})
-}
-
-// endTokens is for a restored backup, which cannot know which of them have been revoked since.
-func (m *machine) endTokens(ctx context.Context, fill Filler) error {
-	s := &step{progress: m.progress, shared: *m.state.Load()}
-	if len(s.decided.Tokens) == 0 {
-		return nil
-	}
-	staged := m.store.NewStage() // only for the address: the tokens' refs hold that commit in the store
-	defer staged.Close()
-	filler, err := fill(ctx, staged)
-	if err != nil {
-		return err
-	}
-	w := &write{Proposal: decision.Blank(filler), time: time.Now()}
-	edit := decision.Edit{EndTokens: slices.Collect(maps.Keys(s.decided.Tokens)), Joined: true}
-	if w.edit, err = encodeReadable(edit); err != nil {
-		return err
-	}
-	view := m.store.View()
-	defer view.Release()
-	if s.batch.Entry, err = m.decide(view, s, w); err != nil {
-		return err
-	}
-	return m.commit(ctx, s, false)
 }
 
 // giveUpLost begins an epoch with the changes that make the store whole.

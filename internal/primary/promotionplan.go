@@ -44,6 +44,9 @@ type Promotion struct {
 	// AdmitsReplicas is set if replicas may have joined by tokens. Only a voter's roster names those, and it may be old.
 	// It is not set for a restored backup, which is meant to give up what came later.
 	AdmitsReplicas bool `json:"admits_replicas,omitempty"`
+	// ShutsOutAll is set for a backup that cannot know who was forgotten. All earlier tokens end, and so do all names
+	// but those in PromoteOptions.Admit.
+	ShutsOutAll bool `json:"shuts_out_all,omitempty"`
 	// GroupSize counts the voters of the node's group, if it is one of them and has a sound Raft log.
 	GroupSize int `json:"group_size,omitempty"`
 	// Voters has the peer addresses that the node's group has recorded.
@@ -81,6 +84,8 @@ type PromoteOptions struct {
 	Peers []string
 	// Followers are known from outside the node's data too. They count as members until they are forgotten.
 	Followers []Follower
+	// Admit matters only if the plan ShutsOutAll.
+	Admit []string
 	// Fetch, unless it is nil, is asked for what the node shows and lacks.
 	Fetch Fetch
 	// Shown has the last entries of other nodes.
@@ -260,7 +265,9 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 			plan.GroupSize = len(voters)
 		}
 	}
-	plan.AdmitsReplicas = m.state.Load().decided.AdmitsReplicas() && !plan.isRestored(opts)
+	isRestored := plan.isRestored(opts)
+	plan.AdmitsReplicas = !isRestored && m.state.Load().decided.AdmitsReplicas()
+	plan.ShutsOutAll = isRestored && plan.Head.Position > 0 && m.lacksDecisions()
 	if st.HasGap() {
 		_, plan.Lost, err = (&salvage{store: st, format: opts.Format}).loss()
 		plan.Unfinished = len(plan.Lost) > 0 && st.WholeAt() == 0

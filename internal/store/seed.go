@@ -20,6 +20,9 @@ func (s *Store) IsSeed() bool {
 	return now.notes[noteSeeded] != nil && decodePosition(now.notes[noteSeeded]) == now.head.Position
 }
 
+// WasSeeded reports whether Seed made the store, however far it has come since.
+func (s *Store) WasSeeded() bool { return s.Note(noteSeeded) != nil }
+
 // Seed makes dir a data directory with the present state, notes included, hard-linking sealed files where the
 // filesystem allows. dir must hold no store yet.
 func (s *Store) Seed(ctx context.Context, dir string) (reflog.Head, error) {

@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of the operator's tools, at adbe729a.
 
@@ -12,17 +12,11 @@ question of the account for emergencies, and the message advised `--force`, whic
 **Cause.** One login serves the survey and the order. The primary [must refuse](removed-admin-promotes-cut-off-voter.md) an account that
 the cluster can end, and a joined replica has no other.
 
-**Fix.** Both refusals are right, and stay. The message and the runbook now give the two
-ways that ask every node: add the account to the replica's users file, or stop the primary and use `--config` with the imported admin. Each
-was run with real processes. A second login was not added, since these need none.
+**Fix.** Both refusals are right, and stay. `--survivor-user` and `--survivor-password` give the survey a second login, which it
+tries on a node that refuses the first. Before that, the message advised adding the account to the replica's users file, or stopping the
+primary. Both work, but are steps on other machines in the middle of an outage.
 
-**What is left.** No one account serves `promote --node --yes` there. It has no expected failure: each refusal is right
-and must stay, and a fix would be a second login, whose option a test cannot name yet.
-
-**Test.** `TestASurvivorThatRefusesTheAccountIsNoReasonToForce` in `internal/cli/operate`, seen to fail without the fix.
+**Test.** `TestASecondLoginAsksAJoinedReplicaForThePromotionOfAPrimary` in `test/operations`, and
+`TestASurvivorThatRefusesTheAccountIsNoReasonToForce` in `internal/cli/operate`, each seen to fail without the fix.
 
 **Cost.** None.
-
-**Known issue.** Without a majority, `promote --node --yes` refuses an imported account, and a replica that joined with
-a token knows no other. Add the primary's own account to that replica's users file, or stop the primary and use
-`--config`.

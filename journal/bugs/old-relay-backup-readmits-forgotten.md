@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of the operator's tools, at adbe729.
 
@@ -13,13 +13,16 @@ that they would be as at the backup.
 **Cause.** Release 9cc68fa kept those decisions in the voters' notes, which a follower never had. [They are now in the
 log](i5-promotion-forgets.md).
 
-**Fix.** No program can restore what the backup does not hold. The upgrade step now asks for a backup of a primary, with
-which both stay shut out, and the runbook names the limit. Shutting out every name at such a restore was weighed, but
-would stop every sound follower too.
+**Fix.** No program can restore what the backup does not hold, so it trusts nobody. Its promotion forgets the pattern `*`, which ends every
+earlier token and name, and then readmits the primaries in the node's file and the names in `--admit`. Such a backup is known by three
+things that it lacks: a voter's notes, any decision in the log, and the mark that later releases put on a seed.
 
-**Test.** None: the loss happens in the released program, when it writes the backup.
+Admitting all of `--dir` would have needed no flag. But a forgotten replica usually still has its folder there.
 
-**Cost.** None.
+An old backup that is put on a relay, and not on a primary as the runbook says, cannot be told from a survivor that was upgraded in place.
 
-**Known issue.** A backup that release 9cc68fa made of a relay or a replica has no forgotten names and no revoked
-tokens. Back up a primary before the upgrade, or repeat every `forget` after the restore.
+**Test.** `TestDataOfAnEarlierReleaseOpensWhole` in `test/operations` restores the relays' backups of three releases, and tries an unnamed
+replica and an old token. It was seen to fail without the fix.
+
+**Cost.** After that one kind of restore, each listed node needs `--admit` or `forget --undo`, and joined replicas must join afresh. A plain
+copy of a later follower's directory is treated in the same way, if its cluster had made no decision.

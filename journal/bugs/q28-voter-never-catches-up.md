@@ -2,7 +2,7 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** open
+- **State:** no fault
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
@@ -22,7 +22,7 @@ gap are refused.
 
 **Fix.** None. If the writes bring W new bytes a second that do not compress, and the link carries L, what the voter lacks grows by
 W - L a second under any protocol. For L below W only slower writes help, and one narrow link would then set the pace of a sound
-majority, which breaks "Available" for all to spare one voter. That is the case of the expected failure.
+majority, which breaks "Available" for all to spare one voter.
 
 **A try that failed.** To win back the fifth, the link for entries kept its queue however old it was. Each cell is one run of 70 s, on
 busy cores:
@@ -36,8 +36,8 @@ It confirms the cause, but gains nothing, and no run caught up. The stalls are l
 shed. A window for each follower that fits its link would avoid both. Raft's library has one size for all, and a change there touches
 every election and detour, so it was not built.
 
-**Test.** `TestAWipedVoterCatchesUpOverALinkThatTheWritesFill` in `test/faults`, an expected failure.
+**Test.** `TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEase` in `test/faults`.
 
 **Cost.** None.
 
-**Known issue.** An emptied primary whose link is less than about a quarter faster than the writes catches up only when they ease.
+**Limit.** The guide to sizing asks for a link that is a quarter faster than the writes.

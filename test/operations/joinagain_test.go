@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 )
 
@@ -111,4 +112,29 @@ func TestAPromotionIsRefusedWhileAJoinedReplicaThatNobodyListsMayHaveMore(t *tes
 			exits(t, 0, append(promote, "--all-named")...)
 		})
 	}
+}
+
+func TestASecondLoginAsksAJoinedReplicaForThePromotionOfAPrimary(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	heir := c.Node("primary-1")
+	addPlaces(t, heir, 1, 1)
+	govern(t, heir, "user add ada --role admin")
+	replica := join(t, t.TempDir(), tokenOf(t, heir).Token)
+	awaitPlaces(t, "1", replica.Node)
+	awaitMembers(t, heir, 4)
+	require.Zero(t, runWith(t, userPassword, "user", "add", "rescue", "--role", "admin", "--users", c.Dir().Users()).code)
+	eventually(t, func(c *assert.CollectT) {
+		_, err := clientAs(t, "rescue", heir).Status(t.Context())
+		assert.NoError(c, err)
+	})
+	c.Node("primary-2").Kill()
+	c.Node("primary-3").Kill()
+
+	promote := []string{
+		"promote", "--node", heir.HTTP, "--dir", string(c.Dir()), "--survivor", replica.HTTP, "--all-named", "--yes",
+		"--user", "rescue", "--password", userPassword,
+	}
+	awaitFinding(t, heir, status.NoQuorum, "")
+	exits(t, 0, append(promote, "--survivor-user", "ada", "--survivor-password", userPassword)...)
 }

@@ -54,10 +54,31 @@ func (r release) testBackupIsRestored(t *testing.T) {
 		require.NoError(t, n.Wipe())
 	}
 	require.NoError(t, os.Rename(backup, first.Data))
-	exits(t, 0, "promote", "--config", first.Config, "--yes")
-	nodes := append(c.Nodes(status.Relay, status.Replica), first)
+	exits(t, 0, "promote", "--config", first.Config, "--dir", string(c.Dir()), "--yes",
+		"--admit", "relay-*", "--admit", "replica-1")
+	nodes, unnamed := append(c.Nodes(status.Relay, status.Replica), first), c.Node("replica-2")
+	start(t, c, first, c.Node("relay-1"), c.Node("replica-1"))
+
+	// The backup is a relay's, which did not know the forgotten names or the revoked tokens.
+	require.NoError(t, unnamed.Start())
+	awaitFinding(t, unnamed, status.Forgotten, "")
+	assert.Contains(t, tryJoin(t, 1, unrecordedToken(t, c, first)), "revoked")
+	tryJoin(t, 0, tokenOf(t, first).Token)
+	exits(t, 0, "forget", "--node", first.HTTP, "--undo", unnamed.Name)
 	start(t, c, nodes...)
 	requireAnswers(t, r.answers(t, "backup.json"), nodes...)
+}
+
+// unrecordedToken is one as 9cc68fa made them, of which the log has no record.
+func unrecordedToken(t *testing.T, c *localcluster.Cluster, via *localcluster.Node) string {
+	token, err := httpapi.ParseToken(tokenOf(t, via).Token)
+	require.NoError(t, err)
+	authority, err := c.Dir().Authority()
+	require.NoError(t, err)
+	secret, err := authority.GroupSecret()
+	require.NoError(t, err)
+	token.ID = "token.k3f9x2ab"
+	return token.Sign(secret)
 }
 
 func (r release) testDataOpensWhole(t *testing.T) {

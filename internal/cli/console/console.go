@@ -2,6 +2,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -99,7 +100,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	switch answered := len(p.Survivors) - len(silent); {
 	case len(p.Ahead) > 0:
 		fmt.Fprintf(w, "LOST: at least %d confirmed entries. To list them before you act, set serve_without_proof = "+
-			"true in the file of a follower that has them, and run there: relaychain log --after %d\n",
+			"true in the file of a listed follower that has them, and run there: relaychain log --after %d\n",
 			p.Lost, p.Position)
 		fmt.Fprintf(w, "Nodes that have them, and would stop until they are wiped: %s\n", Names(p.Ahead))
 	case answered == 0:
@@ -116,6 +117,11 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	}
 	if len(p.Unnamed) > 0 {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they were not asked: %s\n", Names(p.Unnamed))
+	}
+	if p.ShutsOutAll {
+		fmt.Fprintf(w, "This backup cannot know who was forgotten, so all earlier tokens end, and all relays and replicas "+
+			"are shut out until `relaychain forget --undo NAME`, but for those in --admit: %s\n",
+			cmp.Or(Names(p.Admitted), "none"))
 	}
 	if p.MayMissJoined {
 		fmt.Fprintln(w, "Replicas have had tokens to join with. Anything later that only an unnamed one has is lost.")

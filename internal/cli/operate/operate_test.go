@@ -119,7 +119,7 @@ func TestASurvivorThatRefusesTheAccountIsNoReasonToForce(t *testing.T) {
 	survivors, err := Survey(t.Context(), "", []string{replica.URL}, httpapi.Login{})
 	require.NoError(t, err)
 	objection := Promotion{Position: 9, Survivors: survivors}.Objection()
-	require.ErrorContains(t, objection, "add the account to its users file")
+	require.ErrorContains(t, objection, "--survivor-user")
 	assert.NotContains(t, objection.Error(), "--force")
 }
 

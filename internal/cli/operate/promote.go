@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -54,6 +56,10 @@ type Promotion struct {
 	Unnamed []string `json:"unnamed,omitempty"`
 	// MayMissJoined says that a replica which joined with a token may have more, and be unknown to all that were asked.
 	MayMissJoined bool `json:"may_miss_joined,omitempty"`
+	// ShutsOutAll says that the data is a backup which cannot know who was forgotten. So every earlier token ends, and every
+	// name is forgotten but for Admitted and the primaries in the node's file.
+	ShutsOutAll bool     `json:"shuts_out_all,omitempty"`
+	Admitted    []string `json:"admitted,omitempty"`
 	// Leader names a leader that still works.
 	Leader    string     `json:"leader,omitempty"`
 	Survivors []Survivor `json:"survivors"`
@@ -78,7 +84,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Name: self.Name, Position: self.Confirmed.Position, InDoubt: uint64(self.Head.Position - self.Confirmed.Position),
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped,
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
-		hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
+		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Promotion)
@@ -111,6 +117,29 @@ func (p *Promotion) Succeed(epoch uint64) {
 	if epoch >= p.Epoch {
 		p.Epoch, p.request.AboveEpoch = epoch+1, &epoch
 	}
+}
+
+// Admit spares nodes if the plan ShutsOutAll. A pattern stands for the survivors that it matches.
+func (p *Promotion) Admit(namesOrPatterns []string) error {
+	for _, wanted := range namesOrPatterns {
+		matched := []string{wanted}
+		if strings.ContainsAny(wanted, "*?[") {
+			matched = nil
+			for _, s := range p.Survivors {
+				if matches, _ := path.Match(wanted, s.Name); matches && s.role != "" {
+					matched = append(matched, s.Name)
+				}
+			}
+		}
+		if matched == nil {
+			return fmt.Errorf("--admit: no node in --dir or among the survivors matches %q", wanted)
+		}
+		if p.ShutsOutAll {
+			p.Admitted = append(p.Admitted, matched...)
+		}
+	}
+	p.request.Admit = p.Admitted
+	return nil
 }
 
 // CarryOut promotes the candidate of which the plan was made.
@@ -213,9 +242,8 @@ func (p Promotion) Objection() error {
 		}
 	}
 	if s, found := p.Unasked(); found && s.refused {
-		return fmt.Errorf("%s does not take this account, and so could not be asked what it has (%s); add the account "+
-			"to its users file, or stop %s and promote it with --config and an account that all nodes take",
-			s.Name, s.Error, p.Name)
+		return fmt.Errorf("%s does not take this account, and so could not be asked what it has (%s); give one that it "+
+			"takes with --survivor-user and --survivor-password", s.Name, s.Error)
 	} else if found {
 		return fmt.Errorf("%s may be running, and could not be asked what it has (%s); correct that, or use --force",
 			s.Name, s.Error)

@@ -66,8 +66,9 @@ type Survivor struct {
 	lacks func(context.Context, reflog.Mark) bool
 }
 
-// Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first.
-func Survey(ctx context.Context, dir provision.Dir, addresses []string, login httpapi.Login) ([]Survivor, error) {
+// Survey asks the nodes in dir, which may be empty, and those at addresses. The most advanced comes first. Each is asked
+// with the first of logins that it takes, since a primary without a majority and a joined replica have none in common.
+func Survey(ctx context.Context, dir provision.Dir, addresses []string, logins ...httpapi.Login) ([]Survivor, error) {
 	survivors, targets := []Survivor{}, slices.Clone(addresses)
 	for _, address := range addresses {
 		survivors = append(survivors, Survivor{Name: address})
@@ -85,7 +86,15 @@ func Survey(ctx context.Context, dir provision.Dir, addresses []string, login ht
 	}
 	var asking sync.WaitGroup
 	for i, target := range targets {
-		asking.Go(func() { survivors[i].ask(ctx, target, login) })
+		asking.Go(func() {
+			unasked := survivors[i]
+			for _, login := range logins {
+				survivors[i] = unasked
+				if survivors[i].ask(ctx, target, login); !survivors[i].refused {
+					return
+				}
+			}
+		})
 	}
 	asking.Wait()
 	slices.SortStableFunc(survivors, func(a, b Survivor) int { return b.compare(a) })
@@ -107,9 +116,7 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	defer cancel()
 	answer, err := client.Status(brief)
 	if err != nil {
-		refusal, answered := errors.AsType[*httpapi.Error](err)
-		s.refused = answered && refusal.Status == http.StatusUnauthorized
-		s.Error, s.Unasked = err.Error(), !s.isDown(err)
+		s.Error, s.Unasked, s.refused = err.Error(), !s.isDown(err), refusesAccount(err)
 		return
 	}
 	*s = survivorOf(answer)
@@ -121,11 +128,17 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 	plan, err := askPlan(patient, client, httpapi.PromoteRequest{})
 	if err != nil {
 		s.Error, s.Unasked = "its Raft log is unknown: "+err.Error(), true
+		s.refused = refusesAccount(err)
 		return
 	}
 	s.learn(plan.Promotion)
 	s.running = plan.Running
 	s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
+}
+
+func refusesAccount(err error) bool {
+	refusal, answered := errors.AsType[*httpapi.Error](err)
+	return answered && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden)
 }
 
 // isDown reports whether the failure of a question means that nothing takes the connection. A node that takes it and is

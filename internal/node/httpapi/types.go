@@ -178,6 +178,8 @@ type PromoteRequest struct {
 	Shown   []reflog.Mark `json:"shown,omitempty"`
 	// Roles has the other nodes that the operator knows of, by name.
 	Roles map[string]status.Role `json:"roles,omitempty"`
+	// Admit names the nodes that may join after the restore of a backup that cannot know who was forgotten.
+	Admit []string `json:"admit,omitempty"`
 	// Upstreams has the peer addresses that those list. It is not sent, since a running primary knows its group.
 	Upstreams []string `json:"-"`
 }

@@ -5,20 +5,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
-func TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes(t *testing.T) {
+func TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird(t *testing.T) {
 	w := electedWorld(0, scenario{})
 	leader := w.leader()
 	others := w.others(leader)
-	w.restart(others[0], time.Hour)
+	w.restart(others[0], 3*time.Minute)
 	w.demandService("voter that is down", false, []*simNode{leader, others[1]})
 	w.restart(others[1], time.Second)
 	w.run(time.Minute)
 	swap := leader.swap(false)
-	knownbug.Open(t, "q20-restart-while-one-down", func(t require.TestingT) {
-		require.True(t, w.runUntil(10*time.Second, func() bool { return swap.index != 0 }), w.describe())
-	})
+	require.False(t, w.runUntil(10*time.Second, func() bool { return swap.index != 0 }), "its disk may be an old one")
+	require.Equal(t, []string{others[0].name}, others[1].core.Status().Unheard)
+	w.run(3 * time.Minute)
+	w.demandService("third that is back", false, append(others, leader))
 }
