@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/cli/console"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -23,6 +24,7 @@ type userCmd struct {
 	Remove userRemoveCmd `cmd:"" help:"Remove a user, and end that user's sessions."`
 	Grant  userGrantCmd  `cmd:"" help:"Give a user of the cluster a role on a database, or on some of its branches and tags."`
 	Revoke userRevokeCmd `cmd:"" help:"Take a grant back."`
+	Limit  userLimitCmd  `cmd:"" help:"Bound the connections and statements of a user of the cluster, on each node."`
 	Import userImportCmd `cmd:"" help:"Add the accounts of a users file to the cluster, with their roles and passwords."`
 	List   userListCmd   `cmd:"" help:"List the users and their roles."`
 }
@@ -209,6 +211,30 @@ func (c *userRevokeCmd) Run(ctx context.Context) error {
 	return c.editAccess(ctx, access.Edit{Action: access.Revoke, User: c.Name, Pattern: c.Pattern})
 }
 
+type userLimitCmd struct {
+	remote
+	Name        string           `arg:""`
+	Connections *int             `placeholder:"N" help:"The most SQL connections and requests for the change feed."`
+	Running     *int             `placeholder:"N" help:"The most statements that run at once."`
+	Timeout     *config.Duration `placeholder:"DURATION" help:"The longest that a statement may take."`
+}
+
+func (*userLimitCmd) Help() string {
+	return `A limit that is not given stays as it is, and 0 takes one away.
+
+Example:
+
+  relaychain user limit --node 127.0.0.1:7400 tiles --connections 50 --running 4 --timeout 30s`
+}
+
+func (c *userLimitCmd) Run(ctx context.Context) error {
+	limits := access.NewLimits{Connections: c.Connections, Running: c.Running}
+	if c.Timeout != nil {
+		limits.Timeout = &c.Timeout.Duration
+	}
+	return c.editAccess(ctx, access.Edit{Action: access.Limit, User: c.Name, NewLimits: limits})
+}
+
 type userImportCmd struct {
 	remote
 	File string `type:"local" arg:"" help:"The users file, which stays as it is."`
@@ -283,6 +309,10 @@ func (c *userListCmd) Run(ctx context.Context) error {
 			}
 			for _, pattern := range slices.Sorted(maps.Keys(grants)) {
 				fmt.Fprintf(w, "%-16s  %-10s  %s\n", name, grants[pattern], pattern)
+			}
+			if limits, has := known.Limits[name]; has {
+				fmt.Fprintf(w, "%-16s  %-10s  --connections %d --running %d --timeout %s\n",
+					name, "limit", limits.Connections, limits.Running, limits.Timeout)
 			}
 		}
 		fmt.Fprintf(w, "In this node's own file: %s\n", cmp.Or(strings.Join(known.Own, " "), "nobody"))

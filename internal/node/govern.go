@@ -37,7 +37,7 @@ func (i *instance) showAccess(ctx context.Context) (httpapi.Access, error) {
 	}
 	return httpapi.Access{
 		Position: view.Head().Position, Users: policy.Users(), Protected: policy.Protected,
-		Own: i.users.Own(),
+		Limits: policy.Limits(), Own: i.users.Own(),
 	}, nil
 }
 

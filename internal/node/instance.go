@@ -37,6 +37,7 @@ type instance struct {
 	closers []func() error
 	// stop begins the drain. The first cause is what runInstance returns.
 	stop         context.CancelCauseFunc
+	usage        access.Usage
 	collector    collector
 	staleMirrors staleMirrors
 	// reloaded wakes the collector when gc_interval may have changed.
@@ -111,7 +112,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
 	i.sql, err = server.NewServer(server.Options{
 		Node: bounded{capped, i}, Listener: listeners.sql, TLS: i.sqlTLS(), RequireTLS: cfg.Exposed(), Users: i.users,
-		CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
+		Usage: &i.usage, CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: server.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
 			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,
@@ -122,7 +123,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	}
 	web := httpapi.Options{
 		Node: i, Users: i.users, Address: cfg.Address, TLS: i.httpTLS(), Head: i.store.Head, Keeps: i.store.Keeps,
-		MaxConnections: cfg.MaxConnections, Logger: i.logger,
+		MaxConnections: cfg.MaxConnections, Usage: &i.usage, Logger: i.logger,
 	}
 	if i.group != nil {
 		web.CatchUp = func(ctx context.Context) error {
@@ -153,6 +154,7 @@ func (i *instance) describe(node *status.Node) {
 	}
 	node.Problems = append(node.Problems, i.mirrorProblems()...)
 	node.Problems = append(node.Problems, i.diskProblems()...)
+	node.Problems = append(node.Problems, i.crowdingProblems()...)
 	if problem := i.misread.Load(); problem != nil {
 		node.Problems = append(node.Problems, *problem)
 	}

@@ -28,9 +28,12 @@ const (
 	RemoveUser  Action = "remove"
 	Grant       Action = "grant"
 	Revoke      Action = "revoke"
+	Limit       Action = "limit"
 	Protect     Action = "protect"
 	Unprotect   Action = "unprotect"
 )
+
+var actions = []Action{AddUser, SetPassword, RemoveUser, Grant, Revoke, Limit, Protect, Unprotect}
 
 // Edit is one change of a Policy.
 type Edit struct {
@@ -41,6 +44,7 @@ type Edit struct {
 	Pattern Pattern `json:"pattern,omitempty"`
 	// Role is granted on Pattern. With AddUser it is optional, and holds for Everything.
 	Role Role `json:"role,omitempty"`
+	NewLimits
 	// Imported says that the user's present password is known to be in a node's own file too.
 	Imported bool `json:"-"`
 }
@@ -61,6 +65,10 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 		}
 	case Grant:
 		added = append(added, grant(e.Role, e.Pattern))
+	case Limit:
+		if limits := e.NewLimits.over(p.accounts[e.User].rights.Limits); limits != (Limits{}) {
+			added = append(added, limits.fact(e.User))
+		}
 	case Protect:
 		added = append(added, protection)
 	}
@@ -76,13 +84,16 @@ func (p *Policy) plan(e Edit) (dropped func(fact string) bool, added []string, _
 	}
 	granted := grant(p.Users()[e.User][e.Pattern], e.Pattern)
 	return func(fact string) bool {
+		isLimit := strings.HasPrefix(fact, limitPrefix+e.User+"/")
 		switch e.Action {
-		case AddUser: // a leader of an earlier release removes a user without this fact
-			return fact == changed
+		case AddUser: // a leader of an earlier release removes a user without these facts
+			return fact == changed || isLimit
 		case SetPassword:
 			return strings.HasPrefix(fact, passwords)
 		case RemoveUser:
-			return strings.HasPrefix(fact, passwords) || strings.HasPrefix(fact, grants) || fact == changed
+			return strings.HasPrefix(fact, passwords) || strings.HasPrefix(fact, grants) || fact == changed || isLimit
+		case Limit:
+			return isLimit
 		case Grant, Revoke:
 			return fact == granted
 		}
@@ -95,7 +106,7 @@ func (p *Policy) check(e Edit) error {
 	protected := slices.Contains(p.Protected, e.Pattern)
 	_, refs := e.Pattern.Split()
 	switch {
-	case !slices.Contains([]Action{AddUser, SetPassword, RemoveUser, Grant, Revoke, Protect, Unprotect}, e.Action):
+	case !slices.Contains(actions, e.Action):
 		return fmt.Errorf("%.40q is not an action", e.Action)
 	case (e.Action == Protect || e.Action == Grant) && isFullName(refs):
 		return fmt.Errorf("%q would match nothing; leave out refs/heads/ or refs/tags/", e.Pattern)
@@ -111,6 +122,10 @@ func (p *Policy) check(e Edit) error {
 		return fmt.Errorf("user %q: %w", e.User, ErrEnded)
 	case e.Action == AddUser && len(p.accounts) >= maxUsers:
 		return fmt.Errorf("the cluster has %d users, which is the limit", maxUsers)
+	case e.Action == Limit && !exists:
+		return fmt.Errorf("the cluster has no user %q, and a node's own accounts have no limits", e.User)
+	case e.Action == Limit:
+		return e.NewLimits.check()
 	case e.Action != AddUser && !exists:
 		return fmt.Errorf("the cluster has no user %q; --users changes those in a node's own file", e.User)
 	case e.Action == AddUser || e.Action == SetPassword:

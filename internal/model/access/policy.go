@@ -16,6 +16,7 @@ import (
 //
 //	properties/user/NAME/HASH
 //	properties/grant/NAME/ROLE/PATTERN
+//	properties/limit/NAME/CONNECTIONS/RUNNING/NANOSECONDS
 //	properties/protected/PATTERN
 //	properties/ended/NAME/DIGEST    a password that was changed or removed, and that a node's own file may have
 //	properties/changed/NAME         the account no longer has its first password
@@ -27,6 +28,7 @@ const (
 	versionRef      = reflog.PropertyPrefix + "version"
 	userPrefix      = reflog.PropertyPrefix + "user/"
 	grantPrefix     = reflog.PropertyPrefix + "grant/"
+	limitPrefix     = reflog.PropertyPrefix + "limit/"
 	protectedPrefix = reflog.PropertyPrefix + "protected/"
 	endedPrefix     = reflog.PropertyPrefix + "ended/"
 	changedPrefix   = reflog.PropertyPrefix + "changed/"
@@ -51,7 +53,7 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 		version: version, accounts: map[string]*account{}, facts: map[string]reflog.State{},
 		hasEndings: map[string]bool{},
 	}
-	grants := map[string]Grants{}
+	grants, limits := map[string]Grants{}, map[string]Limits{}
 	for live, err := range refs.Refs(reflog.ClusterDatabase, reflog.PropertyPrefix) {
 		if err != nil {
 			return nil, err
@@ -67,6 +69,11 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 		} else if fact, is := strings.CutPrefix(live.Name, endedPrefix); is {
 			name, _, _ := strings.Cut(fact, "/")
 			p.hasEndings[name] = true
+		} else if fact, is := strings.CutPrefix(live.Name, limitPrefix); is {
+			name, numbers, _ := strings.Cut(fact, "/")
+			if limits[name], err = parseLimits(numbers); err != nil {
+				return nil, fmt.Errorf("the limits of user %q: %w", name, err)
+			}
 		} else if fact, is := strings.CutPrefix(live.Name, grantPrefix); is {
 			name, fact, _ := strings.Cut(fact, "/")
 			role, pattern, _ := strings.Cut(fact, "/")
@@ -79,6 +86,7 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 	for name, a := range p.accounts {
 		a.rights.Role, a.rights.Grants = max(Limited, grants[name][Everything]), grants[name]
 		delete(a.rights.Grants, Everything)
+		a.rights.Limits = limits[name]
 	}
 	return p, nil
 }

@@ -68,6 +68,7 @@ type Rights struct {
 	Role Role
 	// Grants give higher roles than Role on some refs.
 	Grants Grants
+	Limits Limits
 }
 
 // Holding returns the rights of an account that has one role for everything, as a node's own accounts do.

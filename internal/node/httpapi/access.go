@@ -16,6 +16,7 @@ import (
 type Access struct {
 	Position  reflog.Position          `json:"position"`
 	Users     map[string]access.Grants `json:"users"`
+	Limits    map[string]access.Limits `json:"limits"`
 	Protected []access.Pattern         `json:"protected"`
 	// Own names the accounts in the file of the node that answered.
 	Own []string `json:"own"`

@@ -22,6 +22,9 @@ func (s *Server) guard() http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if isSpare(r) {
+			w.Header().Set("Connection", "close")
+		}
 		if r.ProtoMajor == 2 { // of which one connection may have hundreds under way, with no login
 			release, err := memory.Reserve(memory.Large)
 			if err != nil {

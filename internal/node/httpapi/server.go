@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -49,6 +50,8 @@ type Options struct {
 	TLS            *tls.Config
 	MaxConnections int
 	Logger         *slog.Logger
+	// Usage may be nil, if no other server of the node counts connections.
+	Usage *access.Usage
 	// Head, if not nil, gives the node's last entry whether or not it is stale.
 	Head func() reflog.Head
 	// Keeps, if not nil, gives the refs whose data the node holds.
@@ -65,6 +68,7 @@ type Server struct {
 	// routes is mux, behind whatever Divert has put in front.
 	routes http.Handler
 	http   *http.Server
+	places places
 	// draining ends when Shutdown begins.
 	draining context.Context
 	drain    context.CancelFunc
@@ -72,11 +76,13 @@ type Server struct {
 
 // NewServer returns a server of the status, the change feed, the dashboard and the profiler.
 func NewServer(opts Options) *Server {
+	opts.Usage = cmp.Or(opts.Usage, new(access.Usage))
 	s := &Server{opts: opts, mux: http.NewServeMux(), rows: rowfeed.New()}
 	s.routes = s.mux
+	s.places.most, s.places.held = opts.MaxConnections, map[net.Conn]struct{}{}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.http = &http.Server{
-		Handler: s.guard(), Protocols: new(http.Protocols),
+		Handler: s.guard(), Protocols: new(http.Protocols), ConnContext: s.places.take, ConnState: s.places.follow,
 		MaxHeaderBytes: maxHeader, ReadHeaderTimeout: patience, IdleTimeout: idleTimeout,
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: idleTimeout, SendPingTimeout: idleTimeout},
 		ErrorLog: slog.NewLogLogger(opts.Logger.Handler(), slog.LevelDebug),
@@ -93,7 +99,7 @@ func NewServer(opts Options) *Server {
 		return opts.Node.Status(), nil
 	}))
 	s.Handle("GET /v1/status", access.ReadOnly, Document(s.status))
-	s.Handle("GET /v1/log", access.Limited, withLargeValues(Document(s.log)))
+	s.Handle("GET /v1/log", access.Limited, s.asConnection(withLargeValues(Document(s.log))))
 	s.Handle("GET /v1/ref", access.Limited, Document(s.ref))
 	s.Handle("GET /{$}", access.ReadOnly, dashboard())
 	s.Handle("GET /dashboard/", access.ReadOnly, dashboard())
@@ -116,10 +122,13 @@ func (s *Server) Handle(pattern string, role access.Role, handler http.Handler) 
 func (s *Server) Divert(match func(*http.Request) bool, handler http.Handler) {
 	others := s.routes
 	s.routes = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if match(r) {
-			handler.ServeHTTP(w, r)
-		} else {
+		switch {
+		case !match(r):
 			others.ServeHTTP(w, r)
+		case isSpare(r):
+			refuse(w, errFull)
+		default:
+			handler.ServeHTTP(w, r)
 		}
 	})
 }
@@ -128,7 +137,7 @@ func (s *Server) Divert(match func(*http.Request) bool, handler http.Handler) {
 func (s *Server) Serve(listener net.Listener) error {
 	secure := s.opts.TLS.Clone()
 	secure.NextProtos = []string{"h2", "http/1.1"}
-	listener = netutil.LimitListener(listener, s.opts.MaxConnections)
+	listener = netutil.LimitListener(listener, s.opts.MaxConnections+spareConnections)
 	if s.opts.Address.Exposed() {
 		listener = tls.NewListener(listener, secure)
 	} else {

@@ -24,6 +24,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/variables"
 	"github.com/sirupsen/logrus"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
@@ -59,6 +60,8 @@ type Config struct {
 	// TempDir takes the edits that are sorted outside memory.
 	TempDir string
 	Logger  *slog.Logger
+	// Usage counts the running statements of users with limits. It may be nil, for an engine that has its own.
+	Usage *access.Usage
 	// Variables are the global values of system variables, and their first values in each session.
 	Variables map[string]any
 }
@@ -81,6 +84,7 @@ func New(config Config) *Engine {
 	configureProcess()
 	publishNodeVariables(config.Node, config.Variables)
 	config.MaxValueBytes = cmp.Or(config.MaxValueBytes, defaultMaxValueBytes)
+	config.Usage = cmp.Or(config.Usage, new(access.Usage))
 	a := compat.NewAnalyzer(analyzer.NewBuilder(provider{}), sql.EngineOverrides{
 		Builder:                         sql.BuilderOverrides{Parser: limits.NewParser()},
 		CostedIndexScanExpressionFilter: table.BoundedRangeFilter{},

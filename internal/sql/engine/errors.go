@@ -21,6 +21,7 @@ import (
 const (
 	erDuringCommit     = 1180
 	erTransactionLarge = 1197
+	erUserLimit        = 1226
 	erTemporary        = 1297
 	erInternal         = 1815
 )
@@ -70,6 +71,10 @@ func MySQLError(err error) *mysql.SQLError {
 		return as(mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState, "")
 	case errors.Is(err, access.ErrDenied):
 		return as(mysql.ERSpecifiedAccessDenied, "42000", "")
+	case errors.Is(err, access.ErrFull):
+		return as(mysql.ERConCount, "08004", "")
+	case errors.Is(err, access.ErrLimit):
+		return as(erUserLimit, "42000", "")
 	case errors.Is(err, vcs.ErrMergeRefused):
 		return as(mysql.ERUnknownError, mysql.SSUnknownSQLState, "")
 	case is[*table.ClashError](err), is[*reflog.ConflictError](err), errors.Is(err, errTooOld),

@@ -55,6 +55,8 @@ func (s *Session) Lookup(
 		defer cancel()
 		s.list(cancel)
 	}
+	ctx, cancelTimeout := s.withUserTimeout(ctx)
+	defer cancelTimeout()
 	s.lookups.send = send
 	defer s.endLookup()
 	if s.lookups.parent != ctx {

@@ -162,6 +162,8 @@ func (s *Session) inTransaction(
 	defer cancel()
 	ctx, cancelTimer := s.settings.guards.limitTime(ctx, s.Statement())
 	defer cancelTimer()
+	ctx, cancelTimeout := s.withUserTimeout(ctx)
+	defer cancelTimeout()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	s.current.share = s.engine.memory.Start(stop)
@@ -252,7 +254,8 @@ func (s *Session) explain(ctx *sql.Context, err error) error {
 		return s.Undelivered(err)
 	case cause == nil || mayHaveWritten(err) || errors.Is(err, errPanic) || reportsRollback(err):
 		return err
-	case errors.Is(cause, errExecutionTime), errors.Is(cause, limits.ErrMemory), errors.Is(cause, errOverloaded):
+	case errors.Is(cause, errExecutionTime), errors.Is(cause, errUserTimeout),
+		errors.Is(cause, limits.ErrMemory), errors.Is(cause, errOverloaded):
 		return cause
 	case errors.Is(cause, context.DeadlineExceeded):
 		return s.engine.tooOld()
@@ -278,6 +281,11 @@ func (s *Session) ruinsTransaction(err error) bool {
 func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*sql.Context) error) (err error) {
 	defer s.contain(&err)
 	defer s.dismissStandIn()
+	release, err := s.countRunning(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
 	if err := s.isolate(ctx); err != nil {
 		return err
 	}

@@ -22,6 +22,10 @@ func (c *client) logIn(login wire.Login) error {
 	if err != nil {
 		return err
 	}
+	if err := c.takePlace(rights()); err != nil {
+		c.server.refused.Add(1)
+		return err
+	}
 	c.closeSession()
 	c.session = c.server.engine.NewSession(engine.Client{
 		ID:         c.id,
@@ -44,6 +48,23 @@ func (c *client) logIn(login wire.Login) error {
 		}
 	}
 	return c.socket.SetDeadline(time.Time{})
+}
+
+// takePlace counts the connection as a user's. A pool that logs in again to reset a session keeps its place.
+func (c *client) takePlace(rights *access.Rights) (err error) {
+	if c.leave == nil || c.user != rights.Name {
+		c.giveUpPlace()
+		c.user = rights.Name
+		c.leave, err = c.server.options.Usage.Connect(rights, c.server.options.Limits.MaxConnections)
+	}
+	return err
+}
+
+func (c *client) giveUpPlace() {
+	if c.leave != nil {
+		c.leave()
+		c.leave = nil
+	}
 }
 
 func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, err error) {

@@ -36,6 +36,9 @@ type client struct {
 	// ctx is the parent of each statement's context.
 	ctx     context.Context
 	session *engine.Session
+	// user is whom the connection is counted for, until leave is called. That is nil before the login.
+	user  string
+	leave func()
 	// collation is the one that the client named when it logged in.
 	collation uint16
 	prepared  preparedStatements
@@ -103,6 +106,7 @@ func (c *client) close() {
 		c.server.options.Logger.Error("a SQL connection panicked", "cause", cause, "stack", string(debug.Stack()))
 		c.socket.cut()
 	}
+	c.giveUpPlace()
 	_ = c.conn.Close(farewellWait)
 	c.closeSession()
 	c.releaseLarge()

@@ -37,6 +37,8 @@ const (
 )
 
 const (
+	// spareLogins may be under way on a full node, so that an admin's can be told from the others.
+	spareLogins  = 64
 	acceptPause  = 50 * time.Millisecond
 	farewellWait = time.Second
 	// stopPatience is how long a shutdown waits for statements that it has cancelled.
@@ -64,6 +66,8 @@ type Options struct {
 	// Users may be nil, to let anyone in as an admin.
 	Users  access.Authenticator
 	Limits Limits
+	// Usage may be nil, if no other server of the node counts connections.
+	Usage *access.Usage
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
@@ -116,6 +120,7 @@ func NewServer(options Options) (*Server, error) {
 	limits.MaxTransactionBytes = cmp.Or(limits.MaxTransactionBytes, DefaultMaxTransactionBytes)
 	limits.MaxTransactionAge = cmp.Or(limits.MaxTransactionAge, DefaultMaxTransactionAge)
 	limits.HandshakeTimeout = cmp.Or(limits.HandshakeTimeout, DefaultHandshakeTimeout)
+	options.Usage = cmp.Or(options.Usage, new(access.Usage))
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
 	s := &Server{options: options, sockets: make(map[*socket]struct{})}
@@ -129,6 +134,7 @@ func NewServer(options Options) (*Server, error) {
 		MaxValueBytes:       int64(limits.MaxPacket),
 		CacheBytes:          options.CacheBytes,
 		TempDir:             options.TempDir,
+		Usage:               options.Usage,
 		Logger:              options.Logger,
 		Variables: map[string]any{
 			"max_allowed_packet": limits.MaxPacket,
@@ -170,7 +176,7 @@ func (s *Server) Serve() error {
 func (s *Server) turnAway(socket *socket) {
 	s.refused.Add(1)
 	conn := wire.NewConn(socket)
-	conn.Refuse(mysql.ERConCount, "the node has as many connections as it allows")
+	conn.Refuse(mysql.ERConCount, access.ErrFull.Error())
 	_ = conn.Close(farewellWait)
 }
 
@@ -230,7 +236,7 @@ func (s *Server) Stats() Stats {
 func (s *Server) admit(socket *socket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closing || len(s.sockets) >= s.options.Limits.MaxConnections {
+	if s.closing || len(s.sockets) >= s.options.Limits.MaxConnections+spareLogins {
 		return false
 	}
 	s.sockets[socket] = struct{}{}

@@ -1,0 +1,129 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// runningPatience lets a burst of short statements through, and refuses quickly behind long ones.
+const runningPatience = time.Second
+
+// These come wrapped, with the numbers.
+var (
+	// ErrFull refuses a connection to a node that has max_connections.
+	ErrFull = errors.New("the node has as many connections as it allows")
+	// ErrLimit refuses what a user's Limits do not allow.
+	ErrLimit = errors.New("has reached a limit")
+)
+
+// Usage counts what each user has on one node. The zero value is ready, and it is safe for concurrent use.
+type Usage struct {
+	mu         sync.Mutex
+	sql, feeds tally
+	// running has a channel for each user with that limit, whose size is the limit. A new limit starts a new count.
+	running map[string]chan struct{}
+}
+
+// tally has no user whose count is zero.
+type tally struct {
+	byUser map[string]int
+	total  int
+}
+
+func (t *tally) add(user string, count int) {
+	if t.byUser == nil {
+		t.byUser = map[string]int{}
+	}
+	t.total += count
+	if t.byUser[user] += count; t.byUser[user] == 0 {
+		delete(t.byUser, user)
+	}
+}
+
+// Share says how much of something there is, and which user has the most of it.
+type Share struct {
+	Total int
+	User  string
+	Count int
+}
+
+func (t *tally) share() Share {
+	s := Share{Total: t.total}
+	for user, count := range t.byUser {
+		if count > s.Count || count == s.Count && user < s.User {
+			s.User, s.Count = user, count
+		}
+	}
+	return s
+}
+
+// Shares describes the SQL connections, and the requests for the change feed.
+func (u *Usage) Shares() (sql, feeds Share) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.sql.share(), u.feeds.share()
+}
+
+// Connect counts a SQL connection until release, on a node that allows most. One more is kept for an admin, unless it
+// is that admin who fills the node.
+func (u *Usage) Connect(r *Rights, most int) (release func(), _ error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if r.Role == Admin && 2*u.sql.byUser[r.Name] <= u.sql.total {
+		most++
+	}
+	if u.sql.total >= most {
+		return nil, ErrFull
+	}
+	return u.count(&u.sql, r)
+}
+
+// OpenFeed counts a request for the change feed until release.
+func (u *Usage) OpenFeed(r *Rights) (release func(), _ error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.count(&u.feeds, r)
+}
+
+func (u *Usage) count(in *tally, r *Rights) (release func(), _ error) {
+	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Name]+u.feeds.byUser[r.Name] >= most {
+		return nil, fmt.Errorf("user '%s' %w: %d connections on each node", r.Name, ErrLimit, most)
+	}
+	in.add(r.Name, 1)
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		in.add(r.Name, -1)
+	}, nil
+}
+
+// Run counts a statement until release. It waits a moment for one of the user's others to end.
+func (u *Usage) Run(ctx context.Context, r *Rights) (release func(), _ error) {
+	if r.Limits.Running == 0 {
+		return func() {}, nil
+	}
+	running := u.runningOf(r)
+	select {
+	case running <- struct{}{}:
+		return func() { <-running }, nil
+	case <-time.After(runningPatience):
+		return nil, fmt.Errorf("user '%s' %w: %d running statements on each node", r.Name, ErrLimit, cap(running))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (u *Usage) runningOf(r *Rights) chan struct{} {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.running == nil {
+		u.running = map[string]chan struct{}{}
+	}
+	if cap(u.running[r.Name]) != r.Limits.Running {
+		u.running[r.Name] = make(chan struct{}, r.Limits.Running)
+	}
+	return u.running[r.Name]
+}
