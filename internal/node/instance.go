@@ -111,7 +111,8 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 	i.users.Follow(i.store.Head, func() repo.View { return i.store.View() })
 	capped := repo.CapStaleness(i.replicator, func() time.Duration { return i.config.Load().MaxStalenessCap.Duration })
 	i.sql, err = server.NewServer(server.Options{
-		Node: bounded{capped, i}, Listener: listeners.sql, TLS: i.sqlTLS(), RequireTLS: cfg.Exposed(), Users: i.users,
+		Node: bounded{capped, i}, Listener: listeners.sql, TLS: i.sqlTLS(), Users: i.users,
+		RequireTLS: cfg.RequireTLS && cfg.Exposed(), PasswordsWithoutTLS: !cfg.RequireTLS,
 		Usage: &i.usage, CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
 		Limits: server.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),

@@ -20,7 +20,6 @@ they name are not in the history.
 - [Faults on real machines, with datagrams](faults-on-real-machines-with-datagrams.md)
 - [The fourth release beside `9cc68fa`](figures-of-the-fourth-release.md)
 - [Merging rows that changed shape](merging-rows-that-changed-shape.md)
-- [Passwords without TLS](passwords-without-tls.md)
 - [Rare operations in the storm](rare-operations-in-the-storm.md)
 - [Rows without the parser](rows-without-the-parser.md)
 - [A thousand scattered rows](scattered-rows.md)

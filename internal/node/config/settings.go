@@ -49,6 +49,10 @@ type Fixed struct {
 	MaxPacket           Size     `toml:"max_packet" comment:"The largest SQL statement."`
 	MaxTransactionBytes Size     `toml:"max_transaction_bytes"`
 	MaxTransactionAge   Duration `toml:"max_transaction_age"`
+	// Without RequireTLS, SQL clients that have no TLS, such as GDAL, can log in. That is not the default, since anyone
+	// on their path can read their rows, or pose as the node and learn the password. Turn it off only on a node whose
+	// network is trusted. See journal/passwords-without-tls.md.
+	RequireTLS bool `toml:"require_tls" comment:"false lets SQL clients log in without TLS. Only for a trusted network."`
 }
 
 // DefaultSettings returns the settings of a file that names none.
@@ -71,6 +75,7 @@ func DefaultSettings() Settings {
 			MaxPacket:           Size{64 << 20},
 			MaxTransactionBytes: Size{64 << 30},
 			MaxTransactionAge:   Duration{30 * time.Minute},
+			RequireTLS:          true,
 		},
 	}
 }

@@ -76,12 +76,12 @@ func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, e
 	if options.RequireTLS && !c.conn.Has(mysql.CapabilityClientSSL) {
 		return nil, refuse(erSecureTransportRequired, ": this node takes only connections with TLS")
 	}
-	password, err := c.conn.AskPassword(login)
+	password, err := c.conn.AskPassword(login, c.server.passwordKey)
 	switch {
 	case errors.Is(err, wire.ErrNoPlugins) && options.Users != nil:
 		c.server.refused.Add(1)
 		return nil, mysql.NewSQLError(erNotSupportedAuthMode, "08004", "%v", err)
-	case err != nil && !errors.Is(err, wire.ErrPasswordWithoutTLS) && !errors.Is(err, wire.ErrNoPlugins):
+	case err != nil && !isUnsentPassword(err):
 		return nil, err
 	case options.Users == nil:
 		return access.Fixed(login.User, access.Admin), nil
@@ -95,4 +95,10 @@ func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, e
 		return nil, refuse(mysql.ERAccessDeniedError, "")
 	}
 	return rights, nil
+}
+
+// isUnsentPassword tells the errors after which the conversation can go on.
+func isUnsentPassword(err error) bool {
+	return errors.Is(err, wire.ErrPasswordWithoutTLS) || errors.Is(err, wire.ErrNoPlugins) ||
+		errors.Is(err, wire.ErrUnreadablePassword)
 }

@@ -6,17 +6,48 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 
 	vitess "github.com/dolthub/vitess/go/mysql"
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/access"
 )
 
+func serveWithoutTLS(t *testing.T) testServer {
+	users := &testUsers{}
+	users.roles.Store("reader", access.ReadOnly)
+	users.roles.Store("open", access.ReadOnly)
+	return serve(t, Options{
+		Node: newNode(t), Users: users, TLS: selfSigned(), PasswordsWithoutTLS: true,
+	})
+}
+
+func TestAPasswordMayBeAllowedWithoutTLS(t *testing.T) {
+	server := serveWithoutTLS(t)
+	for _, attempt := range []struct{ user, password, tls, refusal string }{
+		{user: "reader", password: "secret"},
+		{user: "reader", password: "secret", tls: "skip-verify"},
+		{user: "open"},
+		{user: "reader", refusal: "1045"},
+		{user: "reader", password: strings.Repeat("secret", 9), refusal: "1045"},
+	} {
+		_, err := server.dial(func(c *mysql.Config) {
+			c.User, c.Passwd, c.TLSConfig = attempt.user, attempt.password, attempt.tls
+		})
+		if attempt.refusal == "" {
+			assert.NoError(t, err, "%+v", attempt)
+		} else {
+			assert.ErrorContains(t, err, attempt.refusal, "%+v", attempt)
+		}
+	}
+}
+
 func TestAClientWithoutPluginsIsToldToUpgrade(t *testing.T) {
-	server := serve(t, Options{Node: newNode(t), Users: &testUsers{}, TLS: selfSigned()})
+	server := serveWithoutTLS(t)
 	for _, useTLS := range []bool{false, true} {
 		conn, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
@@ -50,11 +81,4 @@ func TestAClientWithoutPluginsIsToldToUpgrade(t *testing.T) {
 		require.EqualValues(t, vitess.ErrPacket, answer[0], "TLS: %t", useTLS)
 		assert.EqualValues(t, 1251, binary.LittleEndian.Uint16(answer[1:]))
 	}
-}
-
-// GDAL's driver has no option for TLS.
-func TestAClientWithoutTLSCanGiveItsPasswordOnLoopback(t *testing.T) {
-	_, login := secured(t, false)
-	_, err := login("reader", "secret", false)
-	knownbug.Open(t, "n2-gdal-cannot-log-in", func(t require.TestingT) { require.NoError(t, err) })
 }

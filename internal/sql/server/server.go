@@ -8,6 +8,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -60,9 +62,11 @@ type Limits struct {
 type Options struct {
 	Node     repo.Node
 	Listener net.Listener
-	// TLS is offered to clients if it is not nil. Passwords are accepted only inside it.
+	// TLS is offered to clients if it is not nil.
 	TLS        *tls.Config
 	RequireTLS bool
+	// PasswordsWithoutTLS takes a password outside TLS too, encrypted with a key that the server makes at its start.
+	PasswordsWithoutTLS bool
 	// Users may be nil, to let anyone in as an admin.
 	Users  access.Authenticator
 	Limits Limits
@@ -95,6 +99,8 @@ type Server struct {
 	options Options
 	engine  *engine.Engine
 	cursors *wire.CursorSpace
+	// passwordKey is nil unless options.PasswordsWithoutTLS is set.
+	passwordKey *rsa.PrivateKey
 
 	// ctx ends when a shutdown runs out of time, and cancels the statements that still run.
 	ctx        context.Context
@@ -124,6 +130,12 @@ func NewServer(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
 	s := &Server{options: options, sockets: make(map[*socket]struct{})}
+	if options.PasswordsWithoutTLS {
+		var err error
+		if s.passwordKey, err = rsa.GenerateKey(rand.Reader, wire.PasswordKeyBits); err != nil {
+			return nil, err
+		}
+	}
 	s.cursors = wire.NewCursorSpace(options.TempDir, maxCursorBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ctx, s.beginDrain = drain.Announce(s.ctx)

@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -56,7 +57,8 @@ type Login struct {
 
 func isScramble(response []byte) bool { return len(response) > 1 }
 
-// newChallenge returns 20 random characters. Clients expect them, though no answer to them is checked.
+// newChallenge returns 20 random characters. No answer to them is checked, but a sealed password is mixed
+// with them.
 func newChallenge() string { return rand.Text()[:20] }
 
 // Greet opens the conversation, and goes on inside TLS if config is not nil and the client wishes.
@@ -127,33 +129,39 @@ func ParseChangeUser(p *Parser) (Login, error) {
 	return login, p.Err()
 }
 
-// AskPassword gets the password as text inside TLS, by caching_sha2_password's full exchange. MySQL's challenges would
-// need a fast, unsalted hash of it on every node. So without TLS, only an empty password can be had.
-func (c *Conn) AskPassword(login Login) (string, error) {
-	secure, plugin := c.Has(mysql.CapabilityClientSSL), nativePlugin
-	if secure {
+// AskPassword gets the password as text, by caching_sha2_password's full exchange. MySQL's challenges would need a
+// fast, unsalted hash of it on every node. So without TLS or a key, which may be nil, only an empty one can be had.
+func (c *Conn) AskPassword(login Login, key *rsa.PrivateKey) (string, error) {
+	secure, plugin, challenge := c.Has(mysql.CapabilityClientSSL), nativePlugin, newChallenge()
+	sealed := !secure && key != nil && (login.scrambled || login.plugin != nativePlugin)
+	if secure || sealed {
 		plugin = sha2Plugin
 	}
 	// A client that began with another plugin than the greeting's may have held its answer back.
-	if c.Has(mysql.CapabilityClientPluginAuth) && (login.plugin != plugin || secure && !login.scrambled) {
-		c.send(c.compose().byte(authSwitchPacket).text(plugin).byte(0).text(newChallenge()).byte(0))
+	if c.Has(mysql.CapabilityClientPluginAuth) && (login.plugin != plugin || sealed || secure && !login.scrambled) {
+		c.send(c.compose().byte(authSwitchPacket).text(plugin).byte(0).text(challenge).byte(0))
 		response, err := c.readPacket(loginBytes)
 		if err != nil {
 			return "", err
 		}
 		login.scrambled = isScramble(response)
 	}
-	if !login.scrambled {
+	switch {
+	case !login.scrambled:
 		return "", nil
-	}
-	if !c.Has(mysql.CapabilityClientPluginAuth) {
+	case !c.Has(mysql.CapabilityClientPluginAuth):
 		return "", ErrNoPlugins
-	}
-	if !secure {
+	case !secure && !sealed:
 		return "", ErrPasswordWithoutTLS
 	}
 	c.send(c.compose().byte(moreDataPacket).byte(wantPassword))
-	password, err := c.readPacket(loginBytes)
+	var password []byte
+	var err error
+	if sealed {
+		password, err = c.readSealedPassword(key, challenge)
+	} else {
+		password, err = c.readPacket(loginBytes)
+	}
 	return strings.TrimSuffix(string(password), "\x00"), err
 }
 

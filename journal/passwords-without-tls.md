@@ -1,7 +1,5 @@
 # Passwords without TLS
 
-*This describes [work that was never released](README.md), and not the product.*
-
 ## The problem
 
 The manual said that GDAL reads from any node, but it had been tried only with a user who has no password. Its MySQL driver has no option for TLS, and a node took a
