@@ -114,6 +114,7 @@ func (i *instance) assemble(cfg config.Node, listeners listeners) (err error) {
 		Node: bounded{capped, i}, Listener: listeners.sql, TLS: i.sqlTLS(), Users: i.users,
 		RequireTLS: cfg.RequireTLS && cfg.Exposed(), PasswordsWithoutTLS: !cfg.RequireTLS,
 		Usage: &i.usage, CacheBytes: cfg.CacheBytes(), TempDir: cfg.Data, Logger: i.logger, Version: i.opts.Version,
+		SlowQuery: func() time.Duration { return i.config.Load().SlowQuery.Duration },
 		Limits: server.Limits{
 			MaxConnections: cfg.MaxConnections, MaxPacket: int(cfg.MaxPacket.Bytes),
 			MaxTransactionBytes: cfg.MaxTransactionBytes.Bytes, MaxTransactionAge: cfg.MaxTransactionAge.Duration,

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
@@ -64,6 +65,8 @@ func (s scraper) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("sql_queries_total", "SQL statements.", sql.Queries)
 	out.counter("sql_direct_queries_total", "SQL statements that needed no planning.", sql.Direct)
 	out.counter("sql_errors_total", "SQL statements that failed.", sql.Errors)
+	out.histogram("sql_statement_seconds", "How long SQL statements took.", s.sql.Times())
+	out.histogram("lag_seconds", "From the time of an entry until this node showed it.", s.store.Lag())
 	for _, upstream := range node.Upstreams {
 		out.gauge("upstream_connected", "1 if the link is up.", oneIf(upstream.Connected), "address", upstream.Address)
 	}
@@ -148,6 +151,11 @@ func (s samples) gauge(name, help string, value float64, labels ...string) {
 
 func (s samples) counter(name, help string, value uint64) {
 	s.send(prometheus.NewDesc("relaychain_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (s samples) histogram(name, help string, of latency.Summary) {
+	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("relaychain_"+name, help, nil, nil),
+		of.Count, of.Sum, of.AtMost)
 }
 
 func (s samples) countByKind(name, help string, problems []status.Problem) {

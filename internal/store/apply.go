@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"context"
+	"time"
 
+	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/segment"
@@ -60,8 +62,14 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 		return err
 	}
 	s.enqueue(now, p)
+	if b.Entry != nil {
+		s.lag.Observe(time.Since(b.Entry.Time))
+	}
 	return nil
 }
+
+// Lag describes how old entries were when they became visible, by this machine's clock.
+func (s *Store) Lag() latency.Summary { return s.lag.Summary() }
 
 func keptTargets(entry *reflog.Entry, keeps reflog.Selection) []chunk.Addr {
 	targets := make([]chunk.Addr, 0, len(entry.Changes))

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -98,6 +99,7 @@ type Store struct {
 	limits  limits
 	dir     *files.Dir
 	buffers bufferPool
+	lag     latency.Histogram
 	// life ends when Close begins.
 	life context.Context
 	end  context.CancelFunc

@@ -39,6 +39,9 @@ type Live struct {
 	CPUs              int        `toml:"cpus" comment:"Cores to use at once (GOMAXPROCS). 0 is all."`
 	HeapGrowthPercent int        `toml:"heap_growth_percent" comment:"Memory traded for less garbage collection (GOGC)."`
 	MemoryLimit       Size       `toml:"memory_limit" comment:"Limit on the heap; near it, SQL statements are stopped. 0 is half of the machine's memory, at most 8GiB."`
+	// SlowQuery shows which statements load a node. It is off since their text may have private values. Turn it on when
+	// the histogram of statements' times has a tail. See journal/one-user-cannot-take-a-node.md.
+	SlowQuery Duration `toml:"slow_query" comment:"SQL statements that take longer are logged, with their text. 0 is none."`
 }
 
 // Fixed are the settings that need a restart.

@@ -100,7 +100,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // Temporary reports whether the call that failed with err may succeed later, unchanged.
 func Temporary(err error) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {
-		return refusal.Status == http.StatusServiceUnavailable
+		return refusal.Status == http.StatusServiceUnavailable || refusal.Status == http.StatusTooManyRequests
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return !untrusted

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +56,8 @@ func (c *client) query(text string) error {
 // answer runs the first statement of a request, and returns the others. An error may follow some of its rows.
 func (c *client) answer(r request) (rest string, err error) {
 	c.server.queries.Add(1)
+	began := time.Now()
+	defer func() { c.noteTime(strings.TrimSuffix(r.text, rest), time.Since(began), err) }()
 	out := results{client: c, binary: r.prepared != nil, cursor: r.cursor}
 	defer out.stop()
 	var last *sqltypes.Result

@@ -21,6 +21,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/base/drain"
+	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -75,6 +76,8 @@ type Options struct {
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
 	Logger     *slog.Logger
+	// SlowQuery gives the time beyond which a statement is logged, or zero. It may be nil.
+	SlowQuery func() time.Duration
 	// TempDir takes large cursors and sorted edits; empty means the system's directory for temporary files.
 	TempDir string
 	// Version is shown in @@version_comment.
@@ -113,6 +116,7 @@ type Server struct {
 	open    sync.WaitGroup
 
 	refused, queries, direct, failed atomic.Uint64
+	times                            latency.Histogram
 }
 
 // NewServer returns a server that has not yet accepted a connection. It owns options.Listener.
@@ -244,6 +248,9 @@ func (s *Server) Stats() Stats {
 		Errors:      s.failed.Load(),
 	}
 }
+
+// Times describes how long statements have taken.
+func (s *Server) Times() latency.Summary { return s.times.Summary() }
 
 func (s *Server) admit(socket *socket) bool {
 	s.mu.Lock()
