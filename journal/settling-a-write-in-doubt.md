@@ -14,3 +14,5 @@ one, to wait for those that are running, and to send a fence of its own. A new t
 | The session's next read, each `latest` read on that voter, and `GET_LOCK` | Taken. Drivers close a connection after 1180, so the session alone would not do |
 | Every read on that voter | No. A voter whose disk is full or stuck would then refuse all reads, for the sake of one client |
 | Every `latest` read on every node, by a write of its own | No. It costs a sync for each read, and still misses a command that has yet to reach the leader |
+
+The waiting and the request to the leader have since given way to [fencing tokens](fencing-tokens.md).

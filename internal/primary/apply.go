@@ -43,9 +43,9 @@ func (g *Group) runJob(ctx context.Context, j job) {
 
 // restored tells the core of a snapshot. The caller holds mu.
 func (g *Group) restored() {
-	g.tenure.Add(1) // a snapshot does not show who the voters were meanwhile
 	g.core.SetLacksHistory(g.lacksHistory())
 	g.core.Restored(g.machine.checkpoint)
+	g.applied.Raise()
 }
 
 func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
@@ -80,19 +80,19 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 		}
 	}
 	finish(g.core.Applied)
+	g.applied.Raise()
 }
 
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
 func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcome, resynced bool, err error) {
 	p := g.prepared.find(e.ID)
-	o, err = g.machine.apply(ctx, e, p.ifAsLogged(e.Data))
+	o, err = g.machine.apply(ctx, e, p)
 	if p != nil && o.position != 0 {
 		for _, shipment := range p.contents.Shipments {
 			g.transfer.Landed(shipment.ID, o.position)
 		}
 	}
 	if err == nil && e.Membership != nil {
-		g.noteVoters(e.Membership.Voters())
 		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
 		_ = g.store.Sync(ctx) // a failure shows in the store's own status
 		g.recordMilestone(g.machine.checkpoint)

@@ -210,13 +210,13 @@ func (g sequencer) AskLeader(
 			if r.kind == kindDeclined {
 				return repo.Answer{}, repo.ErrNotAsked
 			} else if r.kind != kindKept {
-				return repo.Answer{Body: r.body, Term: a.term, End: func() {}, Lost: a.life.Done()}, nil
+				return repo.Answer{Body: r.body, End: func() {}, Lost: a.life.Done()}, nil
 			}
 			kept, giveBack := context.WithCancel(a.life)
 			a.keep(kept)
 			go g.keepWhileCurrent(kept, giveBack)
 			context.AfterFunc(kept, end)
-			return repo.Answer{Body: r.body, Term: a.term, End: giveBack, Lost: kept.Done()}, nil
+			return repo.Answer{Body: r.body, End: giveBack, Lost: kept.Done()}, nil
 		case <-a.life.Done():
 			cause = context.Cause(a.life)
 		case <-interrupted:
@@ -226,7 +226,7 @@ func (g sequencer) AskLeader(
 			cause = ctx.Err()
 		}
 	}
-	return repo.Answer{}, &repo.UnansweredError{Term: a.term, Cause: cause}
+	return repo.Answer{}, &repo.UnansweredError{Cause: cause}
 }
 
 // keepWhileCurrent gives back what the leader keeps for this voter once the voter no longer keeps up with the log. Its
@@ -250,7 +250,7 @@ func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
 		return conn.Unexpected(kind)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	s := &askSession{group: g, conn: conn, term: term, idle: make(chan func()), open: map[uint64]context.CancelFunc{}}
+	s := &askSession{group: g, conn: conn, idle: make(chan func()), open: map[uint64]context.CancelFunc{}}
 	defer s.work.Wait()
 	defer cancel()
 	s.work.Go(func() {
@@ -274,7 +274,6 @@ func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
 type askSession struct {
 	group *Group
 	conn  *peer.Conn
-	term  uint64
 	work  sync.WaitGroup
 	// idle leads to the goroutines that have answered before. A new one would spend long growing its stack.
 	idle chan func()
@@ -293,7 +292,7 @@ func (s *askSession) start(ctx context.Context, number uint64, question []byte) 
 	s.open[number] = end
 	task := func() {
 		defer s.end(number)
-		s.group.answer(asked, s.conn, s.term, number, question)
+		s.group.answer(asked, s.conn, number, question)
 	}
 	select {
 	case s.idle <- task:
@@ -326,8 +325,8 @@ func (s *askSession) end(number uint64) {
 }
 
 // answer ignores a failure to send, since the asker then sees the connection end.
-func (g *Group) answer(ctx context.Context, conn *peer.Conn, term, number uint64, question []byte) {
-	staged := &stage{Stage: g.store.NewStage(), group: g, term: term}
+func (g *Group) answer(ctx context.Context, conn *peer.Conn, number uint64, question []byte) {
+	staged := &stage{Stage: g.store.NewStage(), group: g}
 	defer staged.Close()
 	q, err := g.unpackQuestion(ctx, question, staged)
 	answerer := g.answerer.Load()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // readPatience is long enough for an election or two.
@@ -18,8 +19,9 @@ type round struct {
 	number uint64
 	began  time.Time
 	done   chan struct{}
-	// position includes every write confirmed before the round began. It may be read once done is closed.
+	// position includes every write confirmed before the round began. It and unsaved may be read once done is closed.
 	position reflog.Position
+	unsaved  consensus.Unsaved
 }
 
 // rounds are the read rounds that the core has yet to confirm. A caller only ever joins a round that the core has not
@@ -46,12 +48,13 @@ func (rs *rounds) join(number uint64) *round {
 }
 
 // confirm ends the round with that number and all earlier ones, at the position that the voter has applied.
-func (rs *rounds) confirm(number uint64, position reflog.Position) {
+func (rs *rounds) confirm(number uint64, position reflog.Position, unsaved consensus.Unsaved) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for len(rs.waiting) > 0 && rs.waiting[0].number <= number {
 		r := rs.waiting[0]
-		rs.proven, r.position, rs.waiting = r.began, position, rs.waiting[1:]
+		r.position, r.unsaved = position, unsaved
+		rs.proven, rs.waiting = r.began, rs.waiting[1:]
 		close(r.done)
 	}
 }
@@ -73,11 +76,16 @@ func (rs *rounds) areOverdue() bool {
 // barrier returns once all that was confirmed before the call is applied here. No clock is trusted: a leader
 // hears from a majority every time.
 func (g *Group) barrier(ctx context.Context) error {
+	_, err := g.passRound(ctx)
+	return err
+}
+
+func (g *Group) passRound(ctx context.Context) (*round, error) {
 	r, err := g.beginRound()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return g.awaitRound(ctx, r)
+	return r, g.awaitRound(ctx, r)
 }
 
 // checkCurrent is barrier for the voter's own use, and for what the hearing of the followers needs.
@@ -86,7 +94,7 @@ func (g *Group) checkCurrent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.await(ctx, r.done)
+	return g.await(ctx, r.done, readPatience)
 }
 
 func (g *Group) beginRound() (r *round, err error) {
@@ -102,16 +110,16 @@ func (g *Group) beginRound() (r *round, err error) {
 }
 
 func (g *Group) awaitRound(ctx context.Context, r *round) error {
-	err := g.await(ctx, r.done)
+	err := g.await(ctx, r.done, readPatience)
 	if err == nil && !g.hasHeard() {
-		err = g.await(ctx, g.heard)
+		err = g.await(ctx, g.heard, readPatience)
 	}
 	return err
 }
 
-func (g *Group) await(ctx context.Context, done <-chan struct{}) error {
-	patience := time.NewTimer(readPatience)
-	defer patience.Stop()
+func (g *Group) await(ctx context.Context, done <-chan struct{}, patience time.Duration) error {
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
 	select {
 	case <-done:
 		return g.refusal()
@@ -119,7 +127,7 @@ func (g *Group) await(ctx context.Context, done <-chan struct{}) error {
 		return ctx.Err()
 	case <-g.life.Done():
 		return errStopping
-	case <-patience.C:
+	case <-timeout.C:
 		return errors.New(g.standing().whyNotCurrent())
 	}
 }

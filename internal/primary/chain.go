@@ -2,7 +2,9 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,9 @@ import (
 // another waits a whole round for it. A chained write does not. It makes an entry only if its ref is at the old target,
 // and then every voter has all that the old target reaches. So it lists just the chunks that it takes from elsewhere,
 // and a voter needs no more than those to acknowledge it.
+//
+// So a voter may be unable to unpack a chained write until it applies it, when it is too late to refuse. Instead the
+// write's own voter unpacks it first, and each other checks that it has the same bytes.
 
 // maxExternal keeps the list short. A write that would need a longer one is not chained.
 const maxExternal = 4096
@@ -91,7 +96,7 @@ func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err e
 	if !chunk.IsMissing(err) && (fits || err != nil) {
 		return position, err
 	}
-	if l.stage.term != 0 {
+	if isGuest(l.proposal) {
 		return 0, fmt.Errorf("%w: the write cannot be made for another voter", repo.ErrUnavailable)
 	}
 	if earlier != nil {
@@ -112,9 +117,15 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
 	old := chunk.Either(earlier, l.stage)
 	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
-	w := &write{Proposal: l.proposal, chained: true, term: l.stage.term}
+	w := &write{Proposal: l.proposal, chained: true}
 	if w.bundle, fits, err = commit.Pack(ctx); !fits {
 		return nil, false, err
+	}
+	if w.unpacked, err = checkBundle(ctx, g.opts.Format, old, w.bundle, walk.carried); err != nil {
+		if !chunk.IsMissing(err) { // as when the link before has failed
+			g.complain("packing a write again", err)
+		}
+		return nil, false, nil
 	}
 	if earlier != nil {
 		<-earlier.placed
@@ -124,6 +135,24 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	})
 	l.carried = walk.carried
 	return w, len(w.external) <= maxExternal, nil
+}
+
+// checkBundle unpacks a bundle, and fails unless that gives exactly the chunks that it was to carry.
+func checkBundle(
+	ctx context.Context, format chunk.Format, old chunk.Getter, packed []byte, carried map[chunk.Addr]bool,
+) (*bundle.Contents, error) {
+	contents, err := bundle.Unpack(ctx, format, old, packed)
+	if err != nil {
+		return nil, err
+	}
+	missing := maps.Clone(carried)
+	for _, c := range contents.Chunks {
+		delete(missing, c.Addr)
+	}
+	if len(missing) > 0 || len(contents.Chunks) != len(carried) {
+		return nil, errors.New("its bundle unpacks to other chunks than it was made of")
+	}
+	return &contents, nil
 }
 
 // externalWalk notes what a bundle's walk meets. The walk passes over only those children that a chunk shares with its

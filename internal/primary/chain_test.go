@@ -3,8 +3,10 @@ package primary
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 func (n *node) stageOf(commit chunktest.Commit) repo.Stage {
@@ -116,19 +119,13 @@ func TestVotersFetchTheExternalChunksOfAChainedWrite(t *testing.T) {
 	r.agree(main)
 }
 
-func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
+func TestALeaderWritesForAnotherVoter(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
 	leader, others := r.roles()
 	main := others[0].create("main", small)
 	commit := r.graph.Edit(main.state.Target)
 	p := moveOf(main, commit.Root)
-
-	late := leader.stageOf(commit).(*stage)
-	late.term = leader.standing().Term - 1
-	_, err := leader.Sequencer().Chain(p, late, nil).Submit(t.Context())
-	require.ErrorIs(t, err, repo.ErrUnavailable)
-	r.agree(main)
 
 	released := make(chan struct{})
 	leader.Sequencer().Serve(func(ctx context.Context, q repo.Question, stage repo.Stage) ([]byte, func()) {
@@ -140,6 +137,7 @@ func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
 	asker := others[0].Sequencer()
 	question := repo.Question{Position: others[0].store.Head().Position, Body: []byte("done")}
 	var answer repo.Answer
+	var err error
 	r.await("the voter to have dialled the leader", func() bool {
 		answer, err = asker.AskLeader(t.Context(), question, others[0].stageOf(commit), p.Updates...)
 		return !errors.Is(err, repo.ErrNotAsked)
@@ -148,12 +146,10 @@ func TestALeaderWritesForAnotherVoterOnlyInTheTermItWasAsked(t *testing.T) {
 	require.Equal(t, "done", string(answer.Body))
 	main.state.Target = commit.Root
 	r.agree(main)
-	require.False(t, asker.TermOver(answer.Term))
 
 	leader.stop()
 	<-released
 	<-answer.Lost
-	r.await("the term is over", func() bool { return asker.TermOver(answer.Term) })
 }
 
 func TestAllVotersLearnThatARefIsContested(t *testing.T) {
@@ -166,4 +162,61 @@ func TestAllVotersLearnThatARefIsContested(t *testing.T) {
 		return leader.Sequencer().Contested(ref) && others[1].Sequencer().Contested(ref)
 	})
 	require.False(t, leader.Sequencer().Contested(reflog.Ref{Database: database, Name: "other"}))
+}
+
+// link prepares the first link of a chain, and packs it.
+func (n *node) link(b *branch, commit chunktest.Commit) *write {
+	l := n.Sequencer().Chain(moveOf(b, commit.Root), n.stageOf(commit), nil).(*chainLink)
+	w, fits, err := l.pack(n.rig.Context(), nil)
+	require.NoError(n.rig, err)
+	require.True(n.rig, fits)
+	return w
+}
+
+func TestAWrongBitInABundleIsFoundBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	w, carried := n.link(main, r.graph.Edit(main.state.Target)), map[chunk.Addr]bool{}
+	for _, c := range w.unpacked.Chunks {
+		carried[c.Addr] = true
+	}
+	view := n.store.View()
+	defer view.Release()
+	for i := range w.bundle {
+		damaged := slices.Clone(w.bundle)
+		damaged[i] ^= 1
+		if contents, err := checkBundle(t.Context(), chunktest.Format{}, view, damaged, carried); err == nil {
+			require.Equal(t, w.unpacked.Chunks, contents.Chunks, "byte %d", i)
+		}
+	}
+}
+
+func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+	for _, n := range []*node{leader, others[0]} {
+		n.shows(main)
+		w := n.link(main, r.graph.Edit(main.state.Target))
+		w.Fencing.Ticket = n.tickets.next()
+		data := w.encode()
+		prepared, err := n.prepared.prepare(t.Context(), slices.Clone(data))
+		require.NoError(t, err)
+		data[len(data)-len(w.bundle)/2] ^= 1
+
+		brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		var release func()
+		o := n.execute(brief, len(data), func(id consensus.ID) {
+			release = n.prepared.share(id, prepared)
+			n.core.Submit(data)
+		})
+		cancel()
+		release()
+		require.ErrorIs(t, o.err, repo.ErrUnknownOutcome)
+		n.edit(main, 1)
+		r.agree(main)
+	}
 }

@@ -7,27 +7,35 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
 
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 // A command is a byte for its kind and version, and then:
 //
-//	write: unix-microseconds(8) shippedBytes request(16) database scope(1) no-tombstone-since mirror
+//	write: earliest(8) latest(8) checksum(8) voter run(8) ticket tenure locks
+//	       shippedBytes request(16) database scope(1) no-tombstone-since mirror
 //	       count (name incarnation old(20) new(20) flags(1))...  count (name incarnation)...  bundle
-//	chained write: the same, and then  term  count external(20)...
+//	chained write: the same, and then  count external(20)...
 //	decision: a write, and then its decision.Edit in CBOR
 //	watched write: a write, and then  count (pattern digest(16))...
 //	each, if its kind has the bit withAuthor, ends in:  user account
 //	order: CBOR
 //
-// Numbers are uvarints, and names and the bundle have their length in front.
+// Numbers are uvarints, and names and the bundle have their length in front. The leader fills in the two times, in
+// Unix microseconds. The checksum covers the kind and all that follows it.
+//
+// The writes of earlier releases lack the bit withFencing. Their first line is only a time(8), and a chained one has a
+// term before its count.
 const (
 	// commandTwinWrite is a write that may create twins, as all could at first. It is encoded like any other.
 	commandTwinWrite = iota + 1
@@ -39,6 +47,16 @@ const (
 
 	// withAuthor is a bit of the kind.
 	withAuthor = 0x80
+	// withFencing is set in every write of this release.
+	withFencing = 0x40
+)
+
+// The offsets in a write.
+const (
+	earliestAt = 1 + 8*iota
+	latestAt
+	checksumAt
+	checkedAt
 )
 
 // The flags of an update.
@@ -50,9 +68,12 @@ const (
 // errLaterRelease holds a voter up: to skip a command that others apply would fork the history.
 var errLaterRelease = errors.New("the command is from a later release")
 
+var errDamagedWrite = errors.New("a write fails its checksum")
+
 // write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
 type write struct {
 	*reflog.Proposal
+	// time is that of the entry. The machine sets it, except for a write of an earlier release.
 	time   time.Time
 	bundle []byte
 	// shippedBytes is the size of a big commit, whose chunks went ahead.
@@ -60,7 +81,9 @@ type write struct {
 	// A chained write needs only the external chunks, besides its bundle and what its old target reaches.
 	chained  bool
 	external []chunk.Addr
-	// term, if not zero, is the only one in which a chained write makes an entry.
+	// unpacked is the bundle of a chained write, on the voter that packed it.
+	unpacked *bundle.Contents
+	// term, if not zero, is the only one in which a chained write of an earlier release makes an entry.
 	term uint64
 	// edit is set for a decision, whose proposal is a decision.Blank.
 	edit []byte
@@ -77,6 +100,7 @@ type order struct {
 	// Reserve and DropCounter are about AUTO_INCREMENT values.
 	Reserve     *repo.Reservation `cbor:",omitempty"`
 	DropCounter *repo.Counter     `cbor:",omitempty"`
+	Fence       *fenceOrder       `cbor:",omitempty"`
 	// Halt is why the group must take no more writes.
 	Halt string `cbor:",omitempty"`
 }
@@ -101,14 +125,18 @@ func encodeReadable[T any](v T) ([]byte, error) {
 }
 
 func (w *write) encode() []byte {
-	b := append(make([]byte, 0, 176+len(w.bundle)+96*len(w.Updates)), commandWrite)
+	b := append(make([]byte, 0, 240+len(w.bundle)+96*len(w.Updates)), commandWrite)
 	if w.AllowTwins {
 		b[0] = commandTwinWrite
 	}
 	if w.chained {
 		b[0] = commandChainedWrite
 	}
-	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, uint64(w.time.UnixMicro())), uint64(w.shippedBytes))
+	ticket := w.Fencing.Ticket
+	b = binary.LittleEndian.AppendUint64(codec.AppendBytes(b[:checkedAt], ticket.Voter), ticket.Run)
+	for _, number := range [...]uint64{ticket.Number, w.Fencing.Tenure, w.Locks, uint64(w.shippedBytes)} {
+		b = binary.AppendUvarint(b, number)
+	}
 	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
 	b = codec.AppendBytes(binary.AppendUvarint(b, uint64(w.NoTombstoneSince)), w.Mirror)
 	b = binary.AppendUvarint(b, uint64(len(w.Updates)))
@@ -128,7 +156,7 @@ func (w *write) encode() []byte {
 	}
 	b = codec.AppendBytes(b, w.bundle)
 	if w.chained {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, w.term), uint64(len(w.external)))
+		b = binary.AppendUvarint(b, uint64(len(w.external)))
 		for _, addr := range w.external {
 			b = append(b, addr[:]...)
 		}
@@ -151,14 +179,41 @@ func (w *write) encode() []byte {
 		b[0] |= withAuthor
 		b = binary.AppendUvarint(codec.AppendBytes(b, w.Author.Name), uint64(w.Author.Account))
 	}
+	b[0] |= withFencing
+	binary.LittleEndian.PutUint64(b[checksumAt:], checksumOf(b))
 	return b
 }
+
+func checksumOf(data []byte) uint64 { return xxh3.HashSeed(data[checkedAt:], uint64(data[0])) }
+
+// hasFencing reports whether a command is a write of this release.
+func hasFencing(data []byte) bool {
+	return isWrite(data) && data[0]&withFencing != 0 && len(data) >= checkedAt
+}
+
+// isIntact reports whether a write has the bytes that its voter made, as far as that can be told.
+func isIntact(data []byte) bool {
+	return data[0]&withFencing == 0 ||
+		len(data) >= checkedAt && binary.LittleEndian.Uint64(data[checksumAt:]) == checksumOf(data)
+}
+
+func putReading(data []byte, reading clocks.Reading) {
+	binary.LittleEndian.PutUint64(data[earliestAt:], uint64(reading.Earliest.UnixMicro()))
+	binary.LittleEndian.PutUint64(data[latestAt:], uint64(reading.Latest.UnixMicro()))
+}
+
+func readingOf(data []byte) clocks.Reading {
+	timeAt := func(offset int) time.Time { return time.UnixMicro(int64(binary.LittleEndian.Uint64(data[offset:]))) }
+	return clocks.Reading{Earliest: timeAt(earliestAt), Latest: timeAt(latestAt)}
+}
+
+func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing) }
 
 func isWrite(data []byte) bool {
 	if len(data) == 0 {
 		return false
 	}
-	kind := data[0] &^ withAuthor
+	kind := kindOf(data)
 	return kind == commandWrite || kind == commandTwinWrite || kind == commandChainedWrite || kind == commandDecision ||
 		kind == commandWatchedWrite
 }
@@ -166,9 +221,18 @@ func isWrite(data []byte) bool {
 // decodeWrite keeps data.
 func decodeWrite(data []byte) (*write, error) {
 	const minUpdateSize, minGuardSize, minWatchSize = 43, 2, 17
-	kind, r := data[0]&^withAuthor, codec.NewReader(data[1:])
-	w := &write{Proposal: &reflog.Proposal{}, time: time.UnixMicro(int64(r.Uint64())), shippedBytes: int64(r.Uvarint())}
-	w.AllowTwins = kind == commandTwinWrite
+	if !isIntact(data) {
+		return nil, errDamagedWrite
+	}
+	kind, r, w := kindOf(data), codec.NewReader(data[1:]), &write{Proposal: &reflog.Proposal{}}
+	if hasFencing(data) {
+		r = codec.NewReader(data[checkedAt:])
+		w.Fencing.Ticket = reflog.Ticket{Voter: string(r.Bytes()), Run: r.Uint64(), Number: r.Uvarint()}
+		w.Fencing.Tenure, w.Locks = r.Uvarint(), r.Uvarint()
+	} else {
+		w.time = time.UnixMicro(int64(r.Uint64()))
+	}
+	w.shippedBytes, w.AllowTwins = int64(r.Uvarint()), kind == commandTwinWrite
 	r.Fill(w.Request[:])
 	w.Database, w.Scope = string(r.Bytes()), reflog.Scope(r.Byte())
 	w.NoTombstoneSince, w.Mirror = reflog.Position(r.Uvarint()), string(r.Bytes())
@@ -187,7 +251,10 @@ func decodeWrite(data []byte) (*write, error) {
 	}
 	w.bundle, w.chained = r.Bytes(), kind == commandChainedWrite
 	if w.chained {
-		w.term, w.external = r.Uvarint(), make([]chunk.Addr, r.Count(chunk.AddrSize))
+		if !hasFencing(data) {
+			w.term = r.Uvarint()
+		}
+		w.external = make([]chunk.Addr, r.Count(chunk.AddrSize))
 		for i := range w.external {
 			r.Fill(w.external[i][:])
 		}

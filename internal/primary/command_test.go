@@ -1,8 +1,9 @@
 package primary
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,8 @@ func sampleWrite() *write {
 	return &write{
 		Proposal: &reflog.Proposal{
 			Request: reflog.RequestID{1, 2}, Database: "db\xff", Scope: reflog.AnyDatabase, NoTombstoneSince: 9,
-			Mirror: "source",
+			Mirror: "source", Locks: 6,
+			Fencing: reflog.Fencing{Ticket: reflog.Ticket{Voter: "p1", Run: 2, Number: 3}, Tenure: 4},
 			Updates: []reflog.Update{
 				{
 					Name: "a", Expect: reflog.State{
@@ -24,7 +26,7 @@ func sampleWrite() *write {
 			},
 			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}},
 		},
-		time: time.UnixMicro(1234), bundle: []byte("bundle"), shippedBytes: 99,
+		bundle: []byte("bundle"), shippedBytes: 99,
 	}
 }
 
@@ -40,6 +42,10 @@ func FuzzCommand(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(forget)
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if hasFencing(data) {
+			data = slices.Clone(data)
+			binary.LittleEndian.PutUint64(data[checksumAt:], checksumOf(data))
+		}
 		if !isWrite(data) {
 			if o, err := decodeOrder(data); err == nil {
 				_, err = o.encode()
@@ -48,6 +54,7 @@ func FuzzCommand(f *testing.F) {
 		} else if w, err := decodeWrite(data); err == nil {
 			again, err := decodeWrite(w.encode())
 			require.NoError(t, err)
+			w.time, w.term = again.time, again.term // only earlier releases wrote these
 			require.Equal(t, w, again)
 		}
 	})

@@ -54,7 +54,7 @@ func (m *machine) found(ctx context.Context, s *step, members consensus.Membersh
 		head = s.batch.Entry.Mark
 	}
 	s.checkpoint, first = consensus.Found(head.Epoch.Number, head.Hash[:], members)
-	s.groupChanged, s.countersChanged = true, true
+	s.groupChanged, s.countersChanged, s.fences = true, true, fences{}
 	return first, m.commit(ctx, s, true)
 }
 

@@ -18,10 +18,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/replication/follower"
@@ -79,6 +81,8 @@ type Options struct {
 	Milestone string
 	// FS is nil for the real disk.
 	FS disk.FS
+	// Clock is nil for the machine's.
+	Clock clocks.Source
 	// RaftLogBytes is how much applied Raft log is kept for a voter that falls behind. Zero means 32 MiB, or less on
 	// a small disk.
 	RaftLogBytes int64
@@ -109,6 +113,8 @@ type Group struct {
 	rooms      rooms
 	contests   contests
 	lull       lull
+	clocks     *clocks.Set
+	tickets    *tickets
 	troubles   troubles
 
 	// heard is closed once the followers have had their chance to contradict a group that has just started.
@@ -131,8 +137,8 @@ type Group struct {
 	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
 	halted   atomic.Pointer[string]
 	answerer atomic.Pointer[repo.Answerer]
-	// tenure rises, before Voters shows it, whenever another voter may have been the coordinator.
-	tenure atomic.Uint64
+	// applied is raised when the core has heard that the machine has moved on.
+	applied parallel.Signal
 
 	// The core hands out one write and one job at a time, so sending on these never blocks.
 	writes chan consensus.Record
@@ -183,10 +189,14 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		},
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
 		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
-		heard: make(chan struct{}),
+		heard: make(chan struct{}), tickets: newTickets(opts.Self.Name),
 	}
 	g.settings.Store(&opts.Settings)
-	g.links = newLinks(opts.Credentials, g.tasks, host{g})
+	if opts.Clock == nil {
+		opts.Clock = clocks.System
+	}
+	g.clocks = clocks.New(g.name, opts.Clock)
+	g.links = newLinks(opts.Credentials, g.tasks, g.clocks, host{g})
 	var err error
 	if g.machine, err = loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret); err != nil {
 		return nil, err
@@ -207,7 +217,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	g.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
 		Reached: g.checkDiskAge(), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
-		Redate: g.redate,
+		Date: g.date,
 	}, host{g})
 	g.reroute()
 	server.Handle(detourService, g.serveDetour)
@@ -220,7 +230,6 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	joinCall.handle(g, server)
 	clusterCall.handle(g, server)
 	prefetchedCall.handle(g, server)
-	landingCall.handle(g, server)
 	return g, nil
 }
 
@@ -231,7 +240,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.keepCurrent, g.keepFloor, g.keepDecisions, g.tidyLog, g.backfill, g.watchRoom,
-		g.keepMilestone, g.hearFollowers,
+		g.keepMilestone, g.hearFollowers, g.beginRun,
 		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
@@ -290,6 +299,7 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		}
 		slices.Sort(sources)
 		g.transfer.SetSources(sources)
+		g.checkClock()
 
 		attempt, cancel := context.WithTimeout(ctx, checkInterval)
 		_ = g.checkCurrent(attempt) // a late success counts too

@@ -23,8 +23,11 @@ func (h host) Send(to string, m consensus.Message) {
 func (h host) Write(r consensus.Record)                  { h.g.writes <- r }
 func (h host) Apply(entries []consensus.Committed)       { h.g.jobs <- job{entries: entries} }
 func (h host) Copy(from string)                          { h.g.jobs <- job{copyFrom: from} }
-func (h host) Confirm(round uint64)                      { h.g.rounds.confirm(round, h.g.store.Head().Position) }
 func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.prepared.secure(h.g.life, c) }
+
+func (h host) Confirm(round uint64, unsaved consensus.Unsaved) {
+	h.g.rounds.confirm(round, h.g.store.Head().Position, unsaved)
+}
 
 func (h host) Fail(id consensus.ID, err error) {
 	if errors.Is(err, consensus.ErrOutcomeLost) {

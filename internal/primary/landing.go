@@ -2,58 +2,65 @@ package primary
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // A write has its time from when the leader takes it into its log, and lands only once a majority has saved it. A read
-// of the past must wait for it, or a later read of the same time would have another answer.
+// that missed it meanwhile would contradict AS OF the time of that read. So a read of the latest position waits for it,
+// and so does any other without a bound on staleness, once the write is overdue. Proofs go on, and say what they miss.
 
-var landingCall = leaderCall[struct{}, bool]{"leader.landing", (*Group).awaitLanding}
+var errStillLanding = errors.New("the primaries are still saving a write from before this read")
 
-// landingPatience leaves the answer time to get back while repo.Landings waits for it.
-const landingPatience = time.Second
-
-// StillLanding implements follower.Source.
-func (g *Group) StillLanding(ctx context.Context) (bool, error) {
-	s := g.standing()
-	if s.isCutFrom(s.Leader) { // a command can take a detour, and lands after all that the leader has taken
-		return false, g.orderNothing(ctx)
+// awaitLanded waits until a write that a round found unsaved is applied here, or never will be.
+func (g *Group) awaitLanded(ctx context.Context, write consensus.Point, patience time.Duration) error {
+	if write == (consensus.Point{}) {
+		return nil
 	}
-	return landingCall.ask(ctx, g, struct{}{})
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
+	for {
+		applied := g.applied.Next()
+		if !g.standing().Applied.Before(write) { // an entry of a later term ends all of the write's
+			return nil
+		}
+		select {
+		case <-applied:
+		case <-timeout.C:
+			return errStillLanding
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-g.life.Done():
+			return errStopping
+		}
+	}
 }
 
-func (g *Group) awaitLanding(ctx context.Context, _ struct{}) (stillLanding bool, _ error) {
-	var before consensus.Status
-	var lastWrite uint64
-	g.tell(func() {
-		before = g.core.Status()
-		for _, entry := range slices.Backward(g.core.Unapplied().Entries) {
-			if isWrite(consensus.Decode(entry).Data) {
-				lastWrite = entry.GetIndex()
-				break
-			}
-		}
-	})
-	if before.Leader != g.name {
-		return false, errNotLeader
+// proveLanded is barrier, and then waits a while for all the writes that the leader had taken.
+func (g *Group) proveLanded(ctx context.Context, patience time.Duration) (pending bool, _ error) {
+	r, err := g.passRound(ctx)
+	if err == nil {
+		err = g.awaitLanded(ctx, r.unsaved.Last, patience)
 	}
-	waiting, cancel := context.WithTimeout(ctx, landingPatience)
-	defer cancel()
-	for s := g.standing(); s.Applied.Index < lastWrite && s.Term == before.Term; s = g.standing() {
-		if !parallel.Sleep(waiting, fencePoll) {
-			return true, nil
-		}
+	if errors.Is(err, errStillLanding) {
+		return true, nil
 	}
-	// A leader that was deposed before the call knows nothing of the writes that its successor has taken.
-	if err := g.barrier(ctx); err != nil {
-		return false, err
-	}
-	if g.standing().Term != before.Term {
-		return false, errNotLeader
-	}
-	return false, nil
+	return false, err
+}
+
+// Answer implements follower.Source.
+func (g *Group) Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error) {
+	pending, err := g.proveLanded(ctx, repo.LandingTime)
+	return protocol.Proof{Ask: ask, Head: g.store.Head().Mark, Pending: pending}, err
+}
+
+// AwaitLanding implements follower.Source.
+func (g *Group) AwaitLanding(ctx context.Context) (repo.Landing, error) {
+	began := g.clocks.Read().Earliest
+	pending, err := g.proveLanded(ctx, readPatience)
+	return repo.Landing{UnixMicro: began.UnixMicro(), Pending: pending}, err
 }

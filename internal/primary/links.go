@@ -11,11 +11,12 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
-// A link carries frames one way, after a hello; only pings and a final error come back. Each voter has two to each
+// A link carries frames one way, after a hello; only pings, the time and a final error come back. Each voter has two to each
 // other, so that heartbeats and votes never wait behind entries.
 var linkService = peer.Service{
 	Name: "raft", Servers: peer.Voters, Callers: peer.Voters, Refusals: []error{errLaterEpoch},
@@ -30,6 +31,7 @@ const (
 	kindBulletin // from the leader: a bulletin
 	kindContest  // a database and the name of a ref
 	kindLull     // its length: a time.Duration
+	kindClock    // a clocks.Question, and on the way back its clocks.Answer
 )
 
 const (
@@ -115,6 +117,7 @@ type linkOwner interface {
 type links struct {
 	credentials *peer.Credentials
 	tasks       *tasks
+	clocks      *clocks.Set
 	owner       linkOwner
 
 	// mu is held only to use the maps, and to start a link's task.
@@ -125,9 +128,9 @@ type links struct {
 	broken     map[string]error
 }
 
-func newLinks(credentials *peer.Credentials, tasks *tasks, owner linkOwner) *links {
+func newLinks(credentials *peer.Credentials, tasks *tasks, clocks *clocks.Set, owner linkOwner) *links {
 	return &links{
-		credentials: credentials, tasks: tasks, owner: owner,
+		credentials: credentials, tasks: tasks, clocks: clocks, owner: owner,
 		outgoing: map[linkKey]*link{}, introduced: map[string]string{}, broken: map[string]error{},
 	}
 }
@@ -159,12 +162,13 @@ func postValue[T any](ls *links, kind peer.Kind, v T, to ...string) {
 	}
 }
 
-// ping tells voters of this one's room. It also keeps both links to each up, so that an election waits for no
+// ping tells voters of this one's room, and asks them the time. It also keeps both links to each up, so that an election waits for no
 // handshake.
 func (ls *links) ping(own room, to []string) {
 	postValue(ls, kindPing, own, to...)
 	for _, name := range to {
 		ls.post(linkKey{name: name, bulky: true}, frame{kind: kindPing})
+		postValue(ls, kindClock, ls.clocks.Ask(), name)
 	}
 }
 
@@ -235,6 +239,9 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 	ls.tasks.running.Go(func() { cancel(ls.hearPings(l, conn)) })
 	epoch, _ := ls.owner.epoch()
 	err = peer.SendValue(conn, kindHello, hello{Address: ls.owner.ownAddress(), Bulky: l.bulky, Epoch: epoch})
+	if err == nil { // so that the answer is there before any vote
+		err = peer.SendValue(conn, kindClock, ls.clocks.Ask())
+	}
 	var buffer []byte
 	for err == nil {
 		if f.kind == kindMessage {
@@ -259,8 +266,16 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 
 func (ls *links) hearPings(l *link, conn *peer.Conn) error {
 	for {
-		if _, _, err := conn.Receive(); err != nil {
+		kind, body, err := conn.Receive()
+		if err != nil {
 			return err
+		}
+		if kind == kindClock {
+			answer, err := peer.Decode[clocks.Answer](body)
+			if err != nil {
+				return err
+			}
+			ls.clocks.Note(l.name, answer)
 		}
 		ls.noteFailure(l, nil)
 	}
@@ -303,9 +318,22 @@ func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 		if kind, body, err = conn.ReceiveInto(body); err != nil {
 			return err
 		}
-		if err := ls.owner.receive(ctx, conn, kind, body); err != nil {
+		if kind == kindClock {
+			err = ls.tellTime(conn, body)
+		} else {
+			err = ls.owner.receive(ctx, conn, kind, body)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return errStopping
+}
+
+func (ls *links) tellTime(conn *peer.Conn, body []byte) error {
+	question, err := peer.Decode[clocks.Question](body)
+	if err != nil {
+		return err
+	}
+	return peer.SendValue(conn, kindClock, ls.clocks.Answer(question))
 }

@@ -87,6 +87,7 @@ func (m *machine) apply(ctx context.Context, e consensus.Committed, p *preparedW
 	switch {
 	case e.Membership != nil:
 		s.groupChanged, s.roster = true, s.roster.Clone()
+		s.fences = s.fences.afterChange(m.checkpoint.Voters(), s.checkpoint.Voters(), e.Index)
 		for _, member := range e.Membership.Members {
 			s.roster.Drop(member.Name)
 		}
@@ -111,7 +112,9 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	head := m.store.Head().Mark
 	if s.batch.Entry != nil {
 		m.signer.Sign(s.batch.Entry)
-		head = s.batch.Entry.Mark
+		if head = s.batch.Entry.Mark; head.Position == head.Epoch.Start {
+			s.lastTime = s.batch.Entry.Time
+		}
 	}
 	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}
 	if s.groupChanged {
@@ -143,24 +146,28 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *preparedWrite) (err error) {
 	var contents *bundle.Contents
 	if p != nil {
-		contents = p.unpacked()
+		contents = p.contentsIfUnpacked()
 	} else {
 		p = &preparedWrite{}
 		if p.write, err = decodeWrite(data); err != nil {
 			return err
 		}
 	}
-	if p.term != 0 && p.term != s.checkpoint.Applied.Term {
-		s.outcome.err = fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
+	w := *p.write
+	if s.outcome.err = s.admit(&w, data); s.outcome.err != nil {
 		return nil
+	}
+	// A write in doubt lands with the promotion that carries it into a new epoch.
+	if m.mayLack && m.store.Head().Epoch.Number != s.checkpoint.Group.Epoch {
+		w.time, w.Margin = s.lastTime, reflog.Margin{}
 	}
 	view := m.store.View()
 	defer view.Release()
 	var entry *reflog.Entry
 	if p.edit != nil {
-		entry, err = m.decide(view, s, p.write)
+		entry, err = m.decide(view, s, &w)
 	} else {
-		entry, err = m.next(view, p.write)
+		entry, err = m.next(view, &w)
 	}
 	if isRefusal(err) {
 		s.outcome.err = err
@@ -177,9 +184,27 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	s.batch = store.Batch{
 		Record: store.Record{Entry: entry, Bundle: p.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
 	}
-	s.outcome.position = entry.Position
+	if s.outcome.position = entry.Position; hasFencing(data) {
+		s.lastTime = entry.Time
+	}
 	s.logBytes += int64(len(entry.Bytes())+len(p.bundle)) + p.shippedBytes
 	return err
+}
+
+// admit refuses a write that is fenced off, and dates any other. The log has it as data.
+func (s *step) admit(w *write, data []byte) error {
+	if !hasFencing(data) {
+		if w.term != 0 && w.term != s.checkpoint.Applied.Term {
+			return fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
+		}
+		return nil
+	}
+	var margin reflog.Margin
+	if w.time, margin = entryTime(readingOf(data), s.lastTime); margin != w.Margin {
+		w.Proposal = new(*w.Proposal) // the prepared one is shared
+		w.Margin = margin
+	}
+	return s.fences.check(w.Fencing, s.checkpoint.Voters)
 }
 
 // isLost reports whether a bundle builds on a chunk that is absent, or damaged in a store that is otherwise sound.
@@ -227,6 +252,8 @@ func (m *machine) planOrder(s *step, data []byte) error {
 		s.halted, s.groupChanged = o.Halt, true
 	case old:
 		s.outcome.err = s.applyOldEdit(edit)
+	case o.Fence != nil:
+		s.fences, s.groupChanged, s.outcome.err = s.fences.after(*o.Fence, s.checkpoint.Applied.Index)
 	case o.Reserve != nil:
 		s.reserve(*o.Reserve)
 	case o.DropCounter != nil:

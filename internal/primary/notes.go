@@ -3,6 +3,7 @@ package primary
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -18,7 +19,8 @@ import (
 // The group's state is kept in the store's notes, which change atomically with the refs, so a copy of the store is a
 // Raft snapshot. Each note starts with a version byte.
 //
-//	applied:  epoch group(8) term index log-bytes head-hash(8)   uvarints unless sized; written with every command
+//	applied:  epoch group(8) term index log-bytes head-hash(8) [last-time(8)]   uvarints unless sized; written with
+//	          every command
 //	group:    groupNote in CBOR
 //	roster:   roster.Roster in CBOR
 //	counters: repo.CounterList in CBOR
@@ -31,6 +33,8 @@ const (
 	// decidedVersion is that of the group's note once the decisions are in the log. An earlier release would not heed
 	// them, and so must refuse the note.
 	decidedVersion = 2
+	// datedVersion is that of the applied note once it has a last-time, in Unix microseconds.
+	datedVersion = 2
 )
 
 // shared is the replicated state besides the refs. It is never changed in place.
@@ -39,6 +43,7 @@ type shared struct {
 	// decided is a copy of what the refs hold, once that is InLog.
 	decided  decision.Record
 	counters repo.CounterList
+	fences   fences
 	// halted is why the group takes no writes, if it was contradicted.
 	halted string
 }
@@ -48,6 +53,7 @@ type groupNote struct {
 	// Mirrors are here only until the decisions are in the log.
 	Mirrors []decision.MirrorEdit `cbor:",omitempty"`
 	Halted  string
+	Fences  fences `cbor:",omitzero"`
 }
 
 // progress is how far a machine has got.
@@ -55,20 +61,28 @@ type progress struct {
 	checkpoint consensus.Checkpoint
 	// logBytes counts all that was ever added to the log.
 	logBytes int64
+	// lastTime is that of the last entry. The writes of earlier releases leave it zero, since some voters have applied
+	// them without keeping it.
+	lastTime time.Time
 }
 
 func hashPrefix(head reflog.Mark) uint64 { return binary.LittleEndian.Uint64(head.Hash[:]) }
 
 func (p progress) appliedNote(head reflog.Mark) []byte {
 	c := p.checkpoint
-	b := append(make([]byte, 0, 48), noteVersion)
+	b := append(make([]byte, 0, 56), noteVersion)
 	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, c.Group.Epoch), c.Group.ID)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Applied.Term), c.Applied.Index)
-	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
+	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
+	if !p.lastTime.IsZero() {
+		b = binary.LittleEndian.AppendUint64(b, uint64(p.lastTime.UnixMicro()))
+		b[0] = datedVersion
+	}
+	return b
 }
 
 func (s *shared) groupNote(membership consensus.Membership) ([]byte, error) {
-	note := groupNote{Membership: membership, Halted: s.halted}
+	note := groupNote{Membership: membership, Halted: s.halted, Fences: s.fences}
 	if s.decided.InLog {
 		encoded, err := encodeNote(note)
 		encoded[0] = decidedVersion
@@ -90,7 +104,8 @@ func noteBody(view *store.View, name string) ([]byte, error) {
 	if len(note) == 0 {
 		return nil, nil
 	}
-	if note[0] != noteVersion && (name != noteGroup || note[0] != decidedVersion) {
+	later := name == noteGroup && note[0] == decidedVersion || name == noteApplied && note[0] == datedVersion
+	if note[0] != noteVersion && !later {
 		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", name, note[0], noteVersion)
 	}
 	return note[1:], nil
@@ -136,13 +151,17 @@ func readNotes(st *store.Store) (progress, *shared, error) {
 		Applied:    consensus.Point{Term: r.Uvarint(), Index: r.Uvarint()},
 		Membership: group.Membership,
 	}, logBytes: int64(r.Uvarint())}
-	if r.Uint64() != hashPrefix(view.Head().Mark) || r.Close() != nil {
+	headHash := r.Uint64()
+	if r.More() {
+		p.lastTime = time.UnixMicro(int64(r.Uint64()))
+	}
+	if headHash != hashPrefix(view.Head().Mark) || r.Close() != nil {
 		state.roster.Members = nil
 		return progress{}, state, nil
 	}
 	for _, mirror := range group.Mirrors {
 		state.decided.Mirrors[string(mirror.Database)] = string(mirror.Source)
 	}
-	state.halted = group.Halted
+	state.halted, state.fences = group.Halted, group.Fences
 	return p, state, decodeNote(view, noteCounters, &state.counters)
 }

@@ -120,6 +120,9 @@ func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (rele
 		_, err := decodeOrder(c.Data)
 		return nil, err == nil
 	}
+	if !isIntact(c.Data) { // the write that is prepared may have come as another copy
+		return nil, false
+	}
 	if release := ps.share(c.ID, nil); release != nil {
 		return release, true
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -16,7 +17,7 @@ func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if err := need.AwaitLog(ctx, awaits); err != nil {
 		return nil, err
 	}
-	need, err := g.landings.Await(ctx, need, g.StillLanding)
+	need, err := g.landings.Await(ctx, need, g.AwaitLanding)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +28,7 @@ func (g *Group) read(ctx context.Context, need repo.Need) (repo.View, error) {
 	if need.MaxStaleness > 0 && g.rounds.areOverdue() && g.meets(need, need.MaxStaleness) {
 		return g.store.View(), nil
 	}
-	if err := g.barrier(ctx); err != nil {
+	if err := g.catchUpFor(ctx, need); err != nil {
 		err = fmt.Errorf("%w: %w", repo.ErrStale, err)
 		switch {
 		case g.meets(need, need.MaxStaleness):
@@ -38,6 +39,24 @@ func (g *Group) read(ctx context.Context, need repo.Need) (repo.View, error) {
 		return nil, err
 	}
 	return sequencer{g}.Applied(ctx, need.MinPosition)
+}
+
+// catchUpFor passes a barrier, and waits for the writes in flight that the read must not miss. For a read of the latest
+// position those include the ones of this voter's last run.
+func (g *Group) catchUpFor(ctx context.Context, need repo.Need) error {
+	r, err := g.passRound(ctx)
+	switch {
+	case err != nil:
+		return err
+	case need.Latest:
+		if err := g.awaitLanded(ctx, r.unsaved.Last, readPatience); err != nil {
+			return err
+		}
+		return g.awaitAdmission(ctx, readPatience)
+	case need.MaxStaleness == 0:
+		return g.awaitLanded(ctx, r.unsaved.Overdue, readPatience)
+	}
+	return nil
 }
 
 // meets reports whether the voter can answer by itself, within a bound on staleness. It applies only what a majority
@@ -98,5 +117,5 @@ func (v *earlyView) Confirm(ctx context.Context) (latest bool, err error) {
 	if v.failure != nil {
 		return false, fmt.Errorf("%w: %w", repo.ErrStale, v.failure)
 	}
-	return v.round.position == v.Head().Position, nil
+	return v.round.position == v.Head().Position && v.round.unsaved.Overdue == consensus.Point{}, nil
 }

@@ -18,11 +18,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
@@ -64,6 +66,10 @@ type node struct {
 	storeFull atomic.Bool
 	// distance delays each new connection to the node.
 	distance atomic.Int64
+	// skew is added to the node's wall clock.
+	skew atomic.Int64
+	// stalled, unless it is nil, holds up each sync until it is closed.
+	stalled  atomic.Pointer[chan struct{}]
 	accepted atomic.Pointer[listener]
 	stopRun  func()
 }
@@ -165,6 +171,9 @@ func (n *node) fs() vfs.FS {
 		return vfs.Default
 	}
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if stalled := n.stalled.Load(); stalled != nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			<-*stalled
+		}
 		isFull := n.full.Load() || n.storeFull.Load() && !strings.Contains(op.Path, "raft")
 		if isFull && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 			return syscall.ENOSPC
@@ -196,6 +205,10 @@ func (n *node) start() {
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
 		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Logger: n.logger(),
 		Filler: filler, Milestone: n.milestone,
+		Clock: func() (time.Time, time.Duration) {
+			wall, uptime := clocks.System()
+			return wall.Add(time.Duration(n.skew.Load())), uptime
+		},
 	}
 	if r.configure != nil {
 		r.configure(&opts)
@@ -219,6 +232,17 @@ func (n *node) start() {
 		_ = st.Close()
 		n.disk = next
 	})
+}
+
+// stall holds up the syncs of some nodes until resume is called.
+func (r *rig) stall(nodes ...*node) (resume func()) {
+	stalled := make(chan struct{})
+	for _, n := range nodes {
+		n.stalled.Store(&stalled)
+	}
+	resume = sync.OnceFunc(func() { close(stalled) })
+	r.Cleanup(resume)
+	return resume
 }
 
 // stop is a power loss: only what was synced stays.
@@ -252,7 +276,7 @@ func (r *rig) awaitReady(nodes ...*node) {
 	r.Helper()
 	for _, n := range nodes {
 		r.await(n.voter.Name+" to be ready", func() bool {
-			return n.Status().State == status.Ready && !n.standing().Blank
+			return n.Status().State == status.Ready && !n.standing().Blank && parallel.IsClosed(n.tickets.admitted)
 		})
 	}
 }

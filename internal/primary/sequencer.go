@@ -35,8 +35,6 @@ func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.V
 	return g.store.View(), nil
 }
 
-func (g sequencer) TermOver(term uint64) bool { return g.standing().Applied.Term > term }
-
 func (g sequencer) Contested(ref reflog.Ref) bool { return g.contests.age(ref) < contestedFor }
 
 func (g sequencer) Contest(ref reflog.Ref) {

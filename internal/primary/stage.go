@@ -21,8 +21,6 @@ import (
 type stage struct {
 	*store.Stage
 	group *Group
-	// term, if not zero, is the only one in which the stage may make an entry.
-	term uint64
 	// shipped are the shipments that have gone ahead, and shippedBytes the size of the stage after the last.
 	shipped      []bundle.Reference
 	shippedBytes int64

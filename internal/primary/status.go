@@ -22,6 +22,7 @@ import (
 type trouble string
 
 const (
+	troubleClock   trouble = "clock"
 	troubleLog     trouble = "log"
 	troubleTidy    trouble = "tidy"
 	troubleApply   trouble = "apply"

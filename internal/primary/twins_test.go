@@ -15,6 +15,8 @@ func TestOnlyAWriteOfTheFirstKindMayCreateTwins(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, current.AllowTwins)
 
+	const fencing = 1 + 8 + 3 // of a zero ticket, tenure and locks
+	data = append(data[:latestAt], data[checkedAt+fencing:]...)
 	data[0] = 1
 	require.True(t, isWrite(data))
 	stored, err := decodeWrite(data)

@@ -27,8 +27,8 @@ func (ps *preparedWrites) unpackAhead(ctx context.Context, p *preparedWrite) {
 	})
 }
 
-// unpacked returns the contents of the prepared write's bundle, or nil if the caller must unpack it.
-func (p *preparedWrite) unpacked() *bundle.Contents {
+// contentsIfUnpacked returns the contents of the prepared write's bundle, or nil if the caller must unpack it.
+func (p *preparedWrite) contentsIfUnpacked() *bundle.Contents {
 	if !p.chained {
 		return &p.contents
 	}

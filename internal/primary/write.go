@@ -85,9 +85,31 @@ func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (
 	return g.submitWrite(ctx, w, func() {})
 }
 
-// submitWrite calls placed once the core has the command.
-func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
-	w.time = time.Now()
+// submitWrite gives the write a ticket, unless it is another voter's. It calls placed whenever the core has the command.
+func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (position reflog.Position, err error) {
+	if isGuest(w.Proposal) {
+		return g.submitTicketed(ctx, w, placed)
+	}
+	own := *w
+	own.Proposal = new(*w.Proposal)
+	for {
+		if own.Fencing.Ticket, err = (sequencer{g}).NewTicket(ctx); err != nil {
+			return 0, err
+		}
+		position, err = g.submitTicketed(ctx, &own, placed)
+		if errors.Is(err, repo.ErrUnknownOutcome) {
+			g.tickets.abandon(own.Fencing.Ticket)
+		}
+		if !errors.Is(err, reflog.ErrVoidTicket) { // else the fence for a later write has overtaken it
+			return position, err
+		}
+	}
+}
+
+// isGuest reports whether the leader makes a write for another voter.
+func isGuest(p *reflog.Proposal) bool { return p.Fencing.Ticket != reflog.Ticket{} }
+
+func (g *Group) submitTicketed(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
 	data := w.encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
@@ -101,6 +123,9 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (reflo
 	prepared, err := g.prepared.prepare(ctx, data)
 	if err != nil {
 		return 0, err
+	}
+	if w.unpacked != nil {
+		prepared.unpacking.Do(func() { prepared.ahead = w.unpacked })
 	}
 	release := prepared.releaseLeases
 	defer func() { release() }()

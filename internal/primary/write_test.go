@@ -156,3 +156,24 @@ func TestAVoterFetchesWhatItPruned(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatchTravelsWithItsWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	view := n.store.View()
+	defer view.Release()
+	watch, err := reflog.NewWatch(view, database, "bots/*")
+	require.NoError(t, err)
+	submit := func(name string) error {
+		_, err := n.Submit(t.Context(), &reflog.Proposal{
+			Database: database, Watches: []reflog.Watch{watch},
+			Updates: []reflog.Update{{Name: name, Target: main.state.Target}},
+		}, nil)
+		return err
+	}
+	require.NoError(t, submit("other"))
+	require.NoError(t, submit("bots/1"))
+	require.ErrorContains(t, submit("later"), "changed meanwhile")
+}

@@ -2,7 +2,7 @@
 
 - **Root:** 8
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a check of clients' records under faults, model-run, at 9cc68fa.
 
@@ -51,6 +51,6 @@ things would have to go:
 | The read at 3 shows W | It shows a write that may never land |
 | W is shown only once a second entry has given its true time | Nothing is gained: that entry can stall in the same way, and then stands for W in the table |
 
-**Known issue.** An entry has the time at which the leader took it. If a majority then needs seconds to save it, as when
-disks stall, `AS OF` or an undo to a time in that wait includes the write, although reads at that time did not show it.
-`AS OF` does not change its answer, except during an upgrade. Name a commit or a position where that matters.
+**The rest** was closed by the first of those ways, for `latest` reads and reads at voters, and not for proofs:
+[as-of-shows-unlanded-write](as-of-shows-unlanded-write.md), which names today's tests. The leader now
+[dates every write](../dating-by-the-middle-clock.md).

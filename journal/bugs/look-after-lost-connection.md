@@ -2,7 +2,7 @@
 
 - **Root:** 5
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of the core, at adbe729.
 
@@ -18,17 +18,13 @@ ended.
 **Fix.** `KILL` of a connection returns once that session has ended. Its write has then landed, failed or become a
 doubt, and a look is final. The manual names that step.
 
-Without it no look can be final: the statement may still be in the network or in a proxy, where the server knows nothing
-of it. MySQL has the same limit. Two ways to narrow it were weighed and left out, as neither covers that case. A
-`latest` read could wait for every write that its voter is landing, but would then stand behind each big import. A voter
-could begin with one doubt, for what its last process sent, but would then refuse `latest` reads whenever it starts
-while the group cannot commit.
+After a restart, a look waits until the group has [fenced off](../fencing-tokens.md) the writes of the last process.
 
-**Test.** `TestALookAfterALostConnectionIsFinalOnceThatIsKilled` in `internal/sql/server/doubts_test.go`. It fails
-without the fix. Its look before the `KILL` is an expected failure.
+Without the `KILL` no look can be final: the statement may still be in the network or in a proxy, where the server knows
+nothing of it. MySQL has the same limit, so that is in the reference and is no fault.
 
-**Cost.** `KILL` takes as long as its victim needs to reach its next step. `KILL QUERY` still returns at once.
+**Test.** `TestALookAfterALostConnectionIsFinalOnceThatIsKilled` in `internal/sql/server/doubts_test.go`, and
+`TestNoWriteOfAVotersLastRunLandsAfterALookAtTheNext` in `internal/primary`.
 
-**Known issue.** After a connection is lost during a write, a look can miss the write while the primary has not noticed
-the loss, or after that primary has restarted. `KILL` the lost connection before the look, or give the write a unique
-key, so that a repeat is refused.
+**Cost.** `KILL` takes as long as its victim needs to reach its next step. `KILL QUERY` still returns at once. A voter that
+has started refuses `latest` reads until the group has committed a command.

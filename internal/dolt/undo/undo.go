@@ -199,7 +199,12 @@ func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 // positionAt returns the position before the first entry that is later than a time.
 func positionAt(ctx context.Context, view repo.View, when time.Time) (reflog.Position, error) {
 	if when.After(time.Now()) {
-		return 0, fmt.Errorf("%s is in the future", when.Format(time.RFC3339))
+		return 0, fmt.Errorf("%s is in the future, by this primary's clock", when.Format(time.RFC3339))
+	}
+	if err := repo.NewTimeline().Check(ctx, view, when); errors.Is(err, repo.ErrClocksDisagreed) {
+		return 0, fmt.Errorf("cannot go back to %s: %w; name a position instead", when.Format(time.RFC3339), err)
+	} else if err != nil {
+		return 0, err
 	}
 	position, covered, err := repo.LogBefore(view, when)
 	if err != nil {

@@ -149,3 +149,17 @@ func TestAPlanSaysThatABranchWouldHideAProtectedTag(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, plan.Objection, "is protected")
 }
+
+func TestAnUndoRefusesATimeAtWhichTheLogIsOutOfOrder(t *testing.T) {
+	for _, skew := range []time.Duration{40 * time.Second, -40 * time.Second, time.Hour, -time.Hour} {
+		node := newNode(t)
+		node.SetFaults(repotest.Faults{Skew: skew})
+		point(t, node, "edit")
+		node.SetFaults(repotest.Faults{})
+		when := time.Now()
+		time.Sleep(time.Millisecond)
+		point(t, node, "main")
+		_, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas", Time: when, Apply: true})
+		require.ErrorIs(t, err, repo.ErrClocksDisagreed)
+	}
+}

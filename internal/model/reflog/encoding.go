@@ -13,16 +13,19 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	[user] count change... [count lost(20)... [lost-since]] MAC(8)
+//	[earlier later] [locks] [user] count change... [count lost(20)... [lost-since]] MAC(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
 // An entry has a user if its version is 2 or 3. Version 3 is for an epoch that starts at its own number, and has the
-// position of the entry before that in the place of epoch-start.
+// position of the entry before that in the place of epoch-start. The bits withMargin and withLocks of the version
+// say that it has those fields. A margin is in nanoseconds.
 const (
 	versionPlain  = 1
 	versionOfUser = 2
 	versionOfLeap = 3
+	withMargin    = 0x80
+	withLocks     = 0x40
 	minChangeSize = 6 + chunk.AddrSize
 )
 
@@ -54,6 +57,14 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	b = binary.LittleEndian.AppendUint64(b, e.Digest[1])
 	b = binary.LittleEndian.AppendUint64(b, uint64(e.Time.UnixMicro()))
 	b = append(b, e.Request[:]...)
+	if e.Margin != (Margin{}) {
+		b[0] |= withMargin
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Margin.Earlier)), uint64(e.Margin.Later))
+	}
+	if e.Locks != 0 {
+		b[0] |= withLocks
+		b = binary.AppendUvarint(b, e.Locks)
+	}
 	if version != versionPlain {
 		b = codec.AppendBytes(b, e.User)
 	}
@@ -77,7 +88,8 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 // Decode reads an entry. The entry keeps data, which the caller must not change.
 func Decode(data []byte) (*Entry, error) {
 	r := codec.NewReader(data)
-	version := r.Byte()
+	first := r.Byte()
+	version := first &^ (withMargin | withLocks)
 	if version < versionPlain || version > versionOfLeap {
 		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d",
 			version, versionOfLeap)
@@ -98,6 +110,12 @@ func Decode(data []byte) (*Entry, error) {
 	e.Digest = Digest{r.Uint64(), r.Uint64()}
 	e.Time = time.UnixMicro(int64(r.Uint64())).UTC()
 	r.Fill(e.Request[:])
+	if first&withMargin != 0 {
+		e.Margin = Margin{Earlier: time.Duration(r.Uvarint()), Later: time.Duration(r.Uvarint())}
+	}
+	if first&withLocks != 0 {
+		e.Locks = r.Uvarint()
+	}
 	if version != versionPlain {
 		e.User = string(r.Bytes())
 	}

@@ -91,6 +91,11 @@ type Proposal struct {
 	// proposals from releases that allowed this, so that replaying an old Raft log gives the same entries as it did
 	// then.
 	AllowTwins bool
+	// Locks and Margin go into the entry as they are. The primary sets Margin.
+	Locks  uint64
+	Margin Margin
+	// Fencing is checked by the primary, and is no part of the entry.
+	Fencing Fencing
 }
 
 // Reasons for which Next makes no entry, besides a *ConflictError and a *TwinError.
@@ -184,6 +189,7 @@ func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 		return nil, err
 	}
 	entry := &Entry{Mark: Mark{Epoch: head.Epoch}, Request: p.Request, User: p.Author.Name, Changes: changes}
+	entry.Locks, entry.Margin = p.Locks, p.Margin
 	entry.finish(head, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {
 		return nil, fmt.Errorf("%w: %d changes in %d bytes; the limits are %d and %d",

@@ -153,9 +153,12 @@ type Entry struct {
 	Prev Hash
 	// Digest covers all live refs after the changes.
 	Digest Digest
-	// Time is for display only.
+	// Time is when the leader took the change. Times rise with positions, but those of earlier releases need not.
 	Time    time.Time
+	Margin  Margin
 	Request RequestID
+	// Locks is a filter of the rows that the writer had locked. Only SQL reads it.
+	Locks uint64
 	// User made the changes. It is empty if the cluster itself did, and in the entries of earlier releases.
 	User    string
 	Changes []Change
@@ -173,7 +176,9 @@ type Event struct {
 	After, Position Position
 	Resync          bool
 	Time            time.Time
+	Margin          Margin
 	Request         RequestID
+	Locks           uint64
 	User            string
 	Changes         []Change
 }
@@ -181,7 +186,8 @@ type Event struct {
 // Event returns e as the change feed shows it.
 func (e *Entry) Event() Event {
 	return Event{
-		After: e.After(), Position: e.Position, Time: e.Time, Request: e.Request, User: e.User, Changes: e.Changes,
+		After: e.After(), Position: e.Position, Time: e.Time, Margin: e.Margin, Request: e.Request, Locks: e.Locks,
+		User: e.User, Changes: e.Changes,
 	}
 }
 

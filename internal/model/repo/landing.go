@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
+// LandingTime is how long after its time an entry has usually landed. The leader dates it as it takes it into its log.
+const LandingTime = 200 * time.Millisecond
+
 const (
 	// A read waits for landingWait. Its question lives on, since each hop costs some round trips and a distant node
 	// would otherwise never have an answer.
@@ -18,53 +22,81 @@ const (
 	// retryFor covers an election or a change of upstream.
 	retryFor      = 5 * time.Second
 	retryInterval = 100 * time.Millisecond
+	// maxEarly is how long a read waits for the primaries' clocks to reach its time.
+	maxEarly = 2 * time.Second
 )
 
-// Landings remembers the last time that the leader told a node that its writes had landed.
-type Landings struct{ last atomic.Pointer[landing] }
+// Landing is a primary's word on the writes that the leader had taken when it was asked.
+type Landing struct {
+	// UnixMicro is when that was, by the primaries' clocks.
+	UnixMicro int64
+	// Pending says that one had yet to land when the primary stopped waiting.
+	Pending bool
+}
 
-type landing struct{ asked, answered time.Time }
+// AskLanding gets a Landing from a primary.
+type AskLanding func(context.Context) (Landing, error)
+
+// Landings remembers the last time that a node was told that all writes had landed.
+type Landings struct{ last atomic.Pointer[landed] }
+
+// landed has the primaries' time, and that of the node's own monotonic clock when it was told.
+type landed struct{ until, answered time.Time }
 
 // Await takes the first step of a read that has TakenBy, and gives what the read then needs. A proof cannot stand in for
-// the leader's answer, since proofs go on while disks stall.
-func (l *Landings) Await(
-	ctx context.Context, need Need, stillLanding func(context.Context) (bool, error),
-) (Need, error) {
+// the answer, since a proof has no time.
+func (l *Landings) Await(ctx context.Context, need Need, ask AskLanding) (Need, error) {
 	if need.TakenBy.IsZero() {
 		return need, nil
 	}
-	if last := l.last.Load(); last != nil && !last.asked.Before(need.TakenBy) {
-		need.MaxStaleness = min(need.MaxStaleness, max(time.Since(last.answered), 1))
+	if last := l.last.Load(); last != nil && !last.until.Before(need.TakenBy) {
+		// Any proof from after the answer will do, so a later write that is still landing is not waited for.
+		sinceAnswer := max(time.Since(last.answered), 1)
+		need.Latest, need.MaxStaleness = false, min(cmp.Or(need.MaxStaleness, sinceAnswer), sinceAnswer)
 		return need, nil
 	}
+	need.Latest = true
+	for range 2 {
+		if err := l.Ask(ctx, ask); err != nil {
+			return need, err
+		}
+		early := need.TakenBy.Sub(l.last.Load().until)
+		if early <= 0 {
+			return need, nil
+		} else if early > maxEarly || !parallel.Sleep(ctx, early+retryInterval) {
+			break
+		}
+	}
+	return need, fmt.Errorf("%w: that time has not passed on the primaries' clocks", ErrStale)
+}
+
+// Ask returns once the writes that the leader had taken before the call have landed on a primary, or never will.
+func (l *Landings) Ask(ctx context.Context, ask AskLanding) error {
 	asking, stop := context.WithTimeout(context.WithoutCancel(ctx), questionLife)
 	answer := make(chan error, 1)
 	go func() {
 		defer stop()
-		answer <- l.ask(asking, stillLanding)
+		answer <- l.keepAsking(asking, ask)
 	}()
-	var err error
 	select {
-	case err = <-answer:
+	case err := <-answer:
+		return err
 	case <-ctx.Done():
 		stop()
-		err = leaderUnasked(ctx.Err())
+		return leaderUnasked(ctx.Err())
 	case <-time.After(landingWait):
-		err = leaderUnasked(errors.New("it has yet to answer"))
+		return leaderUnasked(errors.New("it has yet to answer"))
 	}
-	need.Latest = true
-	return need, err
 }
 
-// ask notes an answer that all has landed, whether or not a read still waits for it.
-func (l *Landings) ask(ctx context.Context, stillLanding func(context.Context) (bool, error)) error {
+// keepAsking notes an answer that all has landed, whether or not a read still waits for it.
+func (l *Landings) keepAsking(ctx context.Context, ask AskLanding) error {
 	for began := time.Now(); ; {
-		asked := time.Now()
-		switch still, err := stillLanding(ctx); {
-		case still:
-			return fmt.Errorf("%w: the primaries are still saving a write from that time", ErrStale)
+		switch landing, err := ask(ctx); {
+		case landing.Pending:
+			return fmt.Errorf("%w: the primaries are still saving a write that this read must show", ErrStale)
 		case err == nil:
-			l.last.Store(&landing{asked, time.Now()})
+			l.last.Store(&landed{time.UnixMicro(landing.UnixMicro), time.Now()})
 			return nil
 		case time.Since(began) >= retryFor || !parallel.Sleep(ctx, retryInterval):
 			return leaderUnasked(err)
@@ -73,6 +105,6 @@ func (l *Landings) ask(ctx context.Context, stillLanding func(context.Context) (
 }
 
 func leaderUnasked(cause error) error {
-	return fmt.Errorf("%w: the log has nothing after that time, and the leader cannot be asked whether it is still "+
-		"saving a write from then: %s", ErrStale, cause.Error())
+	return fmt.Errorf("%w: the leader cannot be asked whether it is still saving a write that this read must show: %s",
+		ErrStale, cause.Error())
 }

@@ -13,10 +13,11 @@ import (
 )
 
 // answerAfter is a leader that is far away, and has no write left to save.
-func answerAfter(delay time.Duration) func(context.Context) (bool, error) {
-	return func(ctx context.Context) (bool, error) {
+func answerAfter(delay time.Duration) AskLanding {
+	return func(ctx context.Context) (Landing, error) {
+		asked := time.Now()
 		parallel.Sleep(ctx, delay)
-		return false, ctx.Err()
+		return Landing{UnixMicro: asked.UnixMicro()}, ctx.Err()
 	}
 }
 
@@ -44,13 +45,29 @@ func TestALeaderThatIsOutOfReachIsAskedAgainForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for outage, want := range map[time.Duration]error{3 * time.Second: nil, time.Hour: ErrStale} {
 			began := time.Now()
-			_, err := new(Landings).Await(t.Context(), Need{TakenBy: began}, func(context.Context) (bool, error) {
+			_, err := new(Landings).Await(t.Context(), Need{TakenBy: began}, func(ctx context.Context) (Landing, error) {
 				if time.Since(began) < outage {
-					return false, errors.New("no way to the leader")
+					return Landing{}, errors.New("no way to the leader")
 				}
-				return false, nil
+				return answerAfter(0)(ctx)
 			})
 			require.ErrorIs(t, err, want)
+		}
+	})
+}
+
+func TestANodeWhoseClockIsFastDoesNotTakeATimeForPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for ahead, want := range map[time.Duration]error{time.Second: nil, 40 * time.Second: ErrStale} {
+			var landings Landings
+			primaries := func(context.Context) (Landing, error) {
+				return Landing{UnixMicro: time.Now().Add(-ahead).UnixMicro()}, nil
+			}
+			require.NoError(t, landings.Ask(t.Context(), primaries))
+			when := time.Now()
+			_, err := landings.Await(t.Context(), Need{TakenBy: when}, primaries)
+			require.ErrorIs(t, err, want)
+			require.Equal(t, want == nil, time.Since(when) >= ahead)
 		}
 	})
 }

@@ -9,10 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// MaxDisorder is how far the times of entries may be out of order. Each comes from the clock of one voter, and an
-// earlier release took it before the wait for a leader.
-const MaxDisorder = time.Minute
-
 // Jump is a resync, which skipped the entries in (After, Last]. Events gives it as one event to a reader that starts at
 // After or before. One that starts within it gets the entries themselves, as far as they have been filled in since.
 type Jump struct{ After, Last reflog.Position }
@@ -36,7 +32,7 @@ func Unbroken(view View) reflog.Position {
 }
 
 // LogBefore returns a position from which to read the log for the changes made after a time. covered is false if some
-// of those may have been pruned. The reader may still meet a jump.
+// of those may have been pruned. The reader may still meet a jump. It is right for a time that passes Timeline.Check.
 func LogBefore(view View, when time.Time) (start reflog.Position, covered bool, err error) {
 	oldest, head := view.OldestEvent(), view.Head()
 	timeAfter := func(position reflog.Position) (_ time.Time, known bool) {
@@ -66,7 +62,7 @@ func LogBefore(view View, when time.Time) (start reflog.Position, covered bool, 
 	nth := func(i int) reflog.Position { return max(oldest, holes.Back(last, count-uint64(i))) }
 	n := sort.Search(int(count), func(i int) bool {
 		next, known := timeAfter(nth(i))
-		return !known || next.After(when.Add(-MaxDisorder))
+		return !known || next.After(when.Add(-reflog.ClockTolerance))
 	})
 	return nth(max(n-1, 0)), covered, err
 }

@@ -16,7 +16,8 @@ import (
 // Node is a running node of any role.
 type Node interface {
 	// Read opens a view once the node can prove that it meets need; otherwise it fails with ErrStale.
-	// On a follower that is current it takes no round trip. On a primary with a majority, every view is Latest.
+	// On a follower that is current it takes no round trip. On a primary with a majority, every view has all that is
+	// confirmed.
 	Read(ctx context.Context, need Need) (View, error)
 	// NewStage starts a write. A follower returns a *ReadOnlyError.
 	NewStage() (Stage, error)
@@ -42,10 +43,10 @@ type Need struct {
 	MinPosition reflog.Position
 	// Kept is a position that a client has named, and at most MinPosition. No promotion may have undone it.
 	Kept reflog.Position
-	// Latest asks for every change that was confirmed before the read began.
+	// Latest asks for every change that the leader had taken before the read began, and that lands.
 	Latest bool
-	// TakenBy, with Latest or MaxStaleness, also asks for the writes that the leader had taken by a past time, and not
-	// yet confirmed, if the leader can be asked.
+	// TakenBy, with Latest or MaxStaleness, also asks for the writes that the leader had taken by a past time. That is
+	// by the primaries' clocks.
 	TakenBy time.Time
 	// MaxStaleness, unless it is zero, takes the place of the node's bound.
 	MaxStaleness time.Duration

@@ -9,8 +9,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// Sequencer is what a voter offers to many writers of one ref. It is only for speed and fairness: the log's
-// compare-and-swap is what keeps a ref right.
+// Sequencer is what a voter offers to writers beyond Node.Submit. Chains, contests and questions are only for speed and
+// fairness: the log's compare-and-swap is what keeps a ref right.
 type Sequencer interface {
 	// Applied opens a view of what this voter has applied, once that includes a position. It asks no other voter, so
 	// the view may lack confirmed changes.
@@ -32,12 +32,15 @@ type Sequencer interface {
 	AskLeader(ctx context.Context, q Question, stage Stage, moves ...reflog.Update) (Answer, error)
 	// Serve sets what answers the questions of other voters.
 	Serve(Answerer)
-	// TermOver reports whether this voter has applied everything that the leader of a term will ever have committed.
-	TermOver(term uint64) bool
-	// Fence returns once each write that this voter has submitted before is applied here, or never will be. That includes
-	// those that ended with ErrUnknownOutcome. It costs a write.
+
+	// NewTicket is for a write that the leader is to make for this voter. It fails with ErrUnavailable.
+	NewTicket(ctx context.Context) (reflog.Ticket, error)
+	// Abandon gives up such a write, whose outcome is unknown. Node.Submit does so by itself.
+	Abandon(reflog.Ticket)
+	// Fence returns once each write that was given up before is applied here, or never will be. It costs a write.
 	Fence(ctx context.Context) error
-	// Tenure rises whenever another voter may have been the one for which Node.Coordinates succeeds.
+	// Tenure rises whenever another voter becomes the one for which Node.Coordinates succeeds. It is not zero after a
+	// read of the latest position.
 	Tenure() uint64
 }
 
@@ -66,8 +69,6 @@ type Question struct {
 // Answer is the leader's reply to a Question.
 type Answer struct {
 	Body []byte
-	// Term is the leader's. The answerer's stage can make an entry in no other.
-	Term uint64
 	// End must be called, and lets go of what the answerer has kept. Lost is closed if the leader may have done so
 	// by itself.
 	End  func()
@@ -82,10 +83,7 @@ type Answerer func(ctx context.Context, q Question, stage Stage) (body []byte, r
 // reach, or the chunks are too many.
 var ErrNotAsked = errors.New("the leader was not asked")
 
-// UnansweredError means that the leader of Term may have acted on a question, and may do so until TermOver.
-type UnansweredError struct {
-	Term  uint64
-	Cause error
-}
+// UnansweredError means that the leader may have acted on a question, or may yet do so.
+type UnansweredError struct{ Cause error }
 
 func (e *UnansweredError) Error() string { return "the leader did not answer: " + e.Cause.Error() }

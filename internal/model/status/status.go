@@ -59,6 +59,7 @@ const (
 	NoQuorum     ProblemKind = "no_quorum"
 	Behind       ProblemKind = "behind"
 	Retention    ProblemKind = "retention"
+	Clock        ProblemKind = "clock"
 )
 
 // Problem is one thing that an operator should know. Detail names the nodes concerned and, if there is one, the cure.

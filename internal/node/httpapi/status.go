@@ -80,10 +80,11 @@ func Silent(m status.Member) bool { return m.Age < 0 || m.Age >= protocol.Silenc
 
 func (s *Status) examine(n status.Node) {
 	for _, problem := range n.Problems {
-		// A resync needs no action. Nor does a ready node's failed link, since the other end gets the fault.
+		// A resync needs no action, and a wrong clock stops nothing. Nor does a ready node's failed link, since the other
+		// end gets the fault.
 		elsewhere := problem.Kind == status.Unreachable || problem.Kind == status.Borrowed
 		harmless := problem.Kind == status.Resynced || problem.Kind == status.MirrorGap ||
-			elsewhere && n.State == status.Ready
+			problem.Kind == status.Clock || elsewhere && n.State == status.Ready
 		s.find(n.Name, !harmless, problem)
 	}
 	if detail, bad := stateDetails[n.State]; bad {

@@ -171,7 +171,7 @@ func (c *Core) receiveProposal(from string, proposal *Proposal) {
 	s.oldest = max(s.oldest, proposal.Oldest)
 	p := parked{Proposal: proposal, from: from, commit: c.state.Commit, until: c.now + parkTicks}
 	if i := slices.IndexFunc(r.parked, func(old parked) bool { return old.ID == p.ID }); i >= 0 {
-		r.parked[i].until = p.until
+		r.parked[i].Proposal, r.parked[i].until = proposal, p.until // the first copy may be damaged
 	} else if !c.propose(p) && len(r.parked) < maxParked {
 		r.parked = append(r.parked, p)
 	}
@@ -189,6 +189,7 @@ func (c *Core) proposeParked() {
 func (c *Core) propose(p parked) bool {
 	s := c.reign.sessions[p.ID.Run]
 	reason, taken := s.taken[p.ID.Seq]
+	index := c.log.last().Index + 1
 	switch {
 	case taken || p.ID.Seq < s.oldest:
 	case c.backlogged() || c.changing() || c.node.BasicStatus().LeadTransferee != 0:
@@ -198,13 +199,14 @@ func (c *Core) propose(p parked) bool {
 			return false
 		}
 		s.taken[p.ID.Seq] = reason
-	case c.secure(Point{Term: c.reign.term, Index: c.log.last().Index + 1}, p.Command):
-		dated := *p.Proposal
-		if c.redate != nil {
-			dated.Data = c.redate(p.Data)
-		}
-		if c.node.Propose(dated.encode()) != nil {
+	case c.secure(Point{Term: c.reign.term, Index: index}, p.Command):
+		entry := p.encode()
+		dated := c.date != nil && c.date(entry[idSize:])
+		if c.node.Propose(entry) != nil {
 			return false
+		}
+		if dated {
+			c.reign.dated.note(Point{Term: c.reign.term, Index: index}, c.now, c.state.Commit)
 		}
 		s.taken[p.ID.Seq] = ""
 		c.drain()

@@ -48,8 +48,9 @@ type Host interface {
 	Copy(from string)
 	// Fail ends a command that will not be seen in Apply, with a *RefusedError or ErrOutcomeLost.
 	Fail(id ID, err error)
-	// Confirm says that the state machine is current for all read rounds up to this one.
-	Confirm(round uint64)
+	// Confirm says that the state machine is current for all read rounds up to this one, but for what the
+	// leader had yet to commit.
+	Confirm(round uint64, unsaved Unsaved)
 }
 
 // Config is what a voter starts from.
@@ -64,9 +65,9 @@ type Config struct {
 	Checkpoint Checkpoint
 	// Log is all records on disk, merged.
 	Log Record
-	// Redate, unless it is nil, gives the bytes that a leader takes into its log for a command. They must need the same
-	// to be secured.
-	Redate func(data []byte) []byte
+	// Date, unless it is nil, may write the time into a command that a leader takes into its log, and reports whether it
+	// did. Reads are told of such commands while they are Unsaved.
+	Date   func(data []byte) bool
 	Random *rand.Rand
 	Logger *slog.Logger
 }
@@ -78,7 +79,7 @@ type Core struct {
 	host   Host
 	random *rand.Rand
 	logger *slog.Logger
-	redate func([]byte) []byte
+	date   func([]byte) bool
 	// run is random for each start. It keeps answers meant for an earlier process from being believed.
 	run uint64
 	now ticks
@@ -123,7 +124,7 @@ func New(config Config, host Host) *Core {
 	c := &Core{
 		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
-		redate: config.Redate, withheld: map[string][]*pb.Message{},
+		date: config.Date, withheld: map[string][]*pb.Message{},
 		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
 		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
 	}
@@ -202,6 +203,8 @@ func (c *Core) receive(from string, m Message) {
 			c.reign.heard[from], c.reign.fit[from] = c.now, m.Fit
 		}
 		c.receiveRaft(from, m.Raft)
+	case m.ReadAnswer != nil:
+		c.noteRead(*m.ReadAnswer)
 	case m.Forgot:
 		c.resetProgress(from)
 	case m.Lacking != 0 && c.reign != nil:
@@ -241,7 +244,7 @@ func (c *Core) receiveRaft(from string, m *pb.Message) {
 			c.reign.noteAnswer(m)
 		}
 		c.step(m)
-	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp, pb.MsgReadIndexResp:
+	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp:
 		c.step(m)
 	default: // no voter sends the other types
 	}
@@ -301,7 +304,9 @@ func (c *Core) drain() {
 		c.sendWithheld()
 		c.flush()
 		c.dispatch()
-		c.noteReads(ready.ReadStates)
+		for _, s := range ready.ReadStates {
+			c.noteRead(c.answerRead(s.RequestCtx, s.Index))
+		}
 	}
 }
 
@@ -341,7 +346,9 @@ func (c *Core) deliver(m *pb.Message) {
 	if c.reign != nil && m.GetTerm() == c.reign.term {
 		m = c.reign.withoutRepeats(m)
 	}
-	if known && !c.withhold(name, m) {
+	if known && m.GetType() == pb.MsgReadIndexResp {
+		c.send(name, Message{ReadAnswer: new(c.answerRead(m.Entries[0].Data, m.GetIndex()))})
+	} else if known && !c.withhold(name, m) {
 		c.send(name, Message{Raft: m})
 	}
 }

@@ -99,6 +99,7 @@ type reign struct {
 	vouchers    map[string]voucher
 	sessions    map[uint64]*session
 	parked      []parked
+	dated       datedEntries
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
 	// handovers has, by member, the changes that wait for data.

@@ -28,6 +28,8 @@ type Message struct {
 	Lacking  uint64    `cbor:",omitempty"`
 	Proposal *Proposal `cbor:",omitempty"`
 	Refusal  *Refusal  `cbor:",omitempty"`
+	// ReadAnswer takes the place of Raft's own answer to a read.
+	ReadAnswer *ReadAnswer `cbor:",omitempty"`
 	// Heir asks a leader to hand over to that voter.
 	Heir  string `cbor:",omitempty"`
 	Pulse *Pulse `cbor:",omitempty"`

@@ -2,8 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
-
-	"go.etcd.io/raft/v3"
+	"slices"
 )
 
 // reads shares one ReadIndex among all callers that arrive while the one before it is under way.
@@ -13,12 +12,60 @@ type reads struct {
 	inFlight                bool
 	askedAt                 ticks
 	// waiting are answered rounds whose index is not yet applied, oldest first.
-	waiting []answeredRead
+	waiting []ReadAnswer
 }
 
-type answeredRead struct{ round, index uint64 }
+// ReadAnswer is a leader's answer to a round of a run, once a majority has said that it still leads.
+type ReadAnswer struct {
+	_          struct{} `cbor:",toarray"`
+	Run, Round uint64
+	// Index was committed when the leader was asked.
+	Index   uint64
+	Unsaved Unsaved
+}
+
+// Unsaved names dated entries that a leader had logged beyond the index of its answer. Either may be zero. Each has been
+// applied, or never will be, once the state machine is not Before it.
+type Unsaved struct {
+	_ struct{} `cbor:",toarray"`
+	// Last is the last of them, and Overdue the last that had waited for overdueTicks.
+	Last, Overdue Point
+}
+
+// datedEntries has the last dated entry that a leader took in each tick. One that is committed may be left out, unless
+// it is the last of those.
+type datedEntries []datedEntry
+
+type datedEntry struct {
+	Point
+	at ticks
+}
+
+func (d *datedEntries) note(entry Point, now ticks, commit uint64) {
+	for len(*d) > 1 && (*d)[1].Index <= commit {
+		*d = (*d)[1:]
+	}
+	if n := len(*d); n > 0 && (*d)[n-1].at == now {
+		*d = (*d)[:n-1]
+	}
+	*d = append(*d, datedEntry{entry, now})
+}
+
+func (d datedEntries) after(index uint64, now ticks) (u Unsaved) {
+	for _, e := range slices.Backward(d) {
+		if e.Index <= index {
+			break
+		}
+		if u.Last = later(u.Last, e.Point); now-e.at >= overdueTicks {
+			u.Overdue = e.Point
+			break
+		}
+	}
+	return u
+}
 
 const (
+	overdueTicks    = 4
 	rereadTicks     = 6
 	maxWaitingReads = 1024
 )
@@ -53,20 +100,23 @@ func (c *Core) askRead() {
 	c.node.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, c.run), r.asked))
 }
 
-func (c *Core) noteReads(states []raft.ReadState) {
-	if len(states) == 0 {
-		return
+// answerRead completes Raft's answer to the request that askRead made.
+func (c *Core) answerRead(request []byte, index uint64) ReadAnswer {
+	a := ReadAnswer{Index: index, Unsaved: Unsaved{Last: c.log.last(), Overdue: c.log.last()}}
+	if len(request) == 16 {
+		a.Run, a.Round = binary.LittleEndian.Uint64(request), binary.LittleEndian.Uint64(request[8:])
 	}
+	if c.reign != nil {
+		a.Unsaved = c.reign.dated.after(index, c.now)
+	}
+	return a
+}
+
+func (c *Core) noteRead(a ReadAnswer) {
 	r := &c.reads
-	for _, s := range states {
-		if len(s.RequestCtx) != 16 || binary.LittleEndian.Uint64(s.RequestCtx) != c.run {
-			continue
-		}
-		if round := binary.LittleEndian.Uint64(s.RequestCtx[8:]); round > r.answered {
-			r.answered, r.inFlight = round, r.inFlight && round < r.asked
-			r.waiting = r.waiting[:min(len(r.waiting), maxWaitingReads)]
-			r.waiting = append(r.waiting, answeredRead{round: round, index: s.Index})
-		}
+	if a.Run == c.run && a.Round > r.answered {
+		r.answered, r.inFlight = a.Round, r.inFlight && a.Round < r.asked
+		r.waiting = append(r.waiting[:min(len(r.waiting), maxWaitingReads)], a)
 	}
 	c.confirmReads()
 	c.askRead()
@@ -74,8 +124,8 @@ func (c *Core) noteReads(states []raft.ReadState) {
 
 func (c *Core) confirmReads() {
 	r := &c.reads
-	for len(r.waiting) > 0 && r.waiting[0].index <= c.checkpoint.Applied.Index {
-		c.host.Confirm(r.waiting[0].round)
+	for len(r.waiting) > 0 && r.waiting[0].Index <= c.checkpoint.Applied.Index {
+		c.host.Confirm(r.waiting[0].Round, r.waiting[0].Unsaved)
 		r.waiting = r.waiting[1:]
 	}
 }

@@ -280,7 +280,7 @@ func (n *simNode) Copy(from string) {
 
 func (n *simNode) Fail(id ID, _ error) { delete(n.swaps, id) }
 
-func (n *simNode) Confirm(round uint64) {
+func (n *simNode) Confirm(round uint64, _ Unsaved) {
 	for _, earlier := range slices.Sorted(maps.Keys(n.reads)) {
 		if earlier > round {
 			return
@@ -327,7 +327,7 @@ func (n *simNode) read() *operation {
 	op, round := &operation{began: n.now, index: n.last}, n.core.NextRound()
 	n.operations, n.reads[round] = append(n.operations, op), append(n.reads[round], op)
 	if n.bug == "a leader reads alone" && n.core.reign != nil && n.machine.Applied == n.core.log.last() {
-		n.Confirm(round)
+		n.Confirm(round, Unsaved{})
 		return op
 	}
 	n.core.Read()

@@ -22,7 +22,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 	if err := need.AwaitLog(ctx, f.hurryLog); err != nil {
 		return nil, err
 	}
-	need, err := f.landings.Await(ctx, need, f.StillLanding)
+	need, err := f.landings.Await(ctx, need, f.AwaitLanding)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,9 @@ func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, e
 		return f.view(), nil
 	}
 	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
-		if err := f.await(ctx, repo.Need{Latest: true}); err != nil {
+		ctx, cancel := drain.WithTimeout(ctx, maxReadWait)
+		defer cancel()
+		if _, err := f.awaitSettled(ctx); err != nil {
 			return nil, err
 		}
 		return f.view(), nil
@@ -106,8 +108,8 @@ func (f *Follower) await(ctx context.Context, need repo.Need) error {
 	ctx, cancel := drain.WithTimeout(ctx, maxReadWait)
 	defer cancel()
 	if need.Latest {
-		if _, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Settled }); err != nil {
-			return fmt.Errorf("%w: %s got no new proof from the primary: %w", repo.ErrStale, f.opts.Self.Name, err)
+		if err := f.awaitLatest(ctx); err != nil {
+			return err
 		}
 	}
 	if err := f.store.Await(ctx, need.MinPosition); err != nil {
@@ -115,6 +117,28 @@ func (f *Follower) await(ctx context.Context, need repo.Need) error {
 			repo.ErrStale, f.opts.Self.Name, f.store.Head().Position, need.MinPosition, err)
 	}
 	return nil
+}
+
+// awaitLatest needs a second proof if the first lacks a write that the leader had taken.
+func (f *Follower) awaitLatest(ctx context.Context) error {
+	pending, err := f.awaitSettled(ctx)
+	if err != nil || !pending {
+		return err
+	}
+	if err := f.landings.Ask(ctx, f.AwaitLanding); err != nil {
+		return err
+	}
+	_, err = f.awaitSettled(ctx)
+	return err
+}
+
+// awaitSettled returns once the node has applied a new proof, and gives its Pending.
+func (f *Follower) awaitSettled(ctx context.Context) (pending bool, _ error) {
+	proved, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Settled })
+	if err != nil {
+		return false, fmt.Errorf("%w: %s got no new proof from the primary: %w", repo.ErrStale, f.opts.Self.Name, err)
+	}
+	return proved.SettledPending, nil
 }
 
 func markUnproven(view repo.View) repo.View {

@@ -129,7 +129,7 @@ func TestAReadOfThePastAsksAgainThroughANewParent(t *testing.T) {
 	swallowed, answer := make(chan struct{}), make(chan error, 1)
 	o.swallowsNext.Store(&swallowed)
 	go func() {
-		_, err := leaf.StillLanding(t.Context())
+		_, err := leaf.AwaitLanding(t.Context())
 		answer <- err
 	}()
 	<-swallowed
@@ -246,4 +246,19 @@ func TestReadWaitsForAMinimumPosition(t *testing.T) {
 	}()
 	o.create("b", 5)
 	require.NoError(t, <-read)
+}
+
+func TestOnlyAReadOfTheLatestPositionWaitsForAWriteThatIsStillLanding(t *testing.T) {
+	o := newOrigin(t)
+	o.stillLanding.Store(true)
+	leaf := o.start("leaf", status.Replica, o.start("relay", status.Relay, o.address).address)
+	leaf.requireCurrent()
+	_, err := leaf.Read(t.Context(), repo.Need{Latest: true})
+	require.ErrorContains(t, err, "still saving")
+	for _, need := range []repo.Need{{}, {MaxStaleness: 1}, {Latest: true}} {
+		o.stillLanding.Store(!need.Latest)
+		view, err := leaf.Read(t.Context(), need)
+		require.NoError(t, err)
+		view.Release()
+	}
 }

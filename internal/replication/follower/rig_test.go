@@ -92,19 +92,21 @@ func (o *origin) Route() (protocol.Route, <-chan struct{}) {
 	return o.route, o.changed
 }
 
-func (o *origin) Prove(context.Context) (reflog.Mark, error) { return o.store.Head().Mark, nil }
+func (o *origin) Answer(_ context.Context, ask protocol.Ask) (protocol.Proof, error) {
+	return protocol.Proof{Ask: ask, Head: o.store.Head().Mark, Pending: o.stillLanding.Load()}, nil
+}
 
 func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
 }
 
-func (o *origin) StillLanding(ctx context.Context) (bool, error) {
+func (o *origin) AwaitLanding(ctx context.Context) (repo.Landing, error) {
 	if swallowed := o.swallowsNext.Swap(nil); swallowed != nil {
 		close(*swallowed)
 		<-ctx.Done()
-		return false, ctx.Err()
+		return repo.Landing{}, ctx.Err()
 	}
-	return o.stillLanding.Load(), nil
+	return repo.Landing{UnixMicro: time.Now().UnixMicro(), Pending: o.stillLanding.Load()}, nil
 }
 
 func (o *origin) Join(context.Context, protocol.Join) (uint64, error) {

@@ -95,11 +95,11 @@ func (s *sender) receive(ctx context.Context) error {
 }
 
 func (s *sender) prove(ctx context.Context, ask protocol.Ask) error {
-	head, err := s.source.Prove(ctx)
+	proof, err := s.source.Answer(ctx, ask)
 	if err != nil {
 		return err
 	}
-	return peer.SendValue(s.conn, kindProof, protocol.Proof{Ask: ask, Head: head})
+	return peer.SendValue(s.conn, kindProof, proof)
 }
 
 // send pushes entries as they are applied, and offers in between.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -47,8 +48,8 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 		route, _ := source.Route()
 		return peer.Sign(server.Credentials(), rulesMethod.Name, route.Rules)
 	})
-	landingMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call landingCall) (bool, error) {
-		return source.StillLanding(withHops(ctx, call.Hops))
+	landingMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call landingCall) (repo.Landing, error) {
+		return source.AwaitLanding(withHops(ctx, call.Hops))
 	})
 	clusterMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call clusterCall) (status.Cluster, error) {
 		return source.Cluster(withHops(ctx, call.Hops))

@@ -8,7 +8,7 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -18,16 +18,16 @@ import (
 type Source interface {
 	// Route returns the present route, and a channel that is closed when it changes.
 	Route() (protocol.Route, <-chan struct{})
-	// Prove returns the head that the leader had at some moment after the call began. Concurrent calls share the work.
-	Prove(ctx context.Context) (reflog.Mark, error)
+	// Answer proves a head that the leader had at some moment after the call began. Concurrent calls share the work.
+	Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error)
 	// Report passes reports on. It does not block, and may lose them.
 	Report(reports []protocol.Report)
 	// Join asks the leader for a start number. If the leader refuses, the error wraps one of protocol.JoinRefusals.
 	Join(ctx context.Context, join protocol.Join) (uint64, error)
 	// Cluster returns the leader's picture of the cluster.
 	Cluster(ctx context.Context) (status.Cluster, error)
-	// StillLanding has the leader wait a while for the writes that it has taken, and reports whether one is left.
-	StillLanding(ctx context.Context) (bool, error)
+	// AwaitLanding has a primary wait a while for the writes that the leader has taken.
+	AwaitLanding(ctx context.Context) (repo.Landing, error)
 }
 
 // A Follower is the Source of the nodes below it.
@@ -40,10 +40,10 @@ func (f *Follower) Route() (protocol.Route, <-chan struct{}) {
 	return f.route, f.routeChanged.Next()
 }
 
-// Prove returns the answer to an ask that this node made after the call began.
-func (f *Follower) Prove(ctx context.Context) (reflog.Mark, error) {
+// Answer passes on the answer to an ask that this node made after the call began.
+func (f *Follower) Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error) {
 	freshness, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Answered })
-	return freshness.Head, err
+	return protocol.Proof{Ask: ask, Head: freshness.Head, Pending: freshness.AnswerPending}, err
 }
 
 // awaitProof asks for a new proof, and waits until the ticket that reached picks from the node's freshness covers it.
@@ -76,8 +76,8 @@ func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
 	return askUp(ctx, f, clusterMethod)
 }
 
-// StillLanding passes the question up.
-func (f *Follower) StillLanding(ctx context.Context) (bool, error) {
+// AwaitLanding passes the question up.
+func (f *Follower) AwaitLanding(ctx context.Context) (repo.Landing, error) {
 	return askUp(ctx, f, landingMethod)
 }
 

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -45,7 +46,7 @@ var (
 	rulesMethod = peer.Method[rulesCall, signedRules]{
 		Name: "rules", Servers: peer.Distributors, Callers: followService.Callers,
 	}
-	landingMethod = peer.Method[landingCall, bool]{
+	landingMethod = peer.Method[landingCall, repo.Landing]{
 		Name: "landing", Servers: peer.Distributors, Callers: followService.Callers,
 	}
 	clusterMethod = peer.Method[clusterCall, status.Cluster]{

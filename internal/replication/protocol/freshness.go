@@ -34,6 +34,8 @@ type Freshness struct {
 	// Settled is zero while the node must answer no read.
 	Settled   Ticket
 	CurrentAt time.Duration
+	// AnswerPending and SettledPending are the Proof.Pending of those two answers.
+	AnswerPending, SettledPending bool
 }
 
 // Within reports whether the node was provably current no longer than bound ago.
@@ -88,7 +90,7 @@ func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 		return
 	}
 	state.Answered, state.Head, state.waitingSince = Ticket(proof.Ask.ID), proof.Head, now
-	f.lapse.contactAt = now
+	state.AnswerPending, f.lapse.contactAt = proof.Pending, now
 	// Earlier proofs of a higher position are dropped. This one is both newer and easier to reach, and they may be of a
 	// history that never arrives.
 	state.unsettled = slices.DeleteFunc(state.unsettled, func(earlier Proof) bool {
@@ -107,6 +109,7 @@ func (f *Follower) settleProofs() (settled bool) {
 		state.unsettled = state.unsettled[1:]
 		if hash, known := f.host.HashAt(proof.Head.Position); known && hash == proof.Head.Hash {
 			state.Settled, state.CurrentAt, settled = Ticket(proof.Ask.ID), proof.Ask.At, true
+			state.SettledPending = proof.Pending
 		} else if !known {
 			state.wanted = true // a snapshot jumped over it
 		}

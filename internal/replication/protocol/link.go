@@ -43,6 +43,8 @@ type Ask struct {
 type Proof struct {
 	Ask  Ask
 	Head reflog.Mark
+	// Pending says that Head may lack a write that the leader had taken by then, and was still saving.
+	Pending bool `cbor:",omitempty"`
 }
 
 // Offer is an upstream's heartbeat. It is all that a follower hears from an upstream that is not a feed.

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -142,6 +143,9 @@ func numbered(err error) *mysql.SQLError {
 }
 
 func numberOf(err error) (number int, state string) {
+	if errors.Is(err, reflog.ErrVoidLocks) {
+		return mysql.EROptionPreventsStatement, mysql.SSUnknownSQLState
+	}
 	cast := sql.CastSQLError(err)
 	if cast.Num != mysql.ERUnknownError {
 		return cast.Num, cast.State

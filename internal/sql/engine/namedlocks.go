@@ -115,12 +115,12 @@ func (l *namedLocks) enterTenure() error {
 	return nil
 }
 
-// MayLand stops the write of a holder whose node has yet to hear that it lost its place.
-func (r rules) MayLand(ctx context.Context) error {
+// Tenure has the log refuse the write of a holder whose node has yet to hear that it lost its place.
+func (r rules) Tenure() uint64 {
 	if l := &r.s.namedLocks; l.holder.HoldsAny() {
-		return l.confirmTenure(ctx)
+		return l.all.Number
 	}
-	return nil
+	return 0
 }
 
 func notCoordinator(cause error) error {
@@ -155,8 +155,9 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		}
 		if freed == nil {
 			// What follows must see the work of the last holder, whose last write may still be on its way.
+			// One at an earlier process or in an earlier tenure has been fenced off since lockName's read.
 			s := sessionOf(ctx)
-			if err := l.awaitLastHolder(ctx, s.engine.repo); err != nil {
+			if err := s.engine.repo.Settle(ctx, vcs.AllDoubts); err != nil {
 				l.all.Release(name)
 				return nil, err
 			}
@@ -176,17 +177,6 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 			return nil, ctx.Err()
 		}
 	}
-}
-
-// awaitLastHolder also covers a holder at the last process, or at another node, whose write the leader has logged.
-func (l *namedLocks) awaitLastHolder(ctx context.Context, r *vcs.Repo) error {
-	if !l.all.Fenced.Load() {
-		if err := l.node.Sequencer().Fence(ctx); err != nil { // whose own outcome is of no concern
-			return fmt.Errorf("%w: a write of the last holder may still land: %s", repo.ErrStale, err.Error())
-		}
-		l.all.Fenced.Store(true)
-	}
-	return r.Settle(ctx, vcs.AllDoubts)
 }
 
 func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {

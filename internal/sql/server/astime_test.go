@@ -8,11 +8,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 // moment gives a time, as SQL, that lies between the writes before and after it.
@@ -116,7 +118,7 @@ func TestALoneAsOfWaitsUntilTheNodeHasReachedItsTime(t *testing.T) {
 type saving struct{ repo.Node }
 
 func (n saving) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	still := func(context.Context) (bool, error) { return true, nil }
+	still := func(context.Context) (repo.Landing, error) { return repo.Landing{Pending: true}, nil }
 	if _, err := new(repo.Landings).Await(ctx, need, still); err != nil {
 		return nil, err
 	}
@@ -139,12 +141,12 @@ type leaderless struct {
 func (n leaderless) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	need, err := n.landings.Await(asking, need, func(context.Context) (bool, error) {
+	need, err := n.landings.Await(asking, need, func(context.Context) (repo.Landing, error) {
 		if !n.cut.Load() {
-			return false, nil
+			return repo.Landing{UnixMicro: time.Now().UnixMicro()}, nil
 		}
 		giveUp()
-		return false, repo.ErrUnavailable
+		return repo.Landing{}, repo.ErrUnavailable
 	})
 	if err != nil || need.Latest && n.cut.Load() {
 		return nil, cmp.Or(err, repo.ErrStale)
@@ -232,4 +234,22 @@ func TestEntriesThatWereFilledInAfterAResyncAreUsedAndHideNoJump(t *testing.T) {
 	c.expect("SELECT position, kind FROM relaychain_log ORDER BY position", strings.Join(falling, "; "))
 	c.expect("SELECT id FROM `db/"+hash+"`.t", "2")
 	c.expect("SELECT id FROM t AS OF "+within, "1; 2")
+}
+
+func TestAsOfATimeIsRefusedWhereAWrongClockLeftTheLogOutOfOrder(t *testing.T) {
+	for _, skew := range []time.Duration{40 * time.Second, -40 * time.Second, time.Hour, -time.Hour} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		before := c.moment()
+		node.SetFaults(repotest.Faults{Skew: skew})
+		c.must("DELETE FROM t WHERE id = 2")
+		node.SetFaults(repotest.Faults{})
+		after := c.moment()
+		c.must("DELETE FROM t")
+		c.refused("SELECT id FROM t AS OF "+before, 1049, "clock was wrong")
+		c.refused("SELECT id FROM t AS OF "+after, 1049, "clock was wrong")
+		if skew < 0 {
+			c.expect("SELECT COUNT(*) FROM t AS OF "+c.moment(), "0")
+		}
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -72,12 +71,11 @@ func TestALookAfterALostConnectionIsFinalOnceThatIsKilled(t *testing.T) {
 	id, outcome := writer.ask("SELECT CONNECTION_ID()"), make(chan string)
 	go func() { outcome <- writer.ask(debit) }()
 	<-submitted
-	early := looker.ask(look)
+	looker.expect(look, "10") // the statement is still running
 	time.AfterFunc(200*time.Millisecond, func() { close(givenUp) })
 	looker.must("KILL " + id)
 	looker.expect(look, "9")
 	<-outcome
-	knownbug.Open(t, "look-after-lost-connection", func(t require.TestingT) { require.NotEqual(t, "10", early) })
 }
 
 func TestAConnectionCanKillItself(t *testing.T) {
@@ -109,13 +107,13 @@ func (l slowLink) AskLeader(
 	if !l.asked.Swap(true) {
 		l.delayed <- q
 		<-ctx.Done()
-		return repo.Answer{}, &repo.UnansweredError{Term: 1, Cause: io.EOF}
+		return repo.Answer{}, &repo.UnansweredError{Cause: io.EOF}
 	}
 	if ctx.Err() != nil {
 		return repo.Answer{}, repo.ErrNotAsked
 	}
 	body, _ := (*l.answer)(ctx, q, stage)
-	return repo.Answer{Body: body, Term: 1, End: func() {}}, nil
+	return repo.Answer{Body: body, End: func() {}}, nil
 }
 
 // brokenLink is a slowLink whose connection breaks while the first question is on its way.
@@ -126,7 +124,7 @@ func (l brokenLink) AskLeader(
 ) (repo.Answer, error) {
 	if !l.asked.Swap(true) {
 		l.delayed <- q
-		return repo.Answer{}, &repo.UnansweredError{Term: 1, Cause: io.EOF}
+		return repo.Answer{}, &repo.UnansweredError{Cause: io.EOF}
 	}
 	return l.slowLink.AskLeader(ctx, q, stage, moves...)
 }

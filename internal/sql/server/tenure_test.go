@@ -1,53 +1,22 @@
 package server
 
 import (
-	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
-// tenuredNode is a voter whose place as the first changes when a test says so.
-type tenuredNode struct {
-	hookedNode
-	tenure  *atomic.Uint64
-	deposed *atomic.Bool
-}
-
-type tenuredSequencer struct {
-	repo.Sequencer
-	tenure *atomic.Uint64
-}
-
-func (s tenuredSequencer) Tenure() uint64 { return s.tenure.Load() }
-
-func (n tenuredNode) Sequencer() repo.Sequencer {
-	return tenuredSequencer{n.Node.Sequencer(), n.tenure}
-}
-
-func (n tenuredNode) Coordinates() error {
-	if n.deposed.Load() {
-		return errors.New("connect to another")
-	}
-	return nil
-}
-
-func newTenuredNode(t *testing.T) tenuredNode {
-	return tenuredNode{newHookedNode(t), new(atomic.Uint64), new(atomic.Bool)}
-}
-
 func TestALockStaysVoidWhenItsNodeIsFirstAgain(t *testing.T) {
-	node := newTenuredNode(t)
+	node := newNode(t)
 	server := serve(t, Options{Node: node})
 	old, next := server.withTable(), server.connect("db")
 	old.expect("SELECT GET_LOCK('job', 0)", "1")
-	node.tenure.Add(1)
+	node.EndTenure()
 	old.refused("DELETE FROM t", 1290, "void")
 	next.expect("SELECT GET_LOCK('job', 0)", "1")
 	old.expect("SELECT RELEASE_LOCK('job')", "0")
@@ -56,35 +25,14 @@ func TestALockStaysVoidWhenItsNodeIsFirstAgain(t *testing.T) {
 }
 
 func TestAHolderCannotCommitAtAVoterThatIsBehindOnItsDeposal(t *testing.T) {
-	node := newTenuredNode(t)
-	c := serve(t, Options{Node: node}).withTable()
-	c.must("SELECT GET_LOCK('job', 0)", "BEGIN", "DELETE FROM t")
-	node.onRead(func(context.Context) error { node.deposed.Store(true); return nil })
-	c.refused("COMMIT", 1290, "void")
-	c.expect("SELECT COUNT(*) FROM t", "2")
-}
-
-func TestTheFirstLockOfATenureWaitsForTheLoggedWritesOfEarlierHolders(t *testing.T) {
-	const take, look = "SELECT GET_LOCK('job', 0)", "SELECT v FROM t WHERE id = 1"
-	log := newNode(t)
-	node := newTenuredNode(t)
-	node.Node = log
-	elsewhere, c := serve(t, Options{Node: log}).withTable(), serve(t, Options{Node: node}).connect("db")
-	log.SetFaults(repotest.Faults{Fence: func() error { return repo.ErrUnknownOutcome }})
-	c.refused(take, 1297, "may still land")
-	c.expect("SELECT IS_FREE_LOCK('job')", "1")
-
-	log.SetFaults(repotest.Faults{Fence: func() error {
-		elsewhere.ask("UPDATE t SET v = v + 1 WHERE id = 1")
-		return nil
-	}})
-	for _, want := range []string{"11", "12"} {
-		for range 2 { // of which only the first needs a fence
-			c.expect(take, "1")
-			c.expect(look, want)
-			c.must("SELECT RELEASE_LOCK('job')")
-		}
-		node.tenure.Add(1)
+	for _, write := range []string{"DELETE FROM t", "CALL dolt_branch('b')", "CALL dolt_commit('--amend', '-m', 'x')"} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must("SELECT GET_LOCK('job', 0)")
+		before := c.ask("SELECT MAX(position) FROM relaychain_log")
+		node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error { node.EndTenure(); return nil }})
+		c.refused(write, 1290, "void")
+		c.expect("SELECT MAX(position) FROM relaychain_log", before)
 	}
 }
 
@@ -101,7 +49,8 @@ func TestAWriteThatTheLeaderGetsAfterARestartDoesNotLandUnderTheNextHolder(t *te
 	go func() { outcome <- holder.ask("UPDATE t SET v = 11 WHERE id = 1") }()
 	late := <-link.delayed
 
-	next := serve(t, Options{Node: node}).connect("db") // which knows as little of that write as after a restart
+	node.ReplaceRun()
+	next := serve(t, Options{Node: node}).connect("db")
 	next.expect("SELECT GET_LOCK('job', 0)", "1")
 	next.expect("SELECT v FROM t WHERE id = 1", "10")
 	stage, err := node.NewStage()
@@ -111,5 +60,5 @@ func TestAWriteThatTheLeaderGetsAfterARestartDoesNotLandUnderTheNextHolder(t *te
 	after := next.ask("SELECT v FROM t WHERE id = 1")
 	before.connect("db").must("KILL QUERY " + id)
 	<-outcome
-	knownbug.Open(t, "lock-holders-write-outlives-restart", func(t require.TestingT) { require.Equal(t, "10", after) })
+	require.Equal(t, "10", after)
 }

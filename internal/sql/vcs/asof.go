@@ -14,8 +14,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// landingTime is how long after its time an entry has usually landed. The leader dates it as it takes it into its log.
-const landingTime = 200 * time.Millisecond
+// copyWindow is how soon after a commit was made on one branch another is taken to have been given it from there.
+const copyWindow = time.Minute
 
 // ErrBeforeTime refuses an AS OF that a new transaction could answer, since the node has now reached that time.
 var ErrBeforeTime = fmt.Errorf("%w: the transaction reads a position from before", repo.ErrStale)
@@ -60,6 +60,11 @@ func (p past) unknown(reason string) error {
 // held finds the branch's first change after the time, and returns the commit that it held until then. If the branch
 // was created later, it returns the earliest commit that the log knows of it, and false.
 func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
+	if err := p.repo.timeline.Check(ctx, p.view, p.when); errors.Is(err, repo.ErrClocksDisagreed) {
+		return chunk.Addr{}, false, p.unknown(err.Error())
+	} else if err != nil {
+		return chunk.Addr{}, false, err
+	}
 	start, covered, err := repo.LogBefore(p.view, p.when)
 	if err != nil {
 		return chunk.Addr{}, false, err
@@ -72,7 +77,7 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 		covered = true
 	}
 	// The entries before the log's start may be out of order, so the node first fills in those that it can.
-	if covered && p.when.Sub(p.view.PrunedUntil()).Abs() < repo.MaxDisorder && start == p.view.OldestEvent() {
+	if covered && p.when.Sub(p.view.PrunedUntil()).Abs() < time.Minute && start == p.view.OldestEvent() {
 		if err := p.unlessFilling(ctx, nil); err != nil {
 			return chunk.Addr{}, false, err
 		}
@@ -100,11 +105,11 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 			skipped := p.unknown("a resync skipped this node's log around that time")
 			return chunk.Addr{}, false, p.unlessFilling(ctx, skipped)
 		}
-		passed = passed || event.Time.Sub(p.when) > landingTime
+		passed = passed || event.Time.Sub(p.when) > repo.LandingTime
 		for _, c := range event.Changes {
 			switch {
 			case c.Ref != p.branch.Ref:
-				if event.Time.Sub(p.when) < repo.MaxDisorder {
+				if event.Time.Sub(p.when) < copyWindow {
 					elsewhere[c.New] = true
 				}
 			case c.Kind != reflog.Create && c.Incarnation != p.branch.Incarnation:
@@ -133,18 +138,18 @@ func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
 func (p past) checkReached(ctx context.Context) error {
 	// The client's clock may be a little ahead.
 	if time.Until(p.when) > time.Second {
-		return p.unknown("that time is in the future")
+		return p.unknown("that time is in the future, by this node's clock")
 	}
-	if wait := time.Until(p.when) + landingTime; wait > 0 && !parallel.Sleep(ctx, wait) {
+	if wait := time.Until(p.when) + repo.LandingTime; wait > 0 && !parallel.Sleep(ctx, wait) {
 		return ctx.Err()
 	}
 	// Any proof from after that will do, so an old time needs no new one.
-	need := repo.Need{MaxStaleness: time.Since(p.when) - landingTime}
+	need := repo.Need{MaxStaleness: time.Since(p.when) - repo.LandingTime}
 	if need.MaxStaleness < 2*time.Second {
 		need = repo.Need{Latest: true}
 	}
 	// A write from before the time may still be on its way to a majority's disks, however long ago that was.
-	need.TakenBy = p.when.Add(landingTime)
+	need.TakenBy = p.when.Add(repo.LandingTime)
 	latest, err := p.repo.node.Read(ctx, need)
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))
 	}
 	d.Adoption = adopted
-	if err := cmp.Or(t.confirmEarly(ctx), t.owner.MayLand(ctx)); err != nil {
+	if err := t.confirmEarly(ctx); err != nil {
 		return Outcome{}, err
 	}
 	landed, err := t.land(ctx, c, d)
@@ -91,7 +91,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 }
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
-	if err := cmp.Or(t.confirmEarly(ctx), t.owner.MayLand(ctx)); err != nil {
+	if err := t.confirmEarly(ctx); err != nil {
 		return 0, err
 	}
 	_, _ = rand.Read(p.Request[:])
@@ -99,7 +99,7 @@ func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, e
 	if err != nil {
 		return 0, err
 	}
-	p.Author = rights.Author
+	p.Author, p.Fencing.Tenure = rights.Author, t.owner.Tenure()
 	position, err := t.repo.node.Submit(ctx, p, t.stage.Stage)
 	t.repo.doubts.note(err)
 	if err == nil {

@@ -2,6 +2,7 @@ package vcs
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -18,8 +19,11 @@ import (
 type draft struct {
 	Request reflog.RequestID
 	Author  reflog.Author
-	Ref     reflog.Ref
-	Branch  string
+	Fencing reflog.Fencing
+	// Locks goes into the entry, for the drafts that are replayed over it.
+	Locks  table.LockMark
+	Ref    reflog.Ref
+	Branch string
 	// Read is the branch as the transaction found it, at Position or before.
 	Read     reflog.State
 	Position reflog.Position
@@ -44,7 +48,7 @@ type draft struct {
 
 // landing is where a draft ended up.
 type landing struct {
-	// The branch moved from Before to Head. A leader of an earlier release leaves Before zero.
+	// The branch moved from Before to Head.
 	Before, Head chunk.Addr
 	Position     reflog.Position
 }
@@ -55,8 +59,11 @@ type branchHead struct {
 }
 
 func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
+	var request reflog.RequestID
+	_, _ = rand.Read(request[:]) // it never fails
 	return draft{
-		Request: newRequestID(c.Root.Locks()), Exposure: c.Root.Exposure(), ExposedAfter: c.view.Head().Position,
+		Request: request, Fencing: reflog.Fencing{Tenure: t.owner.Tenure()},
+		Locks: c.Root.Locks(), Exposure: c.Root.Exposure(), ExposedAfter: c.view.Head().Position,
 		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State,
 		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),
 		stage: t.stage, chunks: chunk.Either(t.stage, chunk.Either(c.view, t.view)),
@@ -77,6 +84,7 @@ func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
 	move := reflog.Update{Name: d.Ref.Name, Expect: from, Target: to}
 	return &reflog.Proposal{
 		Request: d.Request, Author: d.Author, Database: d.Ref.Database, Updates: []reflog.Update{move},
+		Locks: uint64(d.Locks), Fencing: d.Fencing,
 	}
 }
 

@@ -7,13 +7,10 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -23,21 +20,11 @@ import (
 // A voter asks the leader to land a draft, to hold a branch's turn, or to draw AUTO_INCREMENT values. This file has
 // both the voter's side and the leader's.
 
-const (
-	// outcomePatience is how long a voter looks for the outcome of a draft that the leader did not answer for.
-	outcomePatience = 10 * time.Second
-	outcomePoll     = 10 * time.Millisecond
-	voidRetry       = 100 * time.Millisecond
-)
-
 // request has at most one of its pointers set.
 type request struct {
-	// Ticket goes with Land. Void asks that the requests up to one be settled.
-	Ticket ticket       `cbor:",omitzero"`
-	Void   *ticket      `cbor:",omitempty"`
-	Land   *draft       `cbor:",omitempty"`
-	Hold   *reflog.Ref  `cbor:",omitempty"`
-	Draw   *drawRequest `cbor:",omitempty"`
+	Land *draft       `cbor:",omitempty"`
+	Hold *reflog.Ref  `cbor:",omitempty"`
+	Draw *drawRequest `cbor:",omitempty"`
 }
 
 // response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself,
@@ -48,8 +35,6 @@ type response struct {
 	Unknown bool              `cbor:",omitempty"`
 	HeldAt  *reflog.Position  `cbor:",omitempty"`
 	Drawn   *uint64           `cbor:",omitempty"`
-	// VoidedAt is a position after which none of the requests that were to be settled can land.
-	VoidedAt *reflog.Position `cbor:",omitempty"`
 }
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
@@ -59,16 +44,18 @@ var (
 )
 
 // forward tries once to land a draft through the leader's queue. It may fail as enqueue does, or with repo.ErrNotAsked.
-func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
-	own := r.doubts.newTicket()
-	body, err := encoding.Marshal(request{Land: &d, Ticket: own})
+func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
+	if d.Fencing.Ticket, err = r.sequencer.NewTicket(ctx); err != nil {
+		return landing{}, err
+	}
+	body, err := encoding.Marshal(request{Land: &d})
 	if err != nil {
 		return landing{}, err
 	}
 	edits := reflog.Update{Expect: reflog.State{Target: d.Base}, Target: d.Root}
 	answer, err := r.sequencer.AskLeader(ctx, repo.Question{Position: d.Position, Body: body}, d.stage.Stage, edits)
 	if unanswered, ok := errors.AsType[*repo.UnansweredError](err); ok {
-		return r.findOutcome(ctx, d, own, unanswered)
+		return r.findOutcome(ctx, d, unanswered)
 	} else if err != nil {
 		return landing{}, err
 	}
@@ -76,8 +63,7 @@ func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
 	var said response
 	switch err := decoding.Unmarshal(answer.Body, &said); {
 	case err != nil || said.Unknown:
-		unsure := &repo.UnansweredError{Term: answer.Term, Cause: errors.New("it could not tell")}
-		return r.findOutcome(ctx, d, own, unsure)
+		return r.findOutcome(ctx, d, &repo.UnansweredError{Cause: errors.New("it could not tell")})
 	case said.Landed != nil:
 		return *said.Landed, nil
 	case said.Clash != nil:
@@ -86,58 +72,36 @@ func (r *Repo) forward(ctx context.Context, d draft) (landing, error) {
 	return landing{}, errMustHold
 }
 
-// findOutcome looks for a draft's entry in the log. If there is none once the leader has voided the request, or its term
-// has ended, there never will be.
-func (r *Repo) findOutcome(
-	ctx context.Context, d draft, own ticket, unanswered *repo.UnansweredError,
-) (landing, error) {
-	r.doubts.noteUnanswered(own, unanswered.Term)
-	var voided atomic.Bool
-	var voiding sync.WaitGroup
-	defer voiding.Wait()
-	looking, stop := context.WithTimeout(ctx, outcomePatience)
-	defer stop()
-	voiding.Go(func() {
-		for !r.void(looking, requests{own.Number, unanswered.Term}) {
-			if !parallel.Sleep(looking, voidRetry) {
-				return
-			}
-		}
-		voided.Store(true)
-	})
-	for ; looking.Err() == nil; time.Sleep(outcomePoll) {
-		over := voided.Load() || r.sequencer.TermOver(unanswered.Term)
-		landed, searched, whole := r.searchLog(ctx, d)
-		switch {
-		case landed.Position != 0:
-			return landed, nil
-		case !whole:
-			return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
-		case over:
-			return landing{}, errOvertaken
-		}
-		d.Position = searched
+// findOutcome looks for a draft's entry in the log. If there is none once its ticket is void, there never will be.
+func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.UnansweredError) (landing, error) {
+	r.sequencer.Abandon(d.Fencing.Ticket)
+	void := r.sequencer.Fence(ctx) == nil
+	switch landed, whole := r.searchLog(ctx, d); {
+	case landed.Position != 0:
+		return landed, nil
+	case void && whole:
+		return landing{}, errOvertaken
 	}
 	return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
 }
 
 // searchLog reads the entries after the draft's position. whole is false if this voter lacks some of them.
-func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, searched reflog.Position, whole bool) {
+func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, whole bool) {
 	view, err := r.sequencer.Applied(ctx, 0)
 	if err != nil {
-		return landing{}, 0, false
+		return landing{}, false
 	}
 	defer view.Release()
 	for event, err := range view.Events(d.Position) {
 		if err != nil || event.Resync {
-			return landing{}, 0, false
+			return landing{}, false
 		}
 		if event.Request == d.Request {
 			move := event.Changes[0]
-			return landing{Before: move.Old, Head: move.New, Position: event.Position}, event.Position, true
+			return landing{Before: move.Old, Head: move.New, Position: event.Position}, true
 		}
 	}
-	return landing{}, view.Head().Position, true
+	return landing{}, true
 }
 
 // askLeader is for requests that do no harm if their answer is lost. The response is then empty.
@@ -171,7 +135,7 @@ func (r *Repo) holdAtLeader(ctx context.Context, ref reflog.Ref) (_ heldTurn, gi
 func (r *Repo) reachesAnotherLeader(ctx context.Context) bool {
 	_, answer := r.askLeader(ctx, request{}, 0)
 	answer.End()
-	return answer.Term != 0
+	return answer.Lost != nil
 }
 
 // drawAtLeader takes AUTO_INCREMENT values from the leader's supply, for a transaction at a position.
@@ -198,12 +162,7 @@ func (r *Repo) answer(ctx context.Context, q repo.Question, stage repo.Stage) (b
 	switch err := decoding.Unmarshal(q.Body, &asked); {
 	case err != nil:
 	case asked.Land != nil:
-		if done := r.guests.admit(asked.Ticket); done != nil {
-			defer done()
-			said = r.landForwarded(ctx, *asked.Land, stage)
-		}
-	case asked.Void != nil:
-		said = r.voidHere(ctx, *asked.Void)
+		said = r.landForwarded(ctx, *asked.Land, stage)
 	case asked.Draw != nil:
 		said = r.drawForwarded(ctx, *asked.Draw)
 	case asked.Hold != nil:

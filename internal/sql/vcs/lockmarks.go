@@ -1,8 +1,6 @@
 package vcs
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -10,31 +8,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
-
-// A commit's table.LockMark travels in its entry's request ID, which every release passes on unread:
-//
-//	without locks: random(16)
-//	with locks:    "LK" mark(6) random(8)
-//
-// A random ID that begins so is no more than a false match of the filter.
-const lockedRequest = 'L'<<8 | 'K'
-
-func newRequestID(locks table.LockMark) (id reflog.RequestID) {
-	_, _ = rand.Read(id[:])
-	if locks != 0 {
-		binary.BigEndian.PutUint64(id[:], lockedRequest<<table.LockMarkBits|uint64(locks))
-	} else if locksOf(id) != 0 {
-		id[0] = 0
-	}
-	return id
-}
-
-func locksOf(id reflog.RequestID) table.LockMark {
-	if head := binary.BigEndian.Uint64(id[:]); head>>table.LockMarkBits == lockedRequest {
-		return table.LockMark(head % (1 << table.LockMarkBits))
-	}
-	return 0
-}
 
 // meetLocks precedes a replay on the head in view. If a commit since the last one had locked a row that the draft
 // writes, or the log no longer says, the draft's exposed reads join its footprint.
@@ -45,7 +18,7 @@ func (d *draft) meetLocks(view repo.View) {
 	onBranch := func(c reflog.Change) bool { return c.Ref == d.Ref }
 	for event, err := range view.Events(d.ExposedAfter) {
 		if err != nil || event.Resync ||
-			d.Exposure.Meets(locksOf(event.Request)) && slices.ContainsFunc(event.Changes, onBranch) {
+			d.Exposure.Meets(table.LockMark(event.Locks)) && slices.ContainsFunc(event.Changes, onBranch) {
 			d.protectExposed()
 			return
 		}

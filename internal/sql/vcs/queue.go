@@ -191,7 +191,7 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 	made.before, made.state = head.Addr, reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
 	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
 	q.last = made
-	if made.locks = locksOf(d.Request); made.locks != 0 {
+	if made.locks = d.Locks; made.locks != 0 {
 		q.lockers = append(q.lockers, made)
 	}
 	return made, nil

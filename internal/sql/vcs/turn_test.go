@@ -47,7 +47,7 @@ func (l *linkToLeader) AskLeader(
 	if release == nil {
 		release = func() {}
 	}
-	return repo.Answer{Body: body, Term: 1, End: release, Lost: make(chan struct{})}, nil
+	return repo.Answer{Body: body, End: release, Lost: make(chan struct{})}, nil
 }
 
 func TestATurnOfTheVotersOwnQueueIsTradedForTheLeaders(t *testing.T) {

@@ -53,8 +53,8 @@ type Repo struct {
 	heads     *addrcache.Cache[*commit.Commit]
 	queues    queues
 	supplies  supplies
-	doubts    *doubts
-	guests    guests
+	doubts    doubts
+	timeline  *repo.Timeline
 }
 
 // New returns a Repo whose transactions may each write maxBytes of chunks, and share a cache of cacheBytes.
@@ -68,7 +68,7 @@ func New(node repo.Node, maxBytes, cacheBytes int64, tempDir string) *Repo {
 	r := &Repo{
 		node: node, caching: caching,
 		maxBytes: maxBytes, nodes: tables.Nodes(), tables: tables, heads: newHeads(), homes: newHomes(),
-		sequencer: node.Sequencer(), tempDir: tempDir, doubts: newDoubts(),
+		sequencer: node.Sequencer(), tempDir: tempDir, timeline: repo.NewTimeline(),
 	}
 	r.mirroring, _ = node.(repo.Mirroring)
 	if r.sequencer != nil {
@@ -87,8 +87,8 @@ type Owner interface {
 	Rights() (*access.Rights, error)
 	// MayWrite is asked before anything is staged or submitted.
 	MayWrite() error
-	// MayLand is asked just before a change is submitted, and may wait for the other voters.
-	MayLand(context.Context) error
+	// Tenure is the one in which the session holds named locks, or zero. Its changes land in no other.
+	Tenure() uint64
 	// Wrote is told the position of each confirmed write.
 	Wrote(reflog.Position)
 	// OwnWrites is kept up to date by the session's transactions.

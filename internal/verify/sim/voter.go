@@ -8,7 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
-	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -67,12 +67,12 @@ func (v *voter) Route() (protocol.Route, <-chan struct{}) {
 	return v.route, v.rerouted.Next()
 }
 
-func (v *voter) Prove(ctx context.Context) (reflog.Mark, error) {
-	return ask(ctx, v.w, func(answer func(reflog.Mark, error)) {
+func (v *voter) Answer(ctx context.Context, asked protocol.Ask) (protocol.Proof, error) {
+	return ask(ctx, v.w, func(answer func(protocol.Proof, error)) {
 		if v.tracker == nil {
-			answer(reflog.Mark{}, errUnreachable)
+			answer(protocol.Proof{}, errUnreachable)
 		} else {
-			answer(v.store.Head().Mark, nil)
+			answer(protocol.Proof{Ask: asked, Head: v.store.Head().Mark}, nil)
 		}
 	})
 }
@@ -110,7 +110,7 @@ func (v *voter) join(join protocol.Join) (start uint64, err error) {
 	return start, err
 }
 
-func (v *voter) StillLanding(context.Context) (bool, error) { return false, nil }
+func (v *voter) AwaitLanding(context.Context) (repo.Landing, error) { return repo.Landing{}, nil }
 
 func (v *voter) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{}, errors.ErrUnsupported

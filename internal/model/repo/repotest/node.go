@@ -22,6 +22,7 @@ type Node struct {
 	open   atomic.Int64
 
 	counters counters
+	fences   fences
 
 	mu     sync.Mutex // orders writers
 	latest atomic.Pointer[snapshot]
@@ -36,6 +37,8 @@ type Faults struct {
 	ReadOnly string
 	// Stale refuses reads.
 	Stale bool
+	// Skew is added to the times of new entries, as by a wrong clock under an earlier release.
+	Skew time.Duration
 	// Unproven marks new views.
 	Unproven bool
 	// BeforeSubmit runs before each proposal is judged, and may call the node. Its error refuses the proposal.
@@ -175,8 +178,11 @@ func (n *Node) Promote(lost ...reflog.LiveRef) error {
 func (n *Node) commit(ctx context.Context, p *reflog.Proposal, source chunk.Getter) (reflog.Position, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if err := n.fences.check(p.Fencing); err != nil {
+		return 0, err
+	}
 	latest := n.latest.Load()
-	entry, err := reflog.Next(latest.head, latest, p, time.Now())
+	entry, err := reflog.Next(latest.head, latest, p, time.Now().Add(n.faults.Load().Skew))
 	if err != nil {
 		return 0, err
 	}

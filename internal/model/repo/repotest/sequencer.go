@@ -34,8 +34,6 @@ func (s sequencer) Chain(p *reflog.Proposal, stage repo.Stage, earlier repo.Link
 func (sequencer) Contest(reflog.Ref)        {}
 func (sequencer) Contested(reflog.Ref) bool { return false }
 func (sequencer) Serve(repo.Answerer)       {}
-func (sequencer) TermOver(uint64) bool      { return false }
-func (sequencer) Tenure() uint64            { return 0 }
 
 func (s sequencer) HoldDeletes(time.Duration) {
 	if hold := s.node.faults.Load().HoldDeletes; hold != nil {
@@ -43,10 +41,22 @@ func (s sequencer) HoldDeletes(time.Duration) {
 	}
 }
 
-func (s sequencer) Fence(context.Context) error {
-	if fence := s.node.faults.Load().Fence; fence != nil {
-		return fence()
+func (s sequencer) NewTicket(context.Context) (reflog.Ticket, error) {
+	return s.node.fences.newTicket(), nil
+}
+func (s sequencer) Abandon(t reflog.Ticket) { s.node.fences.abandon(t) }
+func (s sequencer) Tenure() uint64          { return s.node.fences.tenure() }
+
+func (s sequencer) Fence(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
+	if fence := s.node.faults.Load().Fence; fence != nil {
+		if err := fence(); err != nil {
+			return err
+		}
+	}
+	s.node.fences.fence()
 	return nil
 }
 

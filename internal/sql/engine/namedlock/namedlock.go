@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"sync/atomic"
 
 	"github.com/dolthub/vitess/go/mysql"
 )
@@ -28,7 +27,6 @@ func (h *Holder) HoldsAny() bool { return h.held > 0 }
 // may have given them out. Its zero value is ready for use.
 type Table struct {
 	mu      sync.Mutex
-	number  uint64
 	current *Tenure
 }
 
@@ -36,16 +34,15 @@ type Table struct {
 func (t *Table) Of(tenure uint64) *Tenure {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.current == nil || tenure > t.number {
-		t.number, t.current = tenure, new(Tenure)
+	if t.current == nil || tenure > t.current.Number {
+		t.current = &Tenure{Number: tenure}
 	}
 	return t.current
 }
 
 // Tenure has the locks of one tenure.
 type Tenure struct {
-	// Fenced is set once the writes of the holders before the tenure, which this process may not know of, have landed.
-	Fenced atomic.Bool
+	Number uint64
 
 	mu   sync.Mutex
 	held map[string]*heldLock

@@ -1,0 +1,26 @@
+package reflog
+
+import "errors"
+
+// Fencing lets the primary group refuse a write that is still under way when its writer has been given up.
+type Fencing struct {
+	// Ticket is zero for a write that its own voter submits, which then takes one.
+	Ticket Ticket
+	// Tenure, unless it is zero, is the one in which the writer holds named locks.
+	Tenure uint64
+}
+
+// Ticket names one attempt at a write.
+type Ticket struct {
+	// Voter has the writer's connection, and Run names its process.
+	Voter string
+	Run   uint64
+	// Number rises with each ticket of a run, from 1.
+	Number uint64
+}
+
+// Reasons for which the primary refuses a write by its Fencing.
+var (
+	ErrVoidTicket = errors.New("the write's voter has given it up, or has been started again")
+	ErrVoidLocks  = errors.New("another node may have given out the writer's named locks, which are void")
+)

@@ -1,0 +1,194 @@
+// Package clocks tells the time by the wall clocks of all voters, so that no one wrong clock decides it.
+//
+// A voter asks the others for the time now and then, and notes each answer against its own boot clock, which does not
+// jump. So it can read all the wall clocks at any moment without a message, and take the middle one.
+package clocks
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+const (
+	// memory is how long the last answer of a silent voter counts. Boot clocks drift apart by at most one part in
+	// driftParts, which over that time stays within the tolerance.
+	memory     = 10 * time.Minute
+	driftParts = 5000
+	// probation is how long a voter that knows no other clock doubts its own after a jump.
+	probation = 5 * time.Minute
+)
+
+// Source reads a machine's wall clock and its boot clock at one moment.
+type Source func() (wall time.Time, uptime time.Duration)
+
+// System is the Source of this machine.
+func System() (wall time.Time, uptime time.Duration) {
+	for { // a pause between the two would look like a jump
+		uptime, wall = rawio.Uptime(), time.Now().Round(0)
+		if rawio.Uptime()-uptime < reflog.ClockTolerance/10 {
+			return wall, uptime
+		}
+	}
+}
+
+// Reading has the true time between its ends, unless several clocks are wrong. They are equal if the clocks agree.
+type Reading struct{ Earliest, Latest time.Time }
+
+// Set is the clocks that one voter knows. It is safe for concurrent use.
+//
+// A clock is kept as the time at which it says that this machine booted, which changes only if it jumps or drifts.
+type Set struct {
+	self   string
+	source Source
+
+	mu     sync.Mutex
+	others map[string]bounds
+	// trusted is this voter's clock, or during a probation that clock as it was before its jump.
+	trusted time.Time
+	// jumpedAt is the uptime at which the probation began, or zero.
+	jumpedAt time.Duration
+}
+
+// bounds has another voter's clock between its ends, as of an uptime. It was read at some point of a round trip.
+type bounds struct {
+	low, high time.Time
+	at        time.Duration
+}
+
+func (b bounds) widened(uptime time.Duration) bounds {
+	drift := (uptime - b.at) / driftParts
+	return bounds{b.low.Add(-drift), b.high.Add(drift), uptime}
+}
+
+// New returns the set of a voter that has yet to hear from any other.
+func New(self string, source Source) *Set {
+	wall, uptime := source()
+	return &Set{self: self, source: source, others: map[string]bounds{}, trusted: wall.Add(-uptime)}
+}
+
+// Question asks another voter for the time.
+type Question struct{ Sent time.Duration }
+
+// Answer has the wall clock of the voter that was asked.
+type Answer struct {
+	Question
+	UnixMicro int64
+}
+
+// Ask must be called just before the question is sent.
+func (s *Set) Ask() Question {
+	_, uptime := s.source()
+	return Question{Sent: uptime}
+}
+
+// Answer tells the time by this voter's clock alone.
+func (s *Set) Answer(q Question) Answer {
+	wall, _ := s.source()
+	return Answer{Question: q, UnixMicro: wall.UnixMicro()}
+}
+
+// Note takes a voter's answer. One that was long on its way tells little, so what was known holds unless they disagree.
+func (s *Set) Note(from string, a Answer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, uptime := s.source()
+	wall := time.UnixMicro(a.UnixMicro)
+	b := bounds{wall.Add(-uptime), wall.Add(time.Microsecond - a.Sent), uptime}
+	if old, known := s.others[from]; known {
+		if old = old.widened(uptime); !old.low.After(b.high) && !b.low.After(old.high) {
+			b.low, b.high = clamp(b.low, old.low, old.high), clamp(b.high, old.low, old.high)
+		}
+	}
+	s.others[from] = b
+}
+
+// Keep forgets the clocks of all but the named voters.
+func (s *Set) Keep(names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.others, func(name string, _ bounds) bool { return !slices.Contains(names, name) })
+}
+
+// Read returns the group's time.
+func (s *Set) Read() Reading {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, reading := s.read()
+	return reading
+}
+
+// Skew says how this voter's clock is wrong, or may be. It is nil for one that agrees with the group's time.
+// It must be called often, for a probation to begin with its jump.
+func (s *Set) Skew() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own, group := s.read()
+	skew, way := own.Sub(group.Earliest), "ahead of"
+	if behind := group.Latest.Sub(own); behind > skew {
+		skew, way = behind, "behind"
+	}
+	if skew <= reflog.ClockTolerance {
+		return nil
+	}
+	lead := fmt.Sprintf("the clock of %s is %s %s", s.self, skew.Round(100*time.Millisecond), way)
+	const refused = "AS OF and undo refuse the times in doubt"
+	switch {
+	case group.Earliest.Equal(group.Latest):
+		return fmt.Errorf("%s those of the other primaries, which date the changes meanwhile; set it right", lead)
+	case len(s.others) == 0:
+		return fmt.Errorf("%s where it would be without its jump. It is believed after %s, and %s", lead, probation, refused)
+	}
+	return fmt.Errorf("%s another primary's, and no majority says which is right, so %s; set the wrong one", lead, refused)
+}
+
+// read takes the middle clock, or of an even number the middle two. Where it can it takes the voter's own, which it
+// knows exactly.
+func (s *Set) read() (wall time.Time, _ Reading) {
+	wall, uptime := s.source()
+	own := wall.Add(-uptime)
+	s.watchOwn(own, uptime)
+	all := append(make([]time.Time, 0, 10), own)
+	for name, b := range s.others {
+		if uptime-b.at > memory {
+			delete(s.others, name)
+		} else {
+			b = b.widened(uptime)
+			all = append(all, clamp(own, b.low, b.high))
+		}
+	}
+	if len(all) == 1 {
+		all = append(all, s.trusted)
+	}
+	slices.SortFunc(all, time.Time.Compare)
+	low, high := all[(len(all)-1)/2], all[len(all)/2]
+	if high.Sub(low) <= reflog.ClockTolerance {
+		low = clamp(own, low, high)
+		high = low
+	}
+	return wall, Reading{low.Add(uptime), high.Add(uptime)}
+}
+
+func (s *Set) watchOwn(own time.Time, uptime time.Duration) {
+	if s.jumpedAt == 0 {
+		s.jumpedAt = uptime
+	}
+	if own.Sub(s.trusted).Abs() <= reflog.ClockTolerance || uptime-s.jumpedAt > probation {
+		s.trusted, s.jumpedAt = own, 0
+	}
+}
+
+func clamp(t, low, high time.Time) time.Time {
+	switch {
+	case t.Before(low):
+		return low
+	case t.After(high):
+		return high
+	}
+	return t
+}

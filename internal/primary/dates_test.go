@@ -1,0 +1,100 @@
+package primary
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
+)
+
+func (n *node) lastEvent() (last reflog.Event) {
+	view := n.store.View()
+	defer view.Release()
+	for event, err := range view.Events(view.Head().Position - 1) {
+		require.NoError(n.rig, err)
+		last = event
+	}
+	return last
+}
+
+func (n *node) reportsItsClock() bool {
+	return slices.ContainsFunc(n.Status().Problems, func(p status.Problem) bool { return p.Kind == status.Clock })
+}
+
+func TestOneWrongClockDatesNoEntry(t *testing.T) {
+	t.Parallel()
+	for _, atLeader := range []bool{true, false} {
+		r := newRig(t, 3, nil)
+		wrong, others := r.roles()
+		main := wrong.create("main", small)
+		if !atLeader {
+			wrong = others[0]
+		}
+		var last time.Time
+		for _, skew := range []time.Duration{40 * time.Second, -40 * time.Second, 400 * time.Hour, -400 * time.Hour} {
+			wrong.skew.Store(int64(skew))
+			for _, origin := range r.nodes {
+				origin.shows(main)
+				origin.edit(main, 1)
+				event := origin.lastEvent()
+				require.WithinDuration(t, time.Now(), event.Time, 20*time.Second)
+				require.False(t, event.Time.Before(last))
+				last = event.Time
+			}
+		}
+		r.await("the status to name the clock", wrong.reportsItsClock)
+		require.False(t, others[1].reportsItsClock())
+		r.agree(main)
+	}
+}
+
+func TestALoneVotersJumpingClockLeavesTimesInOrderAndInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		r := newRig(t, 1, nil)
+		n := r.nodes[0]
+		main := n.create("main", small)
+		first := n.lastEvent()
+		n.skew.Store(int64(skew))
+		n.edit(main, 1)
+		n.skew.Store(0)
+		require.WithinRange(t, n.lastEvent().Time, first.Time, time.Now())
+		view := n.store.View()
+		require.ErrorIs(t, repo.NewTimeline().Check(t.Context(), view, time.Now()), repo.ErrClocksDisagreed)
+		view.Release()
+
+		n.edit(main, 1)
+		view = n.store.View()
+		require.NoError(t, repo.NewTimeline().Check(t.Context(), view, time.Now()))
+		view.Release()
+	}
+}
+
+func TestTimesRiseAcrossARestartWithASlowerClock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	first := n.lastEvent()
+	require.NoError(t, n.store.Sync(t.Context()))
+	n.stop()
+	n.skew.Store(int64(-time.Hour))
+	n.start()
+	r.awaitReady(n)
+	n.edit(main, 1)
+	require.Equal(t, first.Time, n.lastEvent().Time)
+	require.Greater(t, n.lastEvent().Margin.Earlier, 50*time.Minute)
+}
+
+func TestTimesGoBackRatherThanStandStillForDays(t *testing.T) {
+	now := time.Now()
+	at, margin := entryTime(clocks.Reading{Earliest: now, Latest: now}, now.Add(2*maxHold))
+	require.Equal(t, now, at)
+	require.Zero(t, margin)
+}

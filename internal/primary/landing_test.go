@@ -1,0 +1,92 @@
+package primary
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// giveUpLogged leaves a write that creates the ref "late" in the log of a leader, whose group's disks must be stalled.
+func (n *node) giveUpLogged(like *branch) {
+	ctx, giveUp := context.WithCancel(n.rig.Context())
+	_, err := n.submitWrite(ctx, &write{Proposal: creationOf("late", like)}, giveUp)
+	require.ErrorIs(n.rig, err, repo.ErrUnknownOutcome)
+}
+
+func creationOf(name string, like *branch) *reflog.Proposal {
+	return &reflog.Proposal{Database: database, Updates: []reflog.Update{{Name: name, Target: like.state.Target}}}
+}
+
+// finds reports whether a read shows a ref. It gives up after patience.
+func (n *node) finds(name string, need repo.Need, patience time.Duration) (bool, error) {
+	ctx, cancel := context.WithTimeout(n.rig.Context(), patience)
+	defer cancel()
+	view, err := n.Read(ctx, need)
+	if err != nil {
+		return false, err
+	}
+	defer view.Release()
+	state, err := view.Ref(reflog.Ref{Database: database, Name: name})
+	return state.Exists(), err
+}
+
+func TestNoReadContradictsTheTimeOfAWriteThatWaitsForDisks(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []int{1, 3} {
+		r := newRig(t, voters, nil)
+		leader, _ := r.roles()
+		main := leader.create("main", small)
+		r.agree(main)
+		resume := r.stall(r.nodes...)
+		leader.giveUpLogged(main)
+		_, err := leader.finds("late", repo.Need{Latest: true}, 30*time.Millisecond)
+		require.ErrorIs(t, err, repo.ErrStale, "though the write is not overdue yet")
+		strict := []repo.Need{{Latest: true}, {Latest: true, TakenBy: time.Now()}, {}}
+		r.await("the write to be overdue", func() bool {
+			round, err := leader.passRound(t.Context())
+			return err == nil && round.unsaved.Overdue != consensus.Point{}
+		})
+		for _, n := range r.nodes {
+			for _, need := range strict {
+				_, err := n.finds("late", need, 30*time.Millisecond)
+				require.ErrorIs(t, err, repo.ErrStale)
+			}
+			found, err := n.finds("late", repo.Need{MaxStaleness: time.Minute}, patience)
+			require.NoError(t, err)
+			require.False(t, found)
+		}
+		proof, err := r.nodes[0].Answer(t.Context(), protocol.Ask{})
+		require.NoError(t, err)
+		require.True(t, proof.Pending)
+
+		resume()
+		for _, n := range r.nodes {
+			for _, need := range strict {
+				found, err := n.finds("late", need, patience)
+				require.NoError(t, err)
+				require.True(t, found)
+			}
+		}
+	}
+}
+
+func TestReadsGoOnWhileStalledDisksHoldNoWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	n.create("main", small)
+	r.stall(n)
+	brief, cancel := context.WithTimeout(t.Context(), 2*repo.LandingTime)
+	defer cancel()
+	require.Error(t, n.Sequencer().Fence(brief))
+	found, err := n.finds("main", repo.Need{Latest: true}, patience)
+	require.NoError(t, err)
+	require.True(t, found)
+}

@@ -1,0 +1,41 @@
+# Dating entries by the middle clock
+
+**The problem.** One voter's clock was 40 s ahead for one write. `undo` to a time a second later then took back two
+confirmed writes, since it stops at the first entry that is dated later. The write's own voter dated it, and the leader
+mended only a time that looked 50 ms to a minute late by its own clock.
+
+| Who dates | One wrong clock | Verdict |
+|---|---|---|
+| The write's voter | decides | What there was |
+| The leader, never below the last entry | decides if it is the leader's, and one that is a year ahead stops the times for a year | No |
+| The leader, with voters that refuse a time far from their own | stops writes, until another leads | No: a jump of a clock excuses no refusal |
+| The middle one of the times in the acknowledgements | is outvoted | No: the entry is made of the command's bytes, which are fixed before any acknowledgement. It would take a second round |
+| The middle one of all voters' clocks, as the leader knows them | is outvoted | Taken |
+
+These were argued, and only the last was built. It adds no message to a write. Each voter keeps, for every other, an
+interval for the moment at which that one's clock says that this machine booted. A jump of its own wall clock thus moves
+only its own vote, at once.
+
+**Choices within it.**
+
+- *Round trips, not stamps on pings.* A leader that wakes from a pause reads old pings, and would find all other clocks
+  slow. An answer bounds the clock on both sides, and a slow answer is intersected with what was known.
+- *The own clock where the intervals allow it.* With sound clocks the times are what they were, to the microsecond. A
+  commit's date then still lies just before its entry's, which `AS OF` a date from `dolt_log` relies on.
+- *A margin in the entry.* Two clocks that disagree, or a lone one that has jumped, cannot tell the time. Writes go on with
+  the earlier of the two, and the entry says how much later it may be. Readers refuse those times.
+- *Times may go back after a day.* Holding them for ever would let one fault of a shared time server freeze them for
+  years. Readers treat that step like any disorder.
+
+**Old logs.** Nothing near a time shows that an entry far away is out of order: a binary search can land on a slow entry,
+and see order on both sides. So `repo.Timeline` reads the whole log once for each process, and notes the stretches of
+time that the log went through twice. Refusing only those times was not enough. An entry made at second 10 and dated 50,
+followed by one at 20, makes second 15 wrong too, so the quiet times on both sides are refused as well. Disorder under
+0.25 s is let through: earlier releases have it between any two concurrent writes.
+
+**The reader's clock.** A node remembered by its own clock when it had last asked the leader about writes in flight. With
+a fast clock it took a time for settled that had not come. The answer now has the primaries' time.
+
+**What no design can see.** A clock that was wrong and left no disorder: a lone voter's that was wrong from its start,
+or under an earlier release one that erred by less than the gap to the next entry. A resync still has the time of the node
+that made it, and a commit's date is still that of its own voter.
