@@ -24,9 +24,12 @@ var _ interface {
 	repo.Bounded
 	repo.Described
 	repo.Mirroring
+	repo.Timely
 } = bounded{}
 
 func (b bounded) UsersLimit() time.Duration { return stalenessLimit(&b.instance.config.Load().Live) }
+
+func (b bounded) MaxStaleness() time.Duration { return b.instance.config.Load().MaxStaleness.Duration }
 
 func (b bounded) CheckUsers() error {
 	cfg := b.instance.config.Load()

@@ -10,6 +10,11 @@ type Bounded interface {
 	CheckUsers() error
 }
 
+// Timely is a node that bounds the staleness of a read that has no bound of its own.
+type Timely interface {
+	MaxStaleness() time.Duration
+}
+
 // Mirroring is a node that knows which of its databases have lost the sources that they mirror.
 type Mirroring interface {
 	// CheckSource fails with ErrStale if a read with this need must not use the refs that a database has in view, which

@@ -19,6 +19,7 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 	case *sqlparser.Rollback:
 		return s.completeTransaction(statement, s.rollBack)
 	case *sqlparser.UnlockTables:
+		s.readLock.withdraw()
 		if s.locks == nil {
 			return nil
 		}
@@ -99,7 +100,11 @@ func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot b
 		}
 		s.traits = inherited
 	}
-	if _, err := s.tx.View(ctx); err != nil {
+	if snapshot && !s.traits.isolation.followsCommits() {
+		if err := s.joinReadLocks(ctx); err != nil {
+			return err
+		}
+	} else if _, err := s.tx.View(ctx); err != nil {
 		return err
 	}
 	if access != "" {
@@ -124,7 +129,7 @@ func (s boundaries) completeTransaction(statement Statement, end func() error) e
 	}
 	s.released = releases
 	if chains {
-		s.locks = nil
+		s.dropLocks()
 		s.traits, s.tx.explicit, s.current.commit = ended, true, false
 	}
 	return nil

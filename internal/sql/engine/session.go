@@ -40,6 +40,7 @@ type Session struct {
 	engine   *Engine
 	client   Client
 	activity activity
+	readLock offeredLock
 	// ended is closed after the last statement.
 	ended chan struct{}
 	// times follows @@time_zone.
@@ -154,6 +155,7 @@ func (s *Session) Reset() {
 
 func (s *Session) release() {
 	s.locks = nil
+	s.readLock.withdraw()
 	s.endTransaction()
 	ctx := s.Context(context.Background())
 	s.lookups.count(ctx)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // Statement is a parsed statement.
@@ -100,6 +102,7 @@ func (mode sqlMode) clausesOf(statement Statement) (found clauses) {
 	default:
 		return found
 	}
+	found.snapshot = syntax.HadSnapshotClause(statement.Text)
 	previous := 0
 	for kind, value := range mode.tokens(statement) {
 		said := yes

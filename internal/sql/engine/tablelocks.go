@@ -64,13 +64,22 @@ func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 		}
 		locks.tables = append(locks.tables, lockedTable{database: s.locate(db.name), name: name, version: version})
 	}
+	if !locks.writes && len(locks.tables) > 0 {
+		if err := s.offerReadLock(ctx, locks.tables); err != nil {
+			return nil, err
+		}
+	}
 	s.locks, s.current.commit = locks, false
 	return sql.RowsToRowIter(), nil
 }
 
-// lockEverything runs FLUSH TABLES WITH READ LOCK.
+// lockEverything runs FLUSH TABLES WITH READ LOCK. If it can, it takes the position of the user's other read locks, so
+// that two dumps may begin at once.
 func (s boundaries) lockEverything(ctx *sql.Context) error {
-	if _, err := s.tx.View(ctx); err != nil {
+	if err := s.joinReadLocks(ctx); err != nil && !is[refusedSnapshot](err) {
+		return err
+	}
+	if err := s.offerReadLock(ctx, nil); err != nil {
 		return err
 	}
 	s.locks, s.current.commit = &tableLocks{}, false
@@ -154,6 +163,11 @@ func (l *tableLocks) leaveTransaction() {
 // unlockTables commits the open transaction, still under the locks if there are any, and drops them.
 func (s boundaries) unlockTables(ctx *sql.Context) error {
 	err := s.commitImplicitly(ctx)
-	s.locks = nil
+	s.dropLocks()
 	return err
+}
+
+func (s boundaries) dropLocks() {
+	s.locks = nil
+	s.readLock.withdrawTables()
 }

@@ -31,6 +31,8 @@ type transaction struct {
 	// behind makes the next statement take a new one.
 	unread, behind bool
 	savepoints     []savepoint
+	// joined is zero unless the position is that of a read lock, and then says when that was current.
+	joined time.Time
 	// timer is set once the transaction outlives a statement.
 	timer *time.Timer
 }

@@ -59,13 +59,22 @@ func (t *Tx) readThrough() {
 	if _, already := t.view.(repo.RemoteView); already || t.repo.caching == nil || t.sharesView {
 		return
 	}
-	whole := t.view
-	t.view = watch(t.repo.caching.ReadThrough(whole))
+	if view, borrowed := t.view.(borrowedView); borrowed {
+		view.shared.readThrough(t.repo.caching)
+		t.replaceView(watch(view.shared.borrowed()))
+	} else {
+		t.replaceView(watch(t.repo.caching.ReadThrough(t.view)))
+	}
+}
+
+// replaceView takes a view of the same position, whose release is also the old one's.
+func (t *Tx) replaceView(view repo.View) {
 	for _, c := range t.checkouts {
-		if c.view == whole {
-			c.view = t.view
+		if c.view == t.view {
+			c.view = view
 		}
 	}
+	t.view = view
 }
 
 // EndReads returns why the statement of ctx could not read some chunk through, if so. The next statement starts afresh.

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -14,6 +15,14 @@ func TransactionSyntax() hook.Correction {
 	return hook.Correction{Name: "transactionsyntax", Tokens: restateTransactionSyntax}
 }
 
+// snapshotMark begins a restated START TRANSACTION, in the place of its WITH CONSISTENT SNAPSHOT.
+const snapshotMark = "/* relaychain: SNAPSHOT */"
+
+// HadSnapshotClause takes the text of a statement as it was parsed.
+func HadSnapshotClause(text string) bool { return strings.HasPrefix(text, snapshotMark) }
+
+func haveOneKind(a, b lex.Token) bool { return a.Kind == b.Kind }
+
 func restateTransactionSyntax(tokens []lex.Token) ([]lex.Token, error) {
 	if len(tokens) < 2 {
 		return tokens, nil
@@ -22,17 +31,13 @@ func restateTransactionSyntax(tokens []lex.Token) ([]lex.Token, error) {
 	case (first == sqlparser.LOCK || first == sqlparser.UNLOCK) && tokens[1].Kind == sqlparser.TABLE:
 		return slices.Replace(tokens, 1, 2, lex.Tokens("TABLES")...), nil
 	case first == sqlparser.START:
-		// Every START TRANSACTION takes a snapshot, so that can be left unsaid.
 		for _, snapshot := range []string{", WITH CONSISTENT SNAPSHOT", "WITH CONSISTENT SNAPSHOT ,"} {
 			words := lex.Tokens(snapshot)
 			words = words[:len(words)-1] // the closing space
 			for i := 2; i+len(words) <= len(tokens); i++ {
-				if slices.EqualFunc(
-					tokens[i:i+len(words)],
-					words,
-					func(a, b lex.Token) bool { return a.Kind == b.Kind },
-				) {
-					return slices.Delete(tokens, i, i+len(words)), nil
+				if slices.EqualFunc(tokens[i:i+len(words)], words, haveOneKind) {
+					mark := []lex.Token{{Kind: sqlparser.COMMENT, Source: snapshotMark}}
+					return lex.Joined(mark, slices.Delete(tokens, i, i+len(words))), nil
 				}
 			}
 		}

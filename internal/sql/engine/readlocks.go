@@ -1,0 +1,201 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
+
+// A parallel dump holds a read lock while its workers open their snapshots, and counts on nothing changing meanwhile.
+// Here writers do not wait for the lock. So a transaction WITH CONSISTENT SNAPSHOT takes the position of its user's read
+// lock on this node, or is refused. Other users, and other transactions, never notice the lock.
+
+// readLock is a position that a session keeps for the snapshots of its user.
+type readLock struct {
+	view *vcs.SharedView
+	// tables is nil for FLUSH TABLES WITH READ LOCK, which covers all.
+	tables []lockedTable
+	// current is when the node was last known to lack nothing that the view lacks.
+	current time.Time
+}
+
+func (l readLock) isGlobal() bool { return l.tables == nil }
+
+// offeredLock is a session's read lock, as other sessions may take it.
+type offeredLock struct {
+	mu sync.Mutex
+	// lock is nil unless there is one. It has a use of its view.
+	lock   *readLock
+	expiry *time.Timer
+}
+
+// offer takes over a use of the lock's view. A lock that is there stays.
+func (o *offeredLock) offer(lock *readLock, maxAge time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.lock != nil {
+		lock.view.Release()
+		return
+	}
+	o.lock = lock
+	o.expiry = time.AfterFunc(maxAge, func() { o.withdrawIf(func(held *readLock) bool { return held == lock }) })
+}
+
+func (o *offeredLock) withdraw() { o.withdrawIf(func(*readLock) bool { return true }) }
+
+// withdrawTables leaves the global lock, which as in MySQL lasts until UNLOCK TABLES.
+func (o *offeredLock) withdrawTables() {
+	o.withdrawIf(func(held *readLock) bool { return !held.isGlobal() })
+}
+
+func (o *offeredLock) withdrawIf(ends func(*readLock) bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.lock != nil && ends(o.lock) {
+		o.expiry.Stop()
+		o.lock.view.Release()
+		o.lock = nil
+	}
+}
+
+// take returns the lock, if any, with a use of its view.
+func (o *offeredLock) take() *readLock {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.lock != nil {
+		o.lock.view.Retain()
+	}
+	return o.lock
+}
+
+// offerReadLock publishes the position of the session's transaction.
+func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
+	view, err := s.tx.Share(ctx)
+	if err != nil {
+		return err
+	}
+	lock := &readLock{view: view, tables: slices.Clone(tables), current: time.Now()}
+	if node, described := s.engine.config.Node.(repo.Described); described {
+		lock.current = lock.current.Add(-max(node.Status().Staleness, 0))
+	}
+	if !s.tx.joined.IsZero() {
+		lock.current = s.tx.joined
+	}
+	s.readLock.offer(lock, time.Until(s.tx.deadline))
+	return nil
+}
+
+// readLocksOf lists a user's, the oldest first. Their views must be released.
+func (e *Engine) readLocksOf(user string) (locks []*readLock) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, s := range e.sessions {
+		if s.client.User != user {
+			continue
+		}
+		if lock := s.readLock.take(); lock != nil {
+			locks = append(locks, lock)
+		}
+	}
+	slices.SortFunc(locks, func(a, b *readLock) int { return cmp.Compare(a.view.Position(), b.view.Position()) })
+	return locks
+}
+
+// refusedSnapshot is the error of one that can neither share the position of a read lock nor do without.
+type refusedSnapshot struct{ reason string }
+
+func (r refusedSnapshot) Error() string {
+	return "a consistent snapshot must share the position of this user's read lock, but " + r.reason +
+		"; try again after UNLOCK TABLES"
+}
+
+func (refusedSnapshot) Unwrap() error { return repo.ErrStale }
+
+// joinReadLocks fixes the position of a new transaction, at one that agrees with all read locks of its user.
+func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
+	// Taken before the view, these are no newer than it.
+	locks := s.engine.readLocksOf(s.client.User)
+	defer func() {
+		for _, lock := range locks {
+			lock.view.Release()
+		}
+		if err != nil {
+			s.tx.Leave()
+			s.tx.joined = time.Time{}
+		}
+	}()
+	// A session that has written since a lock was taken is no part of its dump, and must read its writes.
+	heeded := slices.DeleteFunc(slices.Clone(locks), func(lock *readLock) bool {
+		return s.lastWrite > lock.view.Position() || s.doubt != 0
+	})
+	overtaken, err := s.firstOvertaken(ctx, heeded)
+	if overtaken == nil {
+		return err
+	}
+	if err := s.mayReadAt(overtaken); err != nil {
+		return err
+	}
+	s.tx.Join(overtaken.view)
+	s.tx.joined = overtaken.current
+	if other, err := s.firstOvertaken(ctx, heeded); other == nil {
+		return err
+	}
+	return refusedSnapshot{"the user has several, at different positions"}
+}
+
+// firstOvertaken returns a lock whose holder reads something else than the transaction would, or nil.
+func (s boundaries) firstOvertaken(ctx *sql.Context, locks []*readLock) (*readLock, error) {
+	view, err := s.tx.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, lock := range locks {
+		if lock.view.Position() == view.Head().Position {
+			continue
+		}
+		if lock.isGlobal() {
+			return lock, nil
+		}
+		for _, locked := range lock.tables {
+			if version, err := s.versionOf(ctx, locked); err != nil && !vcs.IsNotFound(err) {
+				return nil, err
+			} else if version != locked.version {
+				return lock, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// mayReadAt holds the position of a lock that has been overtaken to what the session demands of any other.
+func (s boundaries) mayReadAt(lock *readLock) error {
+	bound := rules{s.Session}.Need().MaxStaleness
+	if node, timely := s.engine.config.Node.(repo.Timely); timely && bound == 0 {
+		bound = node.MaxStaleness()
+	}
+	switch {
+	case s.settings.latest:
+		return refusedSnapshot{"that is not the latest"}
+	case s.settings.minPosition > lock.view.Position():
+		return refusedSnapshot{"that is below @@" + varMinPosition}
+	case bound > 0 && time.Since(lock.current) > bound:
+		return refusedSnapshot{fmt.Sprintf("that is over %s old", bound)}
+	}
+	return nil
+}
+
+func (s boundaries) versionOf(ctx *sql.Context, locked lockedTable) (chunk.Addr, error) {
+	checkout, err := s.tx.Open(ctx, locked.database)
+	if err != nil {
+		return chunk.Addr{}, err
+	}
+	return checkout.Root.TableAddr(ctx, locked.name)
+}

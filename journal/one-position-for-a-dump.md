@@ -1,0 +1,44 @@
+# One position for a parallel dump
+
+## The problem
+
+A parallel dump locks the server, opens a snapshot on each of several connections, and unlocks. It counts on the lock to
+stop all writers. Ours stops nobody, so [the dumps were torn](bugs/parallel-dump-is-torn.md).
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| Writers wait for the lock | It is what MySQL does | A lock on one replica would have to stop the primaries, or stop that replica's log and make it stale. Any reader could do either |
+| Refuse the lock | Simple, and never wrong | No parallel dump, and no `mysqldump --lock-all-tables` |
+| Every transaction on the node shares the lock's position | Works for any tool | One reader could show all users the past, for up to `max_transaction_age` |
+| **Only `WITH CONSISTENT SNAPSHOT`, and only of the holder's user** | Dump tools send just that, and applications rarely do | A tool whose workers send a plain `BEGIN`, log in as another user or go to another node is not covered |
+
+Only the last was built.
+
+## What the rule had to keep
+
+Sharing shows an older state than the node has. So the snapshot counts as begun with the lock, and is refused with 1297
+where that would break a promise: under `latest`, below a minimum position, or once the lock is older than the bound on
+staleness. It is also refused if the user's locks disagree, since nothing says whose worker it is. Taking a fresh
+position in those cases would tear the dump in silence. The one exception is a session that has written since the lock.
+In MySQL it would still be waiting, so it is no worker, and it must read its write.
+
+`LOCK TABLES ... READ` promises only that its tables stay. A snapshot takes its position only if one of them has changed,
+which in MySQL cannot happen. Otherwise it would be stale for all other tables, where MySQL's is not.
+
+Two first guesses were wrong. The lock was to end with its holder's transaction, but the holder may open a snapshot
+itself, and in MySQL keeps the global lock. And a plain wrapper was to count the users of the view, but reading through
+replaces a view by one that releases the old. So `vcs.SharedView` does that once, for all its users.
+
+## The result
+
+mydumper 0.10 on six tables, under a writer that changes all six in each transaction. Ten dumps each with the default,
+`--lock-all-tables`, `--trx-consistency-only` and `--less-locking`, from a replica and from a primary:
+
+| Build | Torn | Failed |
+|---|--:|--:|
+| db34dfc | 80 of 80 | 0 |
+| With the rule | 0 of 80 | 0 |
+
+Other transactions pay nothing. A consistent snapshot looks at each of the node's sessions once.
