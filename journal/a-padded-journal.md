@@ -52,6 +52,6 @@ The lag, and the aim of a repeated `--follow`, were measured against the size to
 | `dolt push REMOTE :refs/tags/NAME` | A root without that tag | Taken like any delete. It has a test now |
 | A commit to several branches at once | One root that moves them all | One entry |
 | `ARTM`, conflicts | A tenth field lists addresses in the values | Followed. Refusing it would have stopped a mirror at one commit with such conflicts |
-| `TUPM` | A twelfth field lists addresses in the keys | Refused by name, since our trees would drop it when they rewrite a node |
+| `TUPM` | A twelfth field lists addresses in the keys | [Followed](keys-in-two-orders.md) |
 | `DBRV` | The root value of another product | Refused by name |
 | Working sets | The walker follows a rebase's addresses, and a merge's head | Working sets are not carried |

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/sql/pushcheck"
 )
 
 // FailingMirror is the problem of a leader that cannot keep a database equal to its source.
@@ -28,7 +29,7 @@ const leastMirrorLag = 3 * time.Second
 func (i *instance) assembleDolt(cfg config.Node) {
 	server := remote.NewServer(remote.Options{
 		Node: bounded{i.replicator, i}, Users: i.users, Cluster: i.credentials.Cluster,
-		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger,
+		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger, CheckPush: pushcheck.Check,
 	})
 	i.http.Divert(remote.Handles, server)
 	i.closers = append(i.closers, server.Close)

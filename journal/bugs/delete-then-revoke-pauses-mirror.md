@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed; the rest is a documented difference
 
 **Found by** an independent, model-run test of [a fresh fix](source-grant-deletes-branches.md), at ee2addfa. No release had it.
 
@@ -21,9 +21,7 @@ whether a hidden ref exists. Either takes back a promise about rights. The earli
 on every replica unasked is the worse fault.
 
 **Test.** `TestANewGrantPausesNoMirrorThatWithholdsADelete` in `internal/dolt/mirror/clusters_test.go`, seen to fail without the fix.
-`TestADeleteBeforeTheRevokeOfItsGrantIsFollowed` in `limits_test.go` is the expected failure for what is left.
+`TestADeleteBeforeTheRevokeOfItsGrantNeedsConsent` in `limits_test.go` asserts what is left, which
+[the guide](../../docs/guides/dolt.md#how-a-mirror-behaves) states.
 
 **Cost.** A new leader has no last round, so it still pauses if the grants changed during the election while a delete is withheld.
-
-**Known issue.** A mirror of another cluster pauses if a branch is deleted there, and its user loses the grant for that branch before the
-mirror has seen the delete. Revoke it once the mirror has caught up, or go on with `mirror --follow --yes`.

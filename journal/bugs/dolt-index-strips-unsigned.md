@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of writes and schema changes beside MySQL 9.6, at 41a8bc7.
 
@@ -24,19 +24,14 @@ a table's rows. Two more ways were weighed and not built. A commit of the node's
 the pusher, and could not tell an erasure from a wanted change. Bits of the column's tag would outlast a wanted `MODIFY`, and a
 change of them would make the column another one to a merge.
 
-**What is left.** Dolt's merge compares two columns by name, tag, type as it prints that, default and nullability
+**A change of the attributes alone** was left at first. Dolt's merge compares two columns by name, tag, type as it prints that, default and nullability
 (`Column.Equals`), and keeps its own if those agree. None of them can carry the note. So it drops a change of nothing but the
-attributes that it merges in. And a `TIME` that 9cc68fa stored has no note until its table is altered. Adding it with the
-first write of a row would show as a change of schema on the nodes that are not upgraded yet.
+attributes that it merges in. [A push with such a merge is now refused](../checking-a-push.md), and the error gives the repair. A `TIME` that
+9cc68fa stored gets its note with the table's next write. Until a clone has pulled that, its merge makes a `TIME(6)` of the column, which loses no value.
 
 **Test.** `TestTypesOutlastWhatDoltDoesToTheirTable` in `test/dolt/attributes_test.go` runs Dolt, and
 `TestATypeOutlastsDoltsPrintingOfIt` in `internal/sql/table/layout/typenote_test.go` needs none. Both fail without the notes.
-`TestAChangeOfAnAttributeOutlastsAMergeInAClone` and `TestATimeOfAnEarlierReleaseIsTheSameColumn` beside them are the expected
-failures.
+`TestAChangeOfAnAttributeOutlastsAMergeInAClone` and `TestATimeOfAnEarlierReleaseIsTheSameColumn` beside them were the expected
+failures. `TestAPushIsRefusedOnlyWhileAMergesLossOfATypeStands` in `internal/sql/server/pushed_test.go` needs no Dolt.
 
 **Cost.** Dolt and earlier releases show the note in the column's comment.
-
-**Known issue.** A `dolt pull` or merge in a clone that has changed a table undoes a `MODIFY` from the other side that changed
-only a column's `UNSIGNED`, the places of a `DOUBLE(8,2)`, or `TIME` to or from `TIME(6)`. Pull such a change before editing the
-table. It also makes `TIME(6)` of a `TIME` from release 9cc68fa, unless the table was altered since the upgrade and before the
-clone's last pull.

@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** open
+- **State:** no fault
 
 **Found by** a reading of the manual, and then an independent, model-run test of the Dolt connector, at 9cc68fa.
 
@@ -17,9 +17,9 @@ That was shown with Dolt 2.3.0. Two copies of a server each lost their remote fo
 deleted a branch during the outage. What they had written to their remotes was the same in every file's name and bytes. So a
 remote that deleted the branch for the one would also delete the other's live branch.
 
-**Test.** `TestADeleteThatDoltFailedToPushArrivesWithTheNextPush` in `internal/dolt/remote/limits_test.go`, an expected failure.
+Dolt 2.9.1 was read again for this, and still only logs a failed push. It also forces the branch at each commit, and so overwrites the cluster's own writes.
+[The guide](../../docs/guides/dolt.md#dolt_replicate_to_remote) said of this route "That works", and now calls it unsupported.
+
+**Test.** `TestAPushLeavesTheBranchesThatItDoesNotName` in `internal/dolt/remote/push_test.go` asserts what happens.
 
 **Cost.** None.
-
-**Known issue.** With `@@dolt_replicate_to_remote`, Dolt never repeats a delete that failed during an outage, so the branch stays.
-Use `relaychain mirror --follow`.

@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed; the rest is a documented difference
 
 **Found by** a reading of the manual, and then an independent, model-run test of the Dolt connector and the change feed, at
 9cc68fa.
@@ -24,10 +24,10 @@ only what the root reaches. To renew at every force across a gap would only trad
 
 **Test.** `TestARefThatAnotherClusterCreatedAgainIsANewIncarnation` in `internal/dolt/mirror/renewals_test.go`. Seen to fail
 without the fix. `TestWhatACollectionTookIsAGapAndNoRestore` shows the merge after a collection, and
-`TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation` in `limits_test.go` is the expected failure for what is left: the
+`TestARecreationThatTheSourceKeepsNoRecordOfIsAForceInAGap` in `limits_test.go` asserts what is left: the
 source then has the root and the chunks of a forced move.
 
 **Cost.** One more request for each new root of another cluster.
 
-**Known issue.** A mirror of a `file://` remote, or of a source that collects or prunes its log during an outage, can merge a delete and a
-re-creation into one move. Follow a Dolt server or another cluster.
+**What is left** gives the right refs and rows, in an entry that is marked as a gap. [The guide](../../docs/guides/dolt.md#every-change-or-a-marked-gap)
+and the promise say so.

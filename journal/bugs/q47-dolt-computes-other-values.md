@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 3
-- **State:** open
+- **State:** fixed; the rest is a documented difference
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -13,17 +13,13 @@ they could be updated and deleted, but a search for the 1.24 that is shown misse
 
 **Cause.** Those are Dolt's own computations. A push is taken as the commits that it has, and their rows are not tested.
 
-**Fix.** None, and none was built. What Dolt computes in its own clone cannot be changed from here. A pushed row cannot be
-corrected, since its commit's hash covers it, so all that a node could do is refuse the push. That would do more harm than the
-bug, as it did for [a push that erases a column's attributes](dolt-index-strips-unsigned.md).
-A Dolt server that replicates by `@@dolt_replicate_to_remote`, or `dolt backup sync`, looks like any other push.
-One such row in a database of Dolt's own would be in each later push too, and Dolt only logs their failure, so the copy
-would stop following for good. A mirror could not refuse at all and stay equal to its source.
+**Fix.** [A push is refused](../checking-a-push.md) if a column with a type note gains a value that the type cannot hold. The first objection was that one
+such row in a database of Dolt's own would stop all its later pushes. But only RelayChain's SQL makes notes, and rows that the cluster has had are never held against a push.
 
-**Test.** `TestARowThatComesFromDoltKeepsItsTablesChecks` in `internal/sql/server`, an expected failure. Dolt 2.3.0 was seen to
-push such a row.
+Dolt's rounding of JSON and its skipped checks are its own, and [the guide](../../docs/guides/dolt.md#what-dolt-does-not-heed) has them. A mirror cannot refuse and
+stay equal to its source, so it takes such rows.
 
-**Cost.** None.
+**Test.** `TestAPushIsRefusedOnlyForANewValueThatItsColumnCannotHold` in `internal/sql/server/pushed_test.go`, and `TestAPushedValueMustFitAnAttribute` in
+`test/dolt`, which runs Dolt. The latter was seen to fail without the check.
 
-**Known issue.** Dolt rounds very long numbers in JSON, skips some checks, and heeds neither `UNSIGNED` on a `DECIMAL` or a `DOUBLE`, the
-places of a `DOUBLE(8,2)`, nor the whole seconds of a `TIME`. Rows that it pushes are not tested or rounded again. Write such tables through RelayChain's SQL.
+**Cost.** A push decodes the rows that it changes in such tables.

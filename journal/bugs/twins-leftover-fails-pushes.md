@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of [a fresh fix](reread-push-dangles.md), at b3de9b2a. That fix did not cause it.
 
@@ -13,11 +13,10 @@
 **Cause.** A twin's upload outlives its push, and counts as present. It is checked again only after a minute, since its session keeps what it
 builds on until then. But that session does not answer for another connection, which is told that the head is here and its child is not.
 
-**Fix.** None was tried. The upload could be checked again as soon as another connection asks about it.
+**Fix.** An upload counts for a connection only once it was found whole for that connection. Another's is checked when it first asks about a
+chunk in it, and is left out of its answers if a child is gone. It is not dropped then, as it is after the minute: its own push may still be under
+way, and would fail as incomplete.
 
-**Test.** `TestAFreshLeftoverUploadCountsOnlyWithAllThatIsUnderIt` in `internal/dolt/remote/limits_test.go`, an expected failure.
+**Test.** `TestAFreshLeftoverUploadCountsOnlyWithAllThatIsUnderIt` in `internal/dolt/remote/leftovers_test.go`, which was the expected failure.
 
-**Cost.** None.
-
-**Known issue.** With `min_history` under a minute, a push of a commit that several clients have just pushed at once, and whose branches were
-then deleted, can fail with "dangling references". Push again after a minute.
+**Cost.** A push that shares a chunk with another's upload reads that upload once.

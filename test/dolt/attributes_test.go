@@ -2,15 +2,16 @@ package dolt_test
 
 import (
 	"database/sql"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -75,13 +76,41 @@ func TestTypesOutlastWhatDoltDoesToTheirTable(t *testing.T) {
 	assert.Equal(t, "decimal(8,2)/, double(8,2)/, float unsigned/, time(6)/", typesOf(t, db), "declared anew in the clone")
 }
 
+// refusedPush returns what Dolt prints, on one line.
+func refusedPush(t *testing.T, dolt dolttest.Dolt) string {
+	output, err := dolt.Command("push", "origin", "main").CombinedOutput()
+	require.Error(t, err, "%s", output)
+	return strings.Join(strings.Fields(string(output)), " ")
+}
+
 // To Dolt's merge, two columns that differ only in their comments are equal, and it keeps its own.
 func TestAChangeOfAnAttributeOutlastsAMergeInAClone(t *testing.T) {
 	db, dolt := cloneOfPrices(t)
-	run(t, db, "ALTER TABLE prices MODIFY weight DOUBLE(8,3)")
-	commitPullAndPush(dolt, "INSERT INTO prices (id) VALUES (3)")
-	types := typesOf(t, db)
-	knownbug.Open(t, "dolt-index-strips-unsigned", func(t require.TestingT) { require.Contains(t, types, "double(8,3)") })
+	for i, declaration := range []string{
+		"weight DOUBLE(8,3)", "price DECIMAL(8,2) NOT NULL DEFAULT 1.5 COMMENT 'Ada''s'", "opens TIME(6) DEFAULT '08:00'",
+	} {
+		// The clone has all of the declaration but the attribute.
+		run(t, db, "ALTER TABLE prices MODIFY "+strings.NewReplacer("8,3", "8,2", "2) NOT", "2) UNSIGNED NOT", "(6)", "").Replace(declaration))
+		dolt.Run("pull", "origin", "main")
+		run(t, db, "ALTER TABLE prices MODIFY "+declaration)
+		want := typesOf(t, db)
+		dolt.Query(fmt.Sprintf("INSERT INTO prices (id, price) VALUES (%d, 1); CALL dolt_commit('-am', 'Add')", i+2))
+		dolt.Run("pull", "--no-edit", "origin", "main")
+		repair := regexp.MustCompile(`ALTER TABLE .*'`).FindString(refusedPush(t, dolt))
+		require.NotEmpty(t, repair)
+		commitPullAndPush(dolt, repair)
+		require.Equal(t, want, typesOf(t, db))
+	}
+}
+
+func TestAPushedValueMustFitAnAttribute(t *testing.T) {
+	db, dolt := cloneOfPrices(t)
+	for column, value := range map[string]string{"price": "-15", "weight": "1.239", "share": "-0.5", "opens": "'09:00:00.5'"} {
+		dolt.Query(fmt.Sprintf("UPDATE prices SET %s = %s; CALL dolt_commit('-am', 'Edit')", column, value))
+		require.Contains(t, refusedPush(t, dolt), "prices."+column+" is ")
+		commitPullAndPush(dolt, "UPDATE prices SET price = 15.5, weight = 1.24, share = 0.1, opens = '09:00:01'")
+	}
+	await(t, db, "SELECT COUNT(*) FROM prices WHERE weight = 1.24", "1")
 }
 
 func TestTypesOutlastADumpOfDolts(t *testing.T) {

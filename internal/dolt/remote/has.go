@@ -23,7 +23,7 @@ func (s *Server) HasChunks(ctx context.Context, request *remotesapi.AddrsRequest
 		return nil, err
 	}
 	defer view.Release()
-	files, err := s.wholeUploads(ctx, view, request.Path, addrs)
+	files, err := s.wholeUploads(ctx, view, c.on(request.Path), addrs)
 	if err != nil {
 		return nil, err
 	}

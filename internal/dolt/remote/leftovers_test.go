@@ -171,3 +171,20 @@ func TestAChunkThatAPushWasToldIsHereStaysSoAfterARefusedCommit(t *testing.T) {
 	require.NoError(t, c.rebase())
 	require.False(t, c.has(garbage), "the next push must bring it")
 }
+
+// Dolt sends nothing under a chunk that is here, and gives up if it then finds a child absent.
+func TestAFreshLeftoverUploadCountsOnlyWithAllThatIsUnderIt(t *testing.T) {
+	w := newWorld(t, 0)
+	draft, twin := w.commit(topic, "draft"), w.open("writer")
+	leftover := dolttest.Commit(t, twin, "lost its race", draft)
+	require.NoError(t, twin.add())
+	onLeftover := dolttest.Commit(t, twin, "builds on that", leftover)
+	require.NoError(t, twin.add())
+	w.deleteAndCollect(topic)
+	c := w.open("writer")
+	require.False(t, c.has(onLeftover))
+	require.False(t, c.has(leftover))
+
+	require.True(t, twin.has(onLeftover), "its own session keeps what it builds on")
+	twin.expect(true, twin.prepare(targets{topic + "2": onLeftover}))
+}

@@ -99,45 +99,49 @@ func (s *Server) AddTableFiles(ctx context.Context, request *remotesapi.AddReque
 			return nil, withCure(err)
 		}
 	}
-	s.uploads.add(files)
+	s.uploads.add(files, c.on(request.Path))
 	s.uploads.claim(files)
 	return &remotesapi.Outcome{Success: true}, nil
 }
 
-// wholeUploads returns the added files of a database, to answer for some chunks. If one of those lies in a file that is
-// in doubt, it first drops the files that are no longer whole, since Dolt would not send what they have lost.
-func (s *Server) wholeUploads(
-	ctx context.Context, view repo.View, database string, asked []chunk.Addr,
-) (fileSet, error) {
-	files := s.uploads.added(database)
-	doubted := slices.DeleteFunc(slices.Clone(files), func(file *upload) bool { return !file.doubted.Load() })
+// wholeUploads returns the added files of a database, to answer a connection for some chunks. If one of those lies in a
+// file that may not be whole for it, it leaves out the files that are not, since Dolt would not send what they have lost.
+func (s *Server) wholeUploads(ctx context.Context, view repo.View, from connection, asked []chunk.Addr) (fileSet, error) {
+	files := s.uploads.added(from.database)
+	unproven := s.uploads.unproven(files, from)
 	if !slices.ContainsFunc(asked, func(addr chunk.Addr) bool {
-		file, _ := doubted.holder(addr) // the caller meets the same error
+		file, _ := unproven.holder(addr) // the caller meets the same error
 		return file != nil
 	}) {
 		return files, nil
 	}
-	return s.dropUnwhole(ctx, view, database, doubted)
+	broken, err := s.checkAgain(ctx, view, from, unproven)
+	for _, file := range broken {
+		if file.doubted.Load() { // until then the push that sent it may still succeed
+			s.uploads.drop(file)
+		}
+	}
+	return files.without(broken), err
 }
 
-// dropUnwhole checks some files again, and returns all the added files that are left.
-func (s *Server) dropUnwhole(ctx context.Context, view repo.View, database string, doubted fileSet) (fileSet, error) {
-	files := s.uploads.added(database)
-	doubted = slices.DeleteFunc(slices.Clone(doubted), func(file *upload) bool { return !slices.Contains(files, file) })
+// checkAgain returns those of some added files that are not whole without any session's help.
+func (s *Server) checkAgain(ctx context.Context, view repo.View, by connection, suspects fileSet) (broken fileSet, _ error) {
+	files := s.uploads.added(by.database)
+	suspects = slices.DeleteFunc(slices.Clone(suspects), func(file *upload) bool { return !slices.Contains(files, file) })
 	present := func(addr chunk.Addr) (bool, error) { return has(view, files, addr) }
-	for i := 0; i < len(doubted); {
-		switch err := checkWhole(ctx, present, doubted[i]); {
+	for i := 0; i < len(suspects); {
+		switch err := checkWhole(ctx, present, suspects[i]); {
 		case err == nil:
 			i++
 		case !chunk.IsMissing(err):
 			return nil, err
 		default: // those that have passed may have built on this one
-			s.uploads.drop(doubted[i])
-			files, doubted, i = s.uploads.added(database), slices.Delete(doubted, i, i+1), 0
+			broken = append(broken, suspects[i])
+			files, suspects, i = files.without(broken), suspects.without(broken), 0
 		}
 	}
-	s.uploads.add(doubted)
-	return files, nil
+	s.uploads.add(suspects, by)
+	return broken, nil
 }
 
 // checkWhole reads each chunk of a file, and looks for its children.

@@ -119,7 +119,7 @@ func (p *push) apply(ctx context.Context) error {
 		return record, err
 	})
 	write.Withheld = func(addr chunk.Addr) (bool, error) { return p.mustBring(ctx, view, finder, addr) }
-	write.Approve = func(updates []reflog.Update) error { return p.checkLineage(ctx, view, finder, updates) }
+	write.Approve = func(updates []reflog.Update) error { return p.approve(ctx, view, finder, updates) }
 	// Look for an earlier answer first: the files of a Commit that succeeded are gone.
 	if position, err := write.Check(view); position != 0 || err != nil {
 		return err
@@ -161,8 +161,9 @@ func (p *push) checkRights(view repo.View, moves []ingest.Move) error {
 	return nil
 }
 
-// checkLineage keeps a push from passing for a move forward, or opening a commit, by a false list of ancestors.
-func (p *push) checkLineage(ctx context.Context, view repo.View, finder *finder, updates []reflog.Update) error {
+// approve keeps a push from passing for a move forward, or opening a commit, by a false list of ancestors. Then it asks
+// Options.CheckPush.
+func (p *push) approve(ctx context.Context, view repo.View, finder *finder, updates []reflog.Update) error {
 	chunks := ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
 		if record, _, err = p.known.find(addr); !chunk.IsMissing(err) {
 			return record, err
@@ -176,7 +177,11 @@ func (p *push) checkLineage(ctx context.Context, view repo.View, finder *finder,
 		record.Data, err = holder.Get(ctx, addr)
 		return record, err
 	})
-	return commit.CheckLineage(ctx, tree.Source{Chunks: chunks}, (&reflog.Proposal{Updates: updates}).Targets(), view.Has)
+	err := commit.CheckLineage(ctx, tree.Source{Chunks: chunks}, (&reflog.Proposal{Updates: updates}).Targets(), view.Has)
+	if check := p.server.opts.CheckPush; check != nil && err == nil {
+		return check(ctx, chunks, view.Has, updates)
+	}
+	return err
 }
 
 // moves are the differences in branches and tags. Working sets, remote refs and the like are not carried.
@@ -208,15 +213,14 @@ func (p *push) readRefMap(ctx context.Context, addr chunk.Addr) (tablefile.Recor
 
 // dropBroken drops the files that the push drew on and that are damaged, or not whole.
 func (p *push) dropBroken(ctx context.Context) {
-	used := slices.Collect(maps.Keys(p.used))
-	view, err := p.server.opts.Node.Read(ctx, repo.Need{})
-	if err == nil {
+	broken := fileSet(slices.Collect(maps.Keys(p.used)))
+	if view, err := p.server.opts.Node.Read(ctx, repo.Need{}); err == nil {
 		defer view.Release()
-		_, err = p.server.dropUnwhole(ctx, view, p.database, used)
+		if found, err := p.server.checkAgain(ctx, view, p.caller.on(p.database), broken); err == nil {
+			broken = found
+		}
 	}
-	if err != nil {
-		p.server.uploads.drop(used...)
-	}
+	p.server.uploads.drop(broken...)
 }
 
 // dropStored frees the files that the push drew on, except those with chunks that another push may still need.

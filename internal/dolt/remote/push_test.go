@@ -298,3 +298,13 @@ func TestAPushDeletesATag(t *testing.T) {
 	w.point(tag, made)
 	late.expect(false, late.prepare(targets{tag: {}})) // it saw an earlier incarnation
 }
+
+// With @@dolt_replicate_to_remote, Dolt drops a push that fails. Its next one edits the remote's own map of refs, and so
+// says nothing of a branch that it deleted meanwhile.
+func TestAPushLeavesTheBranchesThatItDoesNotName(t *testing.T) {
+	w := newWorld(t, 0)
+	kept := w.commit(topic, "deleted in Dolt during an outage")
+	c := w.open("writer")
+	c.expect(true, c.prepare(targets{mainRef: dolttest.Commit(t, c, "later", w.main)}))
+	require.Equal(t, kept, w.refs()[topic])
+}

@@ -39,6 +39,9 @@ type Options struct {
 	// Dir is the server's own directory. It is made when a client first calls.
 	Dir    string
 	Logger *slog.Logger
+	// CheckPush, if set, may refuse a push with reflog.ErrInvalid. It reads the push and all under it from chunks, and had
+	// tells the commits that the node had before.
+	CheckPush func(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error
 }
 
 // Server is an http.Handler for the requests that Handles selects. It needs HTTP/1 and HTTP/2, also without TLS.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	uploadIdle = 6 * time.Hour
 	// uploadGrace is how long they are kept even if others need the room.
 	uploadGrace = time.Minute
+	// maxWholeFor bounds upload.wholeFor. A connection that is forgotten only checks again.
+	maxWholeFor = 256
 	// smallUpload is the size up to which a file stays in memory.
 	smallUpload = 256 << 10
 )
@@ -48,6 +51,8 @@ type upload struct {
 	used, checked time.Time
 	// unclaimed counts the pushes that have sent the file and have yet to add it. Twins send the same one.
 	unclaimed int
+	// wholeFor has the connections that have found it whole since then. It may build on chunks that only their sessions keep.
+	wholeFor map[connection]bool
 	// doubted says that a collection may have taken such a child since.
 	doubted atomic.Bool
 	// tried is set once a Commit that names the file may have made an entry.
@@ -180,7 +185,8 @@ func (u *uploads) added(database string) (found fileSet) {
 	return found
 }
 
-func (u *uploads) add(files fileSet) {
+// add takes files that a connection has just found whole.
+func (u *uploads) add(files fileSet, by connection) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, file := range files {
@@ -190,8 +196,18 @@ func (u *uploads) add(files fileSet) {
 		u.files[file.key] = file
 		file.added = true
 		file.used, file.checked = time.Now(), time.Now()
-		file.doubted.Store(false)
+		if file.doubted.Swap(false) || file.wholeFor == nil || len(file.wholeFor) >= maxWholeFor {
+			file.wholeFor = make(map[connection]bool)
+		}
+		file.wholeFor[by] = true
 	}
+}
+
+// unproven returns those of some files that may not be whole for a connection.
+func (u *uploads) unproven(files fileSet, to connection) fileSet {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(files), func(file *upload) bool { return file.wholeFor[to] && !file.doubted.Load() })
 }
 
 // claim notes that one push that sent some files has added them.
@@ -236,6 +252,10 @@ func (u *uploads) expire(now time.Time) {
 
 // fileSet is some uploads, searched in turn.
 type fileSet []*upload
+
+func (files fileSet) without(some fileSet) fileSet {
+	return slices.DeleteFunc(slices.Clone(files), func(file *upload) bool { return slices.Contains(some, file) })
+}
 
 // holder returns a file that lists addr, or nil.
 func (files fileSet) holder(addr chunk.Addr) (*upload, error) {

@@ -1,22 +1,21 @@
 package server
 
 import (
-	"context"
 	"crypto/rand"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
-	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
-	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+	"github.com/relaychain/relaychain/internal/sql/pushcheck"
 )
 
 func TestAMalformedTableOnOneBranchStopsNoCounter(t *testing.T) {
@@ -30,57 +29,130 @@ func TestAMalformedTableOnOneBranchStopsNoCounter(t *testing.T) {
 	c.expect("SELECT id FROM content", "1")
 }
 
-// Dolt does not test the checks of a table that has a virtual column.
-func TestARowThatComesFromDoltKeepsItsTablesChecks(t *testing.T) {
-	ctx, node := t.Context(), newNode(t)
-	c := serve(t, Options{Node: node}).withTable()
-	c.must("CREATE TABLE checked (id INT PRIMARY KEY, v INT CHECK (v < 0))")
-	refs, position := remotetest.Refs(t, node, "db")
-	view, err := node.Read(ctx, repo.Need{})
-	require.NoError(t, err)
-	defer view.Release()
+// fakeClone makes commits as Dolt would, from the tables on a cluster's branches.
+type fakeClone struct {
+	*testing.T
+	testClient
+	node *repotest.Node
+	made *dolttest.Memory
+	// pushed has the commits that count as the cluster's.
+	pushed map[chunk.Addr]bool
+}
 
-	// The commit gives the table the rows of t.
-	made := dolttest.NewMemory()
-	for _, reached := range dolttest.Reach(t, view, refs["refs/heads/main"]) {
-		_, err = made.Put(ctx, reached.Data)
-		require.NoError(t, err)
-	}
-	head, err := commit.Load(ctx, made, refs["refs/heads/main"])
-	require.NoError(t, err)
-	root, err := commit.LoadRoot(ctx, tree.Source{Chunks: made}, head.Root)
-	require.NoError(t, err)
-	load := func(name string) serial.Table {
-		addr, err := root.Tables.Addr(ctx, name)
-		require.NoError(t, err)
-		data, err := made.Get(ctx, addr)
-		require.NoError(t, err)
-		table, err := serial.DecodeTable(data)
-		require.NoError(t, err)
-		return table
-	}
-	checked := load("checked")
-	checked.Rows = load("t").Rows
-	addr, err := made.Put(ctx, checked.Encode())
-	require.NoError(t, err)
-	root.Tables, err = root.Tables.SetAddrs(ctx, made, map[string]chunk.Addr{"checked": addr})
-	require.NoError(t, err)
-	addr, err = root.Write(ctx, made)
-	require.NoError(t, err)
-	next, err := commit.Write(ctx, made, nil, addr, commit.Meta{Message: "from Dolt"}, head)
-	require.NoError(t, err)
+// newFakeClone has a table "prices" of these columns, with one row whose id is 1.
+func newFakeClone(t *testing.T, columns string) *fakeClone {
+	f := &fakeClone{T: t, node: newNode(t), made: dolttest.NewMemory(), pushed: make(map[chunk.Addr]bool)}
+	f.testClient = serve(t, Options{Node: f.node}).withTable()
+	f.must("CREATE TABLE prices (id INT PRIMARY KEY, " + columns + ")")
+	f.must("INSERT INTO prices (id) VALUES (1)")
+	return f
+}
 
-	push := ingest.Write{
-		Database: "db", Since: position, Moves: []ingest.Move{{Ref: "refs/heads/main", From: head.Addr, To: next.Addr}},
-		Source: ingest.Local(func(ctx context.Context, addr chunk.Addr) (record tablefile.Record, err error) {
-			record.Addr = addr
-			record.Data, err = made.Get(ctx, addr)
-			return record, err
-		}),
+// edit runs statements on a new branch, and returns its head.
+func (f *fakeClone) edit(statements ...string) *commit.Commit {
+	branch := "b" + rand.Text()
+	f.must("CALL dolt_checkout('-b', '" + branch + "', 'main')")
+	for _, statement := range statements {
+		f.must(statement)
 	}
-	rand.Read(push.Request[:])
-	_, _ = push.Submit(ctx, node, view) // to refuse it would be right
-	knownbug.Open(t, "q47-dolt-computes-other-values", func(t require.TestingT) {
-		require.Equal(t, "0", c.ask("SELECT COUNT(*) FROM checked WHERE id + 0 > 0"))
-	})
+	refs, _ := remotetest.Refs(f, f.node, "db")
+	for _, reached := range dolttest.Reach(f, f.node, refs["refs/heads/"+branch]) {
+		_, err := f.made.Put(f.Context(), reached.Data)
+		require.NoError(f, err)
+		f.pushed[reached.Addr] = true
+	}
+	head, err := commit.Load(f.Context(), f.made, refs["refs/heads/"+branch])
+	require.NoError(f, err)
+	return head
+}
+
+func (f *fakeClone) prices(c *commit.Commit) serial.Table {
+	addr, err := commit.FindTable(f.Context(), tree.Source{Chunks: f.made}, c.Addr, "prices")
+	require.NoError(f, err)
+	data, err := f.made.Get(f.Context(), addr)
+	require.NoError(f, err)
+	table, err := serial.DecodeTable(data)
+	require.NoError(f, err)
+	return table
+}
+
+// commit has one table, with the schema that prices has in one commit and the rows that it has in another.
+func (f *fakeClone) commit(name string, schema, rows *commit.Commit, parents ...*commit.Commit) *commit.Commit {
+	ctx, table := f.Context(), f.prices(schema)
+	table.Rows = f.prices(rows).Rows
+	addr, err := f.made.Put(ctx, table.Encode())
+	require.NoError(f, err)
+	root := &commit.Root{Tables: tree.Source{Chunks: f.made}.Empty(tree.Addresses()), Collation: serial.DefaultCollation}
+	root.Tables, err = root.Tables.SetAddrs(ctx, f.made, map[string]chunk.Addr{name: addr})
+	require.NoError(f, err)
+	addr, err = root.Write(ctx, f.made)
+	require.NoError(f, err)
+	made, err := commit.Write(ctx, f.made, nil, addr, commit.Meta{Message: "from Dolt"}, parents...)
+	require.NoError(f, err)
+	return made
+}
+
+func (f *fakeClone) check(head *commit.Commit) error {
+	had := func(addr chunk.Addr) (bool, error) { return f.pushed[addr], nil }
+	return pushcheck.Check(f.Context(), f.made, had, []reflog.Update{{Name: "refs/heads/main", Target: head.Addr}})
+}
+
+func TestAPushIsRefusedOnlyForANewValueThatItsColumnCannotHold(t *testing.T) {
+	for _, c := range []struct{ declared, inDolt, fits, misfit string }{
+		{"DECIMAL(8,2) UNSIGNED", "DECIMAL(8,2)", "0", "-0.01"},
+		{"DOUBLE(8,2)", "DOUBLE", "-1.24", "1.239"},
+		{"DOUBLE(8,2)", "DOUBLE", "999999.99", "1000000"},
+		{"FLOAT(5,1)", "FLOAT", "1.1", "1.15"},
+		{"FLOAT UNSIGNED", "FLOAT", "0.1", "-0.1"},
+		{"TIME", "TIME(6)", "'-09:00:01'", "'09:00:00.000001'"},
+	} {
+		t.Run(c.declared+" "+c.misfit, func(t *testing.T) {
+			f := newFakeClone(t, "v "+c.declared+", other INT")
+			base, loosen := f.edit(), "ALTER TABLE prices MODIFY v "+c.inDolt
+			good, bad := f.edit(loosen, "UPDATE prices SET v = "+c.fits), f.edit(loosen, "UPDATE prices SET v = "+c.misfit)
+			require.NoError(t, f.check(f.commit("prices", base, good, base)))
+			require.NoError(t, f.check(f.commit("prices", bad, bad, base)), "the column was declared anew")
+
+			wrong := f.commit("prices", base, bad, base)
+			require.ErrorContains(t, f.check(wrong), "prices.v is "+strings.ToLower(c.declared))
+			require.ErrorIs(t, f.check(f.commit("renamed", base, bad, base)), reflog.ErrInvalid)
+			require.ErrorIs(t, f.check(f.commit("prices", base, bad, bad)), reflog.ErrInvalid, "only the type is new")
+			require.ErrorIs(t, f.check(f.commit("prices", base, bad)), reflog.ErrInvalid, "the history is new")
+			require.NoError(t, f.check(f.commit("prices", base, good, wrong)), "a later commit mends it")
+
+			f.pushed[wrong.Addr] = true // as an earlier release, or a mirror, has let it in
+			edited := f.edit(loosen, "UPDATE prices SET other = 2, v = "+c.misfit, "INSERT INTO prices (id) VALUES (2)")
+			require.NoError(t, f.check(f.commit("prices", base, edited, wrong)))
+			require.NoError(t, f.check(f.commit("renamed", base, edited, wrong)))
+			require.NoError(t, f.check(f.commit("prices", base, bad, base, wrong)), "a merge brings it")
+		})
+	}
+}
+
+func TestAPushIsRefusedOnlyWhileAMergesLossOfATypeStands(t *testing.T) {
+	for from, to := range map[string]string{
+		"DOUBLE(8,2)": "DOUBLE(8,3)", "DECIMAL(8,2)": "DECIMAL(8,2) UNSIGNED", "TIME": "TIME(6)",
+	} {
+		t.Run(from, func(t *testing.T) {
+			f := newFakeClone(t, "v "+from)
+			ours, theirs := f.edit("INSERT INTO prices (id) VALUES (2)"), f.edit("ALTER TABLE prices MODIFY v "+to)
+			require.NoError(t, f.check(f.commit("prices", ours, ours, ours, f.edit("DELETE FROM prices"))), "no type changed")
+			require.NoError(t, f.check(f.commit("prices", theirs, ours, ours, theirs)), "the merge took the change")
+			require.NoError(t, f.check(f.commit("prices", theirs, ours, theirs, ours)), "the merge kept the change")
+
+			merge := f.commit("prices", ours, ours, ours, theirs)
+			require.ErrorContains(t, f.check(merge), "ALTER TABLE `prices` MODIFY `v`")
+			require.ErrorContains(t, f.check(f.commit("renamed", ours, ours, merge)), "ALTER TABLE `renamed` MODIFY `v`")
+			mended := f.commit("prices", theirs, ours, merge)
+			require.NoError(t, f.check(mended))
+			require.NoError(t, f.check(f.commit("prices", ours, ours, mended)), "the change was then undone on purpose")
+		})
+	}
+}
+
+// Dolt does not test the checks of a table that has a virtual column, and a push is taken as it is.
+func TestAPushIsNotTestedAgainstATablesChecks(t *testing.T) {
+	f := newFakeClone(t, "v INT, CONSTRAINT negative CHECK (v < 0)")
+	base, loose := f.edit(), f.edit("ALTER TABLE prices DROP CHECK negative", "UPDATE prices SET v = 1")
+	require.NoError(t, f.check(f.commit("prices", base, loose, base)))
 }

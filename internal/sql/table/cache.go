@@ -76,7 +76,7 @@ func (c *Cache) layout(ctx context.Context, source tree.Source, addr chunk.Addr)
 		if err != nil {
 			return nil, err
 		}
-		return layout.Parse(data)
+		return layout.ParseStored(data)
 	})
 }
 

@@ -50,10 +50,14 @@ func Undumped(c serial.Column) serial.Column {
 	return c
 }
 
+func needsNote(c serial.Column) bool {
+	printed := asDoltPrints(c.SQLType)
+	return printed != "" && printed != c.SQLType
+}
+
 // withNote undoes withoutNote. A comment that itself ends like a note needs a true one after it.
 func withNote(c serial.Column) serial.Column {
-	_, mistakable := withoutNote(c)
-	if printed := asDoltPrints(c.SQLType); !mistakable && (printed == "" || printed == c.SQLType) {
+	if _, mistakable := withoutNote(c); !mistakable && !needsNote(c) {
 		return c
 	}
 	if c.Comment != "" {
@@ -81,3 +85,35 @@ func FromMessage(message serial.Schema) (*Layout, error) {
 	}
 	return Parse(message.Encode())
 }
+
+// ParseStored is Parse for a table's schema. If that has a type without the note that it needs, as a TIME of release
+// 9cc68fa has, the layout has the note, which the next write of the table then stores.
+func ParseStored(data []byte) (*Layout, error) {
+	l, err := Parse(data)
+	if err != nil || l.ID != l.Addr || !slices.ContainsFunc(l.Message.Columns, needsNote) {
+		return l, err
+	}
+	return FromMessage(*l.Message)
+}
+
+// NotableColumn is a column whose type Dolt prints like some others. It is as it was declared.
+type NotableColumn struct {
+	serial.Column
+	// Printed is what Dolt makes of its type, and Noted says that it is stored with a note.
+	Printed string
+	Noted   bool
+}
+
+// NotableColumns finds those of a stored schema.
+func NotableColumns(stored *serial.Schema) (found []NotableColumn) {
+	for _, column := range stored.Columns {
+		declared, noted := withoutNote(column)
+		if printed := asDoltPrints(declared.SQLType); printed != "" {
+			found = append(found, NotableColumn{declared, printed, noted})
+		}
+	}
+	return found
+}
+
+// StoredComment is the comment that gives the column its type, if Dolt declares it as Printed.
+func (c NotableColumn) StoredComment() string { return withNote(c.Column).Comment }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 )
 
@@ -70,8 +69,8 @@ func TestATimeOfAnEarlierReleaseIsTheSameColumn(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, today.Bytes, rebuilt.Bytes, "any ALTER TABLE adds the note")
 
-	pushed := reprinted(t, earlier.Bytes, "time(6)")
-	knownbug.Open(t, "dolt-index-strips-unsigned", func(t require.TestingT) {
-		require.Equal(t, "time", pushed.Columns[0].SQLType)
-	})
+	loaded, err := ParseStored(earlier.Bytes)
+	require.NoError(t, err)
+	require.Equal(t, today.Bytes, loaded.Bytes, "and so does any write")
+	require.Equal(t, "time", reprinted(t, loaded.Bytes, "time(6)").Columns[0].SQLType)
 }

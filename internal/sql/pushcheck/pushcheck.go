@@ -1,0 +1,145 @@
+// Package pushcheck refuses a push that breaks what Dolt's types have no room for: UNSIGNED on a fraction, the places of
+// a DOUBLE(8,2), and the whole seconds of a TIME. Our SQL stores such a type as a note in the column's comment, and only a
+// column with a note is ever checked. So no push of a database that is Dolt's own is refused.
+//
+// A commit cannot be corrected here, since its hash covers it. Only a branch's new head counts, so one more commit in the
+// clone always mends a refusal.
+package pushcheck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// cacheBytes is for one push, whose chunks must not enter the cache of queries before it is accepted.
+const cacheBytes = 4 << 20
+
+// Check fails with reflog.ErrInvalid if the updates must be refused. What the cluster has had before is never held
+// against them, and had tells those commits.
+func Check(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error {
+	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}, had: had}
+	checked := make(map[chunk.Addr]bool)
+	for _, u := range updates {
+		if u.Target.IsZero() || refname.IsTag(u.Name) || checked[u.Target] {
+			continue
+		}
+		checked[u.Target] = true
+		if err := p.checkBranch(ctx, u.Target); err != nil {
+			name, _ := refname.Short(u.Name)
+			return fmt.Errorf("branch '%s': %w", name, err)
+		}
+	}
+	return nil
+}
+
+type push struct {
+	store table.Store
+	had   func(chunk.Addr) (bool, error)
+}
+
+func (p push) source() tree.Source { return tree.Source{Chunks: p.store.Chunks} }
+
+func (p push) checkBranch(ctx context.Context, target chunk.Addr) error {
+	if had, err := p.had(target); had || err != nil {
+		return err
+	}
+	head, err := commit.Load(ctx, p.store.Chunks, target)
+	if err != nil {
+		return err
+	}
+	// bases are the root values of the commits that the new ones build on.
+	var bases []chunk.Addr
+	err = p.walk(ctx, head, func(c *commit.Commit, isNew bool) (bool, error) {
+		if !isNew {
+			bases = append(bases, c.Root)
+			return false, nil
+		}
+		return true, p.checkMerge(ctx, head, c)
+	})
+	if err != nil {
+		return err
+	}
+	return p.checkRows(ctx, bases, head.Root)
+}
+
+// walk visits head, and once each the parents of a commit for which visit returns true.
+func (p push) walk(ctx context.Context, head *commit.Commit, visit func(c *commit.Commit, isNew bool) (bool, error)) error {
+	seen := make(map[chunk.Addr]bool)
+	for todo := []chunk.Addr{head.Addr}; len(todo) > 0; todo = todo[1:] {
+		c, err := commit.Load(ctx, p.store.Chunks, todo[0])
+		if err != nil {
+			return err
+		}
+		had, err := p.had(c.Addr)
+		if err != nil {
+			return err
+		}
+		goesOn, err := visit(c, !had)
+		if err != nil {
+			return err
+		}
+		for _, parent := range c.Parents {
+			if goesOn && !seen[parent] {
+				seen[parent], todo = true, append(todo, parent)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// notableColumns reads only a table's schema. It gives none if there is no such table, or none that SQL could read.
+func (p push) notableColumns(ctx context.Context, root chunk.Addr, name string) ([]layout.NotableColumn, error) {
+	if root.IsZero() {
+		return nil, nil
+	}
+	value, err := commit.LoadRoot(ctx, p.source(), root)
+	if err != nil {
+		return nil, err
+	}
+	addr, err := value.Tables.Addr(ctx, name)
+	if addr.IsZero() || err != nil {
+		return nil, err
+	}
+	data, err := p.store.Chunks.Get(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := serial.DecodeTable(data)
+	if err != nil || stored.Schema.IsZero() {
+		return nil, unlessUnreadable(err)
+	}
+	if data, err = p.store.Chunks.Get(ctx, stored.Schema); err != nil {
+		return nil, err
+	}
+	schema, err := serial.DecodeSchema(data)
+	if err != nil {
+		return nil, unlessUnreadable(err)
+	}
+	return layout.NotableColumns(schema), nil
+}
+
+// unlessUnreadable drops the error of a table that every query refuses, and that can thus give no wrong answer.
+func unlessUnreadable(err error) error {
+	if errors.Is(err, serial.ErrUnsupported) || errors.Is(err, serial.ErrMalformed) {
+		return nil
+	}
+	return err
+}
+
+func byTag(columns []layout.NotableColumn, tag uint64) (_ layout.NotableColumn, found bool) {
+	if i := slices.IndexFunc(columns, func(c layout.NotableColumn) bool { return c.Tag == tag }); i >= 0 {
+		return columns[i], true
+	}
+	return layout.NotableColumn{}, false
+}
