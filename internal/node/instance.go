@@ -40,6 +40,7 @@ type instance struct {
 	usage        access.Usage
 	collector    collector
 	staleMirrors staleMirrors
+	waiver       waiver
 	// reloaded wakes the collector when gc_interval may have changed.
 	reloaded chan struct{}
 }
@@ -149,7 +150,8 @@ func (i *instance) Changed() <-chan struct{} { return i.store.Changed() }
 // describe adds the node's accounts and problems to the status that the replicator sends to the leader.
 func (i *instance) describe(node *status.Node) {
 	node.Accounts, node.StalenessLimit = i.users.Digests(), stalenessLimit(&i.config.Load().Live)
-	node.Unbounded = servesWithoutProof(i.config.Load())
+	node.Unbounded = wantsWaiver(i.config.Load())
+	node.Problems = append(node.Problems, i.waiver.problems(node.State)...)
 	node.Problems = append(node.Problems, i.certificateProblems()...)
 	if node.Retention == nil {
 		node.Retention = new(retentionOf(i.Config().Live))

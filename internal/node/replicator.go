@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,7 +110,7 @@ func (i *instance) assembleFollower(
 		fallbacks = append(fallbacks, protocol.Distributor{Name: name, Address: address, Role: status.Primary})
 	}
 	follower := follower.NewFollower(follower.Options{
-		Settings: followerSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
+		Settings: followerSettings(cfg, false), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
 		Cache: cache, Format: serial.Format{}, Place: place, Fallbacks: fallbacks,
 		Logger: i.logger, Describe: i.describe,
 	})
@@ -117,9 +118,14 @@ func (i *instance) assembleFollower(
 	keeper := newKeeper(follower.Keep, func(err error) {
 		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: cfg.Name + " has not taken up keep: " + err.Error()})
 	})
-	i.tasks = append(i.tasks, keeper.run)
+	i.waiver = waiver{
+		name: cfg.Name, cluster: follower.Cluster, asked: make(chan struct{}, 1),
+		hasJoined: func() bool { return follower.ProvenWithin(math.MaxInt64) },
+		apply:     func(heeded bool) { follower.Reconfigure(followerSettings(i.Config(), heeded)) },
+	}
+	i.tasks = append(i.tasks, keeper.run, i.waiver.run)
 	i.reconfigure = func(cfg config.Node) error {
-		follower.Reconfigure(followerSettings(cfg))
+		i.waiver.want(wantsWaiver(&cfg)) // which passes all settings on
 		cache.SetLimit(cfg.DiskCache.Bytes)
 		keeps, err := refname.Select(cfg.Keep)
 		if err != nil {
@@ -150,9 +156,9 @@ func votersOf(cfg config.Node) (voters []primary.Voter) {
 	return voters
 }
 
-func followerSettings(cfg config.Node) follower.Settings {
+func followerSettings(cfg config.Node, serveUnproven bool) follower.Settings {
 	return follower.Settings{
 		Upstreams: cfg.Upstreams, Discover: cfg.Discover, Feeds: cfg.Feeds,
-		MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: cfg.ServeWithoutProof,
+		MaxStaleness: cfg.MaxStaleness.Duration, ServeUnproven: serveUnproven,
 	}
 }

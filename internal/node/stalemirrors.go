@@ -21,7 +21,7 @@ func (i *instance) CheckSource(view repo.View, database string, need repo.Need) 
 		accepted = time.Now().Add(-min(need.MaxStaleness, cmp.Or(cfg.MaxStalenessCap.Duration, need.MaxStaleness)))
 	}
 	err := i.staleMirrors.check(view, database, accepted)
-	if errors.Is(err, repo.ErrStaleMirror) && servesWithoutProof(cfg) && need.MaxStaleness == 0 && !need.Latest {
+	if errors.Is(err, repo.ErrStaleMirror) && i.waiver.heeded.Load() && need.MaxStaleness == 0 && !need.Latest {
 		return true, nil
 	}
 	return false, err

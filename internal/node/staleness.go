@@ -34,7 +34,7 @@ func (b bounded) MaxStaleness() time.Duration { return b.instance.config.Load().
 func (b bounded) CheckUsers() error {
 	cfg := b.instance.config.Load()
 	limit := stalenessLimit(&cfg.Live)
-	if servesWithoutProof(cfg) || b.instance.replicator.ProvenWithin(limit) {
+	if b.instance.waiver.heeded.Load() || b.instance.replicator.ProvenWithin(limit) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s has had no proof for over %s, and so cannot know which users were removed",
@@ -43,10 +43,6 @@ func (b bounded) CheckUsers() error {
 
 func (b bounded) CheckSource(view repo.View, database string, need repo.Need) (unproven bool, _ error) {
 	return b.instance.CheckSource(view, database, need)
-}
-
-func servesWithoutProof(cfg *config.Node) bool {
-	return cfg.ServeWithoutProof && cfg.Role != status.Primary
 }
 
 func (b bounded) Status() status.Node { return b.instance.Status() }

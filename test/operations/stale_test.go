@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"database/sql"
+	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -97,8 +98,29 @@ func TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten(t *tes
 	start(t, c, primary)
 	addPlaces(t, primary, 2, 2)
 	assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "15s"), replica.Name)
+	awaitPlaces(t, "1", replica.Node)
 	exits(t, 0, "forget", "--node", primary.HTTP, replica.Name)
 	exits(t, 0, "wait", "--node", primary.HTTP)
+}
+
+func TestAJoinedReplicaServesWithoutProofOnlyIfTheLeaderKnows(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 0, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s"}
+	primary := localtest.Up(t, topology).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	replica, cut := joinThroughProxy(t, primary)
+	awaitPlaces(t, "1", replica.Node)
+	cut()
+	path := filepath.Join(replica.dir, provision.ConfigName)
+	cfg, err := config.Read(path)
+	cfg.ServeWithoutProof = true
+	require.NoError(t, errors.Join(err, cfg.Write(path)))
+
+	addPlaces(t, primary, 2, 2)
+	exits(t, 0, "wait", "--node", primary.HTTP)
+	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")
+	assert.Contains(t, exits(t, 2, "status", "--node", replica.HTTP), "does not heed serve_without_proof")
 }
 
 func TestUpToItsCapAStaleNodeAnswersTheClustersUsersByHashAndWithinTheirOwnBounds(t *testing.T) {

@@ -277,6 +277,8 @@ func (t *Tracker) Describe(
 			}
 		}
 		member.Name, member.Role = m.Name, m.Role
+		// A joined replica acts on this, so it must be committed, and no later report may have taken it back.
+		member.Unbounded = r.Traits[m.Name].Unbounded && (member.Unbounded || member.Age < 0)
 		members = append(members, member)
 		if limits.Expired(m) {
 			problems = append(problems, status.Problem{Kind: status.HoldExpired, About: m.Name, Detail: fmt.Sprintf(

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+func TestAJoinedReplicasWaiverLastsFromTheLeadersWordUntilItIsSwitchedOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cutOff, recorded, applied atomic.Bool
+		w := &waiver{name: "web.k3f9x2ab", asked: make(chan struct{}, 1), apply: applied.Store, hasJoined: recorded.Load}
+		w.cluster = func(context.Context) (status.Cluster, error) {
+			if cutOff.Load() {
+				return status.Cluster{}, errors.New("cut off")
+			}
+			var self status.Member
+			self.Name, self.Unbounded = w.name, recorded.Load()
+			return status.Cluster{Nodes: []status.Member{self}}, nil
+		}
+		go w.run(t.Context())
+		settles := func(heeded bool, why string) {
+			time.Sleep(time.Minute)
+			require.Equal(t, heeded, applied.Load(), why)
+		}
+		w.want(false)
+		w.want(true)
+		settles(false, "the leader has yet to commit it")
+		recorded.Store(true)
+		settles(true, "now it has")
+		cutOff.Store(true)
+		w.want(true)
+		settles(true, "another setting has changed")
+		w.want(false)
+		w.want(true)
+		settles(false, "the leader may have heard that it was off")
+	})
+}
