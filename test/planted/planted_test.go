@@ -103,6 +103,12 @@ var bugs = []struct {
 	{"ignore a protection", []edit{
 		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
 	}, "", "TestStorm$"},
+	{"leave a near relay that makes progress", []edit{leavesHome}, "TestARegionIsBackSoonAfterABurst$", ""},
+	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
+	{"do both, so that a burst brings a region down", []edit{leavesHome, noCouriers}, "TestARegionIsBackSoon", ""},
+	{"trust a courier", []edit{
+		{"replication/follower/courier.go", "case !signedRecord(body).isSignedBy(p.Key):", "case false:"},
+	}, "TestAFaultyCourier", ""},
 	{"trust a source", []edit{
 		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)",
 			"chunk.Chunk{Addr: l.addrs[i], Data: l.data}, nil"},
@@ -112,6 +118,8 @@ var bugs = []struct {
 var (
 	unpinned = edit{"replication/follower/host.go", "h.f.pins.lowest(h.neededWithoutViews())",
 		"h.neededWithoutViews()"}
+	leavesHome  = edit{"replication/protocol/near.go", "if inUse && !f.isFar(u) &&", "if false && inUse && !f.isFar(u) &&"}
+	noCouriers  = edit{"replication/protocol/referral.go", "return f.config.Settings.Discover &&", "return false &&"}
 	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
 		"nil, false"}
 )

@@ -117,7 +117,10 @@ func NewFollower(opts Options) *Follower {
 		transfer: opts.Exchange, warmer: newWarmer(), turn: make(chan struct{}, 1),
 		tick: time.NewTimer(protocol.TickInterval), complaints: rate.Sometimes{Interval: 10 * time.Second},
 	}
-	config := protocol.Config{Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings}
+	config := protocol.Config{
+		Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings,
+		SiblingAddress: opts.Exchange.SiblingAddress(),
+	}
 	if config.Distributors = knownDistributors(opts.Store); len(config.Distributors) == 0 {
 		config.Distributors = opts.Fallbacks
 	}
@@ -209,9 +212,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.publishFreshness()
 	route := f.core.Route()
 	route.Lacking, route.Refilling = f.ReadsThrough(), f.core.NoteWhole(now, f.store.WholeAt())
-	// A new route wakes every node below. Delay and Lacking change often, so they travel with the next heartbeat
-	// instead.
-	f.route.Delay, f.route.Lacking = route.Delay, route.Lacking
+	// A new route wakes every node below. These fields change often, so they travel with the next heartbeat instead.
+	f.route.Delay, f.route.Lacking, f.route.Receiving = route.Delay, route.Lacking, route.Receiving
 	if !reflect.DeepEqual(route, f.route) {
 		f.route = route
 		f.routeChanged.Raise()

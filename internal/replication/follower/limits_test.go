@@ -59,7 +59,7 @@ func TestWordyReportsDoNotBreakARelaysLink(t *testing.T) {
 }
 
 func TestAnOversizedReportIsRefused(t *testing.T) {
-	downstream := protocol.Downstream{Name: "leaf", Role: status.Replica}
+	downstream := protocol.NewDownstream("leaf", status.Replica, nil)
 	require.ErrorContains(t,
 		downstream.Receive(0, protocol.Up{Reports: []protocol.Report{wordyReport("leaf", 30_000)}}), "limit")
 	twice := []protocol.Report{wordyReport("leaf", 1), wordyReport("leaf", 1)}
@@ -86,7 +86,7 @@ func FuzzUp(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		m, err := peer.Decode[protocol.Up](body)
-		if downstream := (protocol.Downstream{Role: status.Relay}); err != nil || downstream.Receive(0, m) != nil {
+		if downstream := (protocol.NewDownstream("", status.Relay, nil)); err != nil || downstream.Receive(0, m) != nil {
 			return
 		}
 		body, err = cbor.Marshal(protocol.Up{Reports: m.Reports})

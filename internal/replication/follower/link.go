@@ -31,10 +31,16 @@ const (
 type link struct {
 	f       *Follower
 	address string
+	life    context.Context
 	stop    context.CancelFunc
 	outbox  chan outgoing
 	// conn is the present connection or the last one, and is guarded by the follower's lock.
 	conn *peer.Conn
+	// satchel has what conn has brought for this node's siblings, and pickup is what a sibling brings in its place. The
+	// follower's lock guards them too.
+	satchel   *satchel
+	pickup    protocol.Pickup
+	endPickup func()
 	// framed is how many bytes conn had received when its last message was complete.
 	framed atomic.Uint64
 	// measuring is set while the link's lateness is being measured.
@@ -59,9 +65,14 @@ func (f *Follower) dialUpstreams() {
 	for _, address := range wanted {
 		if f.links[address] == nil && f.running != nil {
 			ctx, stop := context.WithCancel(f.running)
-			l := &link{f: f, address: address, stop: stop, outbox: make(chan outgoing, outboxSize)}
+			l := &link{
+				f: f, address: address, life: ctx, stop: stop, outbox: make(chan outgoing, outboxSize), endPickup: func() {},
+			}
 			f.links[address] = l
 			f.tasks.Go(func() { l.run(ctx) })
+		}
+		if l := f.links[address]; l != nil {
+			l.followReferral()
 		}
 	}
 }
@@ -236,7 +247,7 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 	l.f.tell(func(now time.Duration) {
 		// The upstream may have another history now, and must not be judged by what it sent before.
 		clear(l.f.early[:])
-		l.conn = conn
+		l.conn, l.satchel = conn, &satchel{}
 		l.framed.Store(0)
 		l.f.core.Connected(now, l.address, conn.Peer.Name)
 	})
@@ -288,6 +299,13 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		if err != nil {
 			return err
 		}
+		return f.receive(ctx, arrival{record, l.address})
+	case kindSignedRecord:
+		record, err := signedRecord(body).decode()
+		if err != nil {
+			return err
+		}
+		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
 		return f.receive(ctx, arrival{record, l.address})
 	case kindOffer:
 		offer, err := peer.Decode[protocol.Offer](body)

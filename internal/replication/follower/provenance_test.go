@@ -59,7 +59,7 @@ func TestARelayDoesNotSignWhatAnotherSaysInItsName(t *testing.T) {
 	relay := o.start("relay", status.Relay, o.address)
 	relay.requireCurrent()
 	forged := protocol.Up{Reports: []protocol.Report{{Process: protocol.Process{Name: "relay", Start: 99}}}}
-	thief := protocol.Downstream{Name: "thief", Role: status.Relay}
+	thief := protocol.NewDownstream("thief", status.Relay, nil)
 	require.NoError(t, thief.Receive(0, forged))
 	relay.Report(forged.Reports)
 	eventually(t, func() bool { return o.reportOf("relay").Start == 99 }, "the report arrives")

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -32,6 +33,8 @@ type sender struct {
 	store  *store.Store
 	source Source
 	began  time.Time
+	// secret signs the records that go to a courier.
+	secret ed25519.PrivateKey
 	// moved wakes the sender when the subscription changes.
 	moved chan struct{}
 	// budget limits the small entries that go to a follower whose parent is another node. unsent is the latest entry
@@ -42,7 +45,7 @@ type sender struct {
 	overBudgetAt time.Time
 
 	mu         sync.Mutex
-	downstream protocol.Downstream
+	downstream *protocol.Downstream
 }
 
 func (s *sender) now() time.Duration { return time.Since(s.began) + 1 }
@@ -113,27 +116,27 @@ func (s *sender) send(ctx context.Context) error {
 	var offered protocol.Offer
 	for offerDue := true; ; {
 		changed := s.store.Changed()
-		wants, more, err := s.sendRecords()
+		cursor, more, err := s.sendRecords()
 		if err != nil {
 			return err
 		}
-		if offerDue || s.store.Oldest() < offered.Oldest {
+		if offerDue || cursor.OfferDue || s.store.Oldest() < offered.Oldest {
 			earlierRoute := routeChanged
 			if offered, routeChanged, err = s.offer(); err != nil {
 				return err
 			}
 			heartbeat.Reset(untilHeartbeat(routeChanged != earlierRoute))
 		}
-		if wants == protocol.NoEntries {
+		if cursor.Wants == protocol.NoEntries {
 			s.unsent = s.store.Head().Position
 		}
-		if spacing == nil && s.unsent > offered.Head.Position {
+		if spacing == nil && cursor.Announces && s.unsent > offered.Head.Position {
 			spacing = time.After(protocol.OfferSpacing)
 		}
 		switch {
 		case more:
 			changed = alreadyClosed
-		case spacing != nil && wants == protocol.NoEntries:
+		case spacing != nil && cursor.Wants == protocol.NoEntries:
 			changed = nil
 		}
 		select {
@@ -164,32 +167,40 @@ func untilHeartbeat(rerouted bool) time.Duration {
 }
 
 // sendRecords sends up to sendWindow bytes of the entries that the follower has subscribed to.
-func (s *sender) sendRecords() (wants protocol.Entries, more bool, err error) {
+func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	head := s.store.Head().Position
 	s.mu.Lock()
-	after, wants := s.downstream.Cursor(head)
+	cursor = s.downstream.Cursor(s.now(), head)
 	s.mu.Unlock()
+	after, wants := cursor.After, cursor.Wants
 	// If the follower is behind the oldest entry here, the offers tell it to wait or to take a snapshot.
 	if wants == protocol.NoEntries || after >= head || after < s.store.Oldest() {
-		return wants, false, nil
+		return cursor, false, nil
 	}
 	records, err := s.store.Records(after, sendWindow)
 	if err != nil {
-		return wants, false, err
+		return cursor, false, err
 	}
 	last := after
 	for _, record := range records {
 		last = record.Entry.Position
 		if wants == protocol.SmallEntries && !s.races(record) {
 			s.unsent = record.Entry.Position
-		} else if err := transfer.QueueRecord(s.conn, kindRecord, record); err != nil {
-			return wants, false, err
+		} else if err := s.queue(record, cursor.Signed); err != nil {
+			return cursor, false, err
 		}
 	}
 	s.mu.Lock()
 	s.downstream.Sent(after, last)
 	s.mu.Unlock()
-	return wants, last < s.store.Head().Position, s.conn.Flush()
+	return cursor, last < s.store.Head().Position, s.conn.Flush()
+}
+
+func (s *sender) queue(record store.Record, signed bool) error {
+	if signed {
+		return s.conn.Queue(kindSignedRecord, signRecord(s.secret, record))
+	}
+	return transfer.QueueRecord(s.conn, kindRecord, record)
 }
 
 // races reports whether a record should go to a follower that also gets it from its parent. A record with a shipment

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -21,14 +22,18 @@ import (
 func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
 	shutOutForgotten(server, source)
 	exchange.Serve(server)
+	key, secret, _ := ed25519.GenerateKey(nil) // the system's source of randomness does not fail
+	couriers, began := protocol.NewCouriers([ed25519.PublicKeySize]byte(key)), time.Now()
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
 		conn.Patience = followerPatience
+		conn.LimitUnsent(sendWindow) // so that offers and proofs do not wait behind megabytes of a backlog
 		s := &sender{
-			conn: conn, began: time.Now(), store: st, source: source,
-			downstream: protocol.Downstream{Name: conn.Peer.Name, Role: conn.Peer.Role},
+			conn: conn, began: began, store: st, source: source, secret: secret,
+			downstream: protocol.NewDownstream(conn.Peer.Name, conn.Peer.Role, couriers),
 			budget:     rate.NewLimiter(protocol.SmallRate, protocol.SmallBurst),
 			moved:      make(chan struct{}, 1),
 		}
+		defer s.downstream.Close()
 		return s.run(ctx)
 	})
 	joinMethod.Handle(server, func(ctx context.Context, caller peer.Identity, call joinCall) (uint64, error) {
@@ -56,10 +61,13 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 	})
 }
 
-// Share is Serve for a replica, which serves only chunks, and only to other replicas.
+// Share is Serve for a replica, which serves only other replicas, and only what they can verify.
 func Share(server *peer.Server, exchange *transfer.Exchange, source Source) {
 	shutOutForgotten(server, source)
 	exchange.ServeSiblings(server)
+	if f, follows := source.(*Follower); follows {
+		server.Handle(courierService, f.carry)
+	}
 }
 
 func shutOutForgotten(server *peer.Server, source Source) {

@@ -14,11 +14,15 @@ var followService = peer.Service{
 	Refusals: []error{protocol.ErrForgotten},
 }
 
+// courierService gives a replica the frames of kindSignedRecord that a sibling gets from its upstream.
+var courierService = peer.Service{Name: "courier", Servers: peer.Replicas, Callers: peer.Replicas}
+
 const (
 	kindUp peer.Kind = iota + 1
 	kindOffer
 	kindProof
 	kindRecord
+	kindSignedRecord
 )
 
 // upward is a call that each relay hands on to its own upstream.

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -54,13 +53,14 @@ type Conn struct {
 	refusals []error
 	received atomic.Uint64
 
-	sending sync.Mutex
+	// sending has a token while the writer is in use. With a mutex, a simulation's clock would stop during a slow write.
+	sending chan struct{}
 	writer  *bufio.Writer
 }
 
 // newConn frames a stream, and closes it when ctx ends.
 func newConn(ctx context.Context, stream Stream, limit int) *Conn {
-	c := &Conn{Peer: stream.Peer, Limit: limit, Patience: defaultPatience, stream: stream}
+	c := &Conn{Peer: stream.Peer, Limit: limit, Patience: defaultPatience, stream: stream, sending: make(chan struct{}, 1)}
 	c.reader = bufio.NewReaderSize(patient{c}, 4<<10)
 	c.writer = bufio.NewWriterSize(patient{c}, bufferSize)
 	c.unwatch = context.AfterFunc(ctx, func() { _ = stream.socket().Close() })
@@ -96,8 +96,8 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 	if size > MaxFrame {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", size, MaxFrame)
 	}
-	c.sending.Lock()
-	defer c.sending.Unlock()
+	c.sending <- struct{}{}
+	defer func() { <-c.sending }()
 	header := binary.LittleEndian.AppendUint32(c.writer.AvailableBuffer(), uint32(size))
 	_, err := c.writer.Write(append(header, byte(kind)))
 	for _, part := range parts {
@@ -108,8 +108,8 @@ func (c *Conn) Queue(kind Kind, parts ...[]byte) error {
 
 // Flush sends the queued frames.
 func (c *Conn) Flush() error {
-	c.sending.Lock()
-	defer c.sending.Unlock()
+	c.sending <- struct{}{}
+	defer func() { <-c.sending }()
 	return c.writer.Flush()
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 const (
@@ -20,7 +22,9 @@ const (
 // parent is the one upstream that sends every entry, and that takes this node's asks and reports.
 type parent struct {
 	*upstream
+	// The node took it at since, when it was at from.
 	since time.Duration
+	from  reflog.Position
 	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.
 	busyUntil time.Duration
 	// unread is what the host last had of an unfinished record.
@@ -81,14 +85,18 @@ func (f *Follower) chooseParent() {
 	case currentUse == useless:
 		f.follow(nil)
 	case rivalUse < currentUse || f.jobs[Snapshot].running:
-	case f.parent.failedJob || f.isLetDown():
+	case f.parent.failedJob || f.isLetDown() || f.leftInVain():
 		if f.parentHasBacklog() {
 			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
+			f.blameRegionLink()
 		}
 		current.avoided.begin(f.now, longestAvoided)
-		f.follow(rival)
+		f.follow(f.bestRival())
 	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.until,
-		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog():
+		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog(),
+		// Siblings share a courier only once they have all come to the same upstream.
+		!current.listed() && f.isFar(current) && !rival.listed() && f.isSound(rival) && f.now >= rival.avoided.until &&
+			f.compareDiscovered(rival, current) < 0:
 		f.follow(rival)
 	}
 }
@@ -126,8 +134,13 @@ func (f *Follower) follow(u *upstream) {
 	if u == f.parent.upstream {
 		return
 	}
+	if u != nil && !f.isFar(u) && !f.isSound(u) {
+		f.blameRegionLink()
+	}
 	if f.parentHasBacklog() || f.parent.unread > longMessage {
 		f.host.HangUp(f.parent.address) // its sockets may hold megabytes that the new parent will send too
 	}
-	f.parent = parent{upstream: u, since: f.now}
+	// It cannot have sent anything yet. A node that took that for idleness would ask one upstream after another for the
+	// same backlog.
+	f.parent = parent{upstream: u, since: f.now, from: f.position(), busyUntil: f.now + busyFor}
 }

@@ -24,6 +24,8 @@ const (
 	// maxOnTrial bounds the distributors that are tried at once. Each has trialFor to become a feed or the parent.
 	maxOnTrial = 6
 	trialFor   = 4 * time.Second
+	// answerWithin is how long a replica waits for its first choice among the far distributors.
+	answerWithin = 500 * time.Millisecond
 	// restFor is the least time before a distributor that was dropped is dialled again.
 	restFor = 4 * time.Second
 	// surveyInterval is how often each distributor is measured again. One that was not sound is tried sooner.
@@ -50,13 +52,12 @@ type discovery struct {
 // discovered is what a follower knows of a distributor that it does not list. It is kept after the link is closed.
 type discovered struct {
 	isVoter bool
-	lot     uint64
 	// usedAt is when the distributor was last dialled, or last served as a feed or as the parent.
 	usedAt time.Duration
-	// The remaining fields describe its last trial.
-	roundTrip time.Duration
-	wasSound  bool
-	retry     backoff
+	// shortestTrip is that of all its trials, and wasSound describes the last.
+	shortestTrip time.Duration
+	wasSound     bool
+	retry        backoff
 }
 
 // Addresses lists the upstreams that the host should keep links to.
@@ -68,7 +69,20 @@ func (f *Follower) Addresses() []string {
 	return addresses
 }
 
-func (f *Follower) mayBeParent(u *upstream) bool { return u.listed() || f.discovery.borrowing }
+func (f *Follower) mayBeParent(u *upstream) bool {
+	switch {
+	case !u.listed() && !f.discovery.borrowing:
+		return false
+	case !f.isFar(u):
+		return true
+	}
+	// Siblings must come to the same upstream, and not each to the one that answers it first.
+	isAwaited := func(other *upstream) bool {
+		return !u.listed() && !other.listed() && !other.heard() && other.failure.Kind == "" &&
+			f.now-other.found.usedAt < answerWithin && f.compareDiscovered(other, u) < 0
+	}
+	return !f.nearOneServes() && !slices.ContainsFunc(f.upstreams, isAwaited)
+}
 
 // noteSoundness records which upstreams are sound, and whether the node must borrow.
 func (f *Follower) noteSoundness() {
@@ -116,7 +130,7 @@ func (f *Follower) discover() {
 		case f.now-u.found.usedAt < trialFor:
 			onTrial++
 		default:
-			u.found.roundTrip, u.found.wasSound = u.roundTrip(), f.isSound(u)
+			u.found.shortestTrip, u.found.wasSound = u.shortestTrip, f.isSound(u)
 			u.found.retry.begin(f.now, surveyInterval)
 			return true
 		}
@@ -129,12 +143,15 @@ func (f *Follower) discover() {
 	switch {
 	case f.discovery.borrowing && unsoundFor > 0:
 		votersToo := f.isRelay() || unsoundFor >= f.patience()+votersAfter
-		f.dial(maxOnTrial-onTrial, votersToo, func(*discovered) bool { return true })
+		staysNear := f.nearOneServes()
+		f.dial(maxOnTrial-onTrial, votersToo, func(d *discovered) bool {
+			return !staysNear || d.shortestTrip == 0 || !f.isBeyondHome(d.shortestTrip)
+		})
 	case wanted > 1 && f.freshness.Settled != 0 && unsoundFor == 0 && (f.isRelay() || listedSound < wanted):
 		tooFew := 1+len(f.feeds.extra) < wanted && f.position() > 0 && onTrial == 0
 		f.dial(maxOnTrial-onTrial, f.isRelay(), func(d *discovered) bool {
 			if d.wasSound {
-				return tooFew || f.now-d.usedAt >= surveyInterval
+				return tooFew && !f.isBeyondHome(d.shortestTrip) || f.now-d.usedAt >= surveyInterval
 			}
 			return f.now >= d.retry.until
 		})
@@ -154,16 +171,20 @@ func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
 			continue
 		}
 		if d == nil {
-			d = &discovered{isVoter: isVoter, lot: lot(self, distributor.Name), roundTrip: unmeasured}
+			d = &discovered{isVoter: isVoter}
 		}
-		candidates = append(candidates,
-			&upstream{address: distributor.Address, name: distributor.Name, downAt: f.now, found: d})
+		candidates = append(candidates, &upstream{
+			address: distributor.Address, name: distributor.Name, downAt: f.now, found: d, shortestTrip: d.shortestTrip,
+		})
 	}
 	slices.SortFunc(candidates, func(a, b *upstream) int {
+		if f.isFar(a) && f.isFar(b) {
+			return f.compareFar(a, b)
+		}
 		return cmp.Or(
 			f.compareRoles(a, b),
-			cmp.Compare(a.found.roundTrip, b.found.roundTrip),
-			cmp.Compare(a.found.lot, b.found.lot),
+			cmp.Compare(cmp.Or(a.shortestTrip, unmeasured), cmp.Or(b.shortestTrip, unmeasured)),
+			compareLots(f.config.Self.Name, a, b),
 		)
 	})
 	for _, u := range candidates[:min(len(candidates), max(count, 0))] {
@@ -178,13 +199,23 @@ func (f *Follower) compareDiscovered(a, b *upstream) int {
 	if a.listed() || b.listed() {
 		return 0
 	}
+	if f.isFar(a) && f.isFar(b) {
+		return f.compareFar(a, b)
+	}
 	return cmp.Or(
 		f.compareRoles(a, b),
+		falseFirst(f.isFar(a), f.isFar(b)),
 		falseFirst(!closeTo(a.roundTrip(), b.roundTrip()), !closeTo(b.roundTrip(), a.roundTrip())),
 		falseFirst(!closeTo(a.delay(), b.delay()), !closeTo(b.delay(), a.delay())),
 		falseFirst(a != f.parent.upstream, b != f.parent.upstream),
-		cmp.Compare(a.found.lot, b.found.lot),
+		compareLots(f.config.Self.Name, a, b),
 	)
+}
+
+// compareFar gives all siblings the same order, so it heeds only a difference that no queue on the link would cause.
+func (f *Follower) compareFar(a, b *upstream) int {
+	isFurther := func(u, than *upstream) bool { return than.shortestTrip > 0 && u.shortestTrip > 2*than.shortestTrip }
+	return cmp.Or(f.compareRoles(a, b), falseFirst(isFurther(a, b), isFurther(b, a)), compareLots(f.homeName(), a, b))
 }
 
 // compareRoles has a replica prefer any relay to a voter, so that the voters' load does not grow with the replicas.
@@ -192,10 +223,14 @@ func (f *Follower) compareRoles(a, b *upstream) int {
 	return falseFirst(!f.isRelay() && a.found.isVoter, !f.isRelay() && b.found.isVoter)
 }
 
-// lot orders equally good distributors differently for each follower, so that the followers spread out.
-func lot(follower, distributor string) uint64 {
+// compareLots orders equally good distributors differently for each drawer, so that the followers spread out.
+func compareLots(drawer string, a, b *upstream) int {
+	return cmp.Compare(lot(drawer, a.name), lot(drawer, b.name))
+}
+
+func lot(drawer, distributor string) uint64 {
 	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(follower + "\x00" + distributor))
+	_, _ = hash.Write([]byte(drawer + "\x00" + distributor))
 	// FNV leaves the last byte in the low bits, so they are mixed upwards.
 	const golden = 0x9e3779b97f4a7c15
 	sum := hash.Sum64() * golden

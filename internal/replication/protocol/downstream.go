@@ -37,9 +37,8 @@ const (
 // Downstream is the upstream's end of one link. Its whole state is a cursor, so a slow follower costs no memory,
 // and an entry is only ever sent to a node that asked for what follows its own position.
 type Downstream struct {
-	// Name and Role are the follower's, from its certificate.
-	Name string
-	Role status.Role
+	name string
+	role status.Role
 
 	subscription uint64
 	wants        Entries
@@ -49,24 +48,44 @@ type Downstream struct {
 	echo, echoAt time.Duration
 	// distributors is the last list that the follower was sent.
 	distributors []Distributor
+	heardAt      time.Duration
+	far          bool
+	seat         seat
+	// referral and courierRetired are as in the last offer.
+	referral       Referral
+	courierRetired bool
 }
+
+// NewDownstream takes the follower's name and role from its certificate. All links of an upstream must read one clock.
+func NewDownstream(name string, role status.Role, couriers *Couriers) *Downstream {
+	return &Downstream{name: name, role: role, seat: seat{Couriers: couriers}}
+}
+
+// Close says that the link has ended.
+func (d *Downstream) Close() { d.seat.leave() }
 
 // Receive takes the follower's subscription and probe from m. It refuses a replica that reports for another node,
 // and reports beyond the limits. It notes in m which reports are not the follower's own.
 func (d *Downstream) Receive(now time.Duration, m Up) error {
-	if n := len(m.Reports); n > MaxReports || n > 1 && d.Role != status.Relay {
-		return fmt.Errorf("%s sent %d reports at once, which is over the limit for a %s", d.Name, n, d.Role)
+	if n := len(m.Reports); n > MaxReports || n > 1 && d.role != status.Relay {
+		return fmt.Errorf("%s sent %d reports at once, which is over the limit for a %s", d.name, n, d.role)
 	}
 	for i := range m.Reports {
 		report := &m.Reports[i]
 		if report.size() > maxReportSize {
-			return fmt.Errorf("%s sent a report over the limit of %d bytes", d.Name, maxReportSize)
+			return fmt.Errorf("%s sent a report over the limit of %d bytes", d.name, maxReportSize)
 		}
-		if err := report.ComesFrom(d.Name, d.Role, report.Name); err != nil {
+		if err := report.ComesFrom(d.name, d.role, report.Name); err != nil {
 			return err
 		}
 	}
+	if s := m.Sharing; s != nil &&
+		(d.role != status.Replica || max(len(s.Home), len(s.Address), len(s.Refuses)) > maxNameSize) {
+		return fmt.Errorf("%s is a %s, and its offer to share is malformed", d.name, d.role)
+	}
+	d.heardAt = now
 	if m.Subscription > d.subscription {
+		d.seat.take(now, m.Sharing)
 		d.subscription, d.wants = m.Subscription, NoEntries
 		if m.Subscribe != nil {
 			d.wants, d.sent = AllEntries, *m.Subscribe
@@ -76,18 +95,40 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 		}
 	}
 	if m.Probe > d.echo {
-		d.echo, d.echoAt = m.Probe, now
+		d.echo, d.echoAt, d.far = m.Probe, now, m.Far
 	}
 	return nil
 }
 
-// Cursor returns which entries the follower wants, and after which position. A feed that is not the parent sends no
-// backlog: it skips to the latest entries.
-func (d *Downstream) Cursor(head reflog.Position) (after reflog.Position, wants Entries) {
+// Cursor says what a link is to carry next.
+type Cursor struct {
+	Wants Entries
+	After reflog.Position
+	// Signed says that the follower is a courier, whose records must be signed.
+	Signed bool
+	// Announces says that the follower is to hear within OfferSpacing of the entries that it is not sent.
+	Announces bool
+	// OfferDue says that the follower has yet to hear of a change of its courier.
+	OfferDue bool
+}
+
+// Cursor returns what to send now. A feed that is not the parent sends no backlog: it skips to the latest entries.
+func (d *Downstream) Cursor(now time.Duration, head reflog.Position) Cursor {
 	if d.wants == SmallEntries && head > d.sent+MaxEarly {
 		d.sent = head
 	}
-	return d.sent, d.wants
+	if d.wants != NoEntries {
+		d.seat.update(now, d.heardAt, d.wants, d.sent)
+	}
+	referral, retired := d.seat.referral()
+	cursor := Cursor{
+		Wants: d.wants, After: d.sent, Signed: d.seat.own != nil, Announces: !d.far,
+		OfferDue: referral != d.referral || retired != d.courierRetired,
+	}
+	if referral.Address != "" {
+		cursor.Wants = NoEntries
+	}
+	return cursor
 }
 
 // Sent moves the cursor past the entries in (after, last], unless the follower has moved it meanwhile.
@@ -106,9 +147,11 @@ func (d *Downstream) Offer(now time.Duration, log Log, route Route) Offer {
 		d.distributors = route.Distributors
 	}
 	head := log.Head()
+	d.referral, d.courierRetired = d.seat.referral()
 	return Offer{
 		Sequence: d.offers, At: now, Echo: d.echo, EchoHeld: now - d.echoAt,
 		Oldest: log.Oldest(), Head: head.Mark, Earlier: head.Earlier,
 		Subscription: d.subscription, Sent: d.sent, Route: route,
+		Referral: d.referral, CourierRetired: d.courierRetired,
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // A feed is an upstream that sends small entries as soon as it has them. The parent is one, and the others race it.
@@ -41,6 +39,7 @@ type feeds struct {
 type subscription struct {
 	number uint64
 	wants  Entries
+	shared bool
 	sentAt time.Duration
 }
 
@@ -73,8 +72,8 @@ func (f *Follower) quickestDelay() time.Duration {
 // chooseFeeds picks the extra feeds from the sound upstreams, the quickest first.
 func (f *Follower) chooseFeeds() {
 	candidates := slices.DeleteFunc(slices.Clone(f.upstreams), func(u *upstream) bool {
-		avoidedVoter := !f.isRelay() && !u.listed() && u.found.isVoter
-		return u == f.parent.upstream || avoidedVoter || !f.isSound(u) || f.useOf(u) != forEverything
+		spared := !f.isRelay() && !u.listed() && (u.found.isVoter || f.isFar(u))
+		return u == f.parent.upstream || spared || !f.isSound(u) || f.useOf(u) != forEverything
 	})
 	var chosen []*upstream
 	for room := f.wantedFeeds() - 1; room > 0 && len(candidates) > 0; room-- {
@@ -137,7 +136,7 @@ func (f *Follower) mayRace() bool {
 	case f.now-state.crowdedSince >= HeartbeatInterval:
 		state.crowded.begin(f.now, longestCrowded)
 	}
-	if behind := f.behindFor(); behind >= behindAfter || behind >= crowdedAfter && f.now < state.behindUntil {
+	if behind := f.lag(); behind >= behindAfter || behind >= crowdedAfter && f.now < state.behindUntil {
 		state.behindUntil = f.now + behindAfter
 	}
 	return f.now >= state.behindUntil && f.now >= state.crowded.until
@@ -158,9 +157,17 @@ func (f *Follower) subscribe() {
 		case racing && slices.Contains(f.feeds.extra, u):
 			wants = SmallEntries
 		}
-		if wants != u.subscription.wants {
+		if wants != u.subscription.wants || wants != NoEntries && f.shares(u) != u.subscription.shared {
 			f.sendSubscription(u, wants)
 		}
+	}
+}
+
+// dropQueue hangs up on an upstream that still sends entries long after it was told to stop. Its sockets may hold
+// megabytes, which would compete with the same bytes from the parent.
+func (f *Follower) dropQueue(u *upstream) {
+	if s := u.subscription; s.wants == NoEntries && s.number > u.offer.Subscription && f.now-s.sentAt >= busyFor+u.measured {
+		f.host.HangUp(u.address)
 	}
 }
 
@@ -172,16 +179,24 @@ func (f *Follower) checkSubscription(u *upstream) {
 	entryLost := sent.wants == AllEntries && offer.Sent > f.position()
 	// The upstream has pruned or skipped what it was to send next, but another feed has taken the node past that.
 	cursorLost := sent.wants != NoEntries && offer.Sent < offer.Oldest && offer.Oldest <= f.position()
-	if unacknowledged || offer.Subscription == sent.number && (entryLost || cursorLost) {
+	isDirect := offer.Subscription == sent.number && offer.Referral.Address == ""
+	if unacknowledged || isDirect && (entryLost || cursorLost) {
 		f.sendSubscription(u, sent.wants)
 	}
 }
 
 func (f *Follower) sendSubscription(u *upstream, wants Entries) {
-	u.subscription = subscription{number: u.subscription.number + 1, wants: wants, sentAt: f.now}
-	var after *reflog.Position
+	shared := wants != NoEntries && f.shares(u)
+	u.subscription = subscription{number: u.subscription.number + 1, wants: wants, shared: shared, sentAt: f.now}
+	m := Up{Subscription: u.subscription.number, SmallOnly: wants == SmallEntries}
 	if wants != NoEntries {
-		after = new(f.position())
+		m.Subscribe = new(f.position())
 	}
-	f.host.Send(u.address, Up{Subscription: u.subscription.number, Subscribe: after, SmallOnly: wants == SmallEntries})
+	if shared {
+		m.Sharing = &Sharing{Home: f.homeName(), Address: f.config.SiblingAddress, Refuses: u.refused}
+	} else {
+		u.pickup = pickup{}
+	}
+	u.refused = ""
+	f.host.Send(u.address, m)
 }

@@ -35,7 +35,9 @@ type Config struct {
 	// Instance and Place identify the process and its data directory. See Join.
 	Instance uint64
 	Place    string
-	Settings Settings
+	// SiblingAddress is where a replica serves its siblings, if it does.
+	SiblingAddress string
+	Settings       Settings
 	// Distributors is the list that the node saved before it last stopped.
 	Distributors []Distributor
 }
@@ -67,6 +69,11 @@ type Follower struct {
 	feeds     feeds
 	// busyParentsLeft counts the parents that the node has left since it fell behind, although they were sending.
 	busyParentsLeft uint
+	// farWasSlow keeps a replica at home after it has left a far parent that was sending.
+	farWasSlow backoff
+	couriers   courierRecord
+	// advancedAt is when the node last applied an entry, and advancedLate the lateness of the link that brought it.
+	advancedAt, advancedLate time.Duration
 
 	rules   Rules
 	writers string
@@ -135,7 +142,7 @@ func (f *Follower) Tick(now time.Duration) {
 func (f *Follower) NextTick() time.Duration {
 	position := f.position()
 	if f.isRelay() || f.freshness.Settled == 0 || f.isUneasy() ||
-		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.aheadOf > position }) {
+		slices.ContainsFunc(f.upstreams, func(u *upstream) bool { return u.offer.Head.Position > position }) {
 		return TickInterval
 	}
 	return max(TickInterval, min(f.askInterval(), HeartbeatInterval+2*TickInterval))
@@ -178,10 +185,11 @@ func (f *Follower) Offered(now time.Duration, address string, offer Offer) {
 	if u.fork != "" {
 		return
 	}
+	f.takeReferral(u)
 	f.checkSubscription(u)
 	if u.wantsProbe(now) {
 		u.probedAt = now
-		f.host.Send(address, Up{Probe: now})
+		f.host.Send(address, Up{Probe: now, Far: f.isFar(u)})
 	}
 	f.learn(offer.Route)
 }
@@ -206,10 +214,15 @@ func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Ver
 		return Drop
 	}
 	f.now, u.heardAt = now, now
+	f.dropQueue(u)
 	head := f.host.Head()
 	f.checkHistory(u, e.Mark)
 	if e.After() == head.Position && e.Prev != head.Hash {
 		f.forked(u, e.Epoch, head.Position)
+	}
+	// A parent is busy while it brings something new, or is on its way there through a backlog.
+	if u == f.parent.upstream && (e.After() == head.Position || e.Position <= head.Position && f.lag() >= crowdedAfter) {
+		f.parent.busyUntil = now + busyFor
 	}
 	switch {
 	case u.fork != "":
@@ -219,15 +232,14 @@ func (f *Follower) Admit(now time.Duration, address string, e *reflog.Entry) Ver
 		return Drop
 	case e.After() > head.Position:
 		return Early
-	case u == f.parent.upstream:
-		f.parent.busyUntil = now + busyFor
 	}
+	f.advancedLate = u.lateness
 	return Apply
 }
 
 // Applied says that the head moved. It reports whether the node's freshness changed with it.
 func (f *Follower) Applied(now time.Duration) bool {
-	f.now = now
+	f.now, f.advancedAt = now, now
 	return f.settleProofs()
 }
 
@@ -237,7 +249,7 @@ func (f *Follower) Route() Route {
 	if u := f.wayUp(); u != nil && f.mayCopy() {
 		route.Path = append(slices.Clip(u.offer.Route.Path), f.config.Self.Name)
 		route.Borrowed, route.Lost = !u.listed() || u.offer.Route.Borrowed, u.offer.Route.Lost
-		route.Delay = f.quickestDelay()
+		route.Delay, route.Receiving = f.quickestDelay(), f.parentHasBacklog()
 		route.NameConflicts, route.Announced = u.offer.Route.NameConflicts, u.offer.Route.Announced
 	} else {
 		route.Forked = f.forkedRelay()
@@ -308,6 +320,7 @@ func (f *Follower) decide() {
 	f.watchParent()
 	f.noteSoundness()
 	f.chooseParent()
+	f.watchCourier()
 	f.chooseFeeds()
 	f.discover()
 	// Writers comes from the parent alone. Each voter names itself there, so taking it from every upstream would change

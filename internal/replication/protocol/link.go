@@ -23,11 +23,14 @@ type Up struct {
 	Subscription uint64           `cbor:",omitempty"`
 	Subscribe    *reflog.Position `cbor:",omitempty"`
 	SmallOnly    bool             `cbor:",omitempty"`
+	Sharing      *Sharing         `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
 	// Probe is a reading of the follower's clock. The upstream echoes it in an Offer, which measures the round trip.
 	Probe time.Duration `cbor:",omitempty"`
+	// Far goes with a Probe, and says that the link leads into another region. Offers then come only as heartbeats.
+	Far bool `cbor:",omitempty"`
 }
 
 // Ask requests a proof. It comes back unchanged in the answer, so the asker keeps no record of it.
@@ -63,5 +66,9 @@ type Offer struct {
 	// Subscription is the number of the subscription in force, and Sent is the last position sent under it.
 	Subscription uint64          `cbor:",omitempty"`
 	Sent         reflog.Position `cbor:",omitempty"`
-	Route        Route
+	// Referral, if not zero, says that the subscription's records come from a sibling. CourierRetired says that it gets
+	// no more of them, so the follower must subscribe again.
+	Referral       Referral `cbor:",omitzero"`
+	CourierRetired bool     `cbor:",omitempty"`
+	Route          Route
 }

@@ -40,6 +40,8 @@ type Route struct {
 	Distributors []Distributor `cbor:"Feeders,omitempty"`
 	// Lagging says that changes reach the sender late.
 	Lagging bool `cbor:",omitempty"`
+	// Receiving says that the sender's parent is sending it something, even if that has brought no new entry yet.
+	Receiving bool `cbor:",omitempty"`
 	// Delay estimates how long a small entry takes from a voter to the sender, by its quickest feed.
 	Delay time.Duration `cbor:",omitempty"`
 	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.

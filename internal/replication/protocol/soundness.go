@@ -41,7 +41,7 @@ func (f *Follower) isSteady(u *upstream) bool {
 	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= u.avoided.until
 }
 
-func (f *Follower) parentIsBusy() bool { return f.now < f.parent.busyUntil }
+func (f *Follower) parentIsBusy() bool { return f.parent.upstream != nil && f.now < f.parent.busyUntil }
 
 // parentHasBacklog reports whether entries are queued for this node, at the parent or on the way from it.
 func (f *Follower) parentHasBacklog() bool {
@@ -56,6 +56,15 @@ func (f *Follower) behindFor() (longest time.Duration) {
 		longest = max(longest, u.waited(f.now, f.position()))
 	}
 	return longest
+}
+
+// lag is how far behind the node knows itself to be. Offers wait in the same queue as entries, so on a link with a
+// backlog it shows as lateness.
+func (f *Follower) lag() time.Duration {
+	if f.now-f.advancedAt >= busyFor {
+		return f.behindFor()
+	}
+	return max(f.behindFor(), f.advancedLate)
 }
 
 // isLetDown reports whether the node has waited too long for its parent.
@@ -78,10 +87,18 @@ func (f *Follower) isLetDown() bool {
 		return true
 	}
 	if busy {
+		forEntry = max(forEntry, min(f.parent.waited(f.now, f.position()), f.now-f.parent.since))
 		return max(forProof, forEntry, f.parent.lateness) >= f.config.Settings.MaxStaleness/3<<f.busyParentsLeft
 	}
+	overdue := overdueAfter
+	switch {
+	case f.parent.pickup.Address != "":
+		return false // it is the courier that is late
+	case f.isFar(f.parent.upstream):
+		overdue = lateAfter // siblings that left it one by one would each need a copy
+	}
 	// A parent that is to give a snapshot sends no entries, even during the pause between two tries.
-	return forEntry >= overdueAfter && !f.jobs[Snapshot].running && parentUse != forSnapshot
+	return forEntry >= overdue && !f.jobs[Snapshot].running && parentUse != forSnapshot
 }
 
 // isLagging reports whether the nodes below would do better elsewhere.

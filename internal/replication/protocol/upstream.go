@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type upstream struct {
 	avoided backoff
 	// found is nil for an upstream that the settings list.
 	found *discovered
+	// shortestTrip is the least round trip that was ever measured, or zero.
+	shortestTrip time.Duration
 	connection
 }
 
@@ -51,9 +54,10 @@ type connection struct {
 	cycle       []string
 	listedCycle bool
 
-	// At aheadAt the upstream had the entry at aheadOf, and this node did not.
-	aheadOf reflog.Position
-	aheadAt time.Duration
+	// ahead has heads that the upstream offered while this node lacked them, in rising order.
+	ahead []sighting
+	// advancedAt is when it was last seen to have a later head than before.
+	advancedAt time.Duration
 	// lostAt is when the Lost of its route last changed.
 	lostAt time.Duration
 
@@ -64,7 +68,18 @@ type connection struct {
 	measured, probedAt time.Duration
 
 	subscription subscription
+	pickup       pickup
+	// refused is the address of the last courier that failed.
+	refused string
 }
+
+type sighting struct {
+	head reflog.Position
+	at   time.Duration
+}
+
+// maxSightings bounds those of one upstream. Beyond it every second one is dropped.
+const maxSightings = 64
 
 func (u *upstream) listed() bool { return u.found == nil }
 
@@ -95,8 +110,9 @@ func (u *upstream) hear(now time.Duration, offer Offer, self string, position re
 	if offer.Route.Lost != u.offer.Route.Lost {
 		u.lostAt = now
 	}
-	if offer.Head.Position > position && u.aheadOf <= position {
-		u.aheadOf, u.aheadAt = offer.Head.Position, now
+	if offer.Head.Position > u.offer.Head.Position {
+		u.advancedAt = now
+		u.sight(sighting{offer.Head.Position, now}, position)
 	}
 	// An empty path leaves the cycle on record: a ring that is cut off is still a ring.
 	if at := slices.Index(offer.Route.Path, self); at >= 0 {
@@ -105,6 +121,17 @@ func (u *upstream) hear(now time.Duration, offer Offer, self string, position re
 		u.cycle, u.listedCycle = nil, false
 	}
 	u.offer, u.heardAt = offer, now
+}
+
+// sight notes a new head, and forgets those that the node has reached.
+func (u *upstream) sight(latest sighting, position reflog.Position) {
+	thins, kept := len(u.ahead) >= maxSightings, u.ahead[:0]
+	for i, s := range append(u.ahead, latest) {
+		if s.head > position && (!thins || i%2 == 0) {
+			kept = append(kept, s)
+		}
+	}
+	u.ahead = kept
 }
 
 // measure takes the link's round trip and lateness from an offer.
@@ -121,6 +148,7 @@ func (u *upstream) measure(now time.Duration, offer Offer) {
 			u.measured = sample
 		}
 		u.measured = min(sample, u.measured+u.measured/16+100*time.Microsecond)
+		u.shortestTrip = min(cmp.Or(u.shortestTrip, sample), sample)
 		// The offer cannot have been delayed by more than the probe's round trip was. Any further gap comes from a
 		// clock that stood still or jumped.
 		u.clockGap = max(u.clockGap, gap-(sample-u.measured))
@@ -135,10 +163,11 @@ func (u *upstream) wantsProbe(now time.Duration) bool {
 
 // waited is how long u has had an entry that this node, at position, still lacks.
 func (u *upstream) waited(now time.Duration, position reflog.Position) time.Duration {
-	if u.aheadOf <= position || u.fork != "" || now-u.heardAt >= silentAfter {
+	first := slices.IndexFunc(u.ahead, func(s sighting) bool { return s.head > position })
+	if first < 0 || u.fork != "" || now-u.heardAt >= silentAfter {
 		return 0
 	}
-	return now - u.aheadAt
+	return now - u.ahead[first].at
 }
 
 // closeTo reports whether a delay exceeds the best one by too little to matter, or to be measured reliably.
@@ -147,8 +176,9 @@ func closeTo(delay, best time.Duration) bool { return delay <= best+best/4+10*ti
 // backoff is a pause that doubles each time that it is needed again soon.
 type backoff struct{ until, length time.Duration }
 
-func (b *backoff) begin(now, longest time.Duration) {
-	const shortest = 4 * time.Second
+func (b *backoff) begin(now, longest time.Duration) { b.beginAt(now, 4*time.Second, longest) }
+
+func (b *backoff) beginAt(now, shortest, longest time.Duration) {
 	if now-b.until > longest {
 		b.length = 0
 	}

@@ -108,6 +108,9 @@ func (x *Exchange) Close() {
 
 func (x *Exchange) role() status.Role { return x.opts.Credentials.Role }
 
+// SiblingAddress is that of the Options.
+func (x *Exchange) SiblingAddress() string { return x.opts.SiblingAddress }
+
 // SetSources says where chunks come from, the best first. A follower is sent the first one's shipments unasked.
 func (x *Exchange) SetSources(addresses []string) {
 	if !slices.Equal(addresses, x.sources.Load().addresses) {

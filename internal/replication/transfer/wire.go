@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -165,6 +166,12 @@ func addrsIn(list []byte) (addrs []chunk.Addr) {
 func QueueRecord(conn *peer.Conn, kind peer.Kind, record store.Record) error {
 	entry := record.Entry.Bytes()
 	return conn.Queue(kind, binary.LittleEndian.AppendUint32(nil, uint32(len(entry))), entry, record.Bundle)
+}
+
+// AppendRecord appends the body of the frame that QueueRecord makes.
+func AppendRecord(dst []byte, record store.Record) []byte {
+	entry := record.Entry.Bytes()
+	return slices.Concat(binary.LittleEndian.AppendUint32(dst, uint32(len(entry))), entry, record.Bundle)
 }
 
 // DecodeRecord reads the body of a frame that QueueRecord made. The record shares body's memory.

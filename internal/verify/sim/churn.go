@@ -45,6 +45,15 @@ func (p *primary) change() {
 	}
 }
 
+// burst makes commits that are too long to race, and too short to be shipped.
+func (p *primary) burst() {
+	name := p.randomBranch()
+	for i := 0; i < 20 && p.tracker != nil; i++ {
+		p.set(name, p.w.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 32 << 10}))
+	}
+	p.w.see("burst")
+}
+
 func (p *primary) changeBranch(name string) {
 	w, state := p.w, p.truth.refs[branch(name)]
 	switch roll := w.IntN(10); {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -42,12 +43,15 @@ func (s *socket) send(written []byte) {
 	if s.finished {
 		return
 	}
+	// A frame that is not complete takes no room, or a long one could never be.
+	s.change(func() { s.unsent -= len(written) })
 	for s.partial = append(s.partial, written...); len(s.partial) >= frameHeader; {
 		size := frameHeader + int(binary.LittleEndian.Uint32(s.partial))
 		if size > len(s.partial) {
 			break
 		}
 		s.queue, s.partial = append(s.queue, s.partial[:size:size]), s.partial[size:]
+		s.change(func() { s.unsent += size })
 	}
 	s.pump()
 }
@@ -65,13 +69,15 @@ func (s *socket) pump() {
 			return
 		}
 		s.queue = s.queue[1:]
-		s.freeAt = max(w.now, s.way.busyUntil) + s.wire.timeFor(frame)
-		s.way.busyUntil = s.freeAt
-		s.carry(frame, s.freeAt+s.wire.latency+s.wire.lag)
+		s.change(func() { s.unsent -= len(frame) })
+		var from time.Duration
+		from, s.freeAt = s.way.schedule(w.now, len(frame), s.wire.timeFor(frame))
+		s.carry(frame, s.freeAt+s.wire.latency+s.wire.lag, s.freeAt-from)
 	}
 }
 
-func (s *socket) carry(frame []byte, arrival time.Duration) {
+// carry delivers a frame, whose last byte arrives took later than its first.
+func (s *socket) carry(frame []byte, arrival, took time.Duration) {
 	w, deliver := s.owner.w, func() { s.other.receive(frame) }
 	s.wire.messages++
 	if s.entryIn(frame) != 0 {
@@ -90,7 +96,7 @@ func (s *socket) carry(frame []byte, arrival time.Duration) {
 		arrival += w.upTo(300 * time.Millisecond)
 	}
 	// A doubled frame could land between the pieces of another.
-	if took := s.wire.timeFor(frame); took > s.wire.grain && w.Duplication == 0 {
+	if took > s.wire.grain && w.Duplication == 0 {
 		s.trickle(frame, arrival-took, took)
 		return
 	}
@@ -130,7 +136,7 @@ func (s *socket) callAgain(request []byte) {
 func (s *socket) garble(frame []byte) {
 	const shortest, header = 200, 32
 	w := s.owner.w
-	hasChunks := s.serves("bulk") || s.serves("read") || s.serves("sibling")
+	hasChunks := s.serves("bulk") || s.serves("read") || s.serves("sibling") || s.serves("courier")
 	if s.wire.garbled && s.goesDown() && len(frame) > shortest && hasChunks && w.chance(0.5) {
 		frame[header+w.IntN(len(frame)-header)] ^= 1 << w.IntN(8)
 		w.see("frame garbled")
@@ -149,10 +155,12 @@ func (s *socket) receive(frame []byte) {
 				s.ended = s.ended || frame == nil
 			})
 		})
-	case frame != nil && !s.way.cut && !s.other.isClosed():
-		// The machine answers that it knows no such connection, after whatever it has sent.
+	case frame != nil && !s.way.cut:
+		// The machine answers that it knows no such connection, after whatever it has sent. The other one then drops
+		// what it had yet to send.
 		s.owner.w.events.Add(max(s.lastArrival, s.owner.w.now+s.wire.latency), func() {
 			if len(s.queue) == 0 {
+				s.other.queue = nil
 				s.other.receive(nil)
 			}
 		})
@@ -161,12 +169,13 @@ func (s *socket) receive(frame []byte) {
 
 // entryIn returns the position of the entry that a frame has, or zero.
 func (s *socket) entryIn(frame []byte) reflog.Position {
-	if len(frame) < frameHeader || !s.serves("follow") {
+	if !s.serves("follow") {
 		return 0
 	}
-	record, err := transfer.DecodeRecord(frame[frameHeader:])
-	if err != nil {
-		return 0
+	for _, start := range []int{frameHeader, frameHeader + ed25519.SignatureSize} { // a courier's records are signed
+		if record, err := transfer.DecodeRecord(frame[min(start, len(frame)):]); err == nil {
+			return record.Entry.Position
+		}
 	}
-	return record.Entry.Position
+	return 0
 }

@@ -12,6 +12,8 @@ import (
 
 const (
 	maxLatency = 40 * time.Millisecond
+	// With regions, the latency within one is nearLatency, and between two it is maxLatency.
+	nearLatency = 200 * time.Microsecond
 	// resendAfter is how soon a sender finds that a cut has been mended.
 	resendAfter = 500 * time.Millisecond
 )
@@ -22,10 +24,16 @@ var errUnreachable = errors.New("unreachable")
 type network struct {
 	listening map[string]*program
 	wires     map[[2]string]*wire
+	// regions has the region of each follower, and entrances the line into each region.
+	regions   map[string]int
+	entrances map[int]*line
 }
 
 func newNetwork() network {
-	return network{listening: map[string]*program{}, wires: map[[2]string]*wire{}}
+	return network{
+		listening: map[string]*program{}, wires: map[[2]string]*wire{},
+		regions: map[string]int{}, entrances: map[int]*line{},
+	}
 }
 
 // wire is the path from a node to one that it dials. It outlasts connections and programs.
@@ -48,18 +56,58 @@ type wire struct {
 
 // way is one direction of a wire.
 type way struct {
-	cut       bool
+	cut bool
+	*line
+}
+
+// line carries one frame at a time. A way has its own, unless it leads into a region.
+type line struct {
 	busyUntil time.Duration
+	bytes     int
+	shared    bool
+}
+
+// schedule returns when the first and the last byte of a frame leave. On a shared line packets of all connections
+// alternate, so a short frame waits only for the line's queue, and a long one is spread over its whole wait.
+func (l *line) schedule(now time.Duration, size int, needs time.Duration) (first, last time.Duration) {
+	const packet, queue = 1500, 100 * time.Millisecond
+	first = max(now, l.busyUntil)
+	l.busyUntil, l.bytes = first+needs, l.bytes+size
+	if !l.shared {
+		return first, l.busyUntil
+	}
+	if first = min(first, now+queue); size <= packet {
+		return first, first + needs
+	}
+	return first, l.busyUntil
+}
+
+// entrance returns the line that all ways into a region share.
+func (n *network) entrance(region int) *line {
+	if n.entrances[region] == nil {
+		n.entrances[region] = &line{shared: true}
+	}
+	return n.entrances[region]
 }
 
 // wire draws from the plan for the links that are configured, since those are made first and in order.
 func (w *world) wire(d dice, from, to string) *wire {
 	key := [2]string{from, to}
-	if w.network.wires[key] == nil {
-		rate := float64(w.Rate) * math.Pow(100, d.Float64())
-		w.network.wires[key] = &wire{from: from, to: to, latency: d.upTo(maxLatency), rate: rate, grain: time.Second}
+	if l := w.network.wires[key]; l != nil {
+		return l
 	}
-	return w.network.wires[key]
+	l := &wire{from: from, to: to, grain: time.Second, up: way{line: &line{}}, down: way{line: &line{}}}
+	l.rate, l.latency = float64(w.Rate)*math.Pow(100, d.Float64()), d.upTo(maxLatency)
+	switch caller, server := w.network.regions[from], w.network.regions[to]; {
+	case w.RegionRate == 0:
+	case caller == server:
+		l.latency = nearLatency
+	default:
+		l.rate, l.latency, l.grain = float64(w.RegionRate), maxLatency, 200*time.Millisecond
+		l.up.line, l.down.line = w.network.entrance(server), w.network.entrance(caller)
+	}
+	w.network.wires[key] = l
+	return l
 }
 
 func (l *wire) timeFor(frame []byte) time.Duration {
@@ -104,6 +152,9 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 func (l *wire) open(caller, server *program, service string) *socket {
 	near, far := newSocket(caller, l, &l.up, service), newSocket(server, l, &l.down, service)
 	near.other, far.other = far, near
+	if near.serves("courier") {
+		caller.w.see("courier used")
+	}
 	l.sockets = append(l.sockets, near)
 	server.tasks.Go(func() {
 		server.server.ServeStream(server.life,

@@ -33,6 +33,8 @@ type Scenario struct {
 	MaxStaleness time.Duration
 	// The mean times between changes, between faults, and between one node's collections.
 	ChangeGap, FaultGap, CollectGap time.Duration
+	// BurstGap, if not zero, is that between bursts of commits, which take a region's link some seconds.
+	BurstGap time.Duration
 	// LongestFault bounds how long a fault lasts.
 	LongestFault time.Duration
 	// Loss, Duplication and Reordering are the chances of that for each message of the protocol, until the cluster
@@ -40,6 +42,8 @@ type Scenario struct {
 	Loss, Duplication, Reordering float64
 	// Rate is that of the slowest link, in bytes a second. Others are up to a hundred times as fast.
 	Rate int
+	// RegionRate, if not zero, is that of the one link by which all bytes enter a region. See Placement.Region.
+	RegionRate int
 	// Shipping is the share of changes whose chunks go ahead of the entry, and Bare that of entries which bring none.
 	Shipping, Bare float64
 	// LosesVoters ends the faults with the loss of all voters, whatever is on its way from them.
@@ -58,6 +62,8 @@ type Placement struct {
 	Role      status.Role
 	Upstreams []string
 	Keeps     reflog.Selection
+	// Region counts only with a RegionRate. The voters are in region 0.
+	Region int
 }
 
 // Random returns a small scenario of a few simulated minutes, in which holds run out.

@@ -76,6 +76,22 @@ func TestRandomClustersKeepEveryPromiseThroughPromotions(t *testing.T) {
 	}
 }
 
+func TestRandomClustersKeepEveryPromiseBehindCappedLinks(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/5); seed++ {
+		scenario := sim.Random(seed)
+		scenario.Relays, scenario.Replicas, scenario.Discover = 2, 6, true
+		scenario.RegionRate, scenario.BurstGap, scenario.Duration = 4*scenario.Rate, 30*time.Second, 2*time.Minute
+		t.Run(fmt.Sprint(seed), func(seeded *testing.T) {
+			seeded.Parallel()
+			if !t.Failed() {
+				result, err := sim.Run(seeded, scenario)
+				assert.NoError(seeded, err)
+				seeded.Logf("%d bursts, %d couriers", result.Seen["burst"], result.Seen["courier used"])
+			}
+		})
+	}
+}
+
 func TestASeedFixesTheFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {

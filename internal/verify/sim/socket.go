@@ -12,8 +12,11 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
-// socket is one end of a connection. A write never blocks: package synctest stops the clock while a goroutine waits for
-// a mutex, and senders hold one. Its frames wait for their share of the wire in outgoing instead.
+// maxUnsent is what an upstream lets the socket of a follower's link hold.
+const maxUnsent = 256 << 10
+
+// socket is one end of a connection. Its frames wait for their share of the wire in outgoing. Only the writes of the log
+// wait for room there.
 type socket struct {
 	// net.Conn is nil, and stands for the methods that no node calls.
 	net.Conn
@@ -22,21 +25,23 @@ type socket struct {
 	wire    *wire
 	service string
 
-	readable chan struct{}
-	mu       sync.Mutex
-	arrived  bytes.Buffer
+	readable, writable chan struct{}
+	mu                 sync.Mutex
+	arrived            bytes.Buffer
 	// ended says that nothing more will arrive, and closed that this end is done.
 	ended, closed bool
 	deadline      time.Time
 	expired       bool
+	// unsent counts the bytes that were written, and are neither on the wire nor lost.
+	unsent int
 
 	// The rest is the director's.
 	outgoing
 }
 
 func newSocket(owner *program, l *wire, direction *way, service string) *socket {
-	s := &socket{owner: owner, wire: l, service: service, readable: make(chan struct{}, 1),
-		outgoing: outgoing{way: direction}}
+	s := &socket{owner: owner, wire: l, service: service, outgoing: outgoing{way: direction},
+		readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
 	owner.sockets = append(owner.sockets, s)
 	return s
 }
@@ -78,12 +83,25 @@ func (s *socket) expire() {
 }
 
 func (s *socket) Write(b []byte) (int, error) {
+	for !s.takeRoom(len(b)) {
+		<-s.writable
+	}
 	if s.isClosed() {
 		return 0, net.ErrClosed
 	}
 	written := bytes.Clone(b)
 	s.owner.w.post(func() { s.owner.whenAwake(func() { s.send(written) }) })
 	return len(b), nil
+}
+
+func (s *socket) takeRoom(size int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent > maxUnsent && s.serves("follow") && !s.closed {
+		return false
+	}
+	s.unsent += size
+	return true
 }
 
 func (s *socket) Close() error {
@@ -116,6 +134,7 @@ func (s *socket) change(do func()) {
 	defer s.mu.Unlock()
 	do()
 	parallel.Wake(s.readable)
+	parallel.Wake(s.writable)
 }
 
 // abort closes the socket from outside. Unless its machine sends what is left, that is lost.

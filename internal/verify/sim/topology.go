@@ -9,10 +9,14 @@ import (
 )
 
 func (w *world) buildTopology() {
+	random := w.randomPlacements()
+	for _, placement := range slices.Concat(w.Nodes, random) {
+		w.network.regions[placement.Name] = placement.Region
+	}
 	for _, placement := range w.Nodes {
 		w.addNode(placement).start()
 	}
-	for _, placement := range w.randomPlacements() {
+	for _, placement := range random {
 		// Some start late, into a cluster that has already pruned.
 		latest := maxLatency
 		if w.plan.chance(0.2) {
@@ -39,7 +43,9 @@ func (w *world) randomPlacements() (placements []Placement) {
 		}
 		p.Name = fmt.Sprint(p.Role, i)
 		if p.Role == status.Relay {
-			relays = append(relays, p.Name)
+			p.Region, relays = i, append(relays, p.Name)
+		} else {
+			p.Region = max(0, slices.Index(relays, p.Upstreams[0]))
 		}
 		placements = append(placements, p)
 	}

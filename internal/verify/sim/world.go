@@ -54,6 +54,9 @@ func Run(t *testing.T, scenario Scenario) (Result, error) {
 	return play(t, scenario, func(w *world) {
 		w.repeat(w.dice, w.ChangeGap, w.primary.change)
 		w.repeat(w.plan, w.FaultGap, w.injectFault)
+		if w.BurstGap > 0 {
+			w.repeat(w.dice, w.BurstGap, w.primary.burst)
+		}
 		w.runUntil(w.Duration)
 		if w.LosesVoters {
 			w.checkSurvivors()

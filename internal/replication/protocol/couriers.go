@@ -1,0 +1,158 @@
+package protocol
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// A courier is a replica that takes a far upstream's records for its siblings too. The upstream chooses it, signs each
+// record that it sends there, and refers the siblings to it. They keep their own links to the upstream for all else. So a
+// courier is only another path for the upstream's bytes, and can pass on the true ones or none.
+//
+// This file has the upstream's side, and referral.go the sibling's.
+
+const (
+	// courierSilence is how long a courier may say nothing before no sibling is referred to it. Its probes come sooner.
+	courierSilence = 2 * probeInterval
+	// leastTerm is how long a courier stays one, so that the siblings which were referred to it get somewhere.
+	leastTerm = time.Second
+	// refusalLasts is how long a replica is not referred to a courier that has failed it, and maxRefusals bounds those.
+	refusalLasts = time.Minute
+	maxRefusals  = 16
+	// maxNameSize has room for any name or address.
+	maxNameSize = 300
+)
+
+// Sharing goes with a subscription, and lets the upstream send the entries by way of a sibling.
+type Sharing struct {
+	// Home is the same for all siblings.
+	Home string
+	// Address is where they can reach this replica. Without one it cannot be their courier.
+	Address string `cbor:",omitempty"`
+	// Refuses is the address of a courier that has just failed this replica.
+	Refuses string `cbor:",omitempty"`
+}
+
+// Referral tells a replica from which sibling to take the records that it has subscribed to.
+type Referral struct {
+	Address string
+	// Key verifies the upstream's signatures.
+	Key [32]byte
+}
+
+// Couriers are those of one upstream. All its Downstreams share them, and may do so concurrently.
+type Couriers struct {
+	key [32]byte
+
+	mu sync.Mutex
+	// byHome has the couriers of each family of siblings, the longest serving first. There is one for each kind of
+	// subscription, and more only while some siblings refuse it, or are too far behind or ahead of it.
+	byHome map[string][]*courier
+}
+
+// NewCouriers takes the public key for the signatures of the upstream's records.
+func NewCouriers(key [32]byte) *Couriers { return &Couriers{key: key, byHome: map[string][]*courier{}} }
+
+type courier struct {
+	address string
+	wants   Entries
+	// It has been sent the entries in (from, sent].
+	from, sent     reflog.Position
+	since, heardAt time.Duration
+	retired        bool
+}
+
+// seat is the place of one subscription among its siblings. The lock of the Couriers guards the couriers in it.
+type seat struct {
+	*Couriers
+	sharing Sharing
+	// At most one is set: own while the replica is a courier, and referredTo while it takes from one.
+	own, referredTo *courier
+	refusedAt       map[string]time.Duration
+}
+
+// take begins a new subscription, which is not shared if sharing is nil.
+func (s *seat) take(now time.Duration, sharing *Sharing) {
+	s.leave()
+	if sharing == nil {
+		return
+	}
+	s.sharing = *sharing
+	for address, at := range s.refusedAt {
+		if now-at >= refusalLasts {
+			delete(s.refusedAt, address)
+		}
+	}
+	if s.refusedAt == nil {
+		s.refusedAt = map[string]time.Duration{}
+	}
+	if sharing.Refuses != "" && len(s.refusedAt) < maxRefusals {
+		s.refusedAt[sharing.Refuses] = now
+	}
+}
+
+func (s *seat) isShared() bool { return s.sharing.Home != "" }
+
+func (s *seat) leave() {
+	if s.isShared() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.retire()
+		s.sharing, s.referredTo = Sharing{}, nil
+	}
+}
+
+func (s *seat) retire() {
+	if s.own == nil {
+		return
+	}
+	home := s.sharing.Home
+	s.byHome[home] = slices.DeleteFunc(s.byHome[home], func(c *courier) bool { return c == s.own })
+	if len(s.byHome[home]) == 0 {
+		delete(s.byHome, home)
+	}
+	s.own.retired, s.own = true, nil
+}
+
+// update refers the replica to the longest serving courier that has what follows its cursor, or else makes it a courier.
+func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.Position) {
+	if !s.isShared() || s.referredTo != nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.own != nil {
+		if s.own.sent, s.own.heardAt = cursor, heardAt; now-s.own.since < leastTerm {
+			return
+		}
+	}
+	for _, c := range s.byHome[s.sharing.Home] {
+		if c == s.own {
+			return
+		}
+		refusedAt, refused := s.refusedAt[c.address]
+		if c.wants == wants && c.from <= cursor && cursor <= c.sent+MaxEarly && now-c.heardAt < courierSilence &&
+			(!refused || now-refusedAt >= refusalLasts) {
+			s.retire()
+			s.referredTo = c
+			return
+		}
+	}
+	if s.sharing.Address != "" {
+		s.own = &courier{address: s.sharing.Address, wants: wants, from: cursor, sent: cursor, since: now, heardAt: heardAt}
+		s.byHome[s.sharing.Home] = append(s.byHome[s.sharing.Home], s.own)
+	}
+}
+
+// referral returns the replica's courier, if any, and whether that has retired.
+func (s *seat) referral() (to Referral, retired bool) {
+	if s.referredTo == nil {
+		return to, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Referral{Address: s.referredTo.address, Key: s.key}, s.referredTo.retired
+}

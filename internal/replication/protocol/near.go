@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The replicas of one relay share the link into their region, so whatever each of them takes across it is multiplied by
+// their number. A replica cannot see regions. It calls the first upstream that it lists its home, and any that is clearly
+// further away far. It takes from a far upstream only
+//
+//   - as its parent, while no near one serves it (see nearOneServes),
+//   - as an extra feed, if it lists that upstream,
+//
+// and in both cases through a courier, so that one copy serves all its siblings.
+
+// stalledAfter is how long an upstream that lags may get no new entry before it has stopped making progress.
+const stalledAfter = 3 * HeartbeatInterval
+
+// home returns the first listed upstream, or nil.
+func (f *Follower) home() *upstream {
+	if len(f.config.Settings.Upstreams) == 0 {
+		return nil
+	}
+	return f.upstreams[0]
+}
+
+// homeName is the same for all siblings, even if some have never reached their home.
+func (f *Follower) homeName() string {
+	home := f.home()
+	if home == nil {
+		return ""
+	}
+	for _, distributor := range f.discovery.distributors {
+		if distributor.Address == home.address {
+			return cmp.Or(home.name, distributor.Name)
+		}
+	}
+	return cmp.Or(home.name, home.address)
+}
+
+// isFar reports whether u may be in another region. A link that has not been measured counts as far.
+func (f *Follower) isFar(u *upstream) bool { return u != f.home() && f.isBeyondHome(u.shortestTrip) }
+
+func (f *Follower) isBeyondHome(roundTrip time.Duration) bool {
+	home := f.home()
+	return !f.isRelay() && home != nil && !closeTo(cmp.Or(roundTrip, unmeasured), home.shortestTrip)
+}
+
+// nearOneServes reports whether the node has a near upstream that makes progress, however late. The narrow place is then
+// likely to be the region's link, and to take from afar would only slow that upstream further.
+//
+// It may also be the upstream's own line. So the node does look further once it has used up two thirds of max_staleness,
+// unless a far parent has lately proved too slow as well.
+func (f *Follower) nearOneServes() bool {
+	outdated := f.now-max(f.freshness.CurrentAt, f.began) >= f.config.Settings.MaxStaleness*2/3
+	if outdated && f.now >= f.farWasSlow.until {
+		return false
+	}
+	for _, u := range f.upstreams {
+		inUse := u.listed() || u == f.parent.upstream
+		if inUse && !f.isFar(u) && f.makesProgress(u) {
+			return true
+		}
+	}
+	return false
+}
+
+// blameRegionLink keeps the node at home for a while, if the parent that it is leaving for being slow is far.
+func (f *Follower) blameRegionLink() {
+	if u := f.parent.upstream; u != nil && f.isFar(u) && f.now >= f.farWasSlow.until {
+		f.farWasSlow.beginAt(f.now, f.config.Settings.MaxStaleness/2, longestAvoided)
+	}
+}
+
+// leftInVain reports whether the node is still behind after a trial of a far parent, in which a near upstream has come
+// at least half as far. The two then share the narrow link.
+func (f *Follower) leftInVain() bool {
+	halfWay := f.parent.from + (f.position()-f.parent.from)/2
+	return f.isFar(f.parent.upstream) && f.now-f.parent.since >= trialFor && f.lag() >= behindAfter &&
+		slices.ContainsFunc(f.upstreams, func(u *upstream) bool {
+			return u.listed() && !f.isFar(u) && f.makesProgress(u) && u.offer.Head.Position >= halfWay
+		})
+}
+
+// makesProgress reports whether u has lately got a new entry, or has no reason to.
+func (f *Follower) makesProgress(u *upstream) bool {
+	switch {
+	case f.now-u.heardAt >= quietAfter || f.holdsUp(u):
+		return false
+	case f.now < f.farWasSlow.until && f.useOf(u) != useless && f.now-u.advancedAt < f.config.Settings.MaxStaleness/3:
+		return true // the siblings that have yet to come home may be starving it
+	case f.useOf(u) < forSnapshot:
+		return false
+	}
+	if u == f.parent.upstream && (f.parent.failedJob || f.parentIsBusy()) {
+		return !f.parent.failedJob
+	}
+	isBehind := u.offer.Route.Lagging || u.lateness >= lateAfter || f.behindFor() >= lateAfter
+	return !isBehind || u.offer.Route.Receiving || f.now-u.advancedAt < stalledAfter
+}

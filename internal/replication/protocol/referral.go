@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// This file has the side of a replica that takes from a courier. See couriers.go.
+
+const (
+	// courierPatience is how long a courier may bring nothing that the upstream has. It doubles with each one that is
+	// left for that, up to maxCourierDoublings times, since the cause may be a link that all of them share.
+	courierPatience     = 700 * time.Millisecond
+	maxCourierDoublings = 5
+	// A replica that cannot reach maxUnreached couriers in a row is cut off from its siblings, and takes its own copy for
+	// a while.
+	maxUnreached = 3
+)
+
+// Pickup is what the host should take from a courier: the records of an upstream that follow a position.
+type Pickup struct {
+	Referral
+	Upstream string
+	After    reflog.Position
+	// subscription makes the pickups of two subscriptions differ.
+	subscription uint64
+}
+
+// pickup is the state of a link's Pickup, which is zero if it has none.
+type pickup struct {
+	Pickup
+	since   time.Duration
+	reached bool
+}
+
+// courierRecord is how couriers have lately failed this node.
+type courierRecord struct {
+	unreached int
+	alone     backoff
+	left      uint
+	leftAt    time.Duration
+}
+
+// Pickup says what the host should take from a courier on behalf of a link, if anything.
+func (f *Follower) Pickup(address string) (p Pickup, ok bool) {
+	if u := f.upstream(address); u != nil {
+		p = u.pickup.Pickup
+	}
+	return p, p.Address != ""
+}
+
+// CourierReached says that the courier of a link has answered.
+func (f *Follower) CourierReached(address string, p Pickup) {
+	if u := f.upstream(address); u != nil && u.pickup.Pickup == p {
+		u.pickup.reached, f.couriers.unreached = true, 0
+	}
+}
+
+// CourierFailed says that the courier of a link gives no more.
+func (f *Follower) CourierFailed(now time.Duration, address string, p Pickup) {
+	if u := f.upstream(address); u != nil && u.pickup.Pickup == p && u.hasCourier() {
+		defer f.step(now)()
+		f.refuseCourier(u)
+	}
+}
+
+// hasCourier reports whether the present subscription comes by a courier. The pickup of an earlier one goes on until
+// the upstream has answered, but is not judged.
+func (u *upstream) hasCourier() bool {
+	return u.pickup.Address != "" && u.pickup.subscription == u.subscription.number
+}
+
+// shares reports whether the node's subscription to u should be shared with its siblings.
+func (f *Follower) shares(u *upstream) bool {
+	return f.config.Settings.Discover && f.isFar(u) && f.now >= f.couriers.alone.until
+}
+
+// takeReferral follows the offer that answers the present subscription.
+func (f *Follower) takeReferral(u *upstream) {
+	to := u.offer.Referral
+	switch {
+	case u.offer.Subscription != u.subscription.number:
+	case u.offer.CourierRetired:
+		f.sendSubscription(u, u.subscription.wants)
+	case to.Address == "":
+		u.pickup = pickup{}
+	case to != u.pickup.Referral || u.pickup.subscription != u.subscription.number:
+		u.pickup = pickup{since: f.now, Pickup: Pickup{
+			Referral: to, Upstream: u.name, After: f.position(), subscription: u.subscription.number,
+		}}
+	}
+}
+
+// watchCourier leaves the parent's courier if that brings nothing, or brings it too slowly. The courier of an extra feed
+// cannot be judged, since it leaves entries out.
+func (f *Follower) watchCourier() {
+	u, record := f.parent.upstream, &f.couriers
+	if f.now-record.leftAt > refusalLasts {
+		record.left = 0
+	}
+	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
+		return
+	}
+	waited := min(u.waited(f.now, f.position()), f.now-u.pickup.since)
+	stalled := min(waited, f.now-f.advancedAt) >= courierPatience<<record.left
+	if stalled || waited >= f.config.Settings.MaxStaleness/3<<record.left {
+		if u.pickup.reached {
+			record.left, record.leftAt = min(record.left+1, maxCourierDoublings), f.now
+		}
+		f.refuseCourier(u)
+	}
+}
+
+func (f *Follower) refuseCourier(u *upstream) {
+	if !u.pickup.reached {
+		if f.couriers.unreached++; f.couriers.unreached >= maxUnreached {
+			f.couriers.alone.begin(f.now, surveyInterval)
+		}
+	}
+	u.refused, u.pickup = u.pickup.Address, pickup{}
+	f.sendSubscription(u, u.subscription.wants)
+}

@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+)
+
+// These cases have a region behind a capped link, with one relay and its replicas. The voters' region has two relays.
+const (
+	regionRate     = 300_000
+	regionReplicas = 12
+	// heartbeats is the most bytes a second that a replica's links to other regions may carry besides the log.
+	heartbeats = 1500
+)
+
+// A small commit races down the feeds, and a middling one travels in its record.
+var (
+	smallCommit    = chunktest.Shape{Depth: 1, Fanout: 3, LeafSize: 6 << 10}
+	middlingCommit = chunktest.Shape{Depth: 1, Fanout: 3, LeafSize: 32 << 10}
+)
+
+type region struct {
+	*world
+	relay    *node
+	replicas []*node
+	link     *line
+	// worstLag is the longest that a watched replica has lacked an entry.
+	worstLag  time.Duration
+	mayRefuse bool
+}
+
+// inRegion plays a case in which each replica lists its relay, and then the spares.
+func inRegion(t *testing.T, spares []string, do func(r *region)) {
+	t.Parallel()
+	nodes := []Placement{relay("east", "voter0"), relay("west", "voter0"), relay("own", "voter0")}
+	for i := range regionReplicas {
+		nodes = append(nodes, replica(fmt.Sprint("replica", i), append([]string{"own"}, spares...)...))
+	}
+	for i := 2; i < len(nodes); i++ {
+		nodes[i].Region = 1
+	}
+	_, err := play(t, Scenario{
+		Seed: 1, Voters: 1, Nodes: nodes, Limits: roster.Limits{Hold: time.Hour, MinHistory: time.Second},
+		MaxStaleness: 30 * time.Second, CollectGap: time.Minute, Rate: 50 << 20, RegionRate: regionRate, Discover: true,
+	}, func(w *world) {
+		w.hushed = true
+		w.primary.set("main", w.graph.Tree(shape))
+		w.runFor(20 * time.Second) // so that all have measured the others
+		do(&region{world: w, relay: w.nodes[2], replicas: w.nodes[3:], link: w.network.entrance(1)})
+	})
+	require.NoError(t, err)
+}
+
+// write has a bot fill a share of the link for a while, and returns how many copies of that the link carried.
+func (r *region) write(commit chunktest.Shape, share float64, d time.Duration) (copies float64) {
+	before, written := r.link.bytes, 0
+	for end := r.now + d; r.now < end; {
+		r.primary.set("bot", r.graph.Tree(commit))
+		records, err := r.primary.store.Records(r.primary.store.Head().Position-1, 0)
+		r.must(err, "the primary", "read its log")
+		size := len(records[0].Entry.Bytes()) + len(records[0].Bundle)
+		written += size
+		r.runFor(time.Duration(float64(size) / (share * regionRate) * float64(time.Second)))
+		r.watch()
+	}
+	return (float64(r.link.bytes-before) - regionReplicas*heartbeats*d.Seconds()) / float64(written)
+}
+
+// watch notes the lag, and demands that no replica refuses reads.
+func (r *region) watch() {
+	for _, n := range r.replicas {
+		if node := n.process.follower.Status(); node.State != status.Ready && !r.mayRefuse {
+			r.fail("%s refuses reads: %+v", n.Name, node)
+		}
+		r.worstLag = max(r.worstLag, r.lagOf(n))
+	}
+}
+
+func (r *region) lagOf(n *node) time.Duration {
+	if position := n.process.store.Head().Position; position < r.primary.truth.head() {
+		return r.now - r.primary.truth.after(position).at
+	}
+	return 0
+}
+
+func (r *region) requireCopies(copies, most float64) {
+	if copies > most {
+		r.fail("the link carried %.1f copies, and may carry %.1f", copies, most)
+	}
+}
+
+func (r *region) requireLagWithin(limit time.Duration) {
+	if r.worstLag > limit {
+		r.fail("a replica lagged by %s, and may lag by %s", r.worstLag, limit)
+	}
+	r.worstLag = 0
+}
+
+// requireWell demands that the replicas follow their relay, and get a commit and its data at once.
+func (r *region) requireWell(commit chunktest.Shape) {
+	r.worstLag = 0
+	r.write(commit, 0.1, time.Second)
+	r.requireLagWithin(time.Second / 2)
+	r.runFor(time.Second / 2)
+	for _, n := range r.replicas {
+		if !n.isCurrent() || n.process.followed() != r.relay.Name {
+			r.fail("%s is not well: %+v", n.Name, n.process.follower.Status())
+		}
+	}
+}
+
+var spareLists = map[string][]string{"no spare": nil, "a far spare": {"east"}}
+
+func TestARegionIsBackSoonAfterABurst(t *testing.T) {
+	for list, spares := range spareLists {
+		for size, commit := range map[string]chunktest.Shape{"small": smallCommit, "middling": middlingCommit} {
+			t.Run(list+", "+size, func(t *testing.T) {
+				inRegion(t, spares, func(r *region) {
+					r.write(commit, 2, 10*time.Second)
+					r.write(commit, 0.1, 22*time.Second) // the backlog needs 11 s
+					r.requireWell(commit)
+				})
+			})
+		}
+	}
+}
+
+func TestARegionIsBackSoonAfterABurstThatMadeItStale(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.mayRefuse = true
+		r.write(smallCommit, 8, 5*time.Second)
+		r.write(smallCommit, 0.1, 78*time.Second) // the backlog needs 39 s
+		r.requireWell(smallCommit)
+	})
+}
+
+func TestTheCopiesThatEnterARegionDoNotGrowWithItsReplicas(t *testing.T) {
+	for list, spares := range spareLists {
+		t.Run(list, func(t *testing.T) {
+			inRegion(t, spares, func(r *region) {
+				const relayFeeds = 3
+				r.requireCopies(r.write(smallCommit, 0.1, 20*time.Second), relayFeeds+float64(len(spares))+0.2)
+			})
+		})
+	}
+}
+
+func TestAFarSpareHidesAPauseOfTheRelayFromAllReplicas(t *testing.T) {
+	inRegion(t, []string{"east"}, func(r *region) {
+		r.write(shape, 0.01, 3*time.Second)
+		r.relay.pause()
+		r.write(shape, 0.01, time.Second/2)
+		r.requireLagWithin(100 * time.Millisecond)
+	})
+}
+
+func TestOneReplicaFeedsARegionWithoutItsRelay(t *testing.T) {
+	faults := map[string]func(*node){"killed": func(n *node) { n.crash(false) }, "paused": (*node).pause}
+	copies := map[string]float64{"killed": 1.2, "paused": 2.2} // a paused relay is still sent its own
+	for list, spares := range spareLists {
+		for name, fault := range faults {
+			t.Run(list+", "+name, func(t *testing.T) {
+				inRegion(t, spares, func(r *region) {
+					fault(r.relay)
+					r.write(middlingCommit, 0.2, 5*time.Second)
+					r.requireCopies(r.write(middlingCommit, 0.2, 10*time.Second), copies[name])
+					r.requireLagWithin(2 * time.Second)
+					r.relay.start()
+					r.relay.resume()
+					r.write(middlingCommit, 0.2, 15*time.Second)
+					r.requireLagWithin(2 * time.Second)
+					r.requireWell(middlingCommit)
+				})
+			})
+		}
+	}
+}
+
+// courier returns the replica that has taken the most records from another region.
+func (r *region) courier() *node {
+	taken := map[string]int{}
+	for _, l := range r.network.wires {
+		if r.network.regions[l.to] != 1 {
+			taken[l.from] += l.records
+		}
+	}
+	return slices.MaxFunc(r.replicas, func(a, b *node) int { return taken[a.Name] - taken[b.Name] })
+}
+
+func TestAFaultyCourierCostsItsSiblingsAMoment(t *testing.T) {
+	onWiresTo := func(spoil func(*wire)) func(*node) {
+		return func(n *node) {
+			for _, l := range n.w.network.wires {
+				if l.to == n.Name {
+					spoil(l)
+				}
+			}
+		}
+	}
+	for name, fault := range map[string]func(*node){
+		"killed":      func(n *node) { n.crash(false) },
+		"paused":      (*node).pause,
+		"unreachable": onWiresTo((*wire).cut),
+		"garbling":    onWiresTo(func(l *wire) { l.garbled = true }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegion(t, nil, func(r *region) {
+				r.relay.crash(false)
+				r.write(smallCommit, 0.2, 10*time.Second)
+				r.requireLagWithin(2 * time.Second)
+				courier := r.courier()
+				r.replicas = slices.DeleteFunc(slices.Clone(r.replicas), func(n *node) bool { return n == courier })
+				fault(courier)
+				r.write(smallCommit, 0.2, 5*time.Second)
+				r.requireCopies(r.write(smallCommit, 0.2, 10*time.Second), 2.2)
+				r.requireLagWithin(2500 * time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestReplicasThatCannotReachEachOtherTakeTheirOwnCopies(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		for _, from := range r.replicas {
+			for _, to := range r.replicas {
+				r.wire(r.dice, from.Name, to.Name).cut()
+			}
+		}
+		r.relay.crash(false)
+		r.write(shape, 0.002, time.Minute)
+		r.requireLagWithin(6 * time.Second)
+	})
+}
+
+func TestReplicasGoBackToARelayThatTheyStarve(t *testing.T) {
+	inRegion(t, []string{"east"}, func(r *region) {
+		r.Discover = false
+		for _, n := range r.replicas {
+			n.crash(false)
+			n.start()
+		}
+		r.runFor(5 * time.Second)
+		r.relay.crash(false)
+		r.write(middlingCommit, 0.2, 5*time.Second)
+		r.relay.start()
+		r.write(middlingCommit, 0.2, 25*time.Second)
+		r.requireWell(middlingCommit)
+	})
+}
+
+func TestReplicasLeaveARelayThatAdvancesTooLateForThem(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		for _, l := range r.network.wires {
+			if l.from == r.relay.Name {
+				l.rate, l.up.line, l.down.line = regionRate/20, &line{}, &line{}
+			}
+		}
+		r.write(smallCommit, 0.2, time.Minute)
+	})
+}
