@@ -5,14 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
 const (
 	begunAnew = "renamed the table to old and began a new one"
+	anotherTable = "replaced the table by one in which that key has another row"
 	// newFirst has a key of the old table, and differs from that row only in lanes.
 	newFirst = "INSERT INTO t VALUES (1, 7, NULL)"
 )
@@ -55,10 +54,50 @@ func TestATableThatIsReplacedByItsCopyStillMerges(t *testing.T) {
 	} {
 		f.check(t, server, notes...)
 	}
-	migration := steps("DROP TABLE old", "CREATE TABLE next LIKE t", "INSERT INTO next SELECT id, 2, note FROM t",
+	migration := steps("DROP TABLE old", "CREATE TABLE next LIKE t", "INSERT INTO next SELECT id, id, note FROM t",
 		"RENAME TABLE t TO old, next TO t")
-	forked{one: migration, other: steps(editNote), rows: "1,2,old column; 2,2,NULL"}.
-		check(t, server, slices.Concat(notes, swapRotation, notes[1:])...)
+	base := slices.Concat(notes, swapRotation, notes[1:])
+	forked{one: migration, other: steps(editNote), rows: "1,1,old column; 2,2,NULL"}.check(t, server, base...)
+	forked{one: migration, other: steps("UPDATE t SET note = 'x' WHERE id = 2"), clash: anotherTable}.check(t, server, base...)
+}
+
+func TestAnEditGoesIntoNoStrangerOfATableThatTookTheName(t *testing.T) {
+	server := compattest.Ours(t)
+	const drop = "DROP TABLE t"
+	for _, replace := range [][]string{
+		{drop, notes[0], newFirst},
+		{drop, notes[0], addMemo, "INSERT INTO t VALUES (1, 7, NULL, NULL), (2, 1, NULL, NULL)"},
+		slices.Concat(rotation, steps(newFirst, "DROP TABLE old")),
+		slices.Concat(rotation, steps(newFirst, "RENAME TABLE t TO next, old TO t", "RENAME TABLE t TO old, next TO t")),
+		{"CALL dolt_checkout('-b', 'work')", drop, notes[0], newFirst, "CALL dolt_checkout('main')", "CALL dolt_merge('--squash', 'work')"},
+	} {
+		for _, merge := range []string{"CALL dolt_merge('edit')", "CALL `db/edit`.dolt_merge('main')", "CALL dolt_cherry_pick('edit')"} {
+			conn := server.Fresh(t)
+			conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET note = 'Ada' WHERE id = 1"), replace)...)
+			assert.Contains(t, conn.Ask(merge), anotherTable, replace)
+		}
+	}
+	conn := server.Fresh(t)
+	conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')", drop, notes[0], newFirst, editNote))...)
+	assert.Contains(t, conn.Ask("CALL `db/edit`.dolt_cherry_pick('main')"), anotherTable)
+}
+
+func TestATableThatIsLoadedAgainStillMerges(t *testing.T) {
+	server := compattest.Ours(t)
+	changes := steps(editNote, "INSERT INTO t (id, lanes) VALUES (3, 3)")
+	reload := steps("DROP TABLE t", notes[0], "INSERT INTO t VALUES (1, 1, NULL)", "INSERT INTO t VALUES (2, 5, NULL)")
+	for _, f := range []forked{
+		{one: reload, rows: "1,1,old column; 2,5,NULL; 3,3,NULL"},
+		{one: slices.Concat(reload, steps(addMemo, "UPDATE t SET memo = 1")), rows: "1,1,old column,1; 2,5,NULL,1; 3,3,NULL,NULL"},
+		{one: steps("DROP TABLE t", "CALL dolt_revert('HEAD')", "UPDATE t SET lanes = 2"), rows: "1,2,old column; 2,2,NULL; 3,3,NULL"},
+		{
+			one:  slices.Concat(rotation, steps(addMemo, "INSERT INTO t SELECT *, 1 FROM old", "UPDATE t SET lanes = 2")),
+			rows: "1,2,old column,1; 2,2,NULL,1; 3,3,NULL,NULL",
+		},
+	} {
+		f.other = changes
+		f.check(t, server, notes...)
+	}
 }
 
 func TestNewRowsMergeOnceATableIsNoLongerSetAsideOnOneSideOnly(t *testing.T) {
@@ -103,6 +142,5 @@ func TestAsManyRowsOfAnotherSchemaAreNoCopy(t *testing.T) {
 	conn := compattest.Ours(t).Fresh(t)
 	conn.Must(t, slices.Concat(notes, steps("CALL dolt_branch('edit')"), rotation, steps(addMemo,
 		"INSERT INTO t (id) VALUES (5), (6)", "DELETE FROM `db/edit`.t WHERE id = 2"))...)
-	answer := conn.Ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "q13-merge-into-column-added-again", func(t require.TestingT) { require.Contains(t, answer, begunAnew) })
+	assert.Contains(t, conn.Ask("CALL dolt_merge('edit')"), begunAnew)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -24,7 +23,7 @@ func TestAMergeThatIsTriedAgainKnowsOfAColumnThatWasAddedAgain(t *testing.T) {
 }
 
 // Dolt gives a column that it adds again the tag that it had, so its squash has the bytes of an UPDATE.
-func TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne(t *testing.T) {
+func TestAColumnThatOneCommitOfDoltsDropsAndAddsCountsAsUpdated(t *testing.T) {
 	ctx, node := t.Context(), newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	c.must("UPDATE t SET v = NULL WHERE id = 1", "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET v = 1 WHERE id = 1",
@@ -41,10 +40,10 @@ func TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne(t *testing.T) {
 		require.NoError(t, err)
 		return map[string]chunk.Addr{"refs/heads/main": squash.Addr}
 	})
-	answer := c.ask("CALL dolt_merge('edit')")
-	knownbug.Open(t, "q13-merge-into-column-added-again", func(t require.TestingT) {
-		require.Contains(t, answer, "dropped that column")
-	})
+	c.must("CALL dolt_branch('updated', 'main~')", "UPDATE `db/updated`.t SET v = NULL")
+	c.expect("SELECT COUNT(*) FROM dolt_diff_summary('main', 'updated')", "0")
+	c.must("CALL dolt_merge('edit')")
+	c.expect("SELECT v FROM t ORDER BY id", "1; NULL")
 }
 
 func TestAColdPreviewDoesNotWaitForEachCommit(t *testing.T) {

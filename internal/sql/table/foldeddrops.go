@@ -1,25 +1,29 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql"
+
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // One commit that stands for several, as a squash does, shows no drop of a column that they added again with the same
-// tag. So it must name such columns itself.
+// tag. So it must name such columns itself, and likewise a table that they replaced.
 
-// ColumnName names a column and its table.
+// ColumnName names a column and its table. Without a Column it stands for the whole table.
 type ColumnName struct{ Table, Column string }
 
 // AddedAgain lists the columns that theirs alone has dropped and added again, and that have the same tag in ours and
-// in merged, which is the result.
-func (b Branches) AddedAgain(ctx context.Context, store Store, merged chunk.Addr) (columns []ColumnName, _ error) {
-	if !b.ByThem.hasDrops() {
-		return nil, nil
+// in merged, which is the result. Before them come the tables whose names it has given to others.
+func (b Branches) AddedAgain(ctx *sql.Context, store Store, merged chunk.Addr) ([]ColumnName, error) {
+	columns, err := b.replacedTables(ctx, store, merged)
+	if err != nil || !b.ByThem.hasDrops() {
+		return columns, err
 	}
 	var names set[string]
 	for _, e := range b.ByThem.events {
@@ -44,8 +48,34 @@ func (b Branches) AddedAgain(ctx context.Context, store Store, merged chunk.Addr
 	return columns, nil
 }
 
+func (b Branches) replacedTables(ctx *sql.Context, store Store, merged chunk.Addr) (tables []ColumnName, _ error) {
+	var names set[string]
+	for _, e := range b.ByThem.names {
+		names.add(e.name)
+	}
+	ours, result, err := openBoth(ctx, store, b.Ours, merged)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		was, wasErr := ours.TableAddr(ctx, name)
+		is, isErr := result.TableAddr(ctx, name)
+		fate, err := result.successionOf(ctx, b.ByThem.names, name)
+		if err := cmp.Or(err, wasErr, isErr); err != nil {
+			return nil, err
+		} else if fate.passed && !was.IsZero() && !is.IsZero() {
+			tables = append(tables, ColumnName{Table: name})
+		}
+	}
+	return tables, nil
+}
+
 // NoteAddedAgain takes a commit's word for a column, if the step has kept a column of that name.
 func (t *Traces) NoteAddedAgain(ctx context.Context, store Store, step Step, name ColumnName) error {
+	if name.Column == "" {
+		t.names = append(t.names, nameEvent{nameChange: nameChange{kind: gone, name: name.Table}, height: step.Height})
+		return nil
+	}
 	old, later, err := versionsOf(ctx, store, step, name.Table)
 	if err != nil || old == nil {
 		return err

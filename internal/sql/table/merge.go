@@ -247,7 +247,12 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	if base == nil {
 		return m.clash("table %s: both sides created it", name)
 	}
-	asideByUs, asideByThem, err := m.setAside(ctx, name)
+	byUs, ourErr := m.successionOn(ctx, &m.branches.ByUs, name)
+	byThem, theirErr := m.successionOn(ctx, &m.branches.ByThem, name)
+	if err := cmp.Or(ourErr, theirErr); err != nil {
+		return err
+	}
+	asideByUs, asideByThem, err := m.setAside(ctx, byUs.laterName, byThem.laterName)
 	if err != nil {
 		return err
 	}
@@ -259,6 +264,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	}
 	if swapped {
 		ours, theirs, replacedByUs, replacedByThem = theirs, ours, replacedByThem, replacedByUs
+		byUs, byThem = byThem, byUs
 	}
 	if m.mode == Replay && ours.layout.ID != base.layout.ID {
 		return m.clash("table %s: one side changed its schema while the other changed the table", name)
@@ -270,7 +276,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	}
 	r := &rowMerger{
 		merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped, replacedByUs: replacedByUs,
-		keptAs: keptAs,
+		keptAs: keptAs, passedByUs: byUs.passed, passedByThem: byThem.passed,
 	}
 	return r.mergeRows(ctx)
 }

@@ -27,6 +27,8 @@ type rowMerger struct {
 	replacedByUs []int
 	// keptAs is the name that ours has given to the table of base, if it has begun a new one in its place.
 	keptAs string
+	// passedByUs and passedByThem say that on a side the name has passed to another table.
+	passedByUs, passedByThem bool
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
@@ -113,6 +115,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	for {
 		if _, found, err := ours.Next(ctx); !found {
 			r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
+			r.passedByUs, r.passedByThem = r.passedByThem, r.passedByUs
 			return err
 		}
 		if _, found, err := theirs.Next(ctx); !found {
@@ -338,6 +341,9 @@ func strictly(ctx *sql.Context, evaluate func() error) error {
 
 // mergeCells takes each column from the side that changed it.
 func (r *rowMerger) mergeCells(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
+	if err := r.refuseStrangers(ctx, base, ours, theirs); err != nil {
+		return layout.Row{}, err
+	}
 	coder := r.writer.coder
 	values, err := coder.Decode(ctx, ours)
 	if err != nil {

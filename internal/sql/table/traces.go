@@ -21,6 +21,8 @@ type Traces struct {
 	// counters has those from which the commits may have generated keys.
 	counters set[counterOf]
 	names    []nameEvent
+	// namesBehind are set only by Across, and are those of the base.
+	namesBehind []nameEvent
 }
 
 // Step is one commit, seen from one of its parents.
@@ -106,6 +108,7 @@ func Across(side, base Traces) (way Traces) {
 	})
 	way.names = slices.DeleteFunc(way.names, func(e nameEvent) bool { return e.kind == moved && e.isAmong(base.names) })
 	way.Add(Traces{counters: base.counters})
+	way.namesBehind = base.names
 	return way
 }
 
@@ -141,18 +144,18 @@ func (t *Traces) eventsOf(table string, tag uint64) (events []columnEvent) {
 // A revert brings back the column that was dropped last, and so does one that makes the table what it was before the drop.
 func (t *Traces) lost(table string, tag uint64) bool {
 	const original, absent, another = 0, 1, 2
-	now, gone := original, []int(nil)
+	now, earlier := original, []int(nil)
 	var whole chunk.Addr
 	for _, e := range t.eventsOf(table, tag) {
 		switch {
 		case e.kind == dropped && now == original:
-			now, gone, whole = absent, append(gone, now), e.before
+			now, earlier, whole = absent, append(earlier, now), e.before
 		case e.kind == dropped && now == another && !e.step.IsRevert:
-			now, gone = absent, append(gone, now)
+			now, earlier = absent, append(earlier, now)
 		case e.kind == dropped:
 			now = absent
-		case e.kind == added && now == absent && e.step.IsRevert && len(gone) > 0:
-			now, gone = gone[len(gone)-1], gone[:len(gone)-1]
+		case e.kind == added && now == absent && e.step.IsRevert && len(earlier) > 0:
+			now, earlier = earlier[len(earlier)-1], earlier[:len(earlier)-1]
 		case e.kind == added && now == absent:
 			if now = another; e.after == whole { // the two columns look alike, so the table's bytes prove nothing
 				whole = chunk.Addr{}
@@ -200,9 +203,9 @@ func (t *Traces) noteColumns(e columnEvent, old, later *contents) {
 		}
 	}
 	if old.layout.ID != later.layout.ID {
-		kept, gone := splitTags(old, later)
+		kept, lost := splitTags(old, later)
 		_, fresh := splitTags(later, old)
-		note(dropped, gone, kept)
+		note(dropped, lost, kept)
 		note(added, fresh, nil)
 	}
 	if e.step.IsRevert {

@@ -1,34 +1,49 @@
 package vcs
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// addedAgainLine is a line of a commit's message. It tells later merges of a drop that the commit's tables do not show.
-const addedAgainLine = "Dropped and added again: column %q of table %q"
+// These lines of a commit's message tell later merges of a drop that the commit's tables do not show.
+const (
+	addedAgainStart = "Dropped and added again: "
+	columnLine      = addedAgainStart + "column %q of table %q"
+	tableLine       = addedAgainStart + "table %q"
+)
 
 // addedAgainIn reads those lines of a message.
 func addedAgainIn(message string) (columns []table.ColumnName) {
-	start, _, _ := strings.Cut(addedAgainLine, "%")
 	seen := make(map[table.ColumnName]bool)
 	for line := range strings.Lines(message) {
-		if !strings.HasPrefix(line, start) {
+		if !strings.HasPrefix(line, addedAgainStart) {
 			continue
 		}
 		var name table.ColumnName
-		if _, err := fmt.Sscanf(line, addedAgainLine, &name.Column, &name.Table); err == nil && !seen[name] {
+		_, err := fmt.Sscanf(line, tableLine, &name.Table)
+		if err != nil {
+			_, err = fmt.Sscanf(line, columnLine, &name.Column, &name.Table)
+		}
+		if err == nil && !seen[name] {
 			columns, seen[name] = append(columns, name), true
 		}
 	}
 	return columns
+}
+
+func lineFor(name table.ColumnName) string {
+	if name.Column == "" {
+		return fmt.Sprintf(tableLine, name.Table)
+	}
+	return fmt.Sprintf(columnLine, name.Column, name.Table)
 }
 
 // foldedIn is addedAgainIn for a commit that may be a revert, whose usual message quotes that of the commit that it undoes.
@@ -49,7 +64,7 @@ func withAddedAgain(message string, columns []table.ColumnName) string {
 	named, separator := addedAgainIn(message), "\n\n"
 	for _, name := range columns {
 		if !slices.Contains(named, name) {
-			message += separator + fmt.Sprintf(addedAgainLine, name.Column, name.Table)
+			message += separator + lineFor(name)
 			separator = "\n"
 		}
 	}
@@ -58,7 +73,7 @@ func withAddedAgain(message string, columns []table.ColumnName) string {
 
 // fold commits on ours a root value that has the changes from base to theirs, without the commits that made them.
 func (m merging) fold(
-	ctx context.Context, base, ours, theirs *commit.Commit, root chunk.Addr, meta commit.Meta,
+	ctx *sql.Context, base, ours, theirs *commit.Commit, root chunk.Addr, meta commit.Meta,
 ) (*commit.Commit, error) {
 	branches, err := m.branches(ctx, base, ours, theirs)
 	if err != nil {
