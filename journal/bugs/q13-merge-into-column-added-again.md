@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a test of tables, merges and history, model-run, at 9cc68fa.
 
@@ -38,27 +38,22 @@ A winner settles such a row in the new table. Moving the changes to `old` was we
 A first try kept those events without their order. It refused plain inserts after a migration by a copy had been rolled back, or had run on
 both sides and one had dropped its backup, as an independent, model-run test found. They are now followed in turn, and a full copy counts as the old table.
 
-**What is left.** One commit of Dolt's that both drops and adds a column has the bytes of an `UPDATE`: with Dolt 2.3.0,
-`dolt_hashof_table` is the same before and after the two statements if the column was empty. No fix is possible for that. A table
-that is dropped and created again merges as a `DELETE` and an `INSERT`. That is meant: to take each of its columns for a new
-one would make every edit clash with a table that was loaded from its own dump. The same goes for a table whose name is taken by
-one that has rows already, so that a migration which swaps in a copy still merges, if both were created under one name. Otherwise their tags
-differ, and the merge is refused as for a new primary key. A copy with another schema is known only by its number of rows, so a new table
-whose first write happens to have that many passes for one. An independent, model-run test saw that, and no fix was tried;
-`TestAsManyRowsOfAnotherSchemaAreNoCopy` is its expected failure. A commit of Dolt's, or a squash, that
-holds both a rename and the first rows of the new table looks just like that.
+A table that was dropped and created again still merged as a `DELETE` and an `INSERT`, so a new row 1 got the note that the other side had written
+on the old row 1. To take each of its columns for a new one would make every edit clash with a table that was loaded from its own dump. Instead, once the commits
+show that a name has passed to another table, two changes to a row are joined only if the new table has the base's row in their common columns. That also
+covers a table that had rows when it took the name. A squash says so in a line of its message. A copy with another schema was known only by its number of
+rows, and is now known by a digest of the common columns, which is taken only if the numbers agree.
+
+**What no merge can see.** One commit of Dolt's that both drops and adds a column has the bytes of an `UPDATE`: with Dolt 2.3.0,
+`dolt_hashof_table` is the same before and after the two statements if the column was empty. The same goes for one that drops a table and creates and fills it again.
+[Tables](../../docs/reference/tables.md#merges) says so.
 
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
 neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`. There,
-`TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne` is the expected failure. Of the tests in
-`internal/sql/compat/mergeaside_test.go`, all but the one about a copy were seen to fail without the rule for a table that is set aside.
+`TestAColumnThatOneCommitOfDoltsDropsAndAddsCountsAsUpdated` shows that such a commit and an `UPDATE` have the same tables. Of the tests in
+`internal/sql/compat/mergeaside_test.go`, all but those about a copy or a reload were seen to fail without their rule.
 
 **Cost.** A merge takes time for each commit since its base: 0.26 s in all for 20,000 one-row commits, with the chunks in
 memory. A merge that is tried again, and then keeps other writers off the branch, reads only the commits that overtook it.
 While a table is set aside, a row that the other side inserted needs a winner, and a change of its schema is refused.
-
-**Known issue.** If one commit of Dolt's drops a column and adds it again, or the whole table is dropped and created again, a merge
-takes the new column for the old one, and may put another branch's edits into it. A merge or a revert also changes a table that had
-rows already when it took another's name, and never the one that it replaced. That includes a new table of another schema whose
-first write gave it as many rows as the old one had. In Dolt, commit between such statements and do not
-squash them, or use another name.
+A migration that swaps in a copy with changed values clashes on the rows that the other side changed too.

@@ -38,6 +38,8 @@ type Reservation struct {
 	// Seen is a position at which AtLeast, or else the counter of this Era, was above the values of every branch.
 	Seen reflog.Position
 	Era  uint64
+	// Aliases are the table's names on other branches. The values are reserved in their counters too.
+	Aliases []string `cbor:",omitempty"`
 }
 
 // maxCounters bounds a CounterList. A counter that is dropped for room starts again above the values of every branch.
@@ -65,6 +67,17 @@ func (l CounterList) Counter(name CounterName) Counter {
 
 // Reserve applies r, whose counter is then the last. If that is new it gets newEra, which must never have been used.
 func (l CounterList) Reserve(r Reservation, newEra uint64) (_ CounterList, first uint64) {
+	first = max(l.Counter(r.CounterName).Next, r.AtLeast, 1)
+	for _, alias := range r.Aliases {
+		first = max(first, l.Counter(CounterName{r.Database, alias}).Next)
+	}
+	for _, alias := range r.Aliases {
+		l = l.raised(Reservation{CounterName: CounterName{r.Database, alias}, Count: r.Count}, first, newEra)
+	}
+	return l.raised(r, first, newEra), first
+}
+
+func (l CounterList) raised(r Reservation, first, newEra uint64) CounterList {
 	c := l.Counter(r.CounterName)
 	l = l.Without(c)
 	if r.Era == 0 || r.Era == c.Era {
@@ -73,9 +86,8 @@ func (l CounterList) Reserve(r Reservation, newEra uint64) (_ CounterList, first
 	if c.Era == 0 {
 		c.CounterName, c.Era = r.CounterName, newEra
 	}
-	first = max(c.Next, r.AtLeast, 1)
 	c.Next = first + min(r.Count, math.MaxUint64-first)
-	return append(l[max(len(l)+1-maxCounters, 0):], c), first
+	return append(l[max(len(l)+1-maxCounters, 0):], c)
 }
 
 // Lapsed is the list for a new epoch. The part of the log that was lost may have reserved more, so each counter counts

@@ -1,12 +1,11 @@
 package compat_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -26,7 +25,7 @@ func TestATableWithTwoNamesGeneratesNoKeyTwice(t *testing.T) {
 		conn.Must(t, renamedOnMain...)
 		conn.Must(t, inserts...)
 		conn.Must(t, "RENAME TABLE aside TO t", "CALL dolt_merge('edit')")
-		assert.Equal(t, "1; 2; 3; 4; 5", conn.Ask("SELECT id FROM t ORDER BY id"), inserts)
+		assert.Equal(t, "5", conn.Ask("SELECT COUNT(*) FROM t"), inserts)
 	}
 }
 
@@ -41,12 +40,45 @@ func TestATableThatTakesAFormerNameHasItsOwnKeys(t *testing.T) {
 
 func TestOverlappingInsertsUnderTwoNamesGenerateNoKeyTwice(t *testing.T) {
 	server := compattest.Ours(t)
-	conn := server.Fresh(t)
-	conn.Must(t, renamedOnMain...)
-	other := server.Connect(t)
-	conn.Must(t, "BEGIN", intoNewName)
-	other.Must(t, intoOldName)
-	conn.Must(t, "COMMIT")
-	shared := conn.Ask("SELECT id FROM aside JOIN `db/edit`.t USING (id)")
-	knownbug.Open(t, "renamed-table-repeats-keys", func(t require.TestingT) { require.Equal(t, "1", shared) })
+	const again = "CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT)"
+	many := slices.Repeat(steps("INSERT INTO t () VALUES ()"), 20) // which leaves the node a range to draw from
+	for _, history := range [][]string{
+		renamedOnMain,
+		slices.Concat(renamedOnMain[:2], many, renamedOnMain[2:]),
+		slices.Concat(renamedOnMain, steps(again, "INSERT INTO t () VALUES ()")),
+		slices.Concat(renamedOnMain[:2], steps("CREATE TABLE aside (n INT PRIMARY KEY AUTO_INCREMENT)", renamedOnMain[2],
+			"RENAME TABLE t TO x, aside TO t, x TO aside")),
+		slices.Concat(renamedOnMain[:2], steps("CALL dolt_tag('before')", renamedOnMain[3]),
+			slices.Repeat(steps(intoNewName), 20), steps("CALL dolt_branch('edit', 'before')")),
+	} {
+		for _, inserts := range [][2]string{{intoNewName, intoOldName}, {intoOldName, intoNewName}} {
+			conn := server.Fresh(t)
+			conn.Must(t, history...)
+			other := server.Connect(t)
+			other.Must(t, "USE db")
+			for range 5 {
+				conn.Must(t, "BEGIN", inserts[0], inserts[0])
+				other.Must(t, inserts[1], inserts[1])
+				conn.Must(t, "COMMIT")
+			}
+			assert.Equal(t, conn.Ask("SELECT COUNT(*) - 10 FROM `db/edit`.t"),
+				conn.Ask("SELECT COUNT(*) FROM aside JOIN `db/edit`.t USING (id)"), history)
+		}
+	}
+}
+
+func TestTablesThatWereMadeUnderOneNameCountApart(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY AUTO_INCREMENT)", "INSERT INTO t VALUES (5000)", "RENAME TABLE t TO roads",
+		"CALL dolt_branch('edit')", "CREATE TABLE t (id TINYINT PRIMARY KEY AUTO_INCREMENT, name TEXT)", "RENAME TABLE t TO kinds",
+		"INSERT INTO `db/edit`.roads () VALUES ()", "INSERT INTO kinds () VALUES ()", "INSERT INTO roads () VALUES ()",
+		"INSERT INTO kinds () VALUES ()")
+	assert.Equal(t, "1; 2", conn.Ask("SELECT id FROM kinds"))
+}
+
+func TestAFormerNameCountsFromOneOnceNoBranchHasIt(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, slices.Concat(renamedOnMain, steps(intoNewName, "CALL dolt_branch('-D', 'edit')", renamedOnMain[0]),
+		slices.Repeat(steps(intoNewName), 9), steps("INSERT INTO t () VALUES ()"))...)
+	assert.Equal(t, "1", conn.Ask("SELECT id FROM t"))
 }

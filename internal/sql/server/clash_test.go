@@ -182,3 +182,20 @@ func TestALoneClientSeldomReserves(t *testing.T) {
 	a.expect("SELECT MIN(id), MAX(id) FROM n", "1,500")
 	require.Less(t, node.Reservations(), 12)
 }
+
+// Earlier releases knew only the counters of names, as they are still stored, and the ceilings in the log.
+func TestARenamedTableGoesOnAboveTheCounterOfItsFormerName(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		node := newNode(t)
+		c := serve(t, Options{Node: node}).withTable()
+		c.must("CREATE TABLE a (id INT PRIMARY KEY AUTO_INCREMENT)", "CALL dolt_branch('edit')", "RENAME TABLE a TO b")
+		c.must("CALL dolt_tag('renamed')", "CALL dolt_reset('--hard', 'edit')") // so that no draw under a knows of b
+		c.must("BEGIN", "INSERT INTO a () VALUES (), (), ()", "ROLLBACK", "CALL dolt_reset('--hard', 'renamed')")
+		if lost {
+			node.LoseCounters()
+		}
+		restarted := serve(t, Options{Node: node}).connect("db")
+		restarted.must("INSERT INTO b () VALUES ()")
+		restarted.expect("SELECT id > 3 FROM b", "1")
+	}
+}

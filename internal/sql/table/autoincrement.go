@@ -18,8 +18,8 @@ import (
 
 // Counters gives out the AUTO_INCREMENT values of one database. Tables of one name share a counter, on all branches.
 type Counters interface {
-	// Draw returns the first of some consecutive values that nobody else is given. They are above those that the table
-	// has on any branch, also under another name.
+	// Draw returns the first of some consecutive values that nobody else is given, under any name that the table has on
+	// a branch. They are above those that it has there.
 	Draw(ctx context.Context, want Draw, renamed *Renamed) (uint64, error)
 	// GiveBack returns the unused end of a draw.
 	GiveBack(table string, from, to uint64)
@@ -86,8 +86,8 @@ func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
 		d.rows = max(d.rows, 1)
 		want := Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit}
 		var renamed *Renamed
-		if l := table.layout; l.AutoIncrement >= 0 {
-			renamed = &Renamed{root: t.root, tag: l.Columns[l.AutoIncrement].Tag}
+		if table.layout.AutoIncrement >= 0 {
+			renamed = &Renamed{root: t.root, name: t.name, layout: table.layout}
 		}
 		first, err := t.root.store.Counters.Draw(ctx, want, renamed)
 		if err != nil {
@@ -120,9 +120,8 @@ func seriesOf(ctx *sql.Context) (step, offset uint64) {
 	return step, offset
 }
 
-// NextAutoIncrement is above the values that a table, named in any letter case, has had. If there is none of that name,
-// renamed looks for it under others, unless that is nil. It is zero if there is no such table. It does not need the table's
-// schema to be readable.
+// NextAutoIncrement is above the values that a table, named in any letter case, has had. renamed also looks for it under
+// other names, unless that is nil. It is zero if there is no such table. It does not need the table's schema to be readable.
 func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Renamed) (uint64, error) {
 	source := tree.Source{Chunks: c.Chunks, Cache: c.Cache.nodes}
 	head, err := commit.Load(ctx, c.Chunks, c.Addr)
@@ -133,18 +132,24 @@ func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Ren
 	if err != nil {
 		return 0, err
 	}
-	addr, err := root.Tables.Addr(ctx, name)
+	next, err := c.nextNamed(ctx, root.Tables, name)
+	if err != nil || renamed == nil || head.Root == renamed.root.base.addr {
+		return next, err
+	}
+	elsewhere, err := renamed.nextIn(ctx, c.Cache, root)
+	return max(next, elsewhere), err
+}
+
+func (c Commit) nextNamed(ctx context.Context, tables tree.Tree, name string) (uint64, error) {
+	addr, err := tables.Addr(ctx, name)
 	if err == nil && addr.IsZero() {
-		for entry, err := range root.Tables.All(ctx) {
+		for entry, err := range tables.All(ctx) {
 			if err != nil {
 				return 0, err
 			}
 			if stored := string(entry.Key); strings.EqualFold(stored, name) {
-				return c.NextAutoIncrement(ctx, stored, nil)
+				return c.nextNamed(ctx, tables, stored)
 			}
-		}
-		if renamed != nil {
-			return renamed.nextAmong(ctx, c.Chunks, root.Tables)
 		}
 	}
 	if err != nil || addr.IsZero() {

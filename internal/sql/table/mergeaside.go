@@ -159,8 +159,8 @@ func (r *Root) successionOf(ctx *sql.Context, events []nameEvent, name string) (
 	events = slices.SortedStableFunc(slices.Values(events), func(a, b nameEvent) int {
 		return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(turn(a), turn(b)), cmp.Compare(a.kind, b.kind), cmp.Compare(a.to, b.to))
 	})
-	// The first table is called at, or nothing once it is gone. It got that name at the height since, and moves only once in a
-	// commit. It was old when it last had the name in question.
+	// The first table is called at, or nothing if it was dropped. It got that name at the height since, and moves only once in
+	// a commit. It was old when it last had the name in question.
 	at, since, isAnew := name, uint64(0), false
 	var old *contents
 	for _, e := range events {
@@ -174,7 +174,7 @@ func (r *Root) successionOf(ctx *sql.Context, events []nameEvent, name string) (
 				at, since = name, e.height
 			}
 			isAnew = isAnew && e.kind == filled && !isBack
-		case (e.kind == moved || e.kind == gone) && e.name == at && since < e.height:
+		case (e.kind == moved || e.kind == gone && at == name) && e.name == at && since < e.height:
 			if at == name {
 				old = e.table
 			}

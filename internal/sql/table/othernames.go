@@ -2,73 +2,88 @@ package table
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// Renamed recognises a table under another name in other commits, by the tag of its AUTO_INCREMENT column. Only a name
-// that the table's own root lacks counts: one that was created under its former name has the same tags. It serves one draw.
+// Renamed recognises a table under other names in other commits, by the tag of its AUTO_INCREMENT column, which outlasts
+// any rename. It serves one draw.
+//
+// Tables that were created under one name have the same tag too. So where either side has both names, the columns must
+// all be the same, and where both sides do, the two are taken for different tables.
 type Renamed struct {
-	root *Root
-	tag  uint64
-	// ownNames is nil until it is needed, and is in lower case.
-	ownNames set[string]
-	// next has the next value of each table that was looked at, or zero if it is another.
-	next map[chunk.Addr]uint64
+	root   *Root
+	name   string
+	layout *layout.Layout
+	found  set[string]
 }
 
-// nextAmong is above the values that the table has had under any other name among a commit's tables.
-func (r *Renamed) nextAmong(ctx context.Context, chunks chunk.Getter, tables tree.Tree) (highest uint64, _ error) {
-	if r.ownNames == nil {
-		names, err := r.root.allNames(ctx)
-		if err != nil {
-			return 0, err
-		}
-		for _, name := range names {
-			r.ownNames.add(strings.ToLower(name))
-		}
-		r.next = make(map[chunk.Addr]uint64)
+// Names lists those that were found so far, in lower case.
+func (r *Renamed) Names() []string {
+	if r == nil || r.found == nil {
+		return nil
 	}
-	for entry, err := range tables.All(ctx) {
+	return slices.Sorted(maps.Keys(r.found))
+}
+
+// nextIn is above the values that the table has had under any other name in a root value.
+func (r *Renamed) nextIn(ctx context.Context, cache *Cache, other *commit.Root) (highest uint64, _ error) {
+	own := r.root.tablesOf(r.root.base)
+	// tagged gives the table of an entry if it has the tag, and otherwise nil.
+	tagged := func(tables tree.Tree, name string, addr []byte) (*contents, error) {
+		if addr == nil {
+			return nil, nil
+		}
+		table, err := cache.table(ctx, tables.Source, name, chunk.Addr(addr))
+		if isBadDefinition(err) || err == nil && !sameCounted(table.layout, r.layout) {
+			return nil, nil
+		}
+		return table, err
+	}
+	addr, _, err := other.Tables.Get(ctx, []byte(r.name))
+	if err != nil {
+		return 0, err
+	}
+	namesake, err := tagged(other.Tables, r.name, addr)
+	if err != nil {
+		return 0, err
+	}
+	for difference, err := range tree.Diff(ctx, own, other.Tables) {
 		if err != nil {
 			return 0, err
 		}
-		if r.ownNames[strings.ToLower(string(entry.Key))] {
+		name := string(difference.Key())
+		if strings.EqualFold(name, r.name) || namesake != nil && difference.From.Key != nil {
 			continue
 		}
-		addr, err := tables.Addr(ctx, string(entry.Key))
+		there, err := tagged(other.Tables, name, difference.To.Value)
+		if err != nil {
+			return 0, err
+		} else if there == nil {
+			continue
+		}
+		here, err := tagged(own, name, difference.From.Value)
 		if err != nil {
 			return 0, err
 		}
-		if _, known := r.next[addr]; !known {
-			if r.next[addr], err = r.nextOf(ctx, chunks, addr); err != nil && !isBadDefinition(err) {
-				return 0, err
-			}
+		sameColumns := slices.EqualFunc(there.layout.Columns, r.layout.Columns, func(a, b layout.Column) bool {
+			return a.Tag == b.Tag && a.Codec.Encoding == b.Codec.Encoding
+		})
+		if here == nil && namesake == nil || sameColumns {
+			r.found.add(strings.ToLower(name))
+			highest = max(highest, there.autoIncrement)
 		}
-		highest = max(highest, r.next[addr])
 	}
 	return highest, nil
 }
 
-func (r *Renamed) nextOf(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) (uint64, error) {
-	data, err := chunks.Get(ctx, addr)
-	if err != nil {
-		return 0, err
-	}
-	table, err := serial.DecodeTable(data)
-	if err != nil || table.AutoIncrement == 0 {
-		return 0, err
-	}
-	if data, err = chunks.Get(ctx, table.Schema); err != nil {
-		return 0, err
-	}
-	schema, err := serial.DecodeSchema(data)
-	if err != nil || !slices.ContainsFunc(schema.Columns, func(c serial.Column) bool { return c.AutoIncrement && c.Tag == r.tag }) {
-		return 0, err
-	}
-	return table.AutoIncrement, nil
+// sameCounted reports whether two layouts have the same AUTO_INCREMENT column.
+func sameCounted(a, b *layout.Layout) bool {
+	return a.AutoIncrement >= 0 && b.AutoIncrement >= 0 && a.Columns[a.AutoIncrement].Tag == b.Columns[b.AutoIncrement].Tag
 }

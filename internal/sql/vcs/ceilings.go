@@ -56,6 +56,15 @@ func (c counters) startOfLostCounter(ctx context.Context, table string) (uint64,
 	return ceiling, err
 }
 
+// nextOf is above all values that were reserved under a name, even if its counter is lost.
+func (c counters) nextOf(ctx context.Context, table string) (uint64, error) {
+	counter := c.tx.repo.node.Counters().Counter(c.name(table))
+	if counter.Era != 0 {
+		return counter.Next, nil
+	}
+	return c.startOfLostCounter(ctx, table)
+}
+
 // raiseCeiling must succeed before any value from first up to end is given. limit is the largest that the column holds.
 func (c counters) raiseCeiling(ctx context.Context, table string, first, end, limit uint64) error {
 	for {

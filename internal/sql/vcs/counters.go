@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +22,8 @@ import (
 // same. Values also reach tables in other ways: from a client, a push, a mirror or an earlier release. So before it
 // draws, the node looks at the branches that the log has moved, and skips whatever they have. Voters that insert
 // into one table at once would so spoil each other's ranges again and again. They draw from the leader's instead.
+//
+// A counter belongs to a name. While a table has other names on other branches, its ranges are reserved in their counters too.
 
 const (
 	// maxAhead bounds the values that are reserved ahead, and so those that a restart leaves unused.
@@ -51,6 +55,8 @@ type supply struct {
 	drawn uint64
 	// seen is a position at which next was above the values of every branch.
 	seen reflog.Position
+	// aliases are the other names under which the range is reserved. Each has its counter's era, or zero before that.
+	aliases map[string]uint64
 	// passed is when values from elsewhere were last found beyond next.
 	passed time.Time
 	// reserved is closed when the latest reservation has ended. A second one at the same time would waste its range.
@@ -101,7 +107,26 @@ func (c counters) lock(table string) (*supply, repo.Counter) {
 	return s, counter
 }
 
-func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen = 0, 0, 0, 0, 0 }
+func (s *supply) empty() { s.next, s.end, s.skipped, s.drawn, s.seen, s.aliases = 0, 0, 0, 0, 0, nil }
+
+// addAliases gives up a range that is not reserved under all of them.
+func (s *supply) addAliases(names []string) {
+	for _, name := range names {
+		if _, known := s.aliases[name]; known {
+			continue
+		} else if s.aliases == nil {
+			s.aliases = make(map[string]uint64)
+		}
+		s.aliases[name], s.end = 0, 0
+	}
+}
+
+func (s *supply) aliasNames() []string {
+	if s.aliases == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(s.aliases))
+}
 
 // errUsedUp says that the counter itself is past the column's values, and not some branch.
 var errUsedUp = errors.New("the counter is used up")
@@ -109,11 +134,16 @@ var errUsedUp = errors.New("the counter is used up")
 func (c counters) Draw(ctx context.Context, want table.Draw, renamed *table.Renamed) (uint64, error) {
 	first, err := c.draw(ctx, want, renamed)
 	if errors.Is(err, errUsedUp) {
-		if err := c.recordSpent(ctx, want.Table); err != nil {
-			return 0, err
-		}
-		if back, err := c.goBack(ctx, want.Table, want.Limit); err != nil || !back {
-			return 0, cmp.Or[error](err, table.ErrCounterExhausted)
+		s, _ := c.lock(want.Table)
+		names := append(s.aliasNames(), want.Table)
+		s.mu.Unlock()
+		for _, name := range names {
+			if err := c.recordSpent(ctx, name); err != nil {
+				return 0, err
+			}
+			if back, err := c.goBack(ctx, name, want.Limit); err != nil || !back {
+				return 0, cmp.Or[error](err, table.ErrCounterExhausted)
+			}
 		}
 		c.tx.repo.supplies.forget(c.name(want.Table))
 		if first, err = c.draw(ctx, want, renamed); errors.Is(err, errUsedUp) {
@@ -124,11 +154,16 @@ func (c counters) Draw(ctx context.Context, want table.Draw, renamed *table.Rena
 }
 
 // lockFor is lock for a draw. It forgets a very high value from elsewhere, which may have been rolled back or deleted
-// with its branch. If not, the draw finds it again.
+// with its branch. If not, the draw finds it again. So it does with an alias whose counter is gone.
 func (c counters) lockFor(want table.Draw) (*supply, repo.Counter) {
 	s, counter := c.lock(want.Table)
 	if isLeap(counter.Next, s.skipped, want.Limit) || isUsedUp(s.skipped, want.Limit) {
 		s.empty()
+	}
+	for alias, era := range s.aliases {
+		if era != 0 && era != c.tx.repo.node.Counters().Counter(c.name(alias)).Era {
+			s.empty()
+		}
 	}
 	return s, counter
 }
@@ -159,6 +194,7 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 	}
 
 	s.mu.Lock()
+	s.addAliases(renamed.Names())
 	if isUsedUp(max(stored, s.next), want.Limit) || s.end <= s.next && isUsedUp(counter.Next, want.Limit) {
 		s.mu.Unlock()
 		return 0, errUsedUp
@@ -168,7 +204,7 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 	}
 	s.skipTo(max(stored, want.AtLeast))
 	s.seen, want.AtLeast = max(seen, s.seen, c.tx.view.Head().Position), s.next
-	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen}
+	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen, Aliases: s.aliasNames()}
 	shared := s.end <= s.next && time.Since(s.passed) < sharedFor
 	s.mu.Unlock()
 	if shared {
@@ -185,6 +221,8 @@ type drawRequest struct {
 	Database string
 	table.Draw
 	Seen reflog.Position
+	// Aliases are the names that the table had there besides its own.
+	Aliases []string `cbor:",omitempty"`
 }
 
 // drawHere takes values from this node's supply, and reserves more if it must.
@@ -195,6 +233,7 @@ func (c counters) drawHere(ctx context.Context, want drawRequest) (uint64, error
 			s.skipTo(want.AtLeast)
 		}
 		s.seen = max(s.seen, want.Seen)
+		s.addAliases(want.Aliases)
 		if first, enough := s.take(want.Count); enough {
 			s.mu.Unlock()
 			return first, nil
@@ -218,9 +257,21 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 	reservation := repo.Reservation{
 		CounterName: c.name(want.Table), Era: s.era, AtLeast: s.next, Count: want.Count + ahead, Seen: s.seen,
 	}
+	if reservation.Aliases = s.aliasNames(); reservation.Aliases != nil {
+		reservation.Seen = 0 // so that any other node looks at the branches that have them
+	}
 	s.drawn = 0
 	s.mu.Unlock()
 
+	for _, alias := range reservation.Aliases {
+		next, err := c.nextOf(ctx, alias)
+		if err != nil {
+			return 0, err
+		} else if isUsedUp(next, want.Limit) {
+			return 0, errUsedUp
+		}
+		reservation.AtLeast = max(reservation.AtLeast, next)
+	}
 	first, counter, err := c.reserveUnspent(ctx, reservation)
 	if err != nil {
 		return 0, err
@@ -235,10 +286,19 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 			return 0, err
 		}
 	}
+	for _, alias := range reservation.Aliases {
+		if err := c.raiseCeiling(ctx, alias, first, counter.Next, want.Limit); err != nil {
+			return 0, err
+		}
+	}
 	s, _ = c.lock(want.Table)
 	defer s.mu.Unlock()
-	if s.era != counter.Era || s.next > counter.Next-want.Count || s.end > first {
+	if s.era != counter.Era || s.next > counter.Next-want.Count || s.end > first ||
+		!slices.Equal(s.aliasNames(), reservation.Aliases) {
 		return first, nil
+	}
+	for alias := range s.aliases {
+		s.aliases[alias] = c.tx.repo.node.Counters().Counter(c.name(alias)).Era
 	}
 	if first != s.end { // otherwise the new range continues the old
 		s.next = max(s.next, first)

@@ -59,10 +59,14 @@ func (c counters) reserveUnspent(ctx context.Context, r repo.Reservation) (uint6
 		return 0, counter, err
 	}
 	defer view.Release()
-	spent, err := c.readSpent(ctx, view, r.Table)
-	if err != nil || first >= spent.to || counter.Next <= spent.from {
-		return first, counter, err
+	for _, name := range append([]string{r.Table}, r.Aliases...) {
+		spent, err := c.readSpent(ctx, view, name)
+		if err != nil {
+			return 0, counter, err
+		} else if first < spent.to && counter.Next > spent.from {
+			r.AtLeast = spent.to
+			return c.reserveUnspent(ctx, r)
+		}
 	}
-	r.AtLeast = spent.to
-	return node.Counters().Reserve(ctx, r)
+	return first, counter, nil
 }
