@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -24,56 +23,6 @@ func (m merging) tracesBetween(ctx context.Context, base, side *commit.Commit) (
 	ahead, aheadErr := m.tracesSince(ctx, base, side)
 	behind, behindErr := m.tracesSince(ctx, side, base)
 	return table.Across(ahead, behind), cmp.Or(aheadErr, behindErr)
-}
-
-// walk has the traces of the commits that head reaches and since does not.
-type walk struct {
-	since, head *commit.Commit
-	traces      table.Traces
-}
-
-// tracesSince goes on from an earlier walk if it can. A merge that is tried again keeps other writers off its branch,
-// and so reads only the commits that overtook it.
-func (m merging) tracesSince(ctx context.Context, since, head *commit.Commit) (traces table.Traces, _ error) {
-	excluded := []*commit.Commit{since}
-	if earlier, err := m.walkToContinue(ctx, since, head); err != nil {
-		return traces, err
-	} else if earlier != nil {
-		traces.Add(earlier.traces)
-		excluded = append(excluded, earlier.head)
-	}
-	peek := func(ctx context.Context, c *commit.Commit) error {
-		_, err := m.tracesOf(ctx, c)
-		return err
-	}
-	commits := commit.LogExcept(ctx, m.source(), []*commit.Commit{head}, excluded)
-	for c, err := range chunk.Prefetching(ctx, m.chunks, commits, peek) {
-		if err != nil {
-			return traces, err
-		}
-		own, err := m.tracesOf(ctx, c)
-		if err != nil {
-			return traces, err
-		}
-		traces.Add(own)
-	}
-	*m.walks = append(*m.walks, &walk{since, head, traces})
-	return traces, nil
-}
-
-// walkToContinue finds the latest walk from the same commit to an ancestor of head, or nil.
-func (m merging) walkToContinue(ctx context.Context, since, head *commit.Commit) (found *walk, _ error) {
-	for _, earlier := range *m.walks {
-		if earlier.since.Addr != since.Addr {
-			continue
-		}
-		if leads, err := commit.IsAncestor(ctx, m.source(), earlier.head, head); err != nil {
-			return nil, err
-		} else if leads {
-			found = earlier
-		}
-	}
-	return found, nil
 }
 
 // historyStore also reads the commits that are only staged.

@@ -1,6 +1,8 @@
 package vcs
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -31,4 +33,40 @@ func TestASecondWalkReadsOnlyTheNewCommits(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, readsAfter(commits), commits)
 	require.Less(t, readsAfter(2), commits/10)
+}
+
+func TestTheWalksOfManyRevertsReadEachCommitAboutOnce(t *testing.T) {
+	const commits = 300
+	newestFirst := make([]int, commits)
+	for i := range newestFirst {
+		newestFirst[i] = commits - 1 - i
+	}
+	for _, order := range [][]int{newestFirst, slices.Sorted(slices.Values(newestFirst)), rand.New(rand.NewPCG(1, 1)).Perm(commits)} {
+		ctx, chunks := t.Context(), dolttest.NewMemory()
+		m := merging{chunks: chunks, store: table.Store{Cache: table.NewCache(8 << 20), Chunks: chunks}, walks: new([]*walk)}
+		head, err := commit.Initial(ctx, chunks, 0, commit.Meta{})
+		require.NoError(t, err)
+		// Only one commit leaves a trace, by its message.
+		const marked = commits / 2
+		history := []*commit.Commit{head}
+		for i := range commits {
+			meta := commit.Meta{Message: strconv.Itoa(i)}
+			if i == marked {
+				meta.Message = withAddedAgain(meta.Message, []table.ColumnName{{Table: "t"}})
+			}
+			head, err = commit.Write(ctx, chunks, m.store.Cache.Nodes(), head.Root, meta, head)
+			require.NoError(t, err)
+			history = append(history, head)
+		}
+		chunks.Calls()
+		for _, i := range order {
+			branches, err := m.branches(ctx, history[i+1], head, history[i])
+			require.NoError(t, err)
+			require.Equal(t, i >= marked, branches.ByUs.IsEmpty(), i)
+			head, err = commit.Write(ctx, chunks, m.store.Cache.Nodes(), head.Root, commit.Meta{}, head)
+			require.NoError(t, err)
+		}
+		reads, _ := chunks.Calls()
+		require.Less(t, reads, 20*commits)
+	}
 }
