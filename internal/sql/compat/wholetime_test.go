@@ -3,6 +3,8 @@ package compat_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
@@ -31,6 +33,48 @@ func TestTimeWithoutAFraction(t *testing.T) {
 			Query: "SHOW COLUMNS FROM u LIKE 'opens'", Want: "opens,time,YES,MUL,09:00:00,",
 		},
 	}...)
+}
+
+func TestTimeWithSomeDigits(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, lap TIME(3) DEFAULT '00:00:09.99', exact TIME(6), whole TIME, KEY (lap))",
+		"INSERT INTO t VALUES (1, '00:01:02.3456', '00:01:02.346', NULL), (2, DEFAULT, NULL, NULL), (3, '-1:00', NULL, '-1:00')",
+	},
+		asked("SELECT lap, CONCAT(lap), lap + 0 FROM t ORDER BY lap", "-01:00:00.000,-01:00:00.000,-10000.000; "+
+			"00:00:09.990,00:00:09.990,9.990; 00:01:02.346,00:01:02.346,102.346"),
+		asked("SELECT id FROM t WHERE lap IN ('00:01:02.346', '00:00:09.99') ORDER BY id", "1; 2"),
+		asked("SELECT id FROM t WHERE (lap, id) > ('00:00:09.99', 2)", "1"),
+		asked("SELECT a.id FROM t a JOIN t b ON a.lap = b.exact OR a.lap = b.whole ORDER BY a.id", "1; 3"),
+		asked("SELECT id FROM t WHERE lap IN (SELECT whole FROM t)", "3"),
+		asked("SELECT id FROM t WHERE whole NOT IN (SELECT lap FROM t WHERE id < 3) OR exact IN (SELECT lap FROM t) ORDER BY id", "1; 3"),
+		asked("SELECT a.id FROM t a JOIN t b ON a.lap = b.whole", "3"),
+		asked("SELECT id, lap IN (whole, exact), lap BETWEEN whole AND '0:00', lap <=> whole, CASE lap WHEN whole THEN 1 END "+
+			"FROM t ORDER BY id", "1,1,0,0,NULL; 2,NULL,0,0,NULL; 3,1,1,1,1"),
+		asked("SELECT COALESCE(whole, lap) = lap, NULLIF(lap, whole) FROM t WHERE id > 1 ORDER BY id", "1,00:00:09.990; 1,NULL"),
+		asked("SELECT MAX(lap), SUM(lap) FROM t", "00:01:02.346,-9887.664"),
+		asked("SELECT COUNT(*) FROM (SELECT lap FROM t UNION SELECT whole FROM t UNION SELECT exact FROM t) u", "4"),
+		asked("SELECT id FROM t WHERE lap > TIME '00:00:09.9901' OR lap = TIME '-01:00:00' ORDER BY id", "1; 3"),
+		asked("SHOW COLUMNS FROM t LIKE 'lap'", "lap,time(3),YES,MUL,00:00:09.990,"),
+		afterWrite("UPDATE t SET lap = ADDTIME(lap, '0.0006') WHERE id = 1", "SELECT lap FROM t WHERE id = 1", "00:01:02.347"),
+		afterWrite("ALTER TABLE t MODIFY lap TIME(1)", "SELECT lap FROM t WHERE id = 2", "00:00:10.0"),
+	)
+}
+
+func TestEachWayToDeclareATimeKeepsItsDigits(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, declare := range [][]string{
+		{"CREATE TABLE t (n INT, m INT)", "ALTER TABLE t DROP m, ADD lap TIME(2) FIRST, ADD KEY (lap)"},
+		{"CREATE TABLE u (lap TIME(2))", "CREATE TABLE t LIKE u"},
+		{"CREATE TABLE u (lap TIME(2))", "CREATE TABLE t AS SELECT lap FROM u"},
+		{"CREATE TABLE t (lap TIME(2)) AS SELECT '1:00' AS lap"},
+		{"CREATE TABLE t (old TIME)", "ALTER TABLE t CHANGE old lap TIME(2)"},
+		{"PREPARE p FROM 'CREATE TABLE t (lap TIME(2))'", "EXECUTE p"},
+	} {
+		conn := server.Fresh(t)
+		conn.Must(t, declare...)
+		assert.Contains(t, conn.Ask("SHOW CREATE TABLE t"), "`lap` time(2)", declare)
+		assert.Contains(t, conn.Ask("ALTER TABLE t ADD more TIME(7)"), "error")
+	}
 }
 
 func TestRowsWithATimeOrAMemberAreComparedValueByValue(t *testing.T) {

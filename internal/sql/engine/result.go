@@ -181,6 +181,9 @@ func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb
 			field.Decimals = uint32(t.Precision())
 		case types.TimespanType_:
 			field.Decimals = timePrecision
+		default:
+			digits, _ := coerce.TimeDigits(t)
+			field.Decimals = uint32(digits) //nolint:gosec // at most 5
 		}
 		if number, ok := column.Type.(sql.NumberType); ok && number.DisplayWidth() == 1 {
 			field.ColumnLength = 1 // by which drivers know a BOOLEAN

@@ -129,3 +129,15 @@ func TestARowThatANewerDoltSpilledOtherwiseCanBeChanged(t *testing.T) {
 	s.must("UPDATE t SET c = 'c' LIMIT 1", "DELETE FROM t WHERE c <> 'c'")
 	require.Equal(t, "1017,c", s.ask("SELECT LENGTH(b), c FROM t"))
 }
+
+func TestATimeKeepsThePrecisionThatDoltDeclared(t *testing.T) {
+	for declared, want := range map[string]string{
+		"time": "10:00:01", "time(0)": "10:00:01", "time(3)": "10:00:00.568", "time(6)": "10:00:00.567800",
+	} {
+		f := newFixture(t)
+		base := f.declaredByDolt("CREATE TABLE t (id INT PRIMARY KEY, a TIME(6))",
+			func(message *serial.Schema) { message.Columns[1].SQLType = declared })
+		s := f.open(f.commit(base, "INSERT INTO t VALUES (1, '10:00:00.5678')", "ALTER TABLE t ADD n INT FIRST"))
+		require.Equal(t, "1,"+want, s.ask("SELECT id, CONCAT(a) FROM t WHERE a = '"+want+"'"), declared)
+	}
+}

@@ -1,8 +1,10 @@
 package coerce
 
 import (
+	"cmp"
+	"fmt"
+	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -11,31 +13,89 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 )
 
-// WholeTime is a TIME without a fraction of a second. The engine's only TIME is TIME(6), as which Dolt reads this one.
-var WholeTime sql.Type = wholeTime{}
+// roundedTime is a TIME with fewer digits of a second than the engine's only one, TIME(6).
+type roundedTime struct {
+	types.TimespanType_
+	digits int
+}
 
-type wholeTime struct{ types.TimespanType_ }
+// WholeTime is a TIME without a fraction of a second.
+var WholeTime = TimeOf(0)
 
-func (wholeTime) String() string             { return "time" }
-func (wholeTime) Equals(other sql.Type) bool { return other == WholeTime }
+// TimeOf gives the type TIME(digits).
+func TimeOf(digits int) sql.Type {
+	if digits >= calendar.MaxDigits {
+		return types.Time
+	}
+	return roundedTime{digits: digits}
+}
 
-// IsTimespan reports whether a type is a TIME of either precision.
-func IsTimespan(typ sql.Type) bool { return typ == WholeTime || types.IsTimespan(typ) }
+// DeclaredTime gives the type of a TIME column, and nil for any other, or for a precision that none has.
+func DeclaredTime(declared *sqlparser.ColumnType) sql.Type {
+	precision := cmp.Or(declared.Length, declared.Scale)
+	if !strings.EqualFold(declared.Type, "time") {
+		return nil
+	} else if precision == nil {
+		return WholeTime
+	}
+	digits, err := strconv.Atoi(string(precision.Val))
+	if err != nil || digits > calendar.MaxDigits {
+		return nil
+	}
+	return TimeOf(digits)
+}
 
-// QuotedDefault makes a text of the constant default of a WholeTime, which the engine would print without quotes.
+func (t roundedTime) String() string {
+	if t.digits == 0 {
+		return "time"
+	}
+	return fmt.Sprintf("time(%d)", t.digits)
+}
+
+func (t roundedTime) Equals(other sql.Type) bool { return other == t }
+
+// TimeDigits gives the digits of a TIME that has fewer than six.
+func TimeDigits(typ sql.Type) (digits int, rounded bool) {
+	t, rounded := typ.(roundedTime)
+	return t.digits, rounded
+}
+
+// IsRoundedTime reports whether a type is a TIME that the engine does not know.
+func IsRoundedTime(typ sql.Type) bool {
+	_, rounded := TimeDigits(typ)
+	return rounded
+}
+
+// IsTimespan reports whether a type is a TIME of any precision.
+func IsTimespan(typ sql.Type) bool { return IsRoundedTime(typ) || types.IsTimespan(typ) }
+
+// AppendTime appends a TIME with the digits of its type. Where that does not say, it has all six or none.
+func AppendTime(dst []byte, value types.Timespan, typ sql.Type) []byte {
+	clock := value.AsTimeDuration()
+	digits, _ := TimeDigits(typ)
+	if clock%calendar.Unit(digits) != 0 {
+		digits = calendar.MaxDigits
+	}
+	return calendar.AppendTime(dst, clock, digits)
+}
+
+// QuotedDefault makes a text of the constant default of a rounded TIME, which the engine would print without quotes.
 func QuotedDefault(value *sql.ColumnDefaultValue) *sql.ColumnDefaultValue {
-	if value == nil || value.OutType != WholeTime || !value.IsLiteral() {
+	if value == nil || !IsRoundedTime(value.OutType) || !value.IsLiteral() {
 		return value
 	}
 	constant, _ := value.Eval(sql.NewEmptyContext(), nil) // one that fails stays as it is
-	clock, ok := WithDeclaredDigits(constant, WholeTime).(types.Timespan)
+	clock, ok := WithDeclaredDigits(constant, value.OutType).(types.Timespan)
 	if !ok {
 		return value
 	}
 	quoted := *value
-	quoted.Expr = expression.NewLiteral(strings.TrimSuffix(clock.String(), ".000000"), types.LongText)
+	quoted.Expr = expression.NewLiteral(string(AppendTime(nil, clock, value.OutType)), types.LongText)
 	return &quoted
 }
 
@@ -48,8 +108,8 @@ func WithDeclaredDigits(value any, typ sql.Type) any {
 			return Round(v, places, apd.RoundHalfUp)
 		}
 	case types.Timespan:
-		if typ == WholeTime {
-			return types.Timespan(v.AsTimeDuration().Round(time.Second).Microseconds())
+		if digits, rounded := TimeDigits(typ); rounded {
+			return types.Timespan(v.AsTimeDuration().Round(calendar.Unit(digits)).Microseconds())
 		}
 	}
 	return value

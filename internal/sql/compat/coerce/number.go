@@ -50,6 +50,8 @@ func Places(typ sql.Type) (places int32, known bool) {
 		return int32(t.Scale()), !t.Equals(types.InternalDecimalType)
 	case sql.DatetimeType:
 		return int32(t.Precision()), true
+	case roundedTime:
+		return int32(t.digits), true
 	}
 	return 0, !types.IsTimespan(typ)
 }

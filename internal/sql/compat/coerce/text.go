@@ -49,8 +49,8 @@ func Text(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 		return decimalText(v, typ)
 	case time.Time:
 		return momentText(ctx, v, typ)
-	case types.Timespan: // whose type does not say how many places it was declared with
-		return strings.TrimSuffix(v.String(), ".000000"), nil
+	case types.Timespan:
+		return string(AppendTime(nil, v, typ)), nil
 	case sql.JSONWrapper:
 		document, err := v.ToInterface(ctx)
 		return string(jsondoc.Append(nil, document)), err

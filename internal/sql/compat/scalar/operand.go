@@ -57,8 +57,7 @@ func WireValue(ctx *sql.Context, typ sql.Type, dst []byte, value any) (sqltypes.
 		value = Operand{v, typ}.Text(ctx)
 	case types.Timespan:
 		if coerce.IsTimespan(typ) {
-			clock := v.AsTimeDuration()
-			return sqltypes.MakeTrusted(sqltypes.Time, calendar.AppendTime(dst, clock, digitsIfAny(clock))), nil
+			return sqltypes.MakeTrusted(sqltypes.Time, coerce.AppendTime(dst, v, typ)), nil
 		}
 		value = Operand{v, typ}.Text(ctx)
 	case sql.JSONWrapper:
@@ -102,7 +101,7 @@ func (o Operand) Text(ctx *sql.Context) string {
 	case time.Time:
 		return string(appendDate(nil, v, o.Typ))
 	case types.Timespan:
-		return string(calendar.AppendTime(nil, v.AsTimeDuration(), digitsIfAny(v.AsTimeDuration())))
+		return string(coerce.AppendTime(nil, v, o.Typ))
 	case *apd.Decimal:
 		return v.Text('f')
 	case float64:
@@ -314,8 +313,8 @@ func FractionDigits(ctx *sql.Context, e sql.Expression) int {
 	case sql.DecimalType:
 		return min(int(typ.Scale()), calendar.MaxDigits)
 	default:
-		if types.IsInteger(typ) || types.IsNullType(typ) || typ == coerce.WholeTime {
-			return 0
+		if digits, rounded := coerce.TimeDigits(typ); rounded || types.IsInteger(typ) || types.IsNullType(typ) {
+			return digits
 		}
 		return calendar.MaxDigits
 	}

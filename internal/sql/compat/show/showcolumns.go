@@ -91,8 +91,8 @@ func mendListedColumns(catalog sql.Catalog, listing, columns sql.Schema, rows sq
 				row[at("numeric_precision")], row[at("numeric_scale")] = digits, places
 			}
 		}
-		if column.Type == coerce.WholeTime {
-			row[at("datetime_precision")] = 0
+		if digits, rounded := coerce.TimeDigits(column.Type); rounded {
+			row[at("datetime_precision")] = digits
 		}
 		if keys[name] == nil {
 			indexes, err := indexesOf(ctx, catalog, column)

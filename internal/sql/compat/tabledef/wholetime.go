@@ -1,8 +1,6 @@
 package tabledef
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -12,16 +10,17 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
-// The engine makes a TIME(6) of every TIME column, and refuses TIME(0).
+// The engine makes a TIME(6) of every TIME column, and refuses any other precision.
 func WholeTime() hook.Correction {
-	return hook.Correction{Name: "wholetime", Syntax: dropZeroPrecision, Node: declareWholeTimes}
+	return hook.Correction{Name: "wholetime", Syntax: hidePrecision, Node: declareWholeTimes}
 }
 
-func dropZeroPrecision(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
-	column, ok := node.(*sqlparser.ColumnDefinition)
-	if ok && strings.EqualFold(column.Type.Type, "time") && column.Type.Length != nil &&
-		string(column.Type.Length.Val) == "0" {
-		column.Type.Length = nil
+// hidePrecision moves a lower precision to the type's scale, at which the engine does not look.
+func hidePrecision(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
+	if column, ok := node.(*sqlparser.ColumnDefinition); ok && column.Type.Length != nil {
+		if coerce.IsRoundedTime(coerce.DeclaredTime(&column.Type)) && column.Type.Scale == nil {
+			column.Type.Length, column.Type.Scale = nil, column.Type.Length
+		}
 	}
 	return node, nil
 }
@@ -33,8 +32,8 @@ func declareWholeTimes(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 		}
 	}
 	eachDeclaredColumn(ctx, node, func(column *sql.Column, declared *sqlparser.ColumnType) {
-		if strings.EqualFold(declared.Type, "time") && declared.Length == nil {
-			column.Type = coerce.WholeTime
+		if typ := coerce.DeclaredTime(declared); typ != nil {
+			column.Type = typ
 		}
 	})
 	return node, transform.SameTree, nil

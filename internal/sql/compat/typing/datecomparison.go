@@ -143,6 +143,12 @@ func compareCasesAsDates(ctx *sql.Context, c *expression.Case) (sql.Expression, 
 
 type pairChange = func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity)
 
+// hasSomeDigits holds for TIME(1) to TIME(5), which the engine cannot compare with another type of time.
+func hasSomeDigits(typ sql.Type) bool {
+	digits, _ := coerce.TimeDigits(typ)
+	return digits > 0
+}
+
 // datePair leaves its error in failure.
 func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 	return func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
@@ -157,6 +163,9 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		if types.IsTimestampType(typ) && types.IsTimestampType(otherType) && repeatsHours(ctx) {
 			return functions.InstantOf.Of(ctx, left), functions.InstantOf.Of(ctx, right), transform.NewTree
 		}
+		if scalar.IsMoment(otherType) && !typ.Equals(otherType) && (hasSomeDigits(typ) || hasSomeDigits(otherType)) {
+			return withEngineTimes(ctx, left), withEngineTimes(ctx, right), transform.NewTree
+		}
 		if scalar.IsMoment(typ) && types.IsJSON(otherType) {
 			*other = documentBeside(typ).Of(ctx, *other)
 			return left, right, transform.NewTree
@@ -164,7 +173,7 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		if !scalar.IsMoment(typ) || !types.IsText(otherType) && !types.IsNumber(otherType) || types.IsYear(otherType) {
 			return left, right, transform.SameTree
 		}
-		if typ == coerce.WholeTime &&
+		if coerce.IsRoundedTime(typ) &&
 			!plantree.IsOfType[*expression.GetField](*moment) { // only a column rounds the constant
 			typ = types.Time
 		}

@@ -57,7 +57,7 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 			}
 		}
 		switch a, b := e.Left().Type(ctx), e.Right().Type(ctx); {
-		case types.IsTuple(a) && types.IsTuple(b) && (hasWholeTime(a) || hasWholeTime(b)):
+		case types.IsTuple(a) && types.IsTuple(b) && (hasRoundedTime(a) || hasRoundedTime(b)):
 			compared, err := e.WithChildren(ctx, withEngineTimes(ctx, e.Left()), withEngineTimes(ctx, e.Right()))
 			return compared, transform.NewTree, err
 		case a == types.Int64 && b == types.Uint64, a == types.Uint64 && b == types.Int64:
@@ -93,9 +93,9 @@ func pairsWithTimes(ctx *sql.Context, comparison expression.Comparer) (pairs []s
 	return pairs
 }
 
-func hasWholeTime(typ sql.Type) bool {
+func hasRoundedTime(typ sql.Type) bool {
 	row, _ := typ.(types.TupleType)
-	return typ == coerce.WholeTime || slices.ContainsFunc(row, hasWholeTime)
+	return coerce.IsRoundedTime(typ) || slices.ContainsFunc(row, hasRoundedTime)
 }
 
 // withEngineTimes makes a TIME(6) of each TIME in a row. Where two rows differ in any type, the engine converts all their
@@ -108,7 +108,7 @@ func withEngineTimes(ctx *sql.Context, e sql.Expression) sql.Expression {
 		}
 		return row
 	}
-	if typ := e.Type(ctx); hasWholeTime(typ) {
+	if typ := e.Type(ctx); hasRoundedTime(typ) {
 		return scalar.CastTo(e, asEngineTimes(typ))
 	}
 	return e
@@ -121,7 +121,7 @@ func asEngineTimes(typ sql.Type) sql.Type {
 			row[i] = asEngineTimes(row[i])
 		}
 		return row
-	} else if typ == coerce.WholeTime {
+	} else if coerce.IsRoundedTime(typ) {
 		return types.Time
 	}
 	return typ

@@ -158,14 +158,14 @@ func parseCodec(column *serial.Column) (Codec, error) {
 
 // parseType undoes typeString.
 func parseType(text string) (sql.Type, error) {
-	if text == coerce.WholeTime.String() {
-		return coerce.WholeTime, nil
-	}
 	statement, err := limits.Parse("CREATE TABLE t (c " + text + ")")
 	if err != nil {
 		return nil, err
 	}
 	declared := statement.(*sqlparser.DDL).TableSpec.Columns[0].Type
+	if typ := coerce.DeclaredTime(&declared); typ != nil {
+		return typ, nil
+	}
 	typ, err := types.ColumnTypeToType(&declared)
 	if shape, isSpatial := typ.(sql.SpatialColumnType); isSpatial && declared.SRID != nil {
 		srid, err := strconv.ParseUint(string(declared.SRID.Val), 10, 32)
