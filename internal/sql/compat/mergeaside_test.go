@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	begunAnew = "renamed the table to old and began a new one"
+	begunAnew    = "renamed the table to old and began a new one"
 	anotherTable = "replaced the table by one in which that key has another row"
 	// newFirst has a key of the old table, and differs from that row only in lanes.
 	newFirst = "INSERT INTO t VALUES (1, 7, NULL)"
