@@ -27,12 +27,12 @@ const leastMirrorLag = 3 * time.Second
 
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
-	server := remote.NewServer(remote.Options{
+	i.dolt = remote.NewServer(remote.Options{
 		Node: bounded{i.replicator, i}, Users: i.users, Cluster: i.credentials.Cluster,
 		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger, CheckPush: pushcheck.Check,
 	})
-	i.http.Divert(remote.Handles, server)
-	i.closers = append(i.closers, server.Close)
+	i.http.Divert(remote.Handles, i.dolt)
+	i.closers = append(i.closers, i.dolt.Close)
 	if i.group == nil {
 		i.http.Handle("/v1/mirrors/", access.Admin, httpapi.Document(func(*http.Request) (struct{}, error) {
 			return struct{}{}, refusalOf(http.StatusMisdirectedRequest, i.needGroup())
@@ -40,7 +40,7 @@ func (i *instance) assembleDolt(cfg config.Node) {
 		return
 	}
 	i.assembleMirrors(mirror.NewRunner(mirror.Options{
-		Node: i.group, Mirrors: i.group, Voter: cfg.Name,
+		Node: i.group, Nodes: i.group.Cluster, Mirrors: i.group, Voter: cfg.Name,
 		Cluster: i.credentials.Cluster, Secret: i.credentials.GroupSecret,
 		Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
 		Configured: func() map[string]string { return i.Config().Mirrors }, MaxStaleness: i.mirrorBound,

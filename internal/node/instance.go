@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -31,6 +32,7 @@ type instance struct {
 	peers *peer.Server
 	sql   *server.Server
 	http  *httpapi.Server
+	dolt  *remote.Server
 	// tasks run beside the servers until the drain is over.
 	tasks []func(context.Context)
 	// closers run after the drain, before the store closes.
@@ -156,6 +158,7 @@ func (i *instance) describe(node *status.Node) {
 	if node.Retention == nil {
 		node.Retention = new(retentionOf(i.Config().Live))
 	}
+	node.MirrorFetched = i.dolt.MirrorFetched()
 	node.Problems = append(node.Problems, i.mirrorProblems()...)
 	node.Problems = append(node.Problems, i.diskProblems()...)
 	node.Problems = append(node.Problems, i.crowdingProblems()...)

@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a reading of the journal, and then an independent, model-run test of the Dolt connector and the change
 feed, at 9cc68fa.
@@ -11,7 +11,7 @@ feed, at 9cc68fa.
 
 **Cause.** Dolt makes roots of its own, so the mirror sees a lawful creation in its journal.
 
-**Fix.** By `read_replica_database.go`, Dolt creates such a branch and then points a remote-tracking ref of its name at
+**The first fix.** By `read_replica_database.go`, Dolt creates such a branch and then points a remote-tracking ref of its name at
 the same commit. So the return of a branch that was deleted in the last 10 minutes, at a commit that the cluster has,
 waits 250 ms for the next roots, and the mirror pauses if they have that trace.
 
@@ -23,7 +23,7 @@ once were all followed.
 **Tries that failed.** A marker among the refs that nodes serve is not copied: Dolt skips all but branches and tags.
 Refusing fetches from the source's address would also refuse the fetch that mends a restored source.
 
-**What is left.** A branch may have its tracking ref from an earlier pull, and a collection takes the
+**What that left.** A branch may have its tracking ref from an earlier pull, and a collection takes the
 trace. The journal is then that of a user who makes the ref again, which must be followed. To pause whenever a tracking ref is
 already at that commit was weighed. Deleting a branch and checking it out again from its remote does just that, within seconds, so an
 everyday act would make the database stale.
@@ -34,13 +34,22 @@ and a forced `dolt_push` left exactly those three, and with `dolt_pull`, `dolt_f
 followed by one more. A script that deletes a branch, checks it out and pulls is everyday use, and must be followed. So no rule on the journal
 can stop the one and pass the other.
 
-**Test.** `TestALoopThroughDoltBringsNoBranchBack` in `internal/dolt/mirror/echoes_test.go`, which was the expected
-failure, as was `TestALoopThroughDoltBringsNoTagBack`. `TestALoopThroughDoltBringsNoPulledBranchBack` in `limits_test.go` is
-the one for what is left.
+**The second fix** takes its evidence from the cluster, since a loop needs a node that gave the ref to a Dolt client. Each node reports how long ago it last
+served a mirror's refs. A return pauses the mirror if the source has the tracking ref, whether old or new, and some node has served within a minute of
+the mirror's last sync, or does not report within 5 s that it has applied the delete. A node that has been silent for longer than it may answer is left out.
+Only lengths of time travel, so no two clocks are compared. A delete is watched until all nodes have had it for a minute, in place of the 10 minutes. After a
+collection the tracking ref may be gone, since Dolt drops it at its next pull, so any return to where the branch has been counts then.
 
-**Cost.** Such a return arrives 250 ms late. A user who creates a deleted branch again and pushes it within that time
-leaves the same trace, and pauses the mirror. So may one who pushes within 2 s while the mirror is behind. So does one who
-pushes or fetches the very tag that was just deleted.
+| Weighed and not built | Why |
+|---|---|
+| The nodes' word alone, without tracking refs | Each re-creation at a known commit would wait for all reports, about a second, and would pause the mirror on any cluster with Dolt clients, or with a replica that has just died. Bots do that all day |
+| Whether a node served after the source's time of the delete | It compares Dolt's clock with each node's, and a pull that began before the delete ends after it |
+| The position of the last root served, without a time | One clone a month ago would count against every older branch |
 
-**Known issue.** If a followed Dolt server itself pulls from a lagging node of the cluster, a deleted branch that it has
-pulled before can return. So can any ref if the source collects meanwhile, or if that node lags by over 10 minutes. Never set `@@dolt_read_replica_remote` on a source.
+**Test.** `TestALoopThroughDoltBringsNoBranchBack`, `TestTheNodesDecideWhetherAPulledBranchReturnsByALoop` and `TestACollectionHidesNoLoop` in
+`internal/dolt/mirror/echoes_test.go`, `TestALoopThroughDoltBringsNoTagBack`, and `TestATrackedBranchReturnsOnlyIfNoNodeHasGivenItOut` in `test/dolt`. The
+second holds the case of the expected failure.
+
+**Cost.** The return of a lately deleted branch arrives 250 ms late, or about a second if the source tracks it. On a cluster that Dolt clients fetch from, a user who
+deletes a branch and soon checks it out again from a remote, or pushes it at once, pauses the mirror. So does a bot that deletes a branch and makes it again at the
+same commit in the moment that a collection hides. On other clusters these are followed, and some of them paused it before.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/journal"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -202,7 +203,7 @@ func (c *copier) step(ctx context.Context, rest *batch) (Round, error) {
 	}
 	write, err := c.differences(ctx, view, next)
 	if err == nil {
-		err = c.checkEcho(ctx, view, rest, write.Moves)
+		err = c.checkEcho(ctx, view, write.Moves, func(m ingest.Move) (bool, error) { return c.isTrackedSoon(ctx, rest, m) })
 	}
 	if err != nil {
 		return Round{}, err

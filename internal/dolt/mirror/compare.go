@@ -114,7 +114,10 @@ func (c *copier) plan(
 	approve := func(updates []reflog.Update) error {
 		switch updates = slices.Concat(updates, putOff); c.caution {
 		case refuseRestores:
-			return c.checkRestored(ctx, view, next, was, at, updates)
+			if err := c.checkRestored(ctx, view, next, was, at, updates); err != nil {
+				return err
+			}
+			return c.checkEchoInGap(ctx, view, next, was, write.Moves)
 		case refuseLosses:
 			if c.moved {
 				if same, err := c.isSameSource(ctx, view, next, was, at, updates); err != nil {

@@ -77,7 +77,7 @@ type copier struct {
 	// landedEarly says that the last round compared states at a root after which the journal goes on.
 	landedEarly      bool
 	shunJournalUntil time.Time
-	deleted          recentDeletes
+	fetches          fetches
 	policies         access.Policies
 	// gap is the latest, and zero if there has been none.
 	gap Gap

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -19,13 +19,12 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
-// A Dolt server that replicates from a lagging node of this cluster creates again what was just deleted. It leaves one
-// trace: a moment later it points a remote-tracking ref of that name at the same commit. So the return of a branch
-// waits for the roots that follow it. A tag needs no trace: its chunk holds the millisecond of its making, so one that
-// returns at a known address is a copy of the deleted one.
+// A Dolt server that replicates from a lagging node of this cluster creates again what was just deleted. A return is taken
+// for such an echo if both sides show a trace of it: a node may have given the ref to a Dolt client (fetches.go), and the
+// source has a remote-tracking ref of that name at the same commit, which Dolt sets within a moment. So the return of a
+// branch waits for the roots that follow it. A tag needs no trace at the source: its chunk holds the millisecond of its
+// making, so one that returns at a known address is a copy of the deleted one.
 const (
-	// echoAge is for how long after its delete a ref is watched.
-	echoAge = 10 * time.Minute
 	// echoWait is the time that Dolt gets to write the tracking ref, and echoRoots how many roots may come first.
 	echoWait  = 250 * time.Millisecond
 	echoRoots = 64
@@ -35,37 +34,6 @@ const (
 
 // ErrEcho pauses a mirror, before anything is changed.
 var ErrEcho = errors.New("the source seems to replicate from this cluster, as with @@dolt_read_replica_remote")
-
-// recentDeletes has the times at which a database's refs were deleted, for at least echoAge.
-type recentDeletes struct {
-	at map[string]time.Time
-	// seen is the position up to which the log was read.
-	seen  reflog.Position
-	swept time.Time
-}
-
-func (d *recentDeletes) has(view repo.View, ref reflog.Ref) (bool, error) {
-	old := func(_ string, at time.Time) bool { return time.Since(at) > echoAge }
-	if d.at == nil {
-		d.at = make(map[string]time.Time)
-	}
-	if time.Since(d.swept) > echoAge {
-		maps.DeleteFunc(d.at, old)
-		d.swept = time.Now()
-	}
-	for event, err := range view.Events(max(d.seen, view.OldestEvent())) {
-		if err != nil {
-			return false, err
-		}
-		for _, c := range event.Changes {
-			if c.Kind == reflog.Delete && c.Ref.Database == ref.Database && !old(c.Ref.Name, event.Time) {
-				d.at[c.Ref.Name] = event.Time
-			}
-		}
-	}
-	d.seen = view.Head().Position
-	return !old(ref.Name, d.at[ref.Name]), nil
-}
 
 // batch is the roots that one round has yet to take, of which the first is being taken.
 type batch struct {
@@ -100,60 +68,95 @@ func (b *batch) sequel(ctx context.Context, server *client) ([]journal.Root, err
 	}), nil
 }
 
-// checkEcho refuses the moves of a batch's first root if they bring back a ref that the source has from a remote.
-func (c *copier) checkEcho(ctx context.Context, view repo.View, b *batch, moves []ingest.Move) error {
+// checkEcho refuses moves that may bring back a ref from this cluster. For a branch, traced says whether the source's side
+// bears that out.
+func (c *copier) checkEcho(
+	ctx context.Context, view repo.View, moves []ingest.Move, traced func(ingest.Move) (bool, error),
+) error {
 	for _, move := range moves {
 		if !move.From.IsZero() {
 			continue
 		}
-		name, _ := refname.Short(move.Ref)
-		known, err := view.Has(move.To)
-		if known {
-			known, err = c.deleted.has(view, reflog.Ref{Database: c.database, Name: move.Ref})
+		if known, err := view.Has(move.To); err != nil {
+			return err
+		} else if !known {
+			continue
 		}
-		if known && err == nil && refname.IsTag(move.Ref) {
-			return fmt.Errorf("%w: it has a copy of the deleted tag '%.100s' back", ErrEcho, name)
+		deleted, err := c.fetches.deletedAt(ctx, view, reflog.Ref{Database: c.database, Name: move.Ref})
+		suspected := deleted != 0
+		if suspected && !refname.IsTag(move.Ref) {
+			suspected, err = traced(move)
 		}
-		var tracking string
-		if known && err == nil {
-			tracking, err = c.trackedSoon(ctx, b, name, move.To)
+		var why string
+		if suspected && err == nil {
+			why, err = c.fetches.suspect(ctx, deleted)
 		}
 		if err != nil {
 			return err
-		}
-		if tracking != "" {
-			return fmt.Errorf("%w: it has the deleted branch '%.100s' back, together with %.200s", ErrEcho, name, tracking)
+		} else if why != "" {
+			return fmt.Errorf("%w: it has the deleted %s back, and %s", ErrEcho, describeRef(move.Ref), why)
 		}
 	}
 	return nil
 }
 
-// trackedSoon returns a remote-tracking ref of a branch that the batch's sequel moves to target, if there is one.
-func (c *copier) trackedSoon(ctx context.Context, b *batch, branch string, target chunk.Addr) (string, error) {
+// checkEchoInGap is checkEcho for a state of a Dolt server that was not reached through its journal. Dolt may drop a
+// tracking ref at its next pull. So if a journal was lost, any return to where the branch has been counts.
+func (c *copier) checkEchoInGap(ctx context.Context, view repo.View, next *synced, was cursor, moves []ingest.Move) error {
+	if server, isServer := c.store.(*client); !isServer || server.isNode {
+		return nil
+	}
+	history := sync.OnceValues(func() (past, error) { return readPast(view, c.database) })
+	return c.checkEcho(ctx, view, moves, func(move ingest.Move) (bool, error) {
+		if tracked, err := isTracked(ctx, next.refs, move); tracked || !was.hasPlace() || err != nil {
+			return tracked, err
+		}
+		p, err := history()
+		return p.refs[move.Ref] != nil && p.refs[move.Ref].targets[move.To], err
+	})
+}
+
+// isTracked looks once in each remote of a ref map.
+func isTracked(ctx context.Context, refs tree.Tree, move ingest.Move) (bool, error) {
+	name, _ := refname.Short(move.Ref)
+	for from := trackingPrefix; ; {
+		first, err := refs.SeekKey(ctx, []byte(from))
+		if err != nil || !first.Valid() {
+			return false, err
+		}
+		ofRemote, isTracking := strings.CutPrefix(string(first.Key()), trackingPrefix)
+		remote, _, hasName := strings.Cut(ofRemote, "/")
+		if !isTracking {
+			return false, nil
+		}
+		if target, err := refs.Addr(ctx, trackingPrefix+remote+"/"+name); target == move.To || err != nil {
+			return err == nil, err
+		}
+		if from = trackingPrefix + remote + "\x00"; hasName {
+			from = trackingPrefix + remote + string('/'+1)
+		}
+	}
+}
+
+// isTrackedSoon reports whether the source has a move's tracking ref before a batch, or sets it in the batch's sequel.
+func (c *copier) isTrackedSoon(ctx context.Context, b *batch, move ingest.Move) (bool, error) {
+	if tracked, err := isTracked(ctx, c.synced.refs, move); tracked || err != nil {
+		return tracked, err
+	}
 	roots, err := b.sequel(ctx, c.store.(*client))
 	if err != nil {
-		return "", err
+		return false, err
 	}
-	before := c.synced.refs
 	for _, root := range roots {
-		after, err := c.refMaps.load(ctx, &c.capture.chunks, root.Addr)
+		refs, err := c.refMaps.load(ctx, &c.capture.chunks, root.Addr)
 		if chunk.IsMissing(err) { // it was collected
 			continue
 		} else if err != nil {
-			return "", err
+			return false, err
 		}
-		for difference, err := range tree.Diff(ctx, before, after) {
-			if err != nil {
-				return "", err
-			}
-			ref := string(difference.Key())
-			ofRemote, tracks := strings.CutPrefix(ref, trackingPrefix)
-			_, name, _ := strings.Cut(ofRemote, "/")
-			if tracks && name == branch && slices.Equal(difference.To.Value, target[:]) {
-				return ref, nil
-			}
+		if tracked, err := isTracked(ctx, refs, move); tracked || err != nil {
+			return tracked, err
 		}
-		before = after
 	}
-	return "", nil
+	return false, nil
 }

@@ -5,21 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
-
-// Dolt leaves no trace if the branch's tracking ref is still there from an earlier pull.
-func TestALoopThroughDoltBringsNoPulledBranchBack(t *testing.T) {
-	s := newStory(t, false)
-	s.dolt.Set(targets{tracking: s.dolt.Main})
-	s.change(topic, s.dolt.Main)
-	s.change(topic, chunk.Addr{})
-	s.dolt.Set(targets{topic: s.dolt.Main})
-	paused := s.voter.pausesOrLeaves(s.refs)
-	knownbug.Open(t, "q33-loop-through-dolt", func(t require.TestingT) { require.True(t, paused) })
-}
 
 // The source has the same bytes as after a force.
 func TestARecreationThatTheSourceKeepsNoRecordOfIsAForceInAGap(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -27,6 +28,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 const (
@@ -52,6 +54,9 @@ type group struct {
 	beforeSubmit atomic.Pointer[func()]
 	afterRead    atomic.Pointer[func(context.Context)]
 
+	// describe, if set, changes what the group's one replica reports.
+	describe atomic.Pointer[func(*status.Member)]
+
 	mu      sync.Mutex
 	records map[string]string
 	// stale is the mark, and marks counts how often it was set.
@@ -76,7 +81,7 @@ func newGroup(t *testing.T) *group {
 func (g *group) start(dir string, configured map[string]string) *voter {
 	v := &voter{group: g, name: fmt.Sprint(rand.Uint64())}
 	v.Runner = mirror.NewRunner(mirror.Options{
-		Node: g, Mirrors: v, Voter: v.name, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir,
+		Node: g, Nodes: g.picture, Mirrors: v, Voter: v.name, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir,
 		Logger:       slog.New(slog.NewTextHandler(g.t.Output(), nil)),
 		Configured:   func() map[string]string { return configured },
 		MaxStaleness: func() time.Duration { return maxStaleness },
@@ -86,6 +91,16 @@ func (g *group) start(dir string, configured map[string]string) *voter {
 	running.Go(func() { v.Run(g.t.Context()) })
 	g.t.Cleanup(running.Wait)
 	return v
+}
+
+// picture has one replica, which is current and has served no Dolt client.
+func (g *group) picture(context.Context) (status.Cluster, error) {
+	replica := status.Member{Node: status.Node{Position: math.MaxInt64, StalenessLimit: maxStaleness}}
+	replica.Name = "replica-1"
+	if describe := g.describe.Load(); describe != nil {
+		(*describe)(&replica)
+	}
+	return status.Cluster{Nodes: []status.Member{replica}}, nil
 }
 
 func (g *group) InTouch(voter string) bool { return voter != "lost" }

@@ -18,6 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 const (
@@ -36,6 +37,8 @@ type Options struct {
 	Voter string
 	// Cluster is the ID of this cluster.
 	Cluster string
+	// Nodes returns the leader's picture of the cluster.
+	Nodes func(context.Context) (status.Cluster, error)
 	// Secret encrypts the sources' passwords. It is the same on every voter.
 	Secret []byte
 	// Dir holds the downloads of interrupted copies.
@@ -166,6 +169,7 @@ func (r *Runner) begin(
 	j.copier = copier{
 		node: r.opts.Node, cluster: r.opts.Cluster, database: database, source: source, record: record, lasting: byLeader,
 		secret: r.opts.Secret, downloadDir: r.downloadDir(database), refMaps: make(refMaps), contact: last.contact,
+		fetches:  fetches{cluster: r.opts.Nodes, synced: last.synced},
 		progress: func(done, known uint64) { j.update(func(s *Status) { s.ChunksDone, s.ChunksKnown = done, known }) },
 	}
 	ctx, j.cancel = context.WithCancel(ctx)
@@ -264,7 +268,7 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 			logger.Info("a mirror has caught up again", "position", round.Position)
 		}
 		j.contact.ended(nil)
-		retryDelay = 0
+		retryDelay, j.fetches.synced = 0, synced
 		j.update(func(s *Status) {
 			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position}
 			s.Synced, s.Exact, s.Gap = synced, round.Exact, j.gap

@@ -13,6 +13,7 @@ import (
 func TestALoopThroughDoltBringsNoTagBack(t *testing.T) {
 	const release = "refs/tags/v1"
 	s := newStory(t, false)
+	s.voter.describe.Store(&justFetched)
 	var tag chunk.Addr
 	for _, message := range []string{"first", "made anew"} {
 		var err error

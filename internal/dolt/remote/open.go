@@ -127,14 +127,21 @@ func (s *Server) makeRoot(
 	}
 	return s.roots.serve(ctx, of, func() (repo.View, error) {
 		view, _, err := s.openDatabase(ctx, c, database)
-		if err == nil && !c.rights().Equal(rights) {
+		if err != nil {
+			return nil, err
+		}
+		if !c.rights().Equal(rights) {
 			view.Release()
 			return nil, status.Error(codes.Unavailable, "the user's rights have just changed")
 		}
-		if err == nil && of.user != "" {
+		if err := s.mirrorFetches.note(view, database); err != nil {
+			view.Release()
+			return nil, err
+		}
+		if of.user != "" {
 			view = rights.Filter(view)
 		}
-		return view, err
+		return view, nil
 	}, s.refusesWrites() == nil, writer)
 }
 

@@ -53,13 +53,14 @@ type Server struct {
 	refusing *grpc.Server
 	data     *http.ServeMux
 
-	signer    signer
-	rootStore *rootStore
-	roots     *roots
-	sessions  *sessions
-	uploads   *uploads
-	clones    *clones
-	reaches   *reaches
+	signer        signer
+	rootStore     *rootStore
+	roots         *roots
+	sessions      *sessions
+	uploads       *uploads
+	clones        *clones
+	reaches       *reaches
+	mirrorFetches mirrorFetches
 
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context
@@ -76,6 +77,7 @@ func NewServer(opts Options) *Server {
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
 		reaches: &reaches{byScope: map[scope]*reach{}},
 	}
+	s.mirrorFetches.resume(s.rootStore)
 	s.roots = newRoots(s.rootStore, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())
 	s.refusing = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {

@@ -118,6 +118,9 @@ type Node struct {
 	// Accounts has a digest for each account in the node's own users file. It travels between nodes, and is not in the
 	// JSON.
 	Accounts map[string]uint32 `json:"-" cbor:",omitempty"`
+	// MirrorFetched is the time since the node last gave a Dolt client a mirror's refs, or zero if it never has. A mirror
+	// finds a loop through its source by it. It is not in the JSON.
+	MirrorFetched time.Duration `json:"-" cbor:",omitempty"`
 	// Retention is what the node's file asks to keep. It is not in the JSON either.
 	Retention *decision.Retention `json:"-" cbor:",omitempty"`
 }
