@@ -138,6 +138,10 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		if described, ok := s.engine.config.Node.(repo.Described); ok {
 			return replicaStatus(described.Status(), node.Schema(ctx)), nil
 		}
+	case *plan.ShowStatus:
+		if s.client.Status != nil {
+			return s.showStatus(), nil
+		}
 	case *plan.Kill:
 		return nil, processList{session: s}.checkKill(node.ConnID)
 	case *plan.DropDB, *plan.DropSchema:

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 
@@ -26,8 +25,6 @@ type lookups struct {
 	// parent is the context that it was made from.
 	parent context.Context
 	task   turns.Task
-	// questions and selects count those that SHOW STATUS does not have yet.
-	questions, selects int
 	// send takes the batches of the one that runs. killed is nil until that is listed as a process.
 	send   func(*sqltypes.Result) error
 	killed *atomic.Bool
@@ -69,12 +66,6 @@ func (s *Session) Lookup(
 			return fastpath.ErrDeclined
 		}
 		last, err = statement.Run(ctx, lookupSource{s}, s.sendBatch)
-		if !errors.Is(err, fastpath.ErrDeclined) {
-			s.lookups.questions++
-		}
-		if err == nil && statement.IsSelect() {
-			s.lookups.selects++
-		}
 		return err
 	})
 	return last, rest, err
@@ -116,15 +107,6 @@ func (s *Session) match(text string, multi bool, params Params) (fastpath.Statem
 	}
 	_, rest := statement.Text()
 	return statement, multi || rest == ""
-}
-
-// count brings SHOW STATUS up to date. Doing so for each lookup would be a noticeable part of its cost.
-func (l *lookups) count(ctx *sql.Context) {
-	if l.questions > 0 {
-		sql.IncrementStatusVariable(ctx, "Questions", l.questions)
-		sql.IncrementStatusVariable(ctx, "Com_select", l.selects)
-		l.questions, l.selects = 0, 0
-	}
 }
 
 // Rest releases what a declined Lookup left, if no statement has taken it over.

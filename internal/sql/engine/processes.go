@@ -3,12 +3,15 @@ package engine
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -107,4 +110,15 @@ func (s *Session) disconnect(ctx context.Context, id uint32) error {
 		}
 	}
 	return nil
+}
+
+// showStatus gives the rows of SHOW STATUS, before its LIKE or WHERE.
+func (s *Session) showStatus() sql.RowIter {
+	show, _ := s.Statement().(*sqlparser.Show)
+	values := s.client.Status(show != nil && strings.EqualFold(show.Scope, sqlparser.GlobalStr))
+	var rows []sql.Row
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		rows = append(rows, sql.Row{name, values[name]})
+	}
+	return sql.RowsToRowIter(rows...)
 }

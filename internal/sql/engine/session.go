@@ -32,6 +32,8 @@ type Client struct {
 	OpenFile func(name string) (io.ReadCloser, error)
 	// Disconnect is called from another goroutine, by KILL.
 	Disconnect func()
+	// Status gives the variables of SHOW STATUS, by name. Without it, they are go-mysql-server's.
+	Status func(global bool) map[string]string
 }
 
 // Session is the state of one connection. Its methods are for one goroutine at a time.
@@ -157,8 +159,6 @@ func (s *Session) release() {
 	s.locks = nil
 	s.readLock.withdraw()
 	s.endTransaction()
-	ctx := s.Context(context.Background())
-	s.lookups.count(ctx)
 	s.namedLocks.close()
 }
 

@@ -99,7 +99,6 @@ func (s executor) execute(
 	if grants, ok := statement.AST.(*sqlparser.ShowGrants); ok {
 		return nil, nil, s.showGrants(ctx, grants, consume)
 	}
-	s.lookups.count(ctx)
 	defer s.tx.ProtectReads(s.readMode())()
 	if len(bindings) > 0 {
 		s.PrepareQuery(statement.Text, statement.AST)

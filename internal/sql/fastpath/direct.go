@@ -83,9 +83,6 @@ func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindV
 	return Statement{t, s}, t != nil
 }
 
-// IsSelect is false for a SET.
-func (s Statement) IsSelect() bool { return !s.setMinPosition }
-
 // Text returns the statement, and those that follow it.
 func (s Statement) Text() (first, rest string) { return s.scanner.first, s.scanner.rest }
 

@@ -56,6 +56,7 @@ func (c *client) query(text string) error {
 // answer runs the first statement of a request, and returns the others. An error may follow some of its rows.
 func (c *client) answer(r request) (rest string, err error) {
 	c.server.queries.Add(1)
+	c.socket.counters.add(questions, 1)
 	began := time.Now()
 	defer func() { c.noteTime(strings.TrimSuffix(r.text, rest), time.Since(began), err) }()
 	out := results{client: c, binary: r.prepared != nil, cursor: r.cursor}
@@ -70,6 +71,11 @@ func (c *client) answer(r request) (rest string, err error) {
 		last, rest, err = c.runWatched(r, &out)
 	} else {
 		c.server.direct.Add(1)
+		if reply != nil && len(reply.Result.Fields) == 0 {
+			c.socket.counters.add(comSet, 1)
+		} else {
+			c.socket.counters.add(comSelect, 1)
+		}
 	}
 	if err != nil {
 		return "", err
@@ -101,6 +107,9 @@ func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, res
 		statement = *r.prepared
 	} else if statement, rest, err = c.session.Parse(r.text, r.multi); err != nil {
 		return nil, "", err
+	}
+	if kind, counted := counterOf(statement.AST); counted {
+		c.socket.counters.add(kind, 1)
 	}
 	if r.recoded {
 		if err := c.session.CheckRecoded(ctx, statement, r.params); err != nil {

@@ -35,6 +35,7 @@ func (c *client) logIn(login wire.Login) error {
 		FoundRows:  c.conn.Has(mysql.CapabilityClientFoundRows),
 		OpenFile:   c.openFile,
 		Disconnect: c.socket.cut,
+		Status:     c.status,
 	})
 	if login.Collation != 0 {
 		c.collation = login.Collation

@@ -18,8 +18,9 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/wire"
 )
 
-// vitess has no names for this command and this flag.
+// vitess has no names for these commands and this flag.
 const (
+	comStatistics            = 0x09
 	comChangeUser            = 0x11
 	statusNoBackslashEscapes = 0x0200
 )
@@ -44,6 +45,8 @@ type client struct {
 	prepared  preparedStatements
 	// leaving ends the connection after the current command's answer.
 	leaving bool
+	// ending is how the connection would count if it ended now.
+	ending ending
 	// hasLarge is set if the current command may hold some of memory.Leaving.
 	hasLarge atomic.Bool
 	// unwatch ends the watch on the running statement.
@@ -63,7 +66,7 @@ func newClient(server *Server, socket *socket, id uint32) *client {
 }
 
 func (c *client) serve() {
-	defer c.server.forget(c.socket)
+	defer func() { c.server.forget(c.socket, c.ending) }()
 	defer c.close()
 	login, err := c.conn.Greet(c.id, c.server.options.TLS)
 	if err != nil {
@@ -74,6 +77,7 @@ func (c *client) serve() {
 		c.writeError(err)
 		return
 	}
+	c.ending = endedUnannounced
 	for c.conn.Flush() == nil && !c.leaving {
 		c.releaseLarge()
 		if c.socket.busy.Store(false); c.socket.draining.Load() {
@@ -96,6 +100,9 @@ func (c *client) serve() {
 		if err != nil {
 			c.server.failed.Add(1)
 			c.writeError(err)
+		}
+		if c.socket.counters.prepared.Store(int64(len(c.prepared.byID))); c.leaving {
+			c.ending = endedInOrder
 		}
 	}
 }
@@ -131,8 +138,10 @@ func (c *client) obey(p wire.Parser) error {
 	case mysql.ComQuery:
 		return c.query(string(p.Rest()))
 	case mysql.ComPrepare:
+		c.socket.counters.add(comPrepare, 1)
 		return c.prepare(string(p.Rest()))
 	case mysql.ComStmtExecute:
+		c.socket.counters.add(comExecute, 1)
 		return c.execute(&p)
 	case mysql.ComStmtFetch:
 		return c.fetch(p.Uint32(), p.Uint32())
@@ -141,9 +150,15 @@ func (c *client) obey(p wire.Parser) error {
 	case mysql.ComStmtSendLongData:
 		c.addPiece(&p)
 	case mysql.ComStmtClose:
+		c.socket.counters.add(comClose, 1)
 		c.prepared.close(p.Uint32())
 	case mysql.ComPing:
 		return c.acknowledge(c.session.CheckAccess())
+	case comStatistics:
+		if err := c.session.CheckAccess(); err != nil {
+			return err
+		}
+		c.conn.WriteText(c.server.statistics())
 	case mysql.ComInitDB:
 		return c.acknowledge(c.use(string(p.Rest())))
 	case mysql.ComResetConnection:

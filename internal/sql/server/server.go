@@ -112,6 +112,7 @@ type Server struct {
 
 	mu      sync.Mutex
 	sockets map[*socket]struct{}
+	status  serverStatus
 	closing bool
 	open    sync.WaitGroup
 
@@ -133,7 +134,7 @@ func NewServer(options Options) (*Server, error) {
 	options.Usage = cmp.Or(options.Usage, new(access.Usage))
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
-	s := &Server{options: options, sockets: make(map[*socket]struct{})}
+	s := &Server{options: options, sockets: make(map[*socket]struct{}), status: serverStatus{started: time.Now()}}
 	if options.PasswordsWithoutTLS {
 		var err error
 		if s.passwordKey, err = rsa.GenerateKey(rand.Reader, wire.PasswordKeyBits); err != nil {
@@ -255,17 +256,21 @@ func (s *Server) Times() latency.Summary { return s.times.Summary() }
 func (s *Server) admit(socket *socket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.status.connections++
 	if s.closing || len(s.sockets) >= s.options.Limits.MaxConnections+spareLogins {
+		s.status.turnedAway++
 		return false
 	}
 	s.sockets[socket] = struct{}{}
+	s.status.mostOpen = max(s.status.mostOpen, len(s.sockets))
 	s.open.Add(1)
 	return true
 }
 
-func (s *Server) forget(socket *socket) {
+func (s *Server) forget(socket *socket, how ending) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.sockets, socket)
+	s.status.noteEnd(&socket.counters, how)
 	s.open.Done()
 }

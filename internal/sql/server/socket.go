@@ -15,7 +15,8 @@ type socket struct {
 	// busy is set while a command runs. A draining socket ends as soon as it is not.
 	busy, draining atomic.Bool
 	// pace is what holds the connection's large values and commands.
-	pace memory.Client
+	pace     memory.Client
+	counters counters
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -24,12 +25,20 @@ func newSocket(conn net.Conn) *socket {
 	return s
 }
 
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	s.counters.add(bytesReceived, n)
+	return n, err
+}
+
 func (s *socket) Write(p []byte) (int, error) {
 	return s.pace.InSteps(p, func(step []byte) (int, error) {
 		if s.draining.Load() {
 			_ = s.SetWriteDeadline(time.Now().Add(drain.Grace))
 		}
-		return s.Conn.Write(step)
+		n, err := s.Conn.Write(step)
+		s.counters.add(bytesSent, n)
+		return n, err
 	})
 }
 

@@ -18,6 +18,7 @@ func (c *client) noteTime(text string, took time.Duration, err error) {
 	if slow := options.SlowQuery(); slow == 0 || took <= slow {
 		return
 	}
+	c.socket.counters.add(slowQueries, 1)
 	if len(text) > loggedBytes {
 		text = strings.ToValidUTF8(text[:loggedBytes], "") + "..."
 	}

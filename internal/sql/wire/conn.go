@@ -9,10 +9,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -66,6 +68,16 @@ type Conn struct {
 // NewConn returns a connection on which nothing has been said yet.
 func NewConn(socket net.Conn) *Conn {
 	return &Conn{socket: socket, in: bufio.NewReaderSize(socket, readBuffer), Status: mysql.ServerStatusAutocommit}
+}
+
+// Encryption names the version of TLS and its cipher as MySQL does. Both are empty without TLS.
+func (c *Conn) Encryption() (version, cipher string) {
+	secure, ok := c.socket.(*tls.Conn)
+	if !ok {
+		return "", ""
+	}
+	state := secure.ConnectionState()
+	return strings.Replace(tls.VersionName(state.Version), " ", "v", 1), tls.CipherSuiteName(state.CipherSuite)
 }
 
 // Has reports whether both sides have a capability.

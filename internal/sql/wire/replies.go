@@ -35,6 +35,9 @@ func (c *Conn) WriteError(err *mysql.SQLError) {
 	c.send(c.compose().byte(mysql.ErrPacket).uint16(uint16(err.Num)).byte('#').text(state).text(message))
 }
 
+// WriteText answers a command whose answer is only a text.
+func (c *Conn) WriteText(text string) { c.send(c.compose().text(text)) }
+
 // WriteEnd ends the rows of a result.
 func (c *Conn) WriteEnd(warnings uint16) { c.writeEnd(c.Status, warnings) }
 
