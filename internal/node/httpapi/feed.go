@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 const (
@@ -44,6 +45,9 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 		}
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok {
 			return page, s.lacksLog(pruned)
+		}
+		if errors.Is(err, store.ErrCorrupt) { // which the node mends, and another does not have
+			return page, refusal(http.StatusServiceUnavailable, "%v", err)
 		}
 		if err != nil || len(page.Events) > 0 || page.Next < page.Position || q.Wait == 0 {
 			return page, err

@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // create adds one entry for each branch.
@@ -171,4 +173,23 @@ func TestAGapIsShownWhicheverRefIsSelected(t *testing.T) {
 	page, err = f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Database: "other"})
 	require.NoError(t, err)
 	assert.Empty(t, page.Events)
+}
+
+type damagedLog struct{ repo.View }
+
+func (damagedLog) Events(reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		yield(reflog.Event{}, fmt.Errorf("%w: a record fails its checksum", store.ErrCorrupt))
+	}
+}
+
+func TestADamagedLogSendsItsReaderToAnotherNode(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.create("a")
+	f.wrap = func(v repo.View) repo.View { return damagedLog{v} }
+	for _, rows := range []bool{false, true} {
+		_, err := f.client(httpapi.Login{}).Log(t.Context(), httpapi.LogQuery{Rows: rows})
+		assert.Equal(t, http.StatusServiceUnavailable, statusOf(err))
+		assert.ErrorContains(t, err, "damaged")
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // resumeForm is a change's fingerprint, the progress in a table, and that table's name.
@@ -122,7 +123,7 @@ func rowsError(event Event, c Change, now reflog.Epoch, err error) error {
 	case event.Position <= now.Start && chunk.IsMissing(err):
 		refused.Status = http.StatusConflict
 		refused.Message += "; the commit was lost in a promotion, so read the branches afresh"
-	case errors.Is(err, repo.ErrStale), errors.Is(err, memory.ErrShort):
+	case errors.Is(err, repo.ErrStale), errors.Is(err, memory.ErrShort), errors.Is(err, store.ErrCorrupt):
 		refused.Status = http.StatusServiceUnavailable
 	}
 	return refused
