@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -22,7 +23,7 @@ type lostTransaction struct {
 type lossStage uint8
 
 const (
-	// unreported: the client has had no error yet. The next statement gets 1213, which ends the matter.
+	// unreported: the client has had no error yet. The next statement but a setting gets 1213, which ends the matter.
 	unreported lossStage = iota
 	// awaitsRollback: a statement has failed with another error. Each later one gets 1213, until the client ends the
 	// transaction.
@@ -84,6 +85,10 @@ func (s *Session) checkLost() error {
 			lost.stage = refusesCommit
 			return lost.refusal()
 		}
+	case *sqlparser.Set: // whose failure a dump tool does not print
+		if lost.stage == unreported && leavesTransactionAlone(ast) {
+			return nil
+		}
 	case *sqlparser.Call:
 		if strings.EqualFold(ast.ProcName.Name.String(), "dolt_commit") && lost.stage == refusesCommit {
 			return lost.refusal()
@@ -96,6 +101,15 @@ func (s *Session) checkLost() error {
 		s.lost = nil
 	}
 	return lost.refusal()
+}
+
+// leavesTransactionAlone picks a SET that neither reads data, nor commits, nor describes the next transaction.
+func leavesTransactionAlone(set *sqlparser.Set) bool {
+	return !readsData(set) && !slices.ContainsFunc(set.Exprs, func(e *sqlparser.SetVarExpr) bool {
+		name := e.Name.Name.Lowered()
+		return strings.Contains(name, "autocommit") || strings.Contains(name, "transaction") ||
+			strings.Contains(name, "tx_")
+	})
 }
 
 func (l *lostTransaction) refusal() error {

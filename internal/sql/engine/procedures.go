@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"strings"
 
@@ -171,7 +172,7 @@ func (c *call) branch() (sql.Row, error) {
 	force, remove, forceRemove := c.BoolP("force", "f", false, ""), c.BoolP("delete", "d", false, ""),
 		c.BoolP("D", "D", false, "")
 	move, duplicate := c.BoolP("move", "m", false, ""), c.BoolP("copy", "c", false, "")
-	names, err := c.parse(1, maxNames, usage)
+	names, err := c.parseNames(usage)
 	if err != nil {
 		return nil, err
 	}
@@ -213,6 +214,16 @@ func (c *call) defaultBranch() (sql.Row, error) {
 
 // maxNames bounds the refs that one call deletes.
 const maxNames = 10_000
+
+// parseNames is parse for a procedure that can delete several refs.
+func (c *call) parseNames(usage string) ([]string, error) {
+	names, err := c.parse(1, math.MaxInt, usage)
+	if len(names) > maxNames {
+		return nil, mysql.NewSQLError(mysql.ERWrongArguments, mysql.SSUnknownSQLState,
+			"%s takes at most %d names, not %d; use several calls", c.Name(), maxNames, len(names))
+	}
+	return names, err
+}
 
 func (c *call) rename(tx *vcs.Tx, names []string, force bool) error {
 	if len(names) == 1 {
@@ -371,7 +382,7 @@ func (c *call) reset() (sql.Row, error) {
 func (c *call) tag() (sql.Row, error) {
 	const usage = "name, [revision], ['-m', message], ['--author', 'Name <email>'] | '-d', name..."
 	signing, remove := c.signing(), c.BoolP("delete", "d", false, "")
-	names, err := c.parse(1, maxNames, usage)
+	names, err := c.parseNames(usage)
 	if err != nil {
 		return nil, err
 	}

@@ -278,7 +278,12 @@ func (c *client) openFile(name string) (io.ReadCloser, error) {
 
 // cutIfStalled ends a client that stops reading or sending, which would keep its transaction open for ever.
 func (c *client) cutIfStalled() *time.Timer {
-	return time.AfterFunc(c.server.options.Limits.MaxTransactionAge, c.socket.cut)
+	options, user := &c.server.options, c.user
+	return time.AfterFunc(options.Limits.MaxTransactionAge, func() {
+		options.Logger.Warn("closed a SQL connection whose rows took longer than max_transaction_age",
+			"user", user, "client", c.socket.RemoteAddr().String(), "connection", c.id)
+		c.socket.cut()
+	})
 }
 
 type upload struct {

@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 )
 
-// SHOW STATUS has those of MySQL's variables that are counted here. The others are left out, since a zero would be false.
+// SHOW STATUS has the variables of MySQL's that are counted here. Others are left out, since a zero would be false.
 
 // counter is a status variable that each connection counts for itself, so that no two write to one place.
 type counter uint8
@@ -104,7 +104,8 @@ func counterOf(statement sqlparser.Statement) (_ counter, counted bool) {
 		if s.Action == sqlparser.DropStr {
 			return comDropTable, len(s.FromTables) > 0
 		}
-		return comCreateTable, s.Action == sqlparser.CreateStr && (s.TableSpec != nil || s.OptLike != nil || s.OptSelect != nil)
+		ofTable := s.TableSpec != nil || s.OptLike != nil || s.OptSelect != nil
+		return comCreateTable, s.Action == sqlparser.CreateStr && ofTable
 	}
 	return 0, false
 }
