@@ -18,7 +18,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"golang.org/x/text/encoding/charmap"
 
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 )
 
@@ -209,7 +210,7 @@ func Latin1(text string) string {
 	return string(encoded)
 }
 
-var errRecodedBytes = compat.Unsupported(
+var errRecodedBytes = hook.Unsupported(
 	"on a latin1 connection, a statement with characters beyond ASCII cannot also " +
 		"deal in bytes, as binary columns, HEX and LENGTH do; connect with utf8mb4, or write the bytes as X'...'")
 
@@ -271,7 +272,7 @@ func isOfBytes(ctx *sql.Context, e sql.Expression) bool {
 		return dealsInBytes(ctx, e.Query)
 	case sql.FunctionExpression:
 		return slices.Contains(byteFunctions, strings.ToLower(e.FunctionName())) ||
-			compat.IsCast(e) && isBytes(e.Type(ctx))
+			functions.IsCast(e) && isBytes(e.Type(ctx))
 	case *expression.GetField, *expression.Literal, *expression.Convert, *expression.Binary:
 		return isBytes(e.Type(ctx))
 	}

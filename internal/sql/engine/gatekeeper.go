@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/compat"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/loaddata"
 )
@@ -75,10 +75,10 @@ func (s admission) checkRename(from, to sqlparser.TableName) error {
 	source, target := cmp.Or(from.DbQualifier.String(), current), cmp.Or(to.DbQualifier.String(), current)
 	switch {
 	case source != target:
-		return compat.Unsupported("a table cannot move to another database, since each has its own history; " +
+		return hook.Unsupported("a table cannot move to another database, since each has its own history; " +
 			"copy it with CREATE TABLE ... LIKE and INSERT ... SELECT, and drop the old one")
 	case source != current:
-		return compat.Unsupported("a table can be renamed only within the current database; USE `%s` first", source)
+		return hook.Unsupported("a table can be renamed only within the current database; USE `%s` first", source)
 	}
 	return nil
 }
@@ -108,7 +108,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		}
 		ast, ok := s.current.meant.AST.(*sqlparser.Load)
 		if !ok {
-			return nil, compat.Unsupported("LOAD DATA must be a statement of its own")
+			return nil, hook.Unsupported("LOAD DATA must be a statement of its own")
 		}
 		rows, err := loaddata.Open(ctx, node, ast)
 		if err != nil {
@@ -158,7 +158,7 @@ func (gatekeeper) Build(ctx *sql.Context, node sql.Node, row sql.Row) (sql.RowIt
 		*plan.FlushPrivileges:
 		return nil, errUsers
 	case *plan.CreateSpatialRefSys:
-		return nil, compat.Unsupported("spatial reference systems cannot be added")
+		return nil, hook.Unsupported("spatial reference systems cannot be added")
 	}
-	return compat.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
+	return hook.Build(ctx, s.engine.gms.Analyzer.ExecBuilder, node, row)
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/turns"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 )
 
@@ -97,7 +97,7 @@ func (st *statementState) encode(
 		values := make([]sqltypes.Value, len(schema))
 		for i, column := range schema {
 			if row[i] != nil {
-				if values[i], err = compat.WireValue(ctx, column.Type, nil, row[i]); err != nil {
+				if values[i], err = scalar.WireValue(ctx, column.Type, nil, row[i]); err != nil {
 					return nil, err
 				}
 				if size += values[i].Len(); size > maxBatchBytes {
@@ -134,7 +134,7 @@ func (st *statementState) okResult(ctx *sql.Context, ok types.OkResult) *sqltype
 	return result
 }
 
-// TakeResultBounds implements compat.Session.
+// TakeResultBounds implements hook.Session.
 func (s *Session) TakeResultBounds() (bounds *[]coerce.Bounds) {
 	bounds, s.current.resultBounds = s.current.resultBounds, nil
 	return bounds

@@ -16,8 +16,8 @@ import (
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/compat"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/table"
@@ -124,7 +124,7 @@ func (s executor) execute(
 	for {
 		row, err := iter.Next(ctx)
 		if errors.Is(err, io.EOF) {
-			return schema, &rows, cmp.Or(s.current.failure, compat.StrictFailure(ctx, s.current.meant.AST),
+			return schema, &rows, cmp.Or(s.current.failure, scalar.StrictFailure(ctx, s.current.meant.AST),
 				s.tx.CheckOneBranch())
 		}
 		if err != nil {
@@ -375,7 +375,7 @@ type statementState struct {
 	// concluded is set once the statement has committed or rolled back the open transaction, as the client meant it to.
 	concluded bool
 	before    traces
-	// movesColumn marks a step of an ALTER TABLE: see compat.AlterPlan.OnlyMoves.
+	// movesColumn marks a step of an ALTER TABLE: see tabledef.AlterPlan.OnlyMoves.
 	movesColumn bool
 	// setChecked marks a SET whose values runSet has checked.
 	setChecked bool
