@@ -51,7 +51,7 @@ Rough figures from a busy machine, for a primary key of 500,000 names in memory,
 | 1% odd, in our order | 53 ms | 144 µs | 296 µs |
 | 1% odd, in the newer order | 583 ms | 162 µs | 261 µs |
 
-The warm figures differ by no more than the noise. Keys under any other collation pay one test of a pointer for each node.
+The first lookup in the next version of the last tree, after a commit of one row, took 2.9 ms. The warm figures differ by no more than the noise. Keys under any other collation pay one test of a pointer for each node.
 
 ## A wrong guess
 
@@ -72,6 +72,7 @@ a read that meets it. Dolt misses that row as well.
 | Change | Here |
 |---|---|
 | Descending indexes | Read, searched and kept up. `ORDER BY` sorts instead of using one. The search for a text's other spellings only goes up, so an index that descends by such a text, or by a prefix, is not searched, and is read-only if it is unique |
+| `TIME` keeps its precision since 2.4.0 | `TIME(1)` to `TIME(5)` are types like `TIME`, which rounds already. Our SQL can declare them too, or a dump of such a table would not load |
 | A value's saving when it moves to a blob is exact since 2.8.5 | It changes a row that ends within a few bytes of its target. Only a table without a primary key finds rows by their bytes, and tries both rules. We write by the old one, so that our own stored rows keep their keys |
 | Addresses in the keys of a `TUPM` | Followed. They are not only Doltgres's: a unique index on a whole `TEXT` column has them |
 | Operator classes, `NULLS NOT DISTINCT`, a column of commit addresses | Refused by name. The first two are Doltgres's, and the last is only in the plan of a rebase |

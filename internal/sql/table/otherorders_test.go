@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -197,6 +199,24 @@ func TestEachVersionOfATreeInAnotherOrderIsSortedFromTheLast(t *testing.T) {
 	for _, ours := range append(versions, versions[0]) {
 		require.Empty(t, f.changesBetween(ours, f.reordered(ours, func(int) bool { return false })))
 	}
+}
+
+func TestReadersShareOneSortedCopy(t *testing.T) {
+	f := newFixture(t)
+	names := persianNames(rand.New(rand.NewPCG(1, 1)), 6000, 20)
+	theirs := f.reordered(f.withNames("PRIMARY KEY (name), KEY (n)", "utf8mb4_0900_ai_ci", names), func(int) bool { return false })
+	f.restart()
+	var reading sync.WaitGroup
+	for range 4 {
+		s := f.open(theirs)
+		reading.Go(func() {
+			assert.Equal(t, "6000,17997000", s.ask("SELECT COUNT(DISTINCT id), CAST(SUM(id) AS SIGNED) FROM t WHERE name > 'a'"))
+			for i, name := range names[:50] {
+				assert.Equal(t, fmt.Sprint(i), s.ask("SELECT id FROM t WHERE name = '"+name+"'"))
+			}
+		})
+	}
+	reading.Wait()
 }
 
 func TestKeysThatOnlyANewerDoltTellsApartAreRefusedByName(t *testing.T) {
