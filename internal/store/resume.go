@@ -44,7 +44,8 @@ func (p *partialCopy) reopen(s *Store) *spill {
 	sp := newSpill(s)
 	sp.runs = slices.Clone(p.Index)
 	for _, saved := range p.Packs {
-		sp.packs[saved.File.ID] = saved.File
+		// The earlier stage may have written more than it saved, and the file's size will count that.
+		sp.packs[saved.File.ID], sp.adopted = saved.File, append(sp.adopted, saved.File)
 	}
 	sp.hold()
 	return sp
@@ -68,14 +69,7 @@ func (st *Stage) save(ctx context.Context) (grown bool, err error) {
 	if index.Count(onDisk.runs...) <= st.inherited {
 		return false, nil
 	}
-	partial := &partialCopy{Index: onDisk.runs}
-	for _, f := range onDisk.packs {
-		size, err := f.Size()
-		if err != nil {
-			return false, err
-		}
-		partial.Packs = append(partial.Packs, packFile{File: f, Size: size})
-	}
+	partial := &partialCopy{Index: onDisk.runs, Packs: onDisk.synced}
 	return true, st.store.flusher.commit(ctx, func(next *catalog) {
 		partial.From, next.Partial = next.Head.Position, partial
 	})

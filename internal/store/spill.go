@@ -26,11 +26,14 @@ type spill struct {
 	unsyncable error
 
 	mu sync.RWMutex
-	// packs are synced, except for those that lanes have open and those in adopted, which came from a spool.
+	// packs are synced, except for those that lanes have open and those in adopted, which came from a spool or
+	// from an earlier stage.
 	packs   map[uint32]*files.File
 	adopted []*files.File
 	runs    []*index.Run
 	latest  index.Map[index.Entry]
+	// synced is set in a durable snapshot. It has the packs with the sizes that they had then, since they may grow on.
+	synced []packFile
 }
 
 type lane struct {
@@ -198,13 +201,22 @@ func (sp *spill) snapshot(ctx context.Context, durable bool) (*spill, error) {
 	if err := sp.writeRun(ctx, 1); err != nil {
 		return nil, err
 	}
+	var synced []packFile
 	if durable {
+		// A spool appends to its files without the stage's lock, so the sizes come before the sync.
+		for _, f := range sp.packs {
+			size, err := f.Size()
+			if err != nil {
+				return nil, err
+			}
+			synced = append(synced, packFile{File: f, Size: size})
+		}
 		if err := sp.sync(sp.runs); err != nil {
 			return nil, err
 		}
 	}
 	sp.hold()
-	return &spill{store: sp.store, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs)}, nil
+	return &spill{store: sp.store, packs: maps.Clone(sp.packs), runs: slices.Clone(sp.runs), synced: synced}, nil
 }
 
 // seal makes the packs durable and final. Later chunks go to new ones.
