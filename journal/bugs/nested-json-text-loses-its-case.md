@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to collations, at 3db4254.
 
@@ -12,13 +12,9 @@ where the view's `x` was `j->>'$.k'`. It is a regression.
 **Cause.** Probably [the mend](json-text-in-subquery-overrides-collation.md) that ranks a reference to a document's text
 with a literal. In that tie `IFNULL` does not keep the binary collation. That was not traced.
 
-**Fix.** None, and none was tried. The fix was not undone, since [the bug behind
-it](listed-texts-override-column-collation.md) deleted rows that it should have kept.
+**Fix.** [One pass](../one-rule-of-collations.md) carries a text's collation and coercibility through derived tables, so the document's
+`utf8mb4_bin` wins the tie with the literal.
 
-**Test.** `TestIfNullKeepsTheCaseOfADocumentsText` in `internal/sql/compat`, an expected failure.
+**Test.** `TestIfNullKeepsTheCaseOfADocumentsText` in `internal/sql/compat`.
 
 **Cost.** None.
-
-**Known issue.** On a case-insensitive connection, `IFNULL` of a document's text (`j->>'$.k'`) that comes from a view or
-a derived table is sorted, grouped and compared without regard to case. Release 9cc68fa and MySQL heed it. Write
-`COALESCE`.

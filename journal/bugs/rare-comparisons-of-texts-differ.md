@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run comparison with MySQL, during [a fix](listed-texts-override-column-collation.md).
 
@@ -14,16 +14,11 @@ a_binary_column`, and a `CASE` or `NULLIF` of a `latin1` or `ENUM` column may. A
 **Cause.** A cast ranks with a literal here, and with a column there. A `CASE` picks a collation for each pair, and not one for
 all. `LOCATE` goes character by character.
 
-**Fix.** None, and none was built. The same code computes checks, generated columns and the keys of indexes, whose stored values
-must not change, as [the Turkish cases](turkish-capital-of-i.md) showed. With MySQL's own default for the connection, the first
-three match there too. A `TIME` that Dolt created has six places, so as a text it would no longer equal `'09:05:00'`.
+**Fix.** None at first: the same code computed checks, generated columns and the keys of indexes, whose stored values must not
+change. Now [one pass](../one-rule-of-collations.md) derives every text of a query, and definitions keep the old way. A `TIME`
+beside a column's text is compared as a text. `LOCATE` is with [compound letters](q12-sharp-s-is-not-ss.md).
 
-**Test.** `TestRareComparisonsOfTextsGoByMySQLsRules` in `internal/sql/compat`, expected failures.
+**Test.** `TestRareComparisonsOfTextsGoByMySQLsRules` and `derivation_test.go` in `internal/sql/compat`.
 
-**Cost.** None.
-
-**Known issue.** A case-insensitive column decides a comparison with `CAST(... AS CHAR)`, a `JSON_TABLE` column, a derived table's
-`MAX` of a text from no column, the first argument of `FIELD`, or one `WHEN` among several, where MySQL may go by a binary
-collation of the connection or of another operand. A few texts that are computed from literals alone, as by `COALESCE` or a nested
-subquery, heed case where MySQL does not. `LOCATE` finds the `'c'` in a Czech `'ch'`. A `TIME` and a text column are compared as
-times, and in MySQL as texts. Write `COLLATE` or `CAST`.
+**Cost.** Mixes that MySQL refuses, and that got a guess, now get its error. A `TIME` that Dolt created has six places, so it no longer
+equals a column that holds `'09:05:00'`; `CAST` the text to `TIME`.

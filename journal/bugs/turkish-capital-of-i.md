@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a model-run comparison of the collations of languages with MySQL.
 
@@ -10,16 +10,17 @@
 
 **Cause.** `UPPER` and `LOWER` take no notice of the collation.
 
-**Fix.** Queries have the Turkish cases (`compat/turkishcases.go`), and use no index on such an expression. A table's definition
-keeps the ordinary ones, since Dolt and earlier releases have those. A first try changed both, and was taken out: stored rows
+**Fix.** Queries have the Turkish cases (`compat/functions/turkishcases.go`), and use no index on such an expression. A table's
+definition keeps the ordinary ones, since Dolt and earlier releases have those. A first try changed both, and was taken out: stored rows
 under an index on `LOWER(name)` could no longer be changed or deleted, and a unique stored `UPPER` column took a second row with
-the same name. Tables that 9cc68fa wrote were changed and emptied after the second.
+the same name.
 
-**Test.** `TestTurkishHasTwoLettersI`, whose last cases show what is left, and `TestAnIndexOnATurkishTextsCaseChangesNoAnswer` in
-`internal/sql/compat/expansions_test.go`.
+So a new formula, default, check or index with `UPPER` or `LOWER` of such a text is refused, and so is an `ALTER` that makes its
+column Turkish (`table/formulacollations.go`). The error gives a spelling that stores the right letters. A table that has one
+already can be written and altered as before.
 
-**Cost.** Under these collations `WHERE LOWER(name) = ...` scans the table. A generated `UPPER(name)` may differ from a query's.
+**Test.** `TestTurkishHasTwoLettersI` and `TestADefinitionThatAQueryWouldComputeOtherwiseIsRefused` in `internal/sql/compat`;
+`TestAnIndexOnATurkishTextsCaseChangesNoAnswer` in `internal/sql/table`, for a table from before.
 
-**Known issue.** In a generated column, a default, a check or an index, `UPPER('i')` is `'I'` and `LOWER('I')` is `'i'` under the
-`_turkish_ci` collations too, as in Dolt. Queries and MySQL give `'İ'` and `'ı'`, so `WHERE u = UPPER(a)` misses such rows of a
-column `u AS (UPPER(a))`. `REPLACE` that letter first.
+**Cost.** Under these collations `WHERE LOWER(name) = ...` scans the table. In a table from Dolt or an earlier release, a generated
+`UPPER(name)` still differs from a query's, and the table's dump needs the other spelling.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run comparison with MySQL, during [a fix](json-text-in-subquery-overrides-collation.md). It is older than
 that fix.
@@ -12,12 +12,11 @@ MySQL's 1. Nine conditions of `SELECT`, `UPDATE` and `DELETE` with that variable
 
 **Cause.** The engine takes a variable's type from its Go value.
 
-**Fix.** None, and none was tried. `SET` (`engine/set.go`) and `SELECT ... INTO`
-would have to store the type of the expression.
+**Fix.** `SET` and `INTO` hand the session the text together with its derived type (`compat/typing/uservariables.go`), and
+[the pass](../one-rule-of-collations.md) ranks a variable with a column. The bug was worse than it first looked: `HAVING name = @v`
+lost rows, and `SET name = IF(name = @v, ...)` stored wrong values.
 
-**Test.** `TestAVariableKeepsItsCollation` in `internal/sql/compat`, with expected failures.
+**Test.** `TestAVariableKeepsItsCollation` in `internal/sql/compat`.
 
-**Cost.** None.
-
-**Known issue.** A text in a user variable has the default collation, whatever it had before. So among a query's results `name =
-@v` and `@v = 'RED'` heed case, where MySQL may not. A `WHERE` on a column goes by the column's collation. Write `@v COLLATE ...`.
+**Cost.** As in MySQL, `name = @v` gets error 1267 if the two have different collations that both ignore case. On a binary connection
+it heeds case, and so cannot use an index that does not.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of SQL. It is in 9cc68fa too.
 
@@ -12,15 +12,19 @@ changes a view's `LIKE`.
 
 **Cause.** Dolt's format keeps a view's text and `sql_mode`, but no collation, and the view is planned in the reader's session.
 
-**Fix.** None, and none was built. Two ways were worked through. To plan every view under one fixed collation would change the
-rows of views that are made and read under another, which are right today. To record the collation in the view's row of
-`dolt_schemas` would mend only new views, and the same view made on two branches, or here and in Dolt, could then conflict in a
-merge. The engine also has no point after a view's planning at which the session could be given its own collation back.
+**Fix.** A new view's row in `dolt_schemas` records the connection's collation in `extra`, which Dolt passes over. It does so only if
+a literal decides something in the view, so that other views stay byte for byte as Dolt writes them, and merge. To find that out,
+[the pass](../one-rule-of-collations.md) runs once with a rare collation for the literals, and watches whether that ever wins. A view
+without a record has its database's collation. The pass gives it to the view's literals, so the session is never changed.
+`SHOW CREATE VIEW` names it, so a dump keeps it.
 
-**Test.** `TestAViewKeepsItsMakersCollation` in `internal/sql/compat`, an expected failure.
+One fixed collation for all views was ruled out, since it would change views that were right. The first try gave the maker's
+collation to the texts of functions too, such as `DAYNAME`; MySQL 9.6 gives those the reader's.
 
-**Cost.** None.
+A reader's `NO_BACKSLASH_ESCAPES` is not part of this; a `LIKE` in a view must then say `ESCAPE`.
 
-**Known issue.** A view's own literals take the `collation_connection` of each reader, and not of its maker. If the view compares
-or groups texts that come from no column, and that differ only in case or accents, clients can get different rows. Write `COLLATE`
-in the view.
+**Test.** `viewcollation_test.go` in `internal/sql/compat`.
+
+**Cost.** One more lookup in `dolt_schemas` for each view that a statement reads. An older view in a database of the default
+collation now heeds case in its literals for all readers. A view whose literals decide conflicts in a merge if two branches made
+it under different collations.

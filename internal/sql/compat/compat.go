@@ -15,7 +15,8 @@
 //	scalar     single values: their types, and how they are cast, ordered and hashed
 //	naming     which column, table or variable a name means
 //	functions  functions and operators
-//	typing     the types and collations of a plan's expressions, and how they compare
+//	derive     the collation of every text, and the types of computed columns
+//	typing     how operands of different types compare, and the types of set operations
 //	execution  grouping, sorting, windows and the rows of writes
 //	planning   joins, searches of indexes and subqueries
 //	tabledef   CREATE TABLE and ALTER TABLE

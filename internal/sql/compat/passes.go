@@ -36,11 +36,11 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 
 		// Types and collations are carried through the plan, and literals get their types.
 		typing.FloatPlaces(),
-		typing.CoercibleTexts(),
+		typing.Derivation(),
 		typing.MemberTexts(),
 		typing.ProcedureVariables(),
 		syntax.AlterView(),
-		typing.CollationPlan(),
+		typing.PlannedKinds(),
 		syntax.DoStatement(),
 		syntax.ExistsOperand(),
 		syntax.IndexHints(),
@@ -50,6 +50,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		functions.DateArithmetic(),
 		functions.DateCasts(),
 		typing.DateComparison(),
+		typing.ExpressionIndexes(),
 		typing.FittedConstants(),
 		typing.FloatResults(),
 		typing.HexNumbers(),
@@ -140,7 +141,8 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		typing.Kinds(),
 		typing.DecimalDigits(),
 		tabledef.Definitions(),
-		typing.Collation(),
+		typing.WeighedRows(),
+		tabledef.StoredCollations(),
 		functions.Parameters(),
 		typing.TextOrder(),
 

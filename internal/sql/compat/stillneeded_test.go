@@ -20,8 +20,8 @@ func TestCorrectionsAreStillNeeded(t *testing.T) {
 	}
 	for name, c := range map[string]compattest.Case{
 		"alikecalls": {Query: "SELECT SUM(b = 'x%'), SUM(b = 'X%') FROM t", Want: "1,0"},
-		"collation":  {Query: "SELECT COUNT(*) FROM t WHERE s <=> 'b' AND IF(id, s, NULL) = 'b'", Want: "1"},
-		"collationplan": {
+		"weights":    {Query: "SELECT COUNT(*) FROM t WHERE s <=> 'b' AND IF(id, s, NULL) = 'b'", Want: "1"},
+		"derivation": {
 			Query: "SELECT id FROM (SELECT id, IFNULL(s, '') c FROM t) x ORDER BY c, id", Want: "1; 2; 3; 4",
 		},
 		"countnull":     {Query: "SELECT COUNT(NULL) FROM t", Want: "0"},

@@ -30,6 +30,11 @@ func TestAVariableKeepsItsCollation(t *testing.T) {
 	},
 		asked("SELECT name FROM t WHERE name = @wanted", "Red"),
 		asked("SELECT name = @wanted COLLATE utf8mb4_0900_ai_ci FROM t", "1"),
-		compattest.Case{Query: "SELECT name = @wanted FROM t", Want: "1", OpenBug: "user-variable-loses-collation"},
-		compattest.Case{Query: "SELECT @wanted = 'RED'", Want: "1", OpenBug: "user-variable-loses-collation"})
+		asked("SELECT name = @wanted FROM t", "1"),
+		asked("SELECT @wanted = 'RED'", "1"),
+		asked("SELECT name AS n FROM t HAVING n = @wanted", "Red"),
+		afterWrite("UPDATE t SET name = IF(name = @wanted, 'same', 'other')", "SELECT name FROM t", "same"),
+		afterWrite("SELECT name, name COLLATE utf8mb4_bin INTO @a, @b FROM t", "SELECT @a = 'RED', @b = 'RED', @b", "1,0,Red"),
+		afterWrite("SET @a = @wanted, @b = JSON_QUOTE('a'), @c = NOW()", "SELECT COLLATION(@a), COLLATION(@b), name = @c FROM t",
+			"utf8mb4_0900_ai_ci,utf8mb4_bin,0"))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 )
 
@@ -18,7 +19,7 @@ type listingReader = func(*sql.Context, sql.Catalog) (sql.RowIter, error)
 // withBrokenViews adds to information_schema.views those that cannot be planned, as when a table or a column that one
 // reads is gone. The engine leaves them out, and so would a tool that copies the schema.
 func withBrokenViews(planned listingReader) listingReader {
-	const schemaColumn, nameColumn, definitionColumn = 1, 2, 3
+	const schemaColumn, nameColumn, definitionColumn, collationColumn = 1, 2, 3, 9
 	return func(ctx *sql.Context, catalog sql.Catalog) (sql.RowIter, error) {
 		iter, err := planned(ctx, catalog)
 		if err != nil {
@@ -44,7 +45,10 @@ func withBrokenViews(planned listingReader) listingReader {
 		}
 		for _, row := range rows {
 			if definition, ok := row[definitionColumn].(string); ok {
-				row[definitionColumn] = functions.WithMemberOf(definition)
+				query, madeUnder, isMarked := derive.UnmarkView(definition)
+				if row[definitionColumn] = functions.WithMemberOf(query); isMarked {
+					row[collationColumn] = madeUnder.Name()
+				}
 			}
 		}
 		return sql.RowsToRowIter(rows...), nil

@@ -283,8 +283,9 @@ func (d database) RenameTable(ctx *sql.Context, oldName, newName string) error {
 }
 
 func (d database) CreateView(ctx *sql.Context, name, selectStatement, createStatement string) error {
+	collation := sessionOf(ctx).collationOfNewView(ctx, selectStatement)
 	return d.creating(ctx, name, func(root *table.Root) error {
-		return root.CreateView(ctx, name, selectStatement, createStatement)
+		return root.CreateViewUnder(ctx, name, createStatement, collation)
 	})
 }
 

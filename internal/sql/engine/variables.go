@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -35,6 +36,9 @@ func (s *Session) Fail(err error) { s.current.failLater(err) }
 
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
+	if text, ok := value.(typing.AssignedText); ok {
+		value, t = text.Value, text.Type
+	}
 	size, err := limits.Admit(ctx, value)
 	if err != nil {
 		return err

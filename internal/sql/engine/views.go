@@ -5,12 +5,16 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // settleView fixes what the text of a new view means. It is stored as a text, and read in the view's own database.
@@ -51,6 +55,32 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 	}
 	view.AST, view.Text, _, err = s.engine.gms.Parser.ParseWithOptions(ctx.Context, text, ';', false, options)
 	return view, err
+}
+
+// collationOfNewView is the connection's, or unspecified for a query in which that decides nothing.
+func (s *Session) collationOfNewView(ctx *sql.Context, query string) sql.CollationID {
+	parsed, _, _, err := s.engine.gms.Parser.ParseWithOptions(ctx.Context, query, ';', false, s.settings.mode.parser)
+	if err != nil {
+		return ctx.GetCollation()
+	}
+	node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(parsed, query, nil)
+	if err != nil || typing.GoesByLiterals(ctx, node) {
+		return ctx.GetCollation()
+	}
+	return sql.Collation_Unspecified
+}
+
+// markCollation tells the plan of a stored view under which collation it was made.
+func markCollation(ctx *sql.Context, name sqlparser.TableName, text string, view *sqlparser.DDL) error {
+	return database{name.DbQualifier.String()}.withRoot(ctx, func(root *table.Root) error {
+		collation, err := root.ViewCollation(ctx, name.Name.String())
+		query := view.SubStatementStr
+		if query == "" {
+			query = text[min(view.SubStatementPositionStart, len(text)):min(view.SubStatementPositionEnd, len(text))]
+		}
+		view.SubStatementStr = derive.MarkView(query, collation)
+		return err
+	})
 }
 
 // requireView fails as ALTER VIEW does if there is no such view.
@@ -99,6 +129,11 @@ func (s *Session) ViewMentions(text string) bool {
 func (s *Session) RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error {
 	name, stored := s.current.viewNames[text]
 	show, shows := s.Statement().(*sqlparser.Show)
+	if stored {
+		if err := markCollation(ctx, name, text, view); err != nil {
+			return err
+		}
+	}
 	if !stored || shows && strings.EqualFold(show.Type, sqlparser.CreateViewStr) { // which shows a broken view too
 		return nil
 	}

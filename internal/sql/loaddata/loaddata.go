@@ -22,6 +22,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -171,6 +172,9 @@ func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (s
 			}
 			return e, trees.SameTree, nil
 		})
+	if err == nil {
+		value, err = derive.Expression(ctx, value, nil)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,9 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if next.layout, err = definition.Build(); err != nil {
 		return err
 	}
+	if err := checkCollations(ctx, table.layout, next.layout); err != nil {
+		return err
+	}
 	next.maps = next.maps[:1]
 	var prefixed []int
 	for _, index := range next.layout.Indexes {

@@ -11,7 +11,6 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // RangeFilter restates the conditions that the engine would turn into wrong index ranges. It belongs in
@@ -37,7 +36,7 @@ func appendSafe(dst []sql.Expression, e sql.Expression) (_ []sql.Expression, cha
 		slices.ContainsFunc(dst, func(earlier sql.Expression) bool { return fixedBinary(earlier) == column }) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
-	if missesMembers(e) || typing.ComparesUnderOtherCollation(e) || hasUnfitBound(e, false) {
+	if missesMembers(e) || hasUnfitBound(e, false) {
 		return append(dst, expression.NewIsTrue(e)), true
 	}
 	switch e := e.(type) {

@@ -79,6 +79,9 @@ func arrange(d *layout.Definition, schema sql.PrimaryKeySchema, reorders bool) e
 func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.Definition) error {
 	definition.UseTodaysEncodings()
 	l, err := definition.Build()
+	if err == nil {
+		err = checkCollations(ctx, table.layout, l)
+	}
 	if err != nil {
 		return err
 	}

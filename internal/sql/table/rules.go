@@ -60,7 +60,7 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 	if c.rules != nil {
 		return c.rules, nil
 	}
-	ctx = withDefaultCollation(ctx)
+	ctx = tabledef.ForDefinitions(ctx)
 	schema := layout.InSessionZone(ctx, c.layout.Schema("", c.table))
 	addExpression := func(text string) (position int) {
 		schema = append(schema, &sql.Column{
@@ -111,17 +111,6 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 	c.rules = r
 	return r, nil
 }
-
-// withDefaultCollation keeps the texts in a table's definition from taking the collation of the connection.
-func withDefaultCollation(ctx *sql.Context) *sql.Context {
-	copied := *ctx
-	copied.Session = defaultCollation{ctx.Session}
-	return &copied
-}
-
-type defaultCollation struct{ sql.Session }
-
-func (defaultCollation) GetCollation() sql.CollationID { return sql.Collation_Default }
 
 func positionsRead(ctx *sql.Context, e sql.Expression) (positions []int) {
 	transform.InspectExpr(ctx, e, func(_ *sql.Context, part sql.Expression) bool {

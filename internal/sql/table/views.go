@@ -24,8 +24,12 @@ const (
 
 type fragment struct {
 	name, text, sqlMode string
+	extra               sql.JSONWrapper
 	row                 sql.Row
 }
+
+// collationKey is the member of a view's extra that names the collation of its literals. Dolt passes over it.
+const collationKey = "CollationConnection"
 
 func fragmentLayout(ctx *sql.Context) (*layout.Layout, error) {
 	const firstTag = layout.SystemTags + 4012
@@ -80,7 +84,7 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
 			found = append(found, fragment{
 				name: text("name"), text: syntax.AsParsed(text("fragment"), text("sql_mode")),
-				sqlMode: text("sql_mode"), row: row,
+				sqlMode: text("sql_mode"), extra: valueOf[sql.JSONWrapper](table.layout, row, "extra"), row: row,
 			})
 		}
 	}
@@ -103,7 +107,7 @@ func (r *Root) GetViewDefinition(ctx *sql.Context, name string) (sql.ViewDefinit
 		return sql.ViewDefinition{}, false, err
 	}
 	view, unshown := show.PortableView(ctx, found[0].view())
-	return show.ViewToShow(ctx, view), true, cmp.Or(err, unshown)
+	return show.ViewToShow(ctx, view, r.collationOf(ctx, found[0])), true, cmp.Or(err, unshown)
 }
 
 // AllViews implements sql.ViewDatabase.
@@ -115,8 +119,36 @@ func (r *Root) AllViews(ctx *sql.Context) (views []sql.ViewDefinition, err error
 	return views, err
 }
 
+// ViewCollation gives the collation of a view's literals. That is its database's, unless CreateViewUnder was given one.
+func (r *Root) ViewCollation(ctx *sql.Context, name string) (sql.CollationID, error) {
+	found, err := r.fragments(ctx, viewFragment, name)
+	if len(found) == 0 {
+		return r.GetCollation(ctx), err
+	}
+	return r.collationOf(ctx, found[0]), err
+}
+
+// collationOf passes over a record that it cannot read, since users of Dolt can write any.
+func (r *Root) collationOf(ctx *sql.Context, view fragment) sql.CollationID {
+	if view.extra != nil {
+		extra, _ := view.extra.ToInterface(ctx)
+		members, _ := extra.(map[string]any)
+		recorded, _ := members[collationKey].(string)
+		if collation, err := sql.ParseCollation("", recorded, false); recorded != "" && err == nil && collation.Sorter() != nil {
+			return collation
+		}
+	}
+	return r.GetCollation(ctx)
+}
+
 // CreateView implements sql.ViewDatabase.
 func (r *Root) CreateView(ctx *sql.Context, name, _, createStatement string) error {
+	return r.CreateViewUnder(ctx, name, createStatement, sql.Collation_Unspecified)
+}
+
+// CreateViewUnder also records a collation for the view's literals. Without one, the view's row is just as Dolt writes it,
+// so that the same view merges wherever it was made.
+func (r *Root) CreateViewUnder(ctx *sql.Context, name, createStatement string, collation sql.CollationID) error {
 	if _, _, err := types.MustCreateStringWithDefaults(sqltypes.VarChar, 64).Convert(ctx, name); err != nil {
 		return sql.ErrInvalidIdentifier.New(name)
 	}
@@ -125,7 +157,11 @@ func (r *Root) CreateView(ctx *sql.Context, name, _, createStatement string) err
 	} else if err != nil {
 		return err
 	}
-	row := sql.Row{viewFragment, name, createStatement, `{"CreatedAt":0}`, sql.LoadSqlMode(ctx).String()}
+	extra := `{"CreatedAt":0}`
+	if collation != sql.Collation_Unspecified {
+		extra = fmt.Sprintf(`{%q:%q,"CreatedAt":0}`, collationKey, collation.Name())
+	}
+	row := sql.Row{viewFragment, name, createStatement, extra, sql.LoadSqlMode(ctx).String()}
 	err := r.editFragments(ctx, func(w *writer) error { return w.insert(ctx, row) })
 	if sql.ErrPrimaryKeyViolation.Is(err) {
 		return sql.ErrExistingView.New(ctx.GetCurrentDatabase(), name)

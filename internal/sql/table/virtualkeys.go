@@ -114,9 +114,11 @@ var oddNumber = regexp.MustCompile(`^[\[{]|^-?[\d.]+e-?\d+$|^-?[\d.]{16,}$`)
 func mayMissNumbers(ranges []sql.MySQLRange) bool {
 	return slices.ContainsFunc(slices.Concat(ranges...), func(column sql.MySQLRangeColumnExpr) bool {
 		low, _ := column.LowerBound.(sql.Below)
-		high, _ := column.UpperBound.(sql.Above)
 		text, isText := low.Key.(string)
+		high, _ := column.UpperBound.(sql.Above)
+		padded, _ := column.UpperBound.(sql.Below) // which ends the text with any trailing spaces
+		isOne := high.Key == text || padded.Key == text+"!"
 		isNarrowed := column.Type() != sql.RangeType_All
-		return types.IsText(column.Typ) && isNarrowed && (!isText || high.Key != text || oddNumber.MatchString(text))
+		return types.IsText(column.Typ) && isNarrowed && (!isText || !isOne || oddNumber.MatchString(text))
 	})
 }

@@ -238,3 +238,9 @@ func IsCast(e sql.Expression) bool {
 	call, ok := e.(*FormulaCall)
 	return ok && call.Name == ConvertFunction
 }
+
+// NamesCharset recognises a cast to a text that says which character set that has.
+func NamesCharset(e sql.Expression) bool {
+	call, ok := e.(*FormulaCall)
+	return ok && call.namesCharset
+}

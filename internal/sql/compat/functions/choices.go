@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -18,7 +19,7 @@ import (
 // IF, IFNULL, COALESCE and CASE choose one of several values. Where those differ in type, the engine gives an ENUM as
 // its number, a date with a time, and a decimal with the wrong places. So here they are brought to one type first.
 func Choices() hook.Correction {
-	return hook.Correction{Name: "choices", Syntax: callCase, Functions: []sql.Function{
+	return hook.Correction{Name: "choices", Expression: SettleChoices, Syntax: callCase, Functions: []sql.Function{
 		sql.FunctionN{Name: "coalesce", Fn: func(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 			return newCoalesce(ctx, OfOneType(ctx, args...))
 		}},
@@ -189,7 +190,7 @@ func typeOfChoice(ctx *sql.Context, results []sql.Expression) sql.Type {
 	case all(scalar.IsMoment):
 		typ := results[0].Type(ctx)
 		for _, e := range results {
-			typ = scalar.CommonType(scalar.OperandColumn{Typ: typ}, scalar.OperandColumn{Typ: e.Type(ctx)})
+			typ = scalar.CommonType(typ, e.Type(ctx))
 		}
 		return typ
 	case all(types.IsGeometry), all(types.IsTextOnly):
@@ -228,4 +229,24 @@ func fitsFloat(typ sql.Type) bool {
 	return types.IsYear(typ) || slices.ContainsFunc([]sql.Type{
 		types.Float32, types.Int8, types.Uint8, types.Int16, types.Uint16, types.Int24, types.Uint24,
 	}, typ.Equals)
+}
+
+// SettledChoice gives one type again to the dates of a COALESCE or an IFNULL, after a correction has changed that of one.
+// It is nil for any other expression.
+func SettledChoice(ctx *sql.Context, e sql.Expression) sql.Expression {
+	call, ok := e.(sql.FunctionExpression)
+	if !ok || call.FunctionName() != "coalesce" && call.FunctionName() != "ifnull" || scalar.IsMoment(e.Type(ctx)) ||
+		slices.ContainsFunc(e.Children(), func(arg sql.Expression) bool { return !scalar.IsMoment(arg.Type(ctx)) }) {
+		return nil
+	}
+	settled, _ := e.WithChildren(ctx, OfOneType(ctx, e.Children()...)...) // which fails only for another count of them
+	return settled
+}
+
+// SettleChoices is SettledChoice as a hook.
+func SettleChoices(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if settled := SettledChoice(ctx, e); settled != nil {
+		return settled, transform.NewTree, nil
+	}
+	return e, transform.SameTree, nil
 }

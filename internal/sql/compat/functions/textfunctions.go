@@ -88,13 +88,14 @@ func TextFunctions() hook.Correction {
 		)}
 }
 
-const trimFunction = "relaychain_trim_"
+// TrimFunction begins the names of the calls that TRIM is restated as.
+const TrimFunction = "relaychain_trim_"
 
 // callTextFunctions is for those with a syntax of their own, which the planner does not look up by name.
 func callTextFunctions(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	switch n := node.(type) {
 	case *sqlparser.TrimExpr:
-		return syntax.Apply(trimFunction+n.Dir, n.Str, n.Pattern), nil
+		return syntax.Apply(TrimFunction+n.Dir, n.Str, n.Pattern), nil
 	case *sqlparser.SubstrExpr:
 		args := []sqlparser.Expr{n.StrVal, n.From}
 		if n.Name != nil {
@@ -243,7 +244,7 @@ func withoutSpaces(trim func(text, cutset string) string) func(*formulaArgs) any
 
 func trimming(side, keyword string) Formula {
 	return Formula{
-		Names: trimFunction + side, Fewest: 2, Most: 2, Result: likeFirstText,
+		Names: TrimFunction + side, Fewest: 2, Most: 2, Result: likeFirstText,
 		format: func(args []string) string { return "trim(" + keyword + " " + args[1] + " from " + args[0] + ")" },
 		compute: func(a *formulaArgs) any {
 			text, unwanted := a.text(0), a.text(1)
@@ -448,7 +449,8 @@ func findInSet(a *formulaArgs) any {
 	if list == "" {
 		return 0
 	}
-	isSought := func(item string) bool { return a.compare(item, sought) == 0 }
+	// Trailing spaces count here under any collation.
+	isSought := func(item string) bool { return a.compare(item+",", sought+",") == 0 }
 	at := slices.IndexFunc(strings.Split(list, ","), isSought)
 	if set, ok := a.call.argTypes[1].(sql.SetType); ok && at >= 0 && scalar.IsConstant(a.ctx, a.call.args[0]) {
 		at = slices.IndexFunc(set.Values(), isSought)

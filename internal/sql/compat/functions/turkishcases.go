@@ -46,9 +46,10 @@ func caseFormula(names string, ordinary func(string) string, special func(unicod
 	}
 }
 
-func (c *FormulaCall) isTurkish() bool { return c.heedsLanguage && hasTurkishCases(c.typ) }
+func (c *FormulaCall) isTurkish() bool { return c.heedsLanguage && HasTurkishCases(c.typ) }
 
-func hasTurkishCases(typ sql.Type) bool {
+// HasTurkishCases reports whether the capital of i is İ under a type.
+func HasTurkishCases(typ sql.Type) bool {
 	text, ok := typ.(sql.StringType)
 	return ok && strings.HasSuffix(text.Collation().Name(), "_turkish_ci")
 }
@@ -56,7 +57,7 @@ func hasTurkishCases(typ sql.Type) bool {
 func keepOrdinaryCases(definition sqlparser.SQLNode) {
 	_ = syntax.RewriteSyntax(&definition, func(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		call, ok := node.(*sqlparser.FuncExpr)
-		if ok && slices.Contains([]string{"upper", "ucase", "lower", "lcase"}, call.Name.Lowered()) {
+		if ok && slices.Contains(caseFunctions, call.Name.Lowered()) {
 			return syntax.Apply(ordinaryCasesFunction, call), nil
 		}
 		return node, nil
@@ -66,7 +67,7 @@ func keepOrdinaryCases(definition sqlparser.SQLNode) {
 // withOrdinaryCases looks at every part of the call, since the type of an IF or its like is settled later.
 func withOrdinaryCases(ctx *sql.Context, e sql.Expression) sql.Expression {
 	call, ok := e.(sql.FunctionExpression)
-	isTurkishText := func(part sql.Expression) bool { return part.Resolved() && hasTurkishCases(part.Type(ctx)) }
+	isTurkishText := func(part sql.Expression) bool { return part.Resolved() && HasTurkishCases(part.Type(ctx)) }
 	if !ok || !plantree.HasPart(ctx, e, isTurkishText) {
 		return e
 	}
@@ -77,3 +78,11 @@ func withOrdinaryCases(ctx *sql.Context, e sql.Expression) sql.Expression {
 	ordinary.heedsLanguage = false
 	return ordinary.callOf(ctx, call.FunctionName(), e.Children())
 }
+
+// ChangesTurkishCase recognises an UPPER or a LOWER whose letters a query and a definition disagree on.
+func ChangesTurkishCase(ctx *sql.Context, e sql.Expression) bool {
+	call, ok := e.(sql.FunctionExpression)
+	return ok && slices.Contains(caseFunctions, call.FunctionName()) && HasTurkishCases(e.Children()[0].Type(ctx))
+}
+
+var caseFunctions = []string{"upper", "ucase", "lower", "lcase"}

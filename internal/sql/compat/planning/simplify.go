@@ -36,9 +36,6 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 					return node, transform.SameTree, nil
 				}
 				condition, err := typing.WithEscapesSpeltOut(ctx, plantree.ExpressionsOf(node)[0])
-				if err == nil {
-					condition, _, err = hideCollate.In(ctx, condition)
-				}
 				if err != nil {
 					return nil, transform.SameTree, err
 				}
@@ -47,9 +44,7 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 				switch alone := alone.(type) {
 				case nil:
 				case *plan.Filter:
-					if condition, _, err = showCollate.In(ctx, alone.Expression); err == nil {
-						condition, err = typing.WithLikeRanges(ctx, condition)
-					}
+					condition, err = typing.WithLikeRanges(ctx, alone.Expression)
 				case *plan.EmptyTable:
 					condition = expression.NewFalse()
 				default:
@@ -62,30 +57,6 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 			})
 	}
 }
-
-// unfolded keeps a COLLATE from becoming part of a literal, which would give way to a column's collation.
-type unfolded struct{ *expression.CollatedExpression }
-
-func (unfolded) Children() []sql.Expression { return []sql.Expression{plantree.Unknown} }
-
-func (u unfolded) WithChildren(*sql.Context, ...sql.Expression) (sql.Expression, error) {
-	return u, nil
-}
-
-var (
-	hideCollate plantree.Replacer = func(e sql.Expression) (sql.Expression, error) {
-		if collate, ok := e.(*expression.CollatedExpression); ok {
-			return unfolded{collate}, nil
-		}
-		return nil, nil
-	}
-	showCollate plantree.Replacer = func(e sql.Expression) (sql.Expression, error) {
-		if hidden, ok := e.(unfolded); ok {
-			return hidden.CollatedExpression, nil
-		}
-		return nil, nil
-	}
-)
 
 func skipFalseFilter(_ *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row) (sql.RowIter, error) {
 	if filter, ok := node.(*plan.Filter); ok && isNeverTrue(filter.Expression) {

@@ -13,7 +13,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // The engine runs a correlated subquery by putting the outer row before each inner row, and many of its nodes count
@@ -154,9 +153,6 @@ func (in isolator) isolate(
 	isolated := &plantree.IsolatedQuery{
 		Text: query.QueryString, Typ: query.Type(ctx), Frame: p.Frame, Volatile: plantree.IsVolatile(ctx, body),
 		Executor: in.analyzer.ExecBuilder,
-	}
-	if isolated.Coercibilities, err = typing.CoercibilitiesOfSubquery(ctx, query.Query); err != nil {
-		return call, nil, err
 	}
 	if isolated.Plan, err = in.optimize(ctx, body); err != nil {
 		return call, nil, err

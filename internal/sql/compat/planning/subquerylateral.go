@@ -70,7 +70,7 @@ func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql
 	identify := plantree.Replacer(func(e sql.Expression) (sql.Expression, error) {
 		if field, ok := e.(*expression.GetField); ok && ids[strings.ToLower(field.String())] != 0 {
 			id := ids[strings.ToLower(field.String())]
-			return typing.WithType(field, typeOf[id], true).(sql.IdExpression).WithId(id), nil
+			return plantree.WithType(field, typeOf[id], true).(sql.IdExpression).WithId(id), nil
 		}
 		return nil, nil
 	})

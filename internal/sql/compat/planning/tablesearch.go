@@ -205,8 +205,7 @@ func equalitiesOn(ctx *sql.Context, table sql.Node, conditions []sql.Expression)
 func (e equality) fitsIndex(ctx *sql.Context) bool {
 	column, value := e.own.Type(ctx), e.value.Type(ctx)
 	if types.IsTextOnly(column) && types.IsTextOnly(value) {
-		collation, _ := typing.Resolve(ctx, e.own, e.value)
-		return collation == scalar.TextCollation(column)
+		return scalar.TextCollation(value) == scalar.TextCollation(column)
 	}
 	if types.IsInteger(column) && types.IsFloat(value) { // where no two integers are the same DOUBLE
 		return column.Type() != sqltypes.Int64 && column.Type() != sqltypes.Uint64

@@ -79,11 +79,9 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	if !sorts && !involved {
 		return nil
 	}
-	// Simplifying evaluates constants, so their collations and kinds must be mended first.
+	// Simplifying evaluates constants, so their kinds must be mended first.
 	rules := []analyzer.RuleFunc{
-		hook.OverPlan(
-			typing.CarryCollations,
-		),
+		hook.OverPlan(typing.PlanKinds),
 		hook.RuleCalled(a, "simplifyFilters"),
 		hook.RuleCalled(a, "pushNotFilters"),
 	}

@@ -45,14 +45,12 @@ type subqueryRunner interface{ Query() *IsolatedQuery }
 
 // IsolatedQuery is the plan of a subquery. One run ends before the next begins.
 type IsolatedQuery struct {
-	Text string
-	Typ  sql.Type
-	// Coercibilities has that of each result, if any is a text.
-	Coercibilities []byte
-	Volatile       bool
-	Plan           sql.Node
-	Frame          *ParameterFrame
-	Executor       sql.NodeExecBuilder
+	Text     string
+	Typ      sql.Type
+	Volatile bool
+	Plan     sql.Node
+	Frame    *ParameterFrame
+	Executor sql.NodeExecBuilder
 
 	// The last answer is kept, with the arguments that led to it.
 	Answered bool

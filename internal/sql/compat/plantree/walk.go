@@ -25,9 +25,15 @@ func (r Replacer) In(ctx *sql.Context, e sql.Expression) (_ sql.Expression, chan
 	if !changed || err != nil {
 		return e, false, err
 	}
+	rebuilt, err := Rebuilt(ctx, e, children)
+	return rebuilt, err == nil, err
+}
+
+// Rebuilt gives an expression other children. The engine alone drops the ids by which some results are found.
+func Rebuilt(ctx *sql.Context, e sql.Expression, children []sql.Expression) (sql.Expression, error) {
 	rebuilt, err := e.WithChildren(ctx, children...)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if named, ok := rebuilt.(sql.IdExpression); ok && named.Id() != ColumnID(e) {
 		rebuilt = named.WithId(ColumnID(e))
@@ -35,7 +41,14 @@ func (r Replacer) In(ctx *sql.Context, e sql.Expression) (_ sql.Expression, chan
 	if alias, ok := e.(*expression.Alias); ok && alias.Unreferencable() {
 		rebuilt = rebuilt.(*expression.Alias).AsUnreferencable()
 	}
-	return rebuilt, true, nil
+	return rebuilt, nil
+}
+
+// WithType gives a reference another type.
+func WithType(field *expression.GetField, typ sql.Type, nullable bool) sql.Expression {
+	retyped := expression.NewGetFieldWithTable(field.Index(), int(field.TableId()), typ, field.Database(),
+		field.Table(), field.Name(), nullable)
+	return retyped.WithId(field.Id())
 }
 
 func (r Replacer) InEach(ctx *sql.Context, exprs []sql.Expression) (_ []sql.Expression, changed bool, _ error) {

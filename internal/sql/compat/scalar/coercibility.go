@@ -5,6 +5,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
 // Coercibility is MySQL's: of two texts, the one with the lower number decides the collation.
@@ -33,6 +35,9 @@ func Stronger(a sql.CollationID, ofA byte, b sql.CollationID, ofB byte) (sql.Col
 // CoercibilityOf also takes an expression that the engine has rebuilt only to print it. The stand-ins for its
 // subqueries panic at this question.
 func CoercibilityOf(ctx *sql.Context, e sql.Expression) (sql.CollationID, byte) {
+	if query, ok := e.(*plan.Subquery); ok && !plantree.IsOfNodeType[*plan.StrExpr](query.Query) && IsText(ctx, e) {
+		return TextCollation(e.Type(ctx)), OfColumn // the engine looks at all that the query reads
+	}
 	if transform.InspectExpr(ctx, e, func(_ *sql.Context, part sql.Expression) (standsIn bool) {
 		if query, ok := part.(*plan.Subquery); ok {
 			_, standsIn = query.Query.(*plan.StrExpr)
@@ -49,3 +54,16 @@ const (
 	OfLiteral = 4
 	OfNumber  = 5
 )
+
+// Resolve picks the collation that the texts among some expressions are compared under, by what the engine reports of
+// them. That decides only in a table's definition: in a plan, package derive has given them all the same.
+func Resolve(ctx *sql.Context, exprs ...sql.Expression) (collation sql.CollationID, coercibility byte) {
+	collation, coercibility = sql.Collation_binary, OfNull
+	for _, e := range exprs {
+		if IsText(ctx, e) {
+			next, strength := CoercibilityOf(ctx, e)
+			collation, coercibility = Stronger(collation, coercibility, next, strength)
+		}
+	}
+	return collation, coercibility
+}

@@ -12,36 +12,29 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
-// CommonType is that of a column which takes the values of two others, as in a UNION.
-func CommonType(a, b OperandColumn) sql.Type {
-	if types.IsNullType(a.Typ) {
+// CommonType is that of a column which takes the values of two others, as in a UNION. The collation of a text is for
+// package derive to say.
+func CommonType(a, b sql.Type) sql.Type {
+	if types.IsNullType(a) {
 		a = b
-	} else if types.IsNullType(b.Typ) {
+	} else if types.IsNullType(b) {
 		b = a
 	}
-	both := func(is func(sql.Type) bool) bool { return is(a.Typ) && is(b.Typ) }
-	either := func(is func(sql.Type) bool) bool { return is(a.Typ) || is(b.Typ) }
+	both := func(is func(sql.Type) bool) bool { return is(a) && is(b) }
+	either := func(is func(sql.Type) bool) bool { return is(a) || is(b) }
 	switch {
-	case a.Typ.Equals(b.Typ) && !coerce.IsMember(a.Typ):
-		return a.Typ
+	case a.Equals(b) && !coerce.IsMember(a):
+		return a
 	case both(func(typ sql.Type) bool { return types.IsNumber(typ) || types.IsYear(typ) || types.IsBit(typ) }):
-		return commonNumber(a.Typ, b.Typ)
+		return commonNumber(a, b)
 	case both(coerce.IsTimespan):
 		return types.Time
 	case both(IsMoment):
-		return DatetimeType(max(digitsOfMoment(a.Typ), digitsOfMoment(b.Typ)))
+		return DatetimeType(max(digitsOfMoment(a), digitsOfMoment(b)))
 	case both(types.IsGeometry):
 		return types.GeometryType{}
 	case either(types.IsGeometry), either(types.IsBit), either(IsBytes):
 		return types.LongBlob
-	case both(HasCollation):
-		collation, _ := Stronger(TextCollation(a.Typ), a.Coercibility, TextCollation(b.Typ),
-			b.Coercibility)
-		return types.CreateLongText(collation)
-	case HasCollation(a.Typ):
-		return types.CreateLongText(TextCollation(a.Typ))
-	case HasCollation(b.Typ):
-		return types.CreateLongText(TextCollation(b.Typ))
 	}
 	return types.LongText
 }
@@ -161,7 +154,14 @@ func IsConstant(ctx *sql.Context, e sql.Expression) bool {
 	})
 }
 
-type OperandColumn struct {
-	Typ          sql.Type
-	Coercibility byte
+// WithCollation gives a type of text that can hold the values of another type.
+func WithCollation(typ sql.Type, collation sql.CollationID) sql.Type {
+	if text, ok := typ.(sql.StringType); ok && types.IsTextOnly(typ) {
+		if text.Collation() == collation {
+			return typ
+		} else if fitting, err := coerce.WithCollation(typ, collation); err == nil {
+			return fitting
+		}
+	}
+	return types.CreateLongText(collation)
 }

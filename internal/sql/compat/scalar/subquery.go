@@ -79,9 +79,6 @@ func (c ValueCall) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byt
 	if !IsText(ctx, c) {
 		return collation, coercibility
 	}
-	if column := max(c.Column, 0); column < len(c.Isolated.Coercibilities) {
-		return collation, c.Isolated.Coercibilities[column]
-	}
 	return collation, OfColumn
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
@@ -19,9 +20,9 @@ func ViewText() hook.Correction {
 	return hook.Correction{Name: "viewtext", Iterator: showView}
 }
 
-// ViewToShow puts a view's list of columns before its query, if the session's statement is a SHOW. SHOW CREATE VIEW
-// keeps nothing else of the definition.
-func ViewToShow(ctx *sql.Context, view sql.ViewDefinition) sql.ViewDefinition {
+// ViewToShow puts a view's list of columns before its query, and its collation after, if the session's statement is a
+// SHOW. SHOW CREATE VIEW keeps nothing else of the definition.
+func ViewToShow(ctx *sql.Context, view sql.ViewDefinition, madeUnder sql.CollationID) sql.ViewDefinition {
 	session, ours := ctx.Session.(hook.Session)
 	if !ours {
 		return view
@@ -32,14 +33,19 @@ func ViewToShow(ctx *sql.Context, view sql.ViewDefinition) sql.ViewDefinition {
 	statement, text, _, _ := syntax.NewParser(sql.NewMysqlParser()).
 		ParseWithOptions(ctx.Context, view.CreateViewStatement, ';',
 			false, sql.NewSqlModeFromString(view.SqlMode).ParserOptions())
-	if create, ok := statement.(*sqlparser.DDL); ok && create.ViewSpec != nil && len(create.ViewSpec.Columns) > 0 {
+	create, ok := statement.(*sqlparser.DDL)
+	if !ok || create.ViewSpec == nil {
+		return view
+	}
+	query := strings.TrimSpace(text[create.SubStatementPositionStart:create.SubStatementPositionEnd])
+	if len(create.ViewSpec.Columns) > 0 {
 		var names []string
 		for _, column := range create.ViewSpec.Columns {
 			names = append(names, column.String())
 		}
-		view.TextDefinition = listOfColumns(names) + " AS " +
-			strings.TrimSpace(text[create.SubStatementPositionStart:create.SubStatementPositionEnd])
+		query = listOfColumns(names) + " AS " + query
 	}
+	view.TextDefinition = derive.MarkView(query, madeUnder)
 	return view
 }
 
@@ -76,8 +82,11 @@ func showView(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row)
 	if err != nil {
 		return nil, err
 	}
-	collation, err := ctx.GetSessionVariable(ctx, "collation_connection")
-	return sql.RowsToRowIter(sql.Row{view.Name(), text, charset, collation}), err
+	_, collation, isMarked := derive.UnmarkView(view.TextDefinition) // under which a dump makes the view again
+	if !isMarked {
+		collation = ctx.GetCollation()
+	}
+	return sql.RowsToRowIter(sql.Row{view.Name(), text, charset, collation.Name()}), nil
 }
 
 func keepQuoted(match string) string {

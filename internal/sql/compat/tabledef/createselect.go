@@ -83,7 +83,7 @@ func copyCorrectedColumns(
 	if !copied {
 		return root, transform.SameTree, nil
 	}
-	for _, correct := range []analyzer.RuleFunc{hook.OverPlan(typing.CarryCollations), typing.AllowJoinedNulls} {
+	for _, correct := range []analyzer.RuleFunc{hook.OverPlan(typing.Derive), typing.AllowJoinedNulls} {
 		if query, _, err = correct(ctx, a, query, scope, selector, flags); err != nil {
 			return nil, transform.SameTree, err
 		}

@@ -5,6 +5,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
@@ -58,7 +59,8 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 	}
 	corrected, allSame := written, transform.SameTree
 	for _, correct := range []transform.ExprFunc{
-		typing.CastOperandsToBytes, typing.PlanDatesOfExpression, typing.FitConstants, typing.ExactIn, typing.MendCollation, typing.CompareInTextOrder,
+		typing.CastOperandsToBytes, typing.PlanDatesOfExpression, underListedCollation, typing.FitConstants, typing.ExactIn,
+		functions.SettleChoices, inheritCollation, typing.WeighRows, typing.CompareInTextOrder,
 	} {
 		next, same, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {

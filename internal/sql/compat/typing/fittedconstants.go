@@ -42,9 +42,6 @@ func overConditions(rewrite transform.ExprFunc) analyzer.RuleFunc {
 }
 
 func FitConstants(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if collated := underListedCollation(ctx, e); collated != nil {
-		return collated, transform.NewTree, nil
-	}
 	switch e := e.(type) {
 	case *expression.Between:
 		if numeric := betweenAsNumbers(ctx, e); numeric != e {
@@ -150,4 +147,24 @@ func fitBits(
 		return column, constant, transform.SameTree
 	}
 	return scalar.CastTo(column, types.InternalDecimalType), constant, transform.NewTree
+}
+
+// keepingIDs rewrites a node's expressions. The engine drops the ids of some results when their arguments change.
+func keepingIDs(ctx *sql.Context, node sql.Node, rewrite transform.ExprFunc) (sql.Node, transform.TreeIdentity, error) {
+	before := node.(sql.Expressioner).Expressions()
+	after, same, err := transform.Exprs(ctx, before, rewrite)
+	if same == transform.SameTree || err != nil {
+		return node, same, err
+	}
+	for i, e := range before {
+		named, hadID := e.(sql.IdExpression)
+		if renamed, ok := after[i].(sql.IdExpression); ok && hadID {
+			after[i] = renamed.WithId(named.Id())
+		}
+		if alias, ok := e.(*expression.Alias); ok && alias.Unreferencable() {
+			after[i] = after[i].(*expression.Alias).AsUnreferencable()
+		}
+	}
+	node, err = node.(sql.Expressioner).WithExpressions(ctx, after...)
+	return node, same, err
 }

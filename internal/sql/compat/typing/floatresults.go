@@ -61,7 +61,7 @@ func (p floatPlaces) resultsOf(ctx *sql.Context, query sql.Node) (results []sql.
 	case *plan.Distinct, *plan.Sort, *plan.Limit, *plan.Offset, *plan.Having, *plan.Filter:
 		return p.resultsOf(ctx, n.Children()[0])
 	case *plan.SetOp:
-		sides, _ := computed{}.sidesOf(ctx, n)
+		sides, _ := sidesOf(ctx, n)
 		return p.commonResults(ctx, n.Schema(ctx), p.resultsOfSides(ctx, sides))
 	case *plan.RecursiveCte:
 		return p.commonResults(ctx, n.Schema(ctx), [][]sql.Expression{p.resultsOf(ctx, withoutCasts(ctx, n.Left()))})
@@ -129,7 +129,7 @@ func (p floatPlaces) commonResults(
 
 // roundSides rounds the floats that become a DOUBLE with places, or a text. It waits until mendSetOp has settled the types.
 func (p floatPlaces) roundSides(ctx *sql.Context, op *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
-	sides, castsWithin := computed{}.sidesOf(ctx, op)
+	sides, castsWithin := sidesOf(ctx, op)
 	var common []sql.Type
 	for _, column := range sides[0].given.Schema(ctx) {
 		common = append(common, column.Type)
@@ -220,10 +220,11 @@ func (p floatPlaces) roundRecursion(
 // client gets the latter as they are stored, since Dolt may have written further places.
 func BoundsOfResults(ctx *sql.Context, query sql.Node, storedToo bool) (bounds []coerce.Bounds, err error) {
 	p := floatPlaces{}
-	for _, follow := range []transform.NodeFunc{computed{}.mendNode, p.mendNode} {
-		if query, _, err = transform.NodeWithOpaque(ctx, query, follow); err != nil {
-			return nil, err
-		}
+	if query, _, err = Derive(ctx, query); err != nil {
+		return nil, err
+	}
+	if query, _, err = transform.NodeWithOpaque(ctx, query, p.mendNode); err != nil {
+		return nil, err
 	}
 	const digitsOfDouble, digitsOfFloat = 255, 24 // the engine makes a DOUBLE of a FLOAT with more
 	for _, e := range p.resultsOf(ctx, query) {

@@ -15,11 +15,27 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 func Kinds() hook.Correction {
 	return hook.Correction{Name: "kinds", Expression: mendKinds}
+}
+
+// PlannedKinds spells out the conversions of conditions before the optimizer sees them.
+func PlannedKinds() hook.Correction {
+	return hook.Correction{Name: "plannedkinds", Plan: hook.OverPlan(PlanKinds)}
+}
+
+// PlanKinds applies mendKinds to the conditions of filters and joins.
+func PlanKinds(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	return transform.NodeWithOpaque(ctx, root, func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+		if plantree.ConditionsOf(ctx, node) == nil {
+			return node, transform.SameTree, nil
+		}
+		return transform.OneNodeExpressions(ctx, node, mendKinds)
+	})
 }
 
 // Values of different kinds, such as a text and a number, are converted before they are compared. The engine converts
@@ -169,6 +185,9 @@ type Converted struct {
 	typ sql.Type
 }
 
+// ConvertedTo makes one.
+func ConvertedTo(e sql.Expression, typ sql.Type) sql.Expression { return Converted{e, typ} }
+
 // String differs from the value's, since the planner finds an index by how an operand prints.
 func (c Converted) String() string { return fmt.Sprintf("convert(%s, %s)", c.Expression, c.typ) }
 
@@ -236,7 +255,7 @@ func hashingAlike(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 	return EachPair(left, right, func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 		a, b := left.Type(ctx), right.Type(ctx)
 		if scalar.IsMoment(a) && scalar.IsMoment(b) && (a == coerce.WholeTime) != (b == coerce.WholeTime) {
-			typ := scalar.CommonType(scalar.OperandColumn{Typ: a}, scalar.OperandColumn{Typ: b})
+			typ := scalar.CommonType(a, b)
 			return scalar.CastTo(left, typ), scalar.CastTo(right, typ), transform.NewTree
 		}
 		if !types.IsNumber(a) || !types.IsNumber(b) || a.Equals(b) || types.IsInteger(a) && types.IsInteger(b) {

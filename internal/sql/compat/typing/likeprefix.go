@@ -44,7 +44,7 @@ func literalText(e sql.Expression) (text string, ok bool) {
 // that is compared by code point with a pattern that escapes nothing.
 func spellOutEscape(ctx *sql.Context, like *expression.Like) sql.Expression {
 	pattern, known := literalText(like.RightChild)
-	collation, _ := Resolve(ctx, like.LeftChild, like.RightChild)
+	collation, _ := scalar.Resolve(ctx, like.LeftChild, like.RightChild)
 	if like.Escape != nil || known && !strings.Contains(pattern, likeEscape) && scalar.IsText(ctx, like.LeftChild) &&
 		collation == sql.Collation_utf8mb4_0900_bin {
 		return like
@@ -103,7 +103,7 @@ func withinPrefix(ctx *sql.Context, like *expression.Like) sql.Expression {
 	order := textorder.Of(column.Collation())
 	written := likePrefix(pattern, rune(escape[0]))
 	prefix := []rune(order.Expand(string(written)))
-	if collation, _ := Resolve(
+	if collation, _ := scalar.Resolve(
 		ctx,
 		like.LeftChild,
 		like.RightChild,

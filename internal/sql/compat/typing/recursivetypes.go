@@ -20,15 +20,20 @@ import (
 // mendRecursion gives each column of a recursive WITH the type of its first query, as MySQL does, and stores the later
 // rows in it. The engine widens its type, and keeps whatever the later rows have. Integers and texts stay
 // wide, so that a value which MySQL refuses is kept.
-func (c computed) mendRecursion(ctx *sql.Context, cte *plan.RecursiveCte) (sql.Node, transform.TreeIdentity, error) {
-	schema, first, same := cte.Schema(ctx).Copy(), c.sideOf(ctx, cte.Left()), transform.SameTree
+func mendRecursion(
+	ctx *sql.Context, cte *plan.RecursiveCte, collations []sql.CollationID,
+) (sql.Node, transform.TreeIdentity, error) {
+	schema, first, same := cte.Schema(ctx).Copy(), sideOf(ctx, cte.Left()), transform.SameTree
 	later := cte.Union().Right().Schema(ctx)
 	if len(later) != len(schema) {
 		return nil, same, sql.ErrColumnCountMismatch.New()
 	}
 	var stored []sql.Expression
 	for i, column := range schema {
-		if typ := first.columns[i].Typ; staysNarrow(typ) && !typ.Equals(column.Type) && !hasPlaces(ctx, cte, i) {
+		if typ := first.columns[i]; staysNarrow(typ) && !typ.Equals(column.Type) && !hasPlaces(ctx, cte, i) {
+			column.Type, same = typ, transform.NewTree
+		}
+		if typ := under(column.Type, collations[i]); !typ.Equals(column.Type) {
 			column.Type, same = typ, transform.NewTree
 		}
 		value := sql.Expression(naming.ColumnAt{Place: i, Column: later[i]})

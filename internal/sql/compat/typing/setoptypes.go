@@ -20,12 +20,12 @@ import (
 // mendSetOp gives the columns of a UNION, INTERSECT or EXCEPT the types that MySQL does. Where the sides differ, the
 // engine casts most to text of the default collation, and finds each column by its name, which two may share. Here
 // they are known by their places alone.
-func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transform.TreeIdentity, error) {
-	sides, castsWithin := c.sidesOf(ctx, op)
+func mendSetOp(ctx *sql.Context, op *plan.SetOp, collations []sql.CollationID) (sql.Node, transform.TreeIdentity, error) {
+	sides, castsWithin := sidesOf(ctx, op)
 	if sides[0].typedAmong() > len(sides) { // a wider union has given it its types
 		return op, transform.SameTree, nil
 	}
-	common := commonTypes(sides)
+	common := commonTypes(sides, collations)
 	same := transform.SameTree
 	// Once a part has cast its sides, all are marked as this union's, or the part would go on changing them.
 	if castsWithin || slices.ContainsFunc(sides, func(s side) bool {
@@ -57,7 +57,7 @@ func (c computed) mendSetOp(ctx *sql.Context, op *plan.SetOp) (sql.Node, transfo
 			if place >= 0 {
 				return naming.ColumnAt{Place: place, Column: op.Schema(ctx)[place]}, transform.NewTree, nil
 			}
-			return mendText(ctx, e)
+			return e, transform.SameTree, nil
 		})
 	return sorted, same && sameOrder, err
 }
@@ -74,13 +74,13 @@ func partOfUnion(ctx *sql.Context, op *plan.SetOp, side sql.Node) *plan.SetOp {
 }
 
 // sidesOf also reports whether a part is cast as a whole.
-func (c computed) sidesOf(ctx *sql.Context, op *plan.SetOp) (sides []side, castsWithin bool) {
+func sidesOf(ctx *sql.Context, op *plan.SetOp) (sides []side, castsWithin bool) {
 	for _, child := range op.Children() {
 		if part := partOfUnion(ctx, op, child); part != nil {
-			inner, casts := c.sidesOf(ctx, part)
+			inner, casts := sidesOf(ctx, part)
 			sides, castsWithin = append(sides, inner...), castsWithin || casts || child != sql.Node(part)
 		} else {
-			sides = append(sides, c.sideOf(ctx, child))
+			sides = append(sides, sideOf(ctx, child))
 		}
 	}
 	return sides, castsWithin
@@ -97,17 +97,22 @@ func withSides(ctx *sql.Context, op *plan.SetOp, sides *[]sql.Node) (sql.Node, e
 	})
 }
 
-func commonTypes(sides []side) (common []sql.Type) {
-	for i, column := range sides[0].columns {
+func commonTypes(sides []side, collations []sql.CollationID) (common []sql.Type) {
+	for i, typ := range sides[0].columns {
 		for _, s := range sides[1:] {
-			column = scalar.OperandColumn{
-				Typ:          scalar.CommonType(column, s.columns[i]),
-				Coercibility: min(column.Coercibility, s.columns[i].Coercibility),
-			}
+			typ = scalar.CommonType(typ, s.columns[i])
 		}
-		common = append(common, column.Typ)
+		common = append(common, under(typ, collations[i]))
 	}
 	return common
+}
+
+// under gives a type of text a collation.
+func under(typ sql.Type, collation sql.CollationID) sql.Type {
+	if !types.IsTextOnly(typ) || collation == sql.Collation_binary {
+		return typ
+	}
+	return scalar.WithCollation(typ, collation)
 }
 
 // sideColumn is a column of a side, which has been given the type of a union of so many.
@@ -137,21 +142,18 @@ func (c sideColumn) WithChildren(*sql.Context, ...sql.Expression) (sql.Expressio
 type side struct {
 	// query is as it was written, and given as the set operation has it now.
 	query, given sql.Node
-	columns      []scalar.OperandColumn
+	columns      []sql.Type
 }
 
-func (c computed) sideOf(ctx *sql.Context, node sql.Node) side {
+func sideOf(ctx *sql.Context, node sql.Node) side {
 	s := side{query: withoutCasts(ctx, node), given: node}
-	selected, coercibilities := plantree.SelectList(s.query), c.coercibilities(ctx, s.query)
+	selected := plantree.SelectList(s.query)
 	for i, column := range s.query.Schema(ctx) {
-		own := scalar.OperandColumn{Typ: column.Type, Coercibility: coercibilities[i]}
+		typ := column.Type
 		if i < len(selected) {
-			own = scalar.OperandColumn{
-				Typ:          functions.StoredType(ctx, selected[i], column.Type),
-				Coercibility: c.coercibility(ctx, selected[i]),
-			}
+			typ = functions.StoredType(ctx, selected[i], typ)
 		}
-		s.columns = append(s.columns, own)
+		s.columns = append(s.columns, typ)
 	}
 	return s
 }

@@ -63,7 +63,7 @@ func orderedPairs(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expres
 		if !scalar.OrdersUnlikeKeys(a.Type(ctx)) && !scalar.OrdersUnlikeKeys(b.Type(ctx)) {
 			return left, right, transform.SameTree
 		}
-		if collation, _ := Resolve(
+		if collation, _ := scalar.Resolve(
 			ctx,
 			a,
 			b,

@@ -16,29 +16,21 @@ func ValuesTable() hook.Correction {
 	return hook.Correction{Name: "valuestable", Iterator: readValues}
 }
 
-func (c computed) mendValues(
-	ctx *sql.Context,
-	table *plan.ValueDerivedTable,
+func mendValues(
+	ctx *sql.Context, table *plan.ValueDerivedTable, collations []sql.CollationID,
 ) (sql.Node, transform.TreeIdentity, error) {
-	var columns []scalar.OperandColumn
+	var columns []sql.Type
 	for _, row := range table.ExpressionTuples {
 		for i, value := range row {
-			if !value.Resolved() {
-				return table, transform.SameTree, nil
-			}
-			own := scalar.OperandColumn{Typ: value.Type(ctx), Coercibility: c.coercibility(ctx, value)}
 			if i == len(columns) {
-				columns = append(columns, own)
+				columns = append(columns, value.Type(ctx))
 			}
-			columns[i] = scalar.OperandColumn{
-				Typ:          scalar.CommonType(columns[i], own),
-				Coercibility: min(columns[i].Coercibility, own.Coercibility),
-			}
+			columns[i] = under(scalar.CommonType(columns[i], value.Type(ctx)), collations[i])
 		}
 	}
 	values, same := table.Expressions(), transform.SameTree
 	for i, value := range values {
-		if typ := columns[i%len(columns)].Typ; !typ.Equals(value.Type(ctx)) {
+		if typ := columns[i%len(columns)]; !typ.Equals(value.Type(ctx)) {
 			values[i], same = scalar.CastTo(value, typ), transform.NewTree
 		}
 	}

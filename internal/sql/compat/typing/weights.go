@@ -6,10 +6,28 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 )
+
+// WeighedRows makes <=> and the comparisons of rows heed their collation.
+func WeighedRows() hook.Correction { return hook.Correction{Name: "weights", Expression: WeighRows} }
+
+// WeighRows corrects one expression, after its children. It leaves alone one that it has returned.
+func WeighRows(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	switch e := e.(type) {
+	case *expression.InTuple, *expression.HashInTuple:
+	case *expression.NullSafeEquals:
+		return mendComparison(ctx, e)
+	case expression.Comparer:
+		if types.IsTuple(e.Left().Type(ctx)) {
+			return mendComparison(ctx, e)
+		}
+	}
+	return e, transform.SameTree, nil
+}
 
 // mendComparison is for <=> and for rows, where the engine heeds a collation only if both sides have the same type.
 func mendComparison(ctx *sql.Context, comparison expression.Comparer) (sql.Expression, transform.TreeIdentity, error) {
@@ -37,7 +55,7 @@ func byWeights(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expressio
 			!scalar.IsLenient(left.Type(ctx)) && !scalar.IsLenient(right.Type(ctx)) {
 			return left, right, transform.SameTree
 		}
-		collation, _ := Resolve(ctx, left, right)
+		collation, _ := scalar.Resolve(ctx, left, right)
 		return &Weights{left, collation}, &Weights{right, collation}, transform.NewTree
 	})
 }

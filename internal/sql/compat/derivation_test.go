@@ -1,0 +1,168 @@
+package compat_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+// The wanted values of this file are those of MySQL 9.6.
+
+const lenientConnection = "SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"
+
+var mixedTexts = []string{
+	"CREATE TABLE t (id INT PRIMARY KEY, ci VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, bn VARCHAR(9), " +
+		"gen VARCHAR(9) COLLATE utf8mb4_general_ci, l1 VARCHAR(9) CHARACTER SET latin1, m3 VARCHAR(9) CHARACTER SET utf8mb3, " +
+		"en ENUM('Red') COLLATE utf8mb4_0900_ai_ci, j JSON, KEY (ci), KEY (bn))",
+	`INSERT INTO t VALUES (1, 'Red', 'red', 'RED', 'rEd', 'reD', 'Red', '{"k": "red "}')`,
+	"SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci", "SET @v = 'red'",
+}
+
+func TestEveryTextHasMySQLsCollationAndCoercibility(t *testing.T) {
+	const own, ci, bin, ofDocument = "utf8mb4_unicode_ci", "utf8mb4_0900_ai_ci", "utf8mb4_0900_bin", "utf8mb4_bin"
+	var cases []compattest.Case
+	for want, texts := range map[string][]string{
+		own + ",4": {
+			"'a'", "COALESCE(NULL, 'a')", "CONCAT(id)", "IFNULL(id, 'a')", "HEX(ci)", "DAYNAME('2024-03-01')", "FORMAT(1, 2)",
+			"REPLACE('a', bn, bn)", "(SELECT MAX('a') FROM t)", "CONCAT(CONCAT(ci, gen), 'a')", "IF(ci = bn, 'a', 'b')",
+			"(SELECT 'a' UNION SELECT 1 LIMIT 1)", "ST_AsText(POINT(1, 1))", "FIRST_VALUE('a') OVER ()",
+		},
+		own + ",2": {"@v", "CAST(ci AS CHAR)", "MAX('a')", "GROUP_CONCAT(id)", "CONCAT(l1, @v)"},
+		ci + ",2": {
+			"LOWER(en)", "CASE WHEN id THEN en END", "CONCAT(ci, l1, m3)", "NULLIF(ci, bn)", "CONVERT(bn USING utf8mb4)",
+			"CONCAT(ci, x'41')", "(SELECT ci)", "COALESCE(j->>'$.k', ci)",
+		},
+		bin + ",2":             {"CONCAT(ci, gen, bn)", "ELT(1, ci, bn)", "LAG(ci, 1, bn) OVER ()", "GROUP_CONCAT(ci, bn)"},
+		ofDocument + ",4":      {"j->>'$.k'", "IFNULL(j->>'$.k', 'a')", "UPPER(JSON_TYPE(j))"},
+		ofDocument + ",2":      {"CONCAT(ci, j)"},
+		ofDocument + ",7":      {"CONCAT(ci, gen)"},
+		ofDocument + ",0":      {"CONCAT(ci, 'a' COLLATE utf8mb4_bin)", "en COLLATE utf8mb4_bin"},
+		"utf8mb3_general_ci,2": {"CONCAT(l1, m3)"},
+		"utf8mb3_general_ci,3": {"DATABASE()", "@@sql_mode"},
+	} {
+		for _, text := range texts {
+			cases = append(cases, asked("SELECT COLLATION(x), COERCIBILITY(x) FROM (SELECT "+text+" AS x FROM t) d", want))
+		}
+	}
+	compattest.Run(t, mixedTexts, cases...)
+}
+
+// Each pair is equal or not by its collation alone, whichever way it is compared.
+func TestEveryOperatorGoesByTheOneRule(t *testing.T) {
+	forms := []string{
+		"SELECT %s = %s FROM t", "SELECT %s <=> %s FROM t", "SELECT %[1]s IN (%[2]s, %[2]s) FROM t", "SELECT %s LIKE %s FROM t",
+		"SELECT %[1]s BETWEEN %[2]s AND %[2]s FROM t", "SELECT STRCMP(%s, %s) = 0 FROM t", "SELECT NULLIF(%s, %s) IS NULL FROM t",
+		"SELECT CASE %s WHEN %s THEN 1 ELSE 0 END FROM t", "SELECT (%s, 1) = (SELECT %s, 1) FROM t",
+		"SELECT COUNT(*) FROM t WHERE %s = %s", "SELECT COUNT(*) FROM t WHERE %s IN (SELECT %s FROM t)",
+		"SELECT COUNT(*) FROM (SELECT %s AS x FROM t) a JOIN (SELECT %s AS y FROM t) b ON x = y",
+		"SELECT COUNT(*) = 1 FROM (SELECT %s FROM t UNION SELECT %s FROM t) u",
+	}
+	var cases []compattest.Case
+	for _, pair := range [][3]string{
+		{"ci", "bn", "0"}, {"l1", "ci", "1"}, {"l1", "bn", "0"}, {"m3", "@v", "1"}, {"en", "bn", "0"}, {"en", "'RED'", "1"},
+		{"bn", "'RED' COLLATE utf8mb4_0900_ai_ci", "1"}, {"en", "'RED' COLLATE utf8mb4_bin", "0"}, {"l1", "CAST(bn AS CHAR)", "1"},
+		{"COALESCE(NULL, 'RED')", "'red'", "1"}, {"IFNULL(TRIM(j->>'$.k'), '')", "'RED'", "0"}, {"TRIM(j->>'$.k')", "ci", "1"},
+		{"CASE WHEN id THEN en END", "'RED'", "1"}, {"@v", "'RED'", "1"},
+	} {
+		for _, form := range forms {
+			cases = append(cases, asked(fmt.Sprintf(form, pair[0], pair[1]), pair[2]))
+		}
+	}
+	compattest.Run(t, mixedTexts, cases...)
+}
+
+func TestAnIllegalMixOfCollationsIsRefused(t *testing.T) {
+	compattest.Run(t, mixedTexts,
+		asked("SELECT ci = gen FROM t", "error 1267"), asked("DELETE FROM t WHERE ci = @v", "error 1267"),
+		asked("UPDATE t SET id = 2 WHERE CAST(bn AS CHAR) LIKE gen", "error 1267"),
+		asked("SELECT ci IN (gen, bn) FROM t", "error 1270"),
+		asked("SELECT ci FROM t UNION ALL SELECT gen FROM t", "error 1271"),
+		asked("SELECT ci COLLATE utf8mb4_bin = gen COLLATE utf8mb4_general_ci FROM t", "error 1267"),
+		asked("SELECT ci = l1 COLLATE latin1_bin FROM t", "error 1267"),
+		asked("SELECT ci IN (gen, 'red' COLLATE utf8mb4_general_ci) FROM t", "1"),
+		asked("SELECT CONCAT(ci, gen) FROM t ORDER BY 1", "RedRED"), asked("SELECT FIELD(ci, gen), LOCATE(ci, gen) FROM t", "1,1"),
+	)
+}
+
+// MySQL refuses this mix, which would be that of every default connection.
+func TestADocumentsTextIsComparedWithOneOfTheDefaultCollation(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	assert.Equal(t, "1,0,0", conn.Ask(`SELECT x = 'a', x = 'A', x = 'a ' FROM (SELECT JSON_UNQUOTE('"a"') AS x) d`))
+}
+
+func TestFindInSetHeedsTrailingSpaces(t *testing.T) {
+	compattest.Run(t, mixedTexts, asked("SELECT FIND_IN_SET('red ', CONCAT(gen, ',a')), FIND_IN_SET(gen, 'red ,red') FROM t", "0,2"))
+}
+
+func TestWritesGoByTheOneRule(t *testing.T) {
+	const read = "SELECT id, bn FROM t"
+	compattest.Run(t, mixedTexts,
+		afterWrite("UPDATE t SET bn = IF(l1 = @v, 'same', 'other')", read, "1,same"),
+		afterWrite("DELETE FROM t WHERE j->>'$.k' = 'red'", read, ""),
+		afterWrite("INSERT INTO t (id, bn) VALUES (2, COALESCE(NULL, 'a') = 'A')", read+" WHERE id = 2", "2,1"),
+		afterWrite("INSERT INTO t (id, bn) VALUES (1, '') ON DUPLICATE KEY UPDATE bn = IFNULL(ci, '') = 'RED'", read, "1,1"),
+	)
+}
+
+func TestAComparisonKeepsItsNameAmongResults(t *testing.T) {
+	compattest.Run(t, mixedTexts,
+		asked("SELECT `strcmp(ci,bn)`, `concat(ci,bn)` FROM (SELECT strcmp(ci,bn), concat(ci,bn) FROM t) d", "-1,Redred"),
+		asked("SELECT strcmp(ci,bn), SUM(ci = bn) FROM t GROUP BY strcmp(ci,bn) HAVING SUM(ci = bn) = 0", "-1,0"))
+}
+
+func TestAnIndexServesTheCollationThatWins(t *testing.T) {
+	setup := []string{
+		"CREATE TABLE t (id INT PRIMARY KEY, ci VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, bn VARCHAR(9), j JSON, KEY (ci), KEY (bn))",
+		"CREATE INDEX lowered ON t ((LOWER(ci)))", "CREATE INDEX digest ON t ((MD5(bn)))", "CREATE INDEX member ON t ((j->>'$.k'))",
+		"CREATE INDEX lowered_member ON t ((LOWER(j->>'$.k')))",
+		`INSERT INTO t VALUES (1, 'Red', 'red', '{"k": "red"}'), (2, 'red', 'RED', '{"k": "red "}'), (3, 'a', 'a', '{"k": "Red"}')`,
+		lenientConnection, "SET @v = 'red'",
+	}
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, setup...)
+	searched := [][2]string{
+		{"ci = 'RED'", "1; 2"}, {"bn IN ('red', 'A')", "1"}, {"bn LIKE 'r%'", "1"}, {"bn = @v", "1"}, {"bn = CAST('red' AS CHAR)", "1"},
+		{"ci = 'RED' COLLATE utf8mb4_0900_ai_ci", "1; 2"}, {"LOWER(ci) = 'RED'", "1; 2"}, {"j->>'$.k' = 'red'", "1; 2"},
+		{"j->>'$.k' IN ('Red ', 'x')", "3"}, {"j->>'$.k' = 'Red' OR 'x' = j->>'$.k'", "3"}, {"LOWER(j->>'$.k') = 'red'", "1; 2; 3"},
+		{"MD5(bn) = UPPER(MD5('red'))", "1"},
+	}
+	for _, c := range append(slices.Clone(searched),
+		[2]string{"bn = 'red' COLLATE utf8mb4_0900_ai_ci", "1; 2"}, [2]string{"ci IN ('red' COLLATE utf8mb4_bin, 'x')", "2"},
+		[2]string{"LOWER(ci) = 'RED' COLLATE utf8mb4_bin", ""}, [2]string{"MD5(bn) LIKE 'BDA9%'", "1"},
+		[2]string{"j->>'$.k' = @v", "1; 2; 3"},
+	) {
+		query := "SELECT id FROM t WHERE " + c[0]
+		assert.Equal(t, c[1], conn.Ask(query+" ORDER BY id + 0"), c[0])
+		assert.Equal(t, slices.Contains(searched, c), strings.Contains(conn.Ask("EXPLAIN PLAN "+query), "IndexedTableAccess"), c[0])
+	}
+}
+
+func TestADefinitionThatAQueryWouldComputeOtherwiseIsRefused(t *testing.T) {
+	refused := func(statement, words string) compattest.Case {
+		return compattest.Case{Query: statement, Want: "error: " + words, Refused: true}
+	}
+	compattest.Run(t, append([]string{
+		"CREATE TABLE tr (name VARCHAR(9)) COLLATE utf8mb4_turkish_ci",
+		"CREATE TABLE other (name VARCHAR(9), capitals VARCHAR(9) AS (UPPER(name)) STORED)",
+	}, mixedTexts...),
+		refused("CREATE TABLE u (a VARCHAR(9), b VARCHAR(9) AS (UPPER(a))) COLLATE utf8mb4_turkish_ci", "_turkish_ci"),
+		refused("ALTER TABLE tr ADD small VARCHAR(9) DEFAULT (LCASE(IFNULL(name, '')))", "_turkish_ci"),
+		refused("ALTER TABLE tr ADD CHECK (name = UPPER(name))", "_turkish_ci"),
+		refused("CREATE INDEX small ON tr ((LOWER(name)))", "_turkish_ci"),
+		refused("ALTER TABLE other MODIFY name VARCHAR(9) COLLATE utf8mb4_turkish_ci", "_turkish_ci"),
+		refused("ALTER TABLE other CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_turkish_ci", "_turkish_ci"),
+		refused("ALTER TABLE t ADD same INT AS (ci = CAST(gen AS CHAR))", "say which with COLLATE"),
+		refused("ALTER TABLE t ADD same INT AS (FIELD('RED', ci))", "say which with COLLATE"),
+		refused("ALTER TABLE t ADD same INT AS (CASE ci WHEN 'RED' THEN 1 WHEN bn THEN 2 END)", "say which with COLLATE"),
+		asked("ALTER TABLE t ADD CHECK (ci = gen)", "error 1267"),
+		afterWrite("ALTER TABLE t ADD same INT AS (IFNULL(ci, '') IN ('RED', 'x') AND en = 'red' AND j->>'$.k' <> 'x' AND ci <> bn)",
+			"SELECT same FROM t", "1"),
+		afterWrite("ALTER TABLE t ADD same INT AS (STRCMP(IF(id, ci, 'x'), 'RED') + LOCATE('ED', IFNULL(ci, ''))) STORED",
+			"SELECT same FROM t", "2"),
+	)
+}

@@ -1,0 +1,199 @@
+package derive
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+)
+
+// facts are what the pass has derived of an expression or a column.
+type facts struct {
+	// typ has the collation of the claim, which the expression's own type may not have until it is pinned.
+	typ sql.Type
+	claim
+	// aggregated marks the result of an aggregate.
+	aggregated bool
+}
+
+func (f facts) isText() bool { return f.typ != nil && types.IsTextOnly(f.typ) }
+
+// under gives the facts another claim. Bytes keep their collation, and so does a text beside them.
+func (f facts) under(other claim) facts {
+	if f.typ == nil || !types.IsText(f.typ) {
+		return f
+	}
+	if f.coercibility = other.coercibility; types.IsTextOnly(f.typ) && other.collation != sql.Collation_binary {
+		f.typ, f.collation = scalar.WithCollation(f.typ, other.collation), other.collation
+	}
+	return f
+}
+
+// operand is an expression whose parts have been derived.
+type operand struct {
+	sql.Expression
+	facts
+	// written is the expression as it was before the pass.
+	written sql.Expression
+	// row has the values of a row, or the results of a subquery.
+	row []operand
+	// changed is set once the expression is another than the plan has.
+	changed bool
+}
+
+func (o *operand) replace(e sql.Expression) { o.Expression, o.changed = e, true }
+
+func isChanged(o operand) bool { return o.changed }
+
+func expressionsOf(operands []operand) []sql.Expression {
+	exprs := make([]sql.Expression, len(operands))
+	for i, o := range operands {
+		exprs[i] = o.Expression
+	}
+	return exprs
+}
+
+func pointersTo(operands []operand) []*operand {
+	pointers := make([]*operand, len(operands))
+	for i := range operands {
+		pointers[i] = &operands[i]
+	}
+	return pointers
+}
+
+// label makes a text show the collation that was derived for it. A system variable, which the engine must find as it is
+// in a SET, waits for an operation to pin it.
+func (o *operand) label(ctx *sql.Context) {
+	switch o.Expression.(type) {
+	case *plan.Subquery, *expression.SetField, *expression.SystemVar, sql.WindowAdaptableExpression, sql.Aggregation:
+	default:
+		if o.isText() {
+			o.pin(ctx, o.claim, false)
+		}
+	}
+}
+
+func (o *operand) showsOtherCharset(ctx *sql.Context) bool {
+	return o.isText() && scalar.TextCollation(o.Type(ctx)).CharacterSet() != o.collation.CharacterSet()
+}
+
+// pin makes a text of a collation of the operand. One that has it already stays bare, so that its index still serves.
+// compared says that a comparison reads it.
+func (o *operand) pin(ctx *sql.Context, to claim, compared bool) {
+	if shows(ctx, o.Expression, to.collation) {
+		o.facts = o.under(claim{to.collation, o.coercibility})
+		return
+	}
+	o.replace(pinnedTo(ctx, o.Expression, to, compared && (to.collation != o.collation || !o.isText())))
+	o.typ, o.collation = o.Type(ctx), to.collation
+}
+
+// show makes a text report its coercibility too.
+func (o *operand) show() {
+	if o.isText() && !plantree.IsOfType[*pinned](o.Expression) {
+		o.replace(&pinned{expression.UnaryExpressionStub{Child: o.Expression}, o.typ, o.coercibility, false})
+	}
+}
+
+// shows reports whether both of the engine's ways to ask for a collation give this one.
+func shows(ctx *sql.Context, e sql.Expression, collation sql.CollationID) bool {
+	if typ := e.Type(ctx); !scalar.HasCollation(typ) || scalar.TextCollation(typ) != collation {
+		return false
+	}
+	reported, _ := scalar.CoercibilityOf(ctx, e)
+	return reported == collation || coerce.IsMember(e.Type(ctx))
+}
+
+// pinnedTo keeps a literal a literal, of which the planner makes ranges and hashed lists.
+func pinnedTo(ctx *sql.Context, e sql.Expression, to claim, hides bool) sql.Expression {
+	typ := scalar.WithCollation(e.Type(ctx), to.collation)
+	switch e := e.(type) {
+	case *expression.Literal:
+		switch value := e.Value().(type) {
+		case string:
+			return expression.NewLiteral(value, typ)
+		case []byte:
+			return expression.NewLiteral(string(value), typ)
+		}
+	case plantree.Tagged:
+		return plantree.Tagged{Expression: pinnedTo(ctx, e.Expression, to, hides), Tag: e.Tag}
+	}
+	return &pinned{expression.UnaryExpressionStub{Child: e}, typ, to.coercibility, hides}
+}
+
+// spellsText reports whether an operand of bytes is a literal that means the same text in the collation's character set.
+func (o *operand) spellsText(collation sql.CollationID) bool {
+	literal, ok := o.Expression.(*expression.Literal)
+	if !ok {
+		return false
+	}
+	data, _ := literal.Value().([]byte)
+	if text, ok := literal.Value().(string); ok {
+		data = []byte(text)
+	}
+	return utf8.Valid(data) && (collation.CharacterSet() == sql.CharacterSet_utf8mb4 || utf8.RuneCount(data) == len(data))
+}
+
+// reassemble puts the values of a row, which may have been pinned, back in their place.
+func (o *operand) reassemble(ctx *sql.Context) {
+	if !slices.ContainsFunc(o.row, isChanged) {
+		return
+	}
+	values := expressionsOf(o.row)
+	for i := range o.row {
+		o.row[i].changed = false
+	}
+	query, ok := o.Expression.(*plan.Subquery)
+	if !ok {
+		o.replace(expression.Tuple(values))
+		return
+	}
+	for i, column := range query.Query.Schema(ctx) {
+		values[i] = expression.NewAlias(ctx, column.Name, values[i])
+	}
+	o.replace(query.WithQuery(plan.NewProject(ctx, values, query.Query)))
+}
+
+// pinned is a value as a text of a settled collation. A later run of the pass takes it as it is.
+type pinned struct {
+	expression.UnaryExpressionStub
+	typ          sql.Type
+	coercibility coercibility
+	// hides marks one that is compared in another order than an index on it has. The planner finds an index by how an
+	// operand prints. Any other prints as its value does, since the engine also finds results by that.
+	hides bool
+}
+
+func (p *pinned) String() string {
+	if p.hides {
+		return p.Child.String() + " COLLATE " + scalar.TextCollation(p.typ).Name()
+	}
+	return p.Child.String()
+}
+
+func (p *pinned) Type(*sql.Context) sql.Type { return p.typ }
+
+func (p *pinned) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
+	return scalar.TextCollation(p.typ), byte(p.coercibility)
+}
+
+func (p *pinned) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	changed := *p
+	changed.Child = children[0]
+	return &changed, nil
+}
+
+func (p *pinned) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := p.Child.Eval(ctx, row)
+	if _, isText := value.(string); isText || value == nil || err != nil || scalar.IsText(ctx, p.Child) {
+		return value, err
+	}
+	return coerce.Text(ctx, value, p.Child.Type(ctx))
+}

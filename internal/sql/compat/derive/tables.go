@@ -1,0 +1,162 @@
+package derive
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+)
+
+// derivedTable is for a view or a WITH too. Its columns keep their coercibility, but for that of an aggregate, which MySQL
+// stores as it would in a table.
+func (p *pass) derivedTable(table *plan.SubqueryAlias) (relation, error) {
+	literals, inView := p.literals, p.inView
+	if _, madeUnder, isView := UnmarkView(table.TextDefinition); isView {
+		p.literals, p.inView = madeUnder, true
+	}
+	r, err := p.children(table, p.node)
+	p.literals, p.inView = literals, inView
+	if err != nil {
+		return r, err
+	}
+	r.results = slices.Clone(p.resultsOf(r))
+	for i := range r.results {
+		if known := &r.results[i]; known.aggregated && scalar.HasCollation(known.typ) {
+			known.coercibility, known.aggregated = implicit, false
+		}
+	}
+	p.noted(r)
+	// The engine puts these references in a condition that it moves into the table.
+	mapping, changed := maps.Clone(table.ScopeMapping), false
+	for id, inner := range mapping {
+		known, derived := p.columns[id]
+		if field, ok := inner.(*expression.GetField); ok && derived && !known.typ.Equals(field.Type(p.ctx)) {
+			mapping[id], changed = plantree.WithType(field, known.typ, known.nullable), true
+		}
+	}
+	if changed {
+		r.Node, r.changed = r.Node.(*plan.SubqueryAlias).WithScopeMapping(mapping), true
+	}
+	return r, nil
+}
+
+// side derives one query of a set operation.
+func (p *pass) side(side sql.Node) (relation, error) {
+	if p.unifier.Query(p.ctx, side) == side {
+		r, err := p.node(side)
+		if err == nil {
+			r.results = p.resultsOf(r)
+		}
+		return r, err
+	}
+	return p.children(side, p.side)
+}
+
+func (p *pass) setOp(op *plan.SetOp) (relation, error) {
+	var sides [][]facts
+	r, err := p.children(op, func(side sql.Node) (relation, error) {
+		derived, err := p.side(side)
+		sides = append(sides, derived.results)
+		return derived, err
+	})
+	if err != nil {
+		return r, err
+	}
+	if err := p.unify(&r, sides); err != nil {
+		return r, err
+	}
+	_, err = p.expressions(&r, true)
+	return r, err
+}
+
+// recursion gives its columns the claims of its first query, as MySQL does.
+func (p *pass) recursion(cte *plan.RecursiveCte) (relation, error) {
+	var first []facts
+	r, err := p.children(cte, func(side sql.Node) (relation, error) {
+		derived, err := p.side(side)
+		if first == nil {
+			if first = derived.results; p.recursions == nil {
+				p.recursions = make(map[string][]facts)
+			}
+			p.recursions[cte.Name()] = first
+		}
+		return derived, err
+	})
+	if err != nil {
+		return r, err
+	}
+	return r, p.unify(&r, [][]facts{first})
+}
+
+// values takes the rows of VALUES for the sides of a UNION.
+func (p *pass) values(table *plan.ValueDerivedTable) (relation, error) {
+	r := relation{Node: table}
+	operands, err := p.expressions(&r, true)
+	if err != nil || !table.Resolved() {
+		return r, err
+	}
+	var rows [][]facts
+	for row := range slices.Chunk(operands, len(table.ExpressionTuples[0])) {
+		known := make([]facts, len(row))
+		for i := range row {
+			known[i] = row[i].facts
+		}
+		rows = append(rows, known)
+	}
+	if err := p.unify(&r, rows); err != nil {
+		return r, err
+	}
+	return p.noted(r), nil
+}
+
+// unify gives each column of a node the collation of its sides together.
+func (p *pass) unify(r *relation, sides [][]facts) error {
+	claims, collations := make([]claim, len(sides[0])), make([]sql.CollationID, len(sides[0]))
+	if slices.ContainsFunc(sides, func(side []facts) bool { return len(side) != len(claims) }) {
+		return sql.ErrColumnCountMismatch.New()
+	}
+	for i := range claims {
+		sources := make([]*operand, len(sides))
+		for n, side := range sides {
+			sources[n] = &operand{facts: side[i]}
+		}
+		common, err := p.settle(unionName, true, sources)
+		if err != nil {
+			return err
+		}
+		if common.coercibility == numeric || common.coercibility == ignorable {
+			common = claim{p.connection, coercible}
+		}
+		claims[i], collations[i] = common, common.collation
+	}
+	if err := r.take(p.unifier.Unify(p.ctx, r.Node, collations)); err != nil {
+		return err
+	}
+	r.results = make([]facts, len(claims))
+	for i, column := range r.Schema(p.ctx) {
+		r.results[i] = p.ofType(column.Type, implicit).under(claims[i])
+	}
+	return nil
+}
+
+// jsonTable gives the collation of literals to the columns that name none.
+func (p *pass) jsonTable(table *plan.JSONTable) (relation, error) {
+	r := relation{Node: table}
+	if _, err := p.expressions(&r, true); err != nil {
+		return r, err
+	}
+	for _, column := range table.Schema(p.ctx) {
+		known := p.ofType(column.Type, implicit)
+		if types.IsTextOnly(column.Type) && known.collation == sql.Collation_Unspecified {
+			known = known.under(claim{p.literals, implicit})
+		}
+		r.results = append(r.results, known)
+	}
+	return p.noted(r), nil
+}
