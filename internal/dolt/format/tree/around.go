@@ -65,11 +65,7 @@ func (a *ReadAround) noteWait(root, parent *Node) *Node {
 
 // readAll reads the nodes under an inner node, in a dry run. It leaves the leaves out of the cache.
 func (s Source) readAll(ctx context.Context, n *Node) error {
-	children := make([]subtree, n.count)
-	for i := range children {
-		children[i] = subtree{n, i}
-	}
-	_, err := chunk.Prefetch(ctx, s.Chunks, children, func(ctx context.Context, at subtree) error {
+	_, err := chunk.Prefetch(ctx, s.Chunks, childrenOf(n), func(ctx context.Context, at subtree) error {
 		if n.level == 1 {
 			_, err := s.Chunks.Get(ctx, at.addr())
 			return err
@@ -81,4 +77,12 @@ func (s Source) readAll(ctx context.Context, n *Node) error {
 		return s.readAll(ctx, child)
 	})
 	return err
+}
+
+func childrenOf(n *Node) []subtree {
+	children := make([]subtree, n.count)
+	for i := range children {
+		children[i] = subtree{n, i}
+	}
+	return children
 }

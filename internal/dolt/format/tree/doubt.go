@@ -87,7 +87,7 @@ func (t Tree) check(ctx context.Context, n *Node) (*verdict, error) {
 	if err != nil || own.checked {
 		return own, err
 	}
-	if err := t.Source.prefetchLeaves(ctx, n); err != nil {
+	if err := t.Source.prefetchUnchecked(ctx, n); err != nil {
 		return nil, err
 	}
 	v := *own
@@ -115,11 +115,22 @@ func (t Tree) check(ctx context.Context, n *Node) (*verdict, error) {
 	return &v, nil
 }
 
-// prefetchLeaves sends for all children of a node at once, if they are leaves that may be on another node.
-func (s Source) prefetchLeaves(ctx context.Context, n *Node) (err error) {
-	if remote := chunk.Cold(s.Chunks); remote != nil && n.level == 1 {
-		_, err = chunk.Prefetch(ctx, remote, []*Node{n}, s.readAll)
+// prefetchUnchecked sends for the leaves under a node of one of the two levels above them, if they may be on another node.
+// It passes over the children that have been checked, whose leaves a check does not read again.
+func (s Source) prefetchUnchecked(ctx context.Context, n *Node) error {
+	remote := chunk.Cold(s.Chunks)
+	if remote == nil || n.level == 0 || n.level > 2 {
+		return nil
 	}
+	_, err := chunk.Prefetch(ctx, remote, childrenOf(n), func(ctx context.Context, at subtree) error {
+		child, err := s.child(ctx, n, at.index)
+		if err != nil {
+			return err
+		} else if known := child.verdict.Load(); child.level == 0 || known != nil && known.checked {
+			return nil
+		}
+		return s.readAll(ctx, child)
+	})
 	return err
 }
 

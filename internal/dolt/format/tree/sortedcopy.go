@@ -196,7 +196,7 @@ func (c *sortedCopy) gather(
 		return ErrNoRoomSort
 	}
 	if known[addr] != n {
-		err = source.prefetchLeaves(ctx, n)
+		err = source.prefetchUnchecked(ctx, n)
 	}
 	for i := 0; i < n.count && n.level > 0 && err == nil; i++ {
 		addr := chunk.Addr(n.values.at(i))
