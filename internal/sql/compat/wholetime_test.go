@@ -50,7 +50,8 @@ func TestTimeWithSomeDigits(t *testing.T) {
 		asked("SELECT a.id FROM t a JOIN t b ON a.lap = b.whole", "3"),
 		asked("SELECT id, lap IN (whole, exact), lap BETWEEN whole AND '0:00', lap <=> whole, CASE lap WHEN whole THEN 1 END "+
 			"FROM t ORDER BY id", "1,1,0,0,NULL; 2,NULL,0,0,NULL; 3,1,1,1,1"),
-		asked("SELECT COALESCE(whole, lap) = lap, NULLIF(lap, whole) FROM t WHERE id > 1 ORDER BY id", "1,00:00:09.990; 1,NULL"),
+		asked("SELECT COALESCE(whole, lap), NULLIF(lap, whole) FROM t WHERE id > 1 ORDER BY id",
+			"00:00:09.990,00:00:09.990; -01:00:00.000,NULL"),
 		asked("SELECT MAX(lap), SUM(lap) FROM t", "00:01:02.346,-9887.664"),
 		asked("SELECT COUNT(*) FROM (SELECT lap FROM t UNION SELECT whole FROM t UNION SELECT exact FROM t) u", "4"),
 		asked("SELECT id FROM t WHERE lap > TIME '00:00:09.9901' OR lap = TIME '-01:00:00' ORDER BY id", "1; 3"),

@@ -28,7 +28,7 @@ func CommonType(a, b sql.Type) sql.Type {
 	case both(func(typ sql.Type) bool { return types.IsNumber(typ) || types.IsYear(typ) || types.IsBit(typ) }):
 		return commonNumber(a, b)
 	case both(coerce.IsTimespan):
-		return types.Time
+		return coerce.TimeOf(max(digitsOfMoment(a), digitsOfMoment(b)))
 	case both(IsMoment):
 		return DatetimeType(max(digitsOfMoment(a), digitsOfMoment(b)))
 	case both(types.IsGeometry):
