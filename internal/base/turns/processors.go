@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +18,16 @@ func idleProcessors() int {
 	}
 	metrics.Read(samples)
 	return runtime.GOMAXPROCS(0) - int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) //nolint:gosec // few
+}
+
+// nextLook is when hasBacklog may ask the runtime again, which takes the scheduler's lock.
+var nextLook atomic.Int64
+
+// hasBacklog reports whether more goroutines wait to run than there are processors. Most calls do not look.
+func hasBacklog() bool {
+	due, at := nextLook.Load(), int64(now())
+	return at >= due && nextLook.CompareAndSwap(due, at+int64(pollInterval)) &&
+		idleProcessors() < -runtime.GOMAXPROCS(0)
 }
 
 // bell is an eventfd that the runtime's poller watches. The zero bell is that of a process that could open none.

@@ -16,13 +16,24 @@ const longPerProcessor = 128
 // that ran on another, and went to sleep.
 var waiting = queue{lanes: map[laneKey]*lane{}, bells: []bell{openBell(), openBell()}}
 
+// cost is how much of a processor a waiter is expected to take.
+type cost int
+
+// Most tasks end, or block, early in their first turn.
+const firstTurn, wholeTurn cost = 1, 3
+
+type waiter struct {
+	turn chan struct{}
+	cost cost
+}
+
 type laneKey struct {
 	user string
 	kind Kind
 	long bool
 }
 
-// lane has a channel for each goroutine that waits, the first to come at the front.
+// lane has a waiter for each goroutine, the first to come at the front.
 type lane struct {
 	key     laneKey
 	waiters list.List
@@ -45,9 +56,9 @@ type queue struct {
 }
 
 // await returns when the caller's turn has come, or ctx has ended.
-func (q *queue) await(ctx context.Context, key laneKey) {
+func (q *queue) await(ctx context.Context, key laneKey, expected cost) {
 	turn := make(chan struct{})
-	l, waiter := q.add(key, turn)
+	l, place := q.add(key, waiter{turn, expected})
 	select {
 	case <-turn:
 	case <-ctx.Done():
@@ -56,12 +67,12 @@ func (q *queue) await(ctx context.Context, key laneKey) {
 		select {
 		case <-turn:
 		default:
-			q.remove(l, waiter)
+			q.remove(l, place)
 		}
 	}
 }
 
-func (q *queue) add(key laneKey, turn chan struct{}) (*lane, *list.Element) {
+func (q *queue) add(key laneKey, w waiter) (*lane, *list.Element) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lanes[key]
@@ -74,12 +85,12 @@ func (q *queue) add(key laneKey, turn chan struct{}) (*lane, *list.Element) {
 		q.bells = q.bells[:last]
 	}
 	q.length.Add(1)
-	return l, l.waiters.PushBack(turn)
+	return l, l.waiters.PushBack(w)
 }
 
-func (q *queue) remove(l *lane, waiter *list.Element) {
+func (q *queue) remove(l *lane, place *list.Element) {
 	q.length.Add(-1)
-	if l.waiters.Remove(waiter); l.waiters.Len() == 0 {
+	if l.waiters.Remove(place); l.waiters.Len() == 0 {
 		q.order.Remove(l.place)
 		delete(q.lanes, l.key)
 	}
@@ -103,15 +114,17 @@ const (
 	mostOwed   = 8
 )
 
-// release lets up to count waiters go on, and reports whether any are left. If not, it takes the bell back.
+// release gives out so many whole turns, and reports whether any are left. If not, it takes the bell back.
 func (q *queue) release(count int, b bell) (more bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for ; count > 0 && q.order.Len() > 0; count-- {
+	for left := cost(count) * wholeTurn; left > 0 && q.order.Len() > 0; {
 		l := q.order.Front().Value.(*lane)
 		q.order.MoveToBack(l.place)
 		first := l.waiters.Front()
-		close(first.Value.(chan struct{}))
+		w := first.Value.(waiter)
+		close(w.turn)
+		left -= w.cost
 		q.remove(l, first)
 	}
 	if more = q.order.Len() > 0; !more {

@@ -89,7 +89,10 @@ func Step(ctx context.Context) error {
 		if long && worked-length < longAfter && t.Shed != nil && waiting.isFullFor(t.lane(long)) {
 			t.Shed()
 		}
-		t.await(ctx, long)
+		if waiting.length.Load() > 0 || idleProcessors() <= 0 {
+			waiting.await(ctx, t.lane(long), wholeTurn)
+		}
+		t.beginTurn()
 	}
 	return ctx.Err()
 }
@@ -102,27 +105,19 @@ func SmallStep(ctx context.Context) error {
 	return Step(ctx)
 }
 
-// Join comes before work that is short by itself, but of which there may be any amount. While others wait for their
-// turns, so does it.
+// Join comes before work that may be short, but of which there may be any amount, such as a statement that is planned.
+// It waits for a turn if others do, or if goroutines are piling up. It returns ctx.Err().
 func Join(ctx context.Context) error {
-	if waiting.length.Load() == 0 {
-		return Step(ctx)
-	}
-	return Await(ctx)
-}
-
-// Await is Join for work of which one event may wake thousands at once, when the queue is still empty.
-func Await(ctx context.Context) error {
 	if t, found := ctx.Value(taskKey{}).(*Task); found {
-		t.await(ctx, false)
+		if waiting.length.Load() > 0 || hasBacklog() {
+			waiting.await(ctx, t.lane(false), firstTurn)
+		}
+		t.beginTurn()
 	}
 	return ctx.Err()
 }
 
-func (t *Task) await(ctx context.Context, long bool) {
-	if waiting.length.Load() > 0 || idleProcessors() <= 0 {
-		waiting.await(ctx, t.lane(long))
-	}
+func (t *Task) beginTurn() {
 	// Turns of one length would stay in step, and end on all processors at once.
 	length := quantum()
 	t.ends.Store(int64(now() + length/2 + rand.N(length))) //nolint:gosec // no secret

@@ -80,7 +80,7 @@ func TestATaskThatBlocksKeepsNoOtherFromItsTurn(t *testing.T) {
 		left.Add(1)
 		c.running.Go(func() {
 			defer left.Done()
-			assert.NoError(t, turns.Await(turns.With(t.Context(), new(turns.Task))))
+			assert.NoError(t, turns.Join(turns.With(t.Context(), new(turns.Task))))
 			arrived.Done()
 			arrived.Wait()
 		})

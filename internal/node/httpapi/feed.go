@@ -35,7 +35,7 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 	defer timeout.Stop()
 	ctx := turns.With(r.Context(), &turns.Task{User: RightsOf(r.Context()).Name, Kind: turns.Feed})
 	for {
-		_ = turns.Await(ctx) // a request whose client has gone ends below
+		_ = turns.Join(ctx) // a request whose client has gone ends below
 		changed := s.opts.Node.Changed()
 		need := repo.Need{History: q.Rows, HistoryAfter: q.After}
 		page, err := s.readPage(ctx, q, need, fromOldest)
