@@ -1,6 +1,13 @@
 package engine
 
-import "github.com/dolthub/go-mysql-server/sql"
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/vcs"
+)
 
 // maxRuns bounds how often one statement is run. From the second run on it holds the turn, and so clashes again only
 // with writers that take none, such as a push, or if the turn was lost in an election.
@@ -25,4 +32,23 @@ func (s executor) forgetRun() {
 	info.LastInsertUUID.Store(before.insertUUID)
 	s.current.failure, s.current.views, s.current.viewCycles = nil, 0, nil
 	s.ClearWarnings()
+}
+
+// alteration is nil unless the statement is an ALTER TABLE, which outside LOCK TABLES is all of its transaction.
+func (s executor) alteration() *vcs.Alteration {
+	alter, isAlter := s.current.meant.AST.(*sqlparser.AlterTable)
+	if !isAlter || s.locks != nil {
+		return nil
+	}
+	return &vcs.Alteration{Table: alter.Table.Name.String(), Run: func(ctx *sql.Context) error {
+		warnings := s.Warnings() // the newest first
+		defer func() {
+			s.forgetRun()
+			for _, warning := range slices.Backward(warnings) {
+				s.BaseSession.Warn(warning)
+			}
+		}()
+		_, _, err := s.execute(ctx, s.current.meant, nil, nil)
+		return err
+	}}
 }

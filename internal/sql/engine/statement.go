@@ -321,7 +321,8 @@ func (s *Session) commitIfDue(ctx *sql.Context) error {
 		s.tx.Finish()
 		return nil
 	}
-	_, err := s.tx.Commit(ctx, vcs.CommitOptions{Meta: s.client.meta(vcs.DefaultMessage)})
+	_, err := s.tx.Commit(ctx,
+		vcs.CommitOptions{Meta: s.client.meta(vcs.DefaultMessage), Alteration: executor{s}.alteration()})
 	return err
 }
 

@@ -24,6 +24,8 @@ type CommitOptions struct {
 	Amend bool
 	// Adopt makes the changes of unnamed commits at the branch's head those of this commit too.
 	Adopt Adopting
+	// Alteration may be nil.
+	Alteration *Alteration
 }
 
 // Outcome is the end of a commit or a merge.
@@ -73,7 +75,7 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 	if d.amend {
 		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))
 	}
-	d.Adoption = adopted
+	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
 	if err := t.confirmEarly(ctx); err != nil {
 		return Outcome{}, err
 	}

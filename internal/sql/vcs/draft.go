@@ -39,7 +39,9 @@ type draft struct {
 
 	// A draft that amends its parent is landed by its own voter.
 	amend bool
-	stage *meteredStage
+	// alteration is nil unless the transaction is one ALTER TABLE.
+	alteration *alteration
+	stage      *meteredStage
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter
 	// rows may list the edits, to shorten a replay.
@@ -109,8 +111,7 @@ func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	if head.Root == d.Base {
 		return nil
 	}
-	writable := func() (chunk.ReadWriter, error) { return d.staged(), nil }
-	store := table.Store{Cache: r.tables, Chunks: d.chunks, Writable: writable, Files: r.newFiles()}
+	store := r.storeOf(d)
 	defer store.Files.Close()
 	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
 		return d.changedSince(err)
@@ -121,4 +122,10 @@ func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	}
 	d.Base, d.Root = head.Root, root
 	return nil
+}
+
+// storeOf is where a draft is moved to a later head. Its Files must be closed.
+func (r *Repo) storeOf(d *draft) table.Store {
+	writable := func() (chunk.ReadWriter, error) { return d.staged(), nil }
+	return table.Store{Cache: r.tables, Chunks: d.chunks, Writable: writable, Files: r.newFiles()}
 }

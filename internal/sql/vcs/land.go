@@ -29,7 +29,7 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
-		if errors.Is(err, errMustHold) {
+		if errors.Is(err, errMustHold) || d.mayOutlast(err) {
 			break
 		}
 		if !errors.Is(err, errOvertaken) {
@@ -117,7 +117,7 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	var made *commit.Commit
 	if d.amend {
 		made, err = t.repo.commitInPlaceOf(ctx, d, head)
-	} else if err = t.repo.replay(ctx, d, head.Commit); err == nil {
+	} else if err = t.repo.replayOrAlter(ctx, d, head.Commit); err == nil {
 		made, err = t.repo.commitOn(ctx, d, head.Commit)
 	}
 	if err != nil {
