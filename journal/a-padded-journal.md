@@ -42,6 +42,11 @@ journal is still all that lies before the end, or about 8 MiB, which the check f
 
 The lag, and the aim of a repeated `--follow`, were measured against the size too. They now use the lowest bound of the end that has been seen.
 
+## A check with real writes
+
+Dolt 2.3.0 writes at its own offset, so 150 MiB of zeros were added to its journal from outside. It then took 100 commits of up to 1.5 MB while another
+session created and deleted a branch 677 times. The replica had each of those changes once, with no gap.
+
 ## What else changed between 2.3.0 and 2.9.1
 
 | Part | Change | Here |

@@ -45,7 +45,8 @@ last saw the database's state there (`continuity.go`). Otherwise any delete, for
 
 The cost is availability. If a source both collects and deletes or forces during an outage or an election, an operator must run `--follow --yes`.
 Dolt collects by itself, so a long outage of a source with bots will often end so. `TestPausedPrimariesDoNotHoldUpDoltsCollection` met it at once: it
-froze the primaries with deletes unread, and collected. With a leader that stayed connected, 35 collections under a bot that deleted 314 branches paused nothing.
+froze the primaries with deletes unread, and collected. So did `TestStorm`, twice in 40 s of faults with a collection every 7 s, and it now has an operator who ends
+that one kind of pause. A standing connection from each voter would spare most elections, and was not built. With a leader that stayed connected, 35 collections under a bot that deleted 314 branches paused nothing.
 
 ## What cannot be told
 

@@ -12,7 +12,7 @@ server lists its chunk journal among its table files and serves ranges of it, an
 | The file is served as it lies, with no regard to what is synced | `remotesrv/http.go` | the last root of a read may be lost with the power |
 | Nothing is written between a root and the end of its sync | `nbs/journal_writer.go` | a root with a record after it is safe |
 | A commit holds the store's lock through its sync, a failed sync crashes the server, and a start syncs the journal | `nbs/store.go`, `sqle/database.go`, `nbs/journal_record.go` | any call that takes the lock waits for the sync |
-| A range past the end, an expired URL and a URL from before a restart all get 400 | `remotesrv/http.go`, `sealer.go` | a poll must ask for the size first, and a refusal says little |
+| A range past the end, an expired URL and a URL from before a restart all get 400 | `remotesrv/http.go`, `sealer.go` | a poll must ask for the size first, and a refusal says little. [Later Dolt pads the file](a-padded-journal.md) |
 | Every journal has the same name, and a new one begins with the present root | `nbs/journal.go` | a place is an offset and the 40 bytes before it |
 
 ## Proving the last root synced

@@ -11,16 +11,21 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/checker/workload"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
@@ -88,12 +93,38 @@ func (r *rig) mirror() *workload.Mirror {
 	dolt := dolttest.NewDolt(r.t).In("source")
 	dolt.Run("init")
 	source := dolt.ServeRemote()
-	output, err := r.relaychain("mirror",
-		"--node", r.Nodes()[0].HTTP, "--follow", "http://root@"+source.Remote+"/source", "source")
+	url := "http://root@" + source.Remote + "/source"
+	output, err := r.relaychain("mirror", "--node", r.Nodes()[0].HTTP, "--follow", url, "source")
 	require.NoError(r.t, err, output)
 	output, err = r.relaychain("wait", "--node", r.Nodes()[0].HTTP)
 	require.NoError(r.t, err, output)
+	ctx, stop := context.WithCancel(r.ctx)
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		r.vouchForSource(ctx, mirror.Request{Database: "source", Source: url, Follow: true, Yes: true})
+	})
+	r.t.Cleanup(func() { stop(); operator.Wait() })
 	return &workload.Mirror{Source: source.DB, Database: "source"}
+}
+
+// vouchForSource is an operator who knows that the source was not restored. It ends the one pause that faults of the
+// cluster must cause: that for a loss which Dolt collected while no leader was connected. Any other stays, and fails the test.
+func (r *rig) vouchForSource(ctx context.Context, consent mirror.Request) {
+	for turn := 0; parallel.Sleep(ctx, 200*time.Millisecond); turn++ {
+		voters := r.Nodes(status.Primary)
+		if len(voters) == 0 {
+			continue
+		}
+		client := voters[turn%len(voters)].Client
+		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
+		listed, _ := httpapi.Get[[]mirror.Status](asking, client, "/v1/mirrors/list") // a fault may have struck this voter
+		if len(listed) == 1 && listed[0].State == mirror.Paused &&
+			strings.Contains(listed[0].Error, "collected while the mirror was not connected") {
+			_, err := httpapi.Operate[mirror.Result](asking, client, "/v1/mirrors/copy", consent, func(httpapi.Progress) {})
+			r.t.Log("vouched for the mirror's source:", err)
+		}
+		cancel()
+	}
 }
 
 func storm(r *rig, opts workload.Options, withRareOperations bool) {
