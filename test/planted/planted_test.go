@@ -106,6 +106,10 @@ var bugs = []struct {
 	{"leave a near relay that makes progress", []edit{leavesHome}, "TestARegionIsBackSoonAfterABurst$", ""},
 	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
 	{"do both, so that a burst brings a region down", []edit{leavesHome, noCouriers}, "TestARegionIsBackSoon", ""},
+	{"keep every bundle with its entry", []edit{attached}, "TestABurstDelaysNoOtherBranch", ""},
+	{"unpack a shipment while its bases are fetched", []edit{
+		{"replication/transfer/backlog.go", "if waits {", "if false && waits {"},
+	}, "TestShipmentsThatFollowALostOne", ""},
 	{"trust a courier", []edit{
 		{"replication/follower/courier.go", "case !signedRecord(body).isSignedBy(p.Key):", "case false:"},
 	}, "TestAFaultyCourier", ""},
@@ -120,6 +124,7 @@ var (
 		"h.neededWithoutViews()"}
 	leavesHome  = edit{"replication/protocol/near.go", "if inUse && !f.isFar(u) &&", "if false && inUse && !f.isFar(u) &&"}
 	noCouriers  = edit{"replication/protocol/referral.go", "return f.config.Settings.Discover &&", "return false &&"}
+	attached    = edit{"replication/protocol/window.go", "if !w.open ||", "if true || !w.open ||"}
 	noPassingUp = edit{"replication/transfer/passup.go", "addresses[:min(len(addresses), 1)], hops < maxHops",
 		"nil, false"}
 )

@@ -199,6 +199,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.dialUpstreams()
 	f.transfer.SetSharing(f.opts.Discover)
 	f.transfer.SetSources(f.core.Sources())
+	courier, isCourier := f.core.Courier()
+	f.transfer.SetCourier(transfer.Courier{Address: courier, IsSelf: isCourier})
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
 	f.prefetchAnnounced(now)

@@ -55,6 +55,8 @@ func (h host) Copied() uint64 {
 // later one, so the result covers it.
 func (h host) Needed() reflog.Position { return h.f.pins.lowest(h.neededWithoutViews()) }
 
+func (h host) Stored() reflog.Position { return h.f.transfer.Replayed() }
+
 func (h host) neededWithoutViews() reflog.Position { return h.f.fillPins.lowest(h.Durable().Position) }
 
 func (h host) Describe(node *status.Node) {

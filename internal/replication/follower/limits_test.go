@@ -110,6 +110,7 @@ func (emptyHost) HangUp(string)                                {}
 func (emptyHost) Start(protocol.Job)                           {}
 func (emptyHost) Describe(*status.Node)                        {}
 func (emptyHost) Needed() reflog.Position                      { return 0 }
+func (emptyHost) Stored() reflog.Position                      { return 0 }
 func (emptyHost) Copied() uint64                               { return 0 }
 
 // Whatever comes down a link, a node is ready only on a proof of the head that it has.

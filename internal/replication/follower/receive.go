@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
@@ -30,7 +31,7 @@ func (f *Follower) receive(ctx context.Context, next arrival) error {
 		if err := f.apply(ctx, next.Record); err != nil {
 			return f.notApplied(ctx, next.Entry.Position, err)
 		}
-		next = f.applied(next.Entry.Position)
+		next = f.applied(next.Record)
 	}
 	return nil
 }
@@ -50,11 +51,12 @@ func (f *Follower) admit(a arrival) bool {
 	return verdict == protocol.Apply
 }
 
-// applied tells the core that the entry at position is applied. It returns the next record, if that has already
-// arrived.
-func (f *Follower) applied(position reflog.Position) (next arrival) {
+// applied tells the core that a record is applied. It returns the next one, if that has already arrived.
+func (f *Follower) applied(record store.Record) (next arrival) {
+	position := record.Entry.Position
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.core.Took(len(record.Bundle), !bundle.IsInline(record.Bundle))
 	if f.core.Applied(f.opts.Clock()) {
 		f.publishFreshness()
 	}

@@ -197,6 +197,14 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 }
 
 func (s *sender) queue(record store.Record, signed bool) error {
+	if len(record.Bundle) > protocol.MaxSmallRecord && bundle.IsInline(record.Bundle) {
+		s.mu.Lock()
+		detaches := s.downstream.Detaches(s.now(), record.Entry.Position, len(record.Bundle))
+		s.mu.Unlock()
+		if detaches {
+			record = transfer.Detach(record)
+		}
+	}
 	if signed {
 		return s.conn.Queue(kindSignedRecord, signRecord(s.secret, record))
 	}

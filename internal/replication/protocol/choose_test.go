@@ -26,6 +26,7 @@ func (*idleHost) Send(string, Up)                            {}
 func (h *idleHost) Start(job Job)                            { h.jobs = append(h.jobs, job) }
 func (*idleHost) Describe(*status.Node)                      {}
 func (*idleHost) Needed() reflog.Position                    { return 0 }
+func (*idleHost) Stored() reflog.Position                    { return 0 }
 func (*idleHost) Copied() uint64                             { return 0 }
 
 func TestASnapshotComesFromARelayThatHasTheData(t *testing.T) {

@@ -51,6 +51,7 @@ type Downstream struct {
 	heardAt      time.Duration
 	far          bool
 	seat         seat
+	window       window
 	// referral and courierRetired are as in the last offer.
 	referral       Referral
 	courierRetired bool
@@ -86,6 +87,7 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 	d.heardAt = now
 	if m.Subscription > d.subscription {
 		d.seat.take(now, m.Sharing)
+		d.window = window{open: d.window.open}
 		d.subscription, d.wants = m.Subscription, NoEntries
 		if m.Subscribe != nil {
 			d.wants, d.sent = AllEntries, *m.Subscribe
@@ -93,6 +95,9 @@ func (d *Downstream) Receive(now time.Duration, m Up) error {
 		if m.SmallOnly {
 			d.wants = SmallEntries
 		}
+	}
+	if m.Receipt != nil {
+		d.window.take(now, *m.Receipt)
 	}
 	if m.Probe > d.echo {
 		d.echo, d.echoAt, d.far = m.Probe, now, m.Far
@@ -117,6 +122,7 @@ func (d *Downstream) Cursor(now time.Duration, head reflog.Position) Cursor {
 	if d.wants == SmallEntries && head > d.sent+MaxEarly {
 		d.sent = head
 	}
+	d.window.level = d.wants == AllEntries && (d.sent >= head || d.window.level && head-d.sent <= MaxEarly)
 	if d.wants != NoEntries {
 		d.seat.update(now, d.heardAt, d.wants, d.sent)
 	}

@@ -27,6 +27,8 @@ type Host interface {
 	Copied() uint64
 	// Needed is the durable position, or an earlier one whose chunks a query or a copy may still fetch from upstream.
 	Needed() reflog.Position
+	// Stored is the position up to which the node awaits no bundle.
+	Stored() reflog.Position
 }
 
 // Config is what a Follower is told at its start.
@@ -74,6 +76,9 @@ type Follower struct {
 	couriers   courierRecord
 	// advancedAt is when the node last applied an entry, and advancedLate the lateness of the link that brought it.
 	advancedAt, advancedLate time.Duration
+
+	// unreceipted counts the bytes of long bundles since the last Receipt.
+	unreceipted int
 
 	rules   Rules
 	writers string

@@ -27,6 +27,7 @@ type Up struct {
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
+	Receipt *Receipt `cbor:",omitempty"`
 	// Probe is a reading of the follower's clock. The upstream echoes it in an Offer, which measures the round trip.
 	Probe time.Duration `cbor:",omitempty"`
 	// Far goes with a Probe, and says that the link leads into another region. Offers then come only as heartbeats.

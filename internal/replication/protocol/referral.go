@@ -50,6 +50,16 @@ func (f *Follower) Pickup(address string) (p Pickup, ok bool) {
 	return p, p.Address != ""
 }
 
+// Courier returns the address of the courier that brings the parent's records, or else says whether this node may be the
+// courier of its siblings.
+func (f *Follower) Courier() (address string, isSelf bool) {
+	u := f.parent.upstream
+	if u == nil || !u.subscription.shared {
+		return "", false
+	}
+	return u.pickup.Address, u.pickup.Address == ""
+}
+
 // CourierReached says that the courier of a link has answered.
 func (f *Follower) CourierReached(address string, p Pickup) {
 	if u := f.upstream(address); u != nil && u.pickup.Pickup == p {

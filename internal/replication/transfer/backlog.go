@@ -25,6 +25,17 @@ type backlog struct {
 	bytes   int
 	// crossedAt is the latest entry that may build on a shipment for another ref, as a merge does.
 	crossedAt reflog.Position
+	// shortfall is nil unless the latest Replay has left something to the fill that is under way.
+	shortfall *shortfall
+}
+
+// shortfall is what a Replay could not store. Later shipments for the same refs wait until it has been fetched. Otherwise
+// each would lack its bases and be fetched a second time by hash, during which more would come.
+type shortfall struct {
+	until   reflog.Position
+	notices []bundle.Notice
+	// over is closed when the fill has ended.
+	over chan struct{}
 }
 
 type deferred struct {
@@ -32,6 +43,7 @@ type deferred struct {
 	bundle    []byte
 	shipments []bundle.Reference
 	notice    bundle.Notice
+	targets   []chunk.Addr
 	// replayed is closed when the entry has left the backlog.
 	replayed chan struct{}
 }
@@ -47,7 +59,7 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
 		return !present
 	})
 	d := &deferred{
-		position: record.Entry.Position, bundle: record.Bundle, shipments: shipments,
+		position: record.Entry.Position, bundle: record.Bundle, shipments: shipments, targets: record.Entry.Targets(),
 		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
 	}
 	b := &x.backlog
@@ -96,21 +108,61 @@ func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice, wholeAt 
 		}
 	}
 	b.mu.Unlock()
-	if last == nil {
-		return nil
+	if last != nil {
+		if err := parallel.Await(ctx, last.replayed); err != nil {
+			return err
+		}
 	}
-	return parallel.Await(ctx, last.replayed)
+	b.mu.Lock()
+	short := b.shortfall
+	waits := short != nil && notice.After >= short.until && slices.ContainsFunc(short.notices, notice.Overlaps)
+	b.mu.Unlock()
+	if waits {
+		_ = parallel.Await(ctx, short.over) // without its bases it still brings the chunks that are whole
+	}
+	return nil
+}
+
+func (b *backlog) fallShort(d *deferred, until reflog.Position) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.shortfall == nil {
+		b.shortfall = &shortfall{until: until, over: make(chan struct{})}
+	}
+	b.shortfall.notices = append(b.shortfall.notices, d.notice)
+}
+
+func (b *backlog) endShortfall() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.shortfall != nil {
+		close(b.shortfall.over)
+		b.shortfall = nil
+	}
+}
+
+// Replayed is the position up to which no entry waits for Replay.
+func (x *Exchange) Replayed() reflog.Position {
+	head := x.store.Head().Position // first, since an entry is deferred before it is applied
+	if first := x.backlog.advance(nil); first != nil {
+		return min(head, first.position-1)
+	}
+	return head
 }
 
 // Replay stores the chunks of the deferred entries up to a position, each after its shipments. It skips an entry that
 // cannot be stored. The fill that follows then fetches what is missing, or reports the cause.
 func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
+	x.backlog.endShortfall()
 	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
 		if err := x.Await(ctx, d.shipments); err != nil {
 			return err
 		}
 		if _, err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if len(x.lacking(d.targets)) > 0 {
+			x.backlog.fallShort(d, until)
 		}
 	}
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })

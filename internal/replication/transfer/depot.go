@@ -95,18 +95,25 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 		s.holds++
 		return s, false
 	}
-	s = &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), openedAt: time.Now(), holds: 1}
-	s.life, s.drop = context.WithCancel(x.life)
-	context.AfterFunc(s.life, s.spool.close)
-	d.shipments[notice.ID] = s
+	s = x.add(notice)
 	for _, watcher := range inOrder(d.watchers) {
 		watcher.push(s)
 	}
+	return s, true
+}
+
+// add creates a shipment with one hold on it. The caller holds the depot's lock.
+func (x *Exchange) add(notice bundle.Notice) *Shipment {
+	d := &x.depot
+	s := &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), openedAt: time.Now(), holds: 1}
+	s.life, s.drop = context.WithCancel(x.life)
+	context.AfterFunc(s.life, s.spool.close)
+	d.shipments[notice.ID] = s
 	if !d.sweeping {
 		d.sweeping = true
 		x.spawn(x.sweepRegularly)
 	}
-	return s, true
+	return s
 }
 
 // spawn starts a task, unless the exchange is closed. The caller holds the depot's lock.

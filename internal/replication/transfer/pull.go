@@ -42,6 +42,7 @@ func (x *Exchange) Salvage(
 // Fill is Pull from the sources, for one caller at a time, and begins with a copy if the gap is long. It goes on where
 // the last call was interrupted, even by a restart.
 func (x *Exchange) Fill(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
+	defer x.backlog.endShortfall()
 	return fetcher{Exchange: x}.obtain(ctx, roots)
 }
 

@@ -75,6 +75,7 @@ func (s *Shipment) redirect(address string) {
 // relays that list each other would wait for each other for ever.
 func (s *Shipment) download() error {
 	var stalled []string
+	var failedCourier string
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
 		sources := cmp.Or(own, s.x.sources.Load())
@@ -82,7 +83,17 @@ func (s *Shipment) download() error {
 		untried := slices.DeleteFunc(slices.Clone(sources.addresses), func(address string) bool {
 			return slices.Contains(stalled, address)
 		})
-		if len(untried) > 0 {
+		courier := s.x.courier.Load().Address
+		if len(untried) > 0 && courier != "" && courier != failedCourier && own == nil {
+			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, sources.replaced)
+			if err != nil && s.life.Err() == nil {
+				if !errors.Is(err, errRerouted) {
+					failedCourier = courier
+				}
+				progressAt = time.Now()
+				continue
+			}
+		} else if len(untried) > 0 {
 			err = s.downloadFrom(s.x.session(untried[0], bulkService), sources.replaced)
 		}
 		if err == nil || s.life.Err() != nil || errors.Is(err, errStalled) && len(untried) == 1 {
@@ -183,7 +194,7 @@ func (s *Shipment) hasStalled(source *session, idle time.Duration) bool {
 }
 
 func (s *Shipment) ask(ctx context.Context, source *session) error {
-	return sendValue(ctx, source, kindWant, want{s.Notice, s.landedPosition(), s.spool.extent().size})
+	return sendValue(ctx, source, kindWant, want{Notice: s.Notice, Position: s.landedPosition(), Offset: s.spool.extent().size})
 }
 
 // referralIn reads a source's answer about a shipment that it does not send: either a referral, or errGone.
@@ -237,10 +248,10 @@ func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 		address = ""
 	}
 	_ = source.send(ctx, kindShare, []byte(address))
-	_ = sendValue(ctx, source, kindWatch, keeps)
+	_ = sendValue(ctx, source, kindWatch, watch{Selection: keeps, KeyOnly: x.courier.Load().Address != ""})
 	select {
 	case <-sources.replaced:
-		_ = sendValue(ctx, source, kindWatch, reflog.Selection{Partial: true})
+		_ = sendValue(ctx, source, kindWatch, watch{Selection: reflog.Selection{Partial: true}})
 	case <-source.life.Done():
 		select {
 		case <-sources.replaced:

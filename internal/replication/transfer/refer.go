@@ -62,6 +62,7 @@ func (s *Shipment) startReferring() {
 	s.referring = true
 	r := &referrer{Shipment: s, seats: map[*shipper]seat{}}
 	s.x.spawn(func() {
+		_, _ = s.spool.await(s.life, 0) // it may wait behind hundreds of others. The first step sees if it has ended.
 		for began := time.Now(); r.step(time.Since(began)) && parallel.Sleep(s.life, referInterval); {
 		}
 	})

@@ -21,14 +21,20 @@ func (x *Exchange) Ship(notice bundle.Notice) *Shipment {
 // Pack makes the stream of a commit. Other nodes take its first parts while the later ones are being made.
 func (s *Shipment) Pack(ctx context.Context, commit bundle.Commit) error {
 	return s.produce(func(emit func(kind byte, body []byte) error) error {
-		roots := (&reflog.Proposal{Updates: commit.Updates}).Targets()
-		for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
-			if err := emit(partRoots, appendAddrs(nil, some)); err != nil {
-				return err
-			}
+		if err := emitRoots(emit, (&reflog.Proposal{Updates: commit.Updates}).Targets()); err != nil {
+			return err
 		}
 		return commit.PackParts(ctx, func(body []byte) error { return emit(partChunks, body) })
 	})
+}
+
+func emitRoots(emit func(kind byte, body []byte) error, roots []chunk.Addr) error {
+	for some := range slices.Chunk(roots, frameSize/chunk.AddrSize) {
+		if err := emit(partRoots, appendAddrs(nil, some)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // produce fills the spool with a new public key, then the parts that write emits, and then the end. It signs every

@@ -38,10 +38,13 @@ type shipper struct {
 
 	// mu is taken after the depot's lock, never before it.
 	mu      sync.Mutex
-	watched reflog.Selection
+	watched watch
 	sending map[uint64]*delivery
 	// pushed has the times at which the latest pushes ended.
 	pushed map[uint64]time.Time
+	// turns has, for the refs of recent deliveries, the count of finished ones when their last was finished.
+	turns    map[reflog.Ref]int
+	finished int
 	// moved counts the bytes by which all deliveries have advanced.
 	moved int64
 }
@@ -54,7 +57,7 @@ type delivery struct {
 	offset int64
 	// unasked says that the shipment is being pushed, and noticeDue that its notice has yet to be sent.
 	unasked, noticeDue bool
-	dropped            bool
+	dropped, keyOnly   bool
 	stopWaking         func()
 	// referral is the caller's latest referral, and referralDue says that it has yet to be sent.
 	referral    referral
@@ -66,8 +69,8 @@ type delivery struct {
 
 func newShipper(c *caller) *shipper {
 	sh := &shipper{
-		caller: c, more: make(chan struct{}, 1), watched: reflog.Selection{Partial: true},
-		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{},
+		caller: c, more: make(chan struct{}, 1), watched: watch{Selection: reflog.Selection{Partial: true}},
+		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{}, turns: map[reflog.Ref]int{},
 	}
 	c.depot.mu.Lock()
 	defer c.depot.mu.Unlock()
@@ -87,14 +90,14 @@ func inOrder[V any](shippers map[*shipper]V) []*shipper {
 func (sh *shipper) push(s *Shipment) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if s.Concerns(sh.watched) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
-		sh.add(&delivery{Shipment: s, unasked: true, noticeDue: true})
+	if s.Concerns(sh.watched.Selection) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
+		sh.add(&delivery{Shipment: s, unasked: true, noticeDue: true, keyOnly: sh.watched.KeyOnly})
 	}
 }
 
 // add is called under the depot's lock and the shipper's.
 func (sh *shipper) add(d *delivery) {
-	if sh.sibling.address != "" {
+	if sh.sibling.address != "" && !d.keyOnly {
 		d.startReferring()
 	}
 	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
@@ -106,7 +109,7 @@ func (sh *shipper) add(d *delivery) {
 func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	switch kind {
 	case kindWatch:
-		watched, err := peer.Decode[reflog.Selection](body)
+		watched, err := peer.Decode[watch](body)
 		sh.mu.Lock()
 		defer sh.mu.Unlock()
 		sh.watched = watched
@@ -121,7 +124,7 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 		if err != nil || request.Offset < 0 {
 			return fmt.Errorf("request for a shipment: %w", codec.ErrMalformed)
 		}
-		if !sh.start(request) {
+		if sh.shipDetached(request); !sh.start(request) {
 			return sh.conn.Send(kindGone, appendNumbers(nil, request.ID))
 		}
 		return nil
@@ -184,10 +187,10 @@ func (sh *shipper) start(request want) bool {
 		if d.dropped || d.detoured || d.offset < request.Offset {
 			d.offset, d.dropped, d.detoured = request.Offset, false, false
 		}
-		d.referral = referral{} // the caller follows none now
+		d.referral, d.keyOnly = referral{}, request.KeyOnly // the caller follows no referral now
 		parallel.Wake(sh.more)
-	} else if time.Since(sh.pushed[s.ID]) >= pushMemory {
-		sh.add(&delivery{Shipment: s, offset: request.Offset})
+	} else if request.KeyOnly || time.Since(sh.pushed[s.ID]) >= pushMemory {
+		sh.add(&delivery{Shipment: s, offset: request.Offset, keyOnly: request.KeyOnly})
 	}
 	return sh.sending[s.ID] != nil
 }
@@ -196,7 +199,7 @@ func (sh *shipper) start(request want) bool {
 // chunks, since the caller can then load them from here by hash.
 func (sh *shipper) mayPassUp(request want) bool {
 	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
-	return sh.role() == status.Relay && !hasCommit && !request.IsCopy
+	return (sh.role() == status.Relay || sh.courier.Load().IsSelf) && !hasCommit && !request.IsCopy
 }
 
 func (sh *shipper) run(ctx context.Context) error {
@@ -227,21 +230,21 @@ func (sh *shipper) close() {
 	}
 }
 
-// next picks a delivery that has something to send, and returns it with a copy of its state. Older commits go first,
-// since newer ones may be deltas against them.
+// next picks a delivery that has something to send, and returns it with a copy of its state. Refs take turns. Older
+// commits go first, since newer ones may be deltas against them.
 func (sh *shipper) next() (best *delivery, state delivery) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	for _, d := range sh.sending {
 		now := d.spool.extent()
-		if d.dropped || d.noticeDue || d.referralDue || now.failure != nil || now.ended && now.size <= d.offset {
+		if d.dropped || d.noticeDue || d.referralDue || now.failure != nil || d.isComplete(now) {
 			best = d
 			break
 		}
-		if d.detoured || d.isSwitching() || now.size <= d.offset {
+		if now.size <= d.offset || d.detoured || d.isSwitching() {
 			continue
 		}
-		if best == nil || d.goesBefore(best) {
+		if best == nil || sh.goesBefore(d, best) {
 			best = d
 		}
 	}
@@ -255,17 +258,31 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	return best, state
 }
 
+func (d *delivery) isComplete(now extent) bool {
+	return now.ended && now.size <= d.offset || d.keyOnly && d.offset > 0
+}
+
 // isSwitching reports whether the caller was referred to a sibling a moment ago. It is sent nothing while it connects,
 // which leaves the link to the head of the chain.
 func (d *delivery) isSwitching() bool {
-	return time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
+	return d.referral.Hops > 0 && time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
 }
 
-func (d *delivery) goesBefore(other *delivery) bool {
+func (sh *shipper) goesBefore(d, other *delivery) bool {
 	if long, otherLong := d.offset >= headStart, other.offset >= headStart; long != otherLong {
 		return otherLong
 	}
-	return d.After < other.After || d.After == other.After && d.offset < other.offset
+	return cmp.Or(
+		cmp.Compare(sh.turns[d.firstRef()], sh.turns[other.firstRef()]),
+		cmp.Compare(d.After, other.After), cmp.Compare(d.offset, other.offset),
+	) < 0
+}
+
+func (d *delivery) firstRef() (ref reflog.Ref) {
+	if len(d.Refs) > 0 {
+		ref = d.Refs[0]
+	}
+	return ref
 }
 
 func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte, error) {
@@ -285,15 +302,15 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 			return buffer, err
 		}
 		return buffer, sh.conn.Send(kindRefer, appendNumbers(nil, d.ID), to)
+	case now.failure == nil && state.isComplete(now) && state.offset <= now.size:
+		sh.finish(d, state, true)
+		return buffer, nil
 	case now.failure == nil && state.offset < now.size:
 		if part, err := d.spool.read(state.offset, buffer); err == nil {
 			d.touch()
 			sh.advance(d, state.offset, int64(len(part)))
 			return part, sh.conn.Send(kindPart, appendNumbers(nil, d.ID, uint64(state.offset)), part)
 		}
-	case now.failure == nil && state.offset == now.size:
-		sh.finish(d, state, true)
-		return buffer, nil
 	}
 	if !sh.finish(d, state, false) {
 		return buffer, nil
@@ -314,13 +331,18 @@ func (sh *shipper) advance(d *delivery, from, by int64) {
 // finish ends a delivery, unless the caller has asked for it again meanwhile.
 func (sh *shipper) finish(d *delivery, state delivery, complete bool) (finished bool) {
 	sh.mu.Lock()
-	if state.dropped && !d.dropped || complete && d.offset < state.offset {
+	if state.dropped && !d.dropped || complete && (d.offset < state.offset || state.keyOnly && !d.keyOnly) {
 		sh.mu.Unlock()
 		return false
 	}
 	delete(sh.sending, d.ID)
+	sh.finished++
+	sh.turns[d.firstRef()] = sh.finished
+	if len(sh.sending) == 0 || len(sh.turns) > maxShipments {
+		clear(sh.turns)
+	}
 	maps.DeleteFunc(sh.pushed, func(_ uint64, at time.Time) bool { return time.Since(at) >= pushMemory })
-	if complete && d.unasked {
+	if complete && d.unasked && !d.keyOnly {
 		sh.pushed[d.ID] = time.Now()
 	}
 	sh.mu.Unlock()

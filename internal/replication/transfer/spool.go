@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/store"
@@ -25,6 +26,9 @@ type spool struct {
 	appending sync.Mutex
 	// commitBytes counts the parts with chunks that have come in a row.
 	commitBytes int
+
+	// begun says that there is a part, or an end. Behind a backlog most spools have neither.
+	begun atomic.Bool
 
 	mu   sync.Mutex
 	size int64
@@ -109,6 +113,7 @@ func (sp *spool) endLocked(failure error) {
 }
 
 func (sp *spool) wakeReaders() {
+	sp.begun.Store(true)
 	for _, reader := range sp.readers {
 		parallel.Wake(reader)
 	}
@@ -142,6 +147,9 @@ type extent struct {
 }
 
 func (sp *spool) extent() extent {
+	if !sp.begun.Load() {
+		return extent{}
+	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
 	return extent{sp.size, parallel.IsClosed(sp.ended), sp.failure}

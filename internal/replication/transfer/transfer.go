@@ -52,6 +52,7 @@ type Exchange struct {
 
 	sources atomic.Pointer[sources]
 	nearest atomic.Pointer[string]
+	courier atomic.Pointer[Courier]
 	// aloof keeps a replica from using its siblings, and from offering itself to them.
 	aloof    atomic.Bool
 	sessions sessions
@@ -84,6 +85,7 @@ func New(opts Options) *Exchange {
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
 	x.sources.Store(&sources{replaced: make(chan struct{})})
+	x.courier.Store(&Courier{})
 	if x.role() != status.Primary {
 		x.tasks.Go(x.watch)
 	}

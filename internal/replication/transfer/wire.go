@@ -65,7 +65,7 @@ const (
 const (
 	// From the caller:
 	kindGet   peer.Kind = iota + 5 // request(8) unused(8) hops(1) address(20)...
-	kindWatch                      // a reflog.Selection as CBOR: push the new shipments that concern it
+	kindWatch                      // a watch as CBOR
 	kindWant                       // a want as CBOR
 	kindDrop                       // shipment(8) or request(8): send no more of it
 	// From the server:
@@ -124,12 +124,20 @@ func decodeGet(body []byte) (get, error) {
 	return get{id: binary.LittleEndian.Uint64(body), hops: body[getHeader-1], addrs: addrsIn(body[getHeader:])}, nil
 }
 
+// watch asks the server to push the new shipments that concern some refs, or only the first part of each.
+type watch struct {
+	reflog.Selection
+	KeyOnly bool `cbor:",omitempty"`
+}
+
 // want asks for a shipment from an offset on.
 type want struct {
 	bundle.Notice
 	// Position is the position of the shipment's entry, or zero if the caller has yet to see that entry.
 	Position reflog.Position
 	Offset   int64
+	// KeyOnly asks for the first part alone.
+	KeyOnly bool `cbor:",omitempty"`
 }
 
 // referral tells a replica from whom to take the rest of a shipment.

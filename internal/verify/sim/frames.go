@@ -24,6 +24,8 @@ type outgoing struct {
 	// A socket has one frame on the wire at a time, until freeAt, so connections take turns.
 	freeAt  time.Duration
 	waiting bool
+	// leftAt is when the last byte of its latest frame leaves the line.
+	leftAt time.Duration
 	// lastArrival keeps the frames in order.
 	lastArrival time.Duration
 	// trickledAt is when the latest frame that went in pieces is complete.
@@ -70,9 +72,13 @@ func (s *socket) pump() {
 		}
 		s.queue = s.queue[1:]
 		s.change(func() { s.unsent -= len(frame) })
-		var from time.Duration
-		from, s.freeAt = s.way.schedule(w.now, len(frame), s.wire.timeFor(frame))
-		s.carry(frame, s.freeAt+s.wire.latency+s.wire.lag, s.freeAt-from)
+		needs := s.wire.timeFor(frame)
+		first, last := s.way.schedule(w.now, len(frame), needs)
+		s.leftAt = max(last, s.leftAt+needs)
+		if s.freeAt = s.leftAt; s.way.shared && len(frame) <= packet {
+			s.freeAt = w.now + needs // the next one follows it into the line's queue
+		}
+		s.carry(frame, s.leftAt+s.wire.latency+s.wire.lag, last-first)
 	}
 }
 

@@ -14,6 +14,7 @@ const (
 	maxLatency = 40 * time.Millisecond
 	// With regions, the latency within one is nearLatency, and between two it is maxLatency.
 	nearLatency = 200 * time.Microsecond
+	packet      = 1500
 	// resendAfter is how soon a sender finds that a cut has been mended.
 	resendAfter = 500 * time.Millisecond
 )
@@ -70,7 +71,7 @@ type line struct {
 // schedule returns when the first and the last byte of a frame leave. On a shared line packets of all connections
 // alternate, so a short frame waits only for the line's queue, and a long one is spread over its whole wait.
 func (l *line) schedule(now time.Duration, size int, needs time.Duration) (first, last time.Duration) {
-	const packet, queue = 1500, 100 * time.Millisecond
+	const queue = 100 * time.Millisecond
 	first = max(now, l.busyUntil)
 	l.busyUntil, l.bytes = first+needs, l.bytes+size
 	if !l.shared {

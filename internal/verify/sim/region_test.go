@@ -142,6 +142,53 @@ func TestARegionIsBackSoonAfterABurstThatMadeItStale(t *testing.T) {
 	})
 }
 
+func TestABurstDelaysNoOtherBranch(t *testing.T) {
+	for name, fault := range map[string]func(*node){"with a relay": func(*node) {}, "without": func(n *node) { n.crash(false) }} {
+		t.Run(name, func(t *testing.T) {
+			inRegion(t, nil, func(r *region) {
+				fault(r.relay)
+				r.write(middlingCommit, 0.2, 5*time.Second)
+				r.worstLag = 0
+				for range 5 {
+					r.write(middlingCommit, 2, 2*time.Second)
+					r.primary.set("main", r.graph.Tree(smallCommit))
+				}
+				// The link needs a second for the window, which is more than in a real region.
+				r.requireLagWithin(1500 * time.Millisecond)
+				edit := r.graph.Tree(middlingCommit)
+				r.primary.set("main", edit)
+				r.runFor(2500 * time.Millisecond) // in its turn, and not after the bot's backlog
+				for _, n := range r.replicas {
+					view := n.process.store.View()
+					_, err := chunktest.Walk(ctx, view, edit.Root)
+					view.Release()
+					r.must(err, n.Name, "read a commit that came after the burst")
+				}
+				r.runFor(12500 * time.Millisecond) // that backlog needs 10 s
+				if i := slices.IndexFunc(r.replicas, func(n *node) bool { return !n.isCurrent() }); i >= 0 {
+					r.fail("%s is not whole", r.replicas[i].Name)
+				}
+			})
+		})
+	}
+}
+
+func TestAShipmentEntersARegionWithoutItsRelayOnce(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.write(smallCommit, 0.2, 5*time.Second)
+		before, received := r.link.bytes, r.replicas[0].process.follower.Status().BytesReceived
+		const shipments = 10
+		for i := range shipments {
+			r.create(fmt.Sprint("import", i), long)
+			r.runFor(time.Second)
+		}
+		r.awaitCurrent(r.replicas...)
+		received = r.replicas[0].process.follower.Status().BytesReceived - received
+		r.requireCopies(float64(r.link.bytes-before)/float64(received), 1.5)
+	})
+}
+
 func TestTheCopiesThatEnterARegionDoNotGrowWithItsReplicas(t *testing.T) {
 	for list, spares := range spareLists {
 		t.Run(list, func(t *testing.T) {

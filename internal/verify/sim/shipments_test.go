@@ -93,3 +93,23 @@ func TestAFollowerThatTakesNothingKeepsNoShipmentUpstream(t *testing.T) {
 		w.checkNothingIsLeft()
 	})
 }
+
+func TestShipmentsThatFollowALostOneCrossTheLinkOnce(t *testing.T) {
+	script(t, []Placement{relay("relay", "voter0")}, func(w *world) {
+		const rate, gap = 500_000, 50 * time.Millisecond // the edits take about two thirds of the link
+		n := w.last()
+		n.wires[0].rate, n.wires[0].latency = rate, 10*time.Millisecond
+		w.create("other", shape)
+		w.awaitCurrent(n)
+		tip := w.createUnshipped("main", chunktest.Shape{Depth: 2, Fanout: 10, LeafSize: 28 << 10})
+		for range 40 * time.Second / gap {
+			commit := w.graph.Edit(tip)
+			s := w.primary.beginShipping(w.primary.voters[0], "main", commit)
+			s.pack(false)
+			s.land()
+			tip = commit.Root
+			w.runFor(gap)
+		}
+		w.await("the relay is whole", time.Second, n.isCurrent)
+	})
+}

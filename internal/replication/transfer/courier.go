@@ -1,0 +1,55 @@
+package transfer
+
+import (
+	"github.com/relaychain/relaychain/internal/base/parallel"
+)
+
+// A replica that has a courier takes shipments from there too. Only the first part of each, which has the origin's key,
+// comes from its upstream.
+
+// Courier says what couriers have to do with a replica. See protocol/couriers.go.
+type Courier struct {
+	// Address is that of the replica's courier, if it has one.
+	Address string
+	// IsSelf says that its siblings may have it as theirs.
+	IsSelf bool
+}
+
+// SetCourier takes effect on the shipments that are under way too.
+func (x *Exchange) SetCourier(courier Courier) {
+	if old := x.courier.Swap(&courier); old.Address != courier.Address {
+		x.Rewatch()
+	}
+}
+
+// downloadByCourier is downloadFrom for a replica with a courier.
+func (s *Shipment) downloadByCourier(upstream *session, courier string, rerouted <-chan struct{}) error {
+	if err := s.awaitKey(upstream, rerouted); err != nil {
+		return err
+	}
+	return s.downloadFrom(s.x.session(courier, siblingService), rerouted)
+}
+
+func (s *Shipment) awaitKey(upstream *session, rerouted <-chan struct{}) (err error) {
+	grown := make(chan struct{}, 1)
+	defer s.spool.notify(grown)()
+	if s.spool.originKey() != nil || parallel.IsClosed(s.spool.ended) {
+		return nil
+	}
+	_, c, leave := upstream.begin(s.ID)
+	defer upstream.answered(leave)
+	request := want{Notice: s.Notice, Position: s.landedPosition(), KeyOnly: true}
+	if err := sendValue(s.life, upstream, kindWant, request); err != nil {
+		return err
+	}
+	select {
+	case <-grown:
+		return nil
+	case <-c.frames:
+		return errGone
+	case <-rerouted:
+		return errRerouted
+	case <-upstream.life.Done():
+		return upstream.failure()
+	}
+}
