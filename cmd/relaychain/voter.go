@@ -14,6 +14,7 @@ type voterCmd struct {
 	Add     voterAddCmd     `cmd:"" help:"Add a primary, which votes once it has caught up."`
 	Replace voterReplaceCmd `cmd:"" help:"Give one primary's vote to another, once that has caught up."`
 	Remove  voterRemoveCmd  `cmd:"" help:"Take a primary out of the group."`
+	Vouch   voterVouchCmd   `cmd:"" help:"Let a group that waits for its followers after a reboot go on without them."`
 }
 
 func (*voterCmd) Help() string {
@@ -92,4 +93,24 @@ func (*voterRemoveCmd) Help() string { return "Example:\n\n  relaychain voter re
 
 func (c *voterRemoveCmd) Run(ctx context.Context) error {
 	return c.changeVoters(ctx, httpapi.VoterRequest{Remove: c.Name})
+}
+
+type voterVouchCmd struct{ remote }
+
+func (*voterVouchCmd) Help() string {
+	return `You vouch that the primaries' disks were not put back to an earlier state. If they were, confirmed writes are lost
+and their positions are used again: promote the most advanced node instead. Name a primary, and an account of its own
+users file.
+
+Example:
+
+  relaychain voter vouch --node 127.0.0.1:7400`
+}
+
+func (c *voterVouchCmd) Run(ctx context.Context, client *httpapi.Client) error {
+	voters, err := httpapi.Operate[[]primary.Voter](ctx, client, "/v1/vouch", struct{}{}, nil)
+	if err != nil {
+		return err
+	}
+	return report(c.output, voters, func(w io.Writer) { fmt.Fprintln(w, "The primary group goes on.") })
 }

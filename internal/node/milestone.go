@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
+	"github.com/relaychain/relaychain/internal/base/volatile"
+	"github.com/relaychain/relaychain/internal/primary"
 )
 
 // milestonePlaces are where a voter may record how far it has come. A restore of the data directory leaves both alone.
@@ -18,6 +20,10 @@ type milestonePlaces struct{ besideConfig, besideData string }
 func (n *Node) milestonePlaces() milestonePlaces {
 	const suffix = ".reached"
 	return milestonePlaces{n.opts.Config + suffix, filepath.Clean(n.Config().Data) + suffix}
+}
+
+func (n *Node) milestones(file string) primary.Milestones {
+	return primary.Milestones{File: file, Memory: volatile.Of(volatile.Dir, n.opts.Config), Cluster: n.ClusterID()}
 }
 
 // inUse is the place beside the data once that has been needed, since the other is out of date from then on.

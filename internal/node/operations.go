@@ -28,6 +28,7 @@ func (i *instance) handleOperations() {
 	i.http.Handle("GET /v1/tokens", access.Admin, httpapi.Document(i.listTokens))
 	i.http.Handle("POST /v1/join", access.None, httpapi.Call(i.admit))
 	i.http.HandleCommand("POST /v1/voters", httpapi.Operation(i.changeVoters))
+	i.http.HandleRescue("POST /v1/vouch", httpapi.Operation(i.vouch))
 	i.http.HandleRescue("POST /v1/promote", httpapi.Operation(i.orderPromotion))
 	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
 		if err := i.needGroup(); err != nil {
@@ -122,6 +123,16 @@ func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterReques
 		err = errors.New("name a voter to add or to remove")
 	}
 	if err != nil {
+		return nil, err
+	}
+	return i.group.Voters(), nil
+}
+
+func (i *instance) vouch(ctx context.Context, _ struct{}) ([]primary.Voter, error) {
+	if err := i.needGroup(); err != nil {
+		return nil, err
+	}
+	if err := i.group.Vouch(ctx); err != nil {
 		return nil, err
 	}
 	return i.group.Voters(), nil

@@ -144,7 +144,7 @@ func (n *Node) promoteOptions(st *store.Store, dir string) primary.PromoteOption
 	return primary.PromoteOptions{
 		Store: st, Format: serial.Format{}, Dir: dir, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
 		Peers: slices.Collect(maps.Keys(cfg.Voters)), IsPrimary: cfg.Role == status.Primary,
-		Milestone: n.milestonePlaces().inUse(), Cluster: n.ClusterID(), Amend: keepDefaultBranches, Filler: filler,
+		Milestones: n.milestones(n.milestonePlaces().inUse()), Amend: keepDefaultBranches, Filler: filler,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/decision"
@@ -84,10 +85,16 @@ func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *tr
 	if err != nil {
 		return err
 	}
+	volatile.Sweep(volatile.Dir)
+	milestones := i.milestones(milestone)
+	i.closers = append(i.closers, func() error {
+		milestones.Memory.Close()
+		return nil
+	})
 	i.group, err = primary.Open(primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
 		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe, Filler: filler,
-		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestone: milestone,
+		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestones: milestones,
 	}, i.peers)
 	i.replicator = i.group
 	i.voter.Store(i.group)

@@ -52,6 +52,7 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 	outcomes := make([]outcome, 0, len(entries))
 	finish := func(next func()) {
 		g.troubles.set(troubleApply, status.Disk, nil)
+		g.rememberProgress(g.machine.checkpoint)
 		g.tell(func() {
 			for i, o := range outcomes {
 				g.settle(entries[i].ID, o)

@@ -21,6 +21,7 @@ var (
 	joinCall       = leaderCall[protocol.Join, uint64]{"leader.join", (*Group).admit}
 	clusterCall    = leaderCall[struct{}, status.Cluster]{"leader.cluster", (*Group).describe}
 	prefetchedCall = leaderCall[uint64, prefetchCount]{"leader.staged", (*Group).countPrefetched}
+	vouchCall      = leaderCall[struct{}, struct{}]{"leader.vouch", (*Group).takeVouch}
 )
 
 func (c leaderCall[Request, Reply]) method() peer.Method[Request, Reply] {

@@ -77,8 +77,8 @@ type Options struct {
 	DefaultRetention *decision.Retention
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
-	// Milestone, unless it is empty, is the path of a file outside Dir. See milestone.
-	Milestone string
+	// Milestones are outside Dir.
+	Milestones Milestones
 	// FS is nil for the real disk.
 	FS disk.FS
 	// Clock is nil for the machine's.
@@ -95,15 +95,15 @@ type Options struct {
 // leadership, routing, mu, and then any one of the others.
 type Group struct {
 	*tasks
-	opts     Options
-	name     string
-	settings atomic.Pointer[Settings]
-	store    *store.Store
-	transfer *transfer.Exchange
-	log      *wal.Log
-	machine  *machine
-	furthest milestoneFile
-	landings repo.Landings
+	opts       Options
+	name       string
+	settings   atomic.Pointer[Settings]
+	store      *store.Store
+	transfer   *transfer.Exchange
+	log        *wal.Log
+	machine    *machine
+	milestones milestoneKeeper
+	landings   repo.Landings
 
 	leadership leadership
 	routing    routing
@@ -118,9 +118,8 @@ type Group struct {
 	troubles   troubles
 
 	// heard is closed once the followers have had their chance to contradict a group that has just started.
-	heard chan struct{}
-	// hasRun says that the voter's disk had seen an election when it started.
-	hasRun bool
+	heard   chan struct{}
+	hearing hearing
 	// planning is held while a promotion is planned, since there is one place for its rehearsal.
 	planning sync.Mutex
 	// pulls maps each commit that is being pulled to its latest *runningPull.
@@ -205,7 +204,6 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.hasRun = record.Term > consensus.FirstTerm
 	// What the rest of the log needs can be leased only once these entries have put their chunks back.
 	// An entry that was committed without this voter enters its log before its chunks come. Those are fetched later.
 	err = g.machine.replay(g.life, tailOf(record, g.machine.checkpoint))
@@ -216,7 +214,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	g.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
-		Reached: g.checkDiskAge(), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
+		Reached: g.checkDiskAge(record), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 		Date: g.date,
 	}, host{g})
 	g.reroute()
@@ -228,6 +226,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)
+	vouchCall.handle(g, server)
 	clusterCall.handle(g, server)
 	prefetchedCall.handle(g, server)
 	return g, nil

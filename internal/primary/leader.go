@@ -83,6 +83,9 @@ func (g *Group) sendBulletin() {
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
 			Absences: t.tracker.Absences(t.roster, t.now), Hearing: !g.hasHeard(),
 		}
+		if news.Hearing {
+			news.Missing = t.tracker.MissingWitnesses(t.roster)
+		}
 		g.takeBulletin(news)
 		postValue(g.links, kindBulletin, news, t.others()...)
 		duplicates := t.tracker.Duplicates(t.now)

@@ -2,64 +2,167 @@ package primary
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/volatile"
+	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // milestone is a Raft entry that a voter has applied. It is kept outside the data directory, and so shows that the
 // directory has been replaced by an older copy even if all other voters' have been too. It is only ever a further
-// reason to wait: a voter goes on if the file is lost, or a write to it fails.
+// reason to wait: a voter goes on if it is lost, or cannot be written.
 type milestone struct {
 	Cluster string
 	Group   consensus.Group
 	Applied consensus.Point
 }
 
-// milestoneInterval is how far the milestone may lag after a crash. A change of members is recorded at once.
-const milestoneInterval = time.Second
-
-// milestoneFile has what the file holds. Its lock is held while that is written, and no other is taken under it.
-type milestoneFile struct {
-	mu sync.Mutex
-	milestone
-	failing bool
+// reaches reports whether recording another milestone would be no step forward.
+func (m milestone) reaches(other milestone) bool {
+	return other.Group.IsZero() || other.Group.Epoch < m.Group.Epoch ||
+		other.Group == m.Group && other.Applied.Index <= m.Applied.Index
 }
 
-// readMilestone gives the zero milestone if there is none of this cluster.
-func readMilestone(path, cluster string) (m milestone, err error) {
-	data, err := os.ReadFile(path)
+// Milestones are the two places in which a voter records how far it has come. Its zero value has none.
+type Milestones struct {
+	// File outlasts a reboot, and goes back with the machine's disks.
+	File string
+	// Memory, unless it is nil, goes back with no disk, and ends with a reboot.
+	Memory  *volatile.Record
+	Cluster string
+}
+
+// readFile gives the zero milestone if there is none of this cluster.
+func (places Milestones) readFile() (m milestone, err error) {
+	data, err := os.ReadFile(places.File)
 	if err == nil {
 		err = json.Unmarshal(data, &m)
 	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && m.Cluster != cluster {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && m.Cluster != places.Cluster {
 		return milestone{}, nil
 	}
 	return m, err
 }
 
+// recall gives the zero milestone if the memory has none of this cluster. It is five numbers of 8 bytes.
+func (places Milestones) recall() milestone {
+	if places.Memory == nil {
+		return milestone{}
+	}
+	record, err := places.Memory.Read()
+	r := codec.NewReader(record)
+	isOurs := r.Uint64() == xxh3.HashString(places.Cluster)
+	m := milestone{
+		Cluster: places.Cluster, Group: consensus.Group{Epoch: r.Uint64(), ID: r.Uint64()},
+		Applied: consensus.Point{Term: r.Uint64(), Index: r.Uint64()},
+	}
+	if err != nil || r.Close() != nil || !isOurs {
+		return milestone{}
+	}
+	return m
+}
+
+func (places Milestones) remember(m milestone) error {
+	record := binary.LittleEndian.AppendUint64(make([]byte, 0, 40), xxh3.HashString(m.Cluster))
+	for _, number := range [...]uint64{m.Group.Epoch, m.Group.ID, m.Applied.Term, m.Applied.Index} {
+		record = binary.LittleEndian.AppendUint64(record, number)
+	}
+	return places.Memory.Write(record)
+}
+
+// furthest is the later of the two.
+func (places Milestones) furthest() milestone {
+	saved, _ := places.readFile() // each is only a further bound
+	if recalled := places.recall(); !saved.reaches(recalled) {
+		return recalled
+	}
+	return saved
+}
+
+// milestoneInterval is how far the file may lag after a crash. A change of members is recorded at once.
+const milestoneInterval = time.Second
+
+// milestoneKeeper writes a voter's milestones, and never moves one back.
+type milestoneKeeper struct {
+	places Milestones
+	logger *slog.Logger
+	// Each place has a lock of its own, so that no write waits for the file's disk.
+	file, memory keptMilestone
+}
+
+// keptMilestone is what one place holds. No other lock is taken under its own.
+type keptMilestone struct {
+	mu sync.Mutex
+	milestone
+	failing bool
+}
+
+// save records a checkpoint in the file.
+func (k *milestoneKeeper) save(applied consensus.Checkpoint) {
+	if k.places.File == "" {
+		return
+	}
+	k.advance(&k.file, applied, func(m milestone) error {
+		data, err := json.Marshal(m)
+		if err != nil {
+			return err
+		}
+		return atomicfile.Write(k.places.File, data, 0o644)
+	})
+}
+
+// remember records a checkpoint in memory, which is cheap enough to do before each write is confirmed.
+func (k *milestoneKeeper) remember(applied consensus.Checkpoint) {
+	if k.places.Memory != nil {
+		k.advance(&k.memory, applied, k.places.remember)
+	}
+}
+
+func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpoint, write func(milestone) error) {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	next := milestone{Cluster: k.places.Cluster, Group: applied.Group, Applied: applied.Applied}
+	if kept.reaches(next) {
+		return
+	}
+	kept.milestone = next
+	err := write(next)
+	if err != nil && !kept.failing {
+		k.logger.Warn("cannot record how far this voter has come, so an old copy of its data may go unnoticed",
+			"error", err)
+	}
+	kept.failing = err != nil
+}
+
 // checkDiskAge returns the entry that the voter must have before it trusts its log.
-func (g *Group) checkDiskAge() consensus.Point {
-	furthest, err := readMilestone(g.opts.Milestone, g.opts.Credentials.Cluster)
-	if err != nil {
-		g.opts.Logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
+func (g *Group) checkDiskAge(log consensus.Record) consensus.Point {
+	k, own := &g.milestones, g.machine.checkpoint.Group
+	k.places, k.logger = g.opts.Milestones, g.opts.Logger
+	g.hearing.hasRun = log.Term > consensus.FirstTerm
+	if own.IsZero() { // an empty voter takes whichever group has it, and its milestones with that
 		return consensus.Point{}
 	}
-	own := g.machine.checkpoint.Group
-	if own.IsZero() { // an empty voter takes whichever group has it, and its milestone with that
-		return consensus.Point{}
+	var err error
+	if k.file.milestone, err = k.places.readFile(); err != nil {
+		k.logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
 	}
-	g.furthest.milestone = furthest
-	switch {
+	k.memory.milestone = k.places.recall()
+	g.hearing.remembers.Store(k.places.Memory == nil || k.memory.Group == own || log.Sound && g.isFirstStart())
+	switch furthest := k.places.furthest(); {
 	case own == furthest.Group:
 		return furthest.Applied
 	case own.Epoch < furthest.Group.Epoch:
@@ -69,25 +172,16 @@ func (g *Group) checkDiskAge() consensus.Point {
 	return consensus.Point{}
 }
 
-// recordMilestone never moves the milestone back.
+// rememberProgress writes nothing while the voter's disk is in doubt, or its next process would take that for a memory.
+func (g *Group) rememberProgress(applied consensus.Checkpoint) {
+	if g.hearing.remembers.Load() {
+		g.milestones.remember(applied)
+	}
+}
+
 func (g *Group) recordMilestone(applied consensus.Checkpoint) {
-	f := &g.furthest
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if g.opts.Milestone == "" || applied.Group.IsZero() || applied.Group.Epoch < f.Group.Epoch ||
-		applied.Group == f.Group && applied.Applied.Index <= f.Applied.Index {
-		return
-	}
-	f.milestone = milestone{Cluster: g.opts.Credentials.Cluster, Group: applied.Group, Applied: applied.Applied}
-	data, err := json.Marshal(f.milestone)
-	if err == nil {
-		err = atomicfile.Write(g.opts.Milestone, data, 0o644)
-	}
-	if err != nil && !f.failing {
-		g.opts.Logger.Warn("cannot record how far this voter has come, so an old copy of its data may go unnoticed",
-			"error", err)
-	}
-	f.failing = err != nil
+	g.rememberProgress(applied)
+	g.milestones.save(applied)
 }
 
 func (g *Group) keepMilestone(ctx context.Context) {

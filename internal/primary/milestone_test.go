@@ -9,20 +9,28 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/base/volatile"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 func (r *rig) keepMilestones() {
 	for _, n := range r.nodes {
-		n.milestone = filepath.Join(r.TempDir(), "reached")
+		file := filepath.Join(r.TempDir(), "reached")
+		n.places = Milestones{File: file, Memory: volatile.Of(r.TempDir(), file), Cluster: n.credentials.Cluster}
+		r.Cleanup(func() {
+			n.stop()
+			n.places.Memory.Close()
+		})
 		n.stop()
 	}
 	for _, n := range r.nodes {
@@ -51,7 +59,7 @@ func TestVotersThatAllHaveOldDisksWait(t *testing.T) {
 			}
 			// The others may commit an entry after the first has stopped.
 			furthest := slices.MaxFunc(r.nodes, func(a, b *node) int {
-				return cmp.Compare(a.furthest.Applied.Index, b.furthest.Applied.Index)
+				return cmp.Compare(a.places.furthest().Applied.Index, b.places.furthest().Applied.Index)
 			})
 			current := furthest.disk
 			for _, n := range r.nodes {
@@ -123,29 +131,72 @@ func TestAGroupThatHasRunWaitsForFollowersEvenIfItsLogIsEmpty(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(started), hearingPatience)
 }
 
-func TestMachinesThatAreAllRolledBackWholeWait(t *testing.T) {
+func TestAVoterWhoseDisksAreAllRolledBackRemembersEvenItsLastWrite(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, nil)
 	r.keepMilestones()
 	n := r.nodes[0]
 	main := n.create("main", small)
-	n.stop()
 	oldDisk := n.copyDisk()
-	oldMilestone, err := os.ReadFile(n.milestone)
-	require.NoError(t, err)
-	n.start()
-	r.awaitReady(n)
 	n.edit(main, 1)
+	require.GreaterOrEqual(t, n.places.recall().Applied.Index, n.standing().Applied.Index, "a kill could come now")
 	n.stop()
 
-	require.NoError(t, os.WriteFile(n.milestone, oldMilestone, 0o600))
+	require.NoError(t, os.Remove(n.places.File))
 	n.restartFrom(oldDisk)
-	knownbug.Open(t, "q4-old-disk-takes-writes", func(right require.TestingT) {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		_, err := n.Prove(ctx)
-		require.Error(right, err)
+	n.refuses()
+	require.Contains(t, n.Status().Problems[0].Detail, "older than what it had")
+}
+
+func TestAfterARebootOfMostVotersTheGroupWaitsForAWitnessOrAnAdmin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	r.keepMilestones()
+	main := r.nodes[0].create("main", small)
+	r.await("a follower to join", func() bool {
+		_, err := r.nodes[0].join("replica-1", 1, "")
+		return err == nil
 	})
+	r.agree(main)
+	restartAll := func(rebooted ...*node) {
+		for _, n := range r.nodes {
+			n.stop()
+		}
+		for _, n := range rebooted {
+			n.places.Memory.Remove()
+		}
+		for _, n := range r.nodes {
+			n.start()
+		}
+	}
+	restartAll(r.nodes[0])
+	r.agree(main)
+
+	// A restart of the processes meanwhile does not count as a memory.
+	for _, rebooted := range [][]*node{r.nodes[1:], nil} {
+		restartAll(rebooted...)
+		for _, n := range r.nodes {
+			r.await("it to say whom it waits for", func() bool {
+				return slices.ContainsFunc(n.Status().Problems, func(p status.Problem) bool {
+					return p.Kind == Unvouched && strings.Contains(p.Detail, "replica-1")
+				})
+			})
+		}
+	}
+	briefly := func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	_, err := r.nodes[0].Prove(briefly())
+	require.Error(t, err)
+	commit := r.graph.Tree(small)
+	_, err = r.nodes[1].submit(briefly(), reflog.Update{Name: "refused", Target: commit.Root}, commit.Chunks)
+	require.ErrorIs(t, err, repo.ErrUnavailable)
+	_, others := r.roles()
+	require.NoError(t, others[0].Vouch(t.Context()))
+	others[1].edit(main, 1)
+	r.agree(main)
 }
 
 func TestAVoterThatWasPromotedByMistakeRejoinsItsGroupEmpty(t *testing.T) {
@@ -178,10 +229,10 @@ func TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock(t *testing.T) {
 	n := newRig(t, 1, nil).nodes[0]
 	n.stop()
 	opts := n.promoteOptions(n.openStore())
-	opts.Milestone, opts.Cluster = filepath.Join(t.TempDir(), "reached"), n.credentials.Cluster
+	opts.Milestones = Milestones{File: filepath.Join(t.TempDir(), "reached"), Cluster: n.credentials.Cluster}
 	ahead := consensus.Group{Epoch: uint64(time.Now().Add(time.Hour).UnixMicro()), ID: 1}
-	recorded, err := json.Marshal(milestone{Cluster: opts.Cluster, Group: ahead})
-	require.NoError(t, errors.Join(err, os.WriteFile(opts.Milestone, recorded, 0o600)))
+	recorded, err := json.Marshal(milestone{Cluster: opts.Milestones.Cluster, Group: ahead})
+	require.NoError(t, errors.Join(err, os.WriteFile(opts.Milestones.File, recorded, 0o600)))
 	head, err := Promote(t.Context(), opts)
 	require.NoError(t, errors.Join(err, opts.Store.Close()))
 	require.Greater(t, head.Epoch.Number, ahead.Epoch)

@@ -188,8 +188,7 @@ func (m *machine) giveUpLost(ctx context.Context, opts PromoteOptions) error {
 
 func (m *machine) beginEpoch(ctx context.Context, opts PromoteOptions, loss reflog.Loss) error {
 	head := m.store.Head()
-	furthest, _ := readMilestone(opts.Milestone, opts.Cluster) // it is only a further bound
-	above := max(head.Epoch.Number, uint64(head.Position), opts.AboveEpoch, furthest.Group.Epoch)
+	above := max(head.Epoch.Number, uint64(head.Position), opts.AboveEpoch, opts.Milestones.furthest().Group.Epoch)
 	s := &step{progress: m.progress, shared: *m.state.Load(), groupChanged: true}
 	s.batch.Entry = reflog.BeginEpoch(head, reflog.NextEpoch(above, time.Now()), loss, time.Now())
 	if len(s.batch.Entry.Bytes()) > reflog.MaxEntrySize {

@@ -92,8 +92,8 @@ type PromoteOptions struct {
 	Shown []reflog.Mark
 	// AboveEpoch is the highest epoch or position that any other node is known to have seen.
 	AboveEpoch uint64
-	// Milestone and Cluster are those of Options.
-	Milestone, Cluster string
+	// Milestones are those of Options.
+	Milestones Milestones
 	// Amend, unless it is nil, may add to the changes that give up lost commits, which view does not have yet.
 	Amend func(ctx context.Context, view *store.View, stage *store.Stage, lost []reflog.Change) ([]reflog.Change, error)
 	// GroupSecret is needed for Promote.

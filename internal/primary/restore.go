@@ -20,7 +20,7 @@ func (plan Promotion) isRestored(opts PromoteOptions) bool {
 		return opts.Store.IsSeed()
 	}
 	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
-	furthest, _ := readMilestone(opts.Milestone, opts.Cluster) // without one, a copy looks like a survivor
+	furthest := opts.Milestones.furthest() // without one, a copy looks like a survivor
 	return noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
 		plan.Log.Yields(LogEnd{Group: furthest.Group, Last: furthest.Applied})
 }

@@ -58,10 +58,10 @@ type node struct {
 	voter       Voter
 	credentials *peer.Credentials
 	dir         string
-	// milestone is empty unless the test gives the node a place outside its disk.
-	milestone string
-	disk      *vfs.MemFS
-	full      atomic.Bool
+	// places is zero unless the test gives the node places outside its disk.
+	places Milestones
+	disk   *vfs.MemFS
+	full   atomic.Bool
 	// storeFull spares the Raft log, whose files have their blocks.
 	storeFull atomic.Bool
 	// distance delays each new connection to the node.
@@ -204,7 +204,7 @@ func (n *node) start() {
 		Settings: Settings{Peers: r.voters(), Hold: time.Hour, MinHistory: time.Hour},
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
 		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Logger: n.logger(),
-		Filler: filler, Milestone: n.milestone,
+		Filler: filler, Milestones: n.places,
 		Clock: func() (time.Time, time.Duration) {
 			wall, uptime := clocks.System()
 			return wall.Add(time.Duration(n.skew.Load())), uptime

@@ -56,6 +56,8 @@ type room struct {
 	Saved LogEnd
 	// Floor lets a voter that sits out, and so applies no new floor, go on pruning.
 	Floor reflog.Position
+	// Remembers says that the voter would know if the disk had gone back. See hearing.
+	Remembers bool
 
 	at time.Time
 }
@@ -183,7 +185,7 @@ func (g *Group) watchRoom(ctx context.Context) {
 	for round, satOut := 0, 0; ; round++ {
 		disk := g.store.Room()
 		margin := marginOf(disk)
-		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0}
+		own := room{Spare: disk.Spare - margin, Used: disk.Used, SitsOut: satOut > 0, Remembers: g.hearing.remembers.Load()}
 		s, lasting := g.standing(), leeway.observe(disk)
 		own.Capacity, own.Margin = disk.Capacity+g.log.Bytes()-margin, margin
 		if g.store.Stats().Failure != nil { // it may be out of inodes or over a quota, with blocks to spare

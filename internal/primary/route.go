@@ -22,6 +22,8 @@ type bulletin struct {
 	Absences []roster.Absence `cbor:",omitempty"`
 	// Hearing says that the leader has just started, and still waits for followers' reports.
 	Hearing bool `cbor:",omitempty"`
+	// Missing has the witnesses that it may be waiting for.
+	Missing []string `cbor:",omitempty"`
 	at      time.Time
 }
 

@@ -24,12 +24,14 @@ type standing struct {
 	provenAt time.Time
 	// current says that it has caught up lately, is in touch with a leader, and has not stopped.
 	current bool
+	// waiting is hearing.overdue.
+	waiting *string
 }
 
 // standing takes the core's lock for a moment.
 func (g *Group) standing() standing {
 	g.mu.Lock()
-	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt()}
+	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt(), waiting: g.hearing.overdue.Load()}
 	g.mu.Unlock()
 	s.current = s.Leader != "" && time.Since(s.provenAt) < currentFor && g.refusal() == nil && g.life.Err() == nil
 	return s
@@ -59,6 +61,8 @@ func (s standing) inDirectReach() []string { return slices.DeleteFunc(s.others()
 func (s standing) whyNotCurrent() string {
 	_, member := s.Find(s.name)
 	switch {
+	case s.current && s.waiting != nil:
+		return *s.waiting
 	case s.Copying:
 		return s.name + " is copying the state of another voter"
 	case !member && slices.Contains(s.Former, s.name):

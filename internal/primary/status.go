@@ -114,6 +114,8 @@ func (g *Group) Status() status.Node {
 	case refusal != nil:
 		node.State = status.Stopped
 		node.Problems = []status.Problem{{Kind: status.Contradicted, Detail: refusal.Error()}}
+	case s.current && s.waiting != nil:
+		node.State, node.Problems = status.Joining, []status.Problem{{Kind: Unvouched, Detail: *s.waiting}}
 	case s.current && lacksHistory, !s.current && s.Copying:
 		node.State = status.Copying
 	case !s.current:

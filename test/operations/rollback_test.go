@@ -38,6 +38,7 @@ func TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns(t *testing
 				require.NoError(t, errors.Join(
 					n.Wipe(), os.CopyFS(n.Data, os.DirFS(filepath.Join(copies, n.Name))), os.Remove(n.Config+".reached"),
 				))
+				n.ForgetBoot()
 			}
 
 			time.Sleep(time.Second) // the relay dials less and less often
@@ -53,6 +54,43 @@ func TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns(t *testing
 			clients.Wait()
 		})
 	}
+}
+
+func TestAfterARebootThePrimaryWaitsForMostRelays(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 3, 0)
+	for i := range topology.Nodes[1:] {
+		topology.Nodes[1+i].Upstreams = []string{"primary-1"}
+	}
+	c := localtest.Up(t, topology)
+	primary, relays, old := c.Node("primary-1"), c.Nodes(status.Relay), filepath.Join(t.TempDir(), "data")
+	reboot := func(change func() error) {
+		require.NoError(t, errors.Join(primary.Stop(), change()))
+		primary.ForgetBoot()
+		require.NoError(t, primary.Start())
+	}
+	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	require.NoError(t, errors.Join(relays[1].Stop(), relays[2].Stop()))
+
+	reboot(func() error { return os.CopyFS(old, os.DirFS(primary.Data)) })
+	awaitFinding(t, primary, "unvouched", "reports from relay-2, relay-3.")
+	exits(t, 0, "voter", "vouch", "--node", primary.HTTP)
+	require.NoError(t, relays[0].Stop())
+	addPlaces(t, primary, 2, 2)
+
+	reboot(func() error { return nil })
+	start(t, c, relays[1], relays[2], primary)
+	awaitPlaces(t, "1,2", relays[1:]...)
+	require.NoError(t, errors.Join(relays[1].Stop(), relays[2].Stop(), relays[0].Start()))
+
+	// The one relay that runs has no more than the old disk.
+	reboot(func() error {
+		return errors.Join(primary.Wipe(), os.CopyFS(primary.Data, os.DirFS(old)), os.Remove(primary.Config+".reached"))
+	})
+	awaitFinding(t, primary, "unvouched", "reports from relay-2, relay-3.")
+	require.NoError(t, relays[1].Start())
+	assert.ErrorContains(t, firstVerdict(connect(t, primary.DSN("")), "CREATE DATABASE lost"), "restored from a backup")
 }
 
 func TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown(t *testing.T) {
@@ -81,6 +119,7 @@ func TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown(t *testing.T) 
 	require.NoError(t, errors.Join(
 		second.Stop(), second.Wipe(), os.CopyFS(second.Data, os.DirFS(old)), os.Remove(second.Config+".reached"),
 	))
+	second.ForgetBoot()
 	start(t, c, second)
 	add(5, "1,2,3,4,5")
 }

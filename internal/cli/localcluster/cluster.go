@@ -144,6 +144,7 @@ func (c *Cluster) Remove(nodes ...*Node) error {
 	defer c.mu.Unlock()
 	for _, n := range nodes {
 		n.Kill()
+		n.ForgetBoot()
 		c.nodes = slices.DeleteFunc(c.nodes, func(other *Node) bool { return other == n })
 		c.topology.Nodes = slices.DeleteFunc(c.topology.Nodes, func(m config.Member) bool { return m.Name == n.Name })
 		maps.DeleteFunc(c.routes, func(link [2]string, _ string) bool { return slices.Contains(link[:], n.Name) })
@@ -406,6 +407,9 @@ func (c *Cluster) Close() {
 			stopping.Go(func() { _ = n.Stop() })
 		}
 		stopping.Wait()
+	}
+	for _, n := range c.Nodes() {
+		n.ForgetBoot()
 	}
 	c.spawner.close()
 	c.ports.release()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -256,3 +257,6 @@ func (n *Node) Edit(change func(*config.Node) error) error {
 	}
 	return after.Write(n.Config)
 }
+
+// ForgetBoot removes what a node that is not running has left in the machine's memory, as a reboot would.
+func (n *Node) ForgetBoot() { volatile.Of(volatile.Dir, n.Config).Remove() }

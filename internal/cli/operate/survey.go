@@ -210,7 +210,8 @@ func survivorOf(answer httpapi.Status) Survivor {
 	}
 	// Only the leader's own word counts. Other voters may lag, or be cut off from it.
 	isBroken := func(f httpapi.Finding) bool {
-		return f.Node == answer.Cluster.Leader && (f.Kind == status.Contradicted || f.Kind == status.NoQuorum)
+		return f.Node == answer.Cluster.Leader &&
+			(f.Kind == status.Contradicted || f.Kind == status.NoQuorum || f.Kind == primary.Unvouched)
 	}
 	if !slices.ContainsFunc(answer.Findings, isBroken) {
 		s.Leader = answer.Cluster.Leader
