@@ -9,6 +9,7 @@ RUN make build
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/bin/relaychain /usr/local/bin/relaychain
+# A primary keeps a record in /dev/shm. Mount the machine's there, or a new container counts as a reboot.
 USER 65532:65532
 VOLUME /var/lib/relaychain
 EXPOSE 3306 7400 7401

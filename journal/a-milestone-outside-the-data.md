@@ -18,6 +18,7 @@ data directory, and otherwise does not start. A stamp of inode numbers inside th
 snapshot of the volume, and takes every move to another disk for a restore.
 
 It lags by up to a second after a crash, so a copy from that last second passes. It is lost with a machine that is rolled back whole.
+[A second one, in memory](a-milestone-in-memory.md), came later for both.
 
 For that case the second option came back with a bound. A cold start waits for the followers' reports for at most 2 s, which is a
 redial and one report. Before, a client that kept trying got a write confirmed in the half second until the first follower dialled.

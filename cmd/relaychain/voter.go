@@ -108,7 +108,7 @@ Example:
 }
 
 func (c *voterVouchCmd) Run(ctx context.Context, client *httpapi.Client) error {
-	voters, err := httpapi.Operate[[]primary.Voter](ctx, client, "/v1/vouch", struct{}{}, nil)
+	voters, err := client.Vouch(ctx)
 	if err != nil {
 		return err
 	}

@@ -154,6 +154,7 @@ func (n *Node) withOptions(
 ) error {
 	options := n.promoteOptions(st, n.Config().Data)
 	options.Shown, options.Admit = request.Shown, slices.Concat(request.Admit, options.Peers)
+	options.InDoubt = request.InDoubt
 	for name, role := range request.Roles {
 		if role == status.Primary {
 			options.Peers = append(options.Peers, name)
@@ -198,6 +199,8 @@ func (i *instance) orderPromotion(ctx context.Context, request httpapi.PromoteRe
 	switch epoch := i.store.Head().Epoch.Number; {
 	case i.group == nil:
 		return Promotion{}, errors.New("a follower needs a primary's certificate: stop it, and promote it with --config")
+	case request.InDoubt.Check() != nil:
+		return Promotion{}, request.InDoubt.Check()
 	case request.Plan:
 		return i.planWith(ctx, i.store, request, i.group.PlanPromotion)
 	case httpapi.DoubtOf(ctx) != nil && (httpapi.IsImported(ctx) || i.store.Head().Position == 0 || i.group.IsLed()):

@@ -39,8 +39,8 @@ type hearing struct {
 	remembers atomic.Bool
 	// vouched is the admin's word.
 	vouched atomic.Bool
-	// overdue says for whom the group waits, once that has taken longer than hearingPatience. It is nil otherwise.
-	overdue atomic.Pointer[string]
+	// doubt says for whom the group waits, if that may take longer than hearingPatience. It is nil otherwise.
+	doubt atomic.Pointer[string]
 }
 
 func (g *Group) startedPath() string { return filepath.Join(raftDir(g.opts.Dir), startedName) }
@@ -82,7 +82,7 @@ func (g *Group) hearFollowers(ctx context.Context) {
 			return
 		}
 	}
-	g.hearing.overdue.Store(nil)
+	g.hearing.doubt.Store(nil)
 	g.hearing.remembers.Store(true)
 	g.rememberProgress(g.standing().Checkpoint)
 	close(g.heard)
@@ -108,12 +108,11 @@ func (g *Group) awaitsFollowers(timeIsUp bool) bool {
 	switch {
 	case heardAll || g.hearing.vouched.Load():
 		return false
-	case !timeIsUp:
-		return true
-	case leads && missing == nil || g.rooms.halfRemember(g.standing().Voters()):
+	case timeIsUp && (leads && missing == nil || g.rooms.halfRemember(g.standing().Voters())):
 		return false
+	case timeIsUp || g.hearing.doubt.Load() != nil:
+		g.hearing.doubt.Store(new(whyWaiting(missing)))
 	}
-	g.hearing.overdue.Store(new(whyWaiting(missing)))
 	return true
 }
 
@@ -130,7 +129,7 @@ func (r *rooms) halfRemember(voters []string) bool {
 
 func whyWaiting(missing []string) string {
 	const mostNamed = 10
-	whom := "the leader's word"
+	whom := "its followers"
 	if len(missing) > 0 {
 		whom = "reports from " + strings.Join(missing[:min(len(missing), mostNamed)], ", ")
 	}

@@ -161,7 +161,11 @@ func (g *Group) checkDiskAge(log consensus.Record) consensus.Point {
 		k.logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
 	}
 	k.memory.milestone = k.places.recall()
-	g.hearing.remembers.Store(k.places.Memory == nil || k.memory.Group == own || log.Sound && g.isFirstStart())
+	if k.places.Memory == nil || k.memory.Group == own || log.Sound && g.isFirstStart() {
+		g.hearing.remembers.Store(true)
+	} else {
+		g.hearing.doubt.Store(new(whyWaiting(nil)))
+	}
 	switch furthest := k.places.furthest(); {
 	case own == furthest.Group:
 		return furthest.Applied

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -62,7 +61,7 @@ func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 	}
 	plan, err := PlanPromotion(ctx, opts)
 	if err == nil {
-		err = plan.checkFits(opts)
+		err = errors.Join(opts.InDoubt.Check(), plan.checkFits(opts))
 	}
 	if err != nil {
 		return reflog.Mark{}, err
@@ -123,15 +122,17 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 	if err := errors.Join(notePromotionStep(ctx, st, begun), m.replay(ctx, plan.tail)); err != nil {
 		return err
 	}
-	inDoubt := tail{commit: math.MaxUint64, entries: slices.DeleteFunc(slices.Clone(plan.tail.entries),
-		func(e consensus.Committed) bool { return e.Index <= plan.tail.commit })}
+	inDoubt, replay := plan.tail.inDoubt(), m.replay
+	if opts.InDoubt == SetInDoubtAside {
+		replay = m.replayAside
+	}
 	hasWrites := inDoubt.hasWrites()
 	if hasWrites {
 		if err := m.beginEpoch(ctx, opts, reflog.Loss{}); err != nil {
 			return err
 		}
 	}
-	if err := m.replay(ctx, inDoubt); err != nil {
+	if err := replay(ctx, inDoubt); err != nil {
 		return err
 	}
 	// Only the first entry of an epoch can give up commits, so that may take a second one.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -64,16 +65,19 @@ func (n *node) leaveInDoubt(others []*node, writes int) {
 			_, _ = n.submit(ctx, reflog.Update{Name: fmt.Sprint("doubtful-", i), Target: commit.Root}, commit.Chunks)
 		})
 	}
-	r.await("the writes to be on the leader's disk", func() bool {
-		logged, err := readLog(disktest.Over(n.copyDisk()), raftDir(n.dir), 0)
-		isOther := func(e consensus.Committed) bool { return !isWrite(e.Data) }
-		return err == nil && len(slices.DeleteFunc(tailOf(logged, n.standing().Checkpoint).entries, isOther)) == writes
-	})
+	r.await("the writes to be on the leader's disk", func() bool { return n.writesInDoubt() == writes })
 	cancel()
 	writers.Wait()
 	for _, each := range r.nodes {
 		each.stop()
 	}
+}
+
+// writesInDoubt counts those on a running voter's disk that it has not applied.
+func (n *node) writesInDoubt() int {
+	logged, _ := readLog(disktest.Over(n.copyDisk()), raftDir(n.dir), 0) // the caller asks again
+	isOther := func(e consensus.Committed) bool { return !isWrite(e.Data) }
+	return len(slices.DeleteFunc(tailOf(logged, n.standing().Checkpoint).entries, isOther))
 }
 
 func (n *node) promoteOptions(st *store.Store) PromoteOptions {
@@ -118,6 +122,64 @@ func TestAWriteInDoubtBelongsToTheNewEpochUnlessANodeShowsIt(t *testing.T) {
 		require.Equal(t, wantKept, leader.store.Head().Holes()[0].After)
 		leader.stop()
 	}
+}
+
+func TestWritesInDoubtThatAreSetAsideChangeNoBranchAndLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main, old := leader.create("refs/heads/main", small), others[0].create("refs/heads/old", small)
+	r.agree(main, old)
+	for _, n := range others {
+		n.full.Store(true)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	awaitLogged := func(writes int) {
+		r.await(fmt.Sprint("write ", writes, " to be logged"), func() bool { return leader.writesInDoubt() == writes })
+	}
+	propose := func(via *node, b *branch, commit chunktest.Commit) {
+		update := reflog.Update{Name: b.name, Expect: b.state, Target: commit.Root}
+		writers.Go(func() { _, _ = via.submit(ctx, update, commit.Chunks) })
+	}
+	chained, rival, tip := r.edits(main.state.Target, 2), r.graph.Tree(small), *main
+	var earlier repo.Link
+	for _, commit := range chained {
+		link := leader.Sequencer().Chain(moveOf(&tip, commit.Root), leader.stageOf(commit), earlier)
+		earlier, tip.state.Target = link, commit.Root
+		writers.Go(func() { _, _ = link.Submit(ctx) })
+	}
+	awaitLogged(2)
+	onlyOwn := leader.copyDisk()
+	propose(others[0], old, chunktest.Commit{})
+	propose(leader, main, rival)
+	awaitLogged(4)
+	cancel()
+	writers.Wait()
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	all := leader.disk
+	leader.disk = onlyOwn
+	require.False(t, leader.plan().MayBeRefused, "its own clients have had no outcome")
+	leader.disk = all
+	require.True(t, leader.plan().MayBeRefused)
+
+	opts := leader.promoteOptions(leader.openStore())
+	opts.InDoubt = SetInDoubtAside
+	head, err := Promote(t.Context(), opts)
+	require.NoError(t, errors.Join(err, opts.Store.Close()))
+	leader.start()
+	leader.shows(main, old)
+	view := leader.store.View()
+	defer view.Release()
+	var recovered []chunk.Addr
+	for ref, err := range view.Refs(database, fmt.Sprintf("refs/heads/recovered/%d/main", head.Epoch.Number)) {
+		require.NoError(t, err)
+		leader.shows(&branch{ref.Name, ref.State})
+		recovered = append(recovered, ref.Target)
+	}
+	require.Equal(t, []chunk.Addr{tip.state.Target, rival.Root}, recovered)
 }
 
 func TestAPromotionKeepsThePositionThatItsPlanNames(t *testing.T) {

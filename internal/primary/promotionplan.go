@@ -24,6 +24,8 @@ type Promotion struct {
 	// Head is the entry that the old group made of the Raft log's last write, if it committed that. The writes after
 	// Confirmed are in doubt: they are kept, at positions of the new epoch.
 	Head reflog.Mark `json:"head"`
+	// MayBeRefused is set if the client of a write in doubt may have been told that it failed.
+	MayBeRefused bool `json:"may_be_refused,omitempty"`
 	// Log is where the Raft log ends. It is zero if the node has none, or one that damage has left with holes.
 	Log LogEnd `json:"log,omitzero"`
 	// Dropped names the voters that lose their place.
@@ -84,6 +86,7 @@ type PromoteOptions struct {
 	Peers []string
 	// Followers are known from outside the node's data too. They count as members until they are forgotten.
 	Followers []Follower
+	InDoubt   InDoubt
 	// Admit matters only if the plan ShutsOutAll.
 	Admit []string
 	// Fetch, unless it is nil, is asked for what the node shows and lacks.
@@ -229,6 +232,7 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 			plan.Confirmed = clone.Head().Mark
 		}
 	}
+	plan.MayBeRefused = plan.Confirmed != clone.Head().Mark && plan.tail.inDoubt().hasWriteFromOutside(opts.Self.Name)
 	return plan.judge(opts, m)
 }
 

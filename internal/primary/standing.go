@@ -24,14 +24,14 @@ type standing struct {
 	provenAt time.Time
 	// current says that it has caught up lately, is in touch with a leader, and has not stopped.
 	current bool
-	// waiting is hearing.overdue.
+	// waiting is hearing.doubt.
 	waiting *string
 }
 
 // standing takes the core's lock for a moment.
 func (g *Group) standing() standing {
 	g.mu.Lock()
-	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt(), waiting: g.hearing.overdue.Load()}
+	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt(), waiting: g.hearing.doubt.Load()}
 	g.mu.Unlock()
 	s.current = s.Leader != "" && time.Since(s.provenAt) < currentFor && g.refusal() == nil && g.life.Err() == nil
 	return s

@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** an independent, model-run test of the journal's leads, at c362d648. 9cc68fa has it too.
 
@@ -13,14 +13,15 @@ then lost. The old leader was promoted, and had all eight.
 them, so dropping them would lose confirmed writes. No promise covers a majority that is lost, but the plan and the runbook spoke only of
 writes that may not be confirmed.
 
-**Fix.** Both now say that the clients of such writes may have got an error.
+**Fix.** No rule can decide it, so the operator does, and only where it matters. A voter's own clients have had no outcome for a write that
+is in doubt there, so only one whose ticket names another voter can have been refused. Nor can it if half of the voters gave their logs and none
+has a later leader's. Otherwise `promote` stops until it has `--in-doubt keep` or `--in-doubt aside`; `--force` keeps them.
 
-**What is left.** The writes land. No expected failure is possible: the same disk must keep them if the others confirmed
-them, so a test of the promoted node that demands their loss would demand the loss of confirmed writes.
+`aside` turns each write into one that sets `recovered/EPOCH/NAME`. The first design replayed the writes against a shadow of the refs, and dropped
+those that would have clashed. But which of two rivals was confirmed is the very thing that is unknown. So a write that does not build on what is
+there gets a name of its own, and no commit is lost. Deletes and changes of users have no commit to put aside, and are dropped; the plan says so.
 
-**Test.** None, as only words changed.
+**Test.** `TestWritesInDoubtThatAreSetAsideChangeNoBranchAndLoseNoCommit` in `internal/primary` and
+`TestWritesThatMayHaveBeenRefusedLandOnlyByChoice` in `internal/cli/operate`, each seen to fail without its part.
 
-**Cost.** None.
-
-**Known issue.** If you promote a leader that the lost primaries had replaced, writes in its Raft log land although
-their clients got an error. The plan counts them as in doubt. Look before you repeat a write from that time.
+**Cost.** One more flag, mostly when a primary is promoted while no follower runs.

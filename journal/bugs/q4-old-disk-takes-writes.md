@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 1
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** reasoning, and shown by an independent, model-run test of the operator's tools, at 9cc68fa.
 
@@ -19,22 +19,21 @@ came too late for that, because their dials had gone unanswered and the kernel r
 now begins a further attempt each second. A group that knows no follower waits too, since its copy may be from before
 the first one joined. So does one with an empty log, unless it has never had an election.
 
-What is left has no fix. With every machine rolled back and every follower out of reach, each bit that the voters can see
-is as it was after an ordinary power loss at the time of the copy. A rule that refused the one would refuse the other,
-and so no cluster could start while a follower is down. A copy that was never started is in the same way a new cluster,
-and a machine that is put back with its memory is one that was paused. Those two could be given the same 2 s, at each
-first start and after each pause. That would save only the writes of the second before a running follower dials, and was not built.
+That left machines that are rolled back whole, with every follower out of reach for 2 s. An earlier version of this page said that it had no
+fix, since the voters see the same as after a power loss. That is true, but the cluster can afford to treat both with care. A voter now
+keeps the milestone [in memory too](../a-milestone-in-memory.md). If most have none, the group waits for most of its relays, or for an admin.
+
+A machine that is put back with its memory is one that was paused, and a copy from before the first follower is a sound cluster, bit for bit. The
+promises assume that a majority keeps its disks, so those are in the runbook.
 
 **Test.** `TestVotersThatAllHaveOldDisksWait` in `internal/primary`,
 `TestMachinesThatAreRolledBackWholeAnswerNobodyWhileAFollowerRuns` in `test/operations`, both seen to fail without the
 fix, as were `TestAGroupThatKnowsNoFollowerStillWaitsForOneAfterAColdStart`, `TestAGroupThatHasRunWaitsForFollowersEvenIfItsLogIsEmpty`, and
 `TestAVoterKeepsItsMilestoneWhereItCanWriteOrDoesNotStart` in `internal/node`.
 `TestAMachineThatComesBackIsReachedByALaterAttempt` in `internal/replication/peer` covers the dials.
-`TestMachinesThatAreAllRolledBackWholeWait` shows what is left.
+`TestAVoterWhoseDisksAreAllRolledBackRemembersEvenItsLastWrite` and `TestAfterARebootOfMostVotersTheGroupWaitsForAWitnessOrAnAdmin` in
+`internal/primary`, and `TestAfterARebootThePrimaryWaitsForMostRelays` in `test/operations`, were each seen to fail without their parts.
 
 **Cost.** One small file is written each second in which the log grows. After a cold start, clients wait until every
-follower has reported, for at most 2 s. A cluster without followers waits the whole 2 s.
-
-**Known issue.** If the machines of all primaries are rolled back whole, they wait at most 2 s for followers. Then they
-take writes on the old data until a follower that has more reaches them. Machines that are put back with their memory,
-or to before their first start, do not wait at all. Run `promote` after any such restore.
+follower has reported, for at most 2 s. A cluster without followers waits the whole 2 s. After a reboot of most primaries, the group is down for as long as half of the
+relays are out of reach, unless an admin vouches for it.

@@ -77,6 +77,8 @@ func TestARestoredPrimaryIsCaught(t *testing.T) {
 			heal := r.isolate("upper", "p1")
 			restore()
 			require.NoError(t, os.RemoveAll(primary.Config+".reached")) // the whole machine is rolled back
+			primary.ForgetBoot()
+			require.NoError(t, r.StartAlone(r.ctx)) // and an admin, who does not know that, vouches for it
 			r.up(primary)
 			if forks { // out of earshot of its followers, it writes another history that is longer than theirs
 				a := r.awaitWritable(primary, "usurper")

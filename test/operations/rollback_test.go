@@ -75,6 +75,8 @@ func TestAfterARebootThePrimaryWaitsForMostRelays(t *testing.T) {
 
 	reboot(func() error { return os.CopyFS(old, os.DirFS(primary.Data)) })
 	awaitFinding(t, primary, "unvouched", "reports from relay-2, relay-3.")
+	_, err := connect(t, primary.DSN("atlas")).Exec("DELETE FROM places")
+	require.ErrorContains(t, err, "voter vouch")
 	exits(t, 0, "voter", "vouch", "--node", primary.HTTP)
 	require.NoError(t, relays[0].Stop())
 	addPlaces(t, primary, 2, 2)

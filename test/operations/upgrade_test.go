@@ -59,12 +59,14 @@ func (r release) testBackupIsRestored(t *testing.T) {
 	nodes, unnamed := append(c.Nodes(status.Relay, status.Replica), first), c.Node("replica-2")
 	start(t, c, first, c.Node("relay-1"), c.Node("replica-1"))
 
-	// The backup is a relay's, which did not know the forgotten names or the revoked tokens.
-	require.NoError(t, unnamed.Start())
-	awaitFinding(t, unnamed, status.Forgotten, "")
-	assert.Contains(t, tryJoin(t, 1, unrecordedToken(t, c, first)), "revoked")
-	tryJoin(t, 0, tokenOf(t, first).Token)
-	exits(t, 0, "forget", "--node", first.HTTP, "--undo", unnamed.Name)
+	// The backup is a relay's. Before db34dfc that did not know the forgotten names or the revoked tokens.
+	if r.folder != "db34dfc" {
+		require.NoError(t, unnamed.Start())
+		awaitFinding(t, unnamed, status.Forgotten, "")
+		assert.Contains(t, tryJoin(t, 1, unrecordedToken(t, c, first)), "revoked")
+		tryJoin(t, 0, tokenOf(t, first).Token)
+		exits(t, 0, "forget", "--node", first.HTTP, "--undo", unnamed.Name)
+	}
 	start(t, c, nodes...)
 	requireAnswers(t, r.answers(t, "backup.json"), nodes...)
 }

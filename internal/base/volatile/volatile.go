@@ -39,7 +39,9 @@ func Of(dir, owner string) *Record {
 	return &Record{path: fmt.Sprintf("%s%.12x", prefixIn(dir), sha256.Sum256([]byte(owner))), owner: owner}
 }
 
-func prefixIn(dir string) string { return filepath.Join(dir, fmt.Sprintf("relaychain-%d-", os.Geteuid())) }
+func prefixIn(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("relaychain-%d-", os.Geteuid()))
+}
 
 // open takes no file that another user has put there, since the directory is shared.
 func open(path string, flags int) (*os.File, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -70,9 +71,15 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	fmt.Fprintf(w, "%s would begin a new epoch as the only voter, keeping the log up to position %d.\n",
 		p.Name, p.Position)
 	if p.InDoubt > 0 {
-		fmt.Fprintf(w, "Its Raft log has %d more writes that no node knows to be confirmed. They are kept, at positions "+
-			"of the new epoch. Their old positions count as lost, and a node that did not answer and has them stops. "+
-			"If its leader had been replaced, their clients may have got an error.\n", p.InDoubt)
+		fate := "They are kept, at positions of the new epoch"
+		if p.Choice == primary.SetInDoubtAside {
+			fate = "Their commits go under recovered/EPOCH/NAME, and their other changes, such as deletes, are dropped"
+		}
+		fmt.Fprintf(w, "Its Raft log has %d more writes that no node knows to be confirmed. %s. Their old positions count "+
+			"as lost, and a node that did not answer and has them stops.\n", p.InDoubt, fate)
+	}
+	if p.MayBeRefused {
+		fmt.Fprintln(w, "Some came through another primary, so their clients may have got an error. See --in-doubt.")
 	}
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))

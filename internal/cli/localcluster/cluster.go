@@ -323,6 +323,16 @@ func (c *Cluster) Start(ctx context.Context, nodes ...*Node) error {
 	return c.start(ctx, (*Node).WaitReady, nodes)
 }
 
+// StartAlone starts the primaries and vouches for their disks, so that they wait for no follower.
+func (c *Cluster) StartAlone(ctx context.Context) error {
+	return c.start(ctx, func(n *Node, ctx context.Context) error {
+		return n.waitReadyOr(ctx, func() bool {
+			_, _ = n.Client.Vouch(ctx) // it fails until the node runs and has a leader
+			return false
+		})
+	}, c.Nodes(status.Primary))
+}
+
 // StartWatched starts all nodes, and tells settled of each that is ready, or that never will be since it is shut out:
 // a follower that was forgotten, or a primary that is no longer in the group. It leaves a primary down whose data is
 // from before a promotion, since the lost primaries could form their old group again and take writes.

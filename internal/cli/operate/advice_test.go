@@ -87,6 +87,19 @@ func TestAPlanTellsWritesInDoubtFromPositionsThatAreKept(t *testing.T) {
 	assert.EqualValues(t, 2, plan.InDoubt)
 }
 
+func TestWritesThatMayHaveBeenRefusedLandOnlyByChoice(t *testing.T) {
+	deposed, other := voterAt("deposed", 13, 2), voterAt("other", 11, 2)
+	deposed.plan.MayBeRefused, deposed.plan.GroupSize, other.plan.GroupSize = true, 3, 3
+	assert.NoError(t, deposed.planAmong(t, other.survivor()).Objection(), "no majority can have gone on without both")
+
+	plan := deposed.planAmong(t)
+	assert.ErrorContains(t, plan.Objection(), "--in-doubt aside")
+	assert.Error(t, plan.Choose("drop"))
+	require.NoError(t, plan.Choose(primary.SetInDoubtAside))
+	assert.NoError(t, plan.Objection())
+	assert.Equal(t, primary.SetInDoubtAside, plan.request.InDoubt)
+}
+
 func TestTheLatestEntriesOfManySurvivorsReachTheCandidate(t *testing.T) {
 	var survivors []Survivor
 	for position := range reflog.Position(200) {

@@ -41,6 +41,10 @@ type Promotion struct {
 	Position reflog.Position `json:"position"`
 	// InDoubt counts the further writes of that log, which no node knows to be committed. They are kept at new positions.
 	InDoubt uint64 `json:"in_doubt,omitempty"`
+	// MayBeRefused says that the lost primaries may have told the client of such a write that it failed.
+	MayBeRefused bool `json:"may_be_refused,omitempty"`
+	// Choice is what happens to those writes. If it is empty they are kept.
+	Choice primary.InDoubt `json:"in_doubt_choice,omitempty"`
 	// Lost counts the entries that a survivor has, and that are not kept. Nodes that did not answer may have more.
 	Lost uint64 `json:"lost"`
 	// Ahead names the survivors that have entries which are not kept. They stop, until they are wiped.
@@ -92,6 +96,8 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	plan.Survivors = withOverlooked(plan.Survivors, plan.self)
 	all := append(slices.Clone(plan.Survivors), plan.self)
 	plan.Unnamed, plan.MayMissJoined = unnamed(all), self.AdmitsReplicas && !coverEveryMajority(all)
+	// A later leader that refused anything has entries in one of those logs, and that voter is then ahead.
+	plan.MayBeRefused = self.MayBeRefused && !coverEveryMajority(all)
 	var above uint64
 	for _, s := range all {
 		above, plan.Leader = max(above, s.Epoch, uint64(s.Position)), cmp.Or(plan.Leader, s.Leader)
@@ -117,6 +123,12 @@ func (p *Promotion) Succeed(epoch uint64) {
 	if epoch >= p.Epoch {
 		p.Epoch, p.request.AboveEpoch = epoch+1, &epoch
 	}
+}
+
+// Choose says what happens to the writes in doubt.
+func (p *Promotion) Choose(choice primary.InDoubt) error {
+	p.Choice, p.request.InDoubt = choice, choice
+	return choice.Check()
 }
 
 // Admit spares nodes if the plan ShutsOutAll. A pattern stands for the survivors that it matches.
@@ -251,6 +263,10 @@ func (p Promotion) Objection() error {
 	if len(p.Unnamed) > 0 {
 		return fmt.Errorf("%s was not asked, and may have more; name each such follower with --survivor, "+
 			"or use --force if it is dead", p.Unnamed[0])
+	}
+	if p.MayBeRefused && p.Choice == "" {
+		return errors.New("the lost primaries may have confirmed the writes in doubt, or refused them; land them with " +
+			"--in-doubt keep, or put them on branches of their own with --in-doubt aside")
 	}
 	if p.MayMissJoined {
 		return errors.New("a replica that joined with a token may have more, and the nodes that were asked cannot " +

@@ -131,6 +131,11 @@ func (c *Client) ChangeVoters(ctx context.Context, request VoterRequest) ([]prim
 	return Operate[[]primary.Voter](ctx, c, "/v1/voters", request, nil)
 }
 
+// Vouch lets a group that waits for its followers go on, and returns its members. The node must be a primary.
+func (c *Client) Vouch(ctx context.Context) ([]primary.Voter, error) {
+	return Operate[[]primary.Voter](ctx, c, "/v1/vouch", struct{}{}, nil)
+}
+
 // Get fetches a JSON document.
 func Get[Reply any](ctx context.Context, c *Client, path string) (Reply, error) {
 	return decode[Reply](c.send(ctx, http.MethodGet, path, nil))

@@ -7,6 +7,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
 )
 
@@ -178,6 +179,8 @@ type PromoteRequest struct {
 	Shown   []reflog.Mark `json:"shown,omitempty"`
 	// Roles has the other nodes that the operator knows of, by name.
 	Roles map[string]status.Role `json:"roles,omitempty"`
+	// InDoubt is "keep", which is the default, or "aside".
+	InDoubt primary.InDoubt `json:"in_doubt,omitempty"`
 	// Admit names the nodes that may join after the restore of a backup that cannot know who was forgotten.
 	Admit []string `json:"admit,omitempty"`
 	// Upstreams has the peer addresses that those list. It is not sent, since a running primary knows its group.

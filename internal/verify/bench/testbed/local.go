@@ -67,7 +67,7 @@ func (l *Local) startPrimaries(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := l.Cluster.Start(ctx); err != nil {
+	if err := l.Cluster.StartAlone(ctx); err != nil {
 		return err
 	}
 	cluster, err := leadersView(ctx, primaries[0].Client)

@@ -1,0 +1,103 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+)
+
+// InDoubt says what a promotion does with the writes of its Raft log that no node knows to be committed. The log looks the
+// same whether the lost voters confirmed those, or went on under another leader and refused them.
+type InDoubt string
+
+// The choices. The zero value keeps the writes.
+const (
+	// KeepInDoubt lands them as they were meant.
+	KeepInDoubt InDoubt = "keep"
+	// SetInDoubtAside puts their commits under recovered/EPOCH/NAME, and changes no other ref.
+	SetInDoubtAside InDoubt = "aside"
+)
+
+// Check refuses any other choice.
+func (choice InDoubt) Check() error {
+	if choice != "" && choice != KeepInDoubt && choice != SetInDoubtAside {
+		return fmt.Errorf("the choice for writes in doubt is %q or %q, not %q", KeepInDoubt, SetInDoubtAside, choice)
+	}
+	return nil
+}
+
+// inDoubt is the part that is not known to be committed, as a tail that can be replayed.
+func (t tail) inDoubt() tail {
+	return tail{commit: math.MaxUint64, entries: slices.DeleteFunc(slices.Clone(t.entries),
+		func(e consensus.Committed) bool { return e.Index <= t.commit })}
+}
+
+// hasWriteFromOutside reports whether a write came through another voter than one. Only there can its client have been
+// told that it failed: this voter's own clients have had no outcome. A write of an earlier release names no voter.
+func (t tail) hasWriteFromOutside(voter string) bool {
+	return slices.ContainsFunc(t.entries, func(e consensus.Committed) bool {
+		if !isWrite(e.Data) {
+			return false
+		}
+		w, err := decodeWrite(e.Data)
+		return err != nil || w.Fencing.Ticket.Voter != voter
+	})
+}
+
+// replayAside is replay with each write turned into one that SetInDoubtAside allows.
+func (m *machine) replayAside(ctx context.Context, t tail) error {
+	for _, e := range t.entries {
+		var diverted *preparedWrite
+		if isWrite(e.Data) {
+			w, err := decodeWrite(e.Data)
+			if err == nil {
+				w.Proposal, err = m.divert(w.Proposal, e.Index)
+			}
+			if err != nil {
+				return err
+			}
+			if w.edit != nil || len(w.Updates) == 0 {
+				continue
+			}
+			w.chained = true // so that it is unpacked when it is applied
+			diverted = &preparedWrite{write: w}
+		}
+		if _, err := m.apply(ctx, e, diverted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// divert makes the proposal that sets another's branches and tags aside. Writes that build on each other share a ref.
+// One that does not gets its Raft index after the name, so that none replaces another.
+func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, error) {
+	view := m.store.View()
+	defer view.Release()
+	aside := &reflog.Proposal{
+		Request: p.Request, Database: p.Database, Scope: reflog.AnyDatabase, Mirror: p.Mirror, Fencing: p.Fencing,
+	}
+	for _, u := range p.Updates {
+		parts := strings.SplitN(u.Name, "/", 3) // "refs", the kind, the name
+		if u.Target.IsZero() || len(parts) < 3 || p.Database == reflog.ClusterDatabase || (reflog.Ref{Name: u.Name}).IsProperty() {
+			continue
+		}
+		ref := reflog.Ref{
+			Database: p.Database, Name: fmt.Sprintf("%s/%s/recovered/%d/%s", parts[0], parts[1], view.Head().Epoch.Number, parts[2]),
+		}
+		state, err := view.Ref(ref)
+		if err != nil {
+			return nil, err
+		}
+		if state.Exists() && (state.Target != u.Expect.Target || u.Force || u.Renew) {
+			ref.Name, state = fmt.Sprint(ref.Name, "-", index), reflog.State{}
+		}
+		aside.Updates = append(aside.Updates, reflog.Update{Name: ref.Name, Expect: state, Target: u.Target})
+	}
+	return aside, nil
+}
