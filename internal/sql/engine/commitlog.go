@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -182,7 +183,7 @@ func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]s
 	labels := make(map[chunk.Addr][]string)
 	for _, kind := range []string{refname.BranchPrefix, refname.TagPrefix} {
 		for ref, err := range chunk.Prefetching(c.ctx, view, view.Refs(head.Database, kind), peel) {
-			if err = cmp.Or(err, c.ctx.Err()); err != nil {
+			if err = cmp.Or(err, turns.SmallStep(c.ctx)); err != nil {
 				return nil, nil, err
 			}
 			target, err := commit.Peel(c.ctx, view, ref.Target)

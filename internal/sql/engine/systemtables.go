@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -266,7 +267,7 @@ func (s scan) changesIn(after, last reflog.Position) rows {
 			return
 		}
 		for event, err := range s.view.Events(after) {
-			if err = errors.Join(err, s.ctx.Err()); err != nil {
+			if err = errors.Join(err, turns.SmallStep(s.ctx)); err != nil {
 				yield(nil, err)
 				return
 			}

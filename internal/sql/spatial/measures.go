@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 )
@@ -102,7 +103,7 @@ func (a *arguments) onlyTouch(members []value) bool {
 		shape := geometry.New(member)
 		for _, other := range earlier {
 			meet, err := geometry.InteriorsMeet(shape, other)
-			if a.check(cmp.Or(err, a.ctx.Err())); meet || a.err != nil {
+			if a.check(cmp.Or(err, turns.SmallStep(a.ctx))); meet || a.err != nil {
 				return false
 			}
 		}
@@ -162,7 +163,7 @@ func distanceOnSphere(a *arguments) any {
 		for _, q := range places[1] {
 			least = min(least, geometry.CentralAngle(p, q))
 		}
-		if a.check(a.ctx.Err()); a.err != nil {
+		if a.check(turns.SmallStep(a.ctx)); a.err != nil {
 			return nil
 		}
 	}
