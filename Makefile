@@ -4,6 +4,7 @@ GOARCH  ?= $(shell go env GOARCH)
 TAGS    := -tags gms_pure_go -buildvcs=false
 RELEASE := relaychain-$(VERSION)-linux-$(GOARCH)
 GO_TEST ?= go test
+PLANT   ?= sim,faults
 # A cluster that is starved of cores misses its deadlines. So few packages run at once, those that keep every core BUSY
 # have a turn of their own, and so do those that run whole CLUSTERS of processes.
 AT_ONCE ?= $(shell echo $$(($$(nproc) / 8 + 1)))
@@ -14,14 +15,21 @@ CLUSTERS = $(call packages,./test/faults)
 CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
-.PHONY: build test race planted lint demo release clean
+.PHONY: build test test-timed test-busy test-faults race planted lint demo release clean
 
 build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
 test:
+	@$(MAKE) --no-print-directory -j1 test-timed test-busy test-faults
+
+test-timed:
 	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(filter-out $(BUSY) $(CLUSTERS),$(call packages,./...))
+
+test-busy:
 	@$(GO_TEST) $(TAGS) -p $(AT_ONCE) -timeout 30m $(BUSY)
+
+test-faults:
 	@$(GO_TEST) $(TAGS) -timeout 30m $(CLUSTERS)
 
 # The race detector needs a C compiler. By default it maps its shadow of each big allocation afresh, and with many tests
@@ -31,7 +39,7 @@ race:
 	@CGO_ENABLED=1 $(GO_TEST) $(TAGS) -p $(AT_ONCE) -parallel $(AT_ONCE) -race -timeout 30m $(CORE)
 
 planted:
-	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant sim,faults
+	$(GO_TEST) $(TAGS) -timeout 60m ./test/planted -plant $(PLANT)
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt on: $$unformatted"; exit 1; }
