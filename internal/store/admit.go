@@ -244,9 +244,7 @@ func (a *admission) commit(ctx context.Context, run *index.Run, of *Stage) (err 
 	return a.view.store.flusher.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
 		next.Index = append(next.Index, run)
-		if of.resumable || of.isCheckpointed() {
-			next.Partial = nil
-		}
+		next.Partials = slices.DeleteFunc(next.Partials, of.owns)
 		for _, p := range packs {
 			next.addPack(p)
 		}

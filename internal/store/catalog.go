@@ -41,8 +41,8 @@ type catalog struct {
 	// LastPruned is the newest event that was pruned. The log may have come to start elsewhere since.
 	LastPruned prunedEvent `json:",omitzero"`
 
-	// Partial is nil unless a copy is under way, or was interrupted.
-	Partial *partialCopy `json:",omitempty"`
+	// Partials has the copies and shipments that are under way, or were interrupted.
+	Partials []*partialCopy `json:",omitempty"`
 
 	// Orphans counts the targets that were dropped, and that no log holds, since the last full pass.
 	Orphans uint64
@@ -71,7 +71,7 @@ func (p packFile) isWasteful() bool { return 3*p.garbage() > p.Live }
 func (c *catalog) clone() *catalog {
 	next := *c
 	next.Packs, next.Index, next.Refs = slices.Clone(c.Packs), slices.Clone(c.Index), slices.Clone(c.Refs)
-	next.Log, next.Resynced = slices.Clone(c.Log), slices.Clone(c.Resynced)
+	next.Log, next.Resynced, next.Partials = slices.Clone(c.Log), slices.Clone(c.Resynced), slices.Clone(c.Partials)
 	next.Stakes = make(map[uint32]stakes, len(c.Stakes))
 	maps.Copy(next.Stakes, c.Stakes)
 	return &next
@@ -96,8 +96,10 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 		for _, seg := range c.Resynced {
 			more = more && yield(seg.File, seg.Size)
 		}
-		if more && c.Partial != nil {
-			(&catalog{Packs: c.Partial.Packs, Index: c.Partial.Index}).files()(yield)
+		for _, partial := range c.Partials {
+			for f, size := range (&catalog{Packs: partial.Packs, Index: partial.Index}).files() {
+				more = more && yield(f, size)
+			}
 		}
 	}
 }

@@ -68,9 +68,16 @@ func parseManifest(content []byte) (*catalog, error) {
 			return nil, fmt.Errorf("it has format version %d, and this release reads version %d", version,
 				files.Version)
 		}
-		c := &catalog{}
-		if err == nil && version == files.Version && isSound && json.Unmarshal(lines[1], c) == nil {
-			return c, nil
+		var c struct {
+			catalog
+			// Partial is the only partial copy that earlier releases had.
+			Partial *partialCopy
+		}
+		if err == nil && version == files.Version && isSound && json.Unmarshal(lines[1], &c) == nil {
+			if c.Partial != nil {
+				c.Partials = append(c.Partials, c.Partial)
+			}
+			return &c.catalog, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, manifestName)

@@ -4,63 +4,70 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// partialCopy is what Stage.Save has made durable of a stage that takes long to fill. Its chunks are not present.
+// partialCopy is what has been made durable of a stage that takes long to fill. Its chunks are not present.
 //
-// It shares no file with the rest of the catalog, because only one stage at a time has its packs, and the step that
-// admits them also drops the partial copy.
+// It shares no file with the rest of the catalog, because only its owner has its packs, and the step that admits them or
+// saves them again also drops the partial copy.
 type partialCopy struct {
 	// From is the store's head when the stage was saved. Once the store is whole at another head, the copy is dropped.
-	From  reflog.Position
-	Packs []packFile
-	Index []*index.Run
+	From reflog.Position
+	// Awaits, unless it is zero, is the shipment whose entry had yet to come. No fill takes the copy until that is due.
+	Awaits uint64 `json:",omitempty"`
+	Packs  []packFile
+	Index  []*index.Run
+
+	// owner is the open stage that has saved or resumed it, or nil. It stays set once the copy has left the catalog.
+	owner atomic.Pointer[Stage]
+	isDue atomic.Bool
 }
 
-// ResumeStage starts a stage that can be saved. It waits until any other such stage has closed, and begins with the
-// chunks that were last saved. Those may be incomplete: Admit walks all of them, and reports what is missing.
+func (p *partialCopy) isLeft() bool      { return p.owner.Load() == nil }
+func (p *partialCopy) isResumable() bool { return p.isLeft() && (p.Awaits == 0 || p.isDue.Load()) }
+
+func (st *Stage) owns(p *partialCopy) bool { return p.owner.Load() == st }
+
+// ResumeStage starts a stage for a fill. It waits until any other such stage has closed, and begins with all that closed
+// stages have saved. Those chunks may be incomplete: Admit walks all of them, and reports what is missing.
 func (s *Store) ResumeStage(ctx context.Context) (*Stage, error) {
 	if err := s.resuming.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	if err := s.dropCheckpoint(ctx); err != nil { // its stage may still use those files
-		s.resuming.Release(1)
-		return nil, err
-	}
-	st := &Stage{store: s, resumable: true}
+	st, inherited := &Stage{store: s, resumable: true}, newSpill(s)
 	view := s.View()
 	defer view.Release()
-	if partial := view.state.saved.Partial; partial != nil && !view.released.Load() {
-		st.spill, st.inherited = partial.reopen(s), index.Count(partial.Index...)
+	for _, partial := range view.state.saved.Partials {
+		if view.released.Load() || !partial.isResumable() {
+			continue
+		}
+		partial.owner.Store(st)
+		inherited.runs = append(inherited.runs, partial.Index...)
+		for _, saved := range partial.Packs {
+			inherited.packs[saved.File.ID] = saved.File
+		}
+	}
+	if st.inherited = index.Count(inherited.runs...); st.inherited > 0 {
+		inherited.hold()
+		st.spill = inherited
 		st.spilled.Store(true)
 	}
 	return st, nil
 }
 
-func (p *partialCopy) reopen(s *Store) *spill {
-	sp := newSpill(s)
-	sp.runs = slices.Clone(p.Index)
-	for _, saved := range p.Packs {
-		// The earlier stage may have written more than it saved, and the file's size will count that.
-		sp.packs[saved.File.ID], sp.adopted = saved.File, append(sp.adopted, saved.File)
-	}
-	sp.hold()
-	return sp
-}
+// Save makes the chunks of a stage durable, so that they outlast the stage and the process. It may run beside puts, but
+// not beside Admit or Close. It returns false, and saves nothing, if the stage has not grown since it was resumed.
+func (st *Stage) Save(ctx context.Context) (grown bool, err error) { return st.SaveUntilDue(ctx, 0) }
 
-// Save makes the chunks of a resumable stage durable, so that they outlast the stage and the process. It may run beside
-// puts, but not beside Admit. It returns false, and saves nothing, if the stage has not grown since it was resumed.
-func (st *Stage) Save(ctx context.Context) (grown bool, err error) {
-	if !st.resumable || st.admitted.Load() {
-		return false, errors.New("only a resumable stage can be saved, and only until it is admitted")
+// SaveUntilDue is Save for a shipment whose entry has yet to come. See ShipmentIsDue.
+func (st *Stage) SaveUntilDue(ctx context.Context, shipment uint64) (grown bool, err error) {
+	if st.admitted.Load() {
+		return false, errors.New("a stage can be saved only until it is admitted")
 	}
-	return st.save(ctx)
-}
-
-func (st *Stage) save(ctx context.Context) (grown bool, err error) {
 	onDisk, err := st.snapshot(ctx, true)
 	if err != nil {
 		return false, err
@@ -69,82 +76,54 @@ func (st *Stage) save(ctx context.Context) (grown bool, err error) {
 	if index.Count(onDisk.runs...) <= st.inherited {
 		return false, nil
 	}
-	partial := &partialCopy{Index: onDisk.runs, Packs: onDisk.synced}
+	partial := &partialCopy{Awaits: shipment, Index: onDisk.runs}
+	partial.owner.Store(st)
+	for _, f := range onDisk.packs {
+		size, err := f.Size()
+		if err != nil {
+			return false, err
+		}
+		partial.Packs = append(partial.Packs, packFile{File: f, Size: size})
+	}
 	return true, st.store.flusher.commit(ctx, func(next *catalog) {
-		partial.From, next.Partial = next.Head.Position, partial
+		partial.From, next.Partials = next.Head.Position, append(slices.DeleteFunc(next.Partials, st.owns), partial)
 	})
 }
 
-// Checkpoint saves any stage against a crash, unless another is saved or resumable. Nothing waits for such a stage: the
-// next ResumeStage of this process drops what it has saved. It may run beside puts, but not beside Admit.
-func (st *Stage) Checkpoint(ctx context.Context) error {
-	s := st.store
-	if st.Size() == 0 || st.admitted.Load() || !s.resuming.TryAcquire(1) {
-		return nil
+// DropSaved gives back the room of what the stage has saved.
+func (st *Stage) DropSaved(ctx context.Context) error { return st.store.dropPartials(ctx, st.owns) }
+
+// leaveSaved is the stage's last step, and lets another resume what it has saved.
+func (st *Stage) leaveSaved() {
+	for _, partial := range st.store.partials() {
+		partial.owner.CompareAndSwap(st, nil)
 	}
-	defer s.resuming.Release(1)
-	if st.findsPlaceTaken() {
-		return nil
-	}
-	s.checkpointed.Store(st)
-	_, err := st.save(ctx)
-	return err
 }
 
-func (st *Stage) findsPlaceTaken() bool { return st.store.HasSavedStage() && !st.isCheckpointed() }
-
-func (st *Stage) isCheckpointed() bool { return st.store.checkpointed.Load() == st }
-
-// DropCheckpoint gives back the room of what Checkpoint has saved.
-func (st *Stage) DropCheckpoint(ctx context.Context) error {
-	s := st.store
-	if !st.isCheckpointed() || !s.resuming.TryAcquire(1) {
-		return nil
-	}
-	defer s.resuming.Release(1)
-	if !st.isCheckpointed() {
-		return nil
-	}
-	return s.dropCheckpoint(ctx)
-}
-
-// dropCheckpoint is called with resuming held.
-func (s *Store) dropCheckpoint(ctx context.Context) error {
-	if s.checkpointed.Load() == nil {
-		return nil
-	}
-	err := s.DropSavedStage(ctx)
-	if err == nil {
-		s.checkpointed.Store(nil)
-	}
-	return err
-}
-
-// Bequeath saves any stage for the next ResumeStage, unless a stage is saved already or may be about to be. Nothing may
-// use the stage meanwhile, and it must be closed next.
-func (st *Stage) Bequeath(ctx context.Context) error {
-	if st.resumable || st.Size() == 0 || !st.store.resuming.TryAcquire(1) {
-		return nil
-	}
-	st.mu.Lock()
-	st.resumable = true
-	st.mu.Unlock()
-	if st.findsPlaceTaken() {
-		return nil
-	}
-	st.store.checkpointed.Store(nil)
-	_, err := st.Save(ctx)
-	return err
-}
+func (s *Store) partials() []*partialCopy { return s.state.Load().saved.Partials }
 
 // HasSavedStage reports whether ResumeStage would begin with anything.
-func (s *Store) HasSavedStage() bool { return s.state.Load().saved.Partial != nil }
+func (s *Store) HasSavedStage() bool {
+	return slices.ContainsFunc(s.partials(), (*partialCopy).isResumable)
+}
 
-// DropSavedStage gives up what Stage.Save has kept.
+// HasPartOf reports whether a closed stage has saved some of a shipment, before its entry had come.
+func (s *Store) HasPartOf(shipment uint64) bool {
+	return slices.ContainsFunc(s.partials(), func(p *partialCopy) bool { return p.isLeft() && p.Awaits == shipment })
+}
+
+// ShipmentIsDue says that a shipment's entry has come, so that the next fill takes what was saved of it.
+func (s *Store) ShipmentIsDue(shipment uint64) {
+	for _, partial := range s.partials() {
+		if partial.Awaits == shipment {
+			partial.isDue.Store(true)
+		}
+	}
+}
+
+// DropSavedStage gives up all that closed stages have saved.
 func (s *Store) DropSavedStage(ctx context.Context) error {
-	return s.flusher.save(ctx, func(next *catalog) { next.Partial = nil }, func(now *state) bool {
-		return now.saved.Partial != nil
-	})
+	return s.dropPartials(ctx, (*partialCopy).isLeft)
 }
 
 func (s *Store) dropOutdatedStage(ctx context.Context) error {
@@ -152,8 +131,15 @@ func (s *Store) dropOutdatedStage(ctx context.Context) error {
 		return nil
 	}
 	defer s.resuming.Release(1)
-	if now := s.state.Load(); now.saved.Partial == nil || now.hasGap() || now.saved.Partial.From == now.head.Position {
+	now := s.state.Load()
+	return s.dropPartials(ctx, func(p *partialCopy) bool {
+		return p.isLeft() && !now.hasGap() && p.From != now.head.Position
+	})
+}
+
+func (s *Store) dropPartials(ctx context.Context, unwanted func(*partialCopy) bool) error {
+	if !slices.ContainsFunc(s.partials(), unwanted) {
 		return nil
 	}
-	return s.DropSavedStage(ctx)
+	return s.flusher.commit(ctx, func(next *catalog) { next.Partials = slices.DeleteFunc(next.Partials, unwanted) })
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -74,7 +75,7 @@ func TestAResumedCopyTakesOnlyTheRest(t *testing.T) {
 		require.LessOrEqual(t, taken, len(tree.Chunks)+len(moved.Chunks)-120)
 
 		f.reopen()
-		require.Nil(t, f.state.Load().saved.Partial)
+		require.Empty(t, f.partials())
 		f.requireWhole(t, moved.Root)
 		f.requireSound()
 	})
@@ -180,14 +181,15 @@ func TestACheckpointOutlastsACrashAndSharesItsFilesWithNobody(t *testing.T) {
 		"it goes on":     {func(*testing.T, *fixture, *Stage, chunk.Addr) {}, true, false},
 		"it is admitted": {admit, false, true},
 		"it is dropped": {func(t *testing.T, _ *fixture, stage *Stage, _ chunk.Addr) {
-			require.NoError(t, stage.DropCheckpoint(t.Context()))
+			require.NoError(t, stage.DropSaved(t.Context()))
 		}, false, false},
 		"a fill overtakes it": {func(t *testing.T, f *fixture, stage *Stage, root chunk.Addr) {
 			fill, err := f.ResumeStage(t.Context())
 			require.NoError(t, err)
 			defer fill.Close()
 			require.Zero(t, fill.inherited)
-			require.NoError(t, stage.Checkpoint(t.Context()))
+			_, err = stage.Save(t.Context())
+			require.NoError(t, err)
 			require.False(t, f.HasSavedStage())
 			admit(t, f, stage, root)
 		}, false, true},
@@ -201,7 +203,8 @@ func TestACheckpointOutlastsACrashAndSharesItsFilesWithNobody(t *testing.T) {
 				for _, c := range part {
 					require.NoError(t, stage.PutChunk(t.Context(), c))
 				}
-				require.NoError(t, stage.Checkpoint(t.Context()))
+				_, err := stage.Save(t.Context())
+				require.NoError(t, err)
 			}
 			c.then(t, f, stage, tree.Root)
 
@@ -216,4 +219,49 @@ func TestACheckpointOutlastsACrashAndSharesItsFilesWithNobody(t *testing.T) {
 			crashed.requireSound()
 		})
 	}
+}
+
+func TestAFillTakesEverySavedStageThatIsDue(t *testing.T) {
+	f := newFixture(t, testOptions(vfs.NewMem()), tinyLimits())
+	const early = 7
+	var trees []chunktest.Commit
+	for _, awaited := range []uint64{0, 0, early} {
+		tree := f.origin.Tree(copiedTree)
+		stage := stageOf(t, f.Store, tree.Chunks[:120])
+		_, err := stage.SaveUntilDue(t.Context(), awaited)
+		require.NoError(t, err)
+		stage.Close()
+		trees = append(trees, tree)
+	}
+	f.reopen()
+	fill, err := f.ResumeStage(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 240, fill.inherited)
+	roots := []chunk.Addr{trees[0].Root, trees[1].Root}
+	f.finish(t, fill, roots...)
+	_, err = fill.Admit(t.Context(), roots)
+	require.NoError(t, err)
+	fill.Close()
+
+	f.reopen()
+	require.True(t, f.HasPartOf(early))
+	require.False(t, f.HasSavedStage())
+	f.ShipmentIsDue(early)
+	taken, _, err := f.copySome(trees[2].Root, len(trees[2].Chunks))
+	require.NoError(t, err)
+	require.LessOrEqual(t, taken, len(trees[2].Chunks)-120)
+	f.reopen()
+	for _, tree := range trees {
+		f.requireWhole(t, tree.Root)
+	}
+	f.requireSound()
+}
+
+func TestThePartialCopyOfAnEarlierReleaseIsRead(t *testing.T) {
+	body := []byte(`{"Cluster":"test","Partial":{"From":3,"Packs":[{"File":"00000009.pack","Size":99}]}}`)
+	c, err := parseManifest(fmt.Appendf(nil, "%s1\n%s\n%s\n", manifestTitle, body, checksumLine(body)))
+	require.NoError(t, err)
+	require.Equal(t, "test", c.Cluster)
+	require.Len(t, c.Partials, 1)
+	require.EqualValues(t, 9, c.Partials[0].Packs[0].File.ID)
 }

@@ -148,7 +148,7 @@ func (s *Store) rescueInto(
 }
 
 func markAsSeed(c *catalog) {
-	c.Partial, c.Appending = nil, false
+	c.Partials, c.Appending = nil, false
 	c.Notes = withNotes(c.Notes, map[string][]byte{noteSeeded: encodePosition(c.Head.Position)})
 	// In the new store every run is old and shared, so only a full pass reads those files or replaces them.
 	c.Old, c.Shared, c.Orphans = len(c.Index), len(c.Index), 0

@@ -23,7 +23,7 @@ type Stage struct {
 	size  atomic.Int64
 	// spilled says, without the lock, that spill has been set.
 	spilled atomic.Bool
-	// resumable marks the one stage that may have begun with the files of a partial copy.
+	// resumable marks the one stage that may have begun with the files of partial copies.
 	resumable bool
 	// inherited counts the chunks that an earlier stage saved for this one.
 	inherited uint64
@@ -206,6 +206,7 @@ func (st *Stage) Close() {
 	if st.spill != nil {
 		st.spill.release()
 	}
+	st.leaveSaved()
 	if st.resumable && !st.closed {
 		st.store.resuming.Release(1)
 	}

@@ -113,8 +113,6 @@ type Store struct {
 	gaps      gaps
 	// resuming is held by the one resumable stage that may be open.
 	resuming *semaphore.Weighted
-	// checkpointed is the stage whose Checkpoint the partial copy is, if it is one. It changes only under resuming.
-	checkpointed atomic.Pointer[Stage]
 
 	// logStart is held to move the start of the log or of a gap, and logEnd to move the head.
 	logStart, logEnd sync.Mutex

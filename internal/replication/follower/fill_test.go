@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
-	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -33,6 +33,12 @@ func (n *node) holds(addr chunk.Addr) bool {
 
 // shipHalf lands a commit whose shipment stalls half way, until finish is called.
 func (o *origin) shipHalf(id uint64, name string, commit chunktest.Commit) (finish func()) {
+	notice, finish := o.stallHalfWay(id, name, commit)
+	o.set(name, commit.Root, nil, notice.Reference)
+	return finish
+}
+
+func (o *origin) stallHalfWay(id uint64, name string, commit chunktest.Commit) (_ bundle.Notice, finish func()) {
 	notice := o.notice(id, name)
 	require.NoError(o.t, o.store.Apply(o.t.Context(), store.Batch{Chunks: commit.Chunks}))
 	shipment, stream := o.exchange.Ship(notice), bundletest.Commit(o.graph, o.update(name, commit.Root), commit.Chunks)
@@ -40,8 +46,7 @@ func (o *origin) shipHalf(id uint64, name string, commit chunktest.Commit) (fini
 	stream.Fresh = stall
 	packed := make(chan error)
 	go func() { packed <- shipment.Pack(o.t.Context(), stream) }()
-	o.set(name, commit.Root, nil, notice.Reference)
-	return func() {
+	return notice, func() {
 		defer shipment.Release()
 		close(stall.resume)
 		require.NoError(o.t, <-packed)
@@ -258,7 +263,31 @@ func TestSeveralInterruptedShipmentsGoOnWhereTheyWere(t *testing.T) {
 		return held
 	}
 	both := slices.ContainsFunc(commits[0].Chunks, isSaved) && slices.ContainsFunc(commits[1].Chunks, isSaved)
-	knownbug.Open(t, "m6-restarted-copy", func(right require.TestingT) { require.True(right, both) })
+	require.True(t, both)
+}
+
+func TestAShipmentThatIsInterruptedBeforeItsEntryGoesOnWhereItWas(t *testing.T) {
+	o := newOrigin(t)
+	leaf := o.start("leaf", status.Replica, o.address)
+	o.create("small", 1)
+	leaf.requireCurrent()
+	leaf.stop()
+	var hashed atomic.Int64
+	leaf.format = countingFormat{hashed: &hashed}
+	leaf.run(o.address)
+	commit := o.graph.Tree(big)
+	notice, finish := o.stallHalfWay(1, "import", commit)
+	o.list(notice)
+	eventually(t, func() bool { return hashed.Load() > int64(len(commit.Chunks)/3) }, "a part has come")
+	leaf.stop()
+
+	leaf.run(o.address)
+	o.create("meanwhile", 1)
+	leaf.requireCurrent()
+	o.set("import", commit.Root, nil, notice.Reference)
+	finish()
+	leaf.requireCurrent()
+	require.Less(t, float64(leaf.Status().BytesReceived)/float64(packedSize(commit)), 0.9)
 }
 
 // gatedFormat holds up the hashing of leaves until open is closed, and calls reach for each.

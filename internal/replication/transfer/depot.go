@@ -146,6 +146,8 @@ func (x *Exchange) Landed(id uint64, position reflog.Position) {
 	defer x.depot.mu.Unlock()
 	if s := x.depot.shipments[id]; s != nil {
 		s.land(position)
+	} else if x.store != nil {
+		x.store.ShipmentIsDue(id)
 	}
 }
 

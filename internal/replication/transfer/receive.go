@@ -34,6 +34,10 @@ func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
 	}
 	x.depot.mu.Lock()
 	defer x.depot.mu.Unlock()
+	// A shipment can be taken only from its start, so the rest of one that was interrupted is loaded by hash.
+	if x.depot.shipments[notice.ID] == nil && x.role() != status.Primary && x.store.HasPartOf(notice.ID) {
+		return nil
+	}
 	s := x.fetchShipment(notice, from)
 	if s != nil && s.unloading == nil {
 		s.unloading = s.startUnloading()

@@ -67,10 +67,12 @@ func (s *Shipment) startUnloading() *unloading {
 			endCheckpoints()
 			if u.err == nil {
 				lease, u.err = stage.Admit(u.life, u.roots)
-			} else if s.x.life.Err() != nil && s.isWantedAfterRestart() {
-				_ = stage.Bequeath(context.WithoutCancel(u.life)) // otherwise the chunks are fetched again
 			}
-			_ = stage.DropCheckpoint(context.WithoutCancel(u.life)) // otherwise the next fill does
+			if u.err != nil && s.x.life.Err() != nil {
+				s.save(u.life, stage)
+			} else {
+				_ = stage.DropSaved(context.WithoutCancel(u.life)) // otherwise a fill or a collection does
+			}
 			<-places
 		}
 		defer lease.Release()
@@ -93,10 +95,11 @@ func (s *Shipment) keepCheckpoints(ctx context.Context, stage *store.Stage) (end
 	var saving sync.WaitGroup
 	saving.Go(func() {
 		var saved int64
+		var savedShown bool
 		for parallel.Sleep(running, cmp.Or(s.x.opts.CheckpointInterval, saveInterval)) {
-			if size := stage.Size(); size > saved && s.isWantedAfterRestart() {
-				saved = size
-				_ = stage.Checkpoint(context.WithoutCancel(ctx)) // otherwise a crash costs more
+			if size, shown := stage.Size(), s.isShown(); size > saved || shown != savedShown {
+				saved, savedShown = size, shown
+				s.save(ctx, stage)
 			}
 		}
 	})
@@ -106,11 +109,21 @@ func (s *Shipment) keepCheckpoints(ctx context.Context, stage *store.Stage) (end
 	}
 }
 
-// isWantedAfterRestart reports whether a follower shows the shipment's entry, and so would load the rest of that commit
-// by hash after a restart.
-func (s *Shipment) isWantedAfterRestart() bool {
-	x, position := s.x, s.landedPosition()
-	return x.role() != status.Primary && x.store.WholeAt() < position && position <= x.store.Head().Position
+// save keeps what a follower has of the shipment for its next process, which loads the rest by hash once it shows the
+// entry. If that fails, the chunks are only fetched again.
+func (s *Shipment) save(ctx context.Context, stage *store.Stage) {
+	x, awaited := s.x, s.ID
+	if s.isShown() {
+		awaited = 0
+	}
+	if x.role() != status.Primary && stage.Size() > 0 && (awaited != 0 || x.store.WholeAt() < s.landedPosition()) {
+		_, _ = stage.SaveUntilDue(context.WithoutCancel(ctx), awaited)
+	}
+}
+
+func (s *Shipment) isShown() bool {
+	position := s.landedPosition()
+	return position != 0 && position <= s.x.store.Head().Position
 }
 
 // turnPatience ends the wait of a shipment that is from far ahead of this node, or from a history that never comes.
