@@ -35,6 +35,8 @@ const (
 	askPing = 2 * consensus.TickInterval
 	// askPatience ends a silent connection. It is about how long a paused voter can keep a branch's turn.
 	askPatience = time.Second
+	// redialPatience is short, since the fault that ended a connection may hold up the next, while Raft goes round it.
+	redialPatience = askPatience / 4
 	// maxQuestionBody leaves room for a bundle within peer.MaxRequest.
 	maxQuestionBody = 1 << 20
 )
@@ -44,6 +46,8 @@ type asker struct {
 	term uint64
 	// way is the voter that was dialled: the leader, or one that passes the connection on.
 	way string
+	// patience is how long a question waits for the dial.
+	patience time.Duration
 	// ready is closed when the dial has ended. conn is nil if it failed.
 	ready chan struct{}
 	conn  *peer.Conn
@@ -74,6 +78,10 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 		if g.asker == nil || g.asker.term != s.Term || g.asker.life.Err() != nil {
 			next := &asker{
 				term: s.Term, way: s.WayToLeader, ready: make(chan struct{}), waiting: map[uint64]chan<- reply{},
+				patience: askPatience,
+			}
+			if old := g.asker; old != nil && old.term == next.term && old.way == next.way {
+				next.patience = redialPatience
 			}
 			next.life, next.end = context.WithCancelCause(g.life)
 			if !g.spawn(func(context.Context) { next.end(g.runAsker(next, s.Leader)) }) {
@@ -92,7 +100,7 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 		if a.conn != nil && a.life.Err() == nil {
 			return a
 		}
-	case <-time.After(askPatience): // the dial goes on, for a later question
+	case <-time.After(a.patience): // the dial goes on, for a later question
 	case <-ctx.Done():
 	}
 	return nil

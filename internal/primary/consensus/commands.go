@@ -31,6 +31,8 @@ type pendingCommand struct {
 	Proposal
 	copies   int
 	resendAt ticks
+	// via is the voter to which the last copy went first.
+	via string
 }
 
 // pendingCommands are this voter's own, in order of Seq. One whose Term is zero is in nobody's log.
@@ -102,14 +104,19 @@ func (c *Core) sendPending() {
 // Otherwise a write could overtake the one that it builds on, and be refused as a conflict.
 func (c *Core) sendCommand(command *pendingCommand) {
 	i, _ := c.pending.find(command.ID, c.run)
+	via := c.bulkyHop(c.leader)
 	switch {
 	case c.leader == "" || i > 0 && c.pending.list[i-1].Term != c.state.Term:
 		return
 	case command.Term == 0:
 		command.Term, command.copies = c.state.Term, 0
-	case command.Term != c.state.Term || c.now < command.resendAt+c.transit(c.leader):
+	case command.Term != c.state.Term || c.now < command.resendAt:
+		return
+	case via != c.leader && command.via == c.leader: // the last copy may never leave the link that is now gone round
+	case c.now < command.resendAt+c.transit(c.leader):
 		return
 	}
+	command.via = via
 	command.resendAt = c.now + resendTicks<<min(command.copies, maxDoublings)
 	command.copies++
 	p := command.Proposal

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ type slowLink struct {
 	late                 time.Duration
 	bytesPerSecond       int
 	busyUntil, dropUntil time.Duration
+	// dropsLarge loses each packet that is full. No bulky message gets past the first that needs one.
+	dropsLarge bool
 }
 
 const queuePatience = 3 * time.Second
@@ -26,6 +29,9 @@ func (w *world) travel(l *slowLink, bulky bool, size int) (_ time.Duration, arri
 	switch flight := w.around(w.latency); {
 	case l == nil:
 		return flight, true
+	case bulky && l.dropsLarge && (size > 1400 || w.now < l.dropUntil):
+		l.dropUntil = math.MaxInt64
+		return 0, false
 	case !bulky || l.bytesPerSecond == 0:
 		return flight + l.late, true
 	case w.now < l.dropUntil:

@@ -21,6 +21,8 @@ const (
 	// drains between two large writes, and is idle for as long again while the next is on its way to the leader.
 	slowTicks   = quorumTicks
 	pardonTicks = 4
+	// A leader whose pulses come, while it has had no echo from a majority for jamTicks, need not be slow for so long.
+	jamTicks = 2 * silenceTicks
 	// One large entry takes any leader long to send and any follower long to check. It gets a second for each MiB.
 	largeBytesPerTick = maxMessageBytes / 20
 	// A cut link gets longer, in which to be dialled again.
@@ -73,7 +75,7 @@ func (c *Core) tickSuccession() {
 		c.judgeTrial(theirs, len(voters))
 	case s.slowFor < 0:
 		s.slowFor++
-	case s.slowFor > slowTicks+turn+ticks(s.largest/largeBytesPerTick):
+	case s.slowFor > slowTicks+turn+ticks(s.largest/largeBytesPerTick), c.isJammed(theirs-turn/2, own):
 		c.beginTrial(voters)
 	case muchSlower(theirs, own):
 		s.slowFor++
@@ -84,6 +86,14 @@ func (c *Core) tickSuccession() {
 	case c.now%pardonTicks == 0:
 		s.slowFor--
 	}
+}
+
+// isJammed reports whether the leader's links hold up more than the bytes on them explain, as when they drop large packets.
+func (c *Core) isJammed(theirs, own ticks) bool {
+	s := &c.succession
+	return s.slowFor > silenceTicks && theirs < unreachable/2 && muchSlower(theirs, own) &&
+		theirs > jamTicks+ticks((s.load+s.carried)/largeBytesPerTick) &&
+		c.now-c.survey.peer(c.leader).heardAt <= pulseTicks
 }
 
 // padding is never written to.

@@ -259,7 +259,21 @@ func (c *Core) receivePulse(from string, pulse *Pulse) {
 	if !pulse.Trial {
 		c.survey.notePulse(from, pulse, c.now)
 	}
-	c.sendDirectly(from, Message{Echo: &pulse.Stamp})
+	echo := Message{Echo: &pulse.Stamp}
+	if from == c.leader && pulse.hasLateLink() {
+		echo.Padding = padding[:fullPacket]
+	}
+	c.sendDirectly(from, echo)
+}
+
+// fullPacket is more than most paths take in one. If one of the leader's links is late because it drops such packets,
+// the others may too, and an idle link would not show it.
+const fullPacket = 2 << 10
+
+// hasLateLink reports whether one of the sender's links is much slower than another.
+func (p *Pulse) hasLateLink() bool {
+	delays := slices.Sorted(maps.Values(p.Delays))
+	return len(delays) > 0 && muchSlower(delays[len(delays)-1], delays[0])
 }
 
 func (c *Core) receiveEcho(from string, echo *Stamp) {
@@ -280,10 +294,18 @@ func (c *Core) nextHop(name string) string {
 	return name
 }
 
+// bulkyHop is nextHop for a bulky message.
+func (c *Core) bulkyHop(to string) string {
+	if via := c.nextHop(to); via != to && !c.sendsFreely(to) {
+		return via
+	}
+	return to
+}
+
 func (c *Core) send(to string, m Message) {
 	via := c.nextHop(to)
-	if via != to && m.Bulky() && c.sendsFreely(to) {
-		via = to
+	if m.Bulky() {
+		via = c.bulkyHop(to)
 	}
 	if via != to {
 		encoded, err := c.sign(m).Append(nil)
