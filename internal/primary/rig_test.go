@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -89,7 +90,7 @@ func (r *rig) found(voters int) {
 	}
 	for _, n := range r.nodes {
 		st := n.openStore()
-		require.NoError(r, bootstrap(r.Context(), st, disktest.Over(n.fs()), n.dir, r.voters()))
+		require.NoError(r, bootstrap(r.Context(), st, n.filesystem(), n.dir, r.voters()))
 		require.NoError(r, st.Close())
 	}
 	for _, n := range r.nodes {
@@ -166,10 +167,14 @@ func (n *node) handOver(conn net.Conn) {
 	_ = conn.Close()
 }
 
-func (n *node) fs() vfs.FS {
+func (n *node) filesystem() disk.FS {
 	if n.rig.realDisk {
-		return vfs.Default
+		return disk.System
 	}
+	return disktest.Over(n.fs())
+}
+
+func (n *node) fs() vfs.FS {
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if stalled := n.stalled.Load(); stalled != nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 			<-*stalled
@@ -191,7 +196,7 @@ func (n *node) logger() *slog.Logger {
 // openStore flushes only when it must, which leaves the most to the Raft log.
 func (n *node) openStore() *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: n.dir, FS: disktest.Over(n.fs()), Cluster: n.credentials.Cluster, Format: chunktest.Format{},
+		Dir: n.dir, FS: n.filesystem(), Cluster: n.credentials.Cluster, Format: chunktest.Format{},
 		KeepHistory: true, SyncInterval: time.Hour, Logger: n.logger(),
 	})
 	require.NoError(n.rig, err)
@@ -203,7 +208,7 @@ func (n *node) start() {
 	opts := Options{
 		Settings: Settings{Peers: r.voters(), Hold: time.Hour, MinHistory: time.Hour},
 		Self:     status.Self{Name: n.voter.Name, Role: status.Primary}, Credentials: n.credentials,
-		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Logger: n.logger(),
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: n.filesystem(), Logger: n.logger(),
 		Filler: filler, Milestones: n.places,
 		Clock: func() (time.Time, time.Duration) {
 			wall, uptime := clocks.System()

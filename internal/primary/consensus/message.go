@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/codec"
 )
 
-// Message passes between voters. It has one field set besides Group, and nobody may change it.
+// Message passes between voters. It has one field set besides Group and Padding, and nobody may change it.
 type Message struct {
 	// Group is zero from a voter that has none yet.
 	Group Group
@@ -29,7 +29,7 @@ type Message struct {
 	Proposal *Proposal `cbor:",omitempty"`
 	Refusal  *Refusal  `cbor:",omitempty"`
 	// ReadAnswer takes the place of Raft's own answer to a read.
-	ReadAnswer *ReadAnswer `cbor:",omitempty"`
+	ReadAnswer *ReadAnswer `cbor:"-"`
 	// Heir asks a leader to hand over to that voter.
 	Heir  string `cbor:",omitempty"`
 	Pulse *Pulse `cbor:",omitempty"`
@@ -108,24 +108,34 @@ func (m Message) Uncommitted() (commands []Command) {
 	return commands
 }
 
-// A message is a kind byte and then CBOR, or for Raft's own: fit(1) epoch(8) group(8) protobuf.
+// A message is a kind byte and then CBOR, or for the frequent ones fit(1) epoch(8) group(8) and then Raft's protobuf,
+// or the uvarints of a ReadAnswer.
 const (
 	wireRaft = iota + 1
 	wireOther
+	wireReadAnswer
 )
 
 // Append encodes m.
 func (m Message) Append(dst []byte) ([]byte, error) {
-	if m.Raft == nil {
+	if m.Raft == nil && m.ReadAnswer == nil {
 		body, err := cbor.Marshal(m)
 		return append(append(dst, wireOther), body...), err
 	}
+	kind := len(dst)
 	dst = append(dst, wireRaft, 0)
 	if m.Fit {
 		dst[len(dst)-1] = 1
 	}
 	dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, m.Group.Epoch), m.Group.ID)
-	return proto.MarshalOptions{}.MarshalAppend(dst, m.Raft)
+	if m.Raft != nil {
+		return proto.MarshalOptions{}.MarshalAppend(dst, m.Raft)
+	}
+	dst[kind] = wireReadAnswer
+	for _, field := range m.ReadAnswer.fields() {
+		dst = binary.AppendUvarint(dst, *field)
+	}
+	return dst, nil
 }
 
 // ParseMessage undoes Message.Append. It does not keep data.
@@ -135,9 +145,17 @@ func ParseMessage(data []byte) (m Message, err error) {
 	case len(data) > 0 && data[0] == wireOther:
 		err = cbor.Unmarshal(data[1:], &m)
 	case len(data) >= header && data[0] == wireRaft:
-		m.Fit, m.Raft = data[1] == 1, &pb.Message{}
-		m.Group = Group{Epoch: binary.LittleEndian.Uint64(data[2:]), ID: binary.LittleEndian.Uint64(data[10:])}
+		m = parseHeader(data)
+		m.Raft = &pb.Message{}
 		err = errors.Join(proto.Unmarshal(data[header:], m.Raft), checkRaft(m.Raft))
+	case len(data) >= header && data[0] == wireReadAnswer:
+		m = parseHeader(data)
+		m.ReadAnswer = &ReadAnswer{}
+		r := codec.NewReader(data[header:])
+		for _, field := range m.ReadAnswer.fields() {
+			*field = r.Uvarint()
+		}
+		err = r.Close()
 	default:
 		err = codec.ErrMalformed
 	}
@@ -145,6 +163,11 @@ func ParseMessage(data []byte) (m Message, err error) {
 		return Message{}, fmt.Errorf("decode a voter's message: %w", err)
 	}
 	return m, nil
+}
+
+func parseHeader(data []byte) Message {
+	group := Group{Epoch: binary.LittleEndian.Uint64(data[2:]), ID: binary.LittleEndian.Uint64(data[10:])}
+	return Message{Fit: data[1] == 1, Group: group}
 }
 
 // checkRaft refuses shapes that Raft takes for granted.

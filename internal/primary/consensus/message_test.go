@@ -10,6 +10,7 @@ import (
 func FuzzParseMessage(f *testing.F) {
 	command := Command{ID: ID{Run: 1, Seq: 2}, Data: []byte("data")}
 	for _, m := range []Message{
+		{ReadAnswer: &ReadAnswer{Round: 1}},
 		{Probe: 1}, {Answer: &Answer{Voters: []string{"a"}}}, {Proposal: &Proposal{Command: command}},
 		{
 			Raft: &pb.Message{

@@ -17,17 +17,21 @@ type reads struct {
 
 // ReadAnswer is a leader's answer to a round of a run, once a majority has said that it still leads.
 type ReadAnswer struct {
-	_          struct{} `cbor:",toarray"`
 	Run, Round uint64
 	// Index was committed when the leader was asked.
 	Index   uint64
 	Unsaved Unsaved
 }
 
+// fields lists the numbers of an answer, in the order that they have on the wire.
+func (a *ReadAnswer) fields() [7]*uint64 {
+	last, overdue := &a.Unsaved.Last, &a.Unsaved.Overdue
+	return [...]*uint64{&a.Run, &a.Round, &a.Index, &last.Term, &last.Index, &overdue.Term, &overdue.Index}
+}
+
 // Unsaved names dated entries that a leader had logged beyond the index of its answer. Either may be zero. Each has been
 // applied, or never will be, once the state machine is not Before it.
 type Unsaved struct {
-	_ struct{} `cbor:",toarray"`
 	// Last is the last of them, and Overdue the last that had waited for overdueTicks.
 	Last, Overdue Point
 }
