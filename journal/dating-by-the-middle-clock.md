@@ -28,10 +28,19 @@ only its own vote, at once.
   years. Readers treat that step like any disorder.
 
 **Old logs.** Nothing near a time shows that an entry far away is out of order: a binary search can land on a slow entry,
-and see order on both sides. So `repo.Timeline` reads the whole log once for each process, and notes the stretches of
+and see order on both sides. So `repo.Timeline` reads the log once for each process, and notes the stretches of
 time that the log went through twice. Refusing only those times was not enough. An entry made at second 10 and dated 50,
 followed by one at 20, makes second 15 wrong too, so the quiet times on both sides are refused as well. Disorder under
 0.25 s is let through: earlier releases have it between any two concurrent writes.
+
+The first version read the whole log in any case, at roughly 2.5 µs an entry. A day at 200 changes a second would have
+kept an `undo` waiting for 40 s. So each entry now says from which position on the log is in order, for 1 to 4 bytes. Only
+the log from before the upgrade, or from before the last time that the clocks fell behind it, is still read.
+
+**What it costs.** Rough figures from a busy machine, for three voters, with the fencing tokens and the origin's unpacking:
+one writer had 397 to 633 inserts a second before and 526 to 813 after, and 32 writers 2,002 to 2,756 and 2,174 to 2,616.
+That is within the noise. `AS OF` a time just after 35,000 writes fell from over 100 ms to 3, since it no longer reads
+the minute before its time.
 
 **The reader's clock.** A node remembered by its own clock when it had last asked the leader about writes in flight. With
 a fast clock it took a time for settled that had not come. The answer now has the primaries' time.

@@ -84,17 +84,25 @@ func TestTimesRiseAcrossARestartWithASlowerClock(t *testing.T) {
 	first := n.lastEvent()
 	require.NoError(t, n.store.Sync(t.Context()))
 	n.stop()
+	n.start()
+	r.awaitReady(n)
+	n.edit(main, 1)
+	require.Equal(t, first.Position, n.lastEvent().OrderedFrom)
+	first = n.lastEvent()
+	require.NoError(t, n.store.Sync(t.Context()))
+	n.stop()
 	n.skew.Store(int64(-time.Hour))
 	n.start()
 	r.awaitReady(n)
 	n.edit(main, 1)
 	require.Equal(t, first.Time, n.lastEvent().Time)
+	require.Equal(t, first.Position+1, n.lastEvent().OrderedFrom)
 	require.Greater(t, n.lastEvent().Margin.Earlier, 50*time.Minute)
 }
 
 func TestTimesGoBackRatherThanStandStillForDays(t *testing.T) {
 	now := time.Now()
-	at, margin := entryTime(clocks.Reading{Earliest: now, Latest: now}, now.Add(2*maxHold))
-	require.Equal(t, now, at)
+	next, margin := dating{now.Add(2 * maxHold), 1}.next(clocks.Reading{Earliest: now, Latest: now}, 7)
+	require.Equal(t, dating{now, 7}, next)
 	require.Zero(t, margin)
 }

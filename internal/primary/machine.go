@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
@@ -113,7 +114,7 @@ func (m *machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	if s.batch.Entry != nil {
 		m.signer.Sign(s.batch.Entry)
 		if head = s.batch.Entry.Mark; head.Position == head.Epoch.Start {
-			s.lastTime = s.batch.Entry.Time
+			s.dating = dating{last: s.batch.Entry.Time}
 		}
 	}
 	s.batch.Notes = map[string][]byte{noteApplied: s.appliedNote(head)}
@@ -153,21 +154,17 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 			return err
 		}
 	}
-	w := *p.write
-	if s.outcome.err = s.admit(&w, data); s.outcome.err != nil {
+	if s.outcome.err = s.checkFences(p.write, hasFencing(data)); s.outcome.err != nil {
 		return nil
 	}
-	// A write in doubt lands with the promotion that carries it into a new epoch.
-	if m.mayLack && m.store.Head().Epoch.Number != s.checkpoint.Group.Epoch {
-		w.time, w.Margin = s.lastTime, reflog.Margin{}
-	}
+	w, dated := m.dated(s, p.write, data)
 	view := m.store.View()
 	defer view.Release()
 	var entry *reflog.Entry
 	if p.edit != nil {
-		entry, err = m.decide(view, s, &w)
+		entry, err = m.decide(view, s, w)
 	} else {
-		entry, err = m.next(view, &w)
+		entry, err = m.next(view, w)
 	}
 	if isRefusal(err) {
 		s.outcome.err = err
@@ -184,27 +181,38 @@ func (m *machine) planWrite(ctx context.Context, s *step, data []byte, p *prepar
 	s.batch = store.Batch{
 		Record: store.Record{Entry: entry, Bundle: p.bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
 	}
-	if s.outcome.position = entry.Position; hasFencing(data) {
-		s.lastTime = entry.Time
-	}
+	s.outcome.position, s.dating = entry.Position, dated
 	s.logBytes += int64(len(entry.Bytes())+len(p.bundle)) + p.shippedBytes
 	return err
 }
 
-// admit refuses a write that is fenced off, and dates any other. The log has it as data.
-func (s *step) admit(w *write, data []byte) error {
-	if !hasFencing(data) {
-		if w.term != 0 && w.term != s.checkpoint.Applied.Term {
-			return fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
-		}
-		return nil
+func (s *step) checkFences(w *write, hasTokens bool) error {
+	if hasTokens {
+		return s.fences.check(w.Fencing, s.checkpoint.Voters)
 	}
-	var margin reflog.Margin
-	if w.time, margin = entryTime(readingOf(data), s.lastTime); margin != w.Margin {
-		w.Proposal = new(*w.Proposal) // the prepared one is shared
-		w.Margin = margin
+	if w.term != 0 && w.term != s.checkpoint.Applied.Term {
+		return fmt.Errorf("%w: the leader has changed", repo.ErrUnavailable)
 	}
-	return s.fences.check(w.Fencing, s.checkpoint.Voters)
+	return nil
+}
+
+// dated returns a copy of a write, which the log has as data, with its time. The dating holds once it has made an entry.
+func (m *machine) dated(s *step, shared *write, data []byte) (*write, dating) {
+	var reading clocks.Reading
+	head := m.store.Head()
+	switch {
+	case m.mayLack && head.Epoch.Number != s.checkpoint.Group.Epoch: // it was in doubt, and lands with the promotion
+		reading = clocks.Reading{Earliest: s.dating.last, Latest: s.dating.last}
+	case hasFencing(data):
+		reading = readingOf(data)
+	default:
+		return shared, s.dating
+	}
+	w := *shared
+	w.Proposal = new(*w.Proposal)
+	next, margin := s.dating.next(reading, head.Position+1)
+	w.time, w.Margin, w.OrderedFrom = next.last, margin, next.orderedFrom
+	return &w, next
 }
 
 // isLost reports whether a bundle builds on a chunk that is absent, or damaged in a store that is otherwise sound.

@@ -19,7 +19,7 @@ import (
 // The group's state is kept in the store's notes, which change atomically with the refs, so a copy of the store is a
 // Raft snapshot. Each note starts with a version byte.
 //
-//	applied:  epoch group(8) term index log-bytes head-hash(8) [last-time(8)]   uvarints unless sized; written with
+//	applied:  epoch group(8) term index log-bytes head-hash(8) [last-time(8) ordered-from]   uvarints unless sized; written with
 //	          every command
 //	group:    groupNote in CBOR
 //	roster:   roster.Roster in CBOR
@@ -61,21 +61,20 @@ type progress struct {
 	checkpoint consensus.Checkpoint
 	// logBytes counts all that was ever added to the log.
 	logBytes int64
-	// lastTime is that of the last entry. The writes of earlier releases leave it zero, since some voters have applied
-	// them without keeping it.
-	lastTime time.Time
+	dating   dating
 }
 
 func hashPrefix(head reflog.Mark) uint64 { return binary.LittleEndian.Uint64(head.Hash[:]) }
 
 func (p progress) appliedNote(head reflog.Mark) []byte {
 	c := p.checkpoint
-	b := append(make([]byte, 0, 56), noteVersion)
+	b := append(make([]byte, 0, 64), noteVersion)
 	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, c.Group.Epoch), c.Group.ID)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, c.Applied.Term), c.Applied.Index)
 	b = binary.LittleEndian.AppendUint64(binary.AppendUvarint(b, uint64(p.logBytes)), hashPrefix(head))
-	if !p.lastTime.IsZero() {
-		b = binary.LittleEndian.AppendUint64(b, uint64(p.lastTime.UnixMicro()))
+	if !p.dating.last.IsZero() {
+		b = binary.LittleEndian.AppendUint64(b, uint64(p.dating.last.UnixMicro()))
+		b = binary.AppendUvarint(b, uint64(p.dating.orderedFrom))
 		b[0] = datedVersion
 	}
 	return b
@@ -153,7 +152,7 @@ func readNotes(st *store.Store) (progress, *shared, error) {
 	}, logBytes: int64(r.Uvarint())}
 	headHash := r.Uint64()
 	if r.More() {
-		p.lastTime = time.UnixMicro(int64(r.Uint64()))
+		p.dating = dating{last: time.UnixMicro(int64(r.Uint64())), orderedFrom: reflog.Position(r.Uvarint())}
 	}
 	if headHash != hashPrefix(view.Head().Mark) || r.Close() != nil {
 		state.roster.Members = nil

@@ -1,6 +1,6 @@
 # A chained write that only its own voter can read is confirmed, and stalls the others
 
-- **Root:** 5
+- **Root:** 1
 - **Grade:** 1
 - **State:** fixed
 

@@ -17,4 +17,5 @@ refuse a time at which the log is out of order or the clocks disagreed. The stat
 **Test.** `internal/primary/dates_test.go`, `internal/primary/clocks`, `internal/model/repo/timeline_test.go`,
 `TestAnUndoRefusesATimeAtWhichTheLogIsOutOfOrder` and `TestAsOfATimeIsRefusedWhereAWrongClockLeftTheLogOutOfOrder`.
 
-**Cost.** The first `AS OF` a time after a start, and each `undo` to a time, read the node's whole log.
+**Cost.** The first `AS OF` a time after a start, and each `undo` to a time, read the part of the log that is not known to
+be in order: after an upgrade, all that the earlier release wrote.

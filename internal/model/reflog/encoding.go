@@ -13,18 +13,20 @@ import (
 // An encoded entry; numbers are uvarints, and names have their length in front:
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
-//	[earlier later] [locks] [user] count change... [count lost(20)... [lost-since]] MAC(8)
+//	[earlier later] [position minus ordered-from] [locks]
+//	[user] count change... [count lost(20)... [lost-since]] MAC(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
 // An entry has a user if its version is 2 or 3. Version 3 is for an epoch that starts at its own number, and has the
-// position of the entry before that in the place of epoch-start. The bits withMargin and withLocks of the version
-// say that it has those fields. A margin is in nanoseconds.
+// position of the entry before that in the place of epoch-start. The bits withMargin, withOrder and withLocks of the
+// version say that it has those fields. A margin is in nanoseconds.
 const (
 	versionPlain  = 1
 	versionOfUser = 2
 	versionOfLeap = 3
 	withMargin    = 0x80
+	withOrder     = 0x20
 	withLocks     = 0x40
 	minChangeSize = 6 + chunk.AddrSize
 )
@@ -61,6 +63,10 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 		b[0] |= withMargin
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Margin.Earlier)), uint64(e.Margin.Later))
 	}
+	if e.OrderedFrom != 0 {
+		b[0] |= withOrder
+		b = binary.AppendUvarint(b, uint64(e.Position-e.OrderedFrom))
+	}
 	if e.Locks != 0 {
 		b[0] |= withLocks
 		b = binary.AppendUvarint(b, e.Locks)
@@ -89,7 +95,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 func Decode(data []byte) (*Entry, error) {
 	r := codec.NewReader(data)
 	first := r.Byte()
-	version := first &^ (withMargin | withLocks)
+	version := first &^ (withMargin | withOrder | withLocks)
 	if version < versionPlain || version > versionOfLeap {
 		return nil, fmt.Errorf("decode entry: format version %d, and this release reads up to %d",
 			version, versionOfLeap)
@@ -112,6 +118,9 @@ func Decode(data []byte) (*Entry, error) {
 	r.Fill(e.Request[:])
 	if first&withMargin != 0 {
 		e.Margin = Margin{Earlier: time.Duration(r.Uvarint()), Later: time.Duration(r.Uvarint())}
+	}
+	if first&withOrder != 0 {
+		e.OrderedFrom = e.Position - Position(r.Uvarint())
 	}
 	if first&withLocks != 0 {
 		e.Locks = r.Uvarint()

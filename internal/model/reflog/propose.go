@@ -91,9 +91,10 @@ type Proposal struct {
 	// proposals from releases that allowed this, so that replaying an old Raft log gives the same entries as it did
 	// then.
 	AllowTwins bool
-	// Locks and Margin go into the entry as they are. The primary sets Margin.
-	Locks  uint64
-	Margin Margin
+	// These go into the entry as they are. The primary sets the last two.
+	Locks       uint64
+	Margin      Margin
+	OrderedFrom Position
 	// Fencing is checked by the primary, and is no part of the entry.
 	Fencing Fencing
 }
@@ -189,7 +190,7 @@ func Next(head Head, refs Catalog, p *Proposal, now time.Time) (*Entry, error) {
 		return nil, err
 	}
 	entry := &Entry{Mark: Mark{Epoch: head.Epoch}, Request: p.Request, User: p.Author.Name, Changes: changes}
-	entry.Locks, entry.Margin = p.Locks, p.Margin
+	entry.Locks, entry.Margin, entry.OrderedFrom = p.Locks, p.Margin, p.OrderedFrom
 	entry.finish(head, now)
 	if len(changes) > MaxChanges || len(entry.encoded) > MaxEntrySize {
 		return nil, fmt.Errorf("%w: %d changes in %d bytes; the limits are %d and %d",

@@ -154,9 +154,12 @@ type Entry struct {
 	// Digest covers all live refs after the changes.
 	Digest Digest
 	// Time is when the leader took the change. Times rise with positions, but those of earlier releases need not.
-	Time    time.Time
-	Margin  Margin
-	Request RequestID
+	Time   time.Time
+	Margin Margin
+	// OrderedFrom, unless it is zero, is a position from which on the times rise up to this entry's, and after which no
+	// entry has Margin.Earlier. It spares a reader the search for disorder.
+	OrderedFrom Position
+	Request     RequestID
 	// Locks is a filter of the rows that the writer had locked. Only SQL reads it.
 	Locks uint64
 	// User made the changes. It is empty if the cluster itself did, and in the entries of earlier releases.
@@ -177,6 +180,7 @@ type Event struct {
 	Resync          bool
 	Time            time.Time
 	Margin          Margin
+	OrderedFrom     Position
 	Request         RequestID
 	Locks           uint64
 	User            string
@@ -186,8 +190,8 @@ type Event struct {
 // Event returns e as the change feed shows it.
 func (e *Entry) Event() Event {
 	return Event{
-		After: e.After(), Position: e.Position, Time: e.Time, Margin: e.Margin, Request: e.Request, Locks: e.Locks,
-		User: e.User, Changes: e.Changes,
+		After: e.After(), Position: e.Position, Time: e.Time, Margin: e.Margin, OrderedFrom: e.OrderedFrom,
+		Request: e.Request, Locks: e.Locks, User: e.User, Changes: e.Changes,
 	}
 }
 

@@ -21,7 +21,7 @@ var ErrClocksDisagreed = errors.New("a primary's clock was wrong around that tim
 const maxOverlaps = 1024
 
 // Timeline knows where the times of a log cannot be trusted. An entry that is out of order may be anywhere, so it reads
-// the whole log once, and then what has been added. It is safe for concurrent use.
+// the log once, all but the part that the last entry knows to be in order. It is safe for concurrent use.
 type Timeline struct {
 	turn *semaphore.Weighted
 	findings
@@ -36,8 +36,7 @@ type findings struct {
 	peak   time.Time
 	peakAt reflog.Position
 	// overlaps are the times that the log went through twice, in order and apart.
-	overlaps  []period
-	hasMargin bool
+	overlaps []period
 }
 
 type period struct{ from, to time.Time }
@@ -51,7 +50,7 @@ func (t *Timeline) Check(ctx context.Context, view View, when time.Time) error {
 		return err
 	}
 	defer t.turn.Release(1)
-	if err := t.catchUp(ctx, view); err != nil || len(t.overlaps) == 0 && !t.hasMargin {
+	if err := t.catchUp(ctx, view); err != nil {
 		return err
 	}
 	last, next, err := around(view, when)
@@ -91,6 +90,7 @@ func (f *findings) catchUp(ctx context.Context, view View) error {
 	if oldest < f.after || oldest >= f.peakAt || unbroken != f.unbroken {
 		*f = findings{after: oldest, through: oldest, unbroken: unbroken}
 	}
+	last := lastEvent(view)
 	for _, end := range []reflog.Position{unbroken, view.Head().Position} {
 		if f.through >= end {
 			continue
@@ -103,17 +103,31 @@ func (f *findings) catchUp(ctx context.Context, view View) error {
 				break
 			}
 			f.note(event)
+			if last.OrderedFrom != 0 && event.Position >= last.OrderedFrom && f.peakAt == event.Position {
+				f.note(last)
+				return nil
+			}
 		}
 		f.through = end
 	}
 	return nil
 }
 
+// lastEvent is zero if the view no longer has that entry.
+func lastEvent(view View) (last reflog.Event) {
+	if head := view.Head(); head.Position > view.OldestEvent() {
+		for last = range view.Events(head.After()) {
+			break
+		}
+	}
+	return last
+}
+
 func (f *findings) note(event reflog.Event) {
 	if event.Resync { // it has no time of the primaries'
 		return
 	}
-	f.through, f.hasMargin = event.Position, f.hasMargin || event.Margin.Later > 0
+	f.through = event.Position
 	if !event.Time.Before(f.peak) {
 		f.peak, f.peakAt = event.Time, event.Position
 	}

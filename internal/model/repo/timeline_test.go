@@ -18,6 +18,7 @@ type datedLog struct {
 	repo.View
 	events []reflog.Event
 	pruned reflog.Position
+	reads  int
 }
 
 var start = time.Unix(1_800_000_000, 0)
@@ -38,7 +39,7 @@ func (*datedLog) Jumps() []repo.Jump             { return nil }
 func (l *datedLog) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	return func(yield func(reflog.Event, error) bool) {
 		for _, event := range l.events[after:] {
-			if !yield(event, nil) {
+			if l.reads++; !yield(event, nil) {
 				return
 			}
 		}
@@ -108,4 +109,18 @@ func TestAnEntryFromTheFarFutureIsInTheWayOnlyUntilItIsPruned(t *testing.T) {
 	require.ErrorIs(t, timeline.Check(t.Context(), log, second(25)), repo.ErrClocksDisagreed)
 	log.pruned = 2
 	require.NoError(t, timeline.Check(t.Context(), log, second(25)))
+}
+
+func TestThePartOfALogThatIsKnownToBeInOrderIsNotRead(t *testing.T) {
+	const entries = 100_000
+	log := new(datedLog)
+	log.add(second(50), reflog.Margin{}) // by a fast clock, under an earlier release
+	for n := range entries {
+		log.add(second(n), reflog.Margin{})
+		log.events[n+1].OrderedFrom = 2
+	}
+	timeline := repo.NewTimeline()
+	require.ErrorIs(t, timeline.Check(t.Context(), log, second(25)), repo.ErrClocksDisagreed)
+	require.NoError(t, timeline.Check(t.Context(), log, second(entries/2)))
+	require.Less(t, log.reads, 200)
 }
