@@ -114,13 +114,15 @@ func (f *findings) catchUp(ctx context.Context, view View) error {
 }
 
 // lastEvent is zero if the view no longer has that entry.
-func lastEvent(view View) (last reflog.Event) {
+func lastEvent(view View) reflog.Event {
 	if head := view.Head(); head.Position > view.OldestEvent() {
-		for last = range view.Events(head.After()) {
-			break
+		for event, err := range view.Events(head.After()) {
+			if err == nil {
+				return event
+			}
 		}
 	}
-	return last
+	return reflog.Event{}
 }
 
 func (f *findings) note(event reflog.Event) {
