@@ -121,6 +121,11 @@ func (st *Stage) link(ctx context.Context, walk *admission) error {
 	if count == 0 {
 		return nil
 	}
+	// A spool appends to its files without the stage's lock, so the sizes come before the sync.
+	packs, err := walk.packs()
+	if err != nil {
+		return err
+	}
 	var sealing errgroup.Group
 	sealing.Go(st.seal)
 	run, err := index.Write(ctx, st.store.dir, count, walk.marks.Entries(runs...))
@@ -131,7 +136,7 @@ func (st *Stage) link(ctx context.Context, walk *admission) error {
 	if err := errors.Join(err, sealing.Wait()); err != nil {
 		return err
 	}
-	return walk.commit(ctx, run, st)
+	return walk.commit(ctx, run, packs, st)
 }
 
 func (st *Stage) seal() error {
@@ -231,16 +236,20 @@ func (a *admission) shade() {
 	a.present = a.present[:0]
 }
 
-// commit adds the run of the reached chunks to the store, with their packs. All of those files are synced.
-func (a *admission) commit(ctx context.Context, run *index.Run, of *Stage) (err error) {
-	var packs []packFile
+// packs lists those that the walk has reached.
+func (a *admission) packs() (packs []packFile, err error) {
 	for id, live := range a.live {
 		p := packFile{File: a.staged.packs[id], Live: live}
 		if p.Size, err = p.File.Size(); err != nil {
-			return err
+			return nil, err
 		}
 		packs = append(packs, p)
 	}
+	return packs, nil
+}
+
+// commit adds the run of the reached chunks to the store, with their packs. All of those files are synced.
+func (a *admission) commit(ctx context.Context, run *index.Run, packs []packFile, of *Stage) error {
 	return a.view.store.flusher.commit(ctx, func(next *catalog) {
 		run.After, run.Until = next.Head.Position, next.Head.Position
 		next.Index = append(next.Index, run)

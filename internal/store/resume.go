@@ -48,7 +48,8 @@ func (s *Store) ResumeStage(ctx context.Context) (*Stage, error) {
 		partial.owner.Store(st)
 		inherited.runs = append(inherited.runs, partial.Index...)
 		for _, saved := range partial.Packs {
-			inherited.packs[saved.File.ID] = saved.File
+			// The earlier stage may have written more than it saved, and the file's size will count that.
+			inherited.packs[saved.File.ID], inherited.adopted = saved.File, append(inherited.adopted, saved.File)
 		}
 	}
 	if st.inherited = index.Count(inherited.runs...); st.inherited > 0 {
@@ -76,15 +77,8 @@ func (st *Stage) SaveUntilDue(ctx context.Context, shipment uint64) (grown bool,
 	if index.Count(onDisk.runs...) <= st.inherited {
 		return false, nil
 	}
-	partial := &partialCopy{Awaits: shipment, Index: onDisk.runs}
+	partial := &partialCopy{Awaits: shipment, Index: onDisk.runs, Packs: onDisk.synced}
 	partial.owner.Store(st)
-	for _, f := range onDisk.packs {
-		size, err := f.Size()
-		if err != nil {
-			return false, err
-		}
-		partial.Packs = append(partial.Packs, packFile{File: f, Size: size})
-	}
 	return true, st.store.flusher.commit(ctx, func(next *catalog) {
 		partial.From, next.Partials = next.Head.Position, append(slices.DeleteFunc(next.Partials, st.owns), partial)
 	})
