@@ -15,7 +15,12 @@ first.
 their meaning. Every geographic system then got its own ellipsoid, and so all functions. See [the
 decision](../other-globes.md).
 
-**Test.** `TestAColumnHasTheLongitudeFirstInEverySystem` and `TestShapesOnOtherGlobesAsInMySQL` in
+The first fix missed the check of [an index on a virtual column](../../docs/reference/tables.md#indexes-on-virtual-columns-and-expressions),
+which ran Dolt's functions on our axes. A table with an index on `ST_X(g)` in ETRS89 could then not be written, as an independent,
+model-run test found. That check now swaps too.
+
+**Test.** `TestAnIndexOnAShapesValueHoldsTheKeysThatDoltComputes`,
+`TestAColumnHasTheLongitudeFirstInEverySystem` and `TestShapesOnOtherGlobesAsInMySQL` in
 `internal/sql/spatial`. `TestDataOfAnEarlierReleaseOpensWhole/db34dfc` reads and searches points that db34dfc stored.
 
 **Cost.** A copy of each such shape when it is read or written. Shapes that were loaded as MySQL's raw bytes were stored

@@ -33,7 +33,7 @@ func twoTables(t *testing.T, conn compattest.Conn, srid int, shapes []string) {
 
 func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 	conn, found := compattest.Ours(t).Fresh(t), 0
-	for seed := range *seeds / 10 * 3 / 2 {
+	for seed := range *seeds / 5 {
 		g := newGenerator(seed)
 		var shapes []string
 		for range 30 {
@@ -45,7 +45,7 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 			}
 		}
 		srid := g.srid
-		if srid == 4326 && seed/uint64(len(regions))%2 == 1 {
+		if srid == 4326 && seed/uint64(2*len(regions))%2 == 1 { // so that both systems have shapes on and off the grid
 			srid = 4258 // which is stored with the latitude first
 		}
 		inSystem := strings.NewReplacer(",4326)", fmt.Sprintf(",%d)", srid)).Replace

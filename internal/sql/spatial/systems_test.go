@@ -50,6 +50,21 @@ func TestAColumnHasTheLongitudeFirstInEverySystem(t *testing.T) {
 	}
 }
 
+// Dolt computes from the stored bytes, whose axes may be swapped.
+func TestAnIndexOnAShapesValueHoldsTheKeysThatDoltComputes(t *testing.T) {
+	server := compattest.Ours(t)
+	for column, want := range map[string]string{
+		"DOUBLE AS (ST_X(g))": "50", "VARCHAR(40) AS (ST_AsText(g))": "POINT(50 7)",
+		"DOUBLE AS (ST_X(ST_SRID(g, 0)))": "cannot hold the key [7]",
+	} {
+		conn := server.Fresh(t)
+		conn.Must(t, "CREATE TABLE t (id INT PRIMARY KEY, g POINT, v "+column+" VIRTUAL, KEY (v))")
+		answer := conn.Ask("INSERT INTO t (id, g) VALUES (1, ST_GeomFromText('POINT(50 7)', 4258))")
+		assert.Contains(t, answer+conn.Ask("SELECT v FROM t"), want)
+		conn.Must(t, "DELETE FROM t")
+	}
+}
+
 func TestEverySystemOfMySQLIsKnown(t *testing.T) {
 	conn := compattest.Ours(t).Fresh(t)
 	require.Equal(t, "5238", conn.Ask("SELECT COUNT(*) FROM information_schema.st_spatial_reference_systems"))

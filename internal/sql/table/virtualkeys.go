@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sql/spatial/srs"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -61,7 +62,7 @@ func (c *coder) decodeForKeys(ctx *sql.Context, row layout.Row) (sql.Row, error)
 	return values, err
 }
 
-// keyInDolt overwrites the documents and the virtual columns among values.
+// keyInDolt overwrites the documents, the shapes and the virtual columns among values.
 func (c *coder) keyInDolt(
 	ctx *sql.Context, index *layout.Index, row layout.Row, values sql.Row,
 ) (_ tuple.Tuple, err error) {
@@ -77,6 +78,7 @@ func (c *coder) keyInDolt(
 			}
 		}
 	}
+	swapShapes(values)
 	for _, position := range needed {
 		if c.dolts[position] == nil {
 			if c.dolts[position], err = c.resolveAsDolt(ctx, position); err != nil {
@@ -87,7 +89,17 @@ func (c *coder) keyInDolt(
 			return nil, err
 		}
 	}
+	swapShapes(values)
 	return c.EncodeIndexKey(ctx, index, row, values, nil)
+}
+
+// swapShapes gives shapes the axes that they have in Dolt's functions, or ours again.
+func swapShapes(values sql.Row) {
+	for i, value := range values {
+		if shape, ok := value.(types.GeometryValue); ok {
+			values[i] = srs.SwapForStorage(shape)
+		}
+	}
 }
 
 func (c *coder) resolveAsDolt(ctx *sql.Context, position int) (sql.Expression, error) {
