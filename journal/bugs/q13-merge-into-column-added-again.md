@@ -48,6 +48,8 @@ rows, and is now known by a digest of the common columns, which is taken only if
 `dolt_hashof_table` is the same before and after the two statements if the column was empty. The same goes for one that drops a table and creates and fills it again.
 [Tables](../../docs/reference/tables.md#merges) says so.
 
+At first only a table with rows counted as dropped, so a `DELETE` or `TRUNCATE` before the drop hid it, as an independent, model-run test found.
+
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
 neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`. There,
 `TestAColumnThatOneCommitOfDoltsDropsAndAddsCountsAsUpdated` shows that such a commit and an `UPDATE` have the same tables. Of the tests in

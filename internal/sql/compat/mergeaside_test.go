@@ -66,6 +66,8 @@ func TestAnEditGoesIntoNoStrangerOfATableThatTookTheName(t *testing.T) {
 	const drop = "DROP TABLE t"
 	for _, replace := range [][]string{
 		{drop, notes[0], newFirst},
+		{"DELETE FROM t", drop, notes[0], newFirst},
+		slices.Concat(steps("TRUNCATE t"), rotation, steps(newFirst)),
 		{drop, notes[0], addMemo, "INSERT INTO t VALUES (1, 7, NULL, NULL), (2, 1, NULL, NULL)"},
 		slices.Concat(rotation, steps(newFirst, "DROP TABLE old")),
 		slices.Concat(rotation, steps(newFirst, "RENAME TABLE t TO next, old TO t", "RENAME TABLE t TO old, next TO t")),

@@ -41,7 +41,7 @@ type nameEventKind int
 const (
 	// moved says that a table with rows gave up the name.
 	moved nameEventKind = iota
-	// gone says that one was dropped.
+	// gone says that one was dropped, or gave up the name while it was empty.
 	gone
 	// begun says that an empty table took it.
 	begun
@@ -119,7 +119,7 @@ func nameEventsOf(height uint64, was, is map[string]*contents) (events []nameEve
 				events, left[name] = append(events, nameEvent{nameChange{moved, name, other}, height, old}), true
 			}
 		}
-		if is[name] == nil && old.count > 0 && !left[name] {
+		if is[name] == nil && !left[name] {
 			events = append(events, nameEvent{nameChange{kind: gone, name: name}, height, old})
 		}
 	}
