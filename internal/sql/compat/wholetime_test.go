@@ -55,10 +55,34 @@ func TestTimeWithSomeDigits(t *testing.T) {
 		asked("SELECT MAX(lap), SUM(lap) FROM t", "00:01:02.346,-9887.664"),
 		asked("SELECT COUNT(*) FROM (SELECT lap FROM t UNION SELECT whole FROM t UNION SELECT exact FROM t) u", "4"),
 		asked("SELECT id FROM t WHERE lap > TIME '00:00:09.9901' OR lap = TIME '-01:00:00' ORDER BY id", "1; 3"),
+		asked("SELECT ADDTIME(lap, '0:0:1'), TIMEDIFF(lap, lap), lap + INTERVAL 1 HOUR, CAST(exact AS TIME(1)), SEC_TO_TIME(1.25) "+
+			"FROM t WHERE id = 1", "00:01:03.346,00:00:00.000,01:01:02.346,00:01:02.3,00:00:01.25"),
+		asked("SELECT id FROM t WHERE CAST(exact AS TIME(4)) IN (SELECT lap FROM t) AND ADDTIME(lap, '0.0') = exact", "1"),
 		asked("SHOW COLUMNS FROM t LIKE 'lap'", "lap,time(3),YES,MUL,00:00:09.990,"),
 		afterWrite("UPDATE t SET lap = ADDTIME(lap, '0.0006') WHERE id = 1", "SELECT lap FROM t WHERE id = 1", "00:01:02.347"),
 		afterWrite("ALTER TABLE t MODIFY lap TIME(1)", "SELECT lap FROM t WHERE id = 2", "00:00:10.0"),
 	)
+}
+
+func TestATimeBesideADateIsOnTodaysDate(t *testing.T) {
+	const today = "TIMESTAMP(CURDATE(), closes)"
+	for _, typ := range []string{"TIME", "TIME(3)", "TIME(6)"} {
+		compattest.Run(t, []string{
+			"CREATE TABLE t (id INT PRIMARY KEY, closes " + typ + ", seen DATETIME, KEY (closes), KEY (seen))",
+			"INSERT INTO t VALUES (1, '-1:00', '2021-01-01 09:00'), (2, '25:00', '2999-01-01 09:00')",
+			"CREATE TABLE shifts (starts " + typ + ")", "INSERT INTO shifts VALUES ('09:00'), ('12:00')",
+		},
+			asked("SELECT id FROM t WHERE closes > NOW()", "2"),
+			asked("SELECT id FROM t WHERE closes BETWEEN '-2:00' AND NOW()", "1"),
+			asked("SELECT id FROM t WHERE seen < CURTIME()", "1"),
+			asked("SELECT closes > seen, DATE(seen) < closes, closes = "+today+" FROM t ORDER BY id", "1,1,1; 0,0,1"),
+			asked("SELECT COUNT(*) FROM t JOIN shifts ON starts = seen", "0"),
+			asked("SELECT COUNT(*) FROM t WHERE seen IN (SELECT starts FROM shifts)", "0"),
+			asked("SELECT COUNT(*) FROM t WHERE "+today+" IN (SELECT closes FROM t)", "2"),
+			asked("SELECT COUNT(*) FROM shifts WHERE starts = TIMESTAMP '2021-01-01 09:00:00'", "1"),
+			asked("SELECT COUNT(*) FROM shifts WHERE starts BETWEEN TIMESTAMP '2021-01-01 08:00:00' AND TIMESTAMP '2021-01-01 10:00:00'", "1"),
+		)
+	}
 }
 
 func TestEachWayToDeclareATimeKeepsItsDigits(t *testing.T) {

@@ -112,7 +112,7 @@ func (s intervalSum) typ(ctx *sql.Context, args []sql.Expression) sql.Type {
 	case types.IsDateType(from) && !s.units.HasTime():
 		return types.Date
 	case coerce.IsTimespan(from) && (s.units.HasTime() && !s.units.HasDays() || s.units.Last() == "MICROSECOND"):
-		return scalar.TimeType(s.digits(ctx, args))
+		return coerce.TimeOf(s.digits(ctx, args))
 	case !types.IsTime(from) && !coerce.IsTimespan(from):
 		return types.LongText
 	}

@@ -69,7 +69,7 @@ func newCast(ctx *sql.Context, value, target, length sql.Expression) sql.Express
 	case "date":
 		f.Result, f.Evaluate = AlwaysOf(types.Date), castToDate
 	case "time":
-		f.Result, f.Evaluate = AlwaysOf(scalar.TimeType(digits)), CastToTime(digits)
+		f.Result, f.Evaluate = AlwaysOf(coerce.TimeOf(digits)), CastToTime(digits)
 	case "year":
 		f.Result, f.Evaluate = AlwaysOf(types.Year), castToYear
 	case "json":

@@ -25,7 +25,7 @@ import (
 func TimeZone() hook.Correction {
 	dateType := AlwaysOf(types.Date)
 	clockType := func(ctx *sql.Context, args []sql.Expression) sql.Type {
-		return scalar.TimeType(clockDigitsType(ctx, args).(sql.DatetimeType).Precision())
+		return coerce.TimeOf(clockDigitsType(ctx, args).(sql.DatetimeType).Precision())
 	}
 	return hook.Correction{
 		Name: "timezone", Expression: ReplaceNow, Node: sortByInstants,

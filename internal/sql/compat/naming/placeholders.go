@@ -154,8 +154,8 @@ func castToType(literal sqlparser.Expr, typ sql.Type) (sqlparser.Expr, error) {
 
 // DeclaredType is that of a variable or a parameter. A text has its database's collation unless it names another.
 func DeclaredType(declared *sqlparser.ColumnType, ofDatabase sql.CollationID) (sql.Type, error) {
-	if strings.EqualFold(declared.Type, "time") && declared.Length == nil {
-		return coerce.WholeTime, nil
+	if typ := coerce.DeclaredTime(declared); typ != nil {
+		return typ, nil
 	}
 	typ, err := types.ColumnTypeToType(declared)
 	if collated, ok := typ.(sql.TypeWithCollation); ok && collated.Collation() == sql.Collation_Unspecified {

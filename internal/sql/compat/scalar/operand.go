@@ -372,14 +372,7 @@ func ConstantOperand(ctx *sql.Context, e sql.Expression) (Operand, bool) {
 	return Operand{value, e.Type(ctx)}, err == nil && value != nil
 }
 
-// TimeLike is the type of a TIME that has a fraction if any of the arguments may.
+// TimeLike is the type of a TIME with as long a fraction as any of the arguments may have.
 func TimeLike(ctx *sql.Context, args []sql.Expression) sql.Type {
-	return TimeType(DatetimeLike(ctx, args).(sql.DatetimeType).Precision())
-}
-
-func TimeType(digits int) sql.Type {
-	if digits == 0 {
-		return coerce.WholeTime
-	}
-	return types.Time
+	return coerce.TimeOf(DatetimeLike(ctx, args).(sql.DatetimeType).Precision())
 }

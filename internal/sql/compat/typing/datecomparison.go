@@ -163,6 +163,9 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		if types.IsTimestampType(typ) && types.IsTimestampType(otherType) && repeatsHours(ctx) {
 			return functions.InstantOf.Of(ctx, left), functions.InstantOf.Of(ctx, right), transform.NewTree
 		}
+		if left, right, same := timeBesideDate(ctx, left, right); same == transform.NewTree {
+			return left, right, same
+		}
 		if scalar.IsMoment(otherType) && !typ.Equals(otherType) && (hasSomeDigits(typ) || hasSomeDigits(otherType)) {
 			return withEngineTimes(ctx, left), withEngineTimes(ctx, right), transform.NewTree
 		}
@@ -187,7 +190,7 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 			const erWrongValue = 1525
 			*failure = syntax.ErrIncorrectValue(erWrongValue, typ.Type().String(), constant.Text(ctx))
 		case coerce.IsTimespan(typ):
-			*other = operandAsTime.Of(ctx, *other)
+			*other = asTimeOf(calendar.MaxDigits).Of(ctx, *other)
 		case !scalar.IsConstant(ctx, *other):
 			return left, right, transform.SameTree // which is left to kinds.go
 		default:
@@ -195,6 +198,24 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		}
 		return left, right, transform.NewTree
 	}
+}
+
+// timeBesideDate puts a TIME on today's date, if it is compared with a date. But as in MySQL, a TIME column takes only the
+// time of day from a constant.
+func timeBesideDate(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+	clock, date := &left, &right
+	if !coerce.IsTimespan(left.Type(ctx)) {
+		clock, date = date, clock
+	}
+	switch {
+	case !coerce.IsTimespan((*clock).Type(ctx)) || !types.IsTime((*date).Type(ctx)):
+		return left, right, transform.SameTree
+	case plantree.IsOfType[*expression.GetField](*clock) && scalar.IsConstant(ctx, *date):
+		*date = asTimeOf(scalar.FractionDigits(ctx, *clock)).Of(ctx, *date)
+	default:
+		*clock = scalar.CastTo(*clock, types.DatetimeMaxPrecision)
+	}
+	return left, right, transform.NewTree
 }
 
 // documentBeside stands for a document that is compared with a date or a time. MySQL goes by the type that the value had
@@ -261,11 +282,10 @@ var (
 			return jsondoc.Key(value), err
 		},
 	}
-	operandAsTime = functions.Formula{
-		Names:    "as_time",
-		Fewest:   1,
-		Most:     1,
-		Result:   functions.AlwaysOf(types.Time),
-		Evaluate: functions.CastToTime(calendar.MaxDigits),
-	}
 )
+
+func asTimeOf(digits int) functions.Formula {
+	return functions.Formula{
+		Names: "as_time", Fewest: 1, Most: 1, Result: functions.AlwaysOf(coerce.TimeOf(digits)), Evaluate: functions.CastToTime(digits),
+	}
+}

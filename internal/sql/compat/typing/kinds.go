@@ -99,7 +99,7 @@ func ofOneKind(
 			if types.IsYear(a) && scalar.IsMoment(b) || types.IsYear(b) && scalar.IsMoment(a) {
 				err = fmt.Errorf("cannot compare %s with %s: CAST one to the other's type, or use YEAR()", a, b)
 			}
-			same = transform.SameTree
+			left, right, same = timeBesideDate(ctx, left, right)
 			if typ := comparedAs(a, b); typ != nil {
 				left, same = Converted{left, typ}, transform.NewTree
 			}
