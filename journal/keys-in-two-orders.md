@@ -60,6 +60,14 @@ ordinary one far from its place, and a lookup of that one met only clean nodes. 
 that lookup too. With a stand-in that inserts through the tree, all answers were right. But if Dolt later deletes that odd key, or it ceases to end a leaf, the stray is found only by
 a read that meets it. Dolt misses that row as well.
 
+An independent, model-run test showed that inserts alone can do it. It looked up every key of 24 upgraded trees of 9,000 keys, with one odd key in 10, 100 or 1,400.
+The stand-in for Dolt missed keys in all 24, from 3 to 1,060 of them. We missed 11, 24 and 50 in three, and none that the stand-in found. A `DELETE` then counted such a row
+and left it, and a unique key took a second one. Trees that only a newer Dolt had written gave no wrong answer.
+
+This stays open. Such a tree is in no release's order, and the nodes that a search reads are those of a sound tree, so only a reader of every leaf can know. Checking each
+tree whole was refused above. What could close it is a check of the new nodes of each push and each mirrored commit, with a mark in the log on a database that fails,
+under which reads are never wary. That needs new replicated state, and a pass over what is stored already.
+
 ## What is left
 
 - Our writes keep our order. A clone in a newer Dolt can miss odd keys, as it can in any tree of an older one.
