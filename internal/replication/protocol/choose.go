@@ -137,7 +137,8 @@ func (f *Follower) follow(u *upstream) {
 	if u != nil && !f.isFar(u) && !f.isSound(u) {
 		f.blameRegionLink()
 	}
-	if f.parentHasBacklog() || f.parent.unread > longMessage {
+	// A fork is known only for as long as its connection lasts.
+	if (f.parentHasBacklog() || f.parent.unread > longMessage) && f.parent.fork == "" {
 		f.host.HangUp(f.parent.address) // its sockets may hold megabytes that the new parent will send too
 	}
 	// It cannot have sent anything yet. A node that took that for idleness would ask one upstream after another for the

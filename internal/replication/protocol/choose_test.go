@@ -163,3 +163,27 @@ func TestANodeSubscribesAgainWhenItsParentSkipsWhatAnotherFeedBrought(t *testing
 	f.Offered(2*TickInterval, "relay", offer)
 	require.True(t, host.subscribed)
 }
+
+// hangingHost also notes whether the node has ended a connection.
+type hangingHost struct {
+	idleHost
+	hungUp bool
+}
+
+func (h *hangingHost) HangUp(string) { h.hungUp = true }
+
+// A restored primary stops at the node's first report, and would never show the fork on a new connection.
+func TestAForkInABacklogIsNotForgottenWithItsConnection(t *testing.T) {
+	host := &hangingHost{}
+	host.head.Position, host.head.Hash = 5, reflog.Hash{1}
+	f := NewFollower(0, Config{
+		Self:     status.Self{Name: "relay", Role: status.Relay},
+		Settings: Settings{Upstreams: []string{"primary"}, MaxStaleness: time.Minute},
+	}, host)
+	f.Connected(0, "primary", "primary")
+	f.Offered(0, "primary", Offer{Sequence: 1, Head: reflog.Mark{Position: 50}, Route: Route{Path: []string{"primary"}}})
+	f.Finished(0, host.jobs[0], 1, nil)
+	require.Equal(t, Drop, f.Admit(0, "primary", &reflog.Entry{Mark: reflog.Mark{Position: 6}, Prev: reflog.Hash{2}}))
+	require.False(t, host.hungUp)
+	require.Equal(t, status.Fork, f.Problems(0)[0].Kind)
+}
