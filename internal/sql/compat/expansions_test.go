@@ -168,9 +168,22 @@ func TestALanguagesCollationHasItsOwnLetters(t *testing.T) {
 }
 
 func TestOnlyItsOwnCharactersMakeACompoundLetter(t *testing.T) {
-	compattest.Run(t, nil, compattest.Case{
-		Query: "SELECT 'ćh' < 'd' COLLATE utf8mb4_czech_ci", Want: "1", OpenBug: "q12-sharp-s-is-not-ss",
-	})
+	compattest.Run(t, []string{
+		"CREATE TABLE cz (id INT PRIMARY KEY, s VARCHAR(9), KEY (s)) COLLATE utf8mb4_czech_ci",
+		"INSERT INTO cz VALUES (1, 'ch'), (2, 'ćh'), (3, 'cH'), (4, 'CH '), (5, 'd'), (6, 'c h')",
+		"CREATE TABLE hu (id INT PRIMARY KEY, s VARCHAR(9), UNIQUE (s)) COLLATE utf8mb4_hu_0900_ai_ci",
+		"INSERT INTO hu VALUES (1, 'meccs'), (2, 'ßsz'), (3, 'ddzs'), (4, 'cs')",
+	},
+		asked("SELECT id FROM cz ORDER BY s, id", "6; 2; 3; 5; 1; 4"), asked("SELECT id FROM cz WHERE s = 'Ch' ORDER BY id", "1; 4"),
+		asked("SELECT id FROM cz WHERE s = 'cH' ORDER BY id", "2; 3"), asked("SELECT COUNT(DISTINCT s) FROM cz", "4"),
+		asked("SELECT id FROM cz WHERE s < 'd' ORDER BY id", "2; 3; 6"),
+		asked("SELECT LOCATE('c', s), LOCATE('h', s), LOCATE('ch', s) FROM cz WHERE id < 3 ORDER BY id", "0,2,1; 1,2,0"),
+		asked("SELECT id FROM hu WHERE s IN ('mecscs', 'ßsz', 'DZSdzs', 'cS') ORDER BY id", "1; 2; 3"),
+		asked("INSERT INTO hu VALUES (5, 'MECSCS')", "error 1062"),
+		compattest.Case{Query: "INSERT INTO hu VALUES (5, 'ćs')", Want: "error 1235", Refused: true},
+		compattest.Case{
+			Query: "SELECT 'ゝア' = 'ゝあ' COLLATE utf8mb4_ja_0900_as_cs", Want: "0", OpenBug: "q12-sharp-s-is-not-ss",
+		})
 }
 
 func TestTurkishHasTwoLettersI(t *testing.T) {

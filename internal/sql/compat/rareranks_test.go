@@ -17,9 +17,7 @@ func TestRareComparisonsOfTextsGoByMySQLsRules(t *testing.T) {
 		asked("SELECT COUNT(*) FROM t JOIN JSON_TABLE('[\"red\"]', '$[*]' COLUMNS (n VARCHAR(9) PATH '$')) x ON n = name", "0"),
 		asked("SELECT COUNT(*) FROM t JOIN (SELECT MAX('red') AS n FROM t) x ON n = name", "0"),
 		asked("SELECT COUNT(*) FROM (SELECT name FROM t UNION SELECT n FROM (SELECT (SELECT 'red') AS n) x) u", "1"),
-		compattest.Case{
-			Query: "SELECT LOCATE('c', 'ach' COLLATE utf8mb4_czech_ci)", Want: "0", OpenBug: "q12-sharp-s-is-not-ss",
-		},
+		asked("SELECT LOCATE('c', 'ach' COLLATE utf8mb4_czech_ci)", "0"),
 		asked("SELECT at = written FROM t", "0"))
 }
 

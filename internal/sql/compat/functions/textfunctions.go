@@ -384,6 +384,10 @@ func locating(sought, within int) func(*formulaArgs) any {
 		respelt := order.Expand(text)
 		needle, haystack := weightsOf(order.Expand(a.text(sought)), collation), weightsOf(respelt, collation)
 		first := a.countOr(2, 1) - 1
+		var lettered []rune // only where a letter may be several characters
+		if order.HasLetters() {
+			lettered = []rune(respelt)
+		}
 		var starts []int // of each character among the weights, unless each has one
 		if respelt != text && len(needle) > 0 {
 			if starts = respeltStarts(order, text); first < 0 || first >= len(starts) {
@@ -392,7 +396,8 @@ func locating(sought, within int) func(*formulaArgs) any {
 			first = starts[first]
 		}
 		for at := first; at >= 0 && at+len(needle) <= len(haystack); at++ {
-			if slices.Equal(haystack[at:at+len(needle)], needle) {
+			if slices.Equal(haystack[at:at+len(needle)], needle) &&
+				(lettered == nil || order.BeginsWithLetters(lettered[at:], a.text(sought))) {
 				if starts != nil { // as in MySQL, a match may begin inside a character, such as 's' in 'ß'
 					return sort.SearchInts(starts, at+1)
 				}

@@ -100,10 +100,12 @@ func oneOfEachWeight(weight sql.CollationSorter) []rune {
 
 func (e *expansions) lists(r rune) bool { return e.listed[r/8]&(1<<(r%8)) != 0 }
 
-// respell is Expand, and also replaces each pair by the character that it equals.
+// respell is Expand, and also replaces each pair by the character that it equals, or marks where no compound letter is.
 func (o Order) respell(text string) string {
 	e := o.expansions
-	if e == nil || len(e.pairs) == 0 {
+	if o.hasCompounds() {
+		return o.divided(text)
+	} else if e == nil || len(e.pairs) == 0 {
 		return o.Expand(text)
 	}
 	var respelt []rune

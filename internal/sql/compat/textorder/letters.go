@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 )
@@ -11,18 +12,25 @@ import (
 // letters has the order of a collation that does not go character by character. It compares the first-level weights of
 // two whole texts, then their accents, and then their cases. A letter may be several characters.
 //
-// Letters are known by the engine's weights of their characters, so that texts which the stored order finds equal are.
+// In a plain text, letters are known by the engine's weights of their characters.
 type letters struct {
 	single map[int32]letter
 	// compound has those of several characters, by the first, and the longest first.
 	compound map[int32][]letter
+	// spellings has the compounds of ASCII as they are written, each with its plain spelling. That is itself, or for a
+	// doubled one, such as Hungarian 'ccs', the two that it equals.
+	spellings map[string]string
 	// usual has the accents and the case of a character that is not listed. Its first-level weight is its own.
 	usual letter
 	// moved has the compound letters and the pairs, which are stored under their first character and may belong elsewhere.
 	moved []movedLetter
 }
 
-type letter struct{ characters, first, accents, cases []int32 }
+type letter struct {
+	characters, first, accents, cases []int32
+	// exact marks a compound that is among the spellings.
+	exact bool
+}
 
 type movedLetter struct {
 	start rune
@@ -34,6 +42,7 @@ func spaced(weight int32) int32 { return (min(weight, math.MaxInt32/8-1) + 1) * 
 
 func newLetters(weight sql.CollationSorter, table recording) *letters {
 	l := &letters{single: make(map[int32]letter), compound: make(map[int32][]letter)}
+	l.spellings = make(map[string]string)
 	for _, recorded := range table.letters {
 		made := letter{characters: weightsOf(weight, recorded.text), accents: recorded.accents, cases: recorded.cases}
 		for _, first := range recorded.first {
@@ -45,11 +54,20 @@ func newLetters(weight sql.CollationSorter, table recording) *letters {
 		case 1:
 			l.single[made.characters[0]] = made
 		default:
+			if made.exact = len(recorded.text) == len(made.characters); made.exact {
+				l.spellings[recorded.text] = recorded.text
+			}
+			if made.exact && len(made.first) == 2 && len(made.cases) == 0 {
+				l.spellings[recorded.text] = strings.Repeat(strings.ToLower(recorded.text[1:]), 2)
+			}
 			l.compound[made.characters[0]] = append(l.compound[made.characters[0]], made)
 			if len(made.first) > 0 {
 				l.moved = append(l.moved, movedLetter{[]rune(recorded.text)[0], made.first[0]})
 			}
 		}
+	}
+	if len(l.spellings) > 0 {
+		l.single[weight(divider)] = letter{}
 	}
 	for _, alike := range l.compound {
 		slices.SortStableFunc(alike, func(a, b letter) int { return len(b.characters) - len(a.characters) })
@@ -68,7 +86,7 @@ func (l *letters) levelsOf(characters []int32, compounds bool) (all letter) {
 	for len(characters) > 0 {
 		next, listed := l.single[characters[0]]
 		for _, compound := range l.compound[characters[0]] {
-			if n := len(compound.characters); compounds && n <= len(characters) && slices.Equal(compound.characters, characters[:n]) {
+			if compounds && begins(characters, compound.characters) {
 				next, listed = compound, true
 				break
 			}

@@ -2,6 +2,7 @@ package textorder
 
 import (
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -35,7 +36,7 @@ type speller struct {
 	Order
 	runes   []rune
 	weights []int32
-	// halves has the characters of pairs that may follow each place.
+	// halves has the characters of pairs, and of doubled letters, that may follow each place.
 	halves map[int][]move
 }
 
@@ -45,7 +46,13 @@ type move struct {
 }
 
 func (o Order) spellerOf(plain string) speller {
+	if o.hasCompounds() {
+		plain = strings.ReplaceAll(plain, string(divider), "")
+	}
 	s := speller{Order: o, runes: []rune(plain), weights: weightsOf(o.weight, plain)}
+	if o.hasCompounds() {
+		s.halves = s.doubledLetters()
+	}
 	if o.expansions == nil || len(o.expansions.pairs) == 0 {
 		return s
 	}
@@ -60,6 +67,23 @@ func (o Order) spellerOf(plain string) speller {
 		}
 	}
 	return s
+}
+
+// doubledLetters lets the first character of a doubled compound stand for the first of its two letters.
+func (s speller) doubledLetters() map[int][]move {
+	moves := make(map[int][]move)
+	for written, plain := range s.expansions.letters.spellings {
+		if len(plain) == len(written) || written != strings.ToLower(written) {
+			continue
+		}
+		twice := weightsOf(s.weight, plain)
+		for at := range s.weights {
+			if begins(s.weights[at:], twice) {
+				moves[at] = append(moves[at], move{rune(written[0]), at + len(twice)/2})
+			}
+		}
+	}
+	return moves
 }
 
 // step says which places the start of a stored text, up to the byte end, may stand for.

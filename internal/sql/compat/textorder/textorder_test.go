@@ -55,6 +55,7 @@ var languageRounds = flag.Int("language-rounds", 12, "how many sets of texts to 
 func letteredTexts(random *rand.Rand, count int) (texts []string) {
 	groups := [][]string{
 		{"a", "A", "aa", "å", "Å", "ä", "æ", "e", "z", "\u0301", "á"}, {"c", "C", "h", "ch", "Ch", "č", "i", "d", "s", "cs", " "},
+		{"c", "ć", "cs", "ccs", "cS", "s", "ß", "z", "d", "dz", "ddzs", "\u200b", "H"},
 		{"l", "j", "lj", "ǉ", "d", "ž", "ǆ", "z", "ǳ", "s", "m", "\u030c"}, {"u", "ü", "Ü", "e", "ue", "v", "w", "y", "ß", "s"},
 		{"か", "カ", "ー", "ゝ", "あ", "が", "中", "й", "и", "\U000e0100", "\U00030000"},
 	}
