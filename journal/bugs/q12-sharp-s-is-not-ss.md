@@ -18,11 +18,22 @@ The collations of languages, the `_as_ci` and `_as_cs` ones, and `latin1_german2
 Those that have letters of several characters, or several levels, had also sorted ordinary texts wrongly: `'ac'` came before
 `'Ab'` under `utf8mb4_0900_as_cs`. They now have MySQL's sort keys (`compat/textorder/letters.go`).
 
+Compound letters were first matched by the weights of their characters, so `'ćh'` and `'cH'` passed for Czech `'ch'`. They are
+now matched by code points, with each spelling recorded from MySQL (`compat/textorder/compounds.go`). All users of the order rely
+on two texts being equal just if their plain spellings are stored alike. To keep that, a plain spelling gets a divider where
+weights alone would make a letter, and Hungarian `'ccs'` is spelt `'cscs'`. A character without weight could not be the divider,
+since the older collations store it as a space. The first try forgot that an expansion can make a doubled letter, so `'ßsz'` did
+not find itself in an index; random texts compared with MySQL showed it. Sorts, groups, joins and ranges of such texts then agreed
+under 14 collations of Czech, Slovak, Spanish, Hungarian, Croatian, Danish and Lithuanian.
+
+`LOCATE` no longer ends a match inside a Czech `'ch'`. MySQL compares the first-level weights of each suffix with those of the
+sought text, so it also finds `'c'` in `'č'`, whose weights begin as those of `'c'` do. That was not copied.
+
 A unique prefix key sees two spellings only if the prefix has all of both.
 
 **Test.** `internal/sql/compat/expansions_test.go`, with 300 generated scripts that agreed with MySQL 9.6, of which 36 are
 kept; and `TestSearchesOfTheStoredOrderMissNoText` in `internal/sql/compat/textorder`.
-`TestOnlyItsOwnCharactersMakeACompoundLetter` shows what is left.
+`TestOnlyItsOwnCharactersMakeACompoundLetter` has the compound letters, and its last case shows what is left.
 
 **Cost.** Under these collations an index no longer serves `ORDER BY`, `MIN`, `MAX` or fast lookups, as was so already under
 those that pad. The default collation is not touched. One run on three shared cores, with 302,500 rows whose primary key is a
@@ -42,7 +53,6 @@ Where there are several levels or compound letters, only the first letter narrow
 
 Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
 
-**Known issue.** Under the collation of a language that takes several characters for one letter, such as Czech `'ch'`, a pair
-that differs from it only by a foreign accent or a mixed case (`'ćh'`, `'cH'`) is sorted as that letter too, unlike in MySQL.
-Hungarian `'ccs'` does not equal `'cscs'`, and a few texts with Japanese iteration marks or stacked pinyin accents sort
-otherwise. Use `utf8mb4_0900_ai_ci` for such texts.
+**Known issue.** Under `utf8mb4_ja_0900_as_cs` and `utf8mb4_zh_0900_as_cs`, a text with an iteration mark that follows no kana, or
+with stacked pinyin accents, may compare otherwise than in MySQL. Under the collation of a language, `LOCATE` may give another
+place than MySQL's in a letter that the language adds. Use `utf8mb4_0900_ai_ci` for such texts.

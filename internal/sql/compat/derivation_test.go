@@ -68,6 +68,8 @@ func TestEveryOperatorGoesByTheOneRule(t *testing.T) {
 		{"bn", "'RED' COLLATE utf8mb4_0900_ai_ci", "1"}, {"en", "'RED' COLLATE utf8mb4_bin", "0"}, {"l1", "CAST(bn AS CHAR)", "1"},
 		{"COALESCE(NULL, 'RED')", "'red'", "1"}, {"IFNULL(TRIM(j->>'$.k'), '')", "'RED'", "0"}, {"TRIM(j->>'$.k')", "ci", "1"},
 		{"CASE WHEN id THEN en END", "'RED'", "1"}, {"@v", "'RED'", "1"},
+		{"bn", "_utf8mb4'RED' COLLATE utf8mb4_0900_ai_ci", "1"}, {"ci", "_utf8mb4'RED' COLLATE utf8mb4_bin", "0"},
+		{"CAST(ci AS CHAR)", "BINARY 'red'", "0"},
 	} {
 		for _, form := range forms {
 			cases = append(cases, asked(fmt.Sprintf(form, pair[0], pair[1]), pair[2]))
@@ -95,6 +97,21 @@ func TestADocumentsTextIsComparedWithOneOfTheDefaultCollation(t *testing.T) {
 	assert.Equal(t, "1,0,0", conn.Ask(`SELECT x = 'a', x = 'A', x = 'a ' FROM (SELECT JSON_UNQUOTE('"a"') AS x) d`))
 }
 
+// The pass sees the query of a derived table again, when its subqueries no longer tell their coercibility.
+func TestASecondRunChangesNoCollation(t *testing.T) {
+	compattest.Run(t, mixedTexts,
+		asked("SELECT COUNT(*) FROM (SELECT (SELECT 'RED' FROM t) AS x UNION SELECT ci FROM t) d", "1"),
+		asked("SELECT COUNT(*) FROM (SELECT (SELECT 'RED' FROM t) AS x UNION SELECT j->>'$.k' FROM t) d", "2"),
+		asked("SELECT (SELECT COUNT(*) FROM (SELECT x UNION SELECT ci FROM t) u) FROM (SELECT 'RED' AS x FROM t) d", "1"),
+		asked("SELECT (SELECT COUNT(*) FROM t WHERE CONCAT(x, '') = ci) FROM (SELECT 'RED' AS x FROM t) d", "1"),
+		asked("SELECT COUNT(*) FROM (SELECT 1 FROM t WHERE ci IN (SELECT (SELECT 'RED' FROM t) UNION SELECT ci FROM t)) d", "1"))
+}
+
+func TestNullIfOfAnEnumIsSortedByName(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (e ENUM('z', 'a', 'm'))", "INSERT INTO t VALUES ('z'), ('a'), ('m')"},
+		asked("SELECT e, NULLIF(e, 'm') + 0 FROM t ORDER BY NULLIF(e, 'm')", "m,NULL; a,2; z,1"))
+}
+
 func TestFindInSetHeedsTrailingSpaces(t *testing.T) {
 	compattest.Run(t, mixedTexts, asked("SELECT FIND_IN_SET('red ', CONCAT(gen, ',a')), FIND_IN_SET(gen, 'red ,red') FROM t", "0,2"))
 }
@@ -105,6 +122,9 @@ func TestWritesGoByTheOneRule(t *testing.T) {
 		afterWrite("UPDATE t SET bn = IF(l1 = @v, 'same', 'other')", read, "1,same"),
 		afterWrite("DELETE FROM t WHERE j->>'$.k' = 'red'", read, ""),
 		afterWrite("INSERT INTO t (id, bn) VALUES (2, COALESCE(NULL, 'a') = 'A')", read+" WHERE id = 2", "2,1"),
+		afterWrite("INSERT INTO t (id, ci) SELECT * FROM (SELECT 1 AS id, 'RED' AS ci) s ON DUPLICATE KEY UPDATE bn = t.ci = s.ci",
+			read, "1,1"),
+		afterWrite("INSERT INTO t (id, ci) SELECT 1, x AS y FROM (SELECT 'RED' AS x) s ON DUPLICATE KEY UPDATE bn = ci = x", read, "1,1"),
 		afterWrite("INSERT INTO t (id, bn) VALUES (1, '') ON DUPLICATE KEY UPDATE bn = IFNULL(ci, '') = 'RED'", read, "1,1"),
 	)
 }
@@ -117,11 +137,12 @@ func TestAComparisonKeepsItsNameAmongResults(t *testing.T) {
 
 func TestAnIndexServesTheCollationThatWins(t *testing.T) {
 	setup := []string{
+		lenientConnection,
 		"CREATE TABLE t (id INT PRIMARY KEY, ci VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, bn VARCHAR(9), j JSON, KEY (ci), KEY (bn))",
 		"CREATE INDEX lowered ON t ((LOWER(ci)))", "CREATE INDEX digest ON t ((MD5(bn)))", "CREATE INDEX member ON t ((j->>'$.k'))",
 		"CREATE INDEX lowered_member ON t ((LOWER(j->>'$.k')))",
 		`INSERT INTO t VALUES (1, 'Red', 'red', '{"k": "red"}'), (2, 'red', 'RED', '{"k": "red "}'), (3, 'a', 'a', '{"k": "Red"}')`,
-		lenientConnection, "SET @v = 'red'",
+		"SET @v = 'red'",
 	}
 	conn := compattest.Ours(t).Fresh(t)
 	conn.Must(t, setup...)

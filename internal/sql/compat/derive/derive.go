@@ -26,12 +26,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // Unifier gives one type to each column that takes its values from several queries or rows.
 type Unifier interface {
 	// Unify is for a set operation, a recursion or VALUES. A column that becomes a text gets the collation in its place.
 	Unify(ctx *sql.Context, node sql.Node, collations []sql.CollationID) (sql.Node, transform.TreeIdentity, error)
+	// IsUnified reports whether Unify has cast the sides of a node already.
+	IsUnified(ctx *sql.Context, node sql.Node) bool
 	// Query gives a side of a set operation without the casts that the engine or Unify has put on it.
 	Query(ctx *sql.Context, side sql.Node) sql.Node
 }
@@ -271,6 +274,9 @@ func (p *pass) insert(insert *plan.InsertInto) (r relation, err error) {
 		insert = insert.WithSource(source.Node)
 		r.Node, r.changed = insert, true
 	}
+	if source.results != nil && len(insert.OnDupExprs.AllExpressions()) > 0 {
+		p.noteReadBy(insert.OnDupExprs.AllExpressions(), source)
+	}
 	updates, err := p.each(insert.OnDupExprs.AllExpressions(), nil, false)
 	if err != nil || !slices.ContainsFunc(updates, isChanged) {
 		return r, err
@@ -278,6 +284,19 @@ func (p *pass) insert(insert *plan.InsertInto) (r relation, err error) {
 	r.Node, err = insert.WithExpressions(p.ctx, append(expressionsOf(updates), insert.Expressions()[len(updates):]...)...)
 	r.changed = true
 	return r, err
+}
+
+// noteReadBy notes the results of an upsert's query under the new ids by which its assignments refer to them.
+func (p *pass) noteReadBy(assignments []sql.Expression, query relation) {
+	schema, results := query.Schema(p.ctx), p.resultsOf(query)
+	plantree.HasPart(p.ctx, expression.Tuple(assignments), func(e sql.Expression) bool {
+		if field, ok := e.(*expression.GetField); ok && scalar.IsText(p.ctx, field) {
+			if i := schema.IndexOf(field.Name(), field.Table()); i >= 0 && results[i].isText() && field.Id() != 0 {
+				p.note(field.Id(), column{results[i], true})
+			}
+		}
+		return false
+	})
 }
 
 func computesAny(values *plan.Values) bool {

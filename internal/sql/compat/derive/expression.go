@@ -110,11 +110,6 @@ func (p *pass) prepare(e sql.Expression, operands []operand) {
 		p.timeAsText(e, operands)
 	case *function.Collation, *function.Coercibility, *function.Charset:
 		operands[0].show()
-	case sql.FunctionExpression:
-		if e.FunctionName() == "nullif" && coerce.IsMember(operands[0].typ) && !types.IsNumber(operands[1].typ) {
-			operands[0].replace(pinnedTo(p.ctx, operands[0].Expression, operands[0].claim, false)) // whose result is its name
-			operands[0].typ = operands[0].Type(p.ctx)
-		}
 	case *expression.SetField:
 		if value := &operands[1]; plantree.IsOfType[*expression.UserVar](e.LeftChild) && value.isText() {
 			value.pin(p.ctx, value.claim, false)
@@ -187,7 +182,7 @@ func (p *pass) textsAmong(op operation, operands []*operand) []*operand {
 
 // combine pins the sources of a text, and gives the claim that it has from them. That is nil for any other result.
 func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
-	if len(op.sources) == 0 || !types.IsText(e.Type(p.ctx)) {
+	if len(op.sources) == 0 || !types.IsText(e.Type(p.ctx)) && (op.name != "nullif" || !coerce.IsMember(e.Type(p.ctx))) {
 		return nil, nil
 	}
 	common, err := p.settle(op.name, false, op.sources)
@@ -203,6 +198,12 @@ func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
 
 // pinAll leaves bytes, and what stands beside them, to the corrections that know them. A literal is the exception.
 func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
+	for _, o := range texts {
+		if common.collation == sql.Collation_binary && compared && o.coercibility == implicit &&
+			!plantree.IsOfType[*expression.GetField](o.Expression) {
+			o.show() // by which those corrections know that bytes win
+		}
+	}
 	if common.collation == sql.Collation_binary || slices.ContainsFunc(texts, func(o *operand) bool {
 		return scalar.IsBytes(o.typ) && !o.spellsText(common.collation)
 	}) {
@@ -257,6 +258,10 @@ func (p *pass) ofResult(e sql.Expression, operands []operand, made *claim) facts
 	known := p.ofType(e.Type(p.ctx), implicit)
 	if passesOn(e) {
 		known.aggregated = operands[0].aggregated
+		if tagged, ok := e.(plantree.Tagged); ok && tagged.Tag == plantree.CollateTag {
+			known.coercibility = explicit
+			return known
+		}
 		if known.typ != nil && types.IsText(known.typ) {
 			return known.under(operands[0].claim)
 		}
@@ -266,6 +271,8 @@ func (p *pass) ofResult(e sql.Expression, operands []operand, made *claim) facts
 		known.aggregated = aggregate.Window() == nil
 	}
 	switch call, isCall := e.(sql.FunctionExpression); {
+	case made != nil && coerce.IsMember(known.typ): // which is compared and sorted by its name, but still has its number
+		known.typ, known.claim = types.CreateLongText(made.collation), *made
 	case known.typ == nil || !types.IsText(known.typ):
 	case made != nil && made.collation == sql.Collation_binary && known.aggregated: // whose type the engine gets wrong
 		known.typ, known.claim = types.LongBlob, *made

@@ -87,7 +87,7 @@ func (o *operand) showsOtherCharset(ctx *sql.Context) bool {
 // pin makes a text of a collation of the operand. One that has it already stays bare, so that its index still serves.
 // compared says that a comparison reads it.
 func (o *operand) pin(ctx *sql.Context, to claim, compared bool) {
-	if shows(ctx, o.Expression, to.collation) {
+	if shows(ctx, o.Expression, to.collation) && o.isText() == scalar.IsText(ctx, o.Expression) {
 		o.facts = o.under(claim{to.collation, o.coercibility})
 		return
 	}

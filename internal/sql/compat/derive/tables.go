@@ -117,6 +117,9 @@ func (p *pass) values(table *plan.ValueDerivedTable) (relation, error) {
 
 // unify gives each column of a node the collation of its sides together.
 func (p *pass) unify(r *relation, sides [][]facts) error {
+	if p.unifier.IsUnified(p.ctx, r.Node) { // by an earlier run, which knew more of its subqueries
+		sides = [][]facts{p.resultsOf(relation{Node: r.Node})}
+	}
 	claims, collations := make([]claim, len(sides[0])), make([]sql.CollationID, len(sides[0]))
 	if slices.ContainsFunc(sides, func(side []facts) bool { return len(side) != len(claims) }) {
 		return sql.ErrColumnCountMismatch.New()

@@ -12,9 +12,12 @@ type Tagged struct {
 	Tag string
 }
 
-// String leaves out a tag of 0, since a table's definition is stored as it prints.
+// CollateTag marks a literal that was written with an introducer and a COLLATE, of which the engine makes a plain one.
+const CollateTag = "relaychain_collated"
+
+// String leaves out a tag of 0 and CollateTag, since a table's definition is stored as it prints.
 func (t Tagged) String() string {
-	if t.Tag == "0" {
+	if t.Tag == "0" || t.Tag == CollateTag {
 		return t.Expression.String()
 	}
 	return t.Expression.String() + " /* " + t.Tag + " */"

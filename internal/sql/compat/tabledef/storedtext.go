@@ -16,8 +16,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
@@ -246,6 +248,9 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 	if again == nil || !isSameTree(ctx, named, again) {
 		return nil, hook.Unsupported("this expression cannot be in a table's definition, since it would be stored as "+
 			"%.200s, which means something else", text)
+	}
+	if derive.IsDigest(args[0]) { // whose type an index takes, and must not have the connection's collation
+		return collated{args[0], types.LongText, scalar.OfLiteral}, nil
 	}
 	return args[0], nil
 }
