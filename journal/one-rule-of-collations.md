@@ -9,3 +9,74 @@ fault: one made [a document's text lose its case](bugs/nested-json-text-loses-it
 A script compared 27 kinds of operand in pairs, by 11 operators and under two connections. 1,310 of 14,707 comparisons were wrong,
 and 748 that MySQL refuses got a guess. With the collation of MySQL's six-line rule written into each statement, all were right.
 So the operators were sound, and only the derivation was at fault.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Mend the five operands that were wrong, where each is handled | That is how the special cases came about. The next operand or operator would be wrong again |
+| Give every expression the right coercibility, and let each operator choose | The engine skips the choice when two types are equal, folds constants into literals that forget their rank, and ranks every reference with a column. `IN`, `BETWEEN` and `CASE` are split into pairs, which then choose differently |
+| Write `COLLATE` into the syntax | Names are not resolved there, and a column with a `COLLATE` has no index |
+| **Derive once from the leaves, and pin the result on the operands** | Chosen. Nothing later has a choice left |
+
+The first three were ruled out by reasoning, and not built.
+
+## What was built
+
+Package `compat/derive` walks a plan once. It knows of each expression its type, collation and coercibility, and keeps those of
+computed columns by their ids. An operand that has the winning collation stays bare, a literal gets another type, and anything
+else a wrapper. It is meant to grow into the pass that gives every expression its type.
+
+It replaced three corrections of 535 lines, and the cases in index ranges, in the folding of `COLLATE`, in subqueries and in set
+operations. It is larger than they were, about 1,450 lines where 600 had been guessed. The rule is 40 of them; the rest says what
+each operator and kind of table does with it.
+
+A table's checks, defaults and formulas keep the old derivation (`tabledef/storedcollations.go`), since their values and keys are
+stored. Of 2,973 generated formulas, the old and the new program stored the same for all but four, which were the mend of
+`FIND_IN_SET` below. A new definition for which the two derivations differ is refused.
+
+## Results
+
+| Compared with MySQL 9.6 | db34dfc | With the pass |
+|---|--:|--:|
+| Pairs of operands: wrong | 1,310 of 14,707 | 0 |
+| Generated statements: another answer | 1,422 of 20,000 | 46 of 57,000 |
+| ... answered, where MySQL refuses | 991 of 20,000 | 88 of 57,000 |
+| ... refused, where MySQL answers | 93 of 20,000 | 0 of 57,000 |
+
+The generator mixes ten kinds of column, literals, variables and documents through 30 functions, all operators, subqueries,
+derived tables, views made under other collations, set operations, windows and writes. It was written anew, so its rate is not
+that of the earlier one, which had 4,100 differences in 57,000. The mix of two `_bin` collations is not counted. The last column is of fresh seeds.
+One of its 46 was a fault of ours, a view that should have recorded its collation, and was mended. What is left:
+
+- MySQL contradicts itself. `FIND_IN_SET('é', 'e')` is 0 and `FIND_IN_SET('é', 'e,x')` is 1, since it first compares the lengths in
+  bytes. `'a' EXCEPT` some texts and a NULL can be empty. `COUNT(DISTINCT (subquery))` counts a NULL. A `DELETE` or an
+  `UPDATE` that searches an `ENUM` or a `latin1` column under another collation can miss rows that its `SELECT` shows. None of this
+  was copied.
+- MySQL drops a subquery without `FROM`, so `ORDER BY (SELECT an_enum)` goes by the number there, and by the name here.
+- Two literals' collations that tie are an error in MySQL. Here the one that is not the connection's wins. Otherwise a view that
+  was made by one driver would fail beside the literals of another, and so would every older view after the upgrade.
+- MySQL ranks an aggregate of literals in a derived table now with a column and now with a literal, by its plan. Here it is always
+  a column's, so a few such statements are refused or sorted otherwise.
+
+On a busy machine, one run showed no cost and another up to a third more CPU for a small planned statement; the figures are too
+rough to tell. Fast lookups do not pass it: they compare a column with a literal, or with a column of the same collation.
+
+## Wrong guesses
+
+- **That a wrapper which prints as its value hides nothing.** The planner finds an index on an expression by the shape of the tree.
+  A label on every text took all indexes on a document's members out of use, which a table of 32 indexes by 8 conditions, run on
+  the old and the new program, showed. Labels now go only where a parent cares.
+- **That a document's text could simply have `utf8mb4_bin`.** That collation ignores trailing spaces, and an index on the member does
+  not. Giving it the default collation would have kept the index and a wrong answer. Instead an equality is joined by the range of
+  keys that holds its matches (`typing/expressionindexes.go`). The same serves an index on `MD5`.
+- **That the pass runs once.** The engine runs it again on each derived table, when subqueries have become calls that no longer tell
+  their coercibility. Pinned operands survive that, but a union chose anew, and differently. One that has been cast now keeps its
+  collations. An operand is also pinned where the engine's guess happens to be the winner, since the second run took it for a loser.
+- **That definitions were untouched if their own code was.** They also pass the hook for expressions that are about to run, from
+  which the old derivation had been taken out. It is back there, for definitions alone.
+- **That MySQL's manual has the whole rule.** In 9.6 a text of two equally strong collations has coercibility 7, not 1, and so yields
+  to a literal. `FIELD`, and `IN` with several rows, go by their first operand alone. `NULLIF` compares by the rule, but its result
+  has the first operand's collation. `FIND_IN_SET` heeds trailing spaces under any collation, as Dolt's does.
+- **That a procedure's variable should rank with a column,** as in MySQL. It was built and taken out: procedures come from Dolt, whose
+  databases are `_bin` whatever their tables are, so their searches would have begun to heed case.

@@ -14,7 +14,7 @@ changes a view's `LIKE`.
 
 **Fix.** A new view's row in `dolt_schemas` records the connection's collation in `extra`, which Dolt passes over. It does so only if
 a literal decides something in the view, so that other views stay byte for byte as Dolt writes them, and merge. To find that out,
-[the pass](../one-rule-of-collations.md) runs once with a rare collation for the literals, and watches whether that ever wins. A view
+[the pass](../one-rule-of-collations.md) runs under two collations for the literals, and watches whether any other changes. A view
 without a record has its database's collation. The pass gives it to the view's literals, so the session is never changed.
 `SHOW CREATE VIEW` names it, so a dump keeps it.
 

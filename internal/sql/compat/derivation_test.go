@@ -101,6 +101,8 @@ func TestADocumentsTextIsComparedWithOneOfTheDefaultCollation(t *testing.T) {
 func TestASecondRunChangesNoCollation(t *testing.T) {
 	compattest.Run(t, mixedTexts,
 		asked("SELECT COUNT(*) FROM (SELECT (SELECT 'RED' FROM t) AS x UNION SELECT ci FROM t) d", "1"),
+		afterWrite("UPDATE t SET id = 2 WHERE (SELECT bn FROM (SELECT 'RED' AS bn UNION SELECT bn FROM t LIMIT 1) u) = "+
+			"COALESCE(TRIM(j->>'$.k'), ci)", "SELECT id FROM t", "1"),
 		asked("SELECT COUNT(*) FROM (SELECT (SELECT 'RED' FROM t) AS x UNION SELECT j->>'$.k' FROM t) d", "2"),
 		asked("SELECT (SELECT COUNT(*) FROM (SELECT x UNION SELECT ci FROM t) u) FROM (SELECT 'RED' AS x FROM t) d", "1"),
 		asked("SELECT (SELECT COUNT(*) FROM t WHERE CONCAT(x, '') = ci) FROM (SELECT 'RED' AS x FROM t) d", "1"),

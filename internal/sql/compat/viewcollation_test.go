@@ -28,6 +28,20 @@ func TestAViewKeepsItsMakersCollation(t *testing.T) {
 			asked("SELECT COLLATION(state), COLLATION(weekday) FROM loose", "utf8mb4_0900_ai_ci,"+reader),
 			asked("SELECT COUNT(*) FROM exact WHERE state = 'open' OR name = 'ann'", "0"),
 			asked("SELECT (SELECT same FROM loose), 1 IN (SELECT days FROM exact)", "1,0"),
+			compattest.Case{
+				Setup: []string{
+					lenientConnection, `CREATE VIEW listed AS SELECT x FROM JSON_TABLE('["a"]', '$[*]' COLUMNS (x CHAR(1) PATH '$')) j ` +
+						"WHERE FIELD(x, 'A') > 0", "SET NAMES utf8mb4 COLLATE " + reader,
+				},
+				Query: "SELECT COUNT(*) FROM listed", Want: "1",
+			},
+			compattest.Case{
+				Setup: []string{
+					lenientConnection, `CREATE VIEW padded AS SELECT JSON_UNQUOTE('"a "') = 'a' AS same`,
+					"SET NAMES utf8mb4 COLLATE " + reader,
+				},
+				Query: "SELECT same FROM padded", Want: "1",
+			},
 			afterWrite("CREATE VIEW outer_view AS SELECT same FROM loose", "SELECT * FROM outer_view", "1"),
 			afterWrite("CREATE TABLE copied AS SELECT same FROM exact", "SELECT * FROM copied", "0"))
 	}

@@ -41,7 +41,8 @@ type Unifier interface {
 
 // Plan runs the pass over a plan and its subqueries. It fails with MySQL's error for an illegal mix of collations.
 func Plan(ctx *sql.Context, root sql.Node, unifier Unifier) (sql.Node, transform.TreeIdentity, error) {
-	p := &pass{ctx: ctx, unifier: unifier, connection: ctx.GetCollation(), literals: ctx.GetCollation()}
+	connection := ctx.GetCollation()
+	p := &pass{ctx: ctx, unifier: unifier, connection: connection, literals: connection}
 	derived, err := p.node(root)
 	return derived.Node, transform.TreeIdentity(!derived.changed), err
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -72,13 +71,7 @@ func (p *pass) operation(e sql.Expression, operands []operand) (result operand, 
 		made.collation = operands[0].collation
 	}
 	for i := range operands {
-		o := &operands[i]
-		if o.reassemble(p.ctx); heedsCollations(e) || o.showsOtherCharset(p.ctx) && !plantree.IsOfType[*expression.SetField](e) {
-			o.label(p.ctx)
-		}
-		if o.isText() && heedsCollations(e) && !passesOn(e) && !plantree.IsOfType[expression.Tuple](e) {
-			p.tell(nil, o.collation)
-		}
+		p.finish(&operands[i], e)
 	}
 	result.Expression = e
 	if result.changed = slices.ContainsFunc(operands, isChanged); result.changed {
@@ -100,28 +93,16 @@ func (p *pass) operation(e sql.Expression, operands []operand) (result operand, 
 	return result, nil
 }
 
-// prepare does what single operations need before the rule is applied.
-func (p *pass) prepare(e sql.Expression, operands []operand) {
-	switch e := e.(type) {
-	case *expression.CollatedExpression:
-		p.collate(e, &operands[0])
-	case expression.Comparer, *expression.Like:
-		p.undoAdoption(e.Children(), operands)
-		p.timeAsText(e, operands)
-	case *function.Collation, *function.Coercibility, *function.Charset:
-		operands[0].show()
-	case *expression.SetField:
-		if value := &operands[1]; plantree.IsOfType[*expression.UserVar](e.LeftChild) && value.isText() {
-			value.pin(p.ctx, value.claim, false)
-		}
+// finish labels an operand if its parent cares. A needless label would hide an expression from its index.
+func (p *pass) finish(o *operand, parent sql.Expression) {
+	o.reassemble(p.ctx)
+	switch {
+	case heedsCollations(parent):
+		p.label(o)
+	case passesOn(parent), plantree.IsOfType[expression.Tuple](parent),
+		o.showsOtherCharset(p.ctx) && !plantree.IsOfType[*expression.SetField](parent):
+		o.label(p.ctx)
 	}
-}
-
-// isConvertedInPlace is for the first operand of NULLIF, which had a claim before it was compared. The result has that
-// claim, unless MySQL has converted a constant.
-func (p *pass) isConvertedInPlace(o operand, had claim) bool {
-	return had.coercibility > implicit && (plantree.IsOfType[*expression.Literal](o.Expression) ||
-		scalar.IsConstant(p.ctx, o.Expression) && had.collation.CharacterSet() != o.collation.CharacterSet())
 }
 
 // compare pins the operands of a comparison, or those in each place of its rows.
@@ -164,7 +145,7 @@ func (p *pass) compare(op operation, operands []*operand) error {
 	return err
 }
 
-// textsAmong picks the operands of a comparison that it reads as texts. Beside a number, an ENUM is one too.
+// textsAmong picks the operands of a comparison that it reads as texts. Beside a number, an ENUM is a number too.
 func (p *pass) textsAmong(op operation, operands []*operand) []*operand {
 	hasNumber := slices.ContainsFunc(operands, func(o *operand) bool { return o.typ != nil && types.IsNumber(o.typ) })
 	return slices.DeleteFunc(slices.Clone(operands), func(o *operand) bool {
@@ -212,43 +193,6 @@ func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
 	for _, o := range texts {
 		if o.pin(p.ctx, common, compared); compared {
 			o.fitIndex(p.ctx)
-		}
-	}
-}
-
-// collate makes a text of what stands before a COLLATE, since the engine takes nothing else there.
-func (p *pass) collate(clause *expression.CollatedExpression, o *operand) {
-	switch named, _ := clause.CollationCoercibility(p.ctx); {
-	case o.typ == nil || types.IsText(o.typ) || types.IsNullType(o.typ) || types.IsTuple(o.typ):
-	case coerce.IsMember(o.typ):
-		o.replace(pinnedTo(p.ctx, o.Expression, o.claim, false))
-	default:
-		o.replace(pinnedTo(p.ctx, o.Expression, claim{named, explicit}, false))
-	}
-}
-
-// timeAsText is for a TIME that is compared with the text of a column. MySQL reads only a constant, or an item of a list,
-// as a time.
-func (p *pass) timeAsText(comparison sql.Expression, operands []operand) {
-	if plantree.IsOfType[*expression.InTuple](comparison) {
-		return
-	}
-	for i := range operands {
-		if o, other := &operands[i], operands[len(operands)-1-i]; o.typ != nil && coerce.IsTimespan(o.typ) && other.isText() &&
-			other.coercibility <= implicit && !plantree.ColumnsUsedBy(p.ctx, other.Expression).Empty() {
-			o.pin(p.ctx, other.claim, true)
-		}
-	}
-}
-
-// undoAdoption is for a literal that is compared with a reference. The engine has given it the type that it first guessed
-// for that, whose collation must not win a tie.
-func (p *pass) undoAdoption(written []sql.Expression, operands []operand) {
-	for i, e := range written {
-		other := len(written) - 1 - i
-		if plantree.IsOfType[*expression.Literal](e) && plantree.IsOfType[*expression.GetField](written[other]) &&
-			operands[other].changed && scalar.IsText(p.ctx, e) && e.Type(p.ctx).Equals(written[other].Type(p.ctx)) {
-			operands[i].facts = operands[i].under(claim{p.literals, coercible})
 		}
 	}
 }

@@ -87,8 +87,8 @@ func (o *operand) showsOtherCharset(ctx *sql.Context) bool {
 // pin makes a text of a collation of the operand. One that has it already stays bare, so that its index still serves.
 // compared says that a comparison reads it.
 func (o *operand) pin(ctx *sql.Context, to claim, compared bool) {
-	if shows(ctx, o.Expression, to.collation) && o.isText() == scalar.IsText(ctx, o.Expression) {
-		o.facts = o.under(claim{to.collation, o.coercibility})
+	// It is not enough that the engine happens to guess this collation, since a later run would derive the other again.
+	if o.collation == to.collation && shows(ctx, o.Expression, to.collation) && o.isText() == scalar.IsText(ctx, o.Expression) {
 		return
 	}
 	o.replace(pinnedTo(ctx, o.Expression, to, compared && (to.collation != o.collation || !o.isText())))

@@ -145,16 +145,16 @@ func passesOn(e sql.Expression) bool {
 	return false
 }
 
-// heedsCollations picks the expressions that have no rule, and yet go by the collations of their operands or pass them on.
+// heedsCollations picks the expressions that have no rule, and yet go by the collations of their operands.
 // Any other function goes at most by their character sets.
 func heedsCollations(e sql.Expression) bool {
 	switch e := e.(type) {
-	case expression.Tuple, sql.WindowAdaptableExpression, sql.Aggregation:
+	case sql.WindowAdaptableExpression, sql.Aggregation:
 		return true
 	case sql.FunctionExpression:
 		return e.FunctionName() == "locate" || e.FunctionName() == "instr"
 	}
-	return passesOn(e)
+	return false
 }
 
 // claimOfFunction is that of a text which a function makes by itself. own is the collation of its type.

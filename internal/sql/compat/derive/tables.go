@@ -150,16 +150,26 @@ func (p *pass) unify(r *relation, sides [][]facts) error {
 
 // jsonTable gives the collation of literals to the columns that name none.
 func (p *pass) jsonTable(table *plan.JSONTable) (relation, error) {
-	r := relation{Node: table}
+	collated := *table
+	collated.Cols = p.collatedColumns(table.Cols)
+	r := relation{Node: &collated, changed: true}
 	if _, err := p.expressions(&r, true); err != nil {
 		return r, err
 	}
-	for _, column := range table.Schema(p.ctx) {
-		known := p.ofType(column.Type, implicit)
-		if types.IsTextOnly(column.Type) && known.collation == sql.Collation_Unspecified {
-			known = known.under(claim{p.literals, implicit})
-		}
-		r.results = append(r.results, known)
-	}
+	r.results = p.resultsOf(r)
 	return p.noted(r), nil
+}
+
+func (p *pass) collatedColumns(columns []plan.JSONTableCol) []plan.JSONTableCol {
+	columns = slices.Clone(columns)
+	for i, column := range columns {
+		columns[i].NestedCols = p.collatedColumns(column.NestedCols)
+		if column.Opts != nil && types.IsTextOnly(column.Opts.Type) &&
+			scalar.TextCollation(column.Opts.Type) == sql.Collation_Unspecified {
+			options := *column.Opts
+			options.Type = scalar.WithCollation(options.Type, p.literals)
+			columns[i].Opts = &options
+		}
+	}
+	return columns
 }

@@ -1,6 +1,7 @@
 package derive
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -32,11 +33,14 @@ func UnmarkView(marked string) (query string, madeUnder sql.CollationID, isView 
 // GoesByLiterals reports whether the collation of its literals decides a comparison in the query of a view, or is that of
 // a result.
 func GoesByLiterals(ctx *sql.Context, query sql.Node, unifier Unifier) bool {
-	// If the query names this collation itself, the answer is a needless yes.
-	const tracer = sql.Collation_utf8mb4_esperanto_ci
-	traced := false
-	p := &pass{ctx: ctx, unifier: unifier, connection: ctx.GetCollation(), literals: tracer, inView: true}
-	p.watch = func(_ []sql.Expression, collation sql.CollationID) { traced = traced || collation == tracer }
-	_, err := p.node(query)
-	return traced || err != nil
+	trace := func(literals sql.CollationID) (counting []sql.CollationID, err error) {
+		p := &pass{ctx: ctx, unifier: unifier, connection: ctx.GetCollation(), literals: literals, inView: true}
+		p.watch = func(_ []sql.Expression, collation sql.CollationID) { counting = append(counting, collation) }
+		_, err = p.node(query)
+		return counting, err
+	}
+	// The first loses every tie, and the second wins it.
+	losing, lost := trace(sql.Collation_utf8mb4_esperanto_ci)
+	winning, won := trace(sql.Collation_Default)
+	return lost != nil || won != nil || !slices.Equal(losing, winning)
 }
