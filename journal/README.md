@@ -30,6 +30,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-copy-is-a-replay](a-copy-is-a-replay.md): copies as streams of deltas, closing a gap under writes, and writing a commit once
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
 - [judging-a-source-by-its-data](judging-a-source-by-its-data.md): judging a source by its data
+- [one-protocol-version](one-protocol-version.md): why nodes of two versions refuse each other, and what that saved
 
 ## The primary group
 
@@ -51,6 +52,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-position-is-used-once](a-position-is-used-once.md): A position is used once
 - [rehearsing-a-promotion](rehearsing-a-promotion.md): rehearsing a promotion
 - [a-slow-leader](a-slow-leader.md): A slow leader, and a link that is cut
+- [dating-by-the-middle-clock](dating-by-the-middle-clock.md): who dates an entry, and old logs whose times are out of order
+- [fencing-tokens](fencing-tokens.md): refusing a write once its writer has been given up, wherever it waits
+- [a-milestone-in-memory](a-milestone-in-memory.md): telling a restart of processes from a restore of machines
 
 ## Storage
 
@@ -62,6 +66,7 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [giving-way](giving-way.md): collections and imports beside queries and small edits
 - [memory-and-history](memory-and-history.md): a hard memory cap, the default memory, and ten times the history
 - [store-cache-misses](store-cache-misses.md): what bounds applying and copying
+- [files-that-lose-their-names](files-that-lose-their-names.md): how a node notices that its open files are gone, and why it does not exit
 
 ## SQL and Dolt
 
@@ -107,6 +112,14 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [caveats-that-took-back-a-promise](caveats-that-took-back-a-promise.md): the caveats that took back a promise
 - [what-the-fixes-cost](what-the-fixes-cost.md): what the fixes cost
 - [a-farewell](a-farewell.md): a farewell
+- [sql-by-stage](sql-by-stage.md): twelve packages and one list of passes
+- [one-rule-of-collations](one-rule-of-collations.md): one pass derives the collation of every text
+- [keys-in-two-orders](keys-in-two-orders.md): trees that releases of Dolt order differently, with nothing to mark it
+- [a-padded-journal](a-padded-journal.md): following newer Dolt, and what else it changed
+- [checking-a-push](checking-a-push.md): refusing values and merges that break a type which Dolt does not heed
+- [other-globes](other-globes.md): where to swap the axes, and an ellipsoid for each system
+- [one-position-for-a-dump](one-position-for-a-dump.md): four ways to keep a parallel dump whole
+- [altering-a-busy-table](altering-a-busy-table.md): running an `ALTER` again on only the rows that changed
 
 ## Running it
 
@@ -116,6 +129,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [joining-with-a-token](joining-with-a-token.md): what signs on line, and how a replica leaves
 - [slow-stops](slow-stops.md): a drain that waited for machines that were lost
 - [the-dashboard-says-what-it-does-not-know](the-dashboard-says-what-it-does-not-know.md): showing what is old, partial or unknown
+- [taking-turns](taking-turns.md): three designs against queries that starve replication
+- [one-user-cannot-take-a-node](one-user-cannot-take-a-node.md): limits for a user, a connection for an admin, and what an operator sees
+- [passwords-without-tls](passwords-without-tls.md): letting GDAL log in
 
 ## Measuring and checking
 

@@ -7,7 +7,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [A chained write that only its own voter can read is confirmed, and stalls the others](chained-write-confirmed-unread.md) |
 | 1 | fixed | [A collection removes chunks that a copying voter has just stored](collection-eats-voters-copy.md) |
+| 1 | fixed | [With its directory deleted, a node confirms writes, and `verify` says "whole"](deleted-data-goes-unnoticed.md) |
 | 1 | fixed | [A follower that has stopped at a fork deletes its directory for one wrong byte](follower-discards-only-copy.md) |
 | 1 | fixed | [A voter on a full disk exits when it tries to empty itself](full-voter-exits-when-emptying.md) |
 | 1 | fixed | [One wrong byte in an old record of an only primary's Raft log hangs it, and `promote` then drops confirmed writes](lone-primary-drops-raft-log.md) |
@@ -28,6 +30,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A load by hash that its asker has called off goes on at the source](cancelled-load-goes-on.md) |
 | 3 | fixed | [A reader's open cursors take a voter's room, and stop all writes](cursors-fill-voters-disk.md) |
 | 3 | fixed | [In a cluster that was ever promoted, a damaged `MANIFEST` leaves the old files for good](damaged-copy-stays-after-old-promotion.md) |
+| 3 | fixed | [The change feed answers 500 while a damaged log is mended](feed-answers-500-while-mending.md) |
 | 3 | fixed | [A follower that has stopped at a fork and lacks a commit cannot be seeded](forked-gap-cannot-be-seeded.md) |
 | 3 | fixed | [A big `COMMIT` on a primary whose disk has just filled gets error 1105, and not 1297](full-disk-gives-unknown-error.md) |
 | 3 | fixed | [A voter that sits out waits a minute for a snapshot that would fit by now](full-voter-rests-too-long.md) |
@@ -36,7 +39,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A voter never gives up its spare copies of big commits](kept-shipments-fill-voter.md) |
 | 3 | fixed | [Empty replicas that start one after another hold the floor at zero](l4-joiners-hold-floor.md) |
 | 3 | fixed | [The first voter whose disk another program fills refuses reads](l7-first-full-voter.md) |
-| 3 | partly fixed | [A new replica that is restarted fetches its first copy again](m6-restarted-copy.md) |
+| 3 | fixed | [A new replica that is restarted fetches its first copy again](m6-restarted-copy.md) |
 | 3 | fixed | [A voter that is restarted during its snapshot fetches it all again](m6-voter-snapshot-restart.md) |
 | 3 | fixed | [One flipped bit in the version digit of `MANIFEST` keeps a follower down](manifest-digit-keeps-node-down.md) |
 | 3 | fixed | [`voter replace` refuses to replace an only primary](only-primary-cannot-be-replaced.md) |
@@ -46,7 +49,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
 | 3 | fixed | [One full voter of three can stop all writes](q23-one-full-voter-stops-writes.md) |
 | 3 | fixed | [One wrong pointer in `dolt/` ends the node at the next clone](q24-damaged-roots-kill-node.md) |
-| 3 | open | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
+| 3 | no fault | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
 | 3 | fixed | [A backfill holds 64 records in memory, whatever their size](q38-backfill-window.md) |
 | 3 | fixed | [Nodes disagree on an old commit for one `gc_interval`](q43-nodes-disagree-on-old-commit.md) |
 | 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
@@ -54,6 +57,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A replica that has a `keep`, or was restarted, goes on fetching a deleted import](replica-fetches-deleted-import.md) |
 | 3 | fixed | [A relay that is restarted in its first copy loads all the rest by hash](restarted-copy-goes-by-hash.md) |
 | 3 | fixed | [A follower is resynced although an entry has just brought it up to the floor](resync-overtaken-by-entry.md) |
+| 3 | fixed | [After a power loss, `verify` calls a sound pack of an unfinished copy cut short](saved-copy-overstates-its-packs.md) |
+| 3 | fixed | [Under load, one small disk refuses writes that the others have room for](small-disk-refuses-writes-under-load.md) |
 | 3 | fixed | [Temporary files and uploads take the last block of a node's disk](temporary-files-take-the-margin.md) |
 | 3 | fixed | [Two voters of five that have no room for a snapshot wait for each other for ever](two-cramped-voters-wait.md) |
 | 3 | fixed | [On an only primary, `verify` reports lost data for damaged garbage](verify-calls-garbage-lost.md) |
@@ -74,6 +79,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`promote` gives up a commit that a running replica with `keep` has whole](promote-gives-up-keep-replicas-commit.md) |
 | 1 | fixed | [`promote` gives up a commit that a running survivor has](promote-gives-up-survivors-commit.md) |
 | 1 | fixed | [`promote` passes over a voter that does not say what its Raft log has](promote-ignores-refused-survey.md) |
+| 1 | fixed | [A promotion without `--force` loses what only a joined replica has](promote-misses-joined-replica.md) |
 | 1 | fixed | [`promote` never asks a replica that joined with a token](promote-passes-over-joined-replica.md) |
 | 1 | fixed | [`promote` refuses the crashed voter that has every write, and names a relay that has fewer](promote-points-to-worse-node.md) |
 | 1 | fixed | [`promote` takes a running replica for dead if its HTTP connections are all in use](promote-takes-busy-survivor-for-dead.md) |
@@ -82,8 +88,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [`promote` takes a running node for dead if `--survivor` has its peer or SQL port](promote-takes-wrong-port-for-dead.md) |
 | 1 | fixed | [`promote` drops the confirmed writes that follow one unfetched commit in a voter's Raft log](promoted-voter-drops-its-log.md) |
 | 1 | fixed | [A promotion with no survey loses a confirmed row and brings a deleted branch back](q3-promotion-revives-branch.md) |
-| 1 | partly fixed | [Primaries that all start from old disks confirm a second write at a used position](q4-old-disk-takes-writes.md) |
+| 1 | fixed | [Primaries that all start from old disks confirm a second write at a used position](q4-old-disk-takes-writes.md) |
 | 1 | fixed | [A commit that a promotion gave up, and that was pushed again, is not copied to a new voter](repushed-lost-commit-not-copied.md) |
+| 1 | fixed | [`seed s3://bucket/atlas` succeeds, into a local folder](seed-takes-url-for-directory.md) |
 | 1 | fixed | [A replica that joins a backup on trial is sent to the living relays, and stops the living primaries](trial-join-stops-living-cluster.md) |
 | 1 | fixed | [After a promotion, `up` starts the old primaries, and they confirm writes](up-restarts-old-primaries-after-promotion.md) |
 | 1 | fixed | [`verify --data` passes a directory with no backup in it, and `promote` makes an empty cluster of it](verify-passes-no-backup.md) |
@@ -94,13 +101,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A write that a promotion gave up still passes as a minimum position](lost-commit-passes-min-position.md) |
 | 2 | fixed | [`AUTO_INCREMENT` gives a value twice after a restore](q39-auto-increment-after-promotion.md) |
 | 2 | fixed | [A promotion changes the default branch with no error](q40-promotion-changes-default.md) |
-| 2 | partly fixed | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
+| 2 | no fault | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
 | 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
 | 2 | fixed | [`seed` of a removed voter exits with 0](seed-of-a-removed-voter.md) |
 | 2 | fixed | [`seed` of a node that has stopped after a promotion exits with 0](seed-of-stopped-node-exits-0.md) |
 | 2 | fixed | [A backup that is promoted on a relay brings a revoked token back](seed-on-relay-keeps-tokens.md) |
 | 2 | fixed | [A relay that has stopped at a fork goes on handing out the abandoned entries](stopped-relay-spreads-its-fork.md) |
 | 2 | fixed | [A stored view with a date literal or `LIKE 'a\_%'` cannot be read](stored-view-unreadable.md) |
+| 2 | fixed | [`verify` passes a backup that `promote` refuses](verify-passes-backup-that-promote-refuses.md) |
 | 2 | fixed | [After a relay is promoted, `wait` passes while a replica still serves a deleted branch](wait-forgets-followers-after-promotion.md) |
 | 2 | fixed | [After a follower is promoted, `wait` passes while a joined replica still serves the old state](wait-misses-joined-after-promotion.md) |
 | 2 | fixed | [In an upgraded cluster, `wait` after a promotion passes while a joined replica serves a deleted branch](wait-misses-joined-after-upgrade.md) |
@@ -108,9 +116,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A backup of a contradicted primary cannot be restored if the cluster has a token](backup-of-contradicted-cannot-be-restored.md) |
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
-| 3 | partly fixed | [With a joined replica, the runbook and the refusal both lead to `promote --force`](no-account-can-promote-past-joined.md) |
-| 3 | partly fixed | [A relay's backup from 9cc68fa is restored without the forgotten names](old-relay-backup-readmits-forgotten.md) |
-| 3 | partly fixed | [Promoting a deposed leader can land writes whose clients got an error](promote-lands-refused-write.md) |
+| 3 | fixed | [With a joined replica, the runbook and the refusal both lead to `promote --force`](no-account-can-promote-past-joined.md) |
+| 3 | fixed | [A relay's backup from 9cc68fa is restored without the forgotten names](old-relay-backup-readmits-forgotten.md) |
+| 3 | fixed | [Promoting a deposed leader can land writes whose clients got an error](promote-lands-refused-write.md) |
 | 3 | fixed | [`promote` says that a dead follower was not asked, though it was named](promote-refuses-named-dead-follower.md) |
 | 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
 | 3 | fixed | [With 1,000 long names, the order of a promotion is larger than a node takes](promotion-order-too-large.md) |
@@ -160,13 +168,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A narrower grant says "Done" and changes nothing](j8-narrower-grant.md) |
 | 2 | fixed | [In a rush of first logins, right passwords get "Access denied"](login-rush-wrong-password.md) |
 | 2 | fixed | [A forgotten pattern covers a joined replica that was promoted](pattern-forgets-promoted-primary.md) |
-| 2 | partly fixed | [A relay's key can report under any follower's name](q10-relay-reports-for-anyone.md) |
+| 2 | fixed | [A relay's key can report under any follower's name](q10-relay-reports-for-anyone.md) |
 | 2 | fixed | [A replica keeps following a forgotten relay that it lists](q9-forgotten-relay-still-used.md) |
 | 2 | fixed | [A removed, imported admin promotes a primary that is cut off](removed-admin-promotes-cut-off-voter.md) |
 | 2 | fixed | [A user who is shut out keeps its named locks](shut-out-user-keeps-named-lock.md) |
 | 2 | fixed | [Just after an upgrade, `mirror --stop` says that it is done, and the mirror goes on](stop-after-upgrade-does-nothing.md) |
 | 2 | fixed | [`voter add` accepts a running relay's name](voter-add-takes-relays-name.md) |
-| 2 | partly fixed | [`wait` passes while a cut-off joined replica with `serve_without_proof` serves a deleted branch](wait-drops-unproven-joined-replica.md) |
+| 2 | fixed | [`wait` passes while a cut-off joined replica with `serve_without_proof` serves a deleted branch](wait-drops-unproven-joined-replica.md) |
 | 2 | fixed | [`wait` passes while a cut-off replica serves, after a boot from its image, `forget --undo` or a promotion](wait-misses-process-out-of-sight.md) |
 | 2 | fixed | [`wait` passes while a cut-off replica serves a deleted branch, once its name is started elsewhere](wait-misses-replaced-process.md) |
 | 2 | fixed | [`wait` passes while a joined replica that has just come back serves a deleted branch](wait-misses-returned-replica.md) |
@@ -193,6 +201,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A source that is replaced by a `dolt clone` of itself makes the mirror delete every branch but main](clone-of-source-deletes-all-branches.md) |
 | 1 | fixed | [Once a delete is older than `min_history`, a copy or a restored source brings the branch back](copy-revives-branch-after-pruning.md) |
 | 1 | fixed | [After an election, a mirror of another cluster follows a lagging node backwards](mirror-goes-back-after-election.md) |
+| 1 | fixed | [Behind Dolt 2.5.0 or later, a mirror misses deletes and re-creations](mirror-loses-padded-journal.md) |
 | 1 | fixed | [A mirror jumps back over many changes and applies them a second time](mirror-replays-old-pushes.md) |
 | 1 | fixed | [A mirror brings a deleted branch back after its Dolt source collects](mirror-revives-branch-after-gc.md) |
 | 1 | fixed | [The `mirrors` setting destroys a database's own writes without asking](mirrors-setting-overwrites.md) |
@@ -200,17 +209,19 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A new URL in `mirrors` that names another database of the same cluster is taken for the same source](new-url-other-database-rolls-back.md) |
 | 1 | fixed | [A new URL in `mirrors` that names a clone of the source deletes every branch but one](new-url-to-clone-deletes-branches.md) |
 | 1 | fixed | [On a Dolt server that only takes pushes, every restore is followed](q1-restore-after-pushes.md) |
-| 1 | partly fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
+| 1 | fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
 | 1 | fixed | [A restore during an election brings a deleted branch back](q2-restore-during-election.md) |
 | 1 | fixed | [A source that is rebuilt with `dolt clone` makes the mirror delete every branch but main](recloned-source-deletes-all-branches.md) |
 | 1 | fixed | [A mirror misses a restore when its last root had occurred before](restore-revives-branch.md) |
+| 1 | fixed | [A mirror follows a restored source that was written to and collected](restore-then-write-is-followed.md) |
 | 1 | fixed | [A mirror follows a restore that lost only a fast-forward and new branches](restore-undoes-release.md) |
 | 1 | fixed | [The `mirrors` setting ends a mirror's pause](setting-ends-mirror-pause.md) |
+| 1 | fixed | [A mirror that has been quiet since an upgrade follows a collected clone](upgraded-mirror-follows-collected-clone.md) |
 | 1 | fixed | [A mirror follows a restore that loses its default branch](withheld-default-hides-restore.md) |
 | 1 | fixed | [A mirror deletes or overwrites the database's own default branch without `--yes`](withheld-default-lost-without-yes.md) |
 | 2 | fixed | [A mirror that is blocked behind a big commit never grows stale](blocked-mirror-never-grows-stale.md) |
 | 2 | fixed | [A table that is loaded from a `dolt dump` lacks `UNSIGNED`, places and whole seconds](dolt-dump-loses-attributes.md) |
-| 2 | partly fixed | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
+| 2 | fixed | [A schema change in a Dolt clone strips `UNSIGNED` and places from the table's other columns](dolt-index-strips-unsigned.md) |
 | 2 | fixed | [A `file://` mirror stays on the old directory, and says that it is up to date](file-mirror-stuck-on-old-directory.md) |
 | 2 | fixed | [`mirror --follow`, run again at a primary that does not lead, never ends while Dolt is busy](follow-again-at-other-voter-never-ends.md) |
 | 2 | fixed | [A repeated `mirror --follow` of another cluster says that it is equal too early](follow-again-ends-too-early.md) |
@@ -230,9 +241,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
 | 2 | fixed | [A tag and a branch of one protected name at the source stop a mirror, and then all its reads](protected-namesake-stops-mirror.md) |
 | 2 | fixed | [The guard of a number's attributes refuses everyday pushes, and misses some erasures](push-guard-refuses-everyday-pushes.md) |
-| 2 | open | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
-| 2 | partly fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
-| 2 | partly fixed | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
+| 2 | no fault | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
+| 2 | fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
+| 2 | fixed | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
 | 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
 | 2 | fixed | [A mirror ends for good if a primary dies during a repeated `mirror --follow`](refollow-ends-mirror-silently.md) |
 | 2 | fixed | [A big push that is interrupted and run again stops all writes while it is transferred](repeated-push-stops-all-writes.md) |
@@ -241,7 +252,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A mirror never gets a big commit over a link that breaks now and then](breaking-link-starves-mirror.md) |
 | 3 | fixed | [`mirror` fails if Dolt collects while it runs](collection-fails-mirror-command.md) |
 | 3 | fixed | [A database refuses writes for good if the primary that was copying it died](dead-copy-keeps-database.md) |
-| 3 | partly fixed | [Deleting a branch at the source cluster, and then revoking its grant, pauses the mirror](delete-then-revoke-pauses-mirror.md) |
+| 3 | fixed | [Deleting a branch at the source cluster, and then revoking its grant, pauses the mirror](delete-then-revoke-pauses-mirror.md) |
 | 3 | fixed | [A delete of a pushed branch, and a collection, pause the mirror](deleted-pushed-branch-pauses-mirror.md) |
 | 3 | fixed | [Frequent deletes of other refs keep a mirror or a push from creating a branch](deletes-elsewhere-starve-creation.md) |
 | 3 | fixed | [Primaries that name one Dolt server by different URLs pause its mirror at an election](different-urls-pause-mirror.md) |
@@ -256,7 +267,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A push fails if a collection takes the commit that it was told is here](push-loses-head-to-collection.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
-| 3 | open | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
+| 3 | fixed | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
 | 3 | fixed | [After a restart, the mirror of another cluster's quiet database misses a delete and a re-creation](quiet-mirror-misses-recreation.md) |
 | 3 | fixed | [A refused push makes a lawful push of the same commit fail](refused-push-drops-anothers-upload.md) |
 | 3 | fixed | [After a push that lost a race, and a collection, that commit cannot be pushed](rejected-push-blocks-commit.md) |
@@ -264,7 +275,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A stale mirror fails `information_schema` in databases whose names contain its own](stale-mirror-fails-namesakes.md) |
 | 3 | fixed | [A push fails because a twin of it has finished first](twin-push-drops-the-upload.md) |
 | 3 | fixed | [Pushes of one commit to different branches make each other fail with "checksum error"](twin-pushes-fail.md) |
-| 3 | open | [After twin pushes, a push of that commit can fail for a minute](twins-leftover-fails-pushes.md) |
+| 3 | fixed | [After twin pushes, a push of that commit can fail for a minute](twins-leftover-fails-pushes.md) |
 | 3 | fixed | [Two short cuts make a mirror that is busy copying stale](two-blips-make-copying-mirror-stale.md) |
 | 3 | fixed | [Two promotions at the source make a mirror take the next delete for a restore](two-promotions-pause-mirror.md) |
 | 3 | fixed | [`ALTER`s that cancel out, on a table of 9cc68fa with a `TIME`, clash with another branch's drop or rename](type-note-clashes-with-drop.md) |
@@ -294,9 +305,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A named lock that a change of voters has voided becomes valid again](k14-void-lock-valid-again.md) |
 | 2 | fixed | [An autocommitted INSERT ... WHERE NOT EXISTS inserts a row that a rival has just inserted](k2-insert-if-absent.md) |
 | 2 | fixed | [KILL frees a named lock while its holder's write is still on its way; the write lands under the next holder](lock-freed-before-write-lands.md) |
-| 2 | partly fixed | [After the first primary crashes, the last holder's write lands under the next holder of a named lock](lock-holders-write-outlives-restart.md) |
+| 2 | fixed | [After the first primary crashes, the last holder's write lands under the next holder of a named lock](lock-holders-write-outlives-restart.md) |
 | 2 | fixed | [A commit that protected an unchanged row of a busy branch starves, and holds up its own branch](lock-on-busy-branch-starves-commit.md) |
-| 2 | partly fixed | [After a lost connection a `latest` read misses the write, which then lands](look-after-lost-connection.md) |
+| 2 | fixed | [After a lost connection a `latest` read misses the write, which then lands](look-after-lost-connection.md) |
 | 2 | fixed | [With autocommit off, PREPARE or USE forgets a savepoint that opened the transaction](prepare-drops-savepoint.md) |
 | 2 | fixed | [A prepared GET_LOCK does not show the last holder's work, so the lock guards nothing](prepared-lock-reads-old.md) |
 | 2 | fixed | [A lock on a guard row does not stop a rival that updates that row](q11-guard-row-updated.md) |
@@ -331,9 +342,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A join of two indexed text columns with different collations loses matches, and a DELETE of the unmatched removes them](join-of-two-collations-loses-rows.md) |
 | 1 | fixed | [A join of dolt_diff() with a table reads the diff's columns for the table's, so a DELETE of what changed removes every row](join-with-diff-reads-wrong-columns.md) |
 | 1 | fixed | [A join on `constant AND (x OR y)` ignores the constant condition](join-with-or-drops-condition.md) |
+| 1 | fixed | [A date in a stored document is greater than every `DATE`](json-date-compares-backwards.md) |
 | 1 | fixed | [LEFT JOIN ... ON a.k = b.k AND b.kind = 'rail' matches only the first row if `kind` is an ENUM, and a DELETE removes the rest](left-join-on-enum-loses-matches.md) |
 | 1 | fixed | [DELETE from the optional side of a LEFT JOIN removes an unmatched row of NULLs from a table without a key](left-joined-delete-takes-null-row.md) |
 | 1 | fixed | [Literals in a derived table, `VALUES` or a `UNION` override a column's collation](listed-texts-override-column-collation.md) |
+| 1 | fixed | [The collation that a client names at login is ignored](login-collation-is-ignored.md) |
 | 1 | fixed | [A quotient does not equal the `MAX` of that quotient](quotient-misses-its-own-max.md) |
 | 1 | fixed | [`WHERE RAND() < 0.5` keeps all rows or none](random-condition-drawn-once.md) |
 | 1 | fixed | [A join on BETWEEN ignores the WHERE, so a SELECT counts and a DELETE removes rows that do not match](range-join-drops-where.md) |
@@ -383,7 +396,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
 | 2 | fixed | [A column that no table has is read as the system variable of that name](missing-column-reads-system-variable.md) |
-| 2 | open | [`IFNULL` of a document's text from a view or derived table ignores case](nested-json-text-loses-its-case.md) |
+| 2 | fixed | [`IFNULL` of a document's text from a view or derived table ignores case](nested-json-text-loses-its-case.md) |
+| 2 | fixed | [An index of Dolt 2.7.8 or later gives wrong rows](newer-dolt-orders-keys-otherwise.md) |
 | 2 | fixed | [NOT EXISTS with two equalities on one column drops the rows that it should keep, beside an inner join](not-exists-narrows-the-join.md) |
 | 2 | fixed | [A NULL in a `JSON` column counts as a value in a comparison of rows](null-document-in-row-is-known.md) |
 | 2 | fixed | [Two joins on `<=>` with one column lose the rows in which it is NULL](null-safe-joins-lose-nulls.md) |
@@ -391,37 +405,39 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
 | 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
 | 2 | partly fixed | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
-| 2 | partly fixed | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
+| 2 | fixed | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
 | 2 | fixed | [`CREATE TABLE ... LIKE` drops the checks of a table that has a virtual column](q14-like-drops-checks.md) |
 | 2 | fixed | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
 | 2 | not repeated | [An index on an expression of a `TIMESTAMP` may differ from a scan outside UTC](q16-index-on-day-of-timestamp.md) |
 | 2 | fixed | [`MIN` and `MAX` of a `TIMESTAMP` go by the wall clock in the hour that a zone repeats](q17-max-in-repeated-hour.md) |
-| 2 | open | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
+| 2 | a documented difference | [`JSON_TYPE` of a stored date or decimal differs from MySQL's](q46-stored-json-loses-types.md) |
 | 2 | fixed | [A merge is refused for two keys from Dolt that differ only in trailing spaces](q48-merge-of-padded-twins.md) |
-| 2 | partly fixed | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
+| 2 | fixed | [Rare expressions have other values than in MySQL, with no error](q50-rare-values-differ.md) |
 | 2 | fixed | [A simple `CASE`, `BETWEEN` and `GROUP BY` evaluate `RAND()` several times for one row](random-group-and-case-drawn-twice.md) |
 | 2 | fixed | [`ORDER BY RAND() LIMIT 1` gives one of the last few rows](random-order-favours-last-rows.md) |
 | 2 | fixed | [A random sample in a derived table or a `WITH` is drawn again for each row or use](random-sample-drawn-again.md) |
-| 2 | open | [A few rare comparisons of texts go by another rule than MySQL's](rare-comparisons-of-texts-differ.md) |
+| 2 | fixed | [A few rare comparisons of texts go by another rule than MySQL's](rare-comparisons-of-texts-differ.md) |
 | 2 | fixed | [A merge loses a write to a column that both sides added again with another default](readded-column-with-new-default-loses-write.md) |
 | 2 | fixed | [A recursive WITH does not round to its column's DECIMAL type, so later rounds have other values](recursive-rows-keep-extra-digits.md) |
 | 2 | fixed | [A recursive table loses rows if the statement reads it again in a subquery or a join](recursive-table-read-twice-loses-rows.md) |
 | 2 | fixed | [The name of a result begins with the comma before it](result-named-with-its-comma.md) |
 | 2 | fixed | [A long list of rows with an `ENUM`, a date or a year compares every row with every item](row-in-list-with-enum-hangs.md) |
 | 2 | fixed | [`id IN (SELECT id ... WHERE RAND() < 0.01)` takes the square of the table's size](sample-in-subquery-hangs.md) |
+| 2 | fixed | [A country that is cut at the date line counts as invalid](shape-cut-at-date-line-is-invalid.md) |
 | 2 | fixed | [A join of two one-row tables is planned for ever, and holds a core until the node is restarted](small-join-never-planned.md) |
 | 2 | fixed | [Through SQLAlchemy, a JSON member that is null is read as the text 'null' or the number 0](sqlalchemy-json-null.md) |
 | 2 | fixed | [SELECT * over two joins with USING has the first shared column twice](star-of-two-usings-repeats-column.md) |
 | 2 | fixed | [A join or a subquery on two columns with an index each, such as a user and an account, is quadratic](tenant-join-is-quadratic.md) |
 | 2 | fixed | [Three tables that are joined by a tenant's number and a key multiply their rows](tenant-key-join-multiplies-rows.md) |
+| 2 | fixed | [A `TIME` column is always later than `NOW()`](time-is-always-after-now.md) |
 | 2 | fixed | [With one table on two branches and no aliases, sums, groups and upserts read the wrong branch](two-branches-one-table-name.md) |
 | 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
 | 2 | fixed | [A user variable turns an ENUM or a SET into its number, and a DATE into a DATETIME(6)](user-variable-changes-value.md) |
-| 2 | open | [A text in a user variable loses its collation](user-variable-loses-collation.md) |
+| 2 | fixed | [A text in a user variable loses its collation](user-variable-loses-collation.md) |
 | 2 | fixed | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
-| 2 | open | [A view's own texts take each reader's collation](view-follows-readers-collation.md) |
+| 2 | fixed | [A view's own texts take each reader's collation](view-follows-readers-collation.md) |
 | 2 | fixed | [A view with `SELECT *` shows values under the wrong names after its table's columns are moved](view-star-follows-table.md) |
 | 2 | fixed | [`information_schema` leaves out the views of other databases than the current one](views-of-other-databases-unlisted.md) |
 | 2 | fixed | [`year_column IN (20, '00')` takes the text for a year](year-in-mixed-list.md) |
@@ -431,7 +447,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`<=>` beside another equality on a binary key is an internal error](binary-key-with-two-equalities-panics.md) |
 | 3 | fixed | [A `CASE` that gives an `ENUM` from a `UNION` fails with an internal error](case-of-member-from-union.md) |
 | 3 | fixed | [Dropping a column of a renamed table makes merges of its successor clash](drop-in-archive-blocks-merge.md) |
-| 3 | partly fixed | [Common statements get a bare syntax error, or a false reason](everyday-spellings-are-syntax-errors.md) |
+| 3 | fixed | [Common statements get a bare syntax error, or a false reason](everyday-spellings-are-syntax-errors.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [`HAVING` on a column that is a result under another name is refused in a join](having-misses-renamed-column.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
@@ -439,10 +455,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A view of MySQL's sample database cannot be created](k13-sakila-view.md) |
 | 3 | fixed | [`LIKE` prefixes joined by `OR` are each tested on every row](like-prefixes-joined-by-or-scan.md) |
 | 3 | fixed | [A list beside an `OR` reads a whole index for each of its items](list-reads-index-for-each-item.md) |
+| 3 | fixed | [A table with a descending index or a `TIME(3)` from a newer Dolt cannot be read](newer-dolt-schemas-are-unreadable.md) |
 | 3 | fixed | [An `OR` of plain conditions on a composite index fails with "overlapping ranges"](or-of-index-conditions-refused.md) |
 | 3 | fixed | [An `UPDATE` that respells a parent's key runs no action for a child with the new spelling](parent-taken-for-its-own-twin.md) |
 | 3 | fixed | [A cherry-pick is refused for a column that only its own branch once dropped](picked-column-blocks-next-pick.md) |
-| 3 | partly fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
+| 3 | fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [Edits of a column still clash after its drop and its new add were reverted](reverted-readd-still-clashes.md) |
 | 3 | fixed | [`ROUND(?) + unsigned_column` is refused for a negative sum](rounded-parameter-loses-sign.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
@@ -459,6 +476,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [CONVERT(x USING charset) turns numbers, dates and ENUMs into an empty text, and encodes a text twice, so the usual repair of garbled text stores question marks](convert-using-destroys-values.md) |
 | 1 | fixed | [Adding a parameter to a DECIMAL or BIGINT column goes through a DOUBLE, and stores other digits](decimal-parameter-goes-through-double.md) |
 | 1 | fixed | [An ENUM that is copied to another column is stored by its number, so it becomes another member](enum-stored-by-number.md) |
+| 1 | fixed | [Outside WGS 84, GDAL and dumps swap longitude and latitude](etrs89-layer-comes-back-mirrored.md) |
 | 1 | fixed | [A write stores a list that GROUP_CONCAT has cut at 1,024 bytes, where MySQL refuses it](group-concat-stores-cut-list.md) |
 | 1 | fixed | [A column's description gives the alias as its real table, so JDBC's updateRow() overwrites the row of another table](jdbc-updates-table-named-as-alias.md) |
 | 1 | fixed | [An UPDATE with a join or a subquery silently drops changes of case and accents](joined-update-drops-case-changes.md) |
@@ -469,6 +487,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [LOAD DATA ... IGNORE 1 LINES silently drops data rows after a header with a stray quote or space](load-ignore-lines-drops-rows.md) |
 | 1 | fixed | [After an INSERT of rows with and without keys, the driver is told another row's key, so GORM links and overwrites the wrong rows](mixed-insert-tells-wrong-key.md) |
 | 1 | fixed | [MODIFY of any column strips the backquotes from a generated column's formula, and recomputes every row by it](modify-rewrites-generated-column.md) |
+| 1 | fixed | [A parallel dump holds part of a transaction](parallel-dump-is-torn.md) |
 | 1 | fixed | [After REPLACE, LAST_INSERT_ID() and the driver's insert id name an earlier row](replace-gives-old-insert-id.md) |
 | 1 | fixed | [An UPDATE of one table under two aliases loses one of the two changes](self-join-update-loses-write.md) |
 | 1 | fixed | [A unique prefix key counts bytes, so REPLACE and upserts destroy other rows whose names are not ASCII](unique-prefix-removes-other-rows.md) |
@@ -497,7 +516,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
 | 2 | fixed | [A view gives other rows after a dump and a load](dumped-view-changes-meaning.md) |
-| 2 | partly fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
+| 2 | fixed | [A new replica gives a part of `relaychain_log` for the whole](filling-replica-gives-part-of-log.md) |
+| 2 | fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
 | 2 | fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
@@ -521,6 +541,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [LOAD DATA stores the file's value in a stored generated column](load-stores-generated-column.md) |
 | 2 | fixed | [An `ENUM` or a `SET` that is copied to a `BIT` column stores the bytes of its name](member-in-bits-stores-name.md) |
 | 2 | fixed | [`DROP PRIMARY KEY, ADD id AUTO_INCREMENT PRIMARY KEY` numbers the rows in a scrambled order](new-key-numbers-rows-by-hash.md) |
+| 2 | fixed | [A layer in one of 86 newer reference systems silently gets SRID 0](newer-projection-is-dropped.md) |
 | 2 | fixed | [NULLIF of a TIME never equals a text, and always equals 0, so NULLIF(t, 0) wipes every time](nullif-of-time-is-wrong.md) |
 | 2 | fixed | [UNSIGNED on a DECIMAL or a DOUBLE, ZEROFILL, and the places of DOUBLE(M,D) are ignored](number-attributes-ignored.md) |
 | 2 | fixed | [`MODIFY` from an integer to an `ENUM` goes by the member's place](number-becomes-member-by-place.md) |
@@ -533,15 +554,16 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A recursive `WITH` widens `BIT` and `FLOAT` columns](recursion-widens-bit-and-float.md) |
 | 2 | fixed | [`CHANGE` of a column that a check reads leaves the table unusable](renamed-checked-column-breaks-table.md) |
 | 2 | fixed | [`DROP INDEX` also drops an index on an expression that once had the name](renamed-expression-index-is-dropped.md) |
-| 2 | partly fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
+| 2 | fixed | [A table that is renamed on one branch generates the same `AUTO_INCREMENT` values as on the others](renamed-table-repeats-keys.md) |
 | 2 | fixed | [A comparison of rows that have a `TIME` is NULL](row-with-time-compares-as-null.md) |
+| 2 | fixed | [`Uptime` and `Threads_connected` are 0](status-variables-are-zero.md) |
 | 2 | fixed | [A generated column or a check that compares a TIME with a text gives wrong values, and a merge or an ALTER overwrites right ones](stored-comparison-of-time-is-wrong.md) |
 | 2 | fixed | [`1e0` in a generated column, default or check is stored as `1`, and the rows get four digits, or zero](stored-double-literal.md) |
 | 2 | fixed | [A generated column or a CHECK is stored with another meaning: 1e5 becomes an integer, and ESCAPE is dropped](stored-expression-changes-meaning.md) |
 | 2 | fixed | [A `TIME` is stored in a `JSON` column as its microseconds, and -2.5 in a `BIT` as 3](time-stored-in-json-as-number.md) |
-| 2 | partly fixed | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
+| 2 | fixed | [`UPPER('i')` is `'I'` under `utf8mb4_turkish_ci`](turkish-capital-of-i.md) |
 | 2 | fixed | [A derived `UNION` of a literal and a number is compared by case](union-of-label-and-number-compares-by-case.md) |
-| 2 | partly fixed | [`SET j = CASE ... THEN 'text' ELSE j END` rewrites the decimals of the documents that it should keep](update-respells-kept-document.md) |
+| 2 | fixed | [`SET j = CASE ... THEN 'text' ELSE j END` rewrites the decimals of the documents that it should keep](update-respells-kept-document.md) |
 | 2 | fixed | [An upsert that meets two rows through two unique keys overwrites the other row than MySQL does](upsert-picks-key-by-name.md) |
 | 2 | fixed | [`INSERT ... SELECT ... ON DUPLICATE KEY UPDATE` reads an alias of the query for the column of its name](upsert-reads-alias-for-column.md) |
 | 2 | fixed | [A view of `SELECT DISTINCT(city)` is dumped with a column named `city)`](view-of-distinct-in-parentheses-dumps-wrong.md) |
@@ -556,7 +578,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [With sql_mode = '', an empty text for a number or an AUTO_INCREMENT key gets 1366; 9cc68fa and MySQL store 0 or the next key (regression of ccab689)](blank-text-refused-without-strict-mode.md) |
 | 3 | fixed | [Error 1451 from within a cascade lacks MySQL's words, or the database's name](cascade-error-names-no-database.md) |
 | 3 | fixed | [A column's own `CHECK` with `LIKE ... ESCAPE` is refused](column-check-with-escape-refused.md) |
-| 3 | open | [A view with `*/` inside a string cannot be loaded from a dump](comment-end-in-dumped-string.md) |
+| 3 | fixed | [A view with `*/` inside a string cannot be loaded from a dump](comment-end-in-dumped-string.md) |
 | 3 | fixed | [An `ALTER TABLE` that moves a key of an `AUTO_INCREMENT` column or of a foreign key is refused](counter-and-key-in-one-alter-refused.md) |
 | 3 | fixed | [A DOUBLE of a million or more is sent as 1.234567e+06, a spelling that is neither MySQL's nor listed](double-printed-with-exponent.md) |
 | 3 | fixed | [An `ALTER TABLE` is refused for a fault that exists only between two of its clauses](dropping-both-key-columns-refused.md) |
@@ -571,11 +593,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`LOAD DATA ... SET x = DEFAULT` fails](load-cannot-set-default.md) |
 | 3 | fixed | [Moving a foreign key's column is refused](moving-foreign-key-column-refused.md) |
 | 3 | fixed | [From mysql2, a negative amount beside an `UNSIGNED` column gets error 1690](negative-amount-on-unsigned-refused.md) |
-| 3 | open | [`ORDER BY @@name` is refused beside a column of that name](ordered-variable-beside-its-column-refused.md) |
+| 3 | fixed | [A `mariadb-dump` that outlives `max_transaction_age` fails with no message](old-dump-fails-in-silence.md) |
+| 3 | fixed | [`ORDER BY @@name` is refused beside a column of that name](ordered-variable-beside-its-column-refused.md) |
 | 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
-| 3 | partly fixed | [The restated text of a spelling that the parser lacks is stored and shown](restated-spellings-leak.md) |
+| 3 | fixed | [The restated text of a spelling that the parser lacks is stored and shown](restated-spellings-leak.md) |
 | 3 | fixed | [A key that restricts refuses a child that a cascade would delete first](restrict-comes-before-cascade.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
 | 3 | fixed | [SELECT DEFAULT(column) gives error 1815, and rolls back the open transaction](select-default-panics.md) |
@@ -590,6 +613,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | Grade | State | Bug |
 |--:|---|---|
 | 1 | fixed | [dolt_branch('-d') deletes the session's own unmerged branch, if the session names it refs/heads/edit](branch-merged-into-itself-is-deleted.md) |
+| 1 | fixed | [After one write through a voter whose clock is wrong, `undo` and `AS OF` take the wrong state](fast-clock-makes-undo-go-too-far.md) |
 | 1 | fixed | [The row feed pairs unrelated rows after the primary key changes, and a copy loses rows](feed-new-primary-key.md) |
 | 1 | fixed | [A merge of a table that has a unique id and no primary key keeps the losing side's row](k5-merge-gdal-table.md) |
 | 1 | fixed | [A merge drops one of two equal rows that were added to a table without a key](keyless-merge-drops-equal-row.md) |
@@ -600,9 +624,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A merge turns a branch's values into NULL after main replaced the column by one of the same name](merge-drops-replaced-columns-values.md) |
 | 1 | fixed | [A merge that computes a generated primary key anew overwrites the row that has that key, and corrupts the table's indexes](merge-overwrites-row-of-generated-key.md) |
 | 1 | fixed | [A merge of two changes to one JSON object rounds every decimal in it to a double](merge-rounds-json-decimals.md) |
+| 1 | fixed | [`dolt rebase` drops the rows of a commit that owns earlier writes](rebase-drops-owning-commits-edits.md) |
 | 2 | fixed | [While one member of the group is away, `AS OF` a past time can change its answer](absent-voter-stops-redating.md) |
 | 2 | fixed | [`AS OF` a pruned time gives another branch's rows once a deleted name is used again](as-of-forgets-pruned-delete.md) |
-| 2 | partly fixed | [A write that waits out a fault is dated seconds before it lands: AS OF a past time changes its answer, and undo to that time keeps the write](as-of-time-changes-later.md) |
+| 2 | fixed | [`AS OF` and `undo` include a write that reads at that time did not show](as-of-shows-unlanded-write.md) |
+| 2 | fixed | [A write that waits out a fault is dated seconds before it lands: AS OF a past time changes its answer, and undo to that time keeps the write](as-of-time-changes-later.md) |
 | 2 | fixed | [SET GLOBAL character_set_results garbles ENUM and SET values in that node's row feed](feed-follows-global-charset.md) |
 | 2 | fixed | [One infinite or NaN number stops the row feed for good, on every node](feed-stops-at-infinity.md) |
 | 2 | fixed | [A node that is filling in its log refuses the feed, denies old commits and takes the present for the last second](filling-node-denies-the-past.md) |
@@ -631,6 +657,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A distant replica can never answer `AS OF` a time on a quiet database](far-replica-never-answers-as-of.md) |
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
 | 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
+| 3 | fixed | [A revert of many commits holds up the other writers of its branch](many-reverts-stall-writers.md) |
 | 3 | fixed | [A new node refuses `AS OF` a time that the others answer, and now and then `AS OF NOW()`](new-node-cannot-date-its-log.md) |
 | 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
 | 3 | fixed | [`AS OF` a time of the last minute hangs 20 s and fails on a replica while the primaries are away](recent-as-of-needs-leader.md) |
@@ -661,6 +688,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A pushed procedure with an empty loop outlasts KILL and SIGTERM](q25-empty-loop-outlasts-sigterm.md) |
 | 2 | fixed | [A statement in planning outlasts KILL, and also keeps SIGTERM from stopping the node](q6-planning-outlasts-sigterm.md) |
 | 2 | fixed | [A sort by an expression ignores max_execution_time, KILL and SIGTERM](sort-ignores-kill.md) |
+| 3 | fixed | [One user's pool locks the admin out of a node](full-node-locks-admin-out.md) |
 | 3 | fixed | [A lookup that waits for its position cannot be killed](kill-misses-waiting-lookup.md) |
 | 3 | fixed | [A scan of a whole table is listed as "Sleep", and KILL QUERY says OK and does nothing](long-lookup-cannot-be-killed.md) |
 | 3 | fixed | [One statement that takes the memory fails the others that sort, group or join](memory-guard-stops-bystanders.md) |
@@ -691,15 +719,17 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A relay that restarts behind a link that is 6 s late never connects](q29-late-link-never-connects.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
 | 3 | fixed | [`AS OF` a recent time fails on a replica whose relay was just paused](as-of-waits-on-paused-relay.md) |
+| 3 | fixed | [When large packets are dropped at the leader, a write stalls for 12.6 s](black-hole-at-leader-stalls-writes.md) |
 | 3 | fixed | [The status names no relay whose reads hang](hung-reads-have-no-finding.md) |
 | 3 | fixed | [A leader whose links are 400 ms late slows every write for good](l1-late-leader.md) |
 | 3 | fixed | [Two relays wait for each other's request for one chunk](m1-relays-wait-for-each-other.md) |
 | 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
 | 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
-| 3 | partly fixed | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
+| 3 | no fault | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
+| 3 | fixed | [Scans on a replica delay every change](scans-delay-changes.md) |
 | 3 | fixed | [Signed reports double a relay's uplink, and on a narrow one its followers go stale](signed-reports-choke-uplink.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
 | 3 | fixed | [A voter that reaches only the leader of five cannot make a big commit](star-fails-big-commits.md) |
@@ -710,18 +740,21 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
+| 1 | fixed | [A log collector that ends takes the nodes with it](closed-log-kills-leader.md) |
+| 1 | fixed | [A log collector that stalls hangs the cluster](stalled-log-stops-primaries.md) |
 | 2 | fixed | [A proxy's monitor takes a stale replica for a sound one](k11-stale-behind-proxy.md) |
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
 | 3 | fixed | [A test of collection puts the chunk back that it then looks for](collection-test-refills-the-cache.md) |
+| 3 | fixed | [A no-break space in a setting is reported as U+00C2](config-error-names-wrong-character.md) |
 | 3 | fixed | [After root's `promote` or `verify` is killed and run again, the node cannot start](hung-up-root-command-locks-node-out.md) |
 | 3 | fixed | [After an election, `join` ignores the token's `--upstream` if that relay is down](join-passes-over-named-upstream.md) |
 | 3 | fixed | [Polls count as cache hits](k15-polls-count-as-hits.md) |
 | 3 | fixed | [The dashboard blames a relay for a dead replica](n10-relay-blamed-for-dead-replica.md) |
 | 3 | fixed | [The dashboard names healthy nodes, and loses a dead one](n11-dashboard-names-healthy-nodes.md) |
 | 3 | fixed | [The dashboard cuts rows off with no sign](n12-dashboard-cuts-rows.md) |
-| 3 | open | [GDAL cannot log in with a password](n2-gdal-cannot-log-in.md) |
+| 3 | fixed | [GDAL cannot log in with a password](n2-gdal-cannot-log-in.md) |
 | 3 | fixed | [A driver with no pluggable authentication gets a packet that crashes it](n3-driver-without-plugins.md) |
 | 3 | fixed | [A joined replica cannot come back at another address](n4-joined-new-address.md) |
 | 3 | fixed | [An expired client-facing certificate is served with no finding](n5-expired-certificate.md) |
@@ -732,8 +765,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [After all primaries restart, a lost region alerts under no name](q44-lost-region-has-no-name.md) |
 | 3 | not repeated | [The manual's claim that a sync holds up no query was unmeasured](q45-sync-holds-up-queries.md) |
 | 3 | not repeated | [Full voters once refused writes for 6 s with no finding](q52-refused-writes-without-a-finding.md) |
-| 3 | partly fixed | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
-| 3 | partly fixed | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
+| 3 | no fault | [Two storms passed only after a repeat or a correction of times](q53-storms-passed-after-a-repeat.md) |
+| 3 | no fault | [Three tests depend on timing or on the seed](q54-tests-depend-on-timing.md) |
 | 3 | fixed | [One flipped byte excuses every later failed read on that node](q55-damage-excuses-every-read.md) |
 | 3 | fixed | [The checker never judges refused writes, and meets no undo, join or change of voters](q56-checker-has-blind-spots.md) |
 | 3 | fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |

@@ -1,5 +1,6 @@
 # A log collector that ends takes the nodes with it
 
+- **Root:** 11
 - **Grade:** 1
 - **State:** fixed
 

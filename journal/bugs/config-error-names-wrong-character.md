@@ -1,5 +1,6 @@
 # A no-break space in a setting is reported as U+00C2
 
+- **Root:** 11
 - **Grade:** 3
 - **State:** fixed
 

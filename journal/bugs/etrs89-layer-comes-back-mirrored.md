@@ -1,5 +1,6 @@
 # Outside WGS 84, GDAL and dumps swap longitude and latitude
 
+- **Root:** 7
 - **Grade:** 1
 - **State:** fixed
 

@@ -1,5 +1,6 @@
 # One user's pool locks the admin out of a node
 
+- **Root:** 9
 - **Grade:** 3
 - **State:** fixed
 

@@ -1,5 +1,6 @@
 # A revert of many commits holds up the other writers of its branch
 
+- **Root:** 8
 - **Grade:** 3
 - **State:** fixed
 

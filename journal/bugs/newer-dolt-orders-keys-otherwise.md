@@ -1,5 +1,6 @@
 # An index of Dolt 2.7.8 or later gives wrong rows
 
+- **Root:** 6
 - **Grade:** 2
 - **State:** fixed
 

@@ -1,5 +1,6 @@
 # A table with a descending index or a `TIME(3)` from a newer Dolt cannot be read
 
+- **Root:** 6
 - **Grade:** 3
 - **State:** fixed
 

@@ -1,5 +1,6 @@
 # A layer in one of 86 newer reference systems silently gets SRID 0
 
+- **Root:** 7
 - **Grade:** 2
 - **State:** fixed
 

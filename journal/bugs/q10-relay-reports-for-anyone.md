@@ -2,7 +2,7 @@
 
 - **Root:** 3
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** reasoning, in the journal of 9cc68fa.
 
@@ -25,17 +25,12 @@ without one. So a relay cannot make a replica up, and one of 9cc68fa can still c
 | Sign the encoded report | A relay drops the fields of a later release, and followers are upgraded first |
 | Send the certificate only with the join | A running follower does not join again after a promotion, an upgrade of the leader or a renewal |
 
-**What is left.** A relay's word is taken for a replica that exists and has never signed. For one of 9cc68fa that has no fix: it
-says nothing that its relay could not say too. A promoted relay or replica has no roster, so there a follower is protected
-from its first report on. A relay can withhold or repeat what passes through it. Entries and proofs are not signed.
+That left a relay's word for any replica that had never signed. With [one version of the protocol](../one-protocol-version.md)
+every follower signs, so a marked message without a signature is always refused, and the introductions are gone. A relay can
+still withhold or repeat what passes through it. Entries and proofs are not signed, which the README has under its limits.
 
-**Test.** `TestARelayCannotSpeakForAFollowerThatSigns` in `internal/primary`, seen to fail without the fix, and
-`provenance_test.go` in `internal/replication/follower`. `TestARelayCannotMakeAFollowerUp` was the expected failure, and
-`TestARelayCannotSpeakForAReplicaThatSignsNothing` is now. A real replica of 9cc68fa joined below two upgraded relays.
+**Test.** `TestARelayCannotSpeakForAFollower` and `TestARelayCannotMakeAFollowerUp` in `internal/primary`, and
+`provenance_test.go` in `internal/replication/follower`.
 
 **Cost.** A report grows by a signature. Its certificates [cross each link once](signed-reports-choke-uplink.md). The leader
 checks one signature a second for each follower below a relay.
-
-**Known issue.** Whoever steals a relay's key can give a false history to the followers that dial it, and can report for
-replicas that have never signed, such as those of 9cc68fa, and for any name until all relays are upgraded. Forget that relay, and any
-names that it brought in.

@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** no fault
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -20,4 +20,4 @@ and was not repeated.
 
 **Cost.** None.
 
-**Known issue.** The storm on real machines has not been repeated on this release.
+**What remains,** in [the promises](../../docs/promises.md#the-result). The storm on real machines has not been repeated on this release.

@@ -2,7 +2,7 @@
 
 - **Root:** 11
 - **Grade:** 3
-- **State:** partly fixed
+- **State:** no fault
 
 **Found by** a model's reading of the journal, at 9cc68fa.
 
@@ -32,5 +32,5 @@ the test must take the processor from its nodes, and the right behaviour is then
 
 **Cost.** None.
 
-**Known issue.** On a machine that starves its nodes, a fault test can fail for a write that runs out of time, and a test of
+**What remains,** in [the promises](../../docs/promises.md#the-result). On a machine that starves its nodes, a fault test can fail for a write that runs out of time, and a test of
 siblings for the copies that the upstream sends.

@@ -1,5 +1,6 @@
 # `dolt rebase` drops the rows of a commit that owns earlier writes
 
+- **Root:** 8
 - **Grade:** 1
 - **State:** fixed
 

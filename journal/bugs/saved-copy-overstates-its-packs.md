@@ -1,5 +1,6 @@
 # After a power loss, `verify` calls a sound pack of an unfinished copy cut short
 
+- **Root:** 1
 - **Grade:** 3
 - **State:** fixed
 

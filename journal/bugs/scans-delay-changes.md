@@ -1,5 +1,6 @@
 # Scans on a replica delay every change
 
+- **Root:** 10
 - **Grade:** 3
 - **State:** fixed
 

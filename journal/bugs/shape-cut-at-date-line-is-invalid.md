@@ -1,5 +1,6 @@
 # A country that is cut at the date line counts as invalid
 
+- **Root:** 6
 - **Grade:** 2
 - **State:** fixed
 

@@ -1,5 +1,6 @@
 # A log collector that stalls hangs the cluster
 
+- **Root:** 11
 - **Grade:** 1
 - **State:** fixed
 

@@ -1,5 +1,6 @@
 # A `TIME` column is always later than `NOW()`
 
+- **Root:** 6
 - **Grade:** 2
 - **State:** fixed
 
