@@ -80,3 +80,5 @@ rough to tell. Fast lookups do not pass it: they compare a column with a literal
   has the first operand's collation. `FIND_IN_SET` heeds trailing spaces under any collation, as Dolt's does.
 - **That a procedure's variable should rank with a column,** as in MySQL. It was built and taken out: procedures come from Dolt, whose
   databases are `_bin` whatever their tables are, so their searches would have begun to heed case.
+- **That a comparison of rows was enough.** The generator did not compare the names of columns, and a label around an alias took
+  its name from a subquery or a system variable. The older generator of everyday statements showed it at once.

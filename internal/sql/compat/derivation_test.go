@@ -137,6 +137,13 @@ func TestAComparisonKeepsItsNameAmongResults(t *testing.T) {
 		asked("SELECT strcmp(ci,bn), SUM(ci = bn) FROM t GROUP BY strcmp(ci,bn) HAVING SUM(ci = bn) = 0", "-1,0"))
 }
 
+func TestALabelledResultKeepsItsAlias(t *testing.T) {
+	compattest.Run(t, mixedTexts, afterWrite(
+		"CREATE TABLE named AS SELECT (SELECT MIN(bn) FROM t) AS a, @@time_zone AS b, DATABASE() AS c, j->>'$.k' AS d FROM t",
+		"SELECT column_name FROM information_schema.columns WHERE table_schema = 'db' AND table_name = 'named' ORDER BY 1",
+		"a; b; c; d"))
+}
+
 func TestAnIndexServesTheCollationThatWins(t *testing.T) {
 	setup := []string{
 		lenientConnection,

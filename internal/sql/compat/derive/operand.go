@@ -73,6 +73,7 @@ func pointersTo(operands []operand) []*operand {
 func (o *operand) label(ctx *sql.Context) {
 	switch o.Expression.(type) {
 	case *plan.Subquery, *expression.SetField, *expression.SystemVar, sql.WindowAdaptableExpression, sql.Aggregation:
+	case *expression.Alias, *expression.DistinctExpression: // which must stay outermost, and whose operand has its label
 	default:
 		if o.isText() {
 			o.pin(ctx, o.claim, false)
