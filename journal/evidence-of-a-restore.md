@@ -50,7 +50,8 @@ that one kind of pause. A standing connection from each voter would spare most e
 
 ## What cannot be told
 
-A restore inside a running server that is followed by a collection, both between two polls, leaves the bytes of a rewrite and breaks no connection. It is followed. A branch that is
+A restore inside a running server that is followed by a collection, both between two polls, leaves the bytes of a user's delete or rewrite and breaks no connection. It is followed,
+unless it takes a ref back or [the mirror saw a step of it](bugs/restore-in-a-running-server.md). A branch that is
 deleted from a `file://` remote and pushed again at the same commit, with nothing else changed, leaves the bytes of a restore. It pauses.
 A branch that is forced back within the second of its last change, and then collected, leaves them too: with Dolt 2.3.0 the root and
 every table file equalled those of a restored and collected copy. It pauses as well.

@@ -2,6 +2,7 @@ package dolttest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -31,7 +32,9 @@ type Fake struct {
 	Chunks *Memory
 	Main   chunk.Addr
 	Cut    atomic.Bool
-	// beforeAnswer, if set, is called for each request.
+	// Dropped makes the calls that begin a round fail, as they do for a database that the server does not have.
+	Dropped atomic.Bool
+	// BeforeAnswer, if set, is called for each request.
 	BeforeAnswer atomic.Pointer[func(*http.Request)]
 	// Starts is in each URL, which a restart makes worthless.
 	Starts atomic.Int64
@@ -53,6 +56,8 @@ type Fake struct {
 
 // padding is how many zeros Dolt writes whenever its records have passed the end of the file.
 const padding = 4 << 20
+
+var errNoDatabase = errors.New("database not found: atlas")
 
 // Disk is what a backup of the server has.
 type Disk struct {
@@ -219,12 +224,18 @@ func (d *Fake) GetRepoMetadata(context.Context, *remotesapi.MetadataRequest) (*r
 
 // Root implements remotesapi.ChunkStoreServiceServer.
 func (d *Fake) Root(context.Context, *remotesapi.RootRequest) (*remotesapi.RootReply, error) {
+	if d.Dropped.Load() {
+		return nil, errNoDatabase
+	}
 	root := d.Backup().Root
 	return &remotesapi.RootReply{Root: root[:]}, nil
 }
 
 // ListTableFiles implements remotesapi.ChunkStoreServiceServer.
 func (d *Fake) ListTableFiles(context.Context, *remotesapi.ListRequest) (*remotesapi.ListReply, error) {
+	if d.Dropped.Load() {
+		return nil, errNoDatabase
+	}
 	reply := new(remotesapi.ListReply)
 	if d.Backup().Listed {
 		reply.Files = []*remotesapi.WholeFile{{Id: journal.FileID, Url: d.fileURL(journal.FileID)}}

@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,12 +18,12 @@ const pingTimeout = 2 * time.Second
 
 // continuity knows whether a client still talks to the server in which it last saw the database's state.
 //
-// A restore that is followed by a collection leaves the same files as a user's deletes that are. But a store is replaced
-// while its server is down, and a collection ends no connection. So only a mirror that has stayed connected may put a
-// loss down to a collection.
+// A restore that is followed by a collection leaves the same files as a user's deletes that are. But a restore stops the
+// server, or drops the database in it and makes a new one, while a collection does neither. So only a mirror that has stayed
+// connected, and has found the database there each time, may put a loss down to a collection.
 type continuity struct {
 	dialled atomic.Bool
-	// breaks counts the new connections, and the requests that did not reach the server. Behind a proxy, a restart shows
+	// breaks counts the new connections, and the requests that did not reach the database. Behind a proxy, a restart shows
 	// only as the latter.
 	breaks atomic.Int64
 	// began is breaks at the start of this round, and seen is began of the last round that found the database's state.
@@ -45,9 +47,14 @@ func (c *continuity) HandleConn(_ context.Context, event stats.ConnStats) {
 
 // HandleRPC implements stats.Handler.
 func (c *continuity) HandleRPC(_ context.Context, event stats.RPCStats) {
-	if end, ends := event.(*stats.End); ends && status.Code(end.Error) == codes.Unavailable {
+	if end, ends := event.(*stats.End); ends && missedDatabase(status.Convert(end.Error)) {
 		c.breaks.Add(1)
 	}
+}
+
+// missedDatabase goes by the words as well, since Dolt has no code for a database that it lacks.
+func missedDatabase(answer *status.Status) bool {
+	return answer.Code() == codes.Unavailable || strings.Contains(answer.Message(), "database not found")
 }
 
 // TagConn implements stats.Handler.
@@ -56,10 +63,10 @@ func (*continuity) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Co
 // TagRPC implements stats.Handler.
 func (*continuity) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
 
-// isStillWatching reports, after a failed round, whether the client has stayed connected. A collection can make requests
-// fail or time out. But a server refuses a call that it does not know without looking at its store.
-func (c *client) isStillWatching(ctx context.Context) bool {
-	if !c.continuity.unbroken() {
+// isStillWatching reports, after a failed round, whether the client has stayed connected to the same store. A collection can
+// make requests fail or time out. But a server refuses a call that it does not know without looking at its store.
+func (c *client) isStillWatching(ctx context.Context, failure error) bool {
+	if !c.continuity.unbroken() || errors.Is(failure, ErrUnrelated) || errors.Is(failure, ErrEmptySource) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(c.authorized(ctx), pingTimeout)

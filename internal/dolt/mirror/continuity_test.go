@@ -73,6 +73,30 @@ func TestACollectionHidesNoRestoreFromAMirrorThatWasAway(t *testing.T) {
 	}
 }
 
+// A restore inside a running server drops the database, creates it anew, and then fills it. It ends no connection.
+func TestACollectionHidesNoRestoreOfWhichTheMirrorSawAStep(t *testing.T) {
+	for failure, step := range map[string]func(d *fakeDolt){
+		"database not found": func(d *fakeDolt) { d.Dropped.Store(true); d.Restore(disk{}) },
+		"has no branches":    func(d *fakeDolt) { d.rebuild(targets{firstCommit: d.Main}) },
+		"shares no history":  func(d *fakeDolt) { d.rebuild(targets{mainRef: dolttest.Commit(t, d.Chunks, "anew")}) },
+	} {
+		t.Run(failure, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, false)
+			backup := s.dolt.Backup()
+			s.change(topic, s.dolt.NewCommit("lost"))
+			s.voter.betweenRequests(s.dolt, func() { step(s.dolt) })
+			s.voter.await(mirror.Failing, failure)
+			s.dolt.withRequestsHeld(func() {
+				s.dolt.Restore(backup)
+				s.dolt.Collect()
+				s.dolt.Dropped.Store(false)
+			})
+			require.True(t, s.voter.pausesOrLeaves(s.refs))
+		})
+	}
+}
+
 func TestNewWorkIsFollowedThroughACollectionThatTheMirrorMissed(t *testing.T) {
 	for how, away := range absences {
 		t.Run(how, func(t *testing.T) {

@@ -133,7 +133,7 @@ func (c *copier) round(ctx context.Context) (Round, error) {
 			}
 			return round, nil
 		}
-		if c.capture = nil; !isServer || !server.isStillWatching(ctx) {
+		if c.capture = nil; !isServer || !server.isStillWatching(ctx, err) {
 			c.close()
 		}
 		return round, fmt.Errorf("mirror %s: %w", c.source, err)

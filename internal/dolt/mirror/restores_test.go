@@ -77,6 +77,11 @@ func (s *story) pausesWhileWatching(changes func()) bool {
 // betweenRequests makes changes while the source is slow to answer.
 func (v *voter) betweenRequests(d *fakeDolt, changes func()) {
 	v.awaitRound()
+	d.withRequestsHeld(changes)
+}
+
+// withRequestsHeld makes changes once the next request has come, and before it is answered.
+func (d *fakeDolt) withRequestsHeld(changes func()) {
 	held, done := make(chan struct{}), make(chan struct{})
 	defer close(done)
 	hold := sync.OnceFunc(func() { close(held) })

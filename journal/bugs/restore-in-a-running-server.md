@@ -1,0 +1,26 @@
+# A mirror forgets that it saw its source being restored
+
+- **Root:** 4
+- **Grade:** 1
+- **State:** fixed, but for a restore and a collection that both fit between two polls
+
+**Found by** an independent, model-run test of [the rule for collections](../evidence-of-a-restore.md#a-collection-that-nobody-watched), with Dolt 2.3.0.
+
+**How it showed.** `CALL dolt_backup('restore', '--force', ...)` drops the database, creates a new one and fills it, and ends no connection. In three of eight
+runs the mirror met the new database, and failed with "shares no history". It kept its connection, and waited for up to a second before the next try.
+With a stand-in that finished the restore and collected in that second, it took the collection for one that it had watched, and deleted the branch that the backup lacked.
+
+**Cause.** Only a lost connection counted as a break, though the round had shown another store.
+
+**Fix.** A source that lacks the database, has no branches or shares no history breaks the continuity too. No collection shows any of those.
+
+**What remains.** In four of the eight runs, the restore and a `dolt_gc()` right after it took 0.05 to 0.18 s together, with up to 90,000 rows. A quiet mirror polls every
+0.25 s, so it saw nothing, and deleted the branch. The source then has the bytes that `dolt_branch('-D')` and `dolt_gc()` leave, and that is everyday housekeeping.
+The four runs of 0.48 s or more paused. The times are rough.
+
+| Weighed and not built | Why |
+|---|---|
+| Demand that the files of the old generation are still there | `dolt_gc('--full')` replaces them too, and a source that never collected has none |
+| Keep a stream open, for which each collection would wait until the mirror has polled | It costs an idle Dolt a SQL session each second, and holds up every collection |
+
+**Test.** `TestACollectionHidesNoRestoreOfWhichTheMirrorSawAStep` in `internal/dolt/mirror/continuity_test.go`. Seen to fail without the fix.
