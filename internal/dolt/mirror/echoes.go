@@ -82,7 +82,7 @@ func (c *copier) checkEcho(
 		} else if !known {
 			continue
 		}
-		deleted, err := c.fetches.deletedAt(ctx, view, reflog.Ref{Database: c.database, Name: move.Ref})
+		deleted, err := c.fetches.deletedAt(view, reflog.Ref{Database: c.database, Name: move.Ref})
 		suspected := deleted != 0
 		if suspected && !refname.IsTag(move.Ref) {
 			suspected, err = traced(move)

@@ -30,7 +30,7 @@ type fetches struct {
 
 	// deleted has the position of each name's last delete, for as long as a node may have shown the ref in a fetch that counts.
 	deleted map[string]reflog.Position
-	// read is the position up to which the log was read.
+	// read is the position up to which the log was read, or need not be.
 	read reflog.Position
 	// All nodes had applied the log up to settled at the time settledAt.
 	settled   reflog.Position
@@ -43,7 +43,7 @@ func (f *fetches) counts(ago time.Duration) bool {
 }
 
 // deletedAt is zero unless a ref was deleted so lately that it may return from a node.
-func (f *fetches) deletedAt(ctx context.Context, view repo.View, ref reflog.Ref) (reflog.Position, error) {
+func (f *fetches) deletedAt(view repo.View, ref reflog.Ref) (reflog.Position, error) {
 	if f.deleted == nil {
 		f.deleted = make(map[string]reflog.Position)
 	}
@@ -57,24 +57,21 @@ func (f *fetches) deletedAt(ctx context.Context, view repo.View, ref reflog.Ref)
 			}
 		}
 	}
-	f.read = view.Head().Position
-	if !f.counts(time.Since(f.settledAt)) {
-		if err := f.settle(ctx); err != nil {
-			return 0, err
-		}
-	}
+	f.read = max(f.read, view.Head().Position)
 	return f.deleted[ref.Name], nil
 }
 
-// settle forgets the deletes that were settled when it last ran, and notes which are now.
-func (f *fetches) settle(ctx context.Context) error {
-	cluster, err := f.cluster(ctx)
-	if err != nil {
-		return err
+// noteRound takes the outcome of a round that succeeded. About once in longestPull, it forgets the deletes that were
+// settled the last time, and notes which are now.
+func (f *fetches) noteRound(ctx context.Context, synced time.Time, reached reflog.Position) {
+	if f.synced = synced; f.counts(time.Since(f.settledAt)) {
+		return
 	}
 	maps.DeleteFunc(f.deleted, func(_ string, at reflog.Position) bool { return at <= f.settled })
-	f.settled, f.settledAt = f.read, time.Now()
-	if len(cluster.Lingering) > 0 {
+	f.read = max(f.read, f.settled)
+	cluster, err := f.cluster(ctx)
+	f.settled, f.settledAt = reached, time.Now()
+	if err != nil || len(cluster.Lingering) > 0 { // some node's position is not known
 		f.settled = 0
 	}
 	for _, node := range cluster.Nodes {
@@ -82,7 +79,6 @@ func (f *fetches) settle(ctx context.Context) error {
 			f.settled = min(f.settled, node.Position)
 		}
 	}
-	return nil
 }
 
 // mayHaveServed is false for a node that has been silent for so long that it refused every fetch that counts.

@@ -268,7 +268,8 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 			logger.Info("a mirror has caught up again", "position", round.Position)
 		}
 		j.contact.ended(nil)
-		retryDelay, j.fetches.synced = 0, synced
+		j.fetches.noteRound(ctx, synced, round.Position)
+		retryDelay = 0
 		j.update(func(s *Status) {
 			*s = Status{Database: s.Database, Source: s.Source, State: Following, Position: round.Position}
 			s.Synced, s.Exact, s.Gap = synced, round.Exact, j.gap
