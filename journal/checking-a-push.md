@@ -15,6 +15,7 @@ note in the column's comment. But a clone could [push values that break them](bu
 - **Only the head counts,** so one more commit always mends a refusal.
 - **Nothing that the cluster has had is held against a push.**
 
+Further places in a generated column pass, since [no commit could round them](bugs/push-refused-for-generated-places.md).
 A value is refused if its column has more misfits than in each of the commits that the push builds on. A merge is refused if one side changed a type since
 every merge base, the merge has another that Dolt prints alike, and no commit on some path from there to the head declares the column anew.
 

@@ -17,9 +17,10 @@ they could be updated and deleted, but a search for the 1.24 that is shown misse
 such row in a database of Dolt's own would stop all its later pushes. But only RelayChain's SQL makes notes, and rows that the cluster has had are never held against a push.
 
 Dolt's rounding of JSON and its skipped checks are its own, and [the guide](../../docs/guides/dolt.md#what-dolt-does-not-heed) has them. A mirror cannot refuse and
-stay equal to its source, so it takes such rows.
+stay equal to its source, so it takes such rows. A client got them as stored, but `CONCAT`, `CAST` and `LIKE` rounded them. Now the text of a column's
+value has its declared places only if that means the same number. To round it when it is read was weighed, but an index would still hold the stored value.
 
 **Test.** `TestAPushIsRefusedOnlyForANewValueThatItsColumnCannotHold` in `internal/sql/server/pushed_test.go`, and `TestAPushedValueMustFitAnAttribute` in
-`test/dolt`, which runs Dolt. The latter was seen to fail without the check.
+`test/dolt`, which runs Dolt. The latter was seen to fail without the check, and so was `TestAFloatWithFurtherPlacesIsSpeltAsItIsCompared` without its fix.
 
 **Cost.** A push decodes the rows that it changes in such tables.

@@ -134,7 +134,8 @@ func (m *misfit) in(l *layout.Layout, row sql.Row) (value, nearest any, isMisfit
 	}
 	value = row[l.ColumnByTag(m.column.Tag)]
 	nearest, err := m.column.Bounds.Fit(value, m.column.Codec.Type)
-	if _, isDecimal := value.(*apd.Decimal); isDecimal {
+	// Dolt computes a generated value whenever it writes the row, so no commit could round it.
+	if _, isDecimal := value.(*apd.Decimal); isDecimal || m.column.Generated {
 		return value, nearest, err != nil
 	}
 	nearest = coerce.WithDeclaredDigits(nearest, m.column.Codec.Type)

@@ -129,6 +129,37 @@ func TestAPushIsRefusedOnlyForANewValueThatItsColumnCannotHold(t *testing.T) {
 	}
 }
 
+// Dolt computes such a column anew whenever it writes the row, so no commit in the clone could correct it.
+func TestAPushMayHaveFurtherPlacesInAGeneratedColumn(t *testing.T) {
+	f := newFakeClone(t, "net DOUBLE, gross DOUBLE(8,2) UNSIGNED AS (net * 1.19) STORED")
+	base, loosen := f.edit(), "ALTER TABLE prices MODIFY gross DOUBLE AS (net * 1.19) STORED"
+	require.NoError(t, f.check(f.commit("prices", base, f.edit(loosen, "UPDATE prices SET net = 1.11"), base)))
+	require.ErrorContains(t, f.check(f.commit("prices", base, f.edit(loosen, "UPDATE prices SET net = -1"), base)), "prices.gross")
+}
+
+// A mirror takes such values, and a commit below a pushed head may have them.
+func TestAFloatWithFurtherPlacesIsSpeltAsItIsCompared(t *testing.T) {
+	for _, float := range []string{"DOUBLE", "FLOAT"} {
+		t.Run(float, func(t *testing.T) {
+			f := newFakeClone(t, "v "+float+"(8,2)")
+			base, loose := f.edit(), f.edit("ALTER TABLE prices MODIFY v "+float,
+				"REPLACE INTO prices VALUES (1, 1.125), (2, 1.1), (3, 131072.32), (4, NULL)")
+			head := f.commit("prices", base, loose, base)
+			require.NoError(t, f.node.Load(t.Context(), f.made, "mirrored", map[string]chunk.Addr{"refs/heads/main": head.Addr}))
+			f.must("USE mirrored")
+			spelt := map[string]string{"DOUBLE": "1.125,1.10,131072.32", "FLOAT": "1.125,1.10,131072.31"}[float]
+			for _, text := range []string{"v", "CONCAT(v)", "CAST(v AS CHAR)"} {
+				f.expect("SELECT GROUP_CONCAT("+text+" ORDER BY id) FROM prices", spelt)
+				f.expect("SELECT GROUP_CONCAT("+text+" ORDER BY id) FROM (SELECT id, v FROM prices LIMIT 9) p", spelt)
+			}
+			f.expect("SELECT v FROM prices WHERE v = 1.125 AND v <> 1.12 AND v LIKE '1.125'", "1.125")
+			f.expect("SELECT CONCAT(v * 1.5) FROM prices WHERE id = 1", "1.69")
+			f.must("ALTER TABLE prices MODIFY v TEXT")
+			f.expect("SELECT GROUP_CONCAT(v ORDER BY id) FROM prices", spelt)
+		})
+	}
+}
+
 func TestAPushIsRefusedOnlyWhileAMergesLossOfATypeStands(t *testing.T) {
 	for from, to := range map[string]string{
 		"DOUBLE(8,2)": "DOUBLE(8,3)", "DECIMAL(8,2)": "DECIMAL(8,2) UNSIGNED", "TIME": "TIME(6)",

@@ -94,14 +94,25 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 
 // Text gives a value with the places that its column declares, if that does.
 func (b Bounds) Text(value any) (_ string, declared bool) {
-	_, places, declared := b.Places()
-	switch f := value.(type) {
-	case float32:
-		return b.Text(float64(f))
-	case float64:
-		return strconv.FormatFloat(f, 'f', places, 64), declared
+	if _, places, declared := b.Places(); declared {
+		return StoredFloatText(value, places)
 	}
 	return "", false
+}
+
+// StoredFloatText spells a column's value with its places. One that Dolt has written may need more, and then keeps them,
+// since it is compared as it is stored.
+func StoredFloatText(value any, places int) (_ string, isFloat bool) {
+	f, isFloat := value.(float64)
+	bits := 64
+	if single, isSingle := value.(float32); isSingle {
+		f, bits, isFloat = float64(single), 32, true
+	}
+	text := strconv.FormatFloat(f, 'f', places, 64)
+	if meant, _ := strconv.ParseFloat(text, bits); meant != f {
+		text = strconv.FormatFloat(f, 'f', -1, bits)
+	}
+	return text, isFloat
 }
 
 // AsWritten gives the double that a number's text with so many places means. MySQL's rounding may end one step beside

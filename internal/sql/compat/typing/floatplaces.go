@@ -359,7 +359,7 @@ func (p floatPlaces) withTexts(
 	for i := first; i < len(children); i++ {
 		if places, known := p.ofFloat(ctx, children[i]); known && functions.AverageIn(children[i]) == nil &&
 			!(isCall && functions.TakesNumberAt(call.FunctionName(), i)) {
-			children[i], same = withPlaces{children[i], places, types.LongText}, transform.NewTree
+			children[i], same = p.asText(children[i], places), transform.NewTree
 		}
 	}
 	if same == transform.SameTree {
@@ -367,6 +367,14 @@ func (p floatPlaces) withTexts(
 	}
 	e, err := e.WithChildren(ctx, children...)
 	return e, same, err
+}
+
+func (p floatPlaces) asText(float sql.Expression, places int) sql.Expression {
+	text := withPlaces{float, places, types.LongText}
+	if p.isStored(float) {
+		return storedText{text}
+	}
+	return text
 }
 
 func (p floatPlaces) comparedPair(ctx *sql.Context) pairChange {
@@ -543,4 +551,23 @@ func (t withPlaces) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return coerce.AsWritten(number.Float(ctx), t.places), nil
 	}
 	return strconv.FormatFloat(number.Float(ctx), 'f', t.places, 64), nil
+}
+
+// storedText is withPlaces for the text of a table's value, which is never rounded.
+type storedText struct{ withPlaces }
+
+func (t storedText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	t.Expression = children[0]
+	return t, nil
+}
+
+func (t storedText) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	value, err := t.Expression.Eval(ctx, row)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	if text, isFloat := coerce.StoredFloatText(value, t.places); isFloat {
+		return text, nil
+	}
+	return t.withPlaces.Eval(ctx, row)
 }
