@@ -116,6 +116,7 @@ type Group struct {
 	clocks     *clocks.Set
 	tickets    *tickets
 	troubles   troubles
+	brake      roster.Brake
 
 	// heard is closed once the followers have had their chance to contradict a group that has just started.
 	heard   chan struct{}

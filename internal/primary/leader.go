@@ -81,7 +81,7 @@ func (g *Group) sendBulletin() {
 		earlier, _ := g.routing.news()
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
-			Absences: t.tracker.Absences(t.roster, t.now), Hearing: !g.hasHeard(),
+			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !g.hasHeard(),
 		}
 		if news.Hearing {
 			news.Missing = t.tracker.MissingWitnesses(t.roster)

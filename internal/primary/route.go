@@ -7,6 +7,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -20,6 +21,8 @@ type bulletin struct {
 	Distributors []protocol.Distributor `cbor:"Feeders"`
 	// Absences are for the next leader.
 	Absences []roster.Absence `cbor:",omitempty"`
+	// Taken is how far most relays have the data. See roster.Brake.
+	Taken reflog.Position `cbor:",omitempty"`
 	// Hearing says that the leader has just started, and still waits for followers' reports.
 	Hearing bool `cbor:",omitempty"`
 	// Missing has the witnesses that it may be waiting for.
@@ -42,6 +45,14 @@ func (r *routing) news() (bulletin, []bundle.Notice) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.bulletin, r.announced
+}
+
+// taken is zero unless a leader has lately said it.
+func (r *routing) taken() reflog.Position {
+	if news, _ := r.news(); time.Since(news.at) < protocol.Silence {
+		return news.Taken
+	}
+	return 0
 }
 
 // Route returns what flows down to followers, and a channel that is closed when that changes.

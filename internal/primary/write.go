@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -87,6 +88,14 @@ func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (
 
 // submitWrite gives the write a ticket, unless it is another voter's. It calls placed whenever the core has the command.
 func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (position reflog.Position, err error) {
+	defer func() {
+		if err == nil {
+			size := int64(len(w.bundle)) + w.shippedBytes
+			if pause := g.brake.Pause(time.Now(), position, size, g.routing.taken()); pause > 0 {
+				parallel.Sleep(ctx, pause) // the write has landed, however this ends
+			}
+		}
+	}()
 	if isGuest(w.Proposal) {
 		return g.submitTicketed(ctx, w, placed)
 	}

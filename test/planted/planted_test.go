@@ -110,6 +110,12 @@ var bugs = []struct {
 	{"unpack a shipment while its bases are fetched", []edit{
 		{"replication/transfer/backlog.go", "if waits {", "if false && waits {"},
 	}, "TestShipmentsThatFollowALostOne", ""},
+	{"ask for all detached bundles at once", []edit{
+		{"replication/transfer/detach.go", "if before >= fetchAhead || fetching >= maxFetching {", "if false {"},
+	}, "TestABacklogOfMoreBundles", ""},
+	{"fill the gaps of siblings from afar", []edit{
+		{"replication/transfer/pull.go", `courier != "" &&`, "false &&"},
+	}, "TestSiblingsFillTheirGaps", ""},
 	{"trust a courier", []edit{
 		{"replication/follower/courier.go", "case !signedRecord(body).isSignedBy(p.Key):", "case false:"},
 	}, "TestAFaultyCourier", ""},

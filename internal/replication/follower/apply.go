@@ -23,7 +23,10 @@ func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}
-	f.expect(ctx, record.Entry, contents.Shipments)
+	postponed := f.transfer.Postpones(record, contents.Shipments)
+	if !postponed {
+		f.expect(ctx, record.Entry, contents.Shipments)
+	}
 	kept := f.store.Keeps().Touches(record.Entry.Changes)
 	if kept && f.store.ClaimRoom(contents.Chunks) == nil {
 		err := f.store.Apply(ctx, store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits})
@@ -37,7 +40,7 @@ func (f *Follower) apply(ctx context.Context, record store.Record) error {
 	// The entry is for refs that this node does not keep, or it needs chunks that have yet to come, were pruned or do
 	// not fit on the disk.
 	if kept {
-		f.transfer.Defer(record, contents.Shipments)
+		f.transfer.Defer(record, contents.Shipments, postponed)
 	}
 	f.cache(contents)
 	f.rewarm(record.Entry)
@@ -91,9 +94,7 @@ func (f *Follower) expect(ctx context.Context, entry *reflog.Entry, shipments []
 		return
 	}
 	for _, reference := range shipments {
-		shipment := f.transfer.Receive(bundle.NoticeOf(reference, entry), "")
-		f.transfer.Landed(reference.ID, entry.Position)
-		shipment.Release()
+		f.transfer.Expect(bundle.NoticeOf(reference, entry), entry.Position)
 	}
 	if !f.store.HasGap() {
 		ctx, cancel := context.WithTimeout(ctx, shipmentPatience)

@@ -153,6 +153,8 @@ type Report struct {
 	// lost entries.
 	Shown reflog.Mark
 	MAC   reflog.MAC `cbor:"Seal"`
+	// Stored is as in a Receipt. Writers are slowed while that of most relays is far behind.
+	Stored reflog.Position
 	// Copied counts the bytes of bulk copies since Durable last changed. A new highest count is progress, and so renews
 	// the node's hold on the log.
 	Copied uint64

@@ -105,7 +105,7 @@ func (f *Follower) ownReport(via *upstream) Report {
 	report := Report{
 		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
 		Durable: state.durable, Shown: head.Mark, MAC: head.MAC, Copied: copied - state.copiedBefore,
-		Prefetched: state.prefetched, Status: f.Status(f.now),
+		Stored: f.host.Stored(), Prefetched: state.prefetched, Status: f.Status(f.now),
 	}
 	for _, rival := range via.offer.Route.NameConflicts.Rivals {
 		if rival.Name == report.Name && len(report.Rivals) < maxRivals {

@@ -14,8 +14,8 @@ const (
 	// The window is leastWindow bytes, and as many more as the link has delivered in the last windowTime.
 	leastWindow = 256 << 10
 	windowTime  = 150 * time.Millisecond
-	// MaxDetached bounds the detached bundles that a follower has yet to store. Further ones stay with their entries.
-	MaxDetached = 500
+	// maxDetached bounds the detached bundles that are counted one by one.
+	maxDetached = 1024
 	// receiptAfter is how many bytes of long records a follower takes before it sends a Receipt.
 	receiptAfter = leastWindow / 4
 	// A replica with a round trip under localTrip sends no receipts. If it falls behind the cause is hardly its link, and
@@ -62,7 +62,7 @@ func (w *window) take(now time.Duration, r Receipt) {
 
 // detaches counts a long record as sent, and reports whether it must go without its bundle.
 func (w *window) detaches(now time.Duration, record longRecord) bool {
-	if !w.open || !w.level || len(w.detached) >= MaxDetached {
+	if !w.open || !w.level {
 		return false
 	}
 	w.delivered = slices.DeleteFunc(w.delivered, func(r longRecord) bool { return now-r.deliveredAt > windowTime })
@@ -70,10 +70,14 @@ func (w *window) detaches(now time.Duration, record longRecord) bool {
 	for _, r := range w.delivered {
 		room += r.size
 	}
-	if w.owed += record.size; room > 0 {
+	w.owed += record.size
+	switch n := len(w.detached); {
+	case room > 0:
 		w.attached = append(w.attached, record)
-	} else {
+	case n < maxDetached:
 		w.detached = append(w.detached, record)
+	default:
+		w.detached[n-1] = longRecord{position: record.position, size: w.detached[n-1].size + record.size}
 	}
 	return room <= 0
 }

@@ -59,7 +59,8 @@ func (r recent[K]) since(then time.Duration, compare func(a, b K) int) []K {
 
 type heard struct {
 	protocol.Report
-	at time.Duration
+	// storedAt is when Stored last changed.
+	at, storedAt time.Duration
 }
 
 // traits has no Home until the member has reached that upstream.
@@ -117,7 +118,10 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 			t.superseded.see(report.Process, now)
 		}
 	case report.Start > last.Start || report.Counter > last.Counter:
-		t.latest[report.Name] = heard{Report: report, at: now}
+		if report.Stored != last.Stored {
+			last.storedAt = now
+		}
+		t.latest[report.Name] = heard{Report: report, at: now, storedAt: last.storedAt}
 	}
 }
 

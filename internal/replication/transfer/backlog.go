@@ -44,6 +44,8 @@ type deferred struct {
 	shipments []bundle.Reference
 	notice    bundle.Notice
 	targets   []chunk.Addr
+	// postponed says that its one shipment has not been asked for. The backlog's lock guards it.
+	postponed bool
 	// replayed is closed when the entry has left the backlog.
 	replayed chan struct{}
 }
@@ -51,7 +53,7 @@ type deferred struct {
 func (d *deferred) weight() int { return len(d.bundle) + 512 }
 
 // Defer keeps the bundle of an entry that is applied without its chunks, until Replay can store them.
-func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
+func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference, postponed bool) {
 	view := x.store.View()
 	defer view.Release()
 	followsLacking := slices.ContainsFunc(record.Entry.OldTargets(), func(old chunk.Addr) bool {
@@ -60,7 +62,8 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference) {
 	})
 	d := &deferred{
 		position: record.Entry.Position, bundle: record.Bundle, shipments: shipments, targets: record.Entry.Targets(),
-		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
+		postponed: postponed,
+		notice:    bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
 	}
 	b := &x.backlog
 	b.mu.Lock()
@@ -118,6 +121,8 @@ func (b *backlog) awaitBases(ctx context.Context, notice bundle.Notice, wholeAt 
 	waits := short != nil && notice.After >= short.until && slices.ContainsFunc(short.notices, notice.Overlaps)
 	b.mu.Unlock()
 	if waits {
+		ctx, cancel := context.WithTimeout(ctx, turnPatience)
+		defer cancel()
 		_ = parallel.Await(ctx, short.over) // without its bases it still brings the chunks that are whole
 	}
 	return nil
@@ -155,6 +160,7 @@ func (x *Exchange) Replayed() reflog.Position {
 func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	x.backlog.endShortfall()
 	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
+		x.fetchPostponed()
 		if err := x.Await(ctx, d.shipments); err != nil {
 			return err
 		}
@@ -188,6 +194,11 @@ func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.A
 func (x *Exchange) Supersede(ref reflog.Ref) (found bool) {
 	x.backlog.mu.Lock()
 	neededUntil := max(x.backlog.crossedAt, x.store.WholeAt())
+	for _, d := range x.backlog.entries {
+		if d.postponed && d.position > neededUntil && slices.Equal(d.notice.Refs, []reflog.Ref{ref}) {
+			d.postponed, found = false, true
+		}
+	}
 	x.backlog.mu.Unlock()
 	x.depot.mu.Lock()
 	defer x.depot.mu.Unlock()

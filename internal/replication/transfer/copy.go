@@ -251,7 +251,8 @@ func (c *copier) entriesAfter(position reflog.Position) uint64 {
 // none, but it is one to have no source.
 func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
 	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
-	if len(wants) == 0 {
+	// A copy cannot be checked against what was asked for, so a courier gives none.
+	if len(wants) == 0 || len(from) > 0 && from[0] == c.couriering().Address {
 		return false, nil
 	}
 	if len(from) == 0 {

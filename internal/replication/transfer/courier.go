@@ -4,8 +4,9 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
-// A replica that has a courier takes shipments from there too. Only the first part of each, which has the origin's key,
-// comes from its upstream.
+// A replica that has a courier takes shipments from there too, and fills its gaps from there by hash. Only the first
+// part of each shipment, which has the origin's key, comes from its upstream. So do a first copy, which siblings share
+// anyway, and the chunks that a query waits for.
 
 // Courier says what couriers have to do with a replica. See protocol/couriers.go.
 type Courier struct {
@@ -17,9 +18,18 @@ type Courier struct {
 
 // SetCourier takes effect on the shipments that are under way too.
 func (x *Exchange) SetCourier(courier Courier) {
-	if old := x.courier.Swap(&courier); old.Address != courier.Address {
+	old := x.couriering()
+	if x.courier.Store(&courier); old.Address != courier.Address {
 		x.Rewatch()
 	}
+}
+
+// couriering returns what SetCourier was last given.
+func (x *Exchange) couriering() (courier Courier) {
+	if set := x.courier.Load(); set != nil {
+		courier = *set
+	}
+	return courier
 }
 
 // downloadByCourier is downloadFrom for a replica with a courier.

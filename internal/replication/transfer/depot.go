@@ -221,11 +221,13 @@ func (x *Exchange) sweep(diskIsFull bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	wholeAt, oldest := x.store.WholeAt(), x.store.Oldest()
-	var loose, kept int
+	var loose int
 	var size int64
 	latestFirst := func(a, b *Shipment) int { return cmp.Compare(b.position, a.position) }
-	for _, s := range slices.SortedFunc(maps.Values(d.shipments), latestFirst) {
-		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || time.Since(s.idleAt) >= shipmentGrace)
+	for later, s := range slices.SortedFunc(maps.Values(d.shipments), latestFirst) {
+		// The oldest make room for those that are still to come, or a long backlog would end up being loaded by hash.
+		isSurplus := s.position != 0 && later >= keptShipments
+		idle := s.holds == 0 && !s.spool.isAwaited() && (diskIsFull || isSurplus || time.Since(s.idleAt) >= shipmentGrace)
 		if u := s.unloading; s.position != 0 && u != nil && u.life.Err() == nil {
 			if !parallel.IsClosed(u.done) {
 				continue
@@ -233,7 +235,7 @@ func (x *Exchange) sweep(diskIsFull bool) {
 			if u.err != nil {
 				loose++
 			}
-			if wholeAt < s.position && time.Since(s.landedAt) < unloadedFor &&
+			if wholeAt < s.position && time.Since(s.landedAt) < unloadedFor && !isSurplus &&
 				(u.err == nil || loose <= maxLoose && !diskIsFull) {
 				continue
 			}
@@ -242,9 +244,9 @@ func (x *Exchange) sweep(diskIsFull bool) {
 		now := s.spool.extent()
 		keep := x.role() != status.Replica && !diskIsFull && s.position > oldest && now.ended && now.failure == nil
 		if keep {
-			kept, size = kept+1, size+now.size
+			size += now.size
 		}
-		if idle && (!keep || kept > keptShipments || size > room) {
+		if idle && (!keep || isSurplus || size > room) {
 			s.drop()
 			delete(d.shipments, s.ID)
 		}

@@ -19,6 +19,50 @@ func detachedReference(record store.Record) bundle.Reference {
 	return bundle.Reference{ID: binary.LittleEndian.Uint64(record.Entry.Hash[:]) | 1<<63, After: record.Entry.After()}
 }
 
+// A follower asks for a detached bundle when its turn is near: among the first fetchAhead of its refs, and the first
+// maxFetching of all. So a backlog of any length takes no more shipments, and none of them waits until it is given up.
+const (
+	fetchAhead  = 64
+	maxFetching = 256
+)
+
+// Postpones reports whether a record's bundle is detached, and is to be fetched only by Replay.
+func (x *Exchange) Postpones(record store.Record, shipments []bundle.Reference) bool {
+	if len(shipments) != 1 || shipments[0] != detachedReference(record) {
+		return false
+	}
+	notice, before, fetching := bundle.NoticeOf(shipments[0], record.Entry), 0, 0
+	x.backlog.mu.Lock()
+	defer x.backlog.mu.Unlock()
+	for _, d := range x.backlog.entries {
+		if len(d.shipments) > 0 && d.notice.Overlaps(notice) {
+			before++
+		}
+		if len(d.shipments) > 0 && !d.postponed {
+			fetching++
+		}
+		if before >= fetchAhead || fetching >= maxFetching {
+			return true
+		}
+	}
+	return false
+}
+
+// fetchPostponed asks for the postponed bundles at the front of the backlog.
+func (x *Exchange) fetchPostponed() {
+	var due []*deferred
+	x.backlog.mu.Lock()
+	for _, d := range x.backlog.entries[:min(len(x.backlog.entries), fetchAhead)] {
+		if d.postponed {
+			d.postponed, due = false, append(due, d)
+		}
+	}
+	x.backlog.mu.Unlock()
+	for _, d := range due {
+		x.Expect(bundle.Notice{Reference: d.shipments[0], Refs: d.notice.Refs}, d.position)
+	}
+}
+
 // shipDetached makes the shipment that a caller wants, if that is a bundle in this node's log.
 func (x *Exchange) shipDetached(request want) {
 	if !x.store.KeepsHistory() || x.depot.find(request.ID) != nil {

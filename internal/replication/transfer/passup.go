@@ -85,12 +85,15 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	return l.takeNearby()
 }
 
+func (x *Exchange) passesUp() bool { return x.role() == status.Relay || x.couriering().IsSelf }
+
 // above lists whom to ask on the caller's behalf. A relay asks only its parent, and a voter asks the other voters only
-// for a follower, so no request comes back to a node that has passed it on. A replica asks nobody.
+// for a follower, so no request comes back to a node that has passed it on. A replica asks only as a
+// courier.
 func (c *caller) above(hops byte) (addresses []string, mayAsk bool) {
 	addresses = c.sources.Load().addresses
 	if c.role() == status.Primary {
 		return addresses, hops < maxHops && len(addresses) > 0 && c.peer.Role != status.Primary
 	}
-	return addresses[:min(len(addresses), 1)], hops < maxHops && c.role() == status.Relay
+	return addresses[:min(len(addresses), 1)], hops < maxHops && c.passesUp()
 }

@@ -65,7 +65,11 @@ func (f fetcher) from() []string {
 	if f.addresses != nil {
 		return f.addresses
 	}
-	return f.stalls.putLast(f.sources.Load().addresses, bulkService)
+	addresses := f.sources.Load().addresses
+	if courier := f.couriering().Address; courier != "" && f.store.WholeAt() > 0 {
+		addresses = append([]string{courier}, addresses...)
+	}
+	return f.stalls.putLast(addresses, bulkService)
 }
 
 // pull fetches all that some roots reach into one stage, and then admits that to the store.

@@ -45,6 +45,13 @@ func (x *Exchange) Receive(notice bundle.Notice, from string) *Shipment {
 	return s
 }
 
+// Expect is Receive for a shipment that the entry at a position refers to.
+func (x *Exchange) Expect(notice bundle.Notice, position reflog.Position) {
+	shipment := x.Receive(notice, "")
+	x.Landed(notice.ID, position)
+	shipment.Release()
+}
+
 // fetchShipment starts fetching a shipment, unless it is here or on its way, and takes a hold on it. It returns nil if
 // the node has no room for it. The caller holds the depot's lock.
 func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
@@ -87,7 +94,7 @@ func (s *Shipment) download() error {
 		untried := slices.DeleteFunc(slices.Clone(sources.addresses), func(address string) bool {
 			return slices.Contains(stalled, address)
 		})
-		courier := s.x.courier.Load().Address
+		courier := s.x.couriering().Address
 		if len(untried) > 0 && courier != "" && courier != failedCourier && own == nil {
 			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, sources.replaced)
 			if err != nil && s.life.Err() == nil {
@@ -252,7 +259,7 @@ func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 		address = ""
 	}
 	_ = source.send(ctx, kindShare, []byte(address))
-	_ = sendValue(ctx, source, kindWatch, watch{Selection: keeps, KeyOnly: x.courier.Load().Address != ""})
+	_ = sendValue(ctx, source, kindWatch, watch{Selection: keeps, KeyOnly: x.couriering().Address != ""})
 	select {
 	case <-sources.replaced:
 		_ = sendValue(ctx, source, kindWatch, watch{Selection: reflog.Selection{Partial: true}})

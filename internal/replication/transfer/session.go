@@ -93,7 +93,7 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 	}
 	s := &session{x: x, sessionKey: key, outbox: make(chan frame, outboxSize), calls: map[uint64]*call{}}
 	s.usedAt = time.Now()
-	s.toSibling = service.Name == siblingService.Name
+	s.toSibling = service.Name == siblingService.Name || address == x.couriering().Address
 	s.life, s.end = context.WithCancelCause(x.life)
 	s.watchdog = time.AfterFunc(idlePatience, s.checkSilence)
 	if x.sessions.open == nil {

@@ -199,7 +199,7 @@ func (sh *shipper) start(request want) bool {
 // chunks, since the caller can then load them from here by hash.
 func (sh *shipper) mayPassUp(request want) bool {
 	hasCommit := request.Position != 0 && request.Position <= sh.store.WholeAt() && request.Concerns(sh.store.Keeps())
-	return (sh.role() == status.Relay || sh.courier.Load().IsSelf) && !hasCommit && !request.IsCopy
+	return sh.passesUp() && !hasCommit && !request.IsCopy
 }
 
 func (sh *shipper) run(ctx context.Context) error {

@@ -85,7 +85,6 @@ func New(opts Options) *Exchange {
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
 	x.sources.Store(&sources{replaced: make(chan struct{})})
-	x.courier.Store(&Courier{})
 	if x.role() != status.Primary {
 		x.tasks.Go(x.watch)
 	}

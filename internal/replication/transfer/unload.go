@@ -136,7 +136,7 @@ func (s *Shipment) awaitBases(ctx context.Context) error {
 	if err := s.x.store.Await(limited, s.After); err != nil {
 		return err
 	}
-	if err := s.x.backlog.awaitBases(limited, s.Notice, s.x.store.WholeAt()); err != nil {
+	if err := s.x.backlog.awaitBases(ctx, s.Notice, s.x.store.WholeAt()); err != nil {
 		return err
 	}
 	isEarlier := func(other *Shipment) bool {

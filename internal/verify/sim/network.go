@@ -153,8 +153,11 @@ func (p *program) connect(dialling context.Context, address, service string) (pe
 func (l *wire) open(caller, server *program, service string) *socket {
 	near, far := newSocket(caller, l, &l.up, service), newSocket(server, l, &l.down, service)
 	near.other, far.other = far, near
-	if near.serves("courier") {
+	switch {
+	case near.serves("courier"):
 		caller.w.see("courier used")
+	case near.serves("copy"):
+		caller.w.see("copy asked for")
 	}
 	l.sockets = append(l.sockets, near)
 	server.tasks.Go(func() {

@@ -142,6 +142,18 @@ func TestARegionIsBackSoonAfterABurstThatMadeItStale(t *testing.T) {
 	})
 }
 
+func TestSiblingsFillTheirGapsFromTheirCourier(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.write(smallCommit, 0.2, 5*time.Second)
+		before, received := r.link.bytes, r.replicas[0].process.follower.Status().BytesReceived
+		r.createUnshipped("import", several)
+		r.awaitCurrent(r.replicas...)
+		received = r.replicas[0].process.follower.Status().BytesReceived - received
+		r.requireCopies(float64(r.link.bytes-before)/float64(received), 2.2)
+	})
+}
+
 func TestABurstDelaysNoOtherBranch(t *testing.T) {
 	for name, fault := range map[string]func(*node){"with a relay": func(*node) {}, "without": func(n *node) { n.crash(false) }} {
 		t.Run(name, func(t *testing.T) {

@@ -113,3 +113,24 @@ func TestShipmentsThatFollowALostOneCrossTheLinkOnce(t *testing.T) {
 		w.await("the relay is whole", time.Second, n.isCurrent)
 	})
 }
+
+func TestABacklogOfMoreBundlesThanANodeHasShipmentsCrossesTheLinkOnce(t *testing.T) {
+	script(t, []Placement{relay("relay", "voter0")}, func(w *world) {
+		const rate, commits = 5_000_000, 2400
+		n := w.last()
+		n.wires[0].rate, n.wires[0].latency, n.wires[0].down.shared = rate, 10*time.Millisecond, true
+		tip := w.create("bot", chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 28 << 10})
+		w.runFor(3 * time.Second)
+		for range commits {
+			commit := w.graph.Edit(tip)
+			w.primary.set("bot", commit)
+			tip = commit.Root
+			w.runFor(time.Millisecond)
+		}
+		w.requireShownWithin(n, 300*time.Millisecond)
+		w.awaitCurrent(n)
+		if w.result.Seen["copy asked for"] > 0 {
+			w.fail("the relay has not got all bundles, and has asked for a copy")
+		}
+	})
+}
