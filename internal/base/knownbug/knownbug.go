@@ -16,10 +16,10 @@ type Test interface {
 	Errorf(format string, args ...any)
 }
 
-// Open runs assertions of the right behaviour, and fails the test if they all hold. The bug is named as its file in
-// journal/bugs is. Steps that only lead up to the bug assert on the test itself, so that a broken setup is not taken
-// for the bug.
-func Open(t Test, bug string, assertRight func(t require.TestingT)) {
+// Open runs assertions of the right behaviour. It fails the test if they all hold, and also if one fails without the
+// symptom in its message, so that the bug cannot get worse unseen. The bug is named as its file in journal/bugs is.
+// Steps that only lead up to the bug assert on the test itself, so that a broken setup is not taken for the bug.
+func Open(t Test, bug, symptom string, assertRight func(t require.TestingT)) {
 	t.Helper()
 	var seen failures
 	done := make(chan struct{})
@@ -31,6 +31,11 @@ func Open(t Test, bug string, assertRight func(t require.TestingT)) {
 	if len(seen) == 0 {
 		t.Errorf("%s no longer shows: assert without knownbug.Open, and take it out of the known issues", bug)
 		return
+	}
+	for _, failure := range seen {
+		if symptom == "" || !strings.Contains(failure, symptom) {
+			t.Errorf("this is not how %s shows, which is by %q:%s", bug, symptom, failure)
+		}
 	}
 	t.Logf("expected failure, %s:%s", bug, strings.Join(seen, "\n"))
 }

@@ -182,7 +182,8 @@ func TestOnlyItsOwnCharactersMakeACompoundLetter(t *testing.T) {
 		asked("INSERT INTO hu VALUES (5, 'MECSCS')", "error 1062"),
 		compattest.Case{Query: "INSERT INTO hu VALUES (5, 'ćs')", Want: "error 1235", Refused: true},
 		compattest.Case{
-			Query: "SELECT 'ゝア' = 'ゝあ' COLLATE utf8mb4_ja_0900_as_cs", Want: "0", OpenBug: "q12-sharp-s-is-not-ss",
+			Query: "SELECT 'ゝア' = 'ゝあ' COLLATE utf8mb4_ja_0900_as_cs", Want: "0",
+			OpenBug: "q12-sharp-s-is-not-ss", Wrong: "1",
 		})
 }
 

@@ -27,8 +27,9 @@ type Case struct {
 	Want string
 	// Refused marks a case that MySQL answers, while we give the error in Want.
 	Refused bool
-	// OpenBug names the file in journal/bugs of a bug that keeps us from giving Want, as text or prepared.
-	OpenBug string
+	// OpenBug names the file in journal/bugs of a bug that keeps us from giving Want, as text or prepared. Wrong is
+	// what we give meanwhile.
+	OpenBug, Wrong string
 }
 
 // Run checks each case in a new database called db, after the common setup: as text, and prepared.
@@ -47,7 +48,7 @@ func Run(t *testing.T, setup []string, cases ...Case) {
 		if c.OpenBug == "" {
 			assertRight(t)
 		} else {
-			knownbug.Open(t, c.OpenBug, assertRight)
+			knownbug.Open(t, c.OpenBug, "got: "+c.Wrong+"\n", assertRight)
 		}
 		if judge != nil && !c.Refused {
 			got := c.answer(t, judge, setup, false)
