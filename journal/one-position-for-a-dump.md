@@ -21,8 +21,9 @@ Only the last was built.
 Sharing shows an older state than the node has. So the snapshot counts as begun with the lock, and is refused with 1297
 where that would break a promise: under `latest`, below a minimum position, or once the lock is older than the bound on
 staleness. It is also refused if the user's locks disagree, since nothing says whose worker it is. Taking a fresh
-position in those cases would tear the dump in silence. The one exception is a session that has written since the lock.
-In MySQL it would still be waiting, so it is no worker, and it must read its write.
+position in those cases would tear the dump in silence. The one exception is a session that has written since the lock,
+or has read a newer position. In MySQL it could have done neither, so it is no worker, and it must not go back. Reads were
+[forgotten at first](bugs/read-lock-takes-a-session-back.md).
 
 `LOCK TABLES ... READ` promises only that its tables stay. A snapshot takes its position only if one of them has changed,
 which in MySQL cannot happen. Otherwise it would be stale for all other tables, where MySQL's is not.

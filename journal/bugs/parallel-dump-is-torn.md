@@ -15,6 +15,6 @@ its holder's position, and stopped no writer.
 refused. [The design](../one-position-for-a-dump.md) has the options. The parser's correction also dropped that clause
 beside `READ ONLY`, and now leaves a mark.
 
-**Test.** Five scripts at the end of `internal/sql/server/testdata/isolation.txt`, and `readlocks_test.go` beside it.
+**Test.** The scripts at the end of `internal/sql/server/testdata/isolation.txt`, and `readlocks_test.go` beside it.
 
 **Cost.** Such a snapshot is as old as the lock. It gets error 1297 where that is more than the session allows.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -132,9 +133,9 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 			s.tx.joined = time.Time{}
 		}
 	}()
-	// A session that has written since a lock was taken is no part of its dump, and must read its writes.
+	// A session that has read or written past a lock is no part of its dump, and must not go back.
 	heeded := slices.DeleteFunc(slices.Clone(locks), func(lock *readLock) bool {
-		return s.lastWrite > lock.view.Position() || s.doubt != 0
+		return max(s.lastRead, s.lastWrite) > lock.view.Position() || s.doubt != 0
 	})
 	overtaken, err := s.firstOvertaken(ctx, heeded)
 	if overtaken == nil {
@@ -149,6 +150,15 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 		return err
 	}
 	return refusedSnapshot{"the user has several, at different positions"}
+}
+
+// noteShown follows each statement, so that no read lock takes the session back behind what it has seen.
+func (s *Session) noteShown() {
+	if at := s.tx.Position(); at > s.lastRead && !s.current.previews && readsData(s.current.meant.AST) {
+		if _, flushes := s.current.meant.AST.(*sqlparser.Flush); !flushes {
+			s.lastRead = at
+		}
+	}
 }
 
 // firstOvertaken returns a lock whose holder reads something else than the transaction would, or nil.

@@ -54,6 +54,8 @@ type Session struct {
 	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
 	branches  map[string]string
 	lastWrite reflog.Position
+	// lastRead is the newest position of which the session was shown rows or refs.
+	lastRead  reflog.Position
 	ownWrites vcs.OwnWrites
 	// addedAll lasts from a dolt_add to the next dolt_commit.
 	addedAll bool

@@ -297,6 +297,7 @@ func (s *Session) complete(ctx *sql.Context, before *vcs.Savepoint, body func(*s
 		executor{s}.forgetRun()
 		err = body(ctx)
 	}
+	s.noteShown()
 	if mayHaveWritten(err) {
 		return err
 	}

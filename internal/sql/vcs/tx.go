@@ -176,12 +176,20 @@ func (t *Tx) forget() {
 // Started reports whether the transaction has a position.
 func (t *Tx) Started() bool { return t.view != nil }
 
+// Position is the one that the transaction reads, or zero until it has started.
+func (t *Tx) Position() reflog.Position {
+	if t.view == nil {
+		return 0
+	}
+	return t.view.Head().Position
+}
+
 // ReadForWriting is the position by which a transaction that set out to write has decided what to do, or zero.
 func (t *Tx) ReadForWriting() reflog.Position {
-	if t.stage == nil || t.view == nil {
+	if t.stage == nil {
 		return t.refusedAt
 	}
-	return max(t.refusedAt, t.view.Head().Position)
+	return max(t.refusedAt, t.Position())
 }
 
 // Unproven reports whether the node served the transaction's position without proof.
