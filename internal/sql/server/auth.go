@@ -24,6 +24,9 @@ func (c *client) logIn(login wire.Login) error {
 	}
 	if err := c.takePlace(rights()); err != nil {
 		c.server.refused.Add(1)
+		if errors.Is(err, access.ErrFull) {
+			c.server.noteTurnedAway()
+		}
 		return err
 	}
 	c.closeSession()

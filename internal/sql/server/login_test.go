@@ -47,9 +47,13 @@ func TestAPasswordMayBeAllowedWithoutTLS(t *testing.T) {
 }
 
 func TestAClientWithoutPluginsIsToldToUpgrade(t *testing.T) {
-	server := serveWithoutTLS(t)
-	for _, useTLS := range []bool{false, true} {
-		conn, err := net.Dial("tcp", server.address)
+	strict, lax := serve(t, Options{Node: newNode(t), Users: &testUsers{}, TLS: selfSigned()}), serveWithoutTLS(t)
+	for _, attempt := range []struct {
+		server testServer
+		useTLS bool
+	}{{strict, false}, {strict, true}, {lax, false}, {lax, true}} {
+		useTLS := attempt.useTLS
+		conn, err := net.Dial("tcp", attempt.server.address)
 		require.NoError(t, err)
 		defer conn.Close()
 		sequence := byte(1)

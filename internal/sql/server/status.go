@@ -139,6 +139,13 @@ func (s *serverStatus) noteEnd(counters *counters, how ending) {
 	}
 }
 
+// noteTurnedAway counts a login that found no room once its user was known.
+func (s *Server) noteTurnedAway() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.status.turnedAway++
+}
+
 // globalStatus gives the variables that are numbers, by name.
 func (s *Server) globalStatus() map[string]uint64 {
 	s.mu.Lock()

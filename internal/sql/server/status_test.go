@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"strconv"
 	"strings"
 	"testing"
@@ -75,6 +76,24 @@ func TestStatusDescribesTheConnections(t *testing.T) {
 			"Aborted_clients,1; Aborted_connects,1; Connections,3; Max_used_connections,3; Threads_connected,1"
 	}, time.Minute, time.Millisecond)
 	c.expect("SHOW STATUS LIKE 'Innodb%'", "")
+}
+
+func TestStatusCountsWhomAFullNodeRefusesAfterTheLoginOrBeforeIt(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t), Limits: Limits{MaxConnections: 1, HandshakeTimeout: time.Hour}})
+	c := server.connect("")
+	refuse := func(count int) {
+		_, err := server.dial(func(*mysql.Config) {})
+		require.ErrorContains(t, err, "1040")
+		assert.Equal(t, count, c.status("GLOBAL", "Connection_errors_max_connections"))
+	}
+	refuse(1)
+	require.Eventually(t, func() bool { return c.status("GLOBAL", "Threads_connected") == 1 }, patience, time.Millisecond)
+	for range spareLogins {
+		silent, err := net.Dial("tcp", server.address)
+		require.NoError(t, err)
+		defer silent.Close()
+	}
+	refuse(2)
 }
 
 func TestUptimeCountsFromTheStart(t *testing.T) {

@@ -34,9 +34,7 @@ const maxRescans = 64
 // settleUntilMisread writes the beginning of text to settled, and returns the rest. It stops after a comment that the
 // scanner ends too early, at a */ in a string or at the end of an inner comment. That one loses its delimiters.
 func settleUntilMisread(
-	settled *strings.Builder,
-	text string,
-	options sqlparser.ParserOptions,
+	settled *strings.Builder, text string, options sqlparser.ParserOptions,
 ) (rest string, misread bool) {
 	scanner, copied := lex.NewScanner(text, options), 0
 	scanner.SkipSpecialComments = true
@@ -57,11 +55,8 @@ func settleUntilMisread(
 		start := copied + at + len("/*")
 		copied = start + len(body)
 		body = settleComment(body)
-		if code, runs := strings.CutPrefix(
-			body,
-			"!",
-		); runs &&
-			strings.ContainsAny(strings.TrimSuffix(code, "*/"), "'\"`*") {
+		code, runs := strings.CutPrefix(body, "!")
+		if runs && strings.ContainsAny(strings.TrimSuffix(code, "*/"), "'\"`*") {
 			if more := lengthOfCode(text[start:]) - (copied - start); more > 0 {
 				code += text[copied : copied+more]
 				settled.WriteString("   " + strings.TrimSuffix(code, "*/") + "  ")
