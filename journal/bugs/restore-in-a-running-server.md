@@ -8,7 +8,8 @@
 
 **How it showed.** `CALL dolt_backup('restore', '--force', ...)` drops the database, creates a new one and fills it, and ends no connection. In three of eight
 runs the mirror met the new database, and failed with "shares no history". It kept its connection, and waited for up to a second before the next try.
-With a stand-in that finished the restore and collected in that second, it took the collection for one that it had watched, and deleted the branch that the backup lacked.
+If the restore ended and Dolt collected in that second, it took the collection for one that it had watched, and deleted the branch that the backup lacked.
+So it went in three of three runs with `DROP DATABASE`, a wait of 2.5 s, a restore and `dolt_gc()`. With the fix, all three paused.
 
 **Cause.** Only a lost connection counted as a break, though the round had shown another store.
 
