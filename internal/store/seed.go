@@ -138,8 +138,10 @@ func (s *Store) rescueInto(
 			return head, err
 		}
 	}
-	elsewhere := flusher{store: &Store{opts: s.opts, limits: s.limits, dir: target}}
-	written, err := elsewhere.write(view.state, markAsSeed, made)
+	// The flush takes the bases of its deltas from the state of its store, and those must be among the copied files.
+	elsewhere := &Store{opts: s.opts, limits: s.limits, dir: target}
+	elsewhere.state.Store(view.state)
+	written, err := (&flusher{store: elsewhere}).write(view.state, markAsSeed, made)
 	if err != nil {
 		return head, err
 	}
