@@ -159,7 +159,8 @@ func (n *Node) withOptions(
 		if role == status.Primary {
 			options.Peers = append(options.Peers, name)
 		} else {
-			options.Followers = append(options.Followers, primary.Follower{Name: name, Role: role})
+			options.Followers = append(options.Followers,
+				primary.Follower{Name: name, Role: role, Unbounded: slices.Contains(request.Unbounded, name)})
 		}
 	}
 	if st.HasGap() { // so that no user and no decision is lost for the lack of their one commit

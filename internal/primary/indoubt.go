@@ -7,6 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
@@ -74,6 +78,41 @@ func (m *machine) replayAside(ctx context.Context, t tail) error {
 	return nil
 }
 
+// canGoAside reports whether an update gives a commit to a branch or a tag.
+func canGoAside(u reflog.Update) bool {
+	return !u.Target.IsZero() && !(reflog.Ref{Name: u.Name}).IsProperty() && strings.Count(u.Name, "/") >= 2
+}
+
+// lostIfAside describes what replayAside drops of a write.
+func lostIfAside(data []byte) (lost []string, _ error) {
+	const mostNamed = 100 // a database that is dropped may have millions of refs
+	w, err := decodeWrite(data)
+	if err != nil {
+		return nil, err
+	}
+	if w.edit != nil {
+		var edit decision.Edit
+		err := cbor.Unmarshal(w.edit, &edit)
+		return edit.Describe(), err
+	}
+	if w.Database == reflog.ClusterDatabase {
+		return access.Describe(w.Updates), nil
+	}
+	for _, u := range w.Updates {
+		switch ref := (reflog.Ref{Database: w.Database, Name: u.Name}); {
+		case canGoAside(u):
+		case u.Target.IsZero():
+			lost = append(lost, "the delete of "+ref.String())
+		default:
+			lost = append(lost, "a change of "+ref.String())
+		}
+	}
+	if more := len(lost) - mostNamed; more > 0 {
+		lost = append(lost[:mostNamed], fmt.Sprintf("%d more such changes in %s", more, w.Database))
+	}
+	return lost, nil
+}
+
 // divert makes the proposal that sets another's branches and tags aside. Writes that build on each other share a ref.
 // One that does not gets its Raft index after the name, so that none replaces another.
 func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, error) {
@@ -83,10 +122,10 @@ func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, er
 		Request: p.Request, Database: p.Database, Scope: reflog.AnyDatabase, Mirror: p.Mirror, Fencing: p.Fencing,
 	}
 	for _, u := range p.Updates {
-		parts := strings.SplitN(u.Name, "/", 3) // "refs", the kind, the name
-		if u.Target.IsZero() || len(parts) < 3 || p.Database == reflog.ClusterDatabase || (reflog.Ref{Name: u.Name}).IsProperty() {
+		if !canGoAside(u) {
 			continue
 		}
+		parts := strings.SplitN(u.Name, "/", 3) // "refs", the kind, the name
 		ref := reflog.Ref{
 			Database: p.Database, Name: fmt.Sprintf("%s/%s/recovered/%d/%s", parts[0], parts[1], view.Head().Epoch.Number, parts[2]),
 		}

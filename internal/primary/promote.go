@@ -19,6 +19,8 @@ import (
 type Follower struct {
 	Name string      `json:"name"`
 	Role status.Role `json:"role"`
+	// Unbounded says that it is known to serve without proof.
+	Unbounded bool `json:"serve_without_proof,omitempty"`
 }
 
 // notePromotion exists from the first change that a promotion makes until the node has started as a primary. Meanwhile
@@ -203,7 +205,7 @@ func (m *machine) foundAlone(ctx context.Context, opts PromoteOptions, dropped [
 	s := &step{progress: m.progress, shared: *m.state.Load()}
 	s.roster, s.counters = s.roster.Clone(), s.counters.Lapsed()
 	for _, follower := range opts.Followers {
-		s.roster.Expect(follower.Name, follower.Role)
+		s.roster.Expect(follower.Name, follower.Role, follower.Unbounded)
 	}
 	s.roster.Drop(opts.Self.Name)
 	s.roster.BeginEpoch(m.store.Head().Epoch.Number, max(floor, s.roster.Rules.Floor))

@@ -26,6 +26,8 @@ type Promotion struct {
 	Head reflog.Mark `json:"head"`
 	// MayBeRefused is set if the client of a write in doubt may have been told that it failed.
 	MayBeRefused bool `json:"may_be_refused,omitempty"`
+	// LostIfAside names, for people, the changes of those writes that SetInDoubtAside drops.
+	LostIfAside []string `json:"lost_if_aside,omitempty"`
 	// Log is where the Raft log ends. It is zero if the node has none, or one that damage has left with holes.
 	Log LogEnd `json:"log,omitzero"`
 	// Dropped names the voters that lose their place.
@@ -229,7 +231,13 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 			plan.tail.commit = max(plan.tail.commit, e.Index)
 		}
 		if e.Index <= plan.tail.commit {
-			plan.Confirmed = clone.Head().Mark
+			plan.Confirmed, plan.LostIfAside = clone.Head().Mark, nil
+		} else if o.position != 0 {
+			lost, err := lostIfAside(e.Data)
+			if err != nil {
+				return err
+			}
+			plan.LostIfAside = append(plan.LostIfAside, lost...)
 		}
 	}
 	plan.MayBeRefused = plan.Confirmed != clone.Head().Mark && plan.tail.inDoubt().hasWriteFromOutside(opts.Self.Name)

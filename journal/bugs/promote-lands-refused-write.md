@@ -19,9 +19,11 @@ has a later leader's. Otherwise `promote` stops until it has `--in-doubt keep` o
 
 `aside` turns each write into one that sets `recovered/EPOCH/NAME`. The first design replayed the writes against a shadow of the refs, and dropped
 those that would have clashed. But which of two rivals was confirmed is the very thing that is unknown. So a write that does not build on what is
-there gets a name of its own, and no commit is lost. Deletes and changes of users have no commit to put aside, and are dropped; the plan says so.
+there gets a name of its own, and no commit is lost. Deletes and changes of users have no commit to put aside, and are dropped.
+The plan at first said only that, so nobody could know which removal of a user to repeat. It now names each such change.
 
 **Test.** `TestWritesInDoubtThatAreSetAsideChangeNoBranchAndLoseNoCommit` in `internal/primary` and
 `TestWritesThatMayHaveBeenRefusedLandOnlyByChoice` in `internal/cli/operate`, each seen to fail without its part.
+`TestAPlanNamesEachChangeThatSettingAsideWouldDrop` in `internal/primary` checks the list.
 
 **Cost.** One more flag, mostly when a primary is promoted while no follower runs.

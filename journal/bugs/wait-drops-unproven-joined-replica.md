@@ -23,7 +23,8 @@ The leader cannot learn of a setting that was made while the replica was cut off
 of the cluster until that shows the committed setting, and only then heeds it. A flag at `join` that prepares a replica for the switch was weighed. To the
 roster such a replica is the same as one with the setting, and a listed replica already gives both.
 
-That `wait` counts a silent one is right, since it may be serving. A promoted follower has no roster, and knows such a replica only once it reports.
+That `wait` counts a silent one is right, since it may be serving. A promoted follower has no roster, so
+[the promotion tells it](promotion-drops-unproven-joined-replica.md).
 
 **Test.** `TestASilentJoinedReplicaThatServesWithoutProofIsShownUntilItIsForgotten` in `internal/replication/roster` and
 `TestWaitCountsAJoinedReplicaThatServesWithoutProofUntilItIsForgotten` in `test/operations`, each seen to fail without the fix,

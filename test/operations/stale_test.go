@@ -169,6 +169,24 @@ func TestAnOpenTransactionDoesNotOutlastANodesKnowledgeOfTheUsers(t *testing.T) 
 	assert.Equal(t, "place 1", valueOf(t, own, "SELECT name FROM places"), "the node knows its own accounts")
 }
 
+func TestAfterAPromotionWaitCountsANamedJoinedReplicaThatServesWithoutProof(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s"}
+	c := localtest.Up(t, topology)
+	addPlaces(t, c.Node("primary-1"), 1, 1)
+	replica, _ := joinThroughProxy(t, c.Node("primary-1"), "--set", "serve_without_proof=true")
+	awaitMembers(t, c.Node("primary-1"), 3)
+	awaitPlaces(t, "1", replica.Node)
+
+	relay := relayTakesOver(t, c, "--survivor", replica.HTTP, "--all-named")
+	addPlaces(t, relay, 2, 2)
+	assert.Contains(t, exits(t, 2, "wait", "--node", relay.HTTP, "--timeout", "15s"), replica.Name)
+	awaitPlaces(t, "1", replica.Node)
+	exits(t, 0, "forget", "--node", relay.HTTP, replica.Name)
+	exits(t, 0, "wait", "--node", relay.HTTP)
+}
+
 func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows(t *testing.T) {
 	t.Parallel()
 	topology := config.Standard(1, 1, 0)

@@ -81,6 +81,11 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	if p.MayBeRefused {
 		fmt.Fprintln(w, "Some came through another primary, so their clients may have got an error. See --in-doubt.")
 	}
+	if p.Choice == primary.SetInDoubtAside {
+		for _, change := range p.LostIfAside {
+			fmt.Fprintf(w, "LOST: %s, which may have been confirmed.\n", plain(change))
+		}
+	}
 	if len(p.Dropped) > 0 {
 		fmt.Fprintf(w, "Voters that lose their place: %s\n", Names(p.Dropped))
 	}

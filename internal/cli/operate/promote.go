@@ -43,6 +43,8 @@ type Promotion struct {
 	InDoubt uint64 `json:"in_doubt,omitempty"`
 	// MayBeRefused says that the lost primaries may have told the client of such a write that it failed.
 	MayBeRefused bool `json:"may_be_refused,omitempty"`
+	// LostIfAside names the changes of those writes that have no commit to set aside.
+	LostIfAside []string `json:"lost_if_aside,omitempty"`
 	// Choice is what happens to those writes. If it is empty they are kept.
 	Choice primary.InDoubt `json:"in_doubt_choice,omitempty"`
 	// Lost counts the entries that a survivor has, and that are not kept. Nodes that did not answer may have more.
@@ -86,7 +88,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	}
 	plan := Promotion{
 		Name: self.Name, Position: self.Confirmed.Position, InDoubt: uint64(self.Head.Position - self.Confirmed.Position),
-		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped,
+		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
 	}
@@ -180,6 +182,9 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 		// A follower that is down counts too, as it did before: it holds the log, and `wait` waits for it.
 		if s.role == status.Primary || s.role != "" && room > 0 {
 			request.Roles[s.Name], room = s.role, room-len(s.Name)-bytesBesideAName
+			if s.unbounded && status.Transient(s.Name) { // no other follower leaves by its silence
+				request.Unbounded, room = append(request.Unbounded, s.Name), room-len(s.Name)-len(`"",`)
+			}
 		}
 	}
 	// An entry vouches for all before it.

@@ -48,6 +48,8 @@ type Survivor struct {
 	role  status.Role
 	// keeps has all refs if the node does not say which it lacks.
 	keeps reflog.Selection
+	// unbounded says that it serves without proof.
+	unbounded bool
 	// refused says that it did not take the operator's account.
 	refused bool
 	// head is the last entry that it knows to be confirmed. A voter's Position also counts its writes in doubt.
@@ -200,7 +202,7 @@ func survivorOf(answer httpapi.Status) Survivor {
 	n := answer.Node
 	s := Survivor{
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
-		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head, keeps: answer.Keeps,
+		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head, keeps: answer.Keeps, unbounded: n.Unbounded,
 	}
 	for _, upstream := range n.Upstreams {
 		s.upstreams = append(s.upstreams, upstream.Address)

@@ -91,6 +91,19 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 	return p, nil
 }
 
+// Describe says for people whom a change of the policy concerns. It shows no hash of a password.
+func Describe(updates []reflog.Update) (changes []string) {
+	for _, u := range updates {
+		if pattern, is := strings.CutPrefix(u.Name, protectedPrefix); is {
+			changes = append(changes, "a change of the protection of "+pattern)
+		} else if parts := strings.SplitN(u.Name, "/", 4); len(parts) > 2 { // "properties", the kind, the user
+			changes = append(changes, "a change of the user "+parts[2])
+		}
+	}
+	slices.Sort(changes)
+	return slices.Compact(changes)
+}
+
 // Policies remembers the policy that was last read. It is safe for concurrent use.
 type Policies struct{ last atomic.Pointer[Policy] }
 

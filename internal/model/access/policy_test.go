@@ -173,3 +173,21 @@ func TestTheFirstPasswordOfEveryAccountEnds(t *testing.T) {
 		require.Len(t, g.policy().facts, max(facts, 1)+1, "later passwords leave nothing behind")
 	}
 }
+
+func TestADescriptionOfAChangeNamesWhomItConcernsAndNoHash(t *testing.T) {
+	g := newGroup(t)
+	hash, err := bcrypt.GenerateFromPassword([]byte("a long password"), bcrypt.MinCost)
+	require.NoError(t, err)
+	for _, c := range []struct {
+		edit Edit
+		want string
+	}{
+		{Edit{Action: AddUser, User: "mallory", Hash: string(hash), Role: ReadWrite}, "a change of the user mallory"},
+		{Edit{Action: RemoveUser, User: "mallory"}, "a change of the user mallory"},
+		{Edit{Action: Protect, Pattern: "atlas/main"}, "a change of the protection of atlas/main"},
+	} {
+		p, err := g.policy().Propose(c.edit, chunk.Addr{1})
+		require.NoError(t, errors.Join(err, g.edit(c.edit)))
+		assert.Equal(t, []string{c.want}, Describe(p.Updates))
+	}
+}

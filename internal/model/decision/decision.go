@@ -74,6 +74,30 @@ type Edit struct {
 	Retention map[string]Retention `cbor:",omitempty"`
 }
 
+// Describe names for people the parts of an edit that an operator has asked for. A mirror's source may hold a password,
+// and is left out.
+func (e Edit) Describe() (changes []string) {
+	if e.Forget != "" {
+		changes = append(changes, "the forgetting of "+e.Forget)
+	}
+	if e.Readmit != "" {
+		changes = append(changes, "the readmission of "+e.Readmit)
+	}
+	if e.Mirror != nil {
+		changes = append(changes, "a change of the source of "+string(e.Mirror.Database))
+	}
+	if e.Swap != nil {
+		changes = append(changes, "a change of the source of "+string(e.Swap.Database))
+	}
+	if e.AddToken != nil {
+		changes = append(changes, "the making of "+e.AddToken.ID)
+	}
+	for _, id := range e.EndTokens {
+		changes = append(changes, "the end of "+id)
+	}
+	return changes
+}
+
 // MirrorEdit gives a database to a source, or takes it back if Source is empty.
 type MirrorEdit struct{ Database, Source []byte }
 

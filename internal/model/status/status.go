@@ -106,7 +106,7 @@ type Node struct {
 	// StalenessLimit is the most staleness at which the node answers a user of the cluster. It is not in the JSON.
 	StalenessLimit time.Duration `json:"-" cbor:",omitempty"`
 	// Unbounded says that it has serve_without_proof, and so answers beyond that limit.
-	Unbounded bool   `json:"-" cbor:",omitempty"`
+	Unbounded bool   `json:"serve_without_proof,omitempty" cbor:",omitempty"`
 	Refs      uint64 `json:"refs"`
 	DiskBytes int64  `json:"disk_bytes"`
 	// BytesReceived counts from the node's start, over all its upstream links.

@@ -179,6 +179,8 @@ type PromoteRequest struct {
 	Shown   []reflog.Mark `json:"shown,omitempty"`
 	// Roles has the other nodes that the operator knows of, by name.
 	Roles map[string]status.Role `json:"roles,omitempty"`
+	// Unbounded names those of them that serve without proof.
+	Unbounded []string `json:"serve_without_proof,omitempty"`
 	// InDoubt is "keep", which is the default, or "aside".
 	InDoubt primary.InDoubt `json:"in_doubt,omitempty"`
 	// Admit names the nodes that may join after the restore of a backup that cannot know who was forgotten.

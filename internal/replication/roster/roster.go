@@ -201,10 +201,16 @@ func (r *Roster) ShutOut(forgotten decision.Forgotten) {
 	maps.DeleteFunc(r.Traits, func(name string, _ Traits) bool { return forgotten.Has(name) })
 }
 
-// Expect makes a member of a follower that has yet to join, unless it may not.
-func (r *Roster) Expect(name string, role status.Role) {
-	if m, err := r.enrol(name); err == nil {
-		m.Role = role
+// Expect makes a member of a follower that has yet to join, unless it may not. One that serves without proof stays
+// a member even if it is never heard.
+func (r *Roster) Expect(name string, role status.Role, unbounded bool) {
+	m, err := r.enrol(name)
+	if err != nil {
+		return
+	}
+	m.Role = role
+	if unbounded {
+		r.Traits = withTraits(r.Traits, name, Traits{Unbounded: true}.over(r.Traits[name]))
 	}
 }
 
