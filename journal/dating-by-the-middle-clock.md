@@ -46,5 +46,6 @@ the minute before its time.
 a fast clock it took a time for settled that had not come. The answer now has the primaries' time.
 
 **What no design can see.** A clock that was wrong and left no disorder: a lone voter's that was wrong from its start,
-or under an earlier release one that erred by less than the gap to the next entry. A resync still has the time of the node
-that made it, and a commit's date is still that of its own voter.
+or under an earlier release one that erred by less than the gap to the next entry. A commit's date is still that of its own
+voter, as in Dolt. Neither `undo` nor `AS OF` a time at which a branch existed goes by it, except to mean the commit that has
+exactly that date.

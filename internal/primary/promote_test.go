@@ -347,7 +347,7 @@ func TestThePlanSaysThatAFirstCopyIsUnfinished(t *testing.T) {
 	require.NoError(t, err)
 	view, st := lost.store.View(), heir.openStore()
 	defer view.Release()
-	require.NoError(t, st.Replace(t.Context(), view.Head(), view.All(), nil, nil))
+	require.NoError(t, st.Replace(t.Context(), view.Head(), time.Time{}, view.All(), nil, nil))
 	require.NoError(t, errors.Join(st.Prepend(t.Context(), records, nil), st.Close()))
 	plan := heir.plan()
 	require.NotZero(t, plan.Lost[0].Since, "its log reaches back to where the ref was made")

@@ -19,7 +19,7 @@ func TestPromotingANodeWithoutChunksLosesNoDecision(t *testing.T) {
 	require.NoError(t, lost.Forget(t.Context(), reflog.Author{}, "web.1"))
 	require.NoError(t, lost.SetMirror(t.Context(), database, "follow http://source/atlas"))
 	view, st := lost.store.View(), heir.openStore()
-	require.NoError(t, st.Replace(t.Context(), view.Head(), view.All(), nil, nil))
+	require.NoError(t, st.Replace(t.Context(), view.Head(), time.Time{}, view.All(), nil, nil))
 	view.Release()
 	lost.stop()
 
@@ -50,7 +50,7 @@ func TestAPromotedNodeAllowsForReplicasWhoseTokensTheLogDoesNotList(t *testing.T
 		return err == nil && lost.Decided().AdmitsReplicas()
 	})
 	view, st := lost.store.View(), heir.openStore()
-	require.NoError(t, st.Replace(t.Context(), view.Head(), view.All(), nil, nil))
+	require.NoError(t, st.Replace(t.Context(), view.Head(), time.Time{}, view.All(), nil, nil))
 	view.Release()
 	lost.stop()
 

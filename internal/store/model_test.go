@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -303,7 +304,7 @@ func (m *model) resync() {
 	if lease := m.admit(m.origin.refs.targets()); lease != nil {
 		defer lease.Release()
 		head := m.origin.head()
-		m.tolerate(m.Replace(m.t.Context(), head, m.origin.refs.all(), positionNote(head.Position), m.present))
+		m.tolerate(m.Replace(m.t.Context(), head, time.Time{}, m.origin.refs.all(), positionNote(head.Position), m.present))
 	}
 }
 
@@ -329,7 +330,7 @@ func (m *model) resyncWithAGap() {
 		m.extendOrigin()
 	}
 	head := m.origin.head()
-	m.tolerate(m.Replace(m.t.Context(), head, m.origin.refs.all(), positionNote(head.Position), nil))
+	m.tolerate(m.Replace(m.t.Context(), head, time.Time{}, m.origin.refs.all(), positionNote(head.Position), nil))
 }
 
 func (m *model) keepAtRandom() {

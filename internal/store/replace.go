@@ -21,10 +21,11 @@ type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
 // digest. Once Replace has read the refs it calls obtain for their targets, or opens a gap if obtain is nil.
 //
 // The store never moves backwards: a head behind its own fails with reflog.ErrNotNext. Unless the store was empty,
-// Events shows the jump as a resync. Notes that are not named stay as they are.
+// Events shows the jump as a resync. That is dated no earlier than headTime, the time of head's entry if it is known,
+// however slow this node's clock is. Notes that are not named stay as they are.
 func (s *Store) Replace(
-	ctx context.Context, head reflog.Head, live iter.Seq2[reflog.LiveRef, error], notes map[string][]byte,
-	obtain Obtain,
+	ctx context.Context, head reflog.Head, headTime time.Time, live iter.Seq2[reflog.LiveRef, error],
+	notes map[string][]byte, obtain Obtain,
 ) error {
 	run, err := refs.Write(ctx, s.dir, head.Position, matchingDigest(live, head.Digest))
 	if err != nil {
@@ -69,7 +70,7 @@ func (s *Store) Replace(
 	}
 	var jump segment.Segment
 	if before.Position > 0 {
-		if jump, err = s.writeResync(view, head, refs.NewSet(run)); err != nil {
+		if jump, err = s.writeResync(view, head, headTime, refs.NewSet(run)); err != nil {
 			return err
 		}
 		defer jump.File.Release()
@@ -101,7 +102,7 @@ func (c *catalog) resync(jump segment.Segment, holes reflog.Holes) {
 	c.Log = nil
 }
 
-func (s *Store) writeResync(view *View, head reflog.Head, later refs.Set) (segment.Segment, error) {
+func (s *Store) writeResync(view *View, head reflog.Head, headTime time.Time, later refs.Set) (segment.Segment, error) {
 	if view.released.Load() {
 		return segment.Segment{}, ErrClosed
 	}
@@ -111,6 +112,9 @@ func (s *Store) writeResync(view *View, head reflog.Head, later refs.Set) (segme
 	}
 	event := reflog.Event{
 		After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes,
+	}
+	if event.Time.Before(headTime) {
+		event.Time = headTime
 	}
 	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
 	jump.After, jump.Last, jump.Resync = event.After, event.Position, true

@@ -182,11 +182,11 @@ func TestReplaceAndPrependRefuse(t *testing.T) {
 	o.set(t, branch("b"), last.Root)
 	o.set(t, branch("a"), chunk.Addr{})
 
-	requireMissing(t, f.Replace(ctx, o.head(), o.refs.all(), nil, f.present), last.Root)
+	requireMissing(t, f.Replace(ctx, o.head(), time.Time{}, o.refs.all(), nil, f.present), last.Root)
 	require.NoError(t, f.Apply(ctx, Batch{Chunks: last.Chunks}))
-	require.ErrorIs(t, f.Replace(ctx, o.head(), o.refsAt(1).all(), nil, f.present), reflog.ErrMismatch)
-	require.NoError(t, f.Replace(ctx, o.head(), o.refs.all(), nil, f.present))
-	require.ErrorIs(t, f.Replace(ctx, o.heads[1], o.refsAt(1).all(), nil, f.present), reflog.ErrNotNext)
+	require.ErrorIs(t, f.Replace(ctx, o.head(), time.Time{}, o.refsAt(1).all(), nil, f.present), reflog.ErrMismatch)
+	require.NoError(t, f.Replace(ctx, o.head(), time.Time{}, o.refs.all(), nil, f.present))
+	require.ErrorIs(t, f.Replace(ctx, o.heads[1], time.Time{}, o.refsAt(1).all(), nil, f.present), reflog.ErrNotNext)
 
 	view := f.View()
 	defer view.Release()

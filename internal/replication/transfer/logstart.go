@@ -23,9 +23,16 @@ func startAfter(view *store.View, position reflog.Position) logStart {
 	return logStart{After: position, UnixMicro: at.UnixMicro()}
 }
 
+func (s logStart) time() time.Time {
+	if s.After == 0 {
+		return time.Time{}
+	}
+	return time.UnixMicro(s.UnixMicro)
+}
+
 // noteStart does not fail the copy: without the date, only more times are refused.
 func (x *Exchange) noteStart(ctx context.Context, start logStart) {
 	if start.After != 0 {
-		_ = x.store.DateStart(ctx, start.After, time.UnixMicro(start.UnixMicro))
+		_ = x.store.DateStart(ctx, start.After, start.time())
 	}
 }

@@ -103,7 +103,8 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	if x.role() == status.Primary {
 		obtain = fetcher{Exchange: x, addresses: []string{address}}.obtain
 	}
-	if err := x.store.Replace(ctx, header.Head, x.receiveRefs(conn), header.Notes, obtain); err != nil {
+	err = x.store.Replace(ctx, header.Head, header.Start.time(), x.receiveRefs(conn), header.Notes, obtain)
+	if err != nil {
 		return err
 	}
 	x.noteStart(ctx, header.Start)
