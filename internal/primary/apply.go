@@ -61,12 +61,13 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 		})
 		g.reroute()
 	}
+	donors := &donors{group: g}
 	for pace := (pullPace{before: g.pulledToApply}); len(outcomes) < len(entries); {
 		if pace.isTooSlow(g.pulledToApply, len(entries)-len(outcomes)) && g.skipAhead(ctx) {
 			finish(g.restored)
 			return
 		}
-		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)])
+		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)], donors)
 		switch {
 		case err != nil:
 			g.failed(troubleApply, status.Disk, err)
@@ -85,7 +86,9 @@ func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
 }
 
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
-func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcome, resynced bool, err error) {
+func (g *Group) applyEntry(
+	ctx context.Context, e consensus.Committed, donors *donors,
+) (o outcome, resynced bool, err error) {
 	p := g.prepared.find(e.ID)
 	o, err = g.machine.apply(ctx, e, p)
 	if p != nil && o.position != 0 {
@@ -101,10 +104,10 @@ func (g *Group) applyEntry(ctx context.Context, e consensus.Committed) (o outcom
 	if !chunk.IsMissing(err) {
 		return o, false, err
 	}
-	sources := g.standing().inDirectReach()
+	sources := donors.inOrder(e.Index)
 	for _, name := range sources {
 		began := time.Now()
-		if lease, err := g.fetch(ctx, name, e.Command, true); err == nil {
+		if lease, err := donors.fetch(ctx, name, e); err == nil {
 			defer lease.Release()
 			g.pulledToApply.count++
 			g.pulledToApply.took += time.Since(began)

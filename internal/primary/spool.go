@@ -124,6 +124,7 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 }
 
 func (g *Group) applySpool(ctx context.Context, s *spool) error {
+	donors := &donors{group: g}
 	for len(s.waiting) > 0 {
 		batch, err := s.take()
 		if err != nil {
@@ -137,7 +138,7 @@ func (g *Group) applySpool(ctx context.Context, s *spool) error {
 			if batch.Group != at.Group || e.GetIndex() != at.Applied.Index+1 {
 				return fmt.Errorf("spooled Raft entry %d does not follow the snapshot", e.GetIndex())
 			}
-			if _, _, err := g.applyEntry(ctx, consensus.Decode(e)); err != nil {
+			if _, _, err := g.applyEntry(ctx, consensus.Decode(e), donors); err != nil {
 				return err
 			}
 		}

@@ -255,6 +255,16 @@ func (c *Core) sourceFor(name string) string {
 	return name
 }
 
+// HaveApplied lists the other voters that have lately said that they have applied the log up to an index.
+func (c *Core) HaveApplied(index uint64) (names []string) {
+	for name := range c.survey.peers {
+		if pulse := c.survey.latest(name, c.now); pulse != nil && pulse.Applied >= index {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (c *Core) receivePulse(from string, pulse *Pulse) {
 	if !pulse.Trial {
 		c.survey.notePulse(from, pulse, c.now)

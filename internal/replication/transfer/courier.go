@@ -37,7 +37,7 @@ func (s *Shipment) downloadByCourier(upstream *session, courier string, rerouted
 	if err := s.awaitKey(upstream, rerouted); err != nil {
 		return err
 	}
-	return s.downloadFrom(s.x.session(courier, siblingService), rerouted)
+	return s.downloadFrom(s.x.session(courier, siblingService), rerouted, 0)
 }
 
 func (s *Shipment) awaitKey(upstream *session, rerouted <-chan struct{}) (err error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -50,6 +51,8 @@ type depot struct {
 	// mu also guards the fields of each Shipment that say so.
 	mu        sync.Mutex
 	shipments map[uint64]*Shipment
+	// pulls has the roots of each pull that can be steered.
+	pulls map[*pull][]chunk.Addr
 	// watchers are told of each new shipment, under mu.
 	watchers map[*shipper]struct{}
 	// shippers counts those that there have been.
@@ -71,8 +74,8 @@ type Shipment struct {
 	drop context.CancelFunc
 	// fillsGap says that the store has a gap which this shipment fills, so its bytes count as progress.
 	fillsGap atomic.Bool
-	// ownSource, if set, has the one address that it comes from, in place of the node's sources.
-	ownSource atomic.Pointer[sources]
+	// ownSource, if set, says where it comes from, in place of the node's sources.
+	ownSource ownSource
 
 	// The depot's lock guards the rest.
 	holds  int
@@ -196,7 +199,7 @@ func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []bu
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool {
 		awaited := slices.Contains(shipments, s.Reference)
 		if awaited {
-			s.redirect(address)
+			s.ownSource.set(address)
 		}
 		return awaited
 	})

@@ -75,6 +75,7 @@ func (f fetcher) from() []string {
 // pull fetches all that some roots reach into one stage, and then admits that to the store.
 type pull struct {
 	fetcher
+	ownSource ownSource
 	stage     *store.Stage
 	resumable bool
 	pulled    atomic.Uint64
@@ -86,6 +87,7 @@ type pull struct {
 func (f fetcher) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
 	p := &pull{fetcher: f, stage: f.store.NewStage()}
 	defer p.stage.Close()
+	defer f.depot.letSteer(p, roots)()
 	for _, c := range atHand {
 		if err := p.stage.PutChunk(ctx, c); err != nil {
 			return nil, err
@@ -164,7 +166,7 @@ func (p *pull) fetch(ctx context.Context, addrs []chunk.Addr, put func(chunk.Chu
 		return p.took(ctx, len(packed))
 	}
 	for {
-		if err := l.run(ctx); err == nil || !p.sitOut(ctx, err) {
+		if err := p.runSteered(ctx, l); err == nil || !p.sitOut(ctx, err) {
 			return err
 		}
 	}

@@ -62,23 +62,11 @@ func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
 	s, isNew := x.open(notice)
 	if isNew {
 		if from != "" {
-			s.redirect(from)
+			s.ownSource.set(from)
 		}
 		x.spawn(func() { s.spool.end(s.download()) })
 	}
 	return s
-}
-
-// redirect makes the rest of the shipment come from one address. The caller holds the depot's lock.
-func (s *Shipment) redirect(address string) {
-	old := s.ownSource.Load()
-	if old != nil && old.addresses[0] == address {
-		return
-	}
-	s.ownSource.Store(&sources{[]string{address}, make(chan struct{})})
-	if old != nil {
-		close(old.replaced)
-	}
 }
 
 // download fills the spool. It returns nil when the spool has ended, or else the reason to give up. It asks only the
@@ -87,6 +75,7 @@ func (s *Shipment) redirect(address string) {
 func (s *Shipment) download() error {
 	var stalled []string
 	var failedCourier string
+	timesLeft := map[string]int{}
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
 		sources := cmp.Or(own, s.x.sources.Load())
@@ -105,10 +94,17 @@ func (s *Shipment) download() error {
 				continue
 			}
 		} else if len(untried) > 0 {
-			err = s.downloadFrom(s.x.session(untried[0], bulkService), sources.replaced)
+			err = s.downloadFrom(s.x.session(untried[0], bulkService), sources.replaced, timesLeft[untried[0]])
+			if errors.Is(err, errRerouted) {
+				timesLeft[untried[0]]++
+			}
 		}
 		if err == nil || s.life.Err() != nil || errors.Is(err, errStalled) && len(untried) == 1 {
 			return err
+		}
+		if errors.Is(err, errGone) && own != nil && len(untried) > 1 { // it was steered to a node that lacks it
+			stalled = append(stalled, untried[0])
+			continue
 		}
 		if errors.Is(err, errStalled) {
 			stalled, progressAt = append(stalled, untried[0]), time.Now()
@@ -143,8 +139,9 @@ func (s *Shipment) landedPosition() reflog.Position {
 	return s.position
 }
 
-// downloadFrom asks for the rest, which the session's reader then puts in the spool.
-func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err error) {
+// downloadFrom asks for the rest, which the session's reader then puts in the spool. Each time that the download has left
+// this source, that has answered that the shipment is gone. Those answers may still be on their way.
+func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, timesLeft int) (err error) {
 	if parallel.IsClosed(s.spool.ended) {
 		return nil
 	}
@@ -170,6 +167,9 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}) (err 
 			var to referral
 			if to, err = referralIn(f); err == nil {
 				detour.follow(to)
+			} else if errors.Is(err, errGone) && timesLeft > 0 {
+				timesLeft--
+				err = s.ask(s.life, source)
 			}
 		case <-rerouted:
 			err = errRerouted

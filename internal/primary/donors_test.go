@@ -1,0 +1,47 @@
+package primary
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
+)
+
+// The narrow link would need over a minute for the commits, while the voter's other link is idle.
+func TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow(t *testing.T) {
+	t.Parallel()
+	big := chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 4096}
+	for _, way := range []string{"shipment", "pull"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3, nil)
+			leader, others := r.roles()
+			straggler := others[0]
+			narrow, err := faultnet.Listen(leader.voter.Address)
+			require.NoError(t, err)
+			defer narrow.Close()
+			narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
+			r.configure = func(opts *Options) {
+				for i, voter := range opts.Peers {
+					if voter == leader.voter {
+						opts.Peers[i].Address = narrow.Addr()
+					}
+				}
+			}
+			straggler.stop()
+			if way == "shipment" {
+				straggler.start()
+				r.awaitReady(straggler)
+			}
+			first, second := leader.create("first", big), leader.create("second", big)
+			if way == "pull" {
+				straggler.start()
+			}
+			r.await("the commits", func() bool { return straggler.store.Head().Position == leader.store.Head().Position })
+			r.agree(first, second)
+		})
+	}
+}
