@@ -163,3 +163,4 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-voters](leads-voters.md): leads about voters and promotion
 - [leads-from-the-last-checks](leads-from-the-last-checks.md): leads from the last checks
 - [leads-statements](leads-statements.md): leads about SQL statements
+- [what-safety-and-strain-cost](what-safety-and-strain-cost.md): reads, writes and lag before and after fencing, turns and couriers

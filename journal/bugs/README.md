@@ -17,6 +17,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A former primary that comes back with its disk gets its vote before it has the new data](readded-voter-votes-before-copy.md) |
 | 1 | fixed | [`voter remove` can leave a confirmed commit on one voter of three](removed-voters-take-only-copies.md) |
 | 1 | fixed | [A replica collects the last whole commit of a branch that is renamed while an import is on its way](replica-collects-renamed-branch.md) |
+| 1 | fixed | [`seed` cannot save a node whose directory was deleted under load](rescue-seed-panics.md) |
 | 1 | fixed | [`verify --config` on a crashed voter deletes the chunks of a confirmed commit](verify-collects-confirmed-commit.md) |
 | 2 | fixed | [One unreadable sector in the index stops an only primary, though parity covers it](bad-sector-in-index.md) |
 | 2 | fixed | [One damaged chunk under the last write keeps an only primary down, and `promote` cannot help](damaged-chunk-stops-only-primary.md) |
@@ -121,6 +122,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Promoting a deposed leader can land writes whose clients got an error](promote-lands-refused-write.md) |
 | 3 | fixed | [`promote` says that a dead follower was not asked, though it was named](promote-refuses-named-dead-follower.md) |
 | 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
+| 3 | fixed | [After a follower's promotion, `wait` passes while a joined replica serves without proof](promotion-drops-unproven-joined-replica.md) |
 | 3 | fixed | [With 1,000 long names, the order of a promotion is larger than a node takes](promotion-order-too-large.md) |
 | 3 | fixed | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
 | 3 | fixed | [`seed` writes a backup into the node's own data directory through a symbolic link](seed-into-own-data-through-link.md) |
@@ -212,6 +214,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A mirror follows a restore from a copy made just after a collection](q1-restore-looks-like-collection.md) |
 | 1 | fixed | [A restore during an election brings a deleted branch back](q2-restore-during-election.md) |
 | 1 | fixed | [A source that is rebuilt with `dolt clone` makes the mirror delete every branch but main](recloned-source-deletes-all-branches.md) |
+| 1 | fixed | [A mirror forgets that it saw its source being restored](restore-in-a-running-server.md) |
 | 1 | fixed | [A mirror misses a restore when its last root had occurred before](restore-revives-branch.md) |
 | 1 | fixed | [A mirror follows a restored source that was written to and collected](restore-then-write-is-followed.md) |
 | 1 | fixed | [A mirror follows a restore that lost only a fast-forward and new branches](restore-undoes-release.md) |
@@ -263,9 +266,11 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
 | 3 | fixed | [Another host name for the same source pauses the mirror if a branch was created meanwhile](new-host-name-pauses-mirror.md) |
 | 3 | fixed | [After a change of the URL to another node of the same cluster, a mirror merges a delete and a re-creation](new-url-misses-recreation.md) |
+| 3 | fixed | [A branch that was deleted long ago pauses a mirror when it is checked out again](old-delete-pauses-mirror.md) |
 | 3 | fixed | [A mirror takes a promotion's own deletes for a restore of its source, and pauses](promotion-pauses-mirror.md) |
 | 3 | fixed | [A push fails if a collection takes the commit that it was told is here](push-loses-head-to-collection.md) |
 | 3 | fixed | [A lawful push fails with "chunk is missing" if a collection runs meanwhile](push-races-collection.md) |
+| 3 | fixed | [A push is refused for the places of a generated column](push-refused-for-generated-places.md) |
 | 3 | fixed | [A frozen leader hangs `dolt_gc()` on the source](q26-paused-leader-hangs-dolt-gc.md) |
 | 3 | fixed | [Dolt computes other values from a clone, and pushed rows skip checks](q47-dolt-computes-other-values.md) |
 | 3 | fixed | [After a restart, the mirror of another cluster's quiet database misses a delete and a re-creation](quiet-mirror-misses-recreation.md) |
@@ -488,6 +493,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [After an INSERT of rows with and without keys, the driver is told another row's key, so GORM links and overwrites the wrong rows](mixed-insert-tells-wrong-key.md) |
 | 1 | fixed | [MODIFY of any column strips the backquotes from a generated column's formula, and recomputes every row by it](modify-rewrites-generated-column.md) |
 | 1 | fixed | [A parallel dump holds part of a transaction](parallel-dump-is-torn.md) |
+| 1 | fixed | [A dump's read lock takes another session back in time](read-lock-takes-a-session-back.md) |
 | 1 | fixed | [After REPLACE, LAST_INSERT_ID() and the driver's insert id name an earlier row](replace-gives-old-insert-id.md) |
 | 1 | fixed | [An UPDATE of one table under two aliases loses one of the two changes](self-join-update-loses-write.md) |
 | 1 | fixed | [A unique prefix key counts bytes, so REPLACE and upserts destroy other rows whose names are not ASCII](unique-prefix-removes-other-rows.md) |
@@ -598,6 +604,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A prepared `CALL` refuses a placeholder for an `OUT` parameter](prepared-call-refuses-out-placeholder.md) |
 | 3 | fixed | [A procedure's variable is refused as the offset of `LAG` or `LEAD`](procedure-lag-offset-refused.md) |
 | 3 | fixed | [A procedure with `SET a = 1, b = 2` fails with an internal error](procedure-set-of-two-panics.md) |
+| 3 | fixed | [A full node does not count the logins that it refuses](refused-logins-are-not-counted.md) |
 | 3 | fixed | [The restated text of a spelling that the parser lacks is stored and shown](restated-spellings-leak.md) |
 | 3 | fixed | [A key that restricts refuses a child that a cascade would delete first](restrict-comes-before-cascade.md) |
 | 3 | fixed | [A row that refers to itself with trailing spaces is refused](row-misses-itself-by-padding.md) |
@@ -647,6 +654,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A new replica is ready, and tells a consumer of the feed that a current position "was pruned"](new-replica-says-pruned.md) |
 | 2 | fixed | [A primary that has caught up by a snapshot tells a consumer of the feed that a current position "was pruned"](refilling-voter-says-pruned.md) |
 | 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
+| 2 | fixed | [On a node with a slow clock, AS OF a time within a resync gives the state after it](resync-dated-by-a-slow-clock.md) |
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
 | 2 | fixed | [After a squash that added a column again, the next merge of that branch gives wrong rows](squashed-column-merges-against-default.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
@@ -717,6 +725,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | not repeated | [13 reads in the long storm took over 15 s](q19-slow-checks-of-releases.md) |
 | 2 | fixed | [A voter's log waits behind a pull from a paused voter](q27-pull-from-paused-origin.md) |
 | 2 | fixed | [A relay that restarts behind a link that is 6 s late never connects](q29-late-link-never-connects.md) |
+| 2 | fixed | [A voter refuses everything while a big commit crosses its narrow link to the leader](straggler-waits-on-narrow-link.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
 | 3 | fixed | [`AS OF` a recent time fails on a replica whose relay was just paused](as-of-waits-on-paused-relay.md) |
 | 3 | fixed | [When large packets are dropped at the leader, a write stalls for 12.6 s](black-hole-at-leader-stalls-writes.md) |
