@@ -10,7 +10,8 @@ import (
 
 const (
 	// courierPatience is how long a courier may bring nothing that the upstream has. It doubles with each one that is
-	// left for that, up to maxCourierDoublings times, since the cause may be a link that all of them share.
+	// left, up to maxCourierDoublings times, since the cause may be a link that all of them share. But it stays within a
+	// sixth of max_staleness, or else a few couriers that hang in turn would make all their siblings stale.
 	courierPatience     = 700 * time.Millisecond
 	maxCourierDoublings = 5
 	// A replica that cannot reach maxUnreached couriers in a row is cut off from its siblings, and takes its own copy for
@@ -38,8 +39,9 @@ type pickup struct {
 type courierRecord struct {
 	unreached int
 	alone     backoff
-	left      uint
-	leftAt    time.Duration
+	// left counts those that were left for any delay, and slow those of them that did bring something.
+	left, slow uint
+	leftAt     time.Duration
 }
 
 // Pickup says what the host should take from a courier on behalf of a link, if anything.
@@ -107,19 +109,24 @@ func (f *Follower) takeReferral(u *upstream) {
 func (f *Follower) watchCourier() {
 	u, record := f.parent.upstream, &f.couriers
 	if f.now-record.leftAt > refusalLasts {
-		record.left = 0
+		record.left, record.slow = 0, 0
 	}
 	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
 		return
 	}
 	waited := min(u.waited(f.now, f.position()), f.now-u.pickup.since)
-	stalled := min(waited, f.now-f.advancedAt) >= courierPatience<<record.left
-	if stalled || waited >= f.config.Settings.MaxStaleness/3<<record.left {
-		if u.pickup.reached {
-			record.left, record.leftAt = min(record.left+1, maxCourierDoublings), f.now
-		}
-		f.refuseCourier(u)
+	maxStaleness := f.config.Settings.MaxStaleness
+	stalled := min(waited, f.now-f.advancedAt) >= min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
+	if !stalled && waited < maxStaleness/3<<record.slow {
+		return
 	}
+	if u.pickup.reached {
+		record.left, record.leftAt = min(record.left+1, maxCourierDoublings), f.now
+		if !stalled {
+			record.slow = min(record.slow+1, maxCourierDoublings)
+		}
+	}
+	f.refuseCourier(u)
 }
 
 func (f *Follower) refuseCourier(u *upstream) {

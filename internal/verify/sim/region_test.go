@@ -286,6 +286,20 @@ func TestAFaultyCourierCostsItsSiblingsAMoment(t *testing.T) {
 	}
 }
 
+func TestOnePausedCourierAfterAnotherMakesNoSiblingStale(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.write(smallCommit, 0.2, 10*time.Second)
+		for range 6 {
+			courier := r.courier()
+			r.replicas = slices.DeleteFunc(slices.Clone(r.replicas), func(n *node) bool { return n == courier })
+			courier.pause()
+			r.write(smallCommit, 0.05, 12*time.Second) // little, since each paused one is still sent its copy
+			r.requireLagWithin(r.MaxStaleness/6 + 1500*time.Millisecond)
+		}
+	})
+}
+
 func TestReplicasThatCannotReachEachOtherTakeTheirOwnCopies(t *testing.T) {
 	inRegion(t, nil, func(r *region) {
 		for _, from := range r.replicas {
