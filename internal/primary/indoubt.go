@@ -83,9 +83,12 @@ func canGoAside(u reflog.Update) bool {
 	return !u.Target.IsZero() && !(reflog.Ref{Name: u.Name}).IsProperty() && strings.Count(u.Name, "/") >= 2
 }
 
+// onlyChecks reports whether an update leaves its ref as it expects to find it.
+func onlyChecks(u reflog.Update) bool { return u.Target == u.Expect.Target && !u.Renew }
+
 // lostIfAside describes what replayAside drops of a write.
 func lostIfAside(data []byte) (lost []string, _ error) {
-	const mostNamed = 100 // a database that is dropped may have millions of refs
+	const mostNamed = 100 // one write may delete millions of refs
 	w, err := decodeWrite(data)
 	if err != nil {
 		return nil, err
@@ -95,12 +98,15 @@ func lostIfAside(data []byte) (lost []string, _ error) {
 		err := cbor.Unmarshal(w.edit, &edit)
 		return edit.Describe(), err
 	}
+	if w.Scope == reflog.DropDatabase {
+		return []string{"the drop of the database " + w.Database}, nil
+	}
 	if w.Database == reflog.ClusterDatabase {
 		return access.Describe(w.Updates), nil
 	}
 	for _, u := range w.Updates {
 		switch ref := (reflog.Ref{Database: w.Database, Name: u.Name}); {
-		case canGoAside(u):
+		case canGoAside(u), onlyChecks(u):
 		case u.Target.IsZero():
 			lost = append(lost, "the delete of "+ref.String())
 		default:
@@ -122,7 +128,7 @@ func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, er
 		Request: p.Request, Database: p.Database, Scope: reflog.AnyDatabase, Mirror: p.Mirror, Fencing: p.Fencing,
 	}
 	for _, u := range p.Updates {
-		if !canGoAside(u) {
+		if !canGoAside(u) || onlyChecks(u) {
 			continue
 		}
 		parts := strings.SplitN(u.Name, "/", 3) // "refs", the kind, the name

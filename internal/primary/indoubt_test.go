@@ -16,7 +16,7 @@ func TestAPlanNamesEachChangeThatSettingAsideWouldDrop(t *testing.T) {
 	r := newRig(t, 3, nil)
 	leader, others := r.roles()
 	confirmed, doubtful := leader.create("refs/heads/confirmed", small), leader.create("refs/heads/doubtful", small)
-	r.agree(confirmed, doubtful)
+	r.agree(confirmed, doubtful, leader.create("refs/heads/main", small))
 	remove := func(ctx context.Context, b *branch) error {
 		_, err := leader.submit(ctx, reflog.Update{Name: b.name, Expect: b.state}, nil)
 		return err
@@ -32,11 +32,31 @@ func TestAPlanNamesEachChangeThatSettingAsideWouldDrop(t *testing.T) {
 	writers.Go(func() { _ = remove(ctx, doubtful) })
 	writers.Go(func() { _ = leader.Decide(ctx, reflog.Author{}, decision.Edit{Forget: "replica-1"}) })
 	r.await("both to be logged", func() bool { return leader.writesInDoubt() == 2 })
+	stage, err := leader.NewStage()
+	require.NoError(t, err)
+	writers.Go(func() {
+		defer stage.Close()
+		_, _ = leader.Submit(ctx, &reflog.Proposal{Database: database, Scope: reflog.DropDatabase}, stage)
+	})
+	r.await("the drop to be logged", func() bool { return leader.writesInDoubt() == 3 })
 	cancel()
 	writers.Wait()
 	for _, n := range r.nodes {
 		n.stop()
 	}
-	require.ElementsMatch(t, []string{"the delete of " + database + "/refs/heads/doubtful", "the forgetting of replica-1"},
-		leader.plan().LostIfAside)
+	require.ElementsMatch(t, []string{
+		"the delete of " + database + "/refs/heads/doubtful", "the forgetting of replica-1",
+		"the drop of the database " + database,
+	}, leader.plan().LostIfAside)
+}
+
+func TestABranchThatAWriteOnlyChecksIsNotSetAside(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, nil).nodes[0]
+	main := n.create("refs/heads/main", small)
+	aside, err := n.machine.divert(&reflog.Proposal{Database: database, Updates: []reflog.Update{
+		{Name: main.name, Expect: main.state, Target: main.state.Target}, {Name: "refs/tags/v1", Target: main.state.Target},
+	}}, 1)
+	require.NoError(t, err)
+	require.Equal(t, []reflog.Update{{Name: "refs/tags/recovered/0/v1", Target: main.state.Target}}, aside.Updates)
 }
