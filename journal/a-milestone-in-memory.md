@@ -14,7 +14,9 @@ away. So the question was how to tell a restart of processes from a restore. The
 | A file in `/run` | Only root may write there. A unit needs two more settings, and a test or `up` another place, so a node would look in different places by how it was started, and could take an old record for the latest |
 | **A file in `/dev/shm`** | Taken. Every user and every container has it. It is shared, so a file of another user, or a link, counts as no record, which only makes the voter more careful |
 
-A record is named by the path of the configuration. `up` and the tests remove theirs, and a starting primary removes those whose configuration is gone.
+A record is named by the path of the configuration. A starting primary removes those whose configuration is gone.
+`up` removes its cluster's when it begins, so that an old copy of the whole folder resumes. It first did so when it ended, and a primary that was
+then started by hand waited for its relays as after a reboot.
 
 ## The rules, and the case behind each
 

@@ -82,6 +82,24 @@ func TestUpRunsStopsAndResumes(t *testing.T) {
 	})
 }
 
+func TestAfterUpAPrimaryStartsAloneAndAnOldCopyOfTheFolderResumes(t *testing.T) {
+	t.Parallel()
+	dir, old := filepath.Join(t.TempDir(), "cluster"), filepath.Join(t.TempDir(), "old")
+	cmd, manifest := up(t, dir, "--primaries", "1", "--relays", "1", "--replicas", "0")
+	primary := &localcluster.Node{SQL: manifest.Nodes[0].SQL}
+	addPlaces(t, primary, 1, 1)
+	require.NoError(t, errors.Join(cmd.Process.Signal(os.Interrupt), cmd.Wait(), os.CopyFS(old, os.DirFS(dir))))
+
+	cmd = background(t, manifest.Nodes[0].Command...)
+	awaitPlaces(t, "1", primary)
+	addPlaces(t, primary, 2, 2)
+	require.NoError(t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()))
+
+	require.NoError(t, errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
+	_, manifest = up(t, dir)
+	awaitPlaces(t, "1", &localcluster.Node{SQL: manifest.Nodes[1].SQL})
+}
+
 func TestUpRefusesABadSettingBeforeItWritesAnything(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "cluster")

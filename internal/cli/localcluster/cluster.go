@@ -81,6 +81,9 @@ func Open(ctx context.Context, opts Options) (_ *Cluster, err error) {
 		c.Close()
 		return nil, err
 	}
+	for _, n := range c.Nodes() {
+		n.ForgetBoot() // the folder may have been put back whole, and if only a part has, its followers show that
+	}
 	return c, nil
 }
 
@@ -417,9 +420,6 @@ func (c *Cluster) Close() {
 			stopping.Go(func() { _ = n.Stop() })
 		}
 		stopping.Wait()
-	}
-	for _, n := range c.Nodes() {
-		n.ForgetBoot()
 	}
 	c.spawner.close()
 	c.ports.release()
