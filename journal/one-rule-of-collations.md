@@ -53,14 +53,15 @@ One of its 46 was a fault of ours, a view that should have recorded its collatio
   bytes. `'a' EXCEPT` some texts and a NULL can be empty. `COUNT(DISTINCT (subquery))` counts a NULL. A `DELETE` or an
   `UPDATE` that searches an `ENUM` or a `latin1` column under another collation can miss rows that its `SELECT` shows. None of this
   was copied.
-- MySQL drops a subquery without `FROM`, so `ORDER BY (SELECT an_enum)` goes by the number there, and by the name here.
+- A `UNION` of a text column and [a function's bytes](bugs/bytes-of-a-function-beat-a-column.md) is of bytes here, and a text in MySQL.
 - Two literals' collations that tie are an error in MySQL. Here the one that is not the connection's wins. Otherwise a view that
   was made by one driver would fail beside the literals of another, and so would every older view after the upgrade.
 - MySQL ranks an aggregate of literals in a derived table now with a column and now with a literal, by its plan. Here it is always
   a column's, so a few such statements are refused or sorted otherwise.
 
-On a busy machine, one run showed no cost and another up to a third more CPU for a small planned statement; the figures are too
-rough to tell. Fast lookups do not pass it: they compare a column with a literal, or with a column of the same collation.
+Times on a busy machine were too rough to show the cost: runs of one program differed by a third. In a profile of six small
+statements (four writes, two planned reads) the pass took 2.6% of the CPU. They make 2 to 6% more allocations than at db34dfc, all
+other changes included, and an `IN` of 1,000 texts whose collation is not the column's 27% more. So the pass got no shortcuts. Fast lookups do not pass it: they compare a column with a literal, or with a column of the same collation.
 
 ## Wrong guesses
 

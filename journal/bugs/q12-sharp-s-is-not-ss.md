@@ -53,6 +53,12 @@ Where there are several levels or compound letters, only the first letter narrow
 
 Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
 
-**Known issue.** Under `utf8mb4_ja_0900_as_cs` and `utf8mb4_zh_0900_as_cs`, a text with an iteration mark that follows no kana, or
+Texts of up to three characters from small Japanese and pinyin alphabets sort as in MySQL unless they have an iteration mark or a
+combining accent. A mark also differs after a kana of the other script, as in `'aあヽ'`.
+
+The rest was not refused. A comparison of stored texts has no way to fail that spares a read or a `DELETE` of their rows. And
+MySQL's `LOCATE('n', 'año')` of 2 under `utf8mb4_es_0900_ai_ci` contradicts its own `'n' <> 'ñ'`, so a refusal would hit everyday texts.
+
+**Known issue.** Under `utf8mb4_ja_0900_as_cs` and `utf8mb4_zh_0900_as_cs`, a text with a kana iteration mark (`ゝ`, `ゞ`, `ヽ`), or
 with stacked pinyin accents, may compare otherwise than in MySQL. Under the collation of a language, `LOCATE` may give another
 place than MySQL's in a letter that the language adds. Use `utf8mb4_0900_ai_ci` for such texts.

@@ -114,6 +114,28 @@ func TestNullIfOfAnEnumIsSortedByName(t *testing.T) {
 		asked("SELECT e, NULLIF(e, 'm') + 0 FROM t ORDER BY NULLIF(e, 'm')", "m,NULL; a,2; z,1"))
 }
 
+func TestASubqueryWithoutATableKeepsTheOrderOfAnEnum(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (id INT PRIMARY KEY, en ENUM('z', 'a'))", "INSERT INTO t VALUES (1, 'a'), (2, 'z')"},
+		asked("SELECT id FROM t ORDER BY (SELECT en)", "2; 1"), asked("SELECT (SELECT en FROM DUAL) e FROM t ORDER BY e", "z; a"),
+		asked("SELECT id FROM t ORDER BY (SELECT (SELECT en))", "2; 1"), asked("SELECT id FROM t ORDER BY (SELECT en WHERE id)", "1; 2"),
+		asked("SELECT id FROM t ORDER BY (SELECT en FROM t u WHERE u.id = t.id)", "1; 2"))
+}
+
+func TestAFunctionsBytesAreReadAsTheTextBesideThem(t *testing.T) {
+	compattest.Run(t, mixedTexts,
+		asked("SELECT id FROM t WHERE ci = UNHEX('52C38944')", "1"), asked("SELECT id FROM t WHERE l1 = UNHEX('52C944')", "1"),
+		asked("SELECT id FROM t WHERE ci IN (FROM_BASE64('UkVE'), 'x') AND ci LIKE CONCAT(CHAR(114), '%')", "1"),
+		asked("SELECT id FROM t WHERE ci IN (SELECT UNHEX(HEX(gen)) FROM t)", "1"),
+		asked("SELECT id FROM t WHERE CONCAT(ci, CHAR(32), ci) = 'RED RED'", "1"),
+		asked("SELECT COLLATION(CONCAT_WS(CHAR(9), bn, bn)), COLLATION(CONCAT('a', CHAR(9))) FROM t", "utf8mb4_0900_bin,binary"),
+		asked("SELECT ci = BINARY 'RED', 'red' = UNHEX('524544'), bn = UNHEX('524544') FROM t", "0,0,0"),
+		asked("SELECT IF(id, ci, CHAR(65)) = 'red', COALESCE(NULL, CHAR(65), ci) = 'a', IFNULL(ci, x'41') = 'red', "+
+			"CASE WHEN id THEN en ELSE CHAR(65) END = 'red', IF(id, ci, BINARY 'a') = 'red' FROM t", "1,1,1,1,0"),
+		asked("SELECT CONCAT(ci, UNHEX('FF')) FROM t", "error 3854"),
+		asked("SELECT HEX(CONCAT(BINARY ci, UNHEX('FF'))) FROM t", "526564FF"),
+		afterWrite("DELETE FROM t WHERE gen = UNHEX('726564')", "SELECT id FROM t", ""))
+}
+
 func TestFindInSetHeedsTrailingSpaces(t *testing.T) {
 	compattest.Run(t, mixedTexts, asked("SELECT FIND_IN_SET('red ', CONCAT(gen, ',a')), FIND_IN_SET(gen, 'red ,red') FROM t", "0,2"))
 }
@@ -189,6 +211,9 @@ func TestADefinitionThatAQueryWouldComputeOtherwiseIsRefused(t *testing.T) {
 		refused("ALTER TABLE t ADD same INT AS (ci = CAST(gen AS CHAR))", "say which with COLLATE"),
 		refused("ALTER TABLE t ADD same INT AS (FIELD('RED', ci))", "say which with COLLATE"),
 		refused("ALTER TABLE t ADD same INT AS (CASE ci WHEN 'RED' THEN 1 WHEN bn THEN 2 END)", "say which with COLLATE"),
+		refused("ALTER TABLE t ADD CHECK (CONCAT(ci, CHAR(32)) = 'RED ')", "make a text of them"),
+		afterWrite("ALTER TABLE t ADD same INT AS (ci = CONVERT(UNHEX('524544') USING utf8mb4) COLLATE utf8mb4_0900_ai_ci "+
+			"AND bn <> CHAR(10) AND CONCAT(ci, CHAR(10)) IS NOT NULL)", "SELECT same FROM t", "1"),
 		asked("ALTER TABLE t ADD CHECK (ci = gen)", "error 1267"),
 		afterWrite("ALTER TABLE t ADD same INT AS (IFNULL(ci, '') IN ('RED', 'x') AND en = 'red' AND j->>'$.k' <> 'x' AND ci <> bn)",
 			"SELECT same FROM t", "1"),

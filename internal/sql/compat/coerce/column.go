@@ -79,9 +79,8 @@ func prepare(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 		return nil, err
 	}
 	if collated, ok := to.(sql.TypeWithCollation); ok && IsBinary(from) {
-		decoded, valid := collated.Collation().CharacterSet().Encoder().Decode([]byte(text))
-		text = string(decoded)
-		if !valid {
+		var valid bool
+		if text, valid = Decoded(text, collated.Collation().CharacterSet()); !valid {
 			return nil, errUnfit(ctx, value, from, to)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -85,6 +86,15 @@ func Bytes(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 		return text, nil
 	}
 	return string(charset.Encoder().EncodeReplaceUnknown([]byte(text))), nil
+}
+
+// Decoded reads bytes as a text of a character set, and gives that in UTF-8.
+func Decoded(data string, charset sql.CharacterSetID) (text string, valid bool) {
+	if charset == sql.CharacterSet_utf8mb4 || charset.Encoder() == nil {
+		return data, utf8.ValidString(data)
+	}
+	decoded, valid := charset.Encoder().Decode([]byte(data))
+	return string(decoded), valid && utf8.Valid(decoded)
 }
 
 // floatDigits is how many digits MySQL shows of a FLOAT.

@@ -87,8 +87,11 @@ func (p *pass) operation(e sql.Expression, operands []operand) (result operand, 
 		return result, nil
 	}
 	result.facts = p.ofResult(result.Expression, operands, made)
+	if plantree.IsOfType[*scalar.Cast](e) && scalar.IsBytes(result.typ) {
+		result.beforeCast = &operands[0]
+	}
 	if p.inView && functions.IsCast(e) {
-		result.show() // since a later run sees the view's query alone
+		result.show(p.ctx) // since a later run sees the view's query alone
 	}
 	return result, nil
 }
@@ -166,6 +169,7 @@ func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
 	if len(op.sources) == 0 || !types.IsText(e.Type(p.ctx)) && (op.name != "nullif" || !coerce.IsMember(e.Type(p.ctx))) {
 		return nil, nil
 	}
+	p.undoCastsToBytes(op)
 	common, err := p.settle(op.name, false, op.sources)
 	if err != nil {
 		return nil, err
@@ -177,16 +181,16 @@ func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
 	return &common, nil
 }
 
-// pinAll leaves bytes, and what stands beside them, to the corrections that know them. A literal is the exception.
+// pinAll leaves bytes that stay so, and what stands beside them, to the corrections that know them.
 func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
 	for _, o := range texts {
 		if common.collation == sql.Collation_binary && compared && o.coercibility == implicit &&
 			!plantree.IsOfType[*expression.GetField](o.Expression) {
-			o.show() // by which those corrections know that bytes win
+			o.show(p.ctx) // by which those corrections know that bytes win
 		}
 	}
 	if common.collation == sql.Collation_binary || slices.ContainsFunc(texts, func(o *operand) bool {
-		return scalar.IsBytes(o.typ) && !o.spellsText(common.collation)
+		return o.staysBytes(p.ctx, common.collation)
 	}) {
 		return
 	}

@@ -2,12 +2,12 @@ package derive
 
 import (
 	"slices"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -42,6 +42,8 @@ type operand struct {
 	facts
 	// written is the expression as it was before the pass.
 	written sql.Expression
+	// beforeCast is what a choice has cast to bytes, since another of its results is bytes.
+	beforeCast *operand
 	// row has the values of a row, or the results of a subquery.
 	row []operand
 	// changed is set once the expression is another than the plan has.
@@ -97,9 +99,9 @@ func (o *operand) pin(ctx *sql.Context, to claim, compared bool) {
 }
 
 // show makes a text report its coercibility too.
-func (o *operand) show() {
+func (o *operand) show(ctx *sql.Context) {
 	if o.isText() && !plantree.IsOfType[*pinned](o.Expression) {
-		o.replace(&pinned{expression.UnaryExpressionStub{Child: o.Expression}, o.typ, o.coercibility, false})
+		o.replace(&pinned{expression.UnaryExpressionStub{Child: o.Expression}, o.Type(ctx), o.typ, o.coercibility, false})
 	}
 }
 
@@ -118,28 +120,42 @@ func pinnedTo(ctx *sql.Context, e sql.Expression, to claim, hides bool) sql.Expr
 	switch e := e.(type) {
 	case *expression.Literal:
 		switch value := e.Value().(type) {
-		case string:
-			return expression.NewLiteral(value, typ)
-		case []byte:
-			return expression.NewLiteral(string(value), typ)
+		case string, []byte:
+			if text, err := textOf(ctx, value, e.Type(ctx), to.collation); err == nil {
+				return expression.NewLiteral(text, typ)
+			}
 		}
 	case plantree.Tagged:
 		return plantree.Tagged{Expression: pinnedTo(ctx, e.Expression, to, hides), Tag: e.Tag}
 	}
-	return &pinned{expression.UnaryExpressionStub{Child: e}, typ, to.coercibility, hides}
+	return &pinned{expression.UnaryExpressionStub{Child: e}, e.Type(ctx), typ, to.coercibility, hides}
 }
 
-// spellsText reports whether an operand of bytes is a literal that means the same text in the collation's character set.
-func (o *operand) spellsText(collation sql.CollationID) bool {
-	literal, ok := o.Expression.(*expression.Literal)
-	if !ok {
+// staysBytes is for an operand beside a text of a stronger claim. The bytes of a function, such as CHAR(10) or UNHEX(...),
+// are read in that text's character set. So are those of a literal, if they can be.
+func (o *operand) staysBytes(ctx *sql.Context, beside sql.CollationID) bool {
+	if !scalar.IsBytes(o.typ) {
 		return false
+	} else if literal, ok := o.Expression.(*expression.Literal); ok {
+		_, err := textOf(ctx, literal.Value(), o.typ, beside)
+		return err != nil
 	}
-	data, _ := literal.Value().([]byte)
-	if text, ok := literal.Value().(string); ok {
-		data = []byte(text)
+	return o.coercibility != coercible
+}
+
+// textOf reads a value that is not NULL as a text of a collation.
+func textOf(ctx *sql.Context, value any, typ sql.Type, collation sql.CollationID) (string, error) {
+	const erCannotConvertString = 3854
+	data, err := coerce.Text(ctx, value, typ)
+	if err != nil || !scalar.IsBytes(typ) {
+		return data, err
 	}
-	return utf8.Valid(data) && (collation.CharacterSet() == sql.CharacterSet_utf8mb4 || utf8.RuneCount(data) == len(data))
+	text, valid := coerce.Decoded(data, collation.CharacterSet())
+	if !valid {
+		return "", mysql.NewSQLError(erCannotConvertString, mysql.SSUnknownSQLState,
+			"Cannot convert string %+.16q from binary to %s", data, collation.CharacterSet().Name())
+	}
+	return text, nil
 }
 
 // reassemble puts the values of a row, which may have been pinned, back in their place.
@@ -165,7 +181,8 @@ func (o *operand) reassemble(ctx *sql.Context) {
 // pinned is a value as a text of a settled collation. A later run of the pass takes it as it is.
 type pinned struct {
 	expression.UnaryExpressionStub
-	typ          sql.Type
+	// from is the type of the child.
+	from, typ    sql.Type
 	coercibility coercibility
 	// hides marks one that is compared in another order than an index on it has. The planner finds an index by how an
 	// operand prints. Any other prints as its value does, since the engine also finds results by that.
@@ -185,16 +202,16 @@ func (p *pinned) CollationCoercibility(*sql.Context) (sql.CollationID, byte) {
 	return scalar.TextCollation(p.typ), byte(p.coercibility)
 }
 
-func (p *pinned) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+func (p *pinned) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := *p
-	changed.Child = children[0]
+	changed.Child, changed.from = children[0], children[0].Type(ctx)
 	return &changed, nil
 }
 
 func (p *pinned) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	value, err := p.Child.Eval(ctx, row)
-	if _, isText := value.(string); isText || value == nil || err != nil || scalar.IsText(ctx, p.Child) {
+	if _, isText := value.(string); isText && !scalar.IsBytes(p.from) || value == nil || err != nil || types.IsTextOnly(p.from) {
 		return value, err
 	}
-	return coerce.Text(ctx, value, p.Child.Type(ctx))
+	return textOf(ctx, value, p.from, scalar.TextCollation(p.typ))
 }

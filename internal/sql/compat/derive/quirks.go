@@ -1,6 +1,9 @@
 package derive
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
@@ -20,7 +23,7 @@ func (p *pass) prepare(e sql.Expression, operands []operand) {
 		p.undoAdoption(e.Children(), operands)
 		p.timeAsText(e, operands)
 	case *function.Collation, *function.Coercibility, *function.Charset:
-		operands[0].show()
+		operands[0].show(p.ctx)
 	case *expression.SetField:
 		if value := &operands[1]; plantree.IsOfType[*expression.UserVar](e.LeftChild) && value.isText() {
 			value.pin(p.ctx, value.claim, false)
@@ -48,6 +51,27 @@ func (p *pass) undoAdoption(written []sql.Expression, operands []operand) {
 			operands[other].changed && scalar.IsText(p.ctx, e) && e.Type(p.ctx).Equals(written[other].Type(p.ctx)) {
 			operands[i].facts = operands[i].under(claim{p.literals, coercible})
 		}
+	}
+}
+
+// undoCastsToBytes is for a choice among texts and bytes. It was made one of bytes before it was known that a text wins.
+func (p *pass) undoCastsToBytes(op operation) {
+	if !slices.ContainsFunc(op.sources, func(o *operand) bool { return o.beforeCast != nil }) {
+		return
+	}
+	written := make([]*operand, len(op.sources))
+	for i, o := range op.sources {
+		written[i] = cmp.Or(o.beforeCast, o)
+	}
+	common, err := p.settle(op.name, false, written)
+	if err != nil || common.collation == sql.Collation_binary || slices.ContainsFunc(written, func(o *operand) bool {
+		return o.coercibility != ignorable && (!types.IsText(o.typ) && !coerce.IsMember(o.typ) || o.staysBytes(p.ctx, common.collation))
+	}) {
+		return
+	}
+	for i, o := range op.sources {
+		*o = *written[i]
+		o.changed = true
 	}
 }
 

@@ -41,6 +41,10 @@ func CheckCollations(ctx *sql.Context, columns sql.Schema, text string) (refusal
 		return err
 	}
 	asInQuery, err := derive.Expression(ctx, written, func(compared []sql.Expression, collation sql.CollationID) {
+		if refusal == nil && readsBytesLeniently(ctx, compared, collation) {
+			refusal = hook.Unsupported("a table's definition would compare a function's bytes as they are, and a query under %s; "+
+				"make a text of them, as in CONVERT(CHAR(10) USING %s) COLLATE %[1]s", collation.Name(), collation.CharacterSet().Name())
+		}
 		for i := 1; i < len(compared) && refusal == nil; i++ {
 			if own := storedCollation(ctx, compared[0], compared[i]); own != collation &&
 				own != sql.Collation_binary && !areOfDocument(ctx, compared, own, collation) {
@@ -53,6 +57,14 @@ func CheckCollations(ctx *sql.Context, columns sql.Schema, text string) (refusal
 		return ErrTurkishCases
 	}
 	return cmp.Or(err, refusal)
+}
+
+// readsBytesLeniently reports whether a query takes computed bytes for a text that equals other texts too.
+func readsBytesLeniently(ctx *sql.Context, compared []sql.Expression, collation sql.CollationID) bool {
+	return collation != sql.Collation_binary && !strings.HasSuffix(collation.Name(), "_bin") &&
+		slices.ContainsFunc(compared, func(e sql.Expression) bool {
+			return plantree.IsOfType[sql.FunctionExpression](e) && scalar.IsBytes(e.Type(ctx))
+		})
 }
 
 // storedCollation is the one under which a definition compares two texts.

@@ -2,6 +2,7 @@ package typing
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -27,7 +28,7 @@ const memberNameFunction = "relaychain_member_name"
 func nameMembers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	named := func(e sqlparser.Expr) sqlparser.Expr { return syntax.Apply(memberNameFunction, e) }
 	ofSubquery := func(e sqlparser.Expr) sqlparser.Expr {
-		if syntax.SubqueryIn(e) == nil {
+		if subquery := syntax.SubqueryIn(e); subquery == nil || isOnlyItsResult(subquery) {
 			return e
 		}
 		return named(e)
@@ -45,6 +46,13 @@ func nameMembers(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		}
 	}
 	return node, nil
+}
+
+// isOnlyItsResult picks a subquery without a table or a condition, which MySQL replaces by its result.
+func isOnlyItsResult(subquery *sqlparser.Subquery) bool {
+	query, ok := syntax.WithoutSelectParentheses(subquery.Select).(*sqlparser.Select)
+	return ok && query.Where == nil && query.Having == nil &&
+		(len(query.From) == 0 || strings.EqualFold(sqlparser.String(query.From), "dual"))
 }
 
 func asMemberName(ctx *sql.Context, e sql.Expression) sql.Expression {
