@@ -1,11 +1,13 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -124,6 +126,7 @@ func lostIfAside(data []byte) (lost []string, _ error) {
 func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, error) {
 	view := m.store.View()
 	defer view.Release()
+	epoch := view.Head().Epoch.Number
 	aside := &reflog.Proposal{
 		Request: p.Request, Database: p.Database, Scope: reflog.AnyDatabase, Mirror: p.Mirror, Fencing: p.Fencing,
 	}
@@ -131,10 +134,7 @@ func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, er
 		if !canGoAside(u) || onlyChecks(u) {
 			continue
 		}
-		parts := strings.SplitN(u.Name, "/", 3) // "refs", the kind, the name
-		ref := reflog.Ref{
-			Database: p.Database, Name: fmt.Sprintf("%s/%s/recovered/%d/%s", parts[0], parts[1], view.Head().Epoch.Number, parts[2]),
-		}
+		ref := reflog.Ref{Database: p.Database, Name: recovered(u.Name, epoch, "")}
 		state, err := view.Ref(ref)
 		if err != nil {
 			return nil, err
@@ -144,5 +144,17 @@ func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, er
 		}
 		aside.Updates = append(aside.Updates, reflog.Update{Name: ref.Name, Expect: state, Target: u.Target})
 	}
+	// A name that has become too long, or the twin of another, must not cost the commit.
+	if _, err := reflog.Next(view.Head(), view, aside, time.Time{}); isRefusal(err) {
+		for i, u := range aside.Updates {
+			aside.Updates[i] = reflog.Update{Name: recovered(u.Name, epoch, fmt.Sprint(index, "-", i)), Target: u.Target}
+		}
+	}
 	return aside, nil
+}
+
+// recovered names a ref of the same kind under recovered/EPOCH. It keeps its own name unless another is given.
+func recovered(ref string, epoch uint64, other string) string {
+	parts := strings.SplitN(ref, "/", 3) // "refs", the kind, the name
+	return fmt.Sprintf("%s/%s/recovered/%d/%s", parts[0], parts[1], epoch, cmp.Or(other, parts[2]))
 }

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -59,4 +60,18 @@ func TestABranchThatAWriteOnlyChecksIsNotSetAside(t *testing.T) {
 	}}, 1)
 	require.NoError(t, err)
 	require.Equal(t, []reflog.Update{{Name: "refs/tags/recovered/0/v1", Target: main.state.Target}}, aside.Updates)
+}
+
+func TestACommitIsSetAsideUnderANumberIfItsNameWillNotDo(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, nil).nodes[0]
+	target := n.create("refs/heads/main", small).state.Target
+	n.create("refs/heads/recovered/0/EDIT", small)
+	for _, name := range []string{"edit", strings.Repeat("x", reflog.MaxRefName-len("refs/heads/"))} {
+		aside, err := n.machine.divert(&reflog.Proposal{
+			Database: database, Updates: []reflog.Update{{Name: "refs/heads/" + name, Target: target}},
+		}, 7)
+		require.NoError(t, err)
+		require.Equal(t, []reflog.Update{{Name: "refs/heads/recovered/0/7-0", Target: target}}, aside.Updates)
+	}
 }
