@@ -30,6 +30,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-copy-is-a-replay](a-copy-is-a-replay.md): copies as streams of deltas, closing a gap under writes, and writing a commit once
 - [catching-up](catching-up.md): entry by entry, or by snapshot, after days away
 - [judging-a-source-by-its-data](judging-a-source-by-its-data.md): judging a source by its data
+- [a-region-under-strain](a-region-under-strain.md): why a lagging relay brought its region down, couriers, and seven more loops
+- [entries-go-first](entries-go-first.md): detaching bundles from a full link, and the brake on writers
 - [one-protocol-version](one-protocol-version.md): why nodes of two versions refuse each other, and what that saved
 
 ## The primary group

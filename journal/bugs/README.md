@@ -373,10 +373,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`SELECT AVG(q) INTO @w` keeps four places](average-into-variable-rounded.md) |
 | 2 | fixed | [AVG is rounded to four places before the rest of its expression, so a scaled average has wrong digits](average-rounded-too-early.md) |
 | 2 | fixed | [A view that a dropped column has broken vanishes from `information_schema.views`](broken-view-is-unlisted.md) |
+| 2 | fixed | [The bytes of a function beat a column's collation](bytes-of-a-function-beat-a-column.md) |
 | 2 | fixed | [A merge loses the values that one side filled into a column which both dropped and added again](column-readded-on-both-loses-fill.md) |
 | 2 | fixed | [`DATE_FORMAT`, `MONTHNAME` and `DAYNAME` ignore the connection's collation](date-text-ignores-connection-collation.md) |
 | 2 | fixed | [SELECT DISTINCT ... ORDER BY the position of an expression fails, or sorts by another column](distinct-order-by-position.md) |
 | 2 | fixed | [SELECT DISTINCT with ORDER BY a position sorts by another column, or fails](distinct-sorts-by-wrong-column.md) |
+| 2 | fixed | [`ORDER BY (SELECT an_enum)` went by the name](enum-of-a-bare-subquery-sorts-by-name.md) |
 | 2 | fixed | [After a column gets another type or collation, an index on an expression of it hides rows](expression-index-keeps-old-type.md) |
 | 2 | fixed | [`MATCH` fails for a word that a table has in two spellings](fulltext-fails-on-two-spellings.md) |
 | 2 | fixed | [GROUP BY a bare name groups by the first joined table that has such a column, and not by the selected one](group-by-name-takes-other-table.md) |
@@ -735,6 +737,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
 | 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
+| 3 | fixed | [Couriers that hang in turn make their siblings stale](paused-couriers-make-siblings-stale.md) |
 | 3 | no fault | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |

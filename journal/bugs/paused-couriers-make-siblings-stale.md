@@ -1,5 +1,6 @@
 # Couriers that hang in turn make their siblings stale
 
+- **Root:** 10
 - **Grade:** 3
 - **State:** fixed
 
