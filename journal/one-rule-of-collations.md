@@ -70,7 +70,8 @@ other changes included, and an `IN` of 1,000 texts whose collation is not the co
   the old and the new program, showed. Labels now go only where a parent cares.
 - **That a document's text could simply have `utf8mb4_bin`.** That collation ignores trailing spaces, and an index on the member does
   not. Giving it the default collation would have kept the index and a wrong answer. Instead an equality is joined by the range of
-  keys that holds its matches (`typing/expressionindexes.go`). The same serves an index on `MD5`.
+  keys that holds its matches (`typing/expressionindexes.go`). The same serves an index on `MD5`. At first only equalities got a range, so
+  `<`, `BETWEEN` and `LIKE 'a%'` read the whole table for any client whose collation was not the default. They have one too now.
 - **That the pass runs once.** The engine runs it again on each derived table, when subqueries have become calls that no longer tell
   their coercibility. Pinned operands survive that, but a union chose anew, and differently. One that has been cast now keeps its
   collations. An operand is also pinned where the engine's guess happens to be the winner, since the second run took it for a loser.

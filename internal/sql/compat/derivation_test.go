@@ -194,6 +194,30 @@ func TestAnIndexServesTheCollationThatWins(t *testing.T) {
 	}
 }
 
+func TestAnIndexOnADocumentsTextServesRangesAndPrefixes(t *testing.T) {
+	texts := []string{"", " ", "a", "a ", "a\t", "a \t", "a b", "a!", "ab", "A", "b", "é", "\uff5e", "😀", "a%"}
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, lenientConnection, "CREATE TABLE plain (id INT PRIMARY KEY, j JSON)", "CREATE TABLE t LIKE plain",
+		"CREATE INDEX member ON t ((j->>'$.k'))")
+	for id, text := range texts {
+		conn.Must(t, fmt.Sprintf("INSERT INTO plain VALUES (%d, JSON_OBJECT('k', '%s'))", id, text))
+	}
+	conn.Must(t, "INSERT INTO t SELECT * FROM plain")
+	for _, form := range []string{
+		"k > ?", "k >= ?", "k < ?", "k <= ?", "? < k", "k BETWEEN ? AND 'b'", "k BETWEEN 'a' AND ?", "k LIKE CONCAT(?, '%')",
+		"k LIKE ?", "k < ? OR k LIKE 'b%'",
+	} {
+		where := func(text string) string {
+			return " WHERE " + strings.NewReplacer("k", "j->>'$.k'", "?", "'"+text+"'").Replace(form)
+		}
+		assert.Contains(t, conn.Ask("EXPLAIN PLAN SELECT id FROM t"+where("a")), "IndexedTableAccess", form)
+		for _, text := range texts {
+			rest := where(text) + " ORDER BY id + 0"
+			assert.Equal(t, conn.Ask("SELECT id FROM plain"+rest), conn.Ask("SELECT id FROM t"+rest), rest)
+		}
+	}
+}
+
 func TestADefinitionThatAQueryWouldComputeOtherwiseIsRefused(t *testing.T) {
 	refused := func(statement, words string) compattest.Case {
 		return compattest.Case{Query: statement, Want: "error: " + words, Refused: true}

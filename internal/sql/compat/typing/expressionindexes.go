@@ -3,6 +3,7 @@ package typing
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -17,7 +18,7 @@ import (
 )
 
 // ExpressionIndexes keeps an index on a document's text, or on a digest, in use. Its keys have the default collation,
-// while a query may compare that text under another. So an equality is joined by the range of keys that holds its matches.
+// while a query may compare that text under another. So a comparison is joined by the range of keys that holds its matches.
 func ExpressionIndexes() hook.Correction {
 	return hook.Correction{Name: "expressionindexes", Plan: hook.OverPlan(addKeyRanges), PlansSimpleWrites: true}
 }
@@ -58,6 +59,16 @@ func keysMatching(ctx *sql.Context, condition sql.Expression) sql.Expression {
 			return keysEqualTo(ctx, e.Right(), e.Left())
 		}
 		return keysEqualTo(ctx, e.Left(), e.Right())
+	case *expression.GreaterThan, *expression.GreaterThanOrEqual:
+		return keysInOrder(ctx, e.Children()[1], e.Children()[0])
+	case *expression.LessThan, *expression.LessThanOrEqual:
+		return keysInOrder(ctx, e.Children()[0], e.Children()[1])
+	case *expression.Between:
+		if from, to := keysInOrder(ctx, e.Lower, e.Val), keysInOrder(ctx, e.Val, e.Upper); from != nil && to != nil {
+			return expression.NewAnd(from, to)
+		}
+	case *expression.Like:
+		return keysLike(ctx, e)
 	case *expression.InTuple:
 		if list := ColumnsOfRow(e.Right()); len(list) <= maxJoinedRanges && derive.AsIndexed(ctx, e.Left()) != nil {
 			for _, item := range list {
@@ -72,21 +83,68 @@ func keysMatching(ctx *sql.Context, condition sql.Expression) sql.Expression {
 }
 
 func keysEqualTo(ctx *sql.Context, e, constant sql.Expression) sql.Expression {
-	key := derive.AsIndexed(ctx, e)
-	if key == nil || !scalar.IsText(ctx, constant) || !scalar.IsConstant(ctx, constant) || plantree.Draws(constant) {
-		return nil
-	}
-	value, _ := constant.Eval(ctx, nil) // an error is left to the condition itself
-	text, known := value.(string)
-	text = strings.TrimRight(text, " ")
-	switch {
-	case !known:
+	key, text := keyAndText(ctx, e, constant)
+	switch text = strings.TrimRight(text, " "); {
+	case key == nil:
 		return nil
 	case derive.IsDigest(key) && strings.Trim(text, "0123456789abcdefABCDEF") == "":
 		return expression.NewEquals(key, expression.NewLiteral(strings.ToLower(text), types.LongText))
-	case scalar.TextCollation(e.Type(ctx)) == sql.Collation_utf8mb4_bin: // which ignores trailing spaces
-		return expression.NewAnd(expression.NewGreaterThanOrEqual(key, expression.NewLiteral(text, types.LongText)),
-			expression.NewLessThan(key, expression.NewLiteral(text+"!", types.LongText)))
+	case isPaddedBinary(ctx, e):
+		return keysBetween(key, text, text+afterSpace)
 	}
 	return nil
+}
+
+// keysInOrder is for lower <= higher, of which one may be a constant.
+func keysInOrder(ctx *sql.Context, lower, higher sql.Expression) sql.Expression {
+	if key, text := keyAndText(ctx, lower, higher); key != nil && isPaddedBinary(ctx, lower) {
+		return expression.NewLessThan(key, expression.NewLiteral(strings.TrimRight(text, " ")+afterSpace, types.LongText))
+	}
+	key, text := keyAndText(ctx, higher, lower)
+	if key == nil || !isPaddedBinary(ctx, higher) {
+		return nil
+	}
+	if end := strings.IndexFunc(text, func(r rune) bool { return r <= ' ' }); end >= 0 {
+		text = text[:end] // since 'a' comes after 'a\t' when it is padded
+	}
+	return expression.NewGreaterThanOrEqual(key, expression.NewLiteral(text, types.LongText))
+}
+
+func keysLike(ctx *sql.Context, like *expression.Like) sql.Expression {
+	key, pattern := keyAndText(ctx, like.LeftChild, like.RightChild)
+	if key == nil || like.Escape != nil || !isPaddedBinary(ctx, like.LeftChild) {
+		return nil
+	}
+	prefix := likePrefix(pattern, rune(likeEscape[0]))
+	if end, found := textBeside(prefix, sql.Collation_Default, 1); found {
+		return keysBetween(key, string(prefix), end)
+	}
+	return nil
+}
+
+// afterSpace follows the space among the characters.
+const afterSpace = "!"
+
+// isPaddedBinary picks a text that is compared in the order of the keys, but for its trailing spaces.
+func isPaddedBinary(ctx *sql.Context, e sql.Expression) bool {
+	return scalar.TextCollation(e.Type(ctx)) == sql.Collation_utf8mb4_bin
+}
+
+func keysBetween(key sql.Expression, first, end string) sql.Expression {
+	return expression.NewAnd(expression.NewGreaterThanOrEqual(key, expression.NewLiteral(first, types.LongText)),
+		expression.NewLessThan(key, expression.NewLiteral(end, types.LongText)))
+}
+
+// keyAndText gives an expression as an index has it, and the constant text that it is compared with. Otherwise key is nil.
+func keyAndText(ctx *sql.Context, e, constant sql.Expression) (key sql.Expression, text string) {
+	if key = derive.AsIndexed(ctx, e); key == nil || !scalar.IsText(ctx, constant) || !scalar.IsConstant(ctx, constant) ||
+		plantree.Draws(constant) {
+		return nil, ""
+	}
+	value, _ := constant.Eval(ctx, nil) // an error is left to the condition itself
+	text, known := value.(string)
+	if !known || !utf8.ValidString(text) {
+		return nil, ""
+	}
+	return key, text
 }
