@@ -188,3 +188,19 @@ That script upgraded loaded clusters of `1252a5d` and `5677a85` to `ea60604`, by
 
 Refused writes are recorded but not judged. In a search of six records, those that had no excuse were clashes, missing branches, and the stall above.
 CI's commits stop at 5 MiB, below the size at which a writer waits for the followers. Undo, changes of voters and replicas that join are not in the workload.
+
+## The checks of db34dfc
+
+Each was run once, at `3db4254`, on one machine with 32 cores.
+
+| Run | Faults | Confirmed writes | Answered reads | Violations |
+|---|---|--:|--:|--:|
+| `TestStorm`, for 5 minutes | 1,473, of 25 kinds | 40,281 | 351,976 | 0, also in 262,709 reads and 43,751 writes that were due an answer |
+| `TestALaggingRelayAnAbsenceAndACycleTogether` | a relay 90 s behind, 40 replicas away for 24,000 changes, 120 in diamonds, and a ring of three relays | 64,281 | 772,397 | 0; it does not judge "Available" |
+
+The storm had a change a second and 900 reads a second, which is less than in the long runs.
+
+Seven smaller storms of the same program, with a checker that shares no code with this one, had 106,670 requests and 444
+faults. They lost no confirmed write and revived no branch. Three answers `AS OF` a time showed a
+[known issue](bugs/as-of-time-changes-later.md), and two of the storms had refusals, which
+[the journal](leads-from-the-last-checks.md) explains.

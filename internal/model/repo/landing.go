@@ -57,7 +57,7 @@ func (l *Landings) Await(ctx context.Context, need Need, ask AskLanding) (Need, 
 	}
 	need.Latest = true
 	for range 2 {
-		if err := l.Ask(ctx, ask); err != nil {
+		if err := l.askFor(ctx, retryFor, ask); err != nil {
 			return need, err
 		}
 		early := need.TakenBy.Sub(l.last.Load().until)
@@ -70,13 +70,18 @@ func (l *Landings) Await(ctx context.Context, need Need, ask AskLanding) (Need, 
 	return need, fmt.Errorf("%w: that time has not passed on the primaries' clocks", ErrStale)
 }
 
-// Ask returns once the writes that the leader had taken before the call have landed on a primary, or never will.
+// Ask returns once the writes that the leader had taken before the call have landed on a primary, or never will. It
+// tries for as long as a read of the latest position would wait for a proof.
 func (l *Landings) Ask(ctx context.Context, ask AskLanding) error {
+	return l.askFor(ctx, landingWait, ask)
+}
+
+func (l *Landings) askFor(ctx context.Context, patience time.Duration, ask AskLanding) error {
 	asking, stop := context.WithTimeout(context.WithoutCancel(ctx), questionLife)
 	answer := make(chan error, 1)
 	go func() {
 		defer stop()
-		answer <- l.keepAsking(asking, ask)
+		answer <- l.keepAsking(asking, patience, ask)
 	}()
 	select {
 	case err := <-answer:
@@ -90,7 +95,7 @@ func (l *Landings) Ask(ctx context.Context, ask AskLanding) error {
 }
 
 // keepAsking notes an answer that all has landed, whether or not a read still waits for it.
-func (l *Landings) keepAsking(ctx context.Context, ask AskLanding) error {
+func (l *Landings) keepAsking(ctx context.Context, patience time.Duration, ask AskLanding) error {
 	for began := time.Now(); ; {
 		switch landing, err := ask(ctx); {
 		case landing.Pending:
@@ -98,7 +103,7 @@ func (l *Landings) keepAsking(ctx context.Context, ask AskLanding) error {
 		case err == nil:
 			l.last.Store(&landed{time.UnixMicro(landing.UnixMicro), time.Now()})
 			return nil
-		case time.Since(began) >= retryFor || !parallel.Sleep(ctx, retryInterval):
+		case time.Since(began) >= patience || !parallel.Sleep(ctx, retryInterval):
 			return leaderUnasked(err)
 		}
 	}

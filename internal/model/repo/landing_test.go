@@ -71,3 +71,15 @@ func TestANodeWhoseClockIsFastDoesNotTakeATimeForPassed(t *testing.T) {
 		}
 	})
 }
+
+func TestALatestReadAsksThroughTwoElectionsInARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		elected := time.Now().Add(8 * time.Second)
+		require.NoError(t, new(Landings).Ask(t.Context(), func(context.Context) (Landing, error) {
+			if time.Now().Before(elected) {
+				return Landing{}, errors.New("there is no way to the leader")
+			}
+			return Landing{}, nil
+		}))
+	})
+}
