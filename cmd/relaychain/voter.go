@@ -14,6 +14,7 @@ type voterCmd struct {
 	Add     voterAddCmd     `cmd:"" help:"Add a primary, which votes once it has caught up."`
 	Replace voterReplaceCmd `cmd:"" help:"Give one primary's vote to another, once that has caught up."`
 	Remove  voterRemoveCmd  `cmd:"" help:"Take a primary out of the group."`
+	Lead    voterLeadCmd    `cmd:"" help:"Hand the lead over to a primary. No write fails."`
 	Vouch   voterVouchCmd   `cmd:"" help:"Let a group that waits for its followers after a reboot go on without them."`
 }
 
@@ -93,6 +94,31 @@ func (*voterRemoveCmd) Help() string { return "Example:\n\n  relaychain voter re
 
 func (c *voterRemoveCmd) Run(ctx context.Context) error {
 	return c.changeVoters(ctx, httpapi.VoterRequest{Remove: c.Name})
+}
+
+type voterLeadCmd struct {
+	remote
+	Name string `arg:"" help:"The primary that is to lead."`
+}
+
+func (*voterLeadCmd) Help() string {
+	return `The primary keeps the lead until it stops or fails, or another would do much better.
+
+Example:
+
+  relaychain voter lead primary-2`
+}
+
+func (c *voterLeadCmd) Run(ctx context.Context, client *httpapi.Client) error {
+	voter, err := operate.Voter(ctx, client, "")
+	if err != nil {
+		return err
+	}
+	lead, err := voter.HandOver(ctx, c.Name)
+	if err != nil {
+		return err
+	}
+	return report(c.output, lead, func(w io.Writer) { fmt.Fprintf(w, "%s leads the primary group.\n", lead.Leader) })
 }
 
 type voterVouchCmd struct{ remote }

@@ -28,6 +28,7 @@ func (i *instance) handleOperations() {
 	i.http.Handle("GET /v1/tokens", access.Admin, httpapi.Document(i.listTokens))
 	i.http.Handle("POST /v1/join", access.None, httpapi.Call(i.admit))
 	i.http.HandleCommand("POST /v1/voters", httpapi.Operation(i.changeVoters))
+	i.http.HandleCommand("POST /v1/lead", httpapi.Operation(i.handOver))
 	i.http.HandleRescue("POST /v1/vouch", httpapi.Operation(i.vouch))
 	i.http.HandleRescue("POST /v1/promote", httpapi.Operation(i.orderPromotion))
 	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
@@ -126,6 +127,13 @@ func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterReques
 		return nil, err
 	}
 	return i.group.Voters(), nil
+}
+
+func (i *instance) handOver(ctx context.Context, lead httpapi.Lead) (httpapi.Lead, error) {
+	if err := i.needGroup(); err != nil {
+		return httpapi.Lead{}, err
+	}
+	return lead, i.group.HandOver(ctx, lead.Leader)
 }
 
 func (i *instance) vouch(ctx context.Context, _ struct{}) ([]primary.Voter, error) {

@@ -131,6 +131,11 @@ func (c *Client) ChangeVoters(ctx context.Context, request VoterRequest) ([]prim
 	return Operate[[]primary.Voter](ctx, c, "/v1/voters", request, nil)
 }
 
+// HandOver makes a voter the leader. The node must be a primary.
+func (c *Client) HandOver(ctx context.Context, heir string) (Lead, error) {
+	return Operate[Lead](ctx, c, "/v1/lead", Lead{Leader: heir}, nil)
+}
+
 // Vouch lets a group that waits for its followers go on, and returns its members. The node must be a primary.
 func (c *Client) Vouch(ctx context.Context) ([]primary.Voter, error) {
 	return Operate[[]primary.Voter](ctx, c, "/v1/vouch", struct{}{}, nil)

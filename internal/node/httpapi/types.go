@@ -168,6 +168,11 @@ type VoterRequest struct {
 	Remove  string `json:"remove,omitempty"`
 }
 
+// Lead is the body of /v1/lead, and its result.
+type Lead struct {
+	Leader string `json:"leader"`
+}
+
 // PromoteRequest is the body of /v1/promote. The node answers, and then restarts itself as the only voter.
 type PromoteRequest struct {
 	// AboveEpoch is the highest epoch that any node has seen. It is required, so a repeated order is refused.

@@ -280,3 +280,20 @@ func TestOnlyALinkThatCarriesNothingCountsAsCut(t *testing.T) {
 		require.True(t, w.runUntil(10*time.Second, isCut), "seed %d", seed)
 	}
 }
+
+func TestAHandOverLosesNoCommand(t *testing.T) {
+	for seed := range uint64(10) {
+		w := electedWorld(seed, scenario{})
+		w.keepWriting()
+		for _, heir := range w.nodes {
+			require.NoError(t, pick(w, w.nodes...).core.HandOver(heir.name))
+			w.run(500 * time.Millisecond)
+			require.NotNil(t, w.leader(), w.describe())
+			require.Equal(t, heir.name, w.leader().name, "seed %d", seed)
+		}
+		for _, op := range w.operations {
+			require.True(t, op.done || op.began > w.now-200*time.Millisecond, "seed %d: %+v", seed, op)
+		}
+		require.ErrorContains(t, w.nodes[0].core.HandOver("z"), "not a voter")
+	}
+}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -126,6 +127,19 @@ func (c *Core) judgeTrial(leaders ticks, voters int) {
 		// This asks for votes even of those that still hear the leader.
 		c.step(&pb.Message{Type: new(pb.MsgTimeoutNow), From: new(idOf(c.leader)), To: &c.id, Term: new(c.state.Term)})
 	}
+}
+
+// HandOver asks the leader once to make way for a voter. It does so if that voter is fit and has caught up.
+func (c *Core) HandOver(heir string) error {
+	switch {
+	case !slices.Contains(c.checkpoint.Voters(), heir):
+		return fmt.Errorf("%s is not a voter of the primary group", heir)
+	case c.reign != nil:
+		c.handOver(heir)
+	case c.leader != "":
+		c.send(c.leader, Message{Heir: heir})
+	}
+	return nil
 }
 
 // handOver passes over an heir that is far behind, since no write is taken while it catches up.

@@ -1,0 +1,33 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/replication/roster"
+)
+
+// HandOver makes a voter the leader, and returns once a majority follows it. Writes wait for a round trip or two
+// meanwhile.
+func (g *Group) HandOver(ctx context.Context, heir string) error {
+	if err := roster.CheckName(heir); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	for {
+		if g.standing().Leader == heir && g.barrier(ctx) == nil && g.standing().Leader == heir {
+			return nil
+		}
+		err := errStopping
+		g.tell(func() { err = g.core.HandOver(heir) })
+		if err != nil {
+			return err
+		}
+		if !parallel.Sleep(ctx, retryInterval) {
+			return fmt.Errorf("%s has not taken the lead: it must be in touch with a majority, have caught up and "+
+				"have room on its disk. See its status", heir)
+		}
+	}
+}
