@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -90,6 +91,9 @@ func (n *Node) tune() {
 	}
 }
 
+// recopyPauses keep a bad disk from keeping the upstreams busy.
+var recopyPauses = backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute}
+
 // Run serves until ctx ends, and then drains. A data directory that turns out damaged is copied afresh.
 func (n *Node) Run(ctx context.Context) error {
 	for pause, emptying := time.Duration(0), false; ; {
@@ -101,7 +105,7 @@ func (n *Node) Run(ctx context.Context) error {
 			err, emptying = n.dropData(err), true
 		case errors.Is(err, store.ErrCorrupt):
 			err, emptying = n.setDataAside(err), true
-			pause = min(2*pause+100*time.Millisecond, time.Minute) // a bad disk must not keep the upstreams busy
+			pause = recopyPauses.After(pause)
 		case err == nil:
 			return nil
 		}

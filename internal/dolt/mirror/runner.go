@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -255,7 +256,7 @@ func (r *Runner) follow(ctx context.Context, j *job) {
 				logger.Warn("a mirror is failing, and will keep trying", "error", err)
 			}
 			j.update(func(s *Status) { s.State, s.Error = Failing, err.Error() })
-			retryDelay = min(2*retryDelay+statePolls.quickest, maxRetryDelay)
+			retryDelay = backoff.Range{Shortest: statePolls.quickest, Longest: maxRetryDelay}.After(retryDelay)
 			parallel.Sleep(ctx, retryDelay)
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -15,15 +16,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-const (
-	// A fill that failed is tried again after a pause that doubles from the shortest to the longest.
-	shortestPause = 50 * time.Millisecond
-	longestPause  = 2 * time.Second
-	// If this node's disk was at fault, every try downloads what it then throws away. The pauses are longer, and at
-	// least pausePerTry times as long as the try took.
-	shortestDiskPause = time.Second
-	longestDiskPause  = time.Minute
-	pausePerTry       = 4
+var (
+	// fillPauses come before a fill that failed is tried again.
+	fillPauses = backoff.Range{Shortest: 50 * time.Millisecond, Longest: 2 * time.Second}
+	// diskPauses are for when this node's disk was at fault. Every try then downloads what it throws away.
+	diskPauses = backoff.Range{Shortest: time.Second, Longest: time.Minute}
 )
 
 // Keep changes the refs whose data the node holds. A fill that is under way restarts, and keeps what it has fetched.
@@ -49,31 +46,29 @@ func (f *Follower) fillGaps(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { f.watchFill(ctx) })
-	var pause, diskPause time.Duration
+	var pause, diskPause backoff.Backoff
 	for f.awaitGap(ctx) {
 		began := time.Now()
 		attempt, interrupt := context.WithCancel(ctx)
 		f.interruptFill.Store(&interrupt)
-		if diskPause > 0 {
+		if diskPause.Last() > 0 {
 			// What was read through may be taking the room that the same data needs in the store.
 			f.opts.Cache.Clear()
 		}
 		_, rerouted := f.Route()
 		err := f.fill(attempt)
-		wait := min(max(2*pause, shortestPause), longestPause)
+		var wait time.Duration
 		switch {
 		case err == nil:
-			pause, diskPause = 0, 0
+			pause, diskPause = backoff.Backoff{}, backoff.Backoff{}
 			f.fillFailure.Store(nil)
-			wait = 0
 		case transfer.IsOwnFault(err):
 			f.makeRoom(ctx, err)
-			diskPause = min(max(2*diskPause, shortestDiskPause), longestDiskPause)
-			wait, rerouted = max(diskPause, pausePerTry*time.Since(began)), nil
+			wait, rerouted = diskPause.AfterWaste(time.Since(began), diskPauses), nil
 		default:
-			pause = wait
+			wait = pause.Next(fillPauses)
 		}
-		if ctx.Err() == nil && pause+diskPause >= longestPause {
+		if ctx.Err() == nil && pause.Last()+diskPause.Last() >= fillPauses.Longest {
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot fill in the data yet; will try again", "error", err) })
 		}
 		select {

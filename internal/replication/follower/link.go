@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -21,8 +22,6 @@ const (
 	// redialAfter is the silence after which a link is dialled afresh. The core stops relying on it much sooner. The
 	// old connection may only be late, so it stays open until a new one is up, or for followerPatience.
 	redialAfter = 10 * time.Second
-	minRedial   = 20 * time.Millisecond
-	maxRedial   = 500 * time.Millisecond
 	// outboxSize bounds the messages that wait for a link. Further ones are dropped, and the protocol repeats them.
 	outboxSize = 256
 )
@@ -97,9 +96,11 @@ func (l *link) drain(ctx context.Context) {
 	}
 }
 
+var redialPauses = backoff.Range{Shortest: 20 * time.Millisecond, Longest: 500 * time.Millisecond}
+
 func (l *link) run(ctx context.Context) {
 	var conn *peer.Conn
-	for wait := minRedial; ; wait = min(2*wait, maxRedial) {
+	for wait := redialPauses.Shortest; ; wait = redialPauses.After(wait) {
 		began := time.Now()
 		var err error
 		if conn == nil {
@@ -114,7 +115,7 @@ func (l *link) run(ctx context.Context) {
 		}
 		l.f.tell(func(now time.Duration) { l.f.core.Disconnected(now, l.address, l.problem(err)) })
 		if time.Since(began) > time.Second {
-			wait = minRedial
+			wait = redialPauses.Shortest
 		}
 		if !parallel.Sleep(ctx, wait/2+rand.N(wait/2)) {
 			return

@@ -90,12 +90,12 @@ func (f *Follower) chooseParent() {
 			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
 			f.blameRegionLink()
 		}
-		current.avoided.begin(f.now, longestAvoided)
+		current.avoided.Begin(f.now, pausesUpTo(longestAvoided))
 		f.follow(f.bestRival())
-	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.until,
+	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.Until(),
 		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog(),
 		// Siblings share a courier only once they have all come to the same upstream.
-		!current.listed() && f.isFar(current) && !rival.listed() && f.isSound(rival) && f.now >= rival.avoided.until &&
+		!current.listed() && f.isFar(current) && !rival.listed() && f.isSound(rival) && f.now >= rival.avoided.Until() &&
 			f.compareDiscovered(rival, current) < 0:
 		f.follow(rival)
 	}
@@ -107,7 +107,7 @@ func (f *Follower) bestRival() (best *upstream) {
 		if u != f.parent.upstream && f.mayBeParent(u) && (best == nil || cmp.Or(
 			cmp.Compare(f.useOf(best), f.useOf(u)),
 			falseFirst(!f.isSound(u), !f.isSound(best)),
-			cmp.Compare(max(u.avoided.until, f.now), max(best.avoided.until, f.now)),
+			cmp.Compare(max(u.avoided.Until(), f.now), max(best.avoided.Until(), f.now)),
 			falseFirst(!f.isSteady(u), !f.isSteady(best)),
 			f.comparePreference(u, best),
 		) < 0) {

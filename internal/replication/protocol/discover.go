@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -57,7 +58,7 @@ type discovered struct {
 	// shortestTrip is that of all its trials, and wasSound describes the last.
 	shortestTrip time.Duration
 	wasSound     bool
-	retry        backoff
+	retry        backoff.Backoff
 }
 
 // Addresses lists the upstreams that the host should keep links to.
@@ -131,7 +132,7 @@ func (f *Follower) discover() {
 			onTrial++
 		default:
 			u.found.shortestTrip, u.found.wasSound = u.shortestTrip, f.isSound(u)
-			u.found.retry.begin(f.now, surveyInterval)
+			u.found.retry.Begin(f.now, pausesUpTo(surveyInterval))
 			return true
 		}
 		return false
@@ -153,7 +154,7 @@ func (f *Follower) discover() {
 			if d.wasSound {
 				return tooFew && !f.isBeyondHome(d.shortestTrip) || f.now-d.usedAt >= surveyInterval
 			}
-			return f.now >= d.retry.until
+			return f.now >= d.retry.Until()
 		})
 	}
 }

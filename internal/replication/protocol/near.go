@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/base/backoff"
 )
 
 // The replicas of one relay share the link into their region, so whatever each of them takes across it is multiplied by
@@ -55,7 +57,7 @@ func (f *Follower) isBeyondHome(roundTrip time.Duration) bool {
 // unless a far parent has lately proved too slow as well.
 func (f *Follower) nearOneServes() bool {
 	outdated := f.now-max(f.freshness.CurrentAt, f.began) >= f.config.Settings.MaxStaleness*2/3
-	if outdated && f.now >= f.farWasSlow.until {
+	if outdated && f.now >= f.farWasSlow.Until() {
 		return false
 	}
 	for _, u := range f.upstreams {
@@ -69,8 +71,8 @@ func (f *Follower) nearOneServes() bool {
 
 // blameRegionLink keeps the node at home for a while, if the parent that it is leaving for being slow is far.
 func (f *Follower) blameRegionLink() {
-	if u := f.parent.upstream; u != nil && f.isFar(u) && f.now >= f.farWasSlow.until {
-		f.farWasSlow.beginAt(f.now, f.config.Settings.MaxStaleness/2, longestAvoided)
+	if u := f.parent.upstream; u != nil && f.isFar(u) && f.now >= f.farWasSlow.Until() {
+		f.farWasSlow.Begin(f.now, backoff.Range{Shortest: f.config.Settings.MaxStaleness / 2, Longest: longestAvoided})
 	}
 }
 
@@ -89,7 +91,7 @@ func (f *Follower) makesProgress(u *upstream) bool {
 	switch {
 	case f.now-u.heardAt >= quietAfter || f.holdsUp(u):
 		return false
-	case f.now < f.farWasSlow.until && f.useOf(u) != useless && f.now-u.advancedAt < f.config.Settings.MaxStaleness/3:
+	case f.now < f.farWasSlow.Until() && f.useOf(u) != useless && f.now-u.advancedAt < f.config.Settings.MaxStaleness/3:
 		return true // the siblings that have yet to come home may be starving it
 	case f.useOf(u) < forSnapshot:
 		return false

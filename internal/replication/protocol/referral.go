@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -38,7 +39,7 @@ type pickup struct {
 // courierRecord is how couriers have lately failed this node.
 type courierRecord struct {
 	unreached int
-	alone     backoff
+	alone     backoff.Backoff
 	// left counts those that were left for any delay, and slow those of them that did bring something.
 	left, slow uint
 	leftAt     time.Duration
@@ -85,7 +86,7 @@ func (u *upstream) hasCourier() bool {
 
 // shares reports whether the node's subscription to u should be shared with its siblings.
 func (f *Follower) shares(u *upstream) bool {
-	return f.config.Settings.Discover && f.isFar(u) && f.now >= f.couriers.alone.until
+	return f.config.Settings.Discover && f.isFar(u) && f.now >= f.couriers.alone.Until()
 }
 
 // takeReferral follows the offer that answers the present subscription.
@@ -132,7 +133,7 @@ func (f *Follower) watchCourier() {
 func (f *Follower) refuseCourier(u *upstream) {
 	if !u.pickup.reached {
 		if f.couriers.unreached++; f.couriers.unreached >= maxUnreached {
-			f.couriers.alone.begin(f.now, surveyInterval)
+			f.couriers.alone.Begin(f.now, pausesUpTo(surveyInterval))
 		}
 	}
 	u.refused, u.pickup = u.pickup.Address, pickup{}

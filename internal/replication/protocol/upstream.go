@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -32,7 +33,7 @@ type upstream struct {
 	failure status.Problem
 	downAt  time.Duration
 	// avoided keeps the node from going straight back to a parent that let it down.
-	avoided backoff
+	avoided backoff.Backoff
 	// found is nil for an upstream that the settings list.
 	found *discovered
 	// shortestTrip is the least round trip that was ever measured, or zero.
@@ -173,17 +174,9 @@ func (u *upstream) waited(now time.Duration, position reflog.Position) time.Dura
 // closeTo reports whether a delay exceeds the best one by too little to matter, or to be measured reliably.
 func closeTo(delay, best time.Duration) bool { return delay <= best+best/4+10*time.Millisecond }
 
-// backoff is a pause that doubles each time that it is needed again soon.
-type backoff struct{ until, length time.Duration }
-
-func (b *backoff) begin(now, longest time.Duration) { b.beginAt(now, 4*time.Second, longest) }
-
-func (b *backoff) beginAt(now, shortest, longest time.Duration) {
-	if now-b.until > longest {
-		b.length = 0
-	}
-	b.length = min(max(2*b.length, shortest), longest)
-	b.until = now + b.length
+// pausesUpTo are those for which a follower keeps away from an upstream.
+func pausesUpTo(longest time.Duration) backoff.Range {
+	return backoff.Range{Shortest: 4 * time.Second, Longest: longest}
 }
 
 // falseFirst orders two flags.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -226,7 +227,8 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 		return nil
 	}
 	l.want([]chunk.Addr{addr})
-	for cause := errOutage; ; l.patience = min(2*l.patience, sessionPatience) {
+	patiences := backoff.Range{Shortest: firstPatience, Longest: sessionPatience}
+	for cause := errOutage; ; l.patience = patiences.After(l.patience) {
 		err := l.run(limited)
 		if errors.Is(err, errOutage) {
 			cause = err
