@@ -32,6 +32,21 @@ Two first guesses were wrong. The lock was to end with its holder's transaction,
 itself, and in MySQL keeps the global lock. And a plain wrapper was to count the users of the view, but reading through
 replaces a view by one that releases the old. So `vcs.SharedView` does that once, for all its users.
 
+## From a user to a program
+
+Sharing by user made two promises weaker. An application under the dump's login could open a connection, and be shown a
+branch whose delete it had just read on another. Three ways out were weighed.
+
+| Option | Why |
+|---|---|
+| Hold back the whole node while the lock lasts | As above: any reader could stall a node's change feed and its `latest` reads |
+| Share only if the node has shown nothing newer to anyone | A node shows an entry by applying it, since `wait` then succeeds. So every dump under writes would be refused |
+| **Share only within the process that holds the lock** | Built. That process asked that nothing change until it unlocks, so for it the lock is one transaction |
+
+The C clients, PyMySQL and Go's driver send their process id when they log in. A driver that sends none shares nothing
+between connections. Another process of the same user may be a script's worker or a stranger, so under an overtaken
+global lock it is refused, where either guess could be wrong.
+
 ## The result
 
 mydumper 0.10 on six tables, under a writer that changes all six in each transaction. Ten dumps each with the default,

@@ -18,4 +18,6 @@ transaction `WITH CONSISTENT SNAPSHOT`, or a read lock of its own, and the row w
 `internal/sql/server/testdata/isolation.txt`.
 
 **Cost.** A worker that read a table outside its snapshot, after the lock, would get a position of its own. Those of
-mydumper 0.10 do not. An idle connection of the dump's user still cannot be told from a worker.
+mydumper 0.10 do not. A new connection of the dump's user could still go back, until
+[only the lock's own process shared it](../one-position-for-a-dump.md#from-a-user-to-a-program)
+(`TestAReadLockTakesNoOtherProgramBack`).

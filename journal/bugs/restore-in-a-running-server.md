@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 1
-- **State:** fixed, but for a restore and a collection that both fit between two polls
+- **State:** fixed; the rest is a documented limit
 
 **Found by** an independent, model-run test of [the rule for collections](../evidence-of-a-restore.md#a-collection-that-nobody-watched), with Dolt 2.3.0.
 
@@ -23,5 +23,8 @@ The four runs of 0.48 s or more paused. The times are rough.
 |---|---|
 | Demand that the files of the old generation are still there | `dolt_gc('--full')` replaces them too, and a source that never collected has none |
 | Keep a stream open, for which each collection would wait until the mirror has polled | It costs an idle Dolt a SQL session each second, and holds up every collection |
+
+So no reader of the source can tell the two apart. The mirror shows a state that an admin gave the source, and `undo` brings the refs back.
+[The guide](../../docs/guides/dolt.md#when-the-source-is-restored-from-a-backup) says to stop the mirror first.
 
 **Test.** `TestACollectionHidesNoRestoreOfWhichTheMirrorSawAStep` in `internal/dolt/mirror/continuity_test.go`. Seen to fail without the fix.

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +17,13 @@ import (
 )
 
 // A parallel dump holds a read lock while its workers open their snapshots, and counts on nothing changing meanwhile.
-// Here writers do not wait for the lock. So a transaction WITH CONSISTENT SNAPSHOT takes the position of its user's read
-// lock on this node, or is refused. Other users, and other transactions, never notice the lock.
+// Here writers do not wait for the lock. So a transaction WITH CONSISTENT SNAPSHOT takes the position of the read lock
+// that its own program holds on this node, or is refused. No other program is ever shown that position.
 
-// readLock is a position that a session keeps for the snapshots of its user.
+// readLock is a position that a session keeps for the snapshots of its program.
 type readLock struct {
-	view *vcs.SharedView
+	holder program
+	view   *vcs.SharedView
 	// tables is nil for FLUSH TABLES WITH READ LOCK, which covers all.
 	tables []lockedTable
 	// current is when the node was last known to lack nothing that the view lacks.
@@ -29,6 +31,14 @@ type readLock struct {
 }
 
 func (l readLock) isGlobal() bool { return l.tables == nil }
+
+// program is a client's process, which may have many sessions.
+type program struct{ host, process string }
+
+func (c Client) program() program {
+	host, _, _ := net.SplitHostPort(c.Address)
+	return program{host, cmp.Or(c.Process, fmt.Sprint("only connection ", c.ID))}
+}
 
 // offeredLock is a session's read lock, as other sessions may take it.
 type offeredLock struct {
@@ -83,7 +93,7 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 	if err != nil {
 		return err
 	}
-	lock := &readLock{view: view, tables: slices.Clone(tables), current: time.Now()}
+	lock := &readLock{holder: s.client.program(), view: view, tables: slices.Clone(tables), current: time.Now()}
 	if node, described := s.engine.config.Node.(repo.Described); described {
 		lock.current = lock.current.Add(-max(node.Status().Staleness, 0))
 	}
@@ -120,7 +130,7 @@ func (r refusedSnapshot) Error() string {
 
 func (refusedSnapshot) Unwrap() error { return repo.ErrStale }
 
-// joinReadLocks fixes the position of a new transaction, at one that agrees with all read locks of its user.
+// joinReadLocks fixes the position of a new transaction, at one that agrees with all read locks of its program.
 func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 	// Taken before the view, these are no newer than it.
 	locks := s.engine.readLocksOf(s.client.User)
@@ -133,10 +143,25 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 			s.tx.joined = time.Time{}
 		}
 	}()
-	// A session that has read or written past a lock is no part of its dump, and must not go back.
-	heeded := slices.DeleteFunc(slices.Clone(locks), func(lock *readLock) bool {
-		return max(s.lastRead, s.lastWrite) > lock.view.Position() || s.doubt != 0
-	})
+	var heeded, others []*readLock
+	for _, lock := range locks {
+		switch {
+		case max(s.lastRead, s.lastWrite) > lock.view.Position() || s.doubt != 0:
+			// A session that has read or written past a lock is no part of its dump, and must not go back.
+		case lock.holder == s.client.program():
+			heeded = append(heeded, lock)
+		case lock.isGlobal():
+			others = append(others, lock)
+		}
+	}
+	if len(heeded) == 0 {
+		// A script may lock in one process and dump in others. The lock's position could take any other reader back,
+		// and a position of its own could tear that dump.
+		if overtaken, err := s.firstOvertaken(ctx, others); overtaken == nil {
+			return err
+		}
+		return refusedSnapshot{"another program holds that"}
+	}
 	overtaken, err := s.firstOvertaken(ctx, heeded)
 	if overtaken == nil {
 		return err

@@ -24,6 +24,8 @@ import (
 type Client struct {
 	ID            uint32
 	User, Address string
+	// Process tells the client from others on its host, unless it is empty.
+	Process string
 	// Rights is asked at each statement.
 	Rights func() *access.Rights
 	// FoundRows makes an UPDATE count the rows that it matched, not those that it changed.

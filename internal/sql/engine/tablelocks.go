@@ -73,8 +73,8 @@ func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 	return sql.RowsToRowIter(), nil
 }
 
-// lockEverything runs FLUSH TABLES WITH READ LOCK. If it can, it takes the position of the user's other read locks, so
-// that two dumps may begin at once.
+// lockEverything runs FLUSH TABLES WITH READ LOCK. If it can, it takes the position of the program's other read locks,
+// so that two dumps may begin at once.
 func (s boundaries) lockEverything(ctx *sql.Context) error {
 	if err := s.joinReadLocks(ctx); err != nil && !is[refusedSnapshot](err) {
 		return err

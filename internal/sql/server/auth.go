@@ -34,6 +34,7 @@ func (c *client) logIn(login wire.Login) error {
 		ID:         c.id,
 		User:       login.User,
 		Address:    c.socket.RemoteAddr().String(),
+		Process:    c.conn.Process,
 		Rights:     rights,
 		FoundRows:  c.conn.Has(mysql.CapabilityClientFoundRows),
 		OpenFile:   c.openFile,

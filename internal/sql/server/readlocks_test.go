@@ -25,6 +25,29 @@ func TestAReadLockHoldsBackNoOtherUser(t *testing.T) {
 	other.expect(sumOfT, "0")
 }
 
+func TestAReadLockTakesNoOtherProgramBack(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	writer, holder := server.withTable(), server.connect("db")
+	for _, attributes := range []string{"_pid:1", "program_name:tiles", "_pid:"} {
+		connect := func() testClient {
+			other, err := server.dial(func(c *mysql.Config) { c.DBName, c.ConnectionAttributes = "db", attributes })
+			require.NoError(t, err)
+			return other
+		}
+		holder.must("FLUSH TABLES WITH READ LOCK")
+		connect().must(snapshot) // nothing has changed yet
+		writer.must("UPDATE t SET v = v + 1")
+		connect().refused(snapshot, 1297, "another program holds that")
+
+		holder.must("UNLOCK TABLES", "LOCK TABLES t READ")
+		writer.must("UPDATE t SET v = v + 1")
+		other := connect()
+		other.must(snapshot)
+		other.expect(sumOfT, writer.ask(sumOfT))
+		holder.must("UNLOCK TABLES")
+	}
+}
+
 func TestAReadLockEndsWithItsConnection(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	writer, holder, worker := server.withTable(), server.connect("db"), server.connect("db")

@@ -52,6 +52,8 @@ type Conn struct {
 	Status uint16
 	// Capabilities are those that both sides have.
 	Capabilities uint32
+	// Process tells the client from others on its host. It is empty if the client does not name its process.
+	Process string
 
 	socket   net.Conn
 	in       *bufio.Reader

@@ -115,7 +115,27 @@ func (c *Conn) parseLogin(p Parser) (Login, error) {
 	if c.Has(mysql.CapabilityClientPluginAuth) {
 		login.plugin = p.Terminated()
 	}
+	if c.Has(mysql.CapabilityClientConnAttr) {
+		c.Process = processIn(p)
+	}
 	return login, p.Err()
+}
+
+// processIn reads a client's attributes. They only describe it, so missing or damaged ones refuse no login.
+func processIn(p Parser) string {
+	var id, program string
+	for attributes := NewParser(p.counted()); len(attributes.rest) > 0; {
+		switch name, value := attributes.counted(), attributes.counted(); string(name) {
+		case "_pid":
+			id = string(value)
+		case "program_name":
+			program = string(value)
+		}
+	}
+	if id == "" {
+		return ""
+	}
+	return id + " " + program
 }
 
 // ParseChangeUser reads what follows the first byte of COM_CHANGE_USER.
