@@ -108,12 +108,9 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 
 // runAsker dials, and hands out replies until the connection ends.
 func (g *Group) runAsker(a *asker, leader string) error {
-	began, service := time.Now(), askService
-	if a.way != leader {
-		service = detourService
-	}
+	began := time.Now()
 	timeout := time.AfterFunc(linkPatience, func() { a.end(context.DeadlineExceeded) })
-	conn, err := g.links.dial(a.life, a.way, service)
+	conn, err := g.links.dialByWayOf(a.life, a.way, leader, askService)
 	timeout.Stop()
 	if err == nil {
 		conn.Patience = askPatience + time.Since(began) // the leader's first ping takes a round trip

@@ -189,7 +189,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		},
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
 		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
-		heard: make(chan struct{}), tickets: newTickets(opts.Self.Name),
+		routing: routing{announcers: map[uint64]int{}}, heard: make(chan struct{}), tickets: newTickets(opts.Self.Name),
 	}
 	g.settings.Store(&opts.Settings)
 	if opts.Clock == nil {
@@ -219,11 +219,9 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		Date: g.date,
 	}, host{g})
 	g.reroute()
-	server.Handle(detourService, g.serveDetour)
+	server.Handle(detourService, g.links.serveDetour)
 	server.Handle(linkService, g.links.serve)
-	server.Handle(announceService, g.serveAnnouncement)
-	server.Handle(spreadService, g.serveSpread)
-	server.Handle(onwardService, g.serveOnward)
+	server.Handle(supplyService, g.serveSupply)
 	server.Handle(askService, g.serveAsker)
 	server.Handle(spoolService, g.serveSpool)
 	joinCall.handle(g, server)

@@ -248,10 +248,3 @@ func (g *Group) keepFloor(ctx context.Context) {
 		}
 	}
 }
-
-type prefetchCount struct{ Have, Live int }
-
-func (g *Group) countPrefetched(_ context.Context, id uint64) (count prefetchCount, err error) {
-	err = g.leading(func(t *term) { count.Have, count.Live = t.tracker.Prefetched(id, t.now) })
-	return count, err
-}

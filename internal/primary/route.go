@@ -37,8 +37,10 @@ type routing struct {
 	bulletin bulletin
 	// announced is never changed in place.
 	announced []bundle.Notice
-	route     protocol.Route
-	changed   parallel.Signal
+	// announcers counts the calls of announce for each shipment.
+	announcers map[uint64]int
+	route      protocol.Route
+	changed    parallel.Signal
 }
 
 func (r *routing) news() (bulletin, []bundle.Notice) {
@@ -98,18 +100,20 @@ func (g *Group) takeBulletin(news bulletin) {
 	g.reroute(func(r *routing) { r.bulletin = news })
 }
 
-// announce lists a shipment in the route, so that followers keep it until its entry comes.
+// announce lists a shipment in the route, so that followers keep it until its entry comes. It stays until every call for it
+// has been retracted.
 func (g *Group) announce(notice bundle.Notice) (retract func()) {
 	g.reroute(func(r *routing) {
-		if len(r.announced) < maxAnnounced {
+		if r.announcers[notice.ID]++; r.announcers[notice.ID] == 1 && len(r.announced) < maxAnnounced {
 			r.announced = append(slices.Clip(r.announced), notice)
 		}
 	})
-	return func() {
+	return sync.OnceFunc(func() {
 		g.reroute(func(r *routing) {
-			r.announced = slices.DeleteFunc(slices.Clone(r.announced), func(n bundle.Notice) bool {
-				return n.ID == notice.ID
-			})
+			if r.announcers[notice.ID]--; r.announcers[notice.ID] == 0 {
+				delete(r.announcers, notice.ID)
+				r.announced = slices.DeleteFunc(slices.Clone(r.announced), func(n bundle.Notice) bool { return n.ID == notice.ID })
+			}
 		})
-	}
+	})
 }

@@ -2,14 +2,12 @@ package primary
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -46,6 +44,19 @@ func (st *stage) Close() {
 func (st *stage) SendAhead(ctx context.Context, p *reflog.Proposal) error {
 	_, err := st.bundleFor(ctx, p)
 	return err
+}
+
+// Spread implements repo.Stage. A failure of other voters is no error, since each checks again before it acknowledges
+// the entry.
+func (st *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
+	g := st.group
+	if len(roots) == 0 || len(g.standing().others()) == 0 {
+		return nil
+	}
+	if err := g.spread(ctx, roots); err != nil {
+		g.opts.Logger.Debug("the other voters may lack what a write builds on", "error", err)
+	}
+	return ctx.Err()
 }
 
 // bundleFor returns what the record of p must carry, after shipping the chunks that are too many for it.
@@ -85,6 +96,9 @@ func (a absentOnly) Mark(ctx context.Context, addr chunk.Addr) (fresh, leaf bool
 	return !present, leaf, err
 }
 
+// Voters get votersPatience to take a shipment, and a second more for each patienceBytes.
+const votersPatience = 30 * time.Second
+
 // ship gets the chunks of p onto a majority of the voters, and as far as it can onto the followers, while small writes
 // go on. This voter admits them, the others take them and the followers' copies cross the tree, all at the same time.
 func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal) error {
@@ -102,22 +116,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	shipment := g.transfer.Ship(notice)
 	retract := g.announce(notice)
 	admitted := make(chan struct{})
-	s := g.standing()
-	others := g.askVoters(func(ctx context.Context, name string) error {
-		if s.needsLeaderToReach(name) {
-			if err := parallel.Await(ctx, admitted); err != nil {
-				return err
-			}
-			return g.spreadByWayOf(ctx, s.Leader, name, p.Targets())
-		}
-		if err := g.announceTo(ctx, name, notice); !errors.Is(err, errNoShipment) {
-			return err
-		}
-		if err := parallel.Await(ctx, admitted); err != nil {
-			return err
-		}
-		return g.spreadTo(ctx, name, p.Targets())
-	})
+	others := g.offer(notice, p.Targets(), admitted)
 	var lease *store.Lease
 	withdraw := func() {
 		others.dismissWhenDone()

@@ -58,6 +58,13 @@ func (s standing) isCutFrom(name string) bool { return slices.Contains(s.Cut, na
 // inDirectReach lists the others whose links are not cut, since chunks can take no detour.
 func (s standing) inDirectReach() []string { return slices.DeleteFunc(s.others(), s.isCutFrom) }
 
+// needsLeaderToReach reports whether a commit must go to a voter by way of the leader, since this voter's direct links
+// reach no majority.
+func (s standing) needsLeaderToReach(name string) bool {
+	direct := slices.DeleteFunc(s.Voters(), s.isCutFrom)
+	return s.isCutFrom(name) && len(direct) <= len(s.Voters())/2 && slices.Contains(s.inDirectReach(), s.Leader)
+}
+
 func (s standing) whyNotCurrent() string {
 	_, member := s.Find(s.name)
 	switch {

@@ -1,0 +1,78 @@
+package primary
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
+)
+
+// throughProxies has a node reach some others through proxies, once it has restarted.
+func (n *node) throughProxies(others []*node) (proxies []*faultnet.Proxy) {
+	r, addresses := n.rig, map[string]string{}
+	for _, other := range others {
+		proxy, err := faultnet.Listen(other.voter.Address)
+		require.NoError(r, err)
+		r.Cleanup(func() { _ = proxy.Close() })
+		proxies, addresses[other.voter.Name] = append(proxies, proxy), proxy.Addr()
+	}
+	r.configure = func(opts *Options) {
+		for i, voter := range opts.Peers {
+			if address, found := addresses[voter.Name]; found && opts.Self.Name == n.voter.Name {
+				opts.Peers[i].Address = address
+			}
+		}
+	}
+	n.stop()
+	n.start()
+	r.awaitReady(r.nodes...)
+	return proxies
+}
+
+// At no moment is more than one voter out of reach.
+func TestABigCommitOutlastsLinksThatBreakOneAfterAnother(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"breaks too", "is stuck"} {
+		t.Run("the second "+second, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3, nil)
+			leader, others := r.roles()
+			origin, takers := others[0], []*node{leader, others[1]}
+			proxies := origin.throughProxies(takers)
+			resumeFirst, resumeSecond := r.stall(takers[0]), r.stall(takers[1])
+			imported, commit, outcome := &branch{name: "import"}, r.graph.Tree(big), make(chan error, 1)
+			go func() { outcome <- origin.set(imported, commit) }()
+			for _, n := range takers {
+				r.await("the shipment to be announced", func() bool {
+					_, announced := n.routing.news()
+					return len(announced) > 0
+				})
+			}
+
+			proxies[0].Cut()
+			proxies[0].Heal()
+			if second == "breaks too" {
+				proxies[1].Cut()
+				proxies[1].Heal()
+				resumeSecond()
+			}
+			resumeFirst()
+			require.NoError(t, <-outcome)
+			resumeSecond()
+			r.agree(imported)
+		})
+	}
+}
+
+func TestABigCommitIsRefusedWithoutALongWaitIfNoMajorityIsLeft(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	others[0].stop()
+	others[1].stop()
+	err := leader.set(&branch{name: "import"}, r.graph.Tree(big))
+	require.ErrorIs(t, err, repo.ErrUnavailable)
+	require.ErrorContains(t, err, "no majority of the voters could copy the commit")
+}
