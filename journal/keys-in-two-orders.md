@@ -15,47 +15,51 @@ has changed. A design that needs the exact new order could not be checked.
 
 ## Options
 
-Only the last was built. The second is its fallback, so its cost could be measured.
+The last was built first, and [proved unsound](#a-wrong-guess). The second has replaced it.
 
 | | Why not |
 |---|---|
 | Find out which order a tree has, and use that one | It needs the exact weights, has no answer for an upgraded tree, and a diff across the two orders pairs the wrong rows |
-| Check each tree whole before its first use | 50 ms for 500,000 keys on a node that has them, and a download of the whole index on one that reads through. Every index under `utf8mb4_0900_ai_ci`, MySQL's default, would pay that after each start |
+| **Check each tree whole before its first use** | Taken, although a node that reads through must download the index, and every index under `utf8mb4_0900_ai_ci`, MySQL's default, pays after each start |
 | Search both ways at each key on which the orders disagree | Cursors, the editor, splices and the differ would each need it, and a range would have to gather strays from its neighbours |
 | Sort at a push or in the mirror | It changes hashes, and misses what is stored already |
 | Mark the tables that we have checked | A mirror's tables can never be marked, and ours would no longer have Dolt's bytes |
-| **Read warily, and check only on meeting an odd key** | Taken |
+| Check each push and mirrored commit, and mark a database that fails in the log | It would spare the readers of sound databases. But it needs new replicated state, and a pass over every stored commit, backups included, before any tree could be trusted |
+| Read warily, and check only on meeting an odd key | It misses ordinary keys in an upgraded tree. Commit ed8b7efd has it |
 
 ## How it works
 
-The orders agree on all other keys. So a search that reads no node with an odd key has made the same turns that any writer would have, and has seen the place where
-a newer Dolt would have put an odd spelling of its text. `Tree.SortedFor` (`internal/dolt/format/tree/doubt.go`) first runs a search, an edit or a diff on the stored tree,
-and stops it at a node that has an odd key or is out of order. Only then is the tree checked. Each node keeps its verdict, so the next version costs what changed.
+`Tree.Sorted` (`internal/dolt/format/tree/doubt.go`) precedes each search, edit and diff of a tree whose keys have a Unicode collation, and checks all of it.
+So one rule covers pushes, mirrors, restores and what is stored already, and it needs no knowledge of Dolt's new weights. Verdicts are kept by address, apart from the
+nodes, so the next version costs what changed even if the tree is larger than the cache.
 
 A tree that fails gives way to a sorted copy in memory (`sortedcopy.go`). The copy of the next version is made from that one, and sorts only the leaves that differ.
 The first write that needs the copy stores it, after which the tree is ours.
 
-A scan cannot start again once it has sent rows, so it looks over its leaves first. Past 32 leaves it asks for the check instead, since with a `LIMIT` it would look far more
-than it reads. A diff does the same up to 4,096 differences. A diff never takes a short cut by what the node already knows: a cursor of the change feed counts entries,
-and must mean the same on every node.
+Sorting cannot undo what Dolt did after it missed a key. A primary key that it stored twice is refused when the copy comes out shorter. An entry that it left
+behind, or lost, shows in the index's count, which is compared with the table's whenever the index is opened. That costs nothing, since both roots have their counts.
+A table without a key is exempt. The stores that Dolt 2.3.0 wrote for our tests have leftovers there from `INSERT IGNORE`, and its reads pass over those already.
 
 ## What it costs
 
 Rough figures from a busy machine, for a primary key of 500,000 names in memory, through the engine (`BenchmarkKeysUnderAUnicodeCollation`):
 
-| Keys | First lookup after a start | Later lookup | Update and flush |
-|---|--:|--:|--:|
-| ordinary, without this change | 2.8 ms | 137 µs | 229 µs |
-| ordinary | 3.2 ms | 134 µs | 190 µs |
-| 1% odd, in our order, without this change | 3.1 ms | 175 µs | 228 µs |
-| 1% odd, in our order | 53 ms | 144 µs | 296 µs |
-| 1% odd, in the newer order | 583 ms | 162 µs | 261 µs |
+| Keys | Design | First lookup after a start | Later lookup | Update and flush |
+|---|---|--:|--:|--:|
+| ordinary | wary | 3.4 ms | 176 µs | 202 µs |
+| ordinary | whole | 33 ms | 134 µs | 332 µs |
+| 1% odd, in our order | wary | 64 ms | 155 µs | 391 µs |
+| 1% odd, in our order | whole | 34 ms | 133 µs | 250 µs |
+| 1% odd, in the newer order | wary | 678 ms | 204 µs | 496 µs |
+| 1% odd, in the newer order | whole | 679 ms | 167 µs | 249 µs |
 
-The first lookup in the next version of the last tree, after a commit of one row, took 2.9 ms. The warm figures differ by no more than the noise. Keys under any other collation pay one test of a pointer for each node.
+The warm figures differ by no more than the noise. Keys under any other collation pay one test of a pointer for each search. The change feed has verdicts of its own.
+The check of a push and the preview of a merge begin with none, so each reads the whole of such a tree if it compares its rows.
 
 ## A wrong guess
 
-I expected wariness to cover every upgraded tree. A first stand-in for one, which inserted by a binary search over a flat list, disproved that: an odd key sent an
+The orders agree on all keys that are not odd. So I first had a search run on the stored tree *warily*, and check the tree only if a node on its way had an odd key or was
+out of order. I expected that to cover every upgraded tree. A first stand-in for one, which inserted by a binary search over a flat list, disproved that: an odd key sent an
 ordinary one far from its place, and a lookup of that one met only clean nodes. In a real tree only a key of an inner node can do so, and it then lies on the path of
 that lookup too. With a stand-in that inserts through the tree, all answers were right. But if Dolt later deletes that odd key, or it ceases to end a leaf, the stray is found only by
 a read that meets it. Dolt misses that row as well.
@@ -64,9 +68,7 @@ An independent, model-run test showed that inserts alone can do it. It looked up
 The stand-in for Dolt missed keys in all 24, from 3 to 1,060 of them. We missed 11, 24 and 50 in three, and none that the stand-in found. A `DELETE` then counted such a row
 and left it, and a unique key took a second one. Trees that only a newer Dolt had written gave no wrong answer.
 
-This stays open. Such a tree is in no release's order, and the nodes that a search reads are those of a sound tree, so only a reader of every leaf can know. Checking each
-tree whole was refused above. What could close it is a check of the new nodes of each push and each mirrored commit, with a mark in the log on a database that fails,
-under which reads are never wary. That needs new replicated state, and a pass over what is stored already.
+Such a tree is in no release's order, and the nodes that a search reads are those of a sound tree, so only a reader of every leaf can know.
 
 ## What is left
 
@@ -74,6 +76,7 @@ under which reads are never wary. That needs new replicated state, and a pass ov
 - Under the collations that pad, our order gives a character without weight the weight of a space. A primary key with both `'a b'` and `'a\u200cb'` cannot be sorted, so searches and
   writes that need the copy are refused.
 - So are those of a tree that takes more than half of `cache_size`, or 128 MiB if that is more. A copy in a temporary file would lift this.
+- An index is compared with its table only by count. Dolt loses an entry only by missing the row's primary key, so under such a key a lost entry and a leftover could cancel.
 
 ## The rest of Dolt 2.9.1
 

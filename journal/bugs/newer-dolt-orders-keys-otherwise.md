@@ -15,4 +15,4 @@
 **Test.** `TestTreesInAnotherOrderAnswerAsOursDo` and its neighbours in `internal/sql/table/otherorders_test.go`. All twelve
 of its cases were seen to fail without the fix. They use a stand-in, and no newer Dolt was run.
 
-**Cost.** The first search that meets such a key reads its whole index, once on each node.
+**Cost.** The first search of an index under such a collation [reads all of it](upgraded-dolt-misplaces-keys.md), once on each node.

@@ -75,27 +75,19 @@ func TestColdReadsTakeFewRoundTripsAndLittleElse(t *testing.T) {
 	}
 }
 
-func TestAColdSearchChecksTheOrderOfAnIndexOnlyAtAnOddKey(t *testing.T) {
+func TestAColdSearchChecksTheOrderOfAnIndexInFewRoundTrips(t *testing.T) {
 	whole := newNode(t)
 	c := serve(t, Options{Node: whole}).connect("")
 	fillPlaces(c, 10_000)
 	c.must("CREATE TABLE words (word VARCHAR(300) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY)",
 		"INSERT INTO words SELECT name FROM p", "INSERT INTO words VALUES ('ff\u200cf')")
-	const all = 1000
-	for _, want := range []struct {
-		where              string
-		roundTrips, chunks int
-	}{
-		{"word LIKE '5a%'", 15, 30},
-		{"word LIKE 'ff%'", 20, all},
-	} {
-		far, server := serveFar(t, whole, nil)
-		query := "SELECT word FROM words WHERE " + want.where
+	far, server := serveFar(t, whole, nil)
+	for _, start := range []string{"5a", "ff"} {
+		query := "SELECT word FROM words WHERE word LIKE '" + start + "%'"
 		require.Equal(t, c.ask(query), server.connect("db").ask(query), query)
-		t.Logf("%.70s: %d round trips, %d chunks", query, far.RoundTrips(), far.Fetched())
-		assert.LessOrEqual(t, far.RoundTrips(), want.roundTrips, query)
-		assert.LessOrEqual(t, far.Fetched(), want.chunks, query)
 	}
+	assert.LessOrEqual(t, far.RoundTrips(), 15)
+	assert.LessOrEqual(t, far.Fetched(), 1000)
 }
 
 // askEach gives the first error of some statements, or else the last answer.

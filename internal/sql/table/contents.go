@@ -111,7 +111,7 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 		if roots[index.Name], err = c.maps[1+i].Store(ctx, storage, index); err != nil {
 			return nil, err
 		}
-		c.maps[1+i] = edits.FromAddr(roots[index.Name])
+		c.maps[1+i] = edits.FromAddr(roots[index.Name], rows.Count())
 	}
 	indexes, err := storage.Source.Empty(tree.Addresses()).SetAddrs(ctx, storage.Out, roots)
 	if err != nil {

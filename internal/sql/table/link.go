@@ -225,13 +225,10 @@ func (e *end) search(
 			fields[i] = reference.Field(i)
 		}
 		var twins [][][]byte
-		t, err := entries.Search(ctx, storage, e.index(), func(t tree.Tree) (err error) {
+		t, err := entries.Sorted(ctx, storage, e.index())
+		if err == nil {
 			twins, err = edits.Twins(ctx, t, e.index(), fields)
-			for i := 0; i < len(twins) && err == nil && len(fields) > e.index().AgreedFields; i++ {
-				err = t.WillScan(ctx, func(key []byte) int { return edits.CompareStart(e.index(), key, twins[i]) })
-			}
-			return err
-		})
+		}
 		for i := 0; i < len(twins) && err == nil; i++ {
 			place := func(key []byte) int { return edits.CompareStart(e.index(), key, twins[i]) }
 			var cursor *tree.Cursor

@@ -246,18 +246,24 @@ func (c *countedChunks) Get(ctx context.Context, addr chunk.Addr) ([]byte, error
 	return c.ReadWriter.Get(ctx, addr)
 }
 
-func TestATreeOfOrdinaryKeysIsNotReadWhole(t *testing.T) {
-	f := newFixture(t)
-	names := persianNames(rand.New(rand.NewPCG(1, 1)), 40_000, 1<<30)
-	base := f.withNames("PRIMARY KEY (name), KEY (n)", "utf8mb4_0900_ai_ci", names)
-	counted := &countedChunks{ReadWriter: f.chunks}
-	f.store.Chunks, f.store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
-	f.restart()
-	s := f.open(base)
-	s.must("SELECT * FROM t WHERE name = '"+names[7]+"'", "SELECT * FROM t WHERE name LIKE 'kha12%'",
-		"SELECT * FROM t LIMIT 1", "SELECT * FROM t WHERE n = 2 LIMIT 1", "DELETE FROM t WHERE name = '"+names[9]+"'")
-	require.Len(t, f.changesBetween(base, s.flush()), 1)
-	require.Less(t, counted.gets.Load(), int64(60), "of about 500 nodes")
+func TestOnlyATreeUnderAUnicodeCollationIsReadWholeAndOnlyOnce(t *testing.T) {
+	for collation, isChecked := range map[string]bool{"utf8mb4_0900_ai_ci": true, "utf8mb4_general_ci": false, "utf8mb4_0900_bin": false} {
+		f := newFixture(t)
+		names := persianNames(rand.New(rand.NewPCG(1, 1)), 40_000, 1<<30)
+		base := f.withNames("PRIMARY KEY (name), KEY (n)", collation, names)
+		counted := &countedChunks{ReadWriter: f.chunks}
+		f.store.Chunks, f.store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
+		f.restart() // with a cache that is smaller than the trees
+		if isChecked {
+			f.commit(base, "DELETE FROM t WHERE name = '"+names[8]+"'")
+			counted.gets.Store(0)
+		}
+		s := f.open(base)
+		s.must("SELECT * FROM t WHERE name = '"+names[7]+"'", "SELECT * FROM t WHERE name LIKE 'kha12%'",
+			"SELECT * FROM t LIMIT 1", "SELECT * FROM t WHERE n = 2 LIMIT 1", "DELETE FROM t WHERE name = '"+names[9]+"'")
+		require.Len(t, f.changesBetween(base, s.flush()), 1)
+		require.Less(t, counted.gets.Load(), int64(60), "of about 500 nodes, under %s", collation)
+	}
 }
 
 // A search passes over the odd keys only of those collations that it takes to order texts otherwise than keys.
@@ -307,4 +313,89 @@ func BenchmarkKeysUnderAUnicodeCollation(b *testing.B) {
 			}
 		})
 	}
+}
+
+// An odd key in an inner node sends ordinary keys astray, and may then leave their path.
+func TestKeysThatAnUpgradedDoltMisplacedAreFound(t *testing.T) {
+	f, names := newFixture(t), persianNames(rand.New(rand.NewPCG(1, 7)), 9000, 1400)
+	theirs := f.reordered(f.withNames("PRIMARY KEY (name)", "utf8mb4_unicode_ci", names), func(i int) bool { return i%2 == 0 })
+	for i, name := range names {
+		require.Equal(t, fmt.Sprint(i), f.open(theirs).ask("SELECT id FROM t WHERE name = '"+name+"'"), name)
+	}
+}
+
+// rearranged stores a tree of t with the entries that change makes of its own, in that order.
+func (f *fixture) rearranged(addr chunk.Addr, position int, change func([]tree.Entry) []tree.Entry) chunk.Addr {
+	s := f.open(addr)
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(f, err)
+	table = table.copy()
+	ours, err := table.maps[position].Tree(s.ctx, &s.storage, table.index(position))
+	require.NoError(f, err)
+	var entries []tree.Entry
+	for entry, err := range ours.All(s.ctx) {
+		require.NoError(f, err)
+		entries = append(entries, entry)
+	}
+	asGiven := tree.Tuples(func(context.Context, []byte, []byte) (int, error) { return -1, nil }, nil)
+	editor := s.storage.Source.Empty(asGiven).Edit(f.chunks)
+	for _, entry := range change(entries) {
+		require.NoError(f, editor.Put(s.ctx, entry.Key, entry.Value))
+	}
+	theirs, err := editor.Finish(s.ctx)
+	require.NoError(f, err)
+	table.maps[position] = edits.FromRoot(theirs.Root)
+	s.set("t", table)
+	defer f.restart()
+	return s.flush()
+}
+
+// numberedNames rise with their ids.
+func numberedNames(count int) (names []string) {
+	for i := range count {
+		names = append(names, fmt.Sprintf("n%04d", i))
+	}
+	return names
+}
+
+func TestAStrayIsFoundInATreeWithoutAnOddKey(t *testing.T) {
+	for position, keys := range []string{"PRIMARY KEY (name)", "PRIMARY KEY (id), UNIQUE (name)"} {
+		f := newFixture(t)
+		ours := f.withNames(keys, "utf8mb4_0900_ai_ci", numberedNames(1500))
+		theirs := f.rearranged(ours, position, func(e []tree.Entry) []tree.Entry {
+			return slices.Concat(e[:7], e[8:900], e[7:8], e[900:])
+		})
+		for round := range 6 {
+			f.requireAlike(ours, theirs, "n0007", "n0007", round)
+		}
+	}
+}
+
+// A Dolt that misses a key stores it again, or leaves it when its row goes.
+func TestWhatDoltWroteAfterMissingAKeyGivesNoWrongAnswer(t *testing.T) {
+	f, names := newFixture(t), numberedNames(1500)
+	const lookUp = "SELECT id FROM t WHERE name = 'n0007'"
+	again := func(e []tree.Entry) []tree.Entry { return slices.Concat(e[:900], e[7:8], e[900:]) }
+	s := f.open(f.rearranged(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names), 0, again))
+	require.Regexp(t, `index PRIMARY \(name\).*has a key twice`, s.ask(lookUp))
+	require.Equal(t, "7; 7", s.ask("SELECT id FROM t WHERE id = 7"))
+
+	indexed := f.withNames("PRIMARY KEY (id), KEY byname (name)", "utf8mb4_0900_ai_ci", names)
+	s = f.open(f.rearranged(indexed, 0, func(e []tree.Entry) []tree.Entry { return slices.Delete(e, 7, 8) }))
+	for _, statement := range []string{lookUp, "SELECT COUNT(*) FROM t WHERE name < 'n001'"} {
+		require.Regexp(t, `index byname \(name.*1500 entries for 1499 rows`, s.ask(statement))
+	}
+	s.must("ALTER TABLE t DROP INDEX byname", "ALTER TABLE t ADD INDEX byname (name)")
+	require.Empty(t, s.ask(lookUp))
+
+	s = f.open(f.commit(indexed, "INSERT INTO t VALUES (2000, 'n0007', 0)"))
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(t, err)
+	definition, relabelled := table.layout.Definition(), table.copy()
+	definition.Indexes[0].Unique = true
+	relabelled.layout, err = definition.Build()
+	require.NoError(t, err)
+	s.set("t", relabelled)
+	s = f.open(s.flush())
+	require.Equal(t, "7; 2000", s.ask(lookUp), "the twins that Dolt let into a unique key")
 }

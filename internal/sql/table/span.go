@@ -23,8 +23,6 @@ type span struct {
 	// otherwise. spellings are those that are left to read after the present one.
 	spelt     int
 	spellings [][][]byte
-	// stretched says that the span has only some of the keys of a range, and that its neighbours have the others.
-	stretched bool
 	// entries is the tree to read, once prepare has chosen it. Most spans need no choice.
 	entries *tree.Tree
 	// key is room for onlyKey.

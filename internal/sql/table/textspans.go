@@ -60,7 +60,7 @@ func widenedSpans(index *layout.Index, fields []interval) (spans []span) {
 		if !stretch.Endless {
 			narrow[stretched].high = textEdge(stretch.High)
 		}
-		spans = append(spans, span{fields: narrow, contiguous: stretched + 1, stretched: true})
+		spans = append(spans, span{fields: narrow, contiguous: stretched + 1})
 	}
 	for i := range spans {
 		spans[i].spelt = spelt
@@ -116,49 +116,27 @@ func (r *Rows) needsPreparing() bool {
 	return s.entries == nil && (s.spelt > 0 || s.contiguous > agreed || r.partial != nil && agreed < len(r.index.Fields))
 }
 
-// prepare finds the spellings of the first span, and a tree that is in order there. The stretches of a range need the
-// same one, since a key may be stored in one of them and belong in another.
+// prepare gives the first span a tree that is in order, and the spellings that it has of the span's leading points.
 func (r *Rows) prepare(ctx *sql.Context) error {
-	count := 1
-	for count < len(r.spans) && r.spans[0].stretched && r.spans[count].stretched {
-		count++
-	}
-	prepared := make([]span, count)
-	entries, err := r.table.maps[r.position].Search(ctx, r.storage, r.index, func(t tree.Tree) (err error) {
-		for i := 0; i < count && err == nil; i++ {
-			prepared[i] = r.spans[i]
-			err = prepared[i].prepare(ctx, t, r.index)
-		}
+	s := &r.spans[0]
+	entries, err := r.table.maps[r.position].Sorted(ctx, r.storage, r.index)
+	if err != nil {
 		return err
-	})
-	for i := 0; i < count && err == nil; i++ {
-		r.spans[i] = prepared[i]
-		r.spans[i].entries = &entries
 	}
-	return err
-}
-
-// prepare gives a span the spellings that the index has of its leading points, and moves it to the first.
-func (s *span) prepare(ctx *sql.Context, t tree.Tree, index *layout.Index) (err error) {
 	if s.spelt > 0 {
 		points := make([][]byte, s.spelt)
 		for i := range points {
 			points[i] = s.fields[i].low.field
 		}
-		if s.spellings, err = edits.Twins(ctx, t, index, points); err != nil {
+		spellings, err := edits.Twins(ctx, entries, r.index, points)
+		if err != nil {
 			return err
 		}
-		s.spelt = 0
+		s.spellings, s.spelt = spellings, 0
 		s.nextSpelling()
 	}
-	for spelling := *s; ; spelling.nextSpelling() {
-		if !index.Primary || spelling.onlyKey(len(index.Fields)) == nil { // or else it is found, and not scanned
-			err = t.WillScan(ctx, func(key []byte) int { return spelling.locate(key) })
-		}
-		if err != nil || len(spelling.spellings) == 0 {
-			return err
-		}
-	}
+	s.entries = &entries
+	return nil
 }
 
 // treeOf returns the tree in which to read a span.

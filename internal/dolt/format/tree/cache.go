@@ -13,11 +13,12 @@ import (
 type Cache struct {
 	// Inner nodes have a budget of their own, so that a scan cannot push them out.
 	inner, leaves *addrcache.Cache[*Node]
+	verdicts      verdicts
 	sorted        sortedCopies
 }
 
 // NewCache returns a cache of about maxBytes, which it takes only as it fills.
-// Sorted copies of trees may take as much again, or minSortedBytes.
+// Sorted copies of trees may take as much again, or minSortedBytes, and the verdicts on their order a sixteenth.
 func NewCache(maxBytes int64) *Cache {
 	const overhead = 256 // a Node, and the cache's record of it
 	part := func(bytes int64) *addrcache.Cache[*Node] {
@@ -25,7 +26,8 @@ func NewCache(maxBytes int64) *Cache {
 	}
 	return &Cache{
 		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4),
-		sorted: sortedCopies{maxBytes: max(maxBytes, minSortedBytes), making: make(chan struct{}, 1)},
+		verdicts: newVerdicts(maxBytes),
+		sorted:   sortedCopies{maxBytes: max(maxBytes, minSortedBytes), making: make(chan struct{}, 1)},
 	}
 }
 
@@ -57,8 +59,6 @@ type Source struct {
 	Scratch *Scratch
 	// Around may be nil.
 	Around *ReadAround
-	// wary is nil unless SortedFor is trying a stored tree of this layout.
-	wary *Layout
 }
 
 // node loads a node. Whether it is expected to be a leaf only says where to look in the cache.

@@ -62,9 +62,6 @@ func (e *Editor) Put(ctx context.Context, key, value []byte) error {
 
 // Delete removes the entry at key, if there is one.
 func (e *Editor) Delete(ctx context.Context, key []byte) error {
-	if err := e.old.WillSeek(key); err != nil {
-		return err
-	}
 	compare := e.old.Layout.compare
 	if e.edited {
 		if order, err := compare(ctx, e.lastKey, key); err != nil {

@@ -20,7 +20,7 @@ type Node struct {
 	// ends[i] is the number of leaf entries under children 0 to i. A leaf has none.
 	ends []uint64
 	data []byte
-	// verdict is nil until the node has been read under a layout with a Doubt.
+	// verdict is nil until the node has been checked under a layout with a Doubt.
 	verdict atomic.Pointer[verdict]
 }
 

@@ -16,7 +16,7 @@ import (
 
 // Reasons for which a tree in another order can only be scanned.
 var (
-	ErrEqualKeys  = errors.New("two of its keys differ only where one has a space and the other an invisible character")
+	ErrEqualKeys  = errors.New("it has a key twice, or two that differ only where one has a space and the other an invisible character")
 	ErrNoRoomSort = errors.New("a sorted copy of it does not fit this node's cache_size")
 )
 
@@ -133,7 +133,7 @@ func (t Tree) sortedCopy(ctx context.Context) (Tree, error) {
 	return Tree{Source: Source{Chunks: c.chunks}, Layout: t.Layout, Root: c.root}, nil
 }
 
-// MakeEditable gives out the nodes of a tree that SortedFor has made in memory. For any other it does nothing.
+// MakeEditable gives out the nodes of a tree that Sorted has made in memory. For any other it does nothing.
 func (t Tree) MakeEditable(ctx context.Context, out chunk.Putter) error {
 	chunks, _ := t.Source.Chunks.(memoryChunks)
 	return eachNode(chunks, t.Root, func(_ chunk.Addr, data []byte) error {
@@ -196,7 +196,7 @@ func (c *sortedCopy) gather(
 		return ErrNoRoomSort
 	}
 	if known[addr] != n {
-		err = source.prefetchUnchecked(ctx, n)
+		err = source.prefetchLeaves(ctx, n, func(i int) bool { return known[chunk.Addr(n.values.at(i))] != nil })
 	}
 	for i := 0; i < n.count && n.level > 0 && err == nil; i++ {
 		addr := chunk.Addr(n.values.at(i))

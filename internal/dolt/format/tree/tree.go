@@ -118,9 +118,6 @@ func (t Tree) Get(ctx context.Context, key []byte) (value []byte, found bool, er
 
 // Find is Get that also returns the key as stored, which under a collation may differ from the one asked for.
 func (t Tree) Find(ctx context.Context, key []byte) (stored, value []byte, found bool, err error) {
-	if err := t.WillSeek(key); err != nil {
-		return nil, nil, false, err
-	}
 	g := guesser{number: t.Layout.number}
 	if g.number != nil {
 		g.goal = g.number(key)
@@ -163,11 +160,6 @@ func (s Source) child(ctx context.Context, parent *Node, i int) (*Node, error) {
 	}
 	if n.kind != parent.kind || n.level != parent.level-1 || n.before(n.count) != parent.under(i) {
 		return nil, fmt.Errorf("%w: node %s does not fit its parent", serial.ErrMalformed, addr)
-	}
-	if s.wary != nil {
-		if err := s.wary.admit(ctx, n); err != nil {
-			return nil, err
-		}
 	}
 	return n, nil
 }

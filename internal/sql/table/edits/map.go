@@ -39,6 +39,8 @@ type Map struct {
 	// The tree's root is known as a node, or as the address of a stored one, or both.
 	root *tree.Node
 	addr chunk.Addr
+	// rows is how many the table had that was stored with addr.
+	rows uint64
 	// Between statements, each of the runs in memory is at least twice the size of the next.
 	pending
 	// unplain marks the Plain of each other key in the pending edits of a unique index. Later versions add to it.
@@ -48,8 +50,8 @@ type Map struct {
 // FromRoot returns the map whose root was embedded in another message.
 func FromRoot(root *tree.Node) Map { return Map{root: root} }
 
-// FromAddr returns the map whose root is stored at addr.
-func FromAddr(addr chunk.Addr) Map { return Map{addr: addr} }
+// FromAddr returns the map whose root is stored at addr, for an index of a table whose own tree has so many rows.
+func FromAddr(addr chunk.Addr, rows uint64) Map { return Map{addr: addr, rows: rows} }
 
 // StoredRoot gives the bytes of the root that the map was made from, or nil if it was made from an address.
 func (m Map) StoredRoot() []byte {
@@ -62,35 +64,37 @@ func (m Map) StoredRoot() []byte {
 // Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
 func (m Map) Pending() int { return m.memory() }
 
-// Tree opens the tree, which lacks any pending edits. Only a scan may use it as it is: see Search.
+// Tree opens the tree, which lacks any pending edits. Only a scan may use it as it is: see Sorted.
 func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
 	if m.root != nil {
 		return tree.Tree{Source: storage.Source, Layout: index.TreeLayout(storage), Root: m.root}, nil
 	}
-	return storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
+	t, err := storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
+	if err != nil {
+		return t, err
+	}
+	return t, index.CheckCount(t.Count(), m.rows)
 }
 
-// Search is tree.Tree.SortedFor on the map's Tree, which another release of Dolt may have ordered otherwise.
-func (m Map) Search(
-	ctx context.Context, storage *Storage, index *layout.Index, reads func(tree.Tree) error,
-) (tree.Tree, error) {
+// Sorted is Tree for a search or an edit, since another release of Dolt may have ordered it otherwise.
+func (m Map) Sorted(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
 	t, err := m.Tree(ctx, storage, index)
 	if err != nil {
 		return t, err
 	}
-	return t.SortedFor(ctx, reads)
+	return t.Sorted(ctx)
 }
 
 // Settle returns the same entries with no pending edits.
-func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (settled Map, err error) {
+func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) (Map, error) {
 	if m.isEmpty() {
 		return m, nil
 	}
-	_, err = m.Search(ctx, storage, index, func(old tree.Tree) (err error) {
-		settled, err = m.settleOn(ctx, storage, old)
-		return err
-	})
-	return settled, err
+	old, err := m.Sorted(ctx, storage, index)
+	if err != nil {
+		return Map{}, err
+	}
+	return m.settleOn(ctx, storage, old)
 }
 
 // settleOn cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
@@ -191,10 +195,10 @@ func (m Map) findSettled(
 	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple,
 ) (entry layout.Row, err error) {
 	if index.Primary {
-		_, err = m.Search(ctx, storage, index, func(t tree.Tree) (err error) {
+		t, err := m.Sorted(ctx, storage, index)
+		if err == nil {
 			entry.Key, entry.Value, _, err = t.Find(ctx, key)
-			return err
-		})
+		}
 		return entry, err
 	}
 	if entry, err = m.seekSettled(ctx, storage, index, key, identifying(index)); !entry.Exists() {
@@ -209,21 +213,19 @@ func (m Map) findSettled(
 // seekSettled gives the tree's first entry whose first count fields are not below those of key, or the zero Row.
 func (m Map) seekSettled(
 	ctx context.Context, storage *Storage, index *layout.Index, key tuple.Tuple, count int,
-) (entry layout.Row, err error) {
-	_, err = m.Search(ctx, storage, index, func(t tree.Tree) error {
-		if err := t.WillSeek(key); err != nil {
-			return err
-		}
-		cursor, err := t.Seek(ctx, func(stored []byte) (bool, error) {
-			order, err := index.CompareLeading(ctx, storage, count, stored, key)
-			return order >= 0, err
-		})
-		if err == nil && cursor.Valid() {
-			entry = layout.Row{Key: cursor.Key(), Value: cursor.Value()}
-		}
-		return err
+) (layout.Row, error) {
+	t, err := m.Sorted(ctx, storage, index)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	cursor, err := t.Seek(ctx, func(stored []byte) (bool, error) {
+		order, err := index.CompareLeading(ctx, storage, count, stored, key)
+		return order >= 0, err
 	})
-	return entry, err
+	if err != nil || !cursor.Valid() {
+		return layout.Row{}, err
+	}
+	return layout.Row{Key: cursor.Key(), Value: cursor.Value()}, nil
 }
 
 func rowAfter(edit tree.Edit) layout.Row {

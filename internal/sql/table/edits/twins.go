@@ -142,10 +142,10 @@ func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple,
 	if w.unplain != nil && (w.index.HasPrefix || w.unplain.mayHave(w.plainSortKey(key))) {
 		twins, err = twinsBy(w.followingNow(ctx), w.index, fields)
 	} else {
-		_, err = w.base.Search(ctx, w.storage, w.index, func(t tree.Tree) (err error) {
+		var t tree.Tree
+		if t, err = w.base.Sorted(ctx, w.storage, w.index); err == nil {
 			twins, err = Twins(ctx, t, w.index, fields)
-			return err
-		})
+		}
 	}
 	keys := make([]tuple.Tuple, 0, len(twins)+1)
 	for _, twin := range twins {
@@ -159,11 +159,6 @@ func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple,
 // Twins takes the leading fields of a key, and lists others of as many fields, no two of them equal in the stored order.
 // Among them are the plain ones, and the starts of all twins in the tree.
 func Twins(ctx context.Context, t tree.Tree, index *layout.Index, fields [][]byte) ([][][]byte, error) {
-	if len(fields) > index.AgreedFields && tuple.Size(fields) <= tuple.MaxSize {
-		if err := t.WillSeek(tuple.Append(nil, fields...)); err != nil {
-			return nil, err
-		}
-	}
 	return twinsBy(followingIn(ctx, t, index), index, fields)
 }
 

@@ -135,7 +135,7 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	if err := w.readyToSearch(ctx); err != nil {
 		return layout.Row{}, err
 	}
-	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 && !w.index.IsOdd(key) {
+	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
 		return layout.Row{}, nil
 	}
 	edit, found := w.recent.findLast(identity, w.sortKey)
@@ -217,11 +217,11 @@ func (w *Writer) readyToSearch(ctx context.Context) error {
 const worthKnowingHighest = 16
 
 func (w *Writer) findHighest(ctx context.Context) error {
-	var last *tree.Cursor
-	_, err := w.base.Search(ctx, w.storage, w.index, func(t tree.Tree) (err error) {
-		last, err = t.Last(ctx)
+	t, err := w.base.Sorted(ctx, w.storage, w.index)
+	if err != nil {
 		return err
-	})
+	}
+	last, err := t.Last(ctx)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ type Index struct {
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
 	HasLargeField bool
 	// AgreedFields is how many leading fields all releases of Dolt order alike. A search or an edit that goes by more must
-	// use tree.Tree.SortedFor.
+	// use tree.Tree.Sorted.
 	AgreedFields int
 
 	// primaryFields are where this index's keys have the fields of the row's key.
@@ -48,6 +48,8 @@ type Index struct {
 	valueAddrs    tree.ValueAddrs
 	tree          tree.Layout
 	doubt         *tree.Doubt
+	// isCounted says that CheckCount applies. A read of a table without a key passes over leftover entries instead.
+	isCounted bool
 }
 
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
@@ -163,7 +165,7 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 	if index.AgreedFields = slices.IndexFunc(index.Order, tuple.FieldOrder.MayBeOdd); index.AgreedFields < 0 {
 		index.AgreedFields = len(index.Order)
 	} else {
-		index.doubt = l.doubtOf(index)
+		index.doubt, index.isCounted = l.doubtOf(index), !l.Keyless
 	}
 	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
 		return index.Order.Compare(a, b), nil
@@ -190,8 +192,8 @@ func (l *Layout) doubtOf(index *Index) *tree.Doubt {
 		}
 	}
 	return &tree.Doubt{
-		IsOdd: index.Order.IsOdd, Order: unique.Make(strings.Join(order, ",")),
-		Name: fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", ")),
+		Order: unique.Make(strings.Join(order, ",")),
+		Name:  fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", ")),
 	}
 }
 
@@ -235,8 +237,14 @@ func (ix *Index) TreeLayout(blobs Blobs) tree.Layout {
 	}, ix.valueAddrs).Doubting(ix.doubt)
 }
 
-// IsOdd reports whether releases of Dolt may disagree on the place of a key.
-func (ix *Index) IsOdd(key tuple.Tuple) bool { return ix.tree.IsOdd(key) }
+// CheckCount refuses an index in which a Dolt of another order has missed a key, and so left or lost the entry of a row.
+func (ix *Index) CheckCount(entries, rows uint64) error {
+	if !ix.isCounted || entries == rows {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has %d entries for %d rows, as Dolt 2.7.8 or later can leave an older index; "+
+		"drop it and make it again", serial.ErrUnsupported, ix.doubt.Name, entries, rows)
+}
 
 // CompareLeading orders two keys by their first n fields, and reads blobs where it has to.
 func (ix *Index) CompareLeading(ctx context.Context, blobs Blobs, n int, a, b tuple.Tuple) (int, error) {
