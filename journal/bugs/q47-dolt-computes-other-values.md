@@ -19,6 +19,7 @@ such row in a database of Dolt's own would stop all its later pushes. But only R
 Dolt's rounding of JSON and its skipped checks are its own, and [the guide](../../docs/guides/dolt.md#what-dolt-does-not-heed) has them. A mirror cannot refuse and
 stay equal to its source, so it takes such rows. A client got them as stored, but `CONCAT`, `CAST` and `LIKE` rounded them. Now the text of a column's
 value has its declared places only if that means the same number. To round it when it is read was weighed, but an index would still hold the stored value.
+Comparisons of times, and unions, [followed later](mirrored-value-has-further-places.md).
 
 **Test.** `TestAPushIsRefusedOnlyForANewValueThatItsColumnCannotHold` in `internal/sql/server/pushed_test.go`, and `TestAPushedValueMustFitAnAttribute` in
 `test/dolt`, which runs Dolt. The latter was seen to fail without the check, and so was `TestAFloatWithFurtherPlacesIsSpeltAsItIsCompared` without its fix.

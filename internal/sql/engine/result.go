@@ -97,7 +97,7 @@ func (st *statementState) encode(
 		values := make([]sqltypes.Value, len(schema))
 		for i, column := range schema {
 			if row[i] != nil {
-				if values[i], err = scalar.WireValue(ctx, column.Type, nil, row[i]); err != nil {
+				if values[i], err = wireValue(ctx, column, row[i]); err != nil {
 					return nil, err
 				}
 				if size += values[i].Len(); size > maxBatchBytes {
@@ -117,6 +117,21 @@ func (st *statementState) encode(
 		}
 		batch, size = &sqltypes.Result{Fields: batch.Fields}, 0
 	}
+}
+
+// wireValue gives a float that was stored with further places as a decimal, which is not rounded to its column's.
+func wireValue(ctx *sql.Context, column *sql.Column, value any) (sqltypes.Value, error) {
+	if bounds := coerce.Bounds(column.Extra); bounds != "" && bounds.Origin() != coerce.Computed {
+		number, err := coerce.NumberOf(ctx, value, column.Type)
+		if err != nil {
+			return sqltypes.NULL, err
+		}
+		_, places, _ := bounds.Places()
+		if text, hasFurther := bounds.Origin().Text(number.Float(ctx), places); hasFurther {
+			return sqltypes.MakeTrusted(sqltypes.Decimal, []byte(text)), nil
+		}
+	}
+	return scalar.WireValue(ctx, column.Type, nil, value)
 }
 
 // okResult also tells ROW_COUNT, which the engine leaves at 0 after a DELETE of all rows or a CREATE TABLE ... SELECT.

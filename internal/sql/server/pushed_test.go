@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
@@ -137,16 +138,68 @@ func TestAPushMayHaveFurtherPlacesInAGeneratedColumn(t *testing.T) {
 	require.ErrorContains(t, f.check(f.commit("prices", base, f.edit(loosen, "UPDATE prices SET net = -1"), base)), "prices.gross")
 }
 
+// newMirror has rows in prices that were written as if its column v had a looser type.
+func newMirror(t *testing.T, declared, inDolt, rows string) *fakeClone {
+	f := newFakeClone(t, "v "+declared)
+	base, loose := f.edit(), f.edit("ALTER TABLE prices MODIFY v "+inDolt, "REPLACE INTO prices VALUES "+rows)
+	head := f.commit("prices", base, loose, base)
+	require.NoError(t, f.node.Load(t.Context(), f.made, "mirrored", map[string]chunk.Addr{"refs/heads/main": head.Addr}))
+	f.must("USE mirrored")
+	return f
+}
+
+func TestATimeWithFurtherDigitsIsComparedAsItIsShown(t *testing.T) {
+	f := newMirror(t, "TIME", "TIME(6)", "(1, '09:00:00.6'), (2, '09:00:00.7'), (3, '11:00:01'), (4, NULL)")
+	for _, change := range []string{"DO 0", "ALTER TABLE prices ADD KEY (v)"} {
+		f.must(change)
+		for where, want := range map[string]string{
+			"v = '09:00:00.6'": "1", "90000.6 <=> v": "1", "v <> '09:00:00.6'": "2; 3", "v < '09:00:00.7'": "1", "v = '09:00:01'": "",
+			"v = '11:00:00.6'": "3", "v BETWEEN '09:00:00.65' AND '11:00:00.6'": "2; 3", "v IN ('09:00:00.6', '11:00:00.6')": "1; 3",
+			"v NOT IN ('09:00:00.6', '11:00:01')": "2", "(v, id) IN (('09:00:00.6', 1), ('09:00:00.6', 2))": "1",
+			"CASE v WHEN '09:00:00.6' THEN 1 END": "1", "NULLIF(v, '09:00:00.6') IS NULL": "1; 4",
+			"v = TIMESTAMP '2020-01-01 09:00:00.6'": "1", "v = TIMESTAMP '2020-01-01 11:00:00.6'": "3",
+			"id IN (SELECT a.id FROM prices a JOIN prices b ON a.id = b.id + 1 AND b.v = '09:00:00.6')": "2",
+			"EXISTS (SELECT 1 FROM prices b WHERE b.id = 4 AND prices.v = '09:00:00.7')":                "2",
+		} {
+			f.expect("SELECT id FROM prices WHERE "+where+" ORDER BY id", want)
+		}
+		for constant, want := range map[string]string{"11:00:01": "3", "09:00:00.6": "1", "09:00:00.7": "2"} {
+			f.expect("SELECT id FROM prices WHERE v = ?", want, constant)
+		}
+	}
+	f.must("DELETE FROM prices WHERE v = '09:00:00.6'", "UPDATE prices SET id = 5 WHERE v = '09:00:00.7'")
+	f.expect("SELECT id FROM prices ORDER BY id", "3; 4; 5")
+}
+
+func TestAFloatKeepsFurtherPlacesWhereverItIsPassedOn(t *testing.T) {
+	for _, float := range []string{"DOUBLE", "FLOAT"} {
+		t.Run(float, func(t *testing.T) {
+			f := newMirror(t, float+"(8,2)", float, "(1, 1.239), (2, 2.1)")
+			for query, want := range map[string]string{
+				"SELECT v FROM prices UNION SELECT 'a'":                                          "1.239; 2.1; a",
+				"SELECT v FROM prices UNION SELECT 5":                                            "1.239; 2.1; 5",
+				"SELECT v FROM prices UNION SELECT v * 3 FROM prices":                            "1.239; 2.1; 3.72; 6.3",
+				"SELECT CONCAT(v) FROM (SELECT v FROM prices UNION SELECT 5) u WHERE v = 1.239":  "1.239",
+				"SELECT MIN(v), MAX(v), SUM(v), (SELECT v FROM prices WHERE id = 1) FROM prices": "1.239,2.1,3.34,1.239",
+				"SELECT COALESCE(v, 0), LEAST(v, 9), MIN(v) OVER () FROM prices ORDER BY id":     "1.239,1.239,1.239; 2.1,2.1,1.239",
+				"SELECT ANY_VALUE(v) FROM prices WHERE id = 1 GROUP BY id":                       "1.239",
+				"SELECT NULLIF(v, 1.24), IFNULL(v, 0) = 1.24 FROM prices WHERE id = 1":           "1.239,0",
+				"SELECT 1.24 IN (SELECT v FROM prices), 1.239 IN (SELECT v FROM prices)":         "0,1",
+				"WITH RECURSIVE r AS (SELECT * FROM prices WHERE id = 2 UNION ALL " +
+					"SELECT p.* FROM prices p JOIN r ON p.id = r.id - 1) SELECT v FROM r": "2.1; 1.239",
+			} {
+				assert.Equal(t, want, f.ask(query), query)
+			}
+			f.expect("SELECT MIN(v) FROM prices WHERE id > ?", "1.239", 0)
+		})
+	}
+}
+
 // A mirror takes such values, and a commit below a pushed head may have them.
 func TestAFloatWithFurtherPlacesIsSpeltAsItIsCompared(t *testing.T) {
 	for _, float := range []string{"DOUBLE", "FLOAT"} {
 		t.Run(float, func(t *testing.T) {
-			f := newFakeClone(t, "v "+float+"(8,2)")
-			base, loose := f.edit(), f.edit("ALTER TABLE prices MODIFY v "+float,
-				"REPLACE INTO prices VALUES (1, 1.125), (2, 1.1), (3, 131072.32), (4, NULL)")
-			head := f.commit("prices", base, loose, base)
-			require.NoError(t, f.node.Load(t.Context(), f.made, "mirrored", map[string]chunk.Addr{"refs/heads/main": head.Addr}))
-			f.must("USE mirrored")
+			f := newMirror(t, float+"(8,2)", float, "(1, 1.125), (2, 1.1), (3, 131072.32), (4, NULL)")
 			spelt := map[string]string{"DOUBLE": "1.125,1.10,131072.32", "FLOAT": "1.125,1.10,131072.31"}[float]
 			for _, text := range []string{"v", "CONCAT(v)", "CAST(v AS CHAR)"} {
 				f.expect("SELECT GROUP_CONCAT("+text+" ORDER BY id) FROM prices", spelt)

@@ -94,25 +94,17 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 
 // Text gives a value with the places that its column declares, if that does.
 func (b Bounds) Text(value any) (_ string, declared bool) {
-	if _, places, declared := b.Places(); declared {
-		return StoredFloatText(value, places)
-	}
-	return "", false
-}
-
-// StoredFloatText spells a column's value with its places. One that Dolt has written may need more, and then keeps them,
-// since it is compared as it is stored.
-func StoredFloatText(value any, places int) (_ string, isFloat bool) {
+	_, places, declared := b.Places()
 	f, isFloat := value.(float64)
-	bits := 64
+	origin := StoredDouble
 	if single, isSingle := value.(float32); isSingle {
-		f, bits, isFloat = float64(single), 32, true
+		f, origin, isFloat = float64(single), StoredFloat, true
 	}
-	text := strconv.FormatFloat(f, 'f', places, 64)
-	if meant, _ := strconv.ParseFloat(text, bits); meant != f {
-		text = strconv.FormatFloat(f, 'f', -1, bits)
+	if !declared || !isFloat {
+		return "", false
 	}
-	return text, isFloat
+	text, _ := origin.Text(f, places)
+	return text, true
 }
 
 // AsWritten gives the double that a number's text with so many places means. MySQL's rounding may end one step beside

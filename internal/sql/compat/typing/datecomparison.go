@@ -176,12 +176,8 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 		if !scalar.IsMoment(typ) || !types.IsText(otherType) && !types.IsNumber(otherType) || types.IsYear(otherType) {
 			return left, right, transform.SameTree
 		}
-		if coerce.IsRoundedTime(typ) &&
-			!plantree.IsOfType[*expression.GetField](*moment) { // only a column rounds the constant
-			typ = types.Time
-		}
 		constant, known := scalar.ConstantOperand(ctx, *other)
-		switch literal, valid := dateLiteral(ctx, constant, typ); {
+		switch literal, valid := dateLiteral(ctx, constant, *moment); {
 		case known && valid:
 			*other = literal
 		case types.IsNumber(otherType):
@@ -211,7 +207,11 @@ func timeBesideDate(ctx *sql.Context, left, right sql.Expression) (_, _ sql.Expr
 	case !coerce.IsTimespan((*clock).Type(ctx)) || !types.IsTime((*date).Type(ctx)):
 		return left, right, transform.SameTree
 	case plantree.IsOfType[*expression.GetField](*clock) && scalar.IsConstant(ctx, *date):
-		*date = asTimeOf(scalar.FractionDigits(ctx, *clock)).Of(ctx, *date)
+		if digits := scalar.FractionDigits(ctx, *clock); digits >= scalar.FractionDigits(ctx, *date) {
+			*date = asTimeOf(digits).Of(ctx, *date)
+		} else {
+			*date = roundedConstant{asTimeOf(calendar.MaxDigits).Of(ctx, *date), *clock}
+		}
 	default:
 		*clock = scalar.CastTo(*clock, types.DatetimeMaxPrecision)
 	}
@@ -247,13 +247,14 @@ func repeatsHours(ctx *sql.Context) bool {
 }
 
 // dateLiteral has the type of what it is compared with, if that holds it, so that an index needs no second look.
-func dateLiteral(ctx *sql.Context, constant scalar.Operand, typ sql.Type) (sql.Expression, bool) {
+func dateLiteral(ctx *sql.Context, constant scalar.Operand, moment sql.Expression) (sql.Expression, bool) {
 	if constant.Value == nil {
 		return nil, false
 	}
+	typ := moment.Type(ctx)
 	if coerce.IsTimespan(typ) {
 		r, ok := constant.ParseTime(ctx)
-		return expression.NewLiteral(coerce.WithDeclaredDigits(scalar.TimeValue(r.Time), typ), typ), ok
+		return timeBeside(ctx, moment, scalar.TimeValue(r.Time)), ok
 	}
 	r, ok := constant.ParseDate(ctx)
 	held, _, err := typ.Convert(ctx, r.Date)

@@ -38,6 +38,14 @@ type placedColumn struct {
 	places int
 	// stored is set if the values are those of a table, which have been rounded to the places.
 	stored bool
+	origin coerce.Origin
+}
+
+func storedColumn(places int, typ sql.Type) placedColumn {
+	if typ == types.Float32 {
+		return placedColumn{places, true, coerce.StoredFloat}
+	}
+	return placedColumn{places, true, coerce.StoredDouble}
 }
 
 func heedFloatPlaces(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -57,7 +65,7 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		for i, column := range n.Schema(ctx) {
 			if _, places, declared := coerce.BoundsOf(column).Places(); declared {
 				if fields := plantree.FieldsOf(ctx, n.(plan.TableIdNode)); fields != nil {
-					p[plantree.ColumnID(fields[i])] = placedColumn{places, true}
+					p[plantree.ColumnID(fields[i])] = storedColumn(places, column.Type)
 				}
 			}
 		}
@@ -149,7 +157,7 @@ func (p floatPlaces) asEquality(ctx *sql.Context, e sql.Expression) sql.Expressi
 
 func (p floatPlaces) note(ctx *sql.Context, id sql.ColumnId, e sql.Expression) {
 	if places, known := p.ofFloat(ctx, e); known && id != 0 {
-		p[id] = placedColumn{places, p.isStored(plantree.WithoutAlias(e))}
+		p[id] = placedColumn{places, p.isStored(plantree.WithoutAlias(e)), p.originOf(ctx, e)}
 	}
 }
 
@@ -163,7 +171,7 @@ func (p floatPlaces) noteUpserted(ctx *sql.Context, insert *plan.InsertInto) {
 				if at >= 0 &&
 					(plantree.IsOfNodeType[*plan.Values](insert.Source) || strings.EqualFold(field.Table(), schema[at].Source)) {
 					if _, places, declared := coerce.BoundsOf(schema[at]).Places(); declared {
-						p[field.Id()] = placedColumn{places, true}
+						p[field.Id()] = storedColumn(places, schema[at].Type)
 					}
 				}
 			}
@@ -188,7 +196,9 @@ func (p floatPlaces) noteSelected(ctx *sql.Context, insert *plan.InsertInto) err
 			if field, ok := e.(*expression.GetField); ok && field.Id() != 0 && len(results) == len(schema) {
 				if at := schema.IndexOf(field.Name(), field.Table()); at >= 0 {
 					if places, known := inQuery.ofFloat(ctx, results[at]); known {
-						p[field.Id()] = placedColumn{places, inQuery.isStored(plantree.WithoutAlias(results[at]))}
+						p[field.Id()] = placedColumn{
+							places, inQuery.isStored(plantree.WithoutAlias(results[at])), inQuery.originOf(ctx, results[at]),
+						}
 					}
 				}
 			}
@@ -221,14 +231,12 @@ func (p floatPlaces) ofFloat(ctx *sql.Context, e sql.Expression) (places int, kn
 	return p.of(ctx, e)
 }
 
-// placeKeepingFunctions have the most places of their arguments.
-var placeKeepingFunctions = []string{
+// choosingFunctions give one of their arguments, with the most places of any.
+var choosingFunctions = []string{"coalesce", "ifnull", "greatest", "least", "any_value"}
+
+// computingFunctions have the most places of their arguments too.
+var computingFunctions = []string{
 	"abs",
-	"coalesce",
-	"ifnull",
-	"greatest",
-	"least",
-	"any_value",
 	"mod",
 	functions.AverageFunction,
 	functions.NegationFunction,
@@ -257,8 +265,6 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		return 0, false
 	}
 	const mostPlaces = 30
-	var operands []sql.Expression
-	further := 0
 	switch e := e.(type) {
 	case *expression.GetField:
 		column, known := p[e.Id()]
@@ -269,6 +275,21 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		}
 	case placedResult:
 		return e.places, true
+	}
+	operands, further := placeGivers(e)
+	for _, operand := range operands {
+		own, known := p.of(ctx, operand)
+		if !known {
+			return 0, false
+		}
+		places = max(places, own)
+	}
+	return places + further, len(operands) > 0 && places+further <= mostPlaces
+}
+
+// placeGivers are the operands whose most places a float has, and some further ones.
+func placeGivers(e sql.Expression) (operands []sql.Expression, further int) {
+	switch e := e.(type) {
 	case *expression.Alias, *expression.DistinctExpression, *scalar.Cast, plantree.Tagged, *functions.Inserted:
 		operands = e.Children()
 	case functions.TypedAggregate:
@@ -284,20 +305,53 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 	case sql.FunctionExpression:
 		if e.FunctionName() == "if" {
 			operands = e.Children()[1:]
-		} else if slices.Contains(placeKeepingFunctions, e.FunctionName()) {
+		} else if slices.Contains(choosingFunctions, e.FunctionName()) || slices.Contains(computingFunctions, e.FunctionName()) {
 			operands = e.Children()
 		} else if e.FunctionName() == functions.Operators[sqlparser.DivStr].Names {
 			operands, further = e.Children(), functions.QuotientPlaces
 		}
 	}
-	for _, operand := range operands {
-		own, known := p.of(ctx, operand)
-		if !known {
-			return 0, false
-		}
-		places = max(places, own)
+	return operands, further
+}
+
+// originOf is for an expression whose places are known.
+func (p floatPlaces) originOf(ctx *sql.Context, e sql.Expression) coerce.Origin {
+	if !types.IsFloat(e.Type(ctx)) {
+		return coerce.Rounded
 	}
-	return places + further, len(operands) > 0 && places+further <= mostPlaces
+	switch e := e.(type) {
+	case allDigits:
+		return p.originOf(ctx, e.Expression)
+	case *expression.GetField:
+		return p[e.Id()].origin
+	case placedResult:
+		return e.origin
+	case *plan.Subquery:
+		return p.originOf(ctx, p.resultsOf(ctx, e.Query)[0])
+	case functions.TypedAggregate:
+		if !plantree.IsOfType[*aggregation.Min](e.Aggregation) && !plantree.IsOfType[*aggregation.Max](e.Aggregation) {
+			return coerce.Computed
+		}
+	case sql.FunctionExpression:
+		if name := e.FunctionName(); slices.Contains(computingFunctions, name) || name == functions.Operators[sqlparser.DivStr].Names {
+			return coerce.Computed
+		}
+	}
+	origin := coerce.Rounded
+	operands, _ := placeGivers(e)
+	for _, operand := range operands {
+		origin = min(origin, p.originOf(ctx, operand))
+	}
+	return origin
+}
+
+// rounded gives a number so many places. If it declares no more than that, it keeps any further ones that Dolt has stored.
+func (p floatPlaces) rounded(ctx *sql.Context, number sql.Expression, places int) withPlaces {
+	result := withPlaces{Expression: number, places: places, typ: types.Float64}
+	if own, known := p.of(ctx, number); known && own <= places {
+		result.origin = p.originOf(ctx, number)
+	}
+	return result
 }
 
 // These functions give a text, but take their arguments as numbers. The others give something else of a text.
@@ -333,8 +387,8 @@ func (p floatPlaces) mendExpression(
 	case *aggregation.GroupConcat:
 		return p.withTexts(ctx, e, len(e.Children())-len(n.OutputExpressions()))
 	case nullIf:
-		if places, needed := p.placesToCompare(ctx, n.LeftChild, n.RightChild); needed && n.places == nil {
-			n.places = &places
+		if places, needed := p.placesToCompare(ctx, n.LeftChild, n.RightChild); needed && n.rounding == nil {
+			n.rounding = &[2]withPlaces{p.rounded(ctx, n.LeftChild, places), p.rounded(ctx, n.RightChild, places)}
 			return n, transform.NewTree, nil
 		}
 	case *expression.Like:
@@ -359,7 +413,9 @@ func (p floatPlaces) withTexts(
 	for i := first; i < len(children); i++ {
 		if places, known := p.ofFloat(ctx, children[i]); known && functions.AverageIn(children[i]) == nil &&
 			!(isCall && functions.TakesNumberAt(call.FunctionName(), i)) {
-			children[i], same = p.asText(children[i], places), transform.NewTree
+			text := p.rounded(ctx, children[i], places)
+			text.typ = types.LongText
+			children[i], same = text, transform.NewTree
 		}
 	}
 	if same == transform.SameTree {
@@ -367,14 +423,6 @@ func (p floatPlaces) withTexts(
 	}
 	e, err := e.WithChildren(ctx, children...)
 	return e, same, err
-}
-
-func (p floatPlaces) asText(float sql.Expression, places int) sql.Expression {
-	text := withPlaces{float, places, types.LongText}
-	if p.isStored(float) {
-		return storedText{text}
-	}
-	return text
 }
 
 func (p floatPlaces) comparedPair(ctx *sql.Context) pairChange {
@@ -411,7 +459,7 @@ func (p floatPlaces) compared(
 			return float, expression.NewLiteral(nearest, types.Float64), transform.NewTree
 		}
 	default:
-		return withPlaces{float, places, types.Float64}, withPlaces{other, places, types.Float64}, transform.NewTree
+		return p.rounded(ctx, float, places), p.rounded(ctx, other, places), transform.NewTree
 	}
 	return float, other, transform.SameTree
 }
@@ -494,7 +542,7 @@ func (p floatPlaces) comparedWithRows(
 	for i, column := range schema {
 		var value sql.Expression = naming.ColumnAt{Place: i, Column: column}
 		if places, needed := p.placesToCompare(ctx, sought[i], results[i]); needed {
-			sought[i], value = withPlaces{sought[i], places, types.Float64}, withPlaces{value, places, types.Float64}
+			sought[i], value = p.rounded(ctx, sought[i], places), p.rounded(ctx, results[i], places).of(value)
 			same = transform.NewTree
 		}
 		rounded[i] = expression.NewAlias(ctx, column.Name, value)
@@ -515,6 +563,13 @@ type withPlaces struct {
 	sql.Expression
 	places int
 	typ    sql.Type
+	origin coerce.Origin
+}
+
+// of rounds another expression that has the same values.
+func (t withPlaces) of(number sql.Expression) withPlaces {
+	t.Expression = number
+	return t
 }
 
 // String differs from a compared value's, since the planner finds an index by how an operand prints.
@@ -530,7 +585,7 @@ func (t withPlaces) Type(*sql.Context) sql.Type { return t.typ }
 func (t withPlaces) Children() []sql.Expression { return []sql.Expression{t.Expression} }
 
 func (t withPlaces) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return withPlaces{children[0], t.places, t.typ}, nil
+	return t.of(children[0]), nil
 }
 
 func (t withPlaces) CollationCoercibility(ctx *sql.Context) (sql.CollationID, byte) {
@@ -547,27 +602,9 @@ func (t withPlaces) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	text, _ := t.origin.Text(number.Float(ctx), t.places)
 	if t.typ == types.Float64 {
-		return coerce.AsWritten(number.Float(ctx), t.places), nil
+		return strconv.ParseFloat(text, 64)
 	}
-	return strconv.FormatFloat(number.Float(ctx), 'f', t.places, 64), nil
-}
-
-// storedText is withPlaces for the text of a table's value, which is never rounded.
-type storedText struct{ withPlaces }
-
-func (t storedText) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	t.Expression = children[0]
-	return t, nil
-}
-
-func (t storedText) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	value, err := t.Expression.Eval(ctx, row)
-	if value == nil || err != nil {
-		return nil, err
-	}
-	if text, isFloat := coerce.StoredFloatText(value, t.places); isFloat {
-		return text, nil
-	}
-	return t.withPlaces.Eval(ctx, row)
+	return text, nil
 }

@@ -105,7 +105,7 @@ func (p floatPlaces) commonResults(
 	lists [][]sql.Expression,
 ) (results []sql.Expression) {
 	for i, column := range schema {
-		common, known := placedColumn{stored: true}, types.IsFloat(column.Type)
+		common, known := placedColumn{stored: true, origin: coerce.Rounded}, types.IsFloat(column.Type)
 		for n, list := range lists {
 			if known = known && len(list) == len(schema); !known {
 				break
@@ -113,9 +113,14 @@ func (p floatPlaces) commonResults(
 			var places int
 			places, known = p.of(ctx, list[i])
 			alike := (n == 0 || places == common.places) && list[i].Type(ctx) == column.Type
+			origin := p.originOf(ctx, list[i])
+			if origin == coerce.Computed && len(lists) > 1 && column.Type == types.Float64 {
+				origin = coerce.Rounded // by roundSides
+			}
 			common = placedColumn{
 				max(common.places, places),
 				common.stored && alike && p.isStored(list[i]) && len(lists) > 1,
+				min(common.origin, origin),
 			}
 		}
 		if known {
@@ -148,15 +153,15 @@ func (p floatPlaces) roundSides(ctx *sql.Context, op *plan.SetOp) (sql.Node, tra
 		len(sides),
 	), transform.SameTree
 	for n, s := range sides {
-		places := make(map[int]int)
+		places := make(map[int]withPlaces)
 		for i, e := range lists[n] {
 			own, known := p.ofFloat(ctx, e)
 			if result, placed := results[i].(placedResult); placed && known && !result.stored &&
 				common[i] == types.Float64 {
-				places[i] = result.places
+				places[i] = p.rounded(ctx, e, result.places)
 			} else if known &&
 				types.IsText(common[i]) {
-				places[i] = own
+				places[i] = p.rounded(ctx, e, own)
 			}
 		}
 		rounded[n] = s.castTo(ctx, common, len(sides), places)
@@ -200,10 +205,11 @@ func (p floatPlaces) roundRecursion(
 	}
 	if !plantree.HasNode(later, roundsColumns) {
 		var columns []sql.Expression
+		given := p.resultsOf(ctx, later)
 		for i, column := range later.Schema(ctx) {
 			own := sideColumn{ColumnAt: naming.ColumnAt{Place: i, Column: column}}
 			if result, placed := results[i].(placedResult); placed {
-				own.rounding = withPlaces{own.ColumnAt, result.places, types.Float64}
+				own.rounding = p.rounded(ctx, given[i], result.places).of(own.ColumnAt)
 			}
 			columns = append(columns, own)
 		}
@@ -235,6 +241,9 @@ func BoundsOfResults(ctx *sql.Context, query sql.Node, storedToo bool) (bounds [
 				digits = digitsOfFloat
 			}
 			own = coerce.NewBounds(strconv.Itoa(digits), strconv.Itoa(places), false)
+			if !storedToo {
+				own = own.From(p.originOf(ctx, e))
+			}
 		}
 		bounds = append(bounds, own)
 	}
@@ -247,7 +256,7 @@ func WithFloatPlaces(ctx *sql.Context, schema sql.Schema, e sql.Expression) (sql
 	plantree.HasPart(ctx, e, func(part sql.Expression) bool {
 		if field, ok := part.(*expression.GetField); ok && field.Index() >= 0 && field.Index() < len(schema) {
 			if _, places, declared := coerce.BoundsOf(schema[field.Index()]).Places(); declared {
-				p[field.Id()] = placedColumn{places, true}
+				p[field.Id()] = storedColumn(places, schema[field.Index()].Type)
 			}
 		}
 		return false

@@ -25,8 +25,8 @@ type nullIf struct {
 	// typ is nil until the value is resolved. The engine asks the value twice for its type and twice for its result,
 	// which would double the work with each NULLIF around another.
 	typ sql.Type
-	// places is set if the two are compared to so many, as floats that declare some are.
-	places *int
+	// rounding is set if the two are compared to so many places, as floats that declare some are.
+	rounding *[2]withPlaces
 }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -46,7 +46,7 @@ func (n nullIf) Type(ctx *sql.Context) sql.Type {
 
 func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := newNullIf(ctx, children[0], children[1]).(nullIf)
-	changed.places = n.places
+	changed.rounding = n.rounding
 	return changed, nil
 }
 
@@ -60,8 +60,8 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		value = evaluated{value, result}
 	}
 	left, right, same := namedPair(ctx)(value, n.RightChild)
-	if n.places != nil {
-		left, right = withPlaces{value, *n.places, types.Float64}, withPlaces{n.RightChild, *n.places, types.Float64}
+	if n.rounding != nil {
+		left, right = n.rounding[0].of(value), n.rounding[1].of(n.RightChild)
 		same = transform.NewTree
 	}
 	if same == transform.SameTree {

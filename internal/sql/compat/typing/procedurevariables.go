@@ -159,7 +159,7 @@ func compareVariables(ctx *sql.Context, e sql.Expression) (sql.Expression, trans
 func comparedVariable(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 	if placed, ok := e.(naming.PlacedVariable); ok {
 		if typ := other.Type(ctx); types.IsDecimal(typ) || types.IsInteger(typ) {
-			return withPlaces{placed.Expression, placed.Places, types.Float64}
+			return withPlaces{Expression: placed.Expression, places: placed.Places, typ: types.Float64}
 		}
 		return placed.Expression
 	}

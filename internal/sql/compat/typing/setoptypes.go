@@ -191,12 +191,12 @@ func (s side) gives(ctx *sql.Context, types []sql.Type) bool {
 }
 
 // CastTo also rounds the columns whose positions are in places.
-func (s side) castTo(ctx *sql.Context, to []sql.Type, among int, places map[int]int) sql.Node {
+func (s side) castTo(ctx *sql.Context, to []sql.Type, among int, places map[int]withPlaces) sql.Node {
 	var results []sql.Expression
 	for i, column := range s.query.Schema(ctx) {
 		own := sideColumn{ColumnAt: naming.ColumnAt{Place: i, Column: column}, among: among}
 		if kept, rounded := places[i]; rounded {
-			own.rounding = withPlaces{own.ColumnAt, kept, types.Float64}
+			own.rounding = kept.of(own.ColumnAt)
 		}
 		result := sql.Expression(own)
 		if !column.Type.Equals(to[i]) {
