@@ -398,4 +398,7 @@ func TestWhatDoltWroteAfterMissingAKeyGivesNoWrongAnswer(t *testing.T) {
 	s.set("t", relabelled)
 	s = f.open(s.flush())
 	require.Equal(t, "7; 2000", s.ask(lookUp), "the twins that Dolt let into a unique key")
+	require.Equal(t, "7; 2000", s.ask("SELECT b.id FROM t a JOIN t b ON a.name = b.name WHERE a.id = 7"))
+	s.must("DELETE FROM t WHERE name = 'n0007'")
+	require.Empty(t, s.ask("SELECT id FROM t WHERE id IN (7, 2000)"))
 }
