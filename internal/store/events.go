@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -32,7 +33,7 @@ func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 func (v *View) Jumps() (jumps []repo.Jump) {
 	for _, seg := range v.state.saved.Resynced {
 		if seg.Resync {
-			jumps = append(jumps, repo.Jump{After: seg.After, Last: seg.Last})
+			jumps = append(jumps, repo.Jump{After: seg.After, Last: seg.Last, Undated: !seg.Dated})
 		}
 	}
 	return jumps
@@ -100,7 +101,8 @@ func (v *View) eventAt(position reflog.Position) prunedEvent {
 		return v.state.saved.LastPruned
 	}
 	for event, err := range v.Events(position - 1) {
-		if err == nil && event.Position == position {
+		undated := repo.Jump{After: event.After, Last: position, Undated: true}
+		if err == nil && event.Position == position && (!event.Resync || !slices.Contains(v.Jumps(), undated)) {
 			return prunedEvent{position, event.Time}
 		}
 		break

@@ -21,8 +21,8 @@ type Obtain func(ctx context.Context, targets []chunk.Addr) (*Lease, error)
 // digest. Once Replace has read the refs it calls obtain for their targets, or opens a gap if obtain is nil.
 //
 // The store never moves backwards: a head behind its own fails with reflog.ErrNotNext. Unless the store was empty,
-// Events shows the jump as a resync. That is dated no earlier than headTime, the time of head's entry if it is known,
-// however slow this node's clock is. Notes that are not named stay as they are.
+// Events shows the jump as a resync. That is dated no earlier than headTime, the time of head's entry, however slow
+// this node's clock is. If headTime is zero the jump is undated. Notes that are not named stay as they are.
 func (s *Store) Replace(
 	ctx context.Context, head reflog.Head, headTime time.Time, live iter.Seq2[reflog.LiveRef, error],
 	notes map[string][]byte, obtain Obtain,
@@ -117,7 +117,7 @@ func (s *Store) writeResync(view *View, head reflog.Head, headTime time.Time, la
 		event.Time = headTime
 	}
 	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
-	jump.After, jump.Last, jump.Resync = event.After, event.Position, true
+	jump.After, jump.Last, jump.Resync, jump.Dated = event.After, event.Position, true, !headTime.IsZero()
 	return jump, err
 }
 

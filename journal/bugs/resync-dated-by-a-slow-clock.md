@@ -14,5 +14,4 @@ The later of the two refuses no less than before, and also covers a last entry w
 
 **Test.** `TestAResyncIsNotDatedBeforeTheEntriesThatItSkips` in `internal/replication/transfer`.
 
-**Cost.** None. If the sender knows no time for its last entry, because an earlier release pruned it, the node's own
-clock still decides.
+**Cost.** None. If the sender knows no time for its last entry, [the resync is undated](resync-without-a-time.md).

@@ -201,7 +201,7 @@ func positionAt(ctx context.Context, view repo.View, when time.Time) (reflog.Pos
 	if when.After(time.Now()) {
 		return 0, fmt.Errorf("%s is in the future, by this primary's clock", when.Format(time.RFC3339))
 	}
-	if err := repo.NewTimeline().Check(ctx, view, when); errors.Is(err, repo.ErrClocksDisagreed) {
+	if err := repo.NewTimeline().Check(ctx, view, when); errors.Is(err, repo.ErrTimeInDoubt) {
 		return 0, fmt.Errorf("cannot go back to %s: %w; name a position instead", when.Format(time.RFC3339), err)
 	} else if err != nil {
 		return 0, err

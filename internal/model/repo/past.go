@@ -11,7 +11,11 @@ import (
 
 // Jump is a resync, which skipped the entries in (After, Last]. Events gives it as one event to a reader that starts at
 // After or before. One that starts within it gets the entries themselves, as far as they have been filled in since.
-type Jump struct{ After, Last reflog.Position }
+type Jump struct {
+	After, Last reflog.Position
+	// Undated says that the event's time is only by this node's clock, so the skipped entries may be later.
+	Undated bool
+}
 
 // Unbroken returns the position after which a view has every entry, and no jump in the place of any.
 func Unbroken(view View) reflog.Position {

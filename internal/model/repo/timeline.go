@@ -13,9 +13,12 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// ErrClocksDisagreed refuses a time that may stand for several positions.
-var ErrClocksDisagreed = errors.New("a primary's clock was wrong around that time, so the log cannot tell which " +
-	"changes came before it")
+// ErrTimeInDoubt refuses a time that may stand for several positions. The others wrap it, and give the cause.
+var (
+	ErrTimeInDoubt     = errors.New("the log cannot tell which changes came before it")
+	ErrClocksDisagreed = fmt.Errorf("a primary's clock was wrong around that time, so %w", ErrTimeInDoubt)
+	ErrUndated         = fmt.Errorf("a resync of unknown date may have skipped that time, so %w", ErrTimeInDoubt)
+)
 
 // maxOverlaps bounds a Timeline. Past it the oldest two become one, which refuses the times between them too.
 const maxOverlaps = 1024
@@ -44,7 +47,7 @@ type period struct{ from, to time.Time }
 // NewTimeline returns one that has read nothing.
 func NewTimeline() *Timeline { return &Timeline{turn: semaphore.NewWeighted(1)} }
 
-// Check fails with ErrClocksDisagreed unless the entries that are dated up to a time are those that were made by then.
+// Check fails with ErrTimeInDoubt unless the entries that are dated up to a time are those that were made by then.
 func (t *Timeline) Check(ctx context.Context, view View, when time.Time) error {
 	if err := t.turn.Acquire(ctx, 1); err != nil {
 		return err
@@ -61,6 +64,23 @@ func (t *Timeline) Check(ctx context.Context, view View, when time.Time) error {
 	touches := func(p period) bool { return !last.Time.After(p.to) && (next.IsZero() || !next.Before(p.from)) }
 	if last.Time.Add(last.Margin.Later).After(when) || slices.ContainsFunc(t.overlaps, touches) {
 		return ErrClocksDisagreed
+	}
+	return checkJumps(view, last, when)
+}
+
+// checkJumps refuses a time that only this node's clock puts after a jump. last is the event that around gave for it.
+func checkJumps(view View, last reflog.Event, when time.Time) error {
+	for _, jump := range view.Jumps() {
+		isFilledIn := !last.Resync && last.Position > jump.After
+		if !jump.Undated || isFilledIn || last.Position > jump.Last {
+			continue
+		}
+		for event, err := range view.Events(jump.After) {
+			if err != nil || !event.Time.After(when) {
+				return cmp.Or(err, ErrUndated)
+			}
+			break
+		}
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func (p past) unknown(reason string) error {
 // held finds the branch's first change after the time, and returns the commit that it held until then. If the branch
 // was created later, it returns the earliest commit that the log knows of it, and false.
 func (p past) held(ctx context.Context) (_ chunk.Addr, existed bool, _ error) {
-	if err := p.repo.timeline.Check(ctx, p.view, p.when); errors.Is(err, repo.ErrClocksDisagreed) {
+	if err := p.repo.timeline.Check(ctx, p.view, p.when); errors.Is(err, repo.ErrTimeInDoubt) {
 		return chunk.Addr{}, false, p.unknown(err.Error())
 	} else if err != nil {
 		return chunk.Addr{}, false, err

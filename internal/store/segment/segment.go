@@ -20,6 +20,8 @@ type Segment struct {
 	After, Last reflog.Position
 	// Resync means that it holds one jump from After to Last, and no entries.
 	Resync bool `json:",omitempty"`
+	// Dated means that the jump's time is known to be no earlier than that of the entry at Last.
+	Dated bool `json:",omitempty"`
 	// Signs must not be nil. It is shared by all Segments of a file.
 	Signs *Signs `json:"-"`
 }
