@@ -23,7 +23,7 @@ type promoteCmd struct {
 	Survivor         []string        `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
 	SurvivorUser     string          `placeholder:"USER" help:"A second user, for the nodes that do not take the first."`
 	SurvivorPassword string          `env:"RELAYCHAIN_SURVIVOR_PASSWORD" help:"The password of that user."`
-	Admit            []string        `placeholder:"NAME" help:"For a backup that cannot know who was forgotten: a relay or replica that may join, or a pattern of those in --dir. May be repeated."`
+	Admit            []string        `placeholder:"NAME" help:"For data of an earlier release that cannot know who was forgotten: a relay or replica that may join, or a pattern of those in --dir. May be repeated."`
 	AllNamed         bool            `help:"Say that --survivor names every replica that joined with a token and still exists."`
 	InDoubt          primary.InDoubt `placeholder:"keep|aside" help:"What to do with writes that no node knows to be confirmed: land them, or put their commits on branches recovered/EPOCH/NAME. --force alone keeps them."`
 	Yes              bool            `help:"Act. Without it, the plan is shown and nothing changes."`

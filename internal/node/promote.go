@@ -145,6 +145,7 @@ func (n *Node) promoteOptions(st *store.Store, dir string) primary.PromoteOption
 		Store: st, Format: serial.Format{}, Dir: dir, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
 		Peers: slices.Collect(maps.Keys(cfg.Voters)), IsPrimary: cfg.Role == status.Primary,
 		Milestones: n.milestones(n.milestonePlaces().inUse()), Amend: keepDefaultBranches, Filler: filler,
+		NotUpgraded: !isUpgraded(st),
 	}
 }
 

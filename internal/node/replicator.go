@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -125,12 +124,20 @@ func (i *instance) assembleFollower(
 	keeper := newKeeper(follower.Keep, func(err error) {
 		i.misread.Store(&status.Problem{Kind: BadConfig, Detail: cfg.Name + " has not taken up keep: " + err.Error()})
 	})
+	var decisions decision.Records
 	i.waiver = waiver{
 		name: cfg.Name, cluster: follower.Cluster, asked: make(chan struct{}, 1),
-		hasJoined: func() bool { return follower.ProvenWithin(math.MaxInt64) },
-		apply:     func(heeded bool) { follower.Reconfigure(followerSettings(i.Config(), heeded)) },
+		isGranted: func() bool {
+			view := i.store.View()
+			defer view.Release()
+			decided, err := decisions.At(view)
+			return err == nil && decided.Waives(cfg.Name, follower.Status().Start)
+		},
+		apply: func(heeded bool) { follower.Reconfigure(followerSettings(i.Config(), heeded)) },
 	}
-	i.tasks = append(i.tasks, keeper.run, i.waiver.run)
+	beganEmpty := i.store.Head().Position == 0
+	i.tasks = append(i.tasks, keeper.run, i.waiver.run,
+		func(ctx context.Context) { markUpgraded(ctx, i.store, beganEmpty, follower) })
 	i.reconfigure = func(cfg config.Node) error {
 		i.waiver.want(wantsWaiver(&cfg)) // which passes all settings on
 		cache.SetLimit(cfg.DiskCache.Bytes)

@@ -13,13 +13,14 @@ import (
 )
 
 // waiver says whether a follower heeds serve_without_proof. The leader lets a joined replica go once that has been silent
-// until it is too stale to answer, and `wait` then passes without it. So such a replica heeds the setting only if it has
-// joined with it, or has seen it in the roster. A listed follower never leaves, and heeds it at once.
+// until it is too stale to answer, and `wait` then passes without it. So such a replica heeds the setting only if the log
+// grants it a decision.Waiver, and it has joined with the setting or has seen it in the roster. A listed follower never
+// leaves, and heeds it at once.
 type waiver struct {
 	name string
-	// cluster asks the leader, hasJoined knows of a first proof, and apply is told of each change.
+	// cluster asks the leader, isGranted reads the log, and apply is told of each change.
 	cluster   func(context.Context) (status.Cluster, error)
-	hasJoined func() bool
+	isGranted func() bool
 	apply     func(heeded bool)
 	asked     chan struct{}
 
@@ -55,7 +56,7 @@ func (w *waiver) run(ctx context.Context) {
 }
 
 func (w *waiver) grantIfKnown(ctx context.Context) bool {
-	if (w.wasOff.Load() || !w.hasJoined()) && !w.isInRoster(ctx) {
+	if !w.isGranted() || w.wasOff.Load() && !w.isInRoster(ctx) {
 		return false
 	}
 	w.mu.Lock()
@@ -78,5 +79,5 @@ func (w *waiver) problems(state status.State) []status.Problem {
 		return nil
 	}
 	return []status.Problem{{Kind: BadConfig, Detail: w.name + " joined with a token, and does not heed " +
-		"serve_without_proof until the leader has recorded that setting, since `wait` would pass without it"}}
+		"serve_without_proof until every node that could be promoted knows of it, since `wait` could pass without it"}}
 }

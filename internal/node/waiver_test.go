@@ -15,8 +15,8 @@ import (
 
 func TestAJoinedReplicasWaiverLastsFromTheLeadersWordUntilItIsSwitchedOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var cutOff, recorded, applied atomic.Bool
-		w := &waiver{name: "web.k3f9x2ab", asked: make(chan struct{}, 1), apply: applied.Store, hasJoined: recorded.Load}
+		var cutOff, granted, recorded, applied atomic.Bool
+		w := &waiver{name: "web.k3f9x2ab", asked: make(chan struct{}, 1), apply: applied.Store, isGranted: granted.Load}
 		w.cluster = func(context.Context) (status.Cluster, error) {
 			if cutOff.Load() {
 				return status.Cluster{}, errors.New("cut off")
@@ -34,7 +34,9 @@ func TestAJoinedReplicasWaiverLastsFromTheLeadersWordUntilItIsSwitchedOff(t *tes
 		w.want(true)
 		settles(false, "the leader has yet to commit it")
 		recorded.Store(true)
-		settles(true, "now it has")
+		settles(false, "a node that could be promoted has yet to hear of it")
+		granted.Store(true)
+		settles(true, "now all have")
 		cutOff.Store(true)
 		w.want(true)
 		settles(true, "another setting has changed")

@@ -145,7 +145,11 @@ func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
 	if err != nil || refusal != nil {
 		return 0, cmp.Or(err, refusal)
 	}
+	earlier, _ := g.roster().Member(join.Name)
 	o := g.order(ctx, order{Join: &joinOrder{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
+	if isFirstTry := o.err == nil && o.start != earlier.Start; isFirstTry && join.Unbounded && status.Transient(join.Name) {
+		awaitWaiver(ctx, g.store, protocol.Process{Name: join.Name, Start: o.start})
+	}
 	return o.start, o.err
 }
 

@@ -118,7 +118,7 @@ func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
 	}
 	m.mayLack = true
 	begun := promotionBegun
-	if plan.isRestored(opts) {
+	if plan.isRestored(opts) || plan.MayBeOldBackup {
 		begun = restoreBegun
 	}
 	if err := errors.Join(notePromotionStep(ctx, st, begun), m.replay(ctx, plan.tail)); err != nil {
@@ -206,6 +206,9 @@ func (m *machine) foundAlone(ctx context.Context, opts PromoteOptions, dropped [
 	s.roster, s.counters = s.roster.Clone(), s.counters.Lapsed()
 	for _, follower := range opts.Followers {
 		s.roster.Expect(follower.Name, follower.Role, follower.Unbounded)
+	}
+	for name := range s.decided.Waivers {
+		s.roster.Expect(name, status.Replica, true)
 	}
 	s.roster.Drop(opts.Self.Name)
 	s.roster.BeginEpoch(m.store.Head().Epoch.Number, max(floor, s.roster.Rules.Floor))

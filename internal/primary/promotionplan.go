@@ -51,6 +51,8 @@ type Promotion struct {
 	// ShutsOutAll is set for a backup that cannot know who was forgotten. All earlier tokens end, and so do all names
 	// but those in PromoteOptions.Admit.
 	ShutsOutAll bool `json:"shuts_out_all,omitempty"`
+	// MayBeOldBackup is set if that is only because a follower's data cannot be told from such a backup.
+	MayBeOldBackup bool `json:"may_be_old_backup,omitempty"`
 	// GroupSize counts the voters of the node's group, if it is one of them and has a sound Raft log.
 	GroupSize int `json:"group_size,omitempty"`
 	// Voters has the peer addresses that the node's group has recorded.
@@ -82,6 +84,8 @@ type PromoteOptions struct {
 	Self Voter
 	// IsPrimary says that the node is configured as one.
 	IsPrimary bool
+	// NotUpgraded says that a follower's data may never have followed primaries that keep their decisions in the log.
+	NotUpgraded bool
 	// Filler is that of Options.
 	Filler Filler
 	// Peers names the voters that are known from outside the node's data. It will not wait for them.
@@ -279,7 +283,8 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 	}
 	isRestored := plan.isRestored(opts)
 	plan.AdmitsReplicas = !isRestored && m.state.Load().decided.AdmitsReplicas()
-	plan.ShutsOutAll = isRestored && plan.Head.Position > 0 && m.lacksDecisions()
+	plan.ShutsOutAll = (isRestored || !opts.IsPrimary && opts.NotUpgraded) && plan.Head.Position > 0 && m.lacksDecisions()
+	plan.MayBeOldBackup = plan.ShutsOutAll && !isRestored
 	if st.HasGap() {
 		_, plan.Lost, err = (&salvage{store: st, format: opts.Format}).loss()
 		plan.Unfinished = len(plan.Lost) > 0 && st.WholeAt() == 0

@@ -68,8 +68,8 @@ func (c census) untilComplete(limits roster.Limits) roster.Limits {
 	return limits
 }
 
-// keepDecisions makes the decisions that nobody asks for: it records retention and that replicas have joined by tokens
-// that the log does not list, and moves into the log what an earlier release kept in the notes.
+// keepDecisions makes the decisions that nobody asks for: it records retention, waivers, and that replicas have joined by
+// tokens that the log does not list, and moves into the log what an earlier release kept in the notes.
 func (g *Group) keepDecisions(ctx context.Context) {
 	for parallel.Sleep(ctx, checkInterval) {
 		var edit decision.Edit
@@ -85,7 +85,8 @@ func (g *Group) keepDecisions(ctx context.Context) {
 			}
 			edit.Joined = !decided.AdmitsReplicas() &&
 				slices.ContainsFunc(t.roster.Members, func(m roster.Member) bool { return status.Transient(m.Name) })
-			due = edit.Retention != nil || edit.Joined || decided.AwaitsLog()
+			edit.Waivers = t.dueWaivers(decided, g.store)
+			due = edit.Retention != nil || edit.Joined || len(edit.Waivers) > 0 || decided.AwaitsLog()
 		})
 		if !due {
 			continue

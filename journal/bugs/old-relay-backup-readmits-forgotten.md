@@ -19,8 +19,7 @@ things that it lacks: a voter's notes, any decision in the log, and the mark tha
 
 Admitting all of `--dir` would have needed no flag. But a forgotten replica usually still has its folder there.
 
-An old backup that is put on a relay, and not on a primary as the runbook says, cannot be told from a survivor that was upgraded in place.
-The two have the same files. Shutting all out for both would also hit a survivor of db34dfc whose cluster has made no decision.
+An old backup that is put on a relay, and not on a primary as the runbook says, [needed one more sign](old-backup-passes-for-survivor.md).
 
 **Test.** `TestDataOfAnEarlierReleaseOpensWhole` in `test/operations` restores the relays' backups of three releases, and tries an unnamed
 replica and an old token. It was seen to fail without the fix.

@@ -17,4 +17,4 @@ replica would then make an entry.
 
 **Test.** `TestAfterAPromotionWaitCountsANamedJoinedReplicaThatServesWithoutProof` in `test/operations`, seen to fail without the fix.
 
-**Cost.** None. A replica that `promote` could not reach is still unknown until it reports, as the runbook says.
+**Cost.** None. A replica that `promote` could not reach [needed the log after all](promotion-misses-unreached-replica.md).

@@ -187,6 +187,44 @@ func TestAfterAPromotionWaitCountsANamedJoinedReplicaThatServesWithoutProof(t *t
 	exits(t, 0, "wait", "--node", relay.HTTP)
 }
 
+func TestAfterAPromotionWaitCountsAnUnreachedReplicaThatServesWithoutProof(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s"}
+	c := localtest.Up(t, topology)
+	addPlaces(t, c.Node("primary-1"), 1, 1)
+	replica, _ := joinThroughProxy(t, c.Node("primary-1"), "--set", "serve_without_proof=true")
+	awaitPlaces(t, "1", replica.Node)
+
+	relay := relayTakesOver(t, c, "--force")
+	addPlaces(t, relay, 2, 2)
+	assert.Contains(t, exits(t, 2, "wait", "--node", relay.HTTP, "--timeout", "5s"), replica.Name)
+	awaitPlaces(t, "1", replica.Node)
+	exits(t, 0, "forget", "--node", relay.HTTP, replica.Name)
+	exits(t, 0, "wait", "--node", relay.HTTP)
+}
+
+func TestAJoinedReplicaNeedsProofWhileANodeThatDoesNotKnowItCouldBePromoted(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 0)
+	topology.Settings = config.Overrides{"max_staleness": "3s"}
+	c := localtest.Up(t, topology)
+	primary, relay := c.Node("primary-1"), c.Node("relay-1")
+	addPlaces(t, primary, 1, 1)
+	tokenOf(t, primary) // so the relay knows that replicas may have joined, but not which
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	require.NoError(t, relay.Stop())
+	replica, _ := joinThroughProxy(t, primary, "--set", "serve_without_proof=true")
+	awaitPlaces(t, "1", replica.Node)
+
+	primary.Kill()
+	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--force")
+	start(t, c, relay)
+	addPlaces(t, relay, 2, 2)
+	exits(t, 0, "wait", "--node", relay.HTTP)
+	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")
+}
+
 func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows(t *testing.T) {
 	t.Parallel()
 	topology := config.Standard(1, 1, 0)

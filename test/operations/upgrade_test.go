@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -69,6 +70,40 @@ func (r release) testBackupIsRestored(t *testing.T) {
 	}
 	start(t, c, nodes...)
 	requireAnswers(t, r.answers(t, "backup.json"), nodes...)
+}
+
+func TestAnOldBackupOfAFollowerDoesNotPassForASurvivorOnARelay(t *testing.T) {
+	t.Parallel()
+	c := release{"9cc68fa", 3, 2}.open(t)
+	relay, admitted, unnamed := c.Node("relay-1"), c.Node("replica-1"), c.Node("replica-2")
+	for _, n := range c.Nodes() {
+		require.NoError(t, n.Wipe())
+	}
+	require.NoError(t, os.Rename(filepath.Join(string(c.Dir()), "backup"), relay.Data))
+	promote := []string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}
+	assert.Contains(t, exits(t, 1, promote...), "--admit")
+	require.NoError(t, relay.Start()) // without primaries it learns nothing
+	eventually(t, func(c *assert.CollectT) {
+		_, err := relay.Client.Status(t.Context())
+		assert.NoError(c, err)
+	})
+	require.NoError(t, relay.Stop())
+	assert.Contains(t, exits(t, 1, promote...), "--admit")
+
+	exits(t, 0, append(promote, "--admit", admitted.Name)...)
+	start(t, c, relay, admitted)
+	require.NoError(t, unnamed.Start())
+	awaitFinding(t, unnamed, status.Forgotten, "")
+	assert.Contains(t, tryJoin(t, 1, unrecordedToken(t, c, relay)), "revoked")
+	requireAnswers(t, release{folder: "9cc68fa"}.answers(t, "backup.json"), relay, admitted)
+}
+
+func TestARelayThatWasUpgradedWithItsClusterIsPromotedAsASurvivor(t *testing.T) {
+	t.Parallel()
+	c := release{"1252a5d-lone-voter", 1, 1}.open(t)
+	start(t, c, c.Nodes()...)
+	relay := relayTakesOver(t, c)
+	assert.Equal(t, 1, asJSON[operate.Spread](t, 0, "wait", "--node", relay.HTTP).Reached)
 }
 
 // unrecordedToken is one as 9cc68fa made them, of which the log has no record.

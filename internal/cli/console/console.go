@@ -131,7 +131,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		fmt.Fprintf(w, "Anything later that only these have is lost; they were not asked: %s\n", Names(p.Unnamed))
 	}
 	if p.ShutsOutAll {
-		fmt.Fprintf(w, "This backup cannot know who was forgotten, so all earlier tokens end, and all relays and replicas "+
+		fmt.Fprintf(w, "This data cannot know who was forgotten, so all earlier tokens end, and all relays and replicas "+
 			"are shut out until `relaychain forget --undo NAME`, but for those in --admit: %s\n",
 			cmp.Or(Names(p.Admitted), "none"))
 	}

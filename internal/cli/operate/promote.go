@@ -73,6 +73,8 @@ type Promotion struct {
 
 	// hasOthers says that the node knows of other nodes, which may have more.
 	hasOthers bool
+	// mayBeOldBackup is that of primary.Promotion. An operator who takes the node for a survivor does not expect ShutsOutAll.
+	mayBeOldBackup bool
 	// flaw is that of the node's own data.
 	flaw    error
 	self    Survivor
@@ -91,6 +93,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
 		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
+		mayBeOldBackup: self.MayBeOldBackup,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Promotion)
@@ -272,6 +275,10 @@ func (p Promotion) Objection() error {
 	if p.MayBeRefused && p.Choice == "" {
 		return errors.New("the lost primaries may have confirmed the writes in doubt, or refused them; land them with " +
 			"--in-doubt keep, or put them on branches of their own with --in-doubt aside")
+	}
+	if p.mayBeOldBackup && len(p.Admitted) == 0 {
+		return fmt.Errorf("the data of %s is from an earlier release, and may not know who was forgotten; name the relays "+
+			"and replicas that may join with --admit, and all others are shut out", p.Name)
 	}
 	if p.MayMissJoined {
 		return errors.New("a replica that joined with a token may have more, and the nodes that were asked cannot " +

@@ -40,6 +40,8 @@ type Record struct {
 	Tokens map[string]Token
 	// Joined says that replicas may have joined by tokens that are not among those.
 	Joined bool
+	// Waivers are by the replica's name. The roster's limit bounds them.
+	Waivers map[string]Waiver
 
 	asked map[string]amounts
 }
@@ -70,6 +72,8 @@ type Edit struct {
 	EndTokens []string `cbor:",omitempty"`
 	// Joined sets that of the Record, for good.
 	Joined bool `cbor:",omitempty"`
+	// Waivers replace those of their names, and nil ends one.
+	Waivers map[string]*Waiver `cbor:",omitempty"`
 	// Retention has the settings of all voters that are in touch, by name.
 	Retention map[string]Retention `cbor:",omitempty"`
 }
@@ -119,7 +123,8 @@ func (r Record) With(e Edit) (Record, error) {
 	for _, id := range e.EndTokens {
 		delete(r.Tokens, id)
 	}
-	r.Joined = r.Joined || e.Joined
+	r.Joined, r.Waivers = r.Joined || e.Joined, clone(r.Waivers)
+	r.setWaivers(e.Waivers)
 	var err error
 	switch {
 	case e.Forget != "":

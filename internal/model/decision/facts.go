@@ -22,6 +22,7 @@ import (
 //	properties/decided/stale/DATABASE/UNIX-TIME
 //	properties/decided/token/ID/UNIX-EXPIRY/MAKER/NODE/PASSWORD
 //	properties/decided/joined/replicas
+//	properties/decided/waiver/NAME/START/GRANTED
 //	properties/decided/retention/VOTER@EPOCH/HOLD/MIN-HISTORY/LOG-BYTES
 //
 // Each field is escaped as in a URL's path. The refs' targets mean nothing. Each change renews versionRef.
@@ -34,6 +35,7 @@ const (
 	staleFact     = "stale"
 	tokenFact     = "token"
 	joinedFact    = "joined"
+	waiverFact    = "waiver"
 	retentionFact = "retention"
 
 	// partSize fits in a ref's name beside the longest name of a database, even if every byte must be escaped.
@@ -42,7 +44,7 @@ const (
 
 // fieldCounts includes the kind.
 var fieldCounts = map[string]int{
-	forgottenFact: 2, mirrorFact: 4, staleFact: 3, tokenFact: 6, joinedFact: 2, retentionFact: 5,
+	forgottenFact: 2, mirrorFact: 4, staleFact: 3, tokenFact: 6, joinedFact: 2, waiverFact: 4, retentionFact: 5,
 }
 
 func fact(fields ...string) string {
@@ -76,6 +78,9 @@ func (r Record) facts() map[string]bool {
 	if r.Joined {
 		facts[fact(joinedFact, "replicas")] = true
 	}
+	for name, waiver := range r.Waivers {
+		facts[fact(waiverFact, name, decimal(int64(waiver.Start)), strconv.FormatBool(waiver.Granted))] = true
+	}
 	for voter, a := range r.asked {
 		facts[fact(retentionFact, voter, decimal(a[hold]), decimal(a[minHistory]), decimal(a[logBytes]))] = true
 	}
@@ -86,7 +91,7 @@ func (r Record) facts() map[string]bool {
 func Read(refs reflog.Refs) (Record, error) {
 	r := Record{
 		Mirrors: map[string]string{}, Stale: map[string]time.Time{}, Tokens: map[string]Token{},
-		asked: map[string]amounts{},
+		Waivers: map[string]Waiver{}, asked: map[string]amounts{},
 	}
 	for live, err := range refs.Refs(reflog.ClusterDatabase, factPrefix) {
 		if err != nil {
@@ -156,6 +161,8 @@ func (r *Record) take(live reflog.LiveRef) (err error) {
 		}
 	case joinedFact:
 		r.Joined = true
+	case waiverFact:
+		r.Waivers[key] = Waiver{Start: uint64(number(fields[2])), Granted: fields[3] == strconv.FormatBool(true)}
 	case retentionFact:
 		r.asked[key] = amounts{hold: number(fields[2]), minHistory: number(fields[3]), logBytes: number(fields[4])}
 	}

@@ -32,6 +32,8 @@ type Tracker struct {
 	admissions map[string]admission
 	// dismissedAt is when this leader first saw each of Roster.Dismissed.
 	dismissedAt map[Dismissal]time.Duration
+	// recordedBy has, for each waiver that is yet to be granted, a position that includes its record.
+	recordedBy map[string]reflog.Position
 	// superseded has the processes that still report although they have lost their name. rivals has the processes whose
 	// Join was refused. twins has the names that two live processes are known to use.
 	superseded recent[protocol.Process]
