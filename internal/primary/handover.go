@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -29,5 +30,19 @@ func (g *Group) HandOver(ctx context.Context, heir string) error {
 			return fmt.Errorf("%s has not taken the lead: it must be in touch with a majority, have caught up and "+
 				"have room on its disk. See its status", heir)
 		}
+	}
+}
+
+// stepDownPatience allows for a few round trips between regions. After that an election is as quick.
+const stepDownPatience = time.Second
+
+// StepDown gives the lead away, if this voter has it and another is fit, so that its stop needs no election.
+func (g *Group) StepDown() {
+	ctx, cancel := context.WithTimeout(g.life, stepDownPatience)
+	defer cancel()
+	var heir string
+	g.tell(func() { heir = g.core.Abdicate() })
+	for waiting := heir != ""; waiting && parallel.Sleep(ctx, farewellPoll); {
+		waiting = g.standing().Leader != heir && !g.links.isDown(heir)
 	}
 }

@@ -83,7 +83,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Ready returns nil if the node answers reads.
 func (c *Client) Ready(ctx context.Context) error {
-	_, err := Get[readiness](ctx, c, "/readyz")
+	_, err := Get[readiness](ctx, c, "/readyz?"+onlyAsking)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -69,6 +70,10 @@ type Server struct {
 	routes http.Handler
 	http   *http.Server
 	places places
+	// passedCheck is when /readyz last succeeded for what may be a balancer.
+	passedCheck atomic.Pointer[time.Time]
+	// withdrawn fails /readyz, from Withdraw or Shutdown on.
+	withdrawn atomic.Bool
 	// draining ends when Shutdown begins.
 	draining context.Context
 	drain    context.CancelFunc
@@ -151,23 +156,9 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown ends long polls, waits for other requests until ctx ends, and then cuts them off.
 func (s *Server) Shutdown(ctx context.Context) {
+	s.withdrawn.Store(true)
 	s.drain()
 	if s.http.Shutdown(ctx) != nil {
 		_ = s.http.Close()
 	}
-}
-
-type readiness struct {
-	State status.State `json:"state"`
-}
-
-func (s *Server) ready(*http.Request) (readiness, error) {
-	state := s.opts.Node.Status().State
-	if s.draining.Err() != nil {
-		state = "draining"
-	}
-	if state != status.Ready && state != status.Unproven {
-		return readiness{}, refusal(http.StatusServiceUnavailable, "this node answers no reads: it is %s", state)
-	}
-	return readiness{state}, nil
 }

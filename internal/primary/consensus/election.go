@@ -123,7 +123,7 @@ func (c *Core) tickReign() {
 		return
 	}
 	if c.outpaced() || c.diskStalled() {
-		c.abdicate()
+		c.Abdicate()
 	}
 	c.advanceMembership()
 	if c.reign != nil {
@@ -142,18 +142,23 @@ func (c *Core) matches() map[uint64]uint64 {
 	return matches
 }
 
-// abdicate asks the most advanced voter that is fit to take over.
-func (c *Core) abdicate() {
-	matches, heir := c.matches(), raft.None
+// Abdicate asks the most advanced voter that is fit to take over. The result is empty if there is none, or if this
+// voter does not lead.
+func (c *Core) Abdicate() (heir string) {
+	if c.reign == nil {
+		return ""
+	}
+	matches, most := c.matches(), uint64(0)
 	for _, name := range c.checkpoint.Voters() {
-		if id := idOf(name); c.mayInherit(name) && matches[id] > matches[heir] {
-			heir = id
+		if match := matches[idOf(name)]; c.mayInherit(name) && match > most {
+			heir, most = name, match
 		}
 	}
-	if heir != raft.None {
-		c.node.TransferLeader(heir)
+	if heir != "" {
+		c.node.TransferLeader(idOf(heir))
 		c.drain()
 	}
+	return heir
 }
 
 // resetProgress makes Raft find out afresh what a follower has. Raft never lowers that figure for a member, so the

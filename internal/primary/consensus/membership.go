@@ -245,7 +245,7 @@ func (c *Core) checkRemoval(name string) (refusal string) {
 
 func (c *Core) proposeRemoval(id ID, name string) bool {
 	if name == c.name {
-		c.abdicate() // the next leader does it, and writes need not wait for a timeout
+		c.Abdicate() // the next leader does it, and writes need not wait for a timeout
 		return false
 	}
 	next := c.checkpoint.without(name)

@@ -1,0 +1,24 @@
+package primary
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOnlyTheLeaderStepsDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+
+	var heir string
+	others[0].tell(func() { heir = others[0].core.Abdicate() })
+	assert.Empty(t, heir)
+	r.await("another voter to lead, though the leader runs", func() bool {
+		leader.StepDown()
+		return others[0].Leading() || others[1].Leading()
+	})
+	leader.edit(main, 1)
+	r.agree(main)
+}
