@@ -53,7 +53,8 @@ One of its 46 was a fault of ours, a view that should have recorded its collatio
   bytes. `'a' EXCEPT` some texts and a NULL can be empty. `COUNT(DISTINCT (subquery))` counts a NULL. A `DELETE` or an
   `UPDATE` that searches an `ENUM` or a `latin1` column under another collation can miss rows that its `SELECT` shows. None of this
   was copied.
-- A `UNION` of a text column and [a function's bytes](bugs/bytes-of-a-function-beat-a-column.md) is of bytes here, and a text in MySQL.
+- A `UNION` of a text column and [a function's bytes](bugs/bytes-of-a-function-beat-a-column.md) was of bytes here, and a text in MySQL.
+  It was [mended later](bugs/texts-beside-other-kinds-differ.md).
 - Two literals' collations that tie are an error in MySQL. Here the one that is not the connection's wins. Otherwise a view that
   was made by one driver would fail beside the literals of another, and so would every older view after the upgrade.
 - MySQL ranks an aggregate of literals in a derived table now with a column and now with a literal, by its plan. Here it is always

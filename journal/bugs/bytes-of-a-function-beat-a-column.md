@@ -16,8 +16,7 @@
 MySQL's error 3854. A table's definition goes by the bytes, so a new one that compares `CONCAT(name, CHAR(32))` under a lenient
 collation is refused.
 
-**Left.** A `UNION` of a text and such bytes is still of bytes. In a definition, `name = UNHEX(...)` is stored and
-computed as `BINARY(name) = UNHEX(...)`, as before. For bytes that are no text, MySQL sometimes finds no row in an index
-where we give the error, and gives the error for a literal where we keep the bytes.
+**Left.** For bytes that are no text, MySQL finds no row in an index and gives the error in a scan. We give the error, or keep a
+literal's bytes. Set operations and definitions were [mended later](texts-beside-other-kinds-differ.md).
 
 **Test.** `TestAFunctionsBytesAreReadAsTheTextBesideThem` in `internal/sql/compat`.

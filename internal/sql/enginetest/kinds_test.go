@@ -58,6 +58,10 @@ var kindsQueries = [][]string{
 	},
 	{
 		"SELECT l.id, r.id FROM $l JOIN $r ON IF(l.v >= r.v AND l.v <= r.v, 1, 0)",
+		"SELECT l.id, r.id FROM $l JOIN $r ON l.v >= r.v AND l.v <= r.v",
+	},
+	{
+		"SELECT l.id, r.id FROM $l JOIN $r ON IF(l.v BETWEEN r.v AND r.v, 1, 0)",
 		"SELECT l.id, r.id FROM $l JOIN $r ON l.v BETWEEN r.v AND r.v",
 	},
 }

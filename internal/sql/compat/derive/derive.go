@@ -47,9 +47,9 @@ func Plan(ctx *sql.Context, root sql.Node, unifier Unifier) (sql.Node, transform
 	return derived.Node, transform.TreeIdentity(!derived.changed), err
 }
 
-// Watcher is told of each collation that counts: with the texts that are compared under it, as they were written, or with
-// none if it is that of a result or a key.
-type Watcher func(compared []sql.Expression, collation sql.CollationID)
+// Watcher is told of each collation that counts: with the operation that compares texts under it and those texts as they
+// were written, or with neither if it is that of a result or a key.
+type Watcher func(operation string, compared []sql.Expression, collation sql.CollationID)
 
 // Expression runs the pass over an expression that is in no plan, and has no subquery. watch may be nil.
 func Expression(ctx *sql.Context, e sql.Expression, watch Watcher) (sql.Expression, error) {
@@ -196,11 +196,11 @@ func (p *pass) each(exprs []sql.Expression, input []facts, labelled bool) (opera
 // label is for a value whose collation counts.
 func (p *pass) label(o *operand) {
 	if o.label(p.ctx); o.isText() {
-		p.tell(nil, o.collation)
+		p.tell("", nil, o.collation)
 	}
 }
 
-func (p *pass) tell(compared []*operand, collation sql.CollationID) {
+func (p *pass) tell(operation string, compared []*operand, collation sql.CollationID) {
 	if p.watch == nil {
 		return
 	}
@@ -208,7 +208,7 @@ func (p *pass) tell(compared []*operand, collation sql.CollationID) {
 	for i, o := range compared {
 		written[i] = o.written
 	}
-	p.watch(written, collation)
+	p.watch(operation, written, collation)
 }
 
 // computing is for a node that computes its columns.

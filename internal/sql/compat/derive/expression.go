@@ -143,7 +143,7 @@ func (p *pass) compare(op operation, operands []*operand) error {
 	common, err := p.settle(op.name, true, deciding)
 	if err == nil {
 		p.pinAll(texts, common, true)
-		p.tell(texts, common.collation)
+		p.tell(op.name, texts, common.collation)
 	}
 	return err
 }

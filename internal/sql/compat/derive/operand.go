@@ -131,8 +131,13 @@ func pinnedTo(ctx *sql.Context, e sql.Expression, to claim, hides bool) sql.Expr
 	return &pinned{expression.UnaryExpressionStub{Child: e}, e.Type(ctx), typ, to.coercibility, hides}
 }
 
-// staysBytes is for an operand beside a text of a stronger claim. The bytes of a function, such as CHAR(10) or UNHEX(...),
-// are read in that text's character set. So are those of a literal, if they can be.
+// AsText reads bytes as a text of a collation. Those that are none fail with MySQL's error.
+func AsText(ctx *sql.Context, bytes sql.Expression, collation sql.CollationID) sql.Expression {
+	return pinnedTo(ctx, bytes, claim{collation, coercible}, false)
+}
+
+// staysBytes is for an operand beside a text of a stronger claim. Bytes, such as those of CHAR(10) or UNHEX(...), are read
+// in that text's character set, unless they are a procedure's variable or a literal that is no text there.
 func (o *operand) staysBytes(ctx *sql.Context, beside sql.CollationID) bool {
 	if !scalar.IsBytes(o.typ) {
 		return false
@@ -140,7 +145,7 @@ func (o *operand) staysBytes(ctx *sql.Context, beside sql.CollationID) bool {
 		_, err := textOf(ctx, literal.Value(), o.typ, beside)
 		return err != nil
 	}
-	return o.coercibility != coercible
+	return o.coercibility == system
 }
 
 // textOf reads a value that is not NULL as a text of a collation.

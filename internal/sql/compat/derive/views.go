@@ -35,7 +35,7 @@ func UnmarkView(marked string) (query string, madeUnder sql.CollationID, isView 
 func GoesByLiterals(ctx *sql.Context, query sql.Node, unifier Unifier) bool {
 	trace := func(literals sql.CollationID) (counting []sql.CollationID, err error) {
 		p := &pass{ctx: ctx, unifier: unifier, connection: ctx.GetCollation(), literals: literals, inView: true}
-		p.watch = func(_ []sql.Expression, collation sql.CollationID) { counting = append(counting, collation) }
+		p.watch = func(_ string, _ []sql.Expression, collation sql.CollationID) { counting = append(counting, collation) }
 		_, err = p.node(query)
 		return counting, err
 	}

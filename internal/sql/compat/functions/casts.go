@@ -124,7 +124,7 @@ func (t castTarget) of(ctx *sql.Context, e sql.Expression) (sql.Expression, erro
 		return nil, err
 	}
 	definition := &Formula{Fewest: 1, Most: 1, Result: AlwaysOf(typ), compute: compute, format: t.format}
-	definition.namesCharset = t.charset != ""
+	definition.namesCharset, definition.castLength = t.charset != "", t.length
 	return (&FormulaCall{Formula: definition, Name: ConvertFunction}).WithChildren(ctx, e)
 }
 
@@ -243,4 +243,12 @@ func IsCast(e sql.Expression) bool {
 func NamesCharset(e sql.Expression) bool {
 	call, ok := e.(*FormulaCall)
 	return ok && call.namesCharset
+}
+
+// CastLength is the n of CAST(... AS CHAR(n)), and 0 for an expression that is no cast with a length.
+func CastLength(e sql.Expression) int {
+	if call, ok := e.(*FormulaCall); ok {
+		return max(call.castLength, 0)
+	}
+	return 0
 }

@@ -84,9 +84,9 @@ func newCast(ctx *sql.Context, value, target, length sql.Expression) sql.Express
 	return f.Of(ctx, value)
 }
 
-// Of is call for a function that takes one argument.
-func (f Formula) Of(ctx *sql.Context, arg sql.Expression) sql.Expression {
-	return f.callOf(ctx, f.Names, []sql.Expression{arg})
+// Of is call for a formula that has one name.
+func (f Formula) Of(ctx *sql.Context, args ...sql.Expression) sql.Expression {
+	return f.callOf(ctx, f.Names, args)
 }
 
 func castToDate(c *Evaluation) (any, error) {

@@ -39,6 +39,8 @@ type Formula struct {
 	readsClock bool
 	// namesCharset marks a cast whose collation goes before that of a literal.
 	namesCharset bool
+	// castLength is the length that a cast names, if it is positive.
+	castLength int
 	// heedsLanguage marks one whose letters are those of a Turkish collation.
 	heedsLanguage bool
 	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.

@@ -8,19 +8,22 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // ErrTurkishCases refuses a definition that would store other letters than a query computes.
 var ErrTurkishCases = hook.Unsupported("a table's definition cannot have UPPER or LOWER of a text under a _turkish_ci " +
 	"collation, since Dolt would compute other letters than a query; REPLACE the letters i first, and give the text " +
 	"another collation, as in UPPER(REPLACE(name, 'i', 'İ') COLLATE utf8mb4_0900_bin)")
+
+var errTextAmongMoments = hook.Unsupported("a table's definition would compare these texts with dates or times otherwise than a query; " +
+	"CAST them all to one type")
 
 // CheckCollations refuses an expression that has another value in a table's definition than in a query. text is how it is
 // stored, and columns are its table's.
@@ -30,41 +33,70 @@ func CheckCollations(ctx *sql.Context, columns sql.Schema, text string) (refusal
 	if stored == nil || !stored.Resolved() {
 		return nil // which fails when it is used
 	}
-	written, _, err := transform.Expr(ctx, stored, func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	written, err := asWritten(ctx, stored)
+	if err != nil {
+		return err
+	}
+	asInQuery, err := derive.Expression(ctx, written, func(operation string, compared []sql.Expression, collation sql.CollationID) {
+		refusal = cmp.Or(refusal, refuseBytes(ctx, operation, compared, collation), refuseOtherCollation(ctx, operation, compared, collation))
+	})
+	if err == nil && plantree.HasPart(ctx, asInQuery, func(e sql.Expression) bool { return functions.ChangesTurkishCase(ctx, e) }) {
+		return ErrTurkishCases
+	}
+	if _, same, err := transform.Expr(ctx, written, typing.ConvertTextsAndMoments); err == nil && same == transform.NewTree {
+		return errTextAmongMoments
+	}
+	return cmp.Or(err, refusal)
+}
+
+// asWritten gives a definition as a query would have it.
+func asWritten(ctx *sql.Context, defined sql.Expression) (sql.Expression, error) {
+	written, _, err := transform.Expr(ctx, defined, func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 		switch e.(type) {
 		case printed, plantree.Tagged, *definedComparison:
 			return bare(e), transform.NewTree, nil
 		}
 		return e, transform.SameTree, nil
 	})
+	return written, err
+}
+
+// checkBytes is the part of CheckCollations that cannot wait until a definition is stored. By then the planner has put
+// BINARY before a column that is compared with bytes.
+func checkBytes(ctx *sql.Context, defined sql.Expression) (refusal error) {
+	written, err := asWritten(ctx, defined)
 	if err != nil {
 		return err
 	}
-	asInQuery, err := derive.Expression(ctx, written, func(compared []sql.Expression, collation sql.CollationID) {
-		if refusal == nil && readsBytesLeniently(ctx, compared, collation) {
-			refusal = hook.Unsupported("a table's definition would compare a function's bytes as they are, and a query under %s; "+
-				"make a text of them, as in CONVERT(CHAR(10) USING %s) COLLATE %[1]s", collation.Name(), collation.CharacterSet().Name())
+	_, _ = derive.Expression(ctx, written, func(operation string, compared []sql.Expression, collation sql.CollationID) {
+		if collation != sql.Collation_Unspecified { // that of a new column, which has yet to take its table's
+			refusal = cmp.Or(refusal, refuseBytes(ctx, operation, compared, collation))
 		}
-		for i := 1; i < len(compared) && refusal == nil; i++ {
-			if own := storedCollation(ctx, compared[0], compared[i]); own != collation &&
-				own != sql.Collation_binary && !areOfDocument(ctx, compared, own, collation) {
-				refusal = hook.Unsupported("a table's definition would compare %.80s with %.80s under %s, and a query under %s; "+
-					"say which with COLLATE", compared[0], compared[i], own.Name(), collation.Name())
-			}
-		}
-	})
-	if err == nil && plantree.HasPart(ctx, asInQuery, func(e sql.Expression) bool { return functions.ChangesTurkishCase(ctx, e) }) {
-		return ErrTurkishCases
-	}
-	return cmp.Or(err, refusal)
+	}) // an illegal mix is left to CheckCollations, which knows the columns' final types
+	return refusal
 }
 
-// readsBytesLeniently reports whether a query takes computed bytes for a text that equals other texts too.
-func readsBytesLeniently(ctx *sql.Context, compared []sql.Expression, collation sql.CollationID) bool {
-	return collation != sql.Collation_binary && !strings.HasSuffix(collation.Name(), "_bin") &&
-		slices.ContainsFunc(compared, func(e sql.Expression) bool {
-			return plantree.IsOfType[sql.FunctionExpression](e) && scalar.IsBytes(e.Type(ctx))
-		})
+// refuseBytes is for bytes, other than a literal's, that a query takes for a text that equals other texts too.
+func refuseBytes(ctx *sql.Context, operation string, compared []sql.Expression, collation sql.CollationID) error {
+	isBytes := func(e sql.Expression) bool {
+		return e != nil && !plantree.IsOfType[*expression.Literal](e) && scalar.IsBytes(e.Type(ctx))
+	}
+	if collation == sql.Collation_binary || areAlike(operation, collation, sql.Collation_Default) || !slices.ContainsFunc(compared, isBytes) {
+		return nil
+	}
+	return hook.Unsupported("a table's definition would compare bytes as they are, and a query under %s; "+
+		"make a text of them, as in CONVERT(CHAR(10) USING %s) COLLATE %[1]s", collation.Name(), collation.CharacterSet().Name())
+}
+
+// refuseOtherCollation is for texts that a query compares under a collation.
+func refuseOtherCollation(ctx *sql.Context, operation string, compared []sql.Expression, collation sql.CollationID) error {
+	for i := 1; i < len(compared); i++ {
+		if own := storedCollation(ctx, compared[0], compared[i]); own != sql.Collation_binary && !areAlike(operation, own, collation) {
+			return hook.Unsupported("a table's definition would compare %.80s with %.80s under %s, and a query under %s; "+
+				"say which with COLLATE", compared[0], compared[i], own.Name(), collation.Name())
+		}
+	}
+	return nil
 }
 
 // storedCollation is the one under which a definition compares two texts.
@@ -83,13 +115,10 @@ func storedCollation(ctx *sql.Context, a, b sql.Expression) sql.CollationID {
 	return collation
 }
 
-// areOfDocument lets pass that a document's text has the default collation in a definition, and utf8mb4_bin in a query.
-// Only trailing spaces tell the two apart.
-func areOfDocument(ctx *sql.Context, compared []sql.Expression, a, b sql.CollationID) bool {
-	const own, other = sql.Collation_Default, sql.Collation_utf8mb4_bin
-	return (a == own && b == other || a == other && b == own) && plantree.HasPart(ctx, expression.Tuple(compared),
-		func(e sql.Expression) bool {
-			call, ok := e.(sql.FunctionExpression)
-			return types.IsJSON(e.Type(ctx)) || ok && strings.HasPrefix(call.FunctionName(), "json_")
-		})
+// areAlike reports whether an operation answers the same under two collations. Only trailing spaces tell the default one
+// from a document's, and some operations always heed those.
+func areAlike(operation string, a, b sql.CollationID) bool {
+	heedsSpaces := operation == "like" || operation == "find_in_set" || strings.HasPrefix(operation, "regexp_")
+	return a == b || heedsSpaces &&
+		(a == sql.Collation_Default && b == documentCollation || a == documentCollation && b == sql.Collation_Default)
 }

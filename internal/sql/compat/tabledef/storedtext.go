@@ -1,6 +1,7 @@
 package tabledef
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"reflect"
@@ -27,6 +28,7 @@ import (
 const (
 	printedFunction = "relaychain_printed"
 	storedFunction  = "relaychain_stored"
+	uniqueFunction  = "relaychain_unique"
 )
 
 // A check, a default, a generated column or an index on an expression is stored as the engine prints it, which is also
@@ -39,6 +41,7 @@ func StoredText() hook.Correction {
 		Functions: []sql.Function{
 			sql.Function2{Name: printedFunction, Fn: newPrinted},
 			sql.FunctionN{Name: storedFunction, Fn: refuseMisprint},
+			sql.Function1{Name: uniqueFunction, Fn: asUniqueKey},
 		},
 	}
 }
@@ -50,19 +53,22 @@ func guardDefinitions(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 			guard(&pair.Expr)
 		}
 	}
-	guardFields := func(fields []*sqlparser.IndexField) {
+	guardFields := func(fields []*sqlparser.IndexField, unique bool) {
 		for _, field := range fields {
 			if field.Expression != nil {
 				guard(&field.Expression)
+				if unique {
+					field.Expression = syntax.Apply(uniqueFunction, field.Expression)
+				}
 				hook.ApplyDefinitionHooks(field.Expression)
 			}
 		}
 	}
 	switch n := node.(type) {
 	case *sqlparser.IndexSpec:
-		guardFields(n.Fields)
+		guardFields(n.Fields, strings.EqualFold(n.Type, sqlparser.UniqueStr))
 	case *sqlparser.IndexDefinition:
-		guardFields(n.Fields)
+		guardFields(n.Fields, n.Info.Unique)
 	case *sqlparser.DefaultSpec:
 		guardValue(n.Value)
 		hook.ApplyDefinitionHooks(n.Value)
@@ -215,30 +221,33 @@ func (p printed) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.E
 	return printed{plantree.Tagged{Expression: children[0]}, p.form}, nil
 }
 
-// refuseMisprint returns its argument, if the text that will be stored for it gives the same tree. A second one marks a
+// refuseMisprint returns its argument as it will be stored, if the text of that gives the same tree. A second one marks a
 // check.
 func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 	if len(args) == 0 {
 		return nil, sql.ErrInvalidArgumentNumber.New(storedFunction, 1, len(args))
 	}
+	if !args[0].Resolved() || plantree.HasPart(ctx, args[0], isRefusedAnyway) {
+		return args[0], nil
+	}
+	defined, err := padDocuments(ctx, args[0])
+	if err != nil {
+		return nil, err
+	}
 	var columns sql.Schema
-	isRefusedAnyway := !args[0].Resolved()
-	named, _, err := transform.Expr(ctx, args[0],
+	named, _, err := transform.Expr(ctx, defined,
 		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			switch e := e.(type) {
-			case *expression.GetField:
+			if e, ok := e.(*expression.GetField); ok {
 				if columns.IndexOfColName(e.Name()) < 0 {
 					columns = append(columns,
 						&sql.Column{Name: e.Name(), Type: e.Type(ctx), Source: "t", Nullable: true})
 				}
 				return e.WithTable("").WithQuotedNames(sql.DefaultMySQLSchemaFormatter, true), transform.NewTree, nil
-			case *plan.Subquery, *expression.UserVar, *expression.SystemVar, *expression.BindVar:
-				isRefusedAnyway = true
 			}
 			return e, transform.SameTree, nil
 		})
-	if err != nil || isRefusedAnyway {
-		return args[0], err
+	if err != nil {
+		return nil, err
 	}
 	text := "(" + named.String() + ")"
 	again := reread(ctx, columns, text)
@@ -249,10 +258,21 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 		return nil, hook.Unsupported("this expression cannot be in a table's definition, since it would be stored as "+
 			"%.200s, which means something else", text)
 	}
-	if derive.IsDigest(args[0]) { // whose type an index takes, and must not have the connection's collation
-		return collated{args[0], types.LongText, scalar.OfLiteral}, nil
+	if err := cmp.Or(checkBytes(ctx, again), refuseUnpaddedDocuments(ctx, again)); err != nil {
+		return nil, err
 	}
-	return args[0], nil
+	if derive.IsDigest(defined) { // whose type an index takes, and must not have the connection's collation
+		return collated{defined, types.LongText, scalar.OfLiteral}, nil
+	}
+	return defined, nil
+}
+
+func isRefusedAnyway(e sql.Expression) bool {
+	switch e.(type) {
+	case *plan.Subquery, *expression.UserVar, *expression.SystemVar, *expression.BindVar:
+		return true
+	}
+	return false
 }
 
 // reread gives nil for a text that is no expression over the columns.

@@ -29,10 +29,24 @@ func bitsInTexts(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 }
 
 func bitsInResults(statement sqlparser.Statement) (sqlparser.Statement, error) {
-	if query, ok := statement.(*sqlparser.Select); ok && query.Into == nil {
-		syntax.EachResult(query.SelectExprs, bitsAsBytes)
-	}
+	showBitsAsBytes(statement)
 	return statement, nil
+}
+
+func showBitsAsBytes(query sqlparser.SQLNode) {
+	switch query := query.(type) {
+	case *sqlparser.Select:
+		if query.Into == nil {
+			syntax.EachResult(query.SelectExprs, bitsAsBytes)
+		}
+	case *sqlparser.ParenSelect:
+		showBitsAsBytes(query.Select)
+	case *sqlparser.SetOp:
+		if query.Into == nil {
+			showBitsAsBytes(query.Left)
+			showBitsAsBytes(query.Right)
+		}
+	}
 }
 
 // bitsAsBytes also reaches the values among which an expression chooses.

@@ -37,7 +37,7 @@ func planDatesOfNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeI
 	default:
 		return node, transform.SameTree, nil
 	}
-	return keepingIDs(ctx, node, PlanDatesOfExpression)
+	return keepingIDs(ctx, node, afterConvertingTexts(PlanDatesOfExpression))
 }
 
 func PlanDatesOfExpression(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

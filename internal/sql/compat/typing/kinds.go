@@ -34,7 +34,7 @@ func PlanKinds(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentit
 		if plantree.ConditionsOf(ctx, node) == nil {
 			return node, transform.SameTree, nil
 		}
-		return transform.OneNodeExpressions(ctx, node, mendKinds)
+		return transform.OneNodeExpressions(ctx, node, afterConvertingTexts(mendKinds))
 	})
 }
 

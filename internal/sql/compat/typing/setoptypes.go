@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -100,11 +101,22 @@ func withSides(ctx *sql.Context, op *plan.SetOp, sides *[]sql.Node) (sql.Node, e
 func commonTypes(sides []side, collations []sql.CollationID) (common []sql.Type) {
 	for i, typ := range sides[0].columns {
 		for _, s := range sides[1:] {
-			typ = scalar.CommonType(typ, s.columns[i])
+			typ = commonTypeUnder(typ, s.columns[i], collations[i])
 		}
-		common = append(common, under(typ, collations[i]))
+		common = append(common, typ)
 	}
 	return common
+}
+
+// commonTypeUnder is for a column whose collation is settled. If that is a text's, bytes have yielded to it.
+func commonTypeUnder(a, b sql.Type, collation sql.CollationID) sql.Type {
+	yielded := func(typ sql.Type) sql.Type {
+		if scalar.IsBytes(typ) && collation != sql.Collation_binary {
+			return types.LongText
+		}
+		return typ
+	}
+	return under(scalar.CommonType(yielded(a), yielded(b)), collation)
 }
 
 // under gives a type of text a collation.
@@ -121,15 +133,19 @@ type sideColumn struct {
 	among int
 	// rounding is withPlaces of the column, for a float that the union keeps to so many places, and otherwise nil.
 	rounding sql.Expression
+	// text reads a column of bytes that has yielded to a text, and is otherwise nil.
+	text sql.Expression
 }
 
 func (c sideColumn) Type(ctx *sql.Context) sql.Type {
-	return cmp.Or[sql.Expression](c.rounding, c.ColumnAt).Type(ctx)
+	return cmp.Or[sql.Expression](c.rounding, c.text, c.ColumnAt).Type(ctx)
 }
 
 func (c sideColumn) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if c.rounding != nil {
 		return c.rounding.Eval(ctx, row)
+	} else if c.text != nil {
+		return c.text.Eval(ctx, row)
 	}
 	return c.ColumnAt.Eval(ctx, row)
 }
@@ -197,6 +213,8 @@ func (s side) castTo(ctx *sql.Context, to []sql.Type, among int, places map[int]
 		own := sideColumn{ColumnAt: naming.ColumnAt{Place: i, Column: column}, among: among}
 		if kept, rounded := places[i]; rounded {
 			own.rounding = kept.of(own.ColumnAt)
+		} else if scalar.IsBytes(column.Type) && types.IsTextOnly(to[i]) {
+			own.text = derive.AsText(ctx, own.ColumnAt, scalar.TextCollation(to[i]))
 		}
 		result := sql.Expression(own)
 		if !column.Type.Equals(to[i]) {

@@ -4,7 +4,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -25,12 +27,15 @@ func mendValues(
 			if i == len(columns) {
 				columns = append(columns, value.Type(ctx))
 			}
-			columns[i] = under(scalar.CommonType(columns[i], value.Type(ctx)), collations[i])
+			columns[i] = commonTypeUnder(columns[i], value.Type(ctx), collations[i])
 		}
 	}
 	values, same := table.Expressions(), transform.SameTree
 	for i, value := range values {
 		if typ := columns[i%len(columns)]; !typ.Equals(value.Type(ctx)) {
+			if scalar.IsBytes(value.Type(ctx)) && types.IsTextOnly(typ) {
+				value = derive.AsText(ctx, value, scalar.TextCollation(typ))
+			}
 			values[i], same = scalar.CastTo(value, typ), transform.NewTree
 		}
 	}
