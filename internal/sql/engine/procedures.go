@@ -154,8 +154,7 @@ func (c *call) signing() func() (commit.Meta, error) {
 			if parts == nil {
 				return meta, fmt.Errorf("--author is %q, not of the form 'Name <email>'", *author)
 			}
-			meta.Author.Name, meta.Author.Email = parts[1], parts[2]
-			meta.Committer = meta.Author
+			meta.Author.Name, meta.Author.Email = parts[1], parts[2] // the committer stays the login, for blame and the log
 		}
 		if *date != "" {
 			var valid bool
