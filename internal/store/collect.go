@@ -197,6 +197,9 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 		return nil
 	}
 	var orphans uint64
+	if s.IsArchive() {
+		orphans = holes.Count(saved.oldestEvent(), min(pruned.oldestEvent(), saved.oldest()))
+	}
 	if s.opts.KeepHistory {
 		for item, err := range pace.Each(pacer, whileOpen(view, view.state.entries(saved.oldest()))) {
 			if err != nil {

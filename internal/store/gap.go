@@ -217,10 +217,9 @@ func (s *Store) Gap(floor reflog.Position) (Gap, error) {
 // CloseGap records that the store is whole at gap.Until. The caller holds a lease on gap.Targets. CloseGap does nothing
 // if a snapshot, an older log or a new selection has added to the gap since it was listed.
 func (s *Store) CloseGap(gap Gap) error {
-	// A whole store must have the targets of its whole log, so the entries whose targets were left out are pruned
-	// first.
+	// A whole store must have the targets of its whole log, so the entries whose targets were left out leave it first.
 	if gap.forgone > 0 {
-		if err := s.collector.pruneLog(s.life, &Collected{Floor: gap.forgone}, nil); err != nil {
+		if err := s.forgo(s.life, gap.forgone); err != nil {
 			return err
 		}
 	}

@@ -41,9 +41,23 @@ func readManifest(dir *files.Dir) (*catalog, error) {
 // Exists reports whether dir has a store, even a damaged one. It changes nothing.
 func Exists(dir string) bool {
 	entries, _ := os.ReadDir(dir)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return entry.Name() == manifestName || files.IsNumbered(entry.Name())
-	})
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return Owns(entry.Name()) })
+}
+
+// Owns reports whether a name in a data directory is that of one of the store's files.
+func Owns(name string) bool { return name == manifestName || files.IsNumbered(name) }
+
+// LostAndFound is in the root of a filesystem that is otherwise empty.
+const LostAndFound = "lost+found"
+
+// RequireEmpty fails if a directory that is to get a seed has any files.
+func RequireEmpty(dir string) error {
+	entries, _ := os.ReadDir(dir)
+	counts := func(entry os.DirEntry) bool { return entry.Name() != LostAndFound && entry.Name() != files.LockName }
+	if slices.ContainsFunc(entries, counts) {
+		return fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
+	}
+	return nil
 }
 
 // Checkpointed returns the head at the last checkpoint of a store that is not open, however damaged its other files.

@@ -152,6 +152,11 @@ func (p *pass) markRoots(ctx context.Context) error {
 			return err
 		}
 	}
+	if p.store.IsArchive() {
+		if err := p.markResynced(ctx); err != nil {
+			return err
+		}
+	}
 	return p.markGap(ctx)
 }
 

@@ -24,6 +24,9 @@ func Open(opts Options) (*Store, error) { return open(opts, defaultLimits()) }
 
 func open(opts Options, limits limits) (*Store, error) {
 	opts.FS, opts.Logger = cmp.Or(opts.FS, disk.System), cmp.Or(opts.Logger, slog.Default())
+	if opts.ReadOnly {
+		opts.FS, opts.HistoryAsFound = disk.ReadOnly(opts.FS), true
+	}
 	dir, err := files.Lock(opts.FS, opts.Dir)
 	if err != nil {
 		return nil, err
@@ -59,8 +62,10 @@ func (s *Store) recover() error {
 	if err := saved.open(s.dir, held, s.limits.openFiles); err != nil {
 		return err
 	}
-	if err := s.removeStrays(held); err != nil {
-		return err
+	if !s.opts.ReadOnly {
+		if err := s.removeStrays(held); err != nil {
+			return err
+		}
 	}
 	if saved.Appending {
 		if err := now.replay(); err != nil {
@@ -68,7 +73,7 @@ func (s *Store) recover() error {
 		}
 	}
 	s.gaps.lastLacking = now.head.Position
-	if err := s.loadKeeps(); err != nil {
+	if err := s.loadKeeps(); err != nil || s.opts.ReadOnly {
 		return err
 	}
 	if s.opts.KeepHistory && !saved.History {
@@ -93,7 +98,9 @@ func (s *Store) recover() error {
 
 func (s *Store) loadCatalog() (*catalog, error) {
 	saved, err := readManifest(s.dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if s.opts.ReadOnly {
+		return saved, err
+	} else if errors.Is(err, fs.ErrNotExist) {
 		if found, err := s.dir.List(); err != nil {
 			return nil, err
 		} else if len(found) > 0 {

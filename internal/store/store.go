@@ -43,6 +43,10 @@ type Options struct {
 	KeepHistory bool
 	// HistoryAsFound takes KeepHistory from the directory, so that inspecting it does not change what it keeps.
 	HistoryAsFound bool
+	// Archives, which may be nil, reports whether the store is an archive now. See archive.go.
+	Archives func() bool
+	// ReadOnly opens a store of any cluster as it is found. It takes no lock, and changes no file.
+	ReadOnly bool
 	// SyncInterval is how long an applied entry may wait for the disk. With zero the store does nothing in the
 	// background, and entries wait until Sync is called or too many have gathered.
 	SyncInterval time.Duration
@@ -131,6 +135,9 @@ type Store struct {
 
 // Head is the end of the prefix of the log that readers see.
 func (s *Store) Head() reflog.Head { return s.state.Load().head }
+
+// Cluster is the one to which the directory belongs.
+func (s *Store) Cluster() string { return s.state.Load().saved.Cluster }
 
 // Durable is the end of the prefix that would survive a power loss.
 func (s *Store) Durable() reflog.Head { return s.state.Load().saved.Head }

@@ -27,8 +27,11 @@ type historyView struct {
 // of the entries after a position.
 func (f *Follower) withHistory(view repo.View, after reflog.Position) repo.View {
 	route, _ := f.Route()
-	floor := route.Rules.Floor
-	unpin := f.pins.hold(max(after, floor))
+	floor, unpin := reflog.Position(0), func() {}
+	if !f.store.IsArchive() { // which has those commits itself, so that a reader of its past holds nobody's floor
+		floor = route.Rules.Floor
+		unpin = f.pins.hold(max(after, floor))
+	}
 	stored, unproven := f.store.View(), view.Unproven()
 	view.Release()
 	through := &throughView{View: stored, stored: stored, follower: f, unproven: unproven}

@@ -91,36 +91,52 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 		}
 	}
 	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithBundle: x.role() != status.Replica}
-	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, backfillService, request)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
 	var records []store.Record
-	for size := 0; ; {
-		kind, body, err := conn.Receive()
-		if err != nil {
-			return err
-		}
-		if kind == kindEnd {
-			// The date comes first, since a read that waits for the log goes on as soon as the last records are in it.
-			if start, err := peer.Decode[logStart](body); err == nil {
-				x.noteStart(ctx, start)
-			}
-			return x.prepend(ctx, address, records)
-		}
-		x.received.Add(uint64(len(body)))
-		record, err := DecodeRecord(body)
-		if err != nil {
-			return err
-		}
+	size := 0
+	start, err := x.readBackwards(ctx, address, request, func(record store.Record) error {
 		if size >= prependSize {
 			if err := x.prepend(ctx, address, records); err != nil {
 				return err
 			}
 			records, size = nil, 0
 		}
-		records, size = append(records, record), size+len(body)
+		records, size = append(records, record), size+len(record.Entry.Bytes())+len(record.Bundle)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The date comes first, since a read that waits for the log goes on as soon as the last records are in it.
+	x.noteStart(ctx, start)
+	return x.prepend(ctx, address, records)
+}
+
+// readBackwards gives take the records that the node at address sends for a request.
+func (x *Exchange) readBackwards(
+	ctx context.Context, address string, request backfillRequest, take func(store.Record) error,
+) (start logStart, _ error) {
+	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, backfillService, request)
+	if err != nil {
+		return start, err
+	}
+	defer conn.Close()
+	for {
+		kind, body, err := conn.Receive()
+		if err != nil {
+			return start, err
+		}
+		if kind == kindEnd {
+			start, _ = peer.Decode[logStart](body) // the records are of use without their date
+			return start, nil
+		}
+		x.received.Add(uint64(len(body)))
+		record, err := DecodeRecord(body)
+		if err == nil {
+			err = take(record)
+		}
+		if err != nil {
+			return start, err
+		}
 	}
 }
 
