@@ -5,7 +5,6 @@
 package undo
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -34,6 +33,8 @@ type Request struct {
 	Pattern  access.Pattern  `json:"pattern"`
 	Position reflog.Position `json:"position,omitempty"`
 	Time     time.Time       `json:"time,omitzero"`
+	// By, if set, is the one user whose changes are undone.
+	By string `json:"by,omitempty"`
 	// Apply carries the plan out. With Only, it does so only if the plan has that ID.
 	Apply bool   `json:"apply,omitempty"`
 	Only  string `json:"only,omitempty"`
@@ -47,6 +48,8 @@ type Plan struct {
 	// To is the position whose refs come back.
 	To    reflog.Position `json:"to"`
 	Steps []Step          `json:"steps"`
+	// Left lists what an undo of one user's changes does not take back.
+	Left []Left `json:"left,omitempty"`
 	// Objection says why the primary would refuse the plan.
 	Objection string `json:"objection,omitempty"`
 	// Entry is the position of the entry that carried the plan out, or zero.
@@ -64,7 +67,12 @@ type Step struct {
 
 // Run makes a plan on a voter, and carries it out if the request says so.
 func Run(ctx context.Context, node repo.Node, author reflog.Author, request Request) (Plan, error) {
-	database, _ := request.Pattern.Split()
+	return RunWith(ctx, node, nil, author, request)
+}
+
+// RunWith is Run that takes what the voter has pruned from an archive, unless that is nil.
+func RunWith(ctx context.Context, node repo.Node, archive Archive, author reflog.Author, request Request) (Plan, error) {
+	database, refs := request.Pattern.Split()
 	if _, err := refname.Select([]string{string(request.Pattern)}); err != nil {
 		return Plan{}, err
 	} else if strings.Contains(database, "*") {
@@ -72,10 +80,17 @@ func Run(ctx context.Context, node repo.Node, author reflog.Author, request Requ
 	} else if (request.Position == 0) == request.Time.IsZero() {
 		return Plan{}, errors.New("give either a position above 0 or a time to go back to")
 	}
-	u := &undoing{Request: request, author: author, database: database, spans: map[string]span{}}
-	u.ceilings = map[string]chunk.Addr{}
+	stage, err := node.NewStage()
+	if err != nil {
+		return Plan{}, err
+	}
+	defer stage.Close()
+	u := &undoing{
+		Request: request, node: node, archive: archive, stage: stage, author: author, database: database,
+		whole: refs == "*", spans: map[string]span{}, ceilings: map[string]chunk.Addr{},
+	}
 	for range maxTries {
-		plan, err := u.try(ctx, node)
+		plan, err := u.try(ctx)
 		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
 			return plan, err
 		}
@@ -85,51 +100,83 @@ func Run(ctx context.Context, node repo.Node, author reflog.Author, request Requ
 
 type undoing struct {
 	Request
+	node    repo.Node
+	archive Archive
+	// stage lasts for all tries, so that nothing is fetched from the archive twice.
+	stage    repo.Stage
 	author   reflog.Author
 	database string
+	// whole says that the pattern selects all refs of the database.
+	whole bool
 	// firstSpelling is the name in the first change that is undone.
 	firstSpelling string
 	// spans has the selected refs that changed after Position, up to the position read.
-	spans map[string]span
-	read  reflog.Position
+	spans  map[string]span
+	read   reflog.Position
+	copies copies
 	// ceilings has those of the database's AUTO_INCREMENT values that were deleted meanwhile, as they last were.
 	ceilings map[string]chunk.Addr
 }
 
-type span struct{ then, now reflog.State }
-
-func (u *undoing) try(ctx context.Context, node repo.Node) (Plan, error) {
-	view, err := node.Read(ctx, repo.Need{Latest: true})
+func (u *undoing) try(ctx context.Context) (Plan, error) {
+	view, err := u.node.Read(ctx, repo.Need{Latest: true})
 	if err != nil {
 		return Plan{}, err
 	}
 	defer view.Release()
-	stage, err := node.NewStage()
-	if err != nil {
-		return Plan{}, err
+	if u.archive != nil {
+		view = extend(ctx, view, u.archive)
 	}
-	defer stage.Close()
 	if err := u.readLog(ctx, view); err != nil {
 		return Plan{}, err
 	}
-	plan, proposal := u.plan()
+	spans := maps.Clone(u.spans)
+	maps.DeleteFunc(spans, func(_ string, s span) bool { return s.then.Target == s.now.Target })
+	var left []Left
+	if u.By != "" {
+		if left, err = u.leaveOut(ctx, view, spans); err != nil {
+			return Plan{}, err
+		}
+	}
+	plan, proposal := u.plan(spans)
+	plan.Left = left
 	if u.Only != "" && u.Only != plan.ID {
 		return plan, fmt.Errorf("nothing was undone: the refs have changed since plan %s was made", u.Only)
 	}
 	if len(plan.Steps) == 0 {
 		return plan, u.checkExists(view)
 	}
-	objection := u.complete(ctx, view, stage, proposal)
+	objection := u.complete(ctx, view, proposal)
 	if objection != nil && u.Apply {
 		return plan, fmt.Errorf("nothing was undone: %w", objection)
 	} else if objection != nil {
 		plan.Objection = objection.Error()
 	} else if u.Apply {
-		if err = u.watch(view, proposal); err == nil {
-			plan.Entry, err = node.Submit(ctx, proposal, stage)
-		}
+		err = u.carryOut(ctx, view, &plan, proposal)
 	}
 	return plan, err
+}
+
+func (u *undoing) carryOut(ctx context.Context, view repo.View, plan *Plan, p *reflog.Proposal) (err error) {
+	if u.archive != nil { // the chunks then travel like those of any other write
+		if err := u.stage.Fill(ctx, p.Targets(), u.archive.Supplier()); err != nil {
+			return fmt.Errorf("nothing was undone, as %w: %w", ErrArchive, err)
+		}
+	}
+	if u.By == "" {
+		if err := u.watch(view, p); err != nil {
+			return err
+		}
+	}
+	if plan.Entry, err = u.node.Submit(ctx, p, u.stage); err != nil || u.By == "" {
+		return err
+	}
+	late, err := u.lateChanges(ctx, plan.Entry)
+	if err != nil {
+		late = []Left{{"any ref", fmt.Sprintf("%s may have changed it during the undo: %v", u.By, err)}}
+	}
+	plan.Left = append(plan.Left, late...)
+	return nil
 }
 
 // watch makes the proposal meet a conflict if a selected ref that is not in the plan changes first. Otherwise a copy
@@ -146,97 +193,13 @@ func (u *undoing) watch(view repo.View, p *reflog.Proposal) error {
 	return nil
 }
 
-// readLog brings spans up to the view's position.
-func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
-	if u.read == 0 && !u.Time.IsZero() {
-		if u.Position, err = positionAt(ctx, view, u.Time); err != nil {
-			return err
-		}
-	}
-	if head := view.Head().Position; u.Position > head {
-		return fmt.Errorf("position %d is in the future: the log ends at %d", u.Position, head)
-	}
-	_, refs := u.Pattern.Split()
-	if err := view.Head().CheckKept(u.Position); err != nil {
-		return err
-	}
-	for event, err := range view.Events(max(u.read, u.Position)) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return fmt.Errorf("an undo can go back as far as min_history keeps the log: %w", err)
-		}
-		for _, c := range event.Changes {
-			if refs == "*" && strings.HasPrefix(c.Ref.Name, property.CounterPrefix) && u.Pattern.Matches(c.Ref) {
-				if delete(u.ceilings, c.Ref.Name); c.Kind == reflog.Delete {
-					u.ceilings[c.Ref.Name] = c.Old
-				}
-			}
-			// Of the properties, only the default branch is a user's choice. The others must never go back.
-			isDefault := c.Ref.Name == string(property.DefaultBranch) && refs == "*"
-			if c.Ref.IsProperty() && !isDefault || !u.Pattern.Matches(c.Ref) {
-				continue
-			}
-			if len(u.spans) == 0 {
-				u.firstSpelling = c.Ref.Database
-			}
-			s, seen := u.spans[c.Ref.Name]
-			if !seen {
-				s.then = c.Before()
-			}
-			u.spans[c.Ref.Name] = span{s.then, c.After()}
-		}
-	}
-	u.read = view.Head().Position
-	// An entry must spell the name as the database does, which may have been created again in another letter case.
-	names, err := view.Databases()
-	if i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, u.database) }); i >= 0 {
-		u.database = names[i]
-	} else {
-		u.database = cmp.Or(u.firstSpelling, u.database)
-	}
-	return err
-}
-
-// positionAt returns the position before the first entry that is later than a time.
-func positionAt(ctx context.Context, view repo.View, when time.Time) (reflog.Position, error) {
-	if when.After(time.Now()) {
-		return 0, fmt.Errorf("%s is in the future, by this primary's clock", when.Format(time.RFC3339))
-	}
-	if err := repo.NewTimeline().Check(ctx, view, when); errors.Is(err, repo.ErrTimeInDoubt) {
-		return 0, fmt.Errorf("cannot go back to %s: %w; name a position instead", when.Format(time.RFC3339), err)
-	} else if err != nil {
-		return 0, err
-	}
-	position, covered, err := repo.LogBefore(view, when)
-	if err != nil {
-		return 0, err
-	}
-	for event, err := range view.Events(position) {
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return 0, err
-		}
-		if event.Time.After(when) {
-			covered = covered && !event.Resync // a resync hides when its changes were made
-			break
-		}
-		position, covered = event.Position, true
-	}
-	if !covered {
-		return 0, fmt.Errorf("this node's log does not go back to %s; min_history says how long it is kept",
-			when.Format(time.RFC3339))
-	}
-	return position, nil
-}
-
-func (u *undoing) plan() (Plan, *reflog.Proposal) {
+func (u *undoing) plan(spans map[string]span) (Plan, *reflog.Proposal) {
 	plan := Plan{Database: u.database, To: u.Position, Steps: []Step{}}
 	proposal := &reflog.Proposal{Author: u.author, Database: u.database}
 	_, _ = rand.Read(proposal.Request[:])
 	id := sha256.New()
-	for _, name := range slices.Sorted(maps.Keys(u.spans)) {
-		s := u.spans[name]
-		if s.then.Target == s.now.Target {
-			continue
-		}
+	for _, name := range slices.Sorted(maps.Keys(spans)) {
+		s := spans[name]
 		update := reflog.Update{Name: name, Expect: s.now, Target: s.then.Target, Force: true}
 		step := Step{Ref: name, Action: "move", From: s.now.Target, To: s.then.Target}
 		switch {
@@ -248,7 +211,7 @@ func (u *undoing) plan() (Plan, *reflog.Proposal) {
 			step.Action, update.Renew = "replace", true
 		}
 		if name == string(property.DefaultBranch) {
-			step = Step{Ref: "the default branch", Action: "move"}
+			step = Step{Ref: displayName(name), Action: "move"}
 		}
 		plan.Steps, proposal.Updates = append(plan.Steps, step), append(proposal.Updates, update)
 		id.Write(reflog.LiveRef{Ref: reflog.Ref{Name: name}, State: s.now}.Append(s.then.Target[:]))
@@ -261,6 +224,13 @@ func (u *undoing) plan() (Plan, *reflog.Proposal) {
 	return plan, proposal
 }
 
+func displayName(ref string) string {
+	if ref == string(property.DefaultBranch) {
+		return "the default branch"
+	}
+	return ref
+}
+
 func (u *undoing) checkExists(view repo.View) error {
 	names, err := view.Databases()
 	same := func(name string) bool { return strings.EqualFold(name, u.database) }
@@ -271,9 +241,11 @@ func (u *undoing) checkExists(view repo.View) error {
 }
 
 // complete makes sure that the proposal leaves a default branch, and tries it as the primary will.
-func (u *undoing) complete(ctx context.Context, view repo.View, stage repo.Stage, p *reflog.Proposal) error {
-	if err := checkPresent(view, p); err != nil {
-		return err
+func (u *undoing) complete(ctx context.Context, view repo.View, p *reflog.Proposal) error {
+	if u.archive == nil {
+		if err := checkPresent(view, p); err != nil {
+			return err
+		}
 	}
 	current, err := defaultbranch.Find(ctx, view, p.Database)
 	if err != nil {
@@ -282,10 +254,11 @@ func (u *undoing) complete(ctx context.Context, view repo.View, stage repo.Stage
 	if !current.Exists() {
 		p.Scope = reflog.AnyDatabase
 	}
-	if _, refs := u.Pattern.Split(); refs != "*" {
-		err = defaultbranch.Keep(ctx, view, stage, p)
+	choosesDefault := func(update reflog.Update) bool { return update.Name == string(property.DefaultBranch) }
+	if u.whole && (u.By == "" || !current.Exists() || slices.ContainsFunc(p.Updates, choosesDefault)) {
+		err = u.checkBranchStays(view, p)
 	} else {
-		err = u.checkBranchStays(view)
+		err = defaultbranch.Keep(ctx, view, u.stage, p)
 	}
 	if err != nil {
 		return err
@@ -318,14 +291,16 @@ func checkPresent(view repo.View, p *reflog.Proposal) error {
 }
 
 // checkBranchStays refuses to go back to before the database was created.
-func (u *undoing) checkBranchStays(view repo.View) error {
-	for name, s := range u.spans {
-		if strings.HasPrefix(name, refname.BranchPrefix) && s.then.Exists() {
+func (u *undoing) checkBranchStays(view repo.View, p *reflog.Proposal) error {
+	deleted := map[string]bool{}
+	for _, update := range p.Updates {
+		if strings.HasPrefix(update.Name, refname.BranchPrefix) && !update.Target.IsZero() {
 			return nil
 		}
+		deleted[update.Name] = true
 	}
 	for live, err := range view.Refs(u.database, refname.BranchPrefix) {
-		if _, changed := u.spans[live.Name]; !changed || err != nil {
+		if !deleted[live.Name] || err != nil {
 			return err
 		}
 	}
