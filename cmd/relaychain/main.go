@@ -32,6 +32,7 @@ type cli struct {
 	Mirror  mirrorCmd  `cmd:"" group:"Operate" help:"Copy a database from Dolt, once or continuously."`
 	Verify  verifyCmd  `cmd:"" group:"Operate" help:"Check a node's data, and repair it from upstream."`
 	Seed    seedCmd    `cmd:"" group:"Operate" help:"Copy a running node's data, for a new node or a backup."`
+	Restore restoreCmd `cmd:"" group:"Operate" help:"Download a backup from object storage, and check it."`
 	GC      gcCmd      `cmd:"" group:"Operate" name:"gc" help:"Prune a node's log and remove unreachable chunks now."`
 	Token   tokenCmd   `cmd:"" group:"Operate" help:"Make a token with which replicas can join."`
 	Forget  forgetCmd  `cmd:"" group:"Operate" help:"Shut relays or replicas out, and stop keeping the log for them."`

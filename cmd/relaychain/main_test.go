@@ -44,14 +44,18 @@ func TestNoPathIsTakenFromAURL(t *testing.T) {
 	for _, line := range []string{
 		"seed %s", "up --dir %s", "up --dir d --topology %s", "init --topology t --dir %s", "join --dir %s",
 		"promote --dir %s", "promote --config %s", "verify --config c --data %s", "serve --config %s",
-		"user add ada --users %s", "user import %s", "status --ca %s",
+		"user add ada --users %s", "user import %s", "status --ca %s", "restore s3://b %s", "serve --backup %s",
 	} {
 		parse := func(path string) error {
 			_, err := newParser(t.Context()).Parse(strings.Fields(fmt.Sprintf(line, path)))
 			return err
 		}
 		for _, url := range []string{"s3://bucket/atlas", "gs:/bucket", "file:///backups", "ada@host:/backups", "./s3://b"} {
-			assert.ErrorContains(t, parse(url), "only a local path", line)
+			if line == "seed %s" && strings.HasPrefix(url, "s3://") {
+				assert.NoError(t, parse(url))
+			} else {
+				assert.ErrorContains(t, parse(url), "only a local path", line)
+			}
 		}
 		for _, path := range []string{"backup", "/backups/s3:", "2027-01-08T12:00:00/atlas"} {
 			assert.NoError(t, parse(path), line)

@@ -6,17 +6,26 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/dustin/go-humanize"
+
+	"github.com/relaychain/relaychain/internal/cli/bucket"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type seedCmd struct {
 	remote
-	Dir string `type:"local" arg:"" help:"An absent or empty directory on the node's machine."`
+	Dir string  `arg:"" help:"An absent or empty directory on the node's machine, or s3://BUCKET/PATH."`
+	At  *string `placeholder:"WHEN" help:"Copy an earlier moment: a position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m or 1d."`
 }
 
 func (*seedCmd) Help() string {
 	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links,
-and takes almost no space or time. For a backup, then copy it to another disk.
+and takes almost no space or time. For a backup, then copy it to another disk. With --at it is written afresh, and
+has only what the branches and tags reached at that moment.
+
+A bucket gets only the files that earlier backups under the same path lack. They pass through this command, so run it
+near the node. ` + bucketHelp + `
 
 Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off, stopped or removed and so may be far behind,
 1 if it was not made.
@@ -24,22 +33,56 @@ Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off, s
 Examples:
 
   relaychain seed --node 127.0.0.1:7400 atlas/replica-9/data
-  relaychain seed --node 127.0.0.1:7400 /backups/monday`
+  relaychain seed --node 127.0.0.1:7400 /backups/monday
+  relaychain seed --node 127.0.0.1:7400 --at 2027-01-01T17:00:00Z /backups/friday
+  relaychain seed --node 127.0.0.1:7400 s3://backups/atlas`
 }
 
-func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) error {
-	dir, err := filepath.Abs(c.Dir)
-	if err != nil {
+// Validate is called by kong.
+func (c *seedCmd) Validate() error {
+	if bucket.IsURL(c.Dir) {
+		return nil
+	}
+	return config.CheckLocalPath(c.Dir)
+}
+
+func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) (err error) {
+	var request httpapi.SeedRequest
+	if c.At != nil {
+		if request.Moment, err = parseMoment("--at", *c.At); err != nil {
+			return err
+		}
+	}
+	if bucket.IsURL(c.Dir) {
+		return c.upload(ctx, client, request.Moment)
+	}
+	if request.Dir, err = filepath.Abs(c.Dir); err != nil {
 		return err
 	}
 	seeded, err := withBar("copying", func(func(httpapi.Progress)) (httpapi.Seeded, error) {
-		return client.Seed(ctx, dir)
+		return httpapi.Operate[httpapi.Seeded](ctx, client, "/v1/seed", request, nil)
 	})
 	if err != nil {
 		return err
 	}
-	err = report(c.output, seeded, func(w io.Writer) {
-		fmt.Fprintf(w, "%s holds the data at position %d.\n", seeded.Dir, seeded.Position)
+	return reportSeed(c.output, seeded, seeded, "")
+}
+
+func (c *seedCmd) upload(ctx context.Context, client *httpapi.Client, at httpapi.Moment) error {
+	done, err := withBar("uploading", func(progress func(httpapi.Progress)) (bucket.Uploaded, error) {
+		return bucket.Upload(ctx, client, at, c.Dir, progress)
+	})
+	if err != nil {
+		return err
+	}
+	return reportSeed(c.output, done, done.Seeded, fmt.Sprintf("The bucket lacked %s of its %s.\n",
+		humanize.IBytes(uint64(done.SentBytes)), humanize.IBytes(uint64(done.Bytes))))
+}
+
+// reportSeed prints a result that includes a seed, with more lines for people.
+func reportSeed[T any](o output, result T, seeded httpapi.Seeded, more string) error {
+	err := report(o, result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s holds the data at position %d.\n%s", seeded.Dir, seeded.Position, more)
 		if seeded.Outdated != "" {
 			fmt.Fprintf(w, "It may lack later changes, since %s.\n", seeded.Outdated)
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -18,9 +19,12 @@ import (
 )
 
 type serveCmd struct {
-	Config configFile `required:"" placeholder:"FILE" help:"The node's configuration, or its directory."`
-	Check  bool       `help:"Check the configuration, certificates and users, and exit."`
-	JSON   bool       `name:"json" help:"Log as JSON."`
+	Config   configFile `placeholder:"FILE" help:"The node's configuration, or its directory."`
+	Backup   string     `type:"local" xor:"mode" placeholder:"DIR" help:"Serve this backup, read-only, and call no other node. --config is then optional."`
+	SQLPort  uint16     `name:"sql-port" placeholder:"PORT" help:"With --backup, the port for SQL."`
+	HTTPPort uint16     `name:"http-port" placeholder:"PORT" help:"With --backup, also be a Dolt remote and give the change feed, on this port."`
+	Check    bool       `xor:"mode" help:"Check the configuration, certificates and users, and exit."`
+	JSON     bool       `name:"json" help:"Log as JSON."`
 }
 
 func (*serveCmd) Help() string {
@@ -28,9 +32,25 @@ func (*serveCmd) Help() string {
 the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM drains
 the node.
 
-Example:
+A backup is served on 127.0.0.1:3306, to its own users and to root. With --config, the host, the port, the users
+file and the certificate are that node's.
 
-  relaychain serve --config atlas/relay-1/relaychain.toml`
+Examples:
+
+  relaychain serve --config atlas/relay-1/relaychain.toml
+  relaychain serve --backup /backups/monday --sql-port 3307`
+}
+
+// Validate is called by kong.
+func (c *serveCmd) Validate() error {
+	switch {
+	case c.Backup != "":
+	case c.Config == "":
+		return errors.New("missing flags: --config=FILE or --backup=DIR")
+	case c.SQLPort != 0 || c.HTTPPort != 0:
+		return errors.New("--sql-port and --http-port are for --backup; a node's ports are in its file")
+	}
+	return nil
 }
 
 const (
@@ -62,13 +82,18 @@ func (c *serveCmd) Run(ctx context.Context) error {
 func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.LevelVar, stderr *linequeue.Queue) error {
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
-	n, err := node.Open(node.Options{
+	options := node.Options{
 		Config: string(c.Config), Version: version, Logger: logger, DroppedLines: stderr.Dropped, Reload: reload,
 		Tune: func(settings config.Live) {
 			level.Set(settings.LogLevel)
 			tuneRuntime(settings)
 		},
-	})
+	}
+	if c.Backup != "" {
+		backup := node.Backup{Dir: c.Backup, SQLPort: int(c.SQLPort), HTTPPort: int(c.HTTPPort)}
+		return node.ServeBackup(ctx, options, backup)
+	}
+	n, err := node.Open(options)
 	if err != nil || c.Check {
 		return err
 	}

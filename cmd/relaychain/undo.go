@@ -3,15 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"time"
 
-	"github.com/relaychain/relaychain/internal/base/duration"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -22,6 +19,7 @@ type undoCmd struct {
 	remote
 	Pattern access.Pattern `arg:"" help:"DATABASE, or DATABASE/PATTERN for some of its branches and tags. A * stands for any run of characters."`
 	To      string         `required:"" placeholder:"WHEN" help:"A position, a time such as 2027-01-05T14:30:00Z, or how long ago, such as 10m or 1d."`
+	By      *string        `placeholder:"USER" help:"Take back only this user's changes. Refs that others have built on, and protected ones, are listed and left."`
 	Yes     bool           `help:"Carry the plan out. Without this, only show it."`
 	Plan    string         `placeholder:"ID" help:"With --yes, do nothing unless the plan is still the one with this ID."`
 }
@@ -29,23 +27,25 @@ type undoCmd struct {
 func (*undoCmd) Help() string {
 	return `Refs that were deleted since come back as new incarnations, those that moved go back, and those that were
 created are deleted, all in one entry. So an undo can itself be undone. It reaches back as far as min_history keeps the
-log.
+log, or an archive has it without a break.
 
 Example:
 
   relaychain undo --node 127.0.0.1:7400 'atlas/bots/*' --to 1200
-  relaychain undo --node 127.0.0.1:7400 'atlas/bots/*' --to 1200 --yes`
+  relaychain undo --node 127.0.0.1:7400 'atlas/bots/*' --to 1200 --yes
+  relaychain undo --node 127.0.0.1:7400 atlas --by bot --to 3d`
 }
 
 func (c *undoCmd) Run(ctx context.Context, voter voterClient) error {
-	request := undo.Request{Pattern: c.Pattern, Apply: c.Yes, Only: c.Plan}
-	if position, err := strconv.ParseUint(c.To, 10, 64); err == nil {
-		request.Position = reflog.Position(position)
-	} else if ago, err := duration.Parse(c.To); err == nil {
-		request.Time = time.Now().Add(-ago)
-	} else if request.Time, err = time.Parse(time.RFC3339, c.To); err != nil {
-		return fmt.Errorf("--to: %q is not a position, a time with its zone such as 2027-01-05T14:30:00Z, "+
-			"or a duration", c.To)
+	to, err := parseMoment("--to", c.To)
+	if err != nil {
+		return err
+	}
+	request := undo.Request{Pattern: c.Pattern, Position: to.Position, Time: to.Time, Apply: c.Yes, Only: c.Plan}
+	if c.By != nil {
+		if request.By = *c.By; request.By == "" {
+			return errors.New("--by names nobody; leave it out to undo everybody's changes")
+		}
 	}
 	plan, err := httpapi.Operate[undo.Plan](ctx, voter.Client, "/v1/undo", request, nil)
 	if err != nil {
@@ -54,10 +54,10 @@ func (c *undoCmd) Run(ctx context.Context, voter voterClient) error {
 	if plan.Objection != "" {
 		err = errUnhealthy
 	}
-	return cmp.Or(report(c.output, plan, func(w io.Writer) { printUndo(w, plan) }), err)
+	return cmp.Or(report(c.output, plan, func(w io.Writer) { printUndo(w, plan, request.By) }), err)
 }
 
-func printUndo(w io.Writer, plan undo.Plan) {
+func printUndo(w io.Writer, plan undo.Plan, by string) {
 	counts := map[string]int{}
 	for _, step := range plan.Steps {
 		counts[step.Action]++
@@ -73,12 +73,20 @@ func printUndo(w io.Writer, plan undo.Plan) {
 		}
 		fmt.Fprintln(w)
 	}
-	if max(counts["restore"], counts["replace"], counts["move"], counts["delete"]) > stepsShown {
+	for _, left := range plan.Left[:min(len(plan.Left), stepsShown)] {
+		fmt.Fprintf(w, "%-7s  %s  %s\n", "leave", left.Ref, left.Reason)
+	}
+	if max(counts["restore"], counts["replace"], counts["move"], counts["delete"], len(plan.Left)) > stepsShown {
 		fmt.Fprintf(w, "These are the first %d of each kind; --json lists all.\n", stepsShown)
 	}
 	fmt.Fprintf(w, "Back to position %d in %s: restore %d, replace %d, move %d, delete %d.\n",
 		plan.To, plan.Database, counts["restore"], counts["replace"], counts["move"], counts["delete"])
+	if len(plan.Left) > 0 {
+		fmt.Fprintf(w, "Refs that keep a change by %s: %d. dolt_revert takes single commits back.\n", by, len(plan.Left))
+	}
 	switch {
+	case len(plan.Steps) == 0 && by != "":
+		fmt.Fprintf(w, "No change by %s to these refs can be taken back, so there is nothing to do.\n", by)
 	case len(plan.Steps) == 0:
 		fmt.Fprintln(w, "No ref that matches the pattern differs from then, so there is nothing to do.")
 	case plan.Objection != "":

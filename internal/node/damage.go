@@ -77,7 +77,7 @@ func finishMove(data string) error {
 	}
 	entries, err := os.ReadDir(data)
 	for _, entry := range entries {
-		if name := entry.Name(); !strings.HasPrefix(name, keptName) && name != lostAndFound {
+		if name := entry.Name(); !strings.HasPrefix(name, keptName) && name != store.LostAndFound {
 			err = errors.Join(err, os.Rename(filepath.Join(data, name), filepath.Join(moving, name)))
 		}
 	}
@@ -122,7 +122,11 @@ func (i *instance) tidyKeptData() {
 		lasting := unusedPath(fmt.Sprintf("%s.before-%d", kept, epoch))
 		i.logger.Warn("keeping damaged data from before a promotion; remove it if you need none of it", "path", lasting)
 		err = os.Rename(kept, lasting)
-	case caughtUp || willCatchUp && needsRoom:
+	case caughtUp && i.store.IsArchive():
+		lasting := unusedPath(kept + ".archive")
+		i.logger.Warn("keeping an archive's damaged data; remove it if you need none of its past", "path", lasting)
+		err = os.Rename(kept, lasting)
+	case caughtUp || willCatchUp && needsRoom && !i.store.IsArchive():
 		err = os.RemoveAll(kept)
 	}
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
-	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -135,15 +134,4 @@ func filler(ctx context.Context, stage chunk.ReadWriter) (chunk.Addr, error) {
 		return chunk.Addr{}, err
 	}
 	return empty.Addr, nil
-}
-
-func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, error) {
-	if err := i.needGroup(); err != nil {
-		return undo.Plan{}, err
-	}
-	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
-	if _, mirrored := i.group.Mirrors()[plan.Database]; mirrored && plan.Entry == 0 {
-		plan.Objection = repo.ErrMirrored.Error()
-	}
-	return plan, err
 }

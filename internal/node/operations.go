@@ -6,23 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/store"
-	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 func (i *instance) handleOperations() {
 	i.http.Handle("POST /v1/gc", access.Admin, httpapi.Operation(i.collect))
 	i.http.Handle("POST /v1/verify", access.Admin, httpapi.OperationWithProgress(i.verify))
 	i.http.Handle("POST /v1/seed", access.Admin, httpapi.Operation(i.seed))
+	i.http.Handle("POST /v1/export", access.Admin, i.exporter())
 	i.http.HandleCommand("POST /v1/forget", httpapi.Operation(i.forget))
 	i.http.HandleCommand("POST /v1/token", httpapi.Call(i.makeToken))
 	i.http.Handle("GET /v1/tokens", access.Admin, httpapi.Document(i.listTokens))
@@ -53,58 +49,6 @@ func openExisting(options store.Options) (*store.Store, error) {
 			options.Dir)
 	}
 	return store.Open(options)
-}
-
-// lostAndFound is in the root of a filesystem that is otherwise empty.
-const lostAndFound = "lost+found"
-
-func holdsFiles(dir string) bool {
-	entries, _ := os.ReadDir(dir)
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return entry.Name() != lostAndFound && entry.Name() != files.LockName
-	})
-}
-
-func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {
-	if err := config.CheckLocalPath(request.Dir); err != nil {
-		return httpapi.Seeded{}, err
-	}
-	dir := filepath.Clean(request.Dir)
-	inside, _ := filepath.Rel(withoutLinks(i.Config().Data), withoutLinks(dir))
-	if !filepath.IsAbs(dir) || filepath.IsLocal(inside) {
-		return httpapi.Seeded{}, fmt.Errorf("%q must be an absolute path outside the node's own data directory",
-			request.Dir)
-	}
-	if holdsFiles(dir) {
-		return httpapi.Seeded{}, fmt.Errorf("%s is not empty, and nothing is overwritten", dir)
-	}
-	seed, outdated := i.store.Seed, ""
-	switch self := i.Status(); {
-	case self.State == status.Stopped: // it will get no more, and may have the only copy of the rest
-		seed, outdated = i.store.SeedAsItIs, self.Name+" has stopped, and gets no more of the log"
-	case self.State == status.Copying || self.Whole == 0 && self.State != status.Ready:
-		// A copy of unfinished data would open without error, and could be mistaken for a backup.
-		return httpapi.Seeded{}, fmt.Errorf("%w: %s is still copying", store.ErrNotWhole, self.Name)
-	case i.group != nil:
-		if _, err := i.group.Prove(ctx); err != nil {
-			outdated = err.Error()
-		}
-	case self.State != status.Ready:
-		outdated = self.Name + " has no recent proof that it is current"
-	}
-	head, err := seed(ctx, dir)
-	return httpapi.Seeded{Dir: dir, Mark: head.Mark, Outdated: outdated}, err
-}
-
-// withoutLinks resolves the part of a path that exists.
-func withoutLinks(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(withoutLinks(parent), filepath.Base(path))
-	}
-	return path
 }
 
 func (i *instance) changeVoters(ctx context.Context, request httpapi.VoterRequest) ([]primary.Voter, error) {

@@ -131,3 +131,38 @@ func TestUndoADroppedDatabase(t *testing.T) {
 	assert.Equal(t, "1", valueOf(t, db, "SELECT id > 3 FROM atlas.ids"),
 		"a value of a branch that came back is not given again")
 }
+
+func TestUndoWhatOneUserDid(t *testing.T) {
+	t.Parallel()
+	_, primary, _, root := governed(t)
+	govern(t, primary, "user grant bot atlas --role read-write")
+	execAll(t, root, "CALL dolt_branch('before')", "CALL dolt_branch('after')", "CALL dolt_branch('untouched')")
+	position := valueOf(t, root, "SELECT relaychain_position()")
+	insert := func(branch string, id int) string {
+		return fmt.Sprintf("INSERT INTO `atlas/%s`.places VALUES (%d, 'place')", branch, id)
+	}
+	execAll(t, root, insert("before", 7), insert("untouched", 7), "CALL dolt_branch('hers')")
+	execAll(t, connectAs(t, "bot", primary, "atlas"), insert("before", 666), insert("after", 666),
+		insert("release/1", 666), "CALL dolt_branch('-D', 'bots/0')", "CALL dolt_branch('spam')",
+		"CALL relaychain_default_branch('spam')")
+	execAll(t, root, insert("after", 7), "CALL dolt_branch('taken', 'before')")
+	execAll(t, connectAs(t, "bot", primary, "atlas"), "CALL dolt_branch('-D', 'after')")
+
+	command := []string{"undo", "--node", primary.HTTP, "atlas", "--by", "bot", "--to", position}
+	assert.Contains(t, exits(t, 0, command...), "leave    refs/heads/after  root has built on a change of bot")
+	done := asJSON[undo.Plan](t, 0, append(command, "--yes")...)
+	assert.Equal(t, []undo.Left{
+		{Ref: "refs/heads/after", Reason: "root has built on a change of bot"},
+		{Ref: "refs/heads/release/1", Reason: "a protection keeps it from going back"},
+		{Ref: "refs/heads/taken", Reason: "root has given it a commit of bot"},
+	}, done.Left)
+	fresh := connect(t, primary.DSN("atlas"))
+	assert.Equal(t, "main", valueOf(t, fresh, "SELECT active_branch()"))
+	assert.Equal(t, "after,before,bots/0,hers,main,release/1,taken,untouched",
+		valueOf(t, fresh, "SELECT GROUP_CONCAT(name) FROM dolt_branches"))
+	for branch, ids := range map[string]string{"before": "1,2,7", "untouched": "1,2,7", "after": "1,2,7,666"} {
+		assert.Equal(t, ids, valueOf(t, fresh, "SELECT GROUP_CONCAT(id) FROM `atlas/"+branch+"`.places"), branch)
+	}
+	assert.Contains(t, exits(t, 0, append(command, "--yes")...), "nothing to do")
+	assert.Contains(t, exits(t, 1, "undo", "--node", primary.HTTP, "atlas", "--by", "", "--to", position), "names nobody")
+}

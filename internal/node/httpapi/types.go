@@ -133,6 +133,13 @@ type CollectRequest struct {
 type SeedRequest struct {
 	// Dir is an absolute path on the node's machine. It must be absent or empty.
 	Dir string `json:"dir"`
+	Moment
+}
+
+// Moment is a position or else a time. The zero Moment is the present.
+type Moment struct {
+	Position reflog.Position `json:"position,omitempty"`
+	Time     time.Time       `json:"time,omitzero"`
 }
 
 // Seeded is the result of /v1/seed.

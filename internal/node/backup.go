@@ -1,0 +1,160 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/remote"
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/sql/server"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// Backup says what ServeBackup serves, and where.
+type Backup struct {
+	Dir string
+	// SQLPort is zero for that of the configuration. HTTPPort is zero for no HTTP, and so no Dolt remote.
+	SQLPort, HTTPPort int
+}
+
+// ServeBackup answers reads from a data directory until ctx ends. It has no replicator, so it calls nobody, and it
+// writes nothing to the directory.
+//
+// opts.Config may be empty. Otherwise that node's host, users, certificate and limits are used.
+func ServeBackup(ctx context.Context, opts Options, b Backup) error {
+	n, err := openForBackup(opts)
+	if err != nil {
+		return err
+	}
+	st, err := openExisting(store.Options{Dir: b.Dir, ReadOnly: true, Format: serial.Format{}, Logger: n.logger})
+	if err != nil {
+		return err
+	}
+	if err = cmp.Or(st.RequireAll(), st.CheckLengths()); err == nil && st.Head().Position == 0 {
+		err = errors.New("it is at position 0, and so is empty or unfinished")
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s is no backup: %w", b.Dir, err), st.Close())
+	}
+	return errors.Join(n.serveBackup(ctx, st, b), st.Close())
+}
+
+func openForBackup(opts Options) (_ *Node, err error) {
+	if opts.Config != "" {
+		return Open(opts)
+	}
+	n := &Node{opts: opts, logger: opts.Logger}
+	n.config.Store(new(config.DefaultNode()))
+	n.tune()
+	n.users, err = access.Open("", false)
+	return n, err
+}
+
+func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error {
+	cfg, failed := n.Config(), make(chan error, 2)
+	temp, err := os.MkdirTemp("", "relaychain-backup")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(temp) }()
+	// Only reads can be under way, so they are cut off at once.
+	over, end := context.WithCancel(ctx)
+	end()
+	n.users.Follow(st.Head, func() repo.View { return st.View() })
+
+	listener, err := net.Listen("tcp", cfg.Local(cmp.Or(b.SQLPort, cfg.SQLPort)))
+	if err != nil {
+		return fmt.Errorf("%w; choose another with --sql-port", err)
+	}
+	defer func() { _ = listener.Close() }()
+	options, webTLS := n.sqlOptions(frozen{st}, listener), n.httpTLS()
+	options.TempDir, options.Usage = temp, new(access.Usage)
+	if n.credentials == nil {
+		options.TLS, webTLS = nil, &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	sql, err := server.NewServer(options)
+	if err != nil {
+		return err
+	}
+	if b.HTTPPort != 0 {
+		webListener, err := net.Listen("tcp", cfg.Local(b.HTTPPort))
+		if err != nil {
+			return fmt.Errorf("%w; choose another with --http-port", err)
+		}
+		// Under its own ID the cluster would refuse to copy from here, as from itself.
+		dolt := remote.NewServer(remote.Options{
+			Node: frozen{st}, Users: n.users, Cluster: st.Cluster() + "-backup", Dir: filepath.Join(temp, "dolt"),
+			Logger: n.logger,
+		})
+		defer func() { _ = dolt.Close() }()
+		web := httpapi.NewServer(httpapi.Options{
+			Node: frozen{st}, Users: n.users, Address: cfg.Address, TLS: webTLS, MaxConnections: cfg.MaxConnections,
+			Usage: options.Usage, Logger: n.logger,
+		})
+		web.Divert(remote.Handles, dolt)
+		go func() { failed <- web.Serve(webListener) }()
+		defer web.Shutdown(over)
+	}
+	go func() { failed <- sql.Serve() }()
+	defer func() { _ = sql.Shutdown(over) }()
+	n.logger.Info("serving a backup", "position", st.Head().Position, "sql", listener.Addr().String())
+	select {
+	case err = <-failed:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// frozen is a node that stays at one position for ever.
+type frozen struct{ store *store.Store }
+
+var errFrozen = &repo.ReadOnlyError{Primary: "this is a backup, which has none"}
+
+func (f frozen) Read(_ context.Context, need repo.Need) (repo.View, error) {
+	if at := f.store.Head().Position; need.Latest || need.MinPosition > at || !need.TakenBy.IsZero() {
+		return nil, fmt.Errorf("%w: it serves a backup, which ends at position %d", repo.ErrStale, at)
+	}
+	return need.Checked(f.store.View(), nil)
+}
+
+func (frozen) Submit(context.Context, *reflog.Proposal, repo.Stage) (reflog.Position, error) {
+	return 0, errFrozen
+}
+
+func (f frozen) Floor() reflog.Position {
+	view := f.store.View()
+	defer view.Release()
+	return view.OldestEvent()
+}
+
+func (f frozen) Status() status.Node {
+	head := f.store.Head()
+	return status.Node{
+		Self: status.Self{Name: "backup"}, State: status.Stopped, Epoch: head.Epoch.Number, Position: head.Position,
+		Durable: head.Position, Whole: head.Position, Oldest: f.store.Oldest(), Floor: head.Position,
+	}
+}
+
+func (frozen) Cluster(context.Context) (status.Cluster, error) {
+	return status.Cluster{}, errors.New("a backup is in no cluster")
+}
+
+func (frozen) Changed() <-chan struct{}      { return nil }
+func (frozen) NewStage() (repo.Stage, error) { return nil, errFrozen }
+func (frozen) Coordinates() error            { return errors.New("a backup keeps no locks") }
+func (frozen) Caching() repo.Caching         { return nil }
+func (frozen) Counters() repo.Counters       { return nil }
+func (frozen) Sequencer() repo.Sequencer     { return nil }
