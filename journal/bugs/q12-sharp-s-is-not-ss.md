@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** partly fixed
+- **State:** fixed
 
 **Found by** a test of tables, merges and history, model-run, at 9cc68fa.
 
@@ -21,19 +21,41 @@ Those that have letters of several characters, or several levels, had also sorte
 Compound letters were first matched by the weights of their characters, so `'ćh'` and `'cH'` passed for Czech `'ch'`. They are
 now matched by code points, with each spelling recorded from MySQL (`compat/textorder/compounds.go`). All users of the order rely
 on two texts being equal just if their plain spellings are stored alike. To keep that, a plain spelling gets a divider where
-weights alone would make a letter, and Hungarian `'ccs'` is spelt `'cscs'`. A character without weight could not be the divider,
-since the older collations store it as a space. The first try forgot that an expansion can make a doubled letter, so `'ßsz'` did
+weights alone would make a letter, and Hungarian `'ccs'` is spelt `'cscs'`. The divider is a character without weight,
+but `⨌` under the older collations, which store that as a space. (At first it was `ﷺ` everywhere, and `'cﷺ'` equalled `'c'`.)
+The first try forgot that an expansion can make a doubled letter, so `'ßsz'` did
 not find itself in an index; random texts compared with MySQL showed it. Sorts, groups, joins and ranges of such texts then agreed
 under 14 collations of Czech, Slovak, Spanish, Hungarian, Croatian, Danish and Lithuanian.
 
-`LOCATE` no longer ends a match inside a Czech `'ch'`. MySQL compares the first-level weights of each suffix with those of the
-sought text, so it also finds `'c'` in `'č'`, whose weights begin as those of `'c'` do. That was not copied.
+Japanese and Chinese came last. Their compounds were still matched by weights, and the tables lacked some. Now all
+compounds go by code points. `WEIGHT_STRING` of every pair of kana, and random texts, showed these rules:
+
+- A length mark or an iteration mark takes its weights from the character right before it. `ゝ` does so only after hiragana,
+  and `ヽ` only after katakana.
+- A mark that begins a text takes its lower levels from the kana that ends the text, so `'ゝア' <> 'ゝあ'`. It looks like a slip
+  in MySQL, which reads a text once for each level. It was copied (`compat/textorder/rings.go`).
+- `utf8mb4_ja_0900_as_cs_ks` has a fourth level, for the kind of kana. It is now recorded too.
+- In Chinese, `'ế'` equals `e` with both accents, but not `ê` with one. `'重庆'`, `'沈阳'` and `'藏文'` sort by the word's own reading.
+  Those three were not known to be wrong.
+- In Lithuanian a combining dot above, with an accent after it, has a first-level weight. Nor was that known. So
+  `utf8mb4_lt_0900_ai_ci` now has compound letters, at the cost given below.
+
+`LOCATE`, `INSTR` and `POSITION` have MySQL's rule in one place (`compat/textorder/sought.go`): a text is found at the first character
+from which, at each level, the weights of the rest begin with its own. A letter that a `0900` language adds has the weight of
+another and one more, so `LOCATE('n', 'año')` is 2 under `utf8mb4_es_0900_ai_ci`. The earlier guess that a match may begin inside a
+character was wrong: `'e'` is not in `'æ'`. And `LOCATE('ー', 'カード')` is 0 under the Japanese collations, as in MySQL, since the rest
+`'ード'` begins with a mark and ends with a kana. `FIND_IN_SET` finds nothing in a list of fewer bytes than the sought text.
+
+A refusal was the other option. But a comparison of stored texts has no way to fail that spares a read or a `DELETE` of their rows,
+and a refusal in `LOCATE` would hit everyday texts.
 
 A unique prefix key sees two spellings only if the prefix has all of both.
 
 **Test.** `internal/sql/compat/expansions_test.go`, with 300 generated scripts that agreed with MySQL 9.6, of which 36 are
 kept; and `TestSearchesOfTheStoredOrderMissNoText` in `internal/sql/compat/textorder`.
-`TestOnlyItsOwnCharactersMakeACompoundLetter` has the compound letters, and its last case shows what is left.
+`TestOnlyItsOwnCharactersMakeACompoundLetter` has the compound letters.
+`internal/sql/compat/letters_test.go` has the marks, the words and `LOCATE`, with answers that MySQL confirmed. Once, 308,000 random
+comparisons and as many searches, over all `utf8mb4` collations that have tables here, agreed with MySQL 9.6.
 
 **Cost.** Under these collations an index no longer serves `ORDER BY`, `MIN`, `MAX` or fast lookups, as was so already under
 those that pad. The default collation is not touched. One run on three shared cores, with 302,500 rows whose primary key is a
@@ -53,12 +75,7 @@ Where there are several levels or compound letters, only the first letter narrow
 
 Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
 
-Texts of up to three characters from small Japanese and pinyin alphabets sort as in MySQL unless they have an iteration mark or a
-combining accent. A mark also differs after a kana of the other script, as in `'aあヽ'`.
+A unique key refuses `'こヽろ'` beside `'こゝろ'` with error 1235, since Dolt's keys for them are equal.
 
-The rest was not refused. A comparison of stored texts has no way to fail that spares a read or a `DELETE` of their rows. And
-MySQL's `LOCATE('n', 'año')` of 2 under `utf8mb4_es_0900_ai_ci` contradicts its own `'n' <> 'ñ'`, so a refusal would hit everyday texts.
-
-**Known issue.** Under `utf8mb4_ja_0900_as_cs` and `utf8mb4_zh_0900_as_cs`, a text with a kana iteration mark (`ゝ`, `ゞ`, `ヽ`), or
-with stacked pinyin accents, may compare otherwise than in MySQL. Under the collation of a language, `LOCATE` may give another
-place than MySQL's in a letter that the language adds. Use `utf8mb4_0900_ai_ci` for such texts.
+**Limit.** Under `czech_ci`, `slovak_ci` and `spanish2_ci`, a text that is a plain spelling with a divider is taken for that, since a
+plain spelling must be its own. So `'c⨌h'` equals `'ćh'`. The sign counts as itself anywhere but inside `ch` or Spanish `ll`.

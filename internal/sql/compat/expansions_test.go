@@ -181,10 +181,7 @@ func TestOnlyItsOwnCharactersMakeACompoundLetter(t *testing.T) {
 		asked("SELECT id FROM hu WHERE s IN ('mecscs', 'ßsz', 'DZSdzs', 'cS') ORDER BY id", "1; 2; 3"),
 		asked("INSERT INTO hu VALUES (5, 'MECSCS')", "error 1062"),
 		compattest.Case{Query: "INSERT INTO hu VALUES (5, 'ćs')", Want: "error 1235", Refused: true},
-		compattest.Case{
-			Query: "SELECT 'ゝア' = 'ゝあ' COLLATE utf8mb4_ja_0900_as_cs", Want: "0",
-			OpenBug: "q12-sharp-s-is-not-ss", Wrong: "1",
-		})
+		asked("SELECT 'ゝア' = 'ゝあ' COLLATE utf8mb4_ja_0900_as_cs", "0"))
 }
 
 func TestTurkishHasTwoLettersI(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 	"unicode/utf8"
 
@@ -380,44 +379,34 @@ func locating(sought, within int) func(*formulaArgs) any {
 		if collation != sql.Collation_binary && !utf8.ValidString(a.text(sought)) {
 			return a.fail(hook.Unsupported("%s cannot seek bytes that are not UTF-8 in a text", a.call.Name))
 		}
-		order, text := textorder.Of(collation), a.text(within)
-		respelt := order.Expand(text)
-		needle, haystack := weightsOf(order.Expand(a.text(sought)), collation), weightsOf(respelt, collation)
-		first := a.countOr(2, 1) - 1
-		var lettered []rune // only where a letter may be several characters
-		if order.HasLetters() {
-			lettered = []rune(respelt)
+		text, needle, first := a.text(within), a.text(sought), a.countOr(2, 1)
+		if first < 1 || first-1 > len(text) {
+			return 0
 		}
-		var starts []int // of each character among the weights, unless each has one
-		if respelt != text && len(needle) > 0 {
-			if starts = respeltStarts(order, text); first < 0 || first >= len(starts) {
-				return 0
+		if collation == sql.Collation_binary {
+			if at := strings.Index(text[first-1:], needle); at >= 0 {
+				return first + at
 			}
-			first = starts[first]
+			return 0
 		}
-		for at := first; at >= 0 && at+len(needle) <= len(haystack); at++ {
-			if slices.Equal(haystack[at:at+len(needle)], needle) &&
-				(lettered == nil || order.BeginsWithLetters(lettered[at:], a.text(sought))) {
-				if starts != nil { // as in MySQL, a match may begin inside a character, such as 's' in 'ß'
-					return sort.SearchInts(starts, at+1)
-				}
-				return at + 1
+		place := 1
+		for ; place < first && text != ""; place++ {
+			_, size := utf8.DecodeRuneInString(text)
+			text = text[size:]
+		}
+		if needle == "" && place == first {
+			return place
+		}
+		for found := range textorder.Of(collation).Seeking(needle).In(text) {
+			if found {
+				return place
 			}
-			if at%1024 == 0 && turns.Step(a.ctx) != nil {
+			if place++; place%1024 == 0 && turns.Step(a.ctx) != nil {
 				return a.fail(a.ctx.Err())
 			}
 		}
 		return 0
 	}
-}
-
-// respeltStarts gives, for each character of a text and for its end, the number of weights before it.
-func respeltStarts(order textorder.Order, text string) []int {
-	starts := []int{0}
-	for _, r := range text {
-		starts = append(starts, starts[len(starts)-1]+utf8.RuneCountInString(order.Expand(string(r))))
-	}
-	return starts
 }
 
 func (a *formulaArgs) compare(x, y string) int {
@@ -451,11 +440,16 @@ func findField(a *formulaArgs) any {
 // findInSet gives the place of a member in the definition of a SET, if it seeks a constant in one.
 func findInSet(a *formulaArgs) any {
 	sought, list := a.text(0), a.text(1)
-	if list == "" {
+	collation, _ := SharedCollation(a.ctx, a.call.args)
+	// As in MySQL, a list of fewer bytes has no match, although 'e' may equal 'é'.
+	if list == "" || len(list) < len(sought) && strings.HasPrefix(collation.Name(), "utf8") {
 		return 0
 	}
-	// Trailing spaces count here under any collation.
-	isSought := func(item string) bool { return a.compare(item+",", sought+",") == 0 }
+	var end string
+	if textorder.Of(collation).Pads() {
+		end = "," // since trailing spaces count here under any collation
+	}
+	isSought := func(item string) bool { return a.compare(item+end, sought+end) == 0 }
 	at := slices.IndexFunc(strings.Split(list, ","), isSought)
 	if set, ok := a.call.argTypes[1].(sql.SetType); ok && at >= 0 && scalar.IsConstant(a.ctx, a.call.args[0]) {
 		at = slices.IndexFunc(set.Values(), isSought)

@@ -9,68 +9,70 @@ import (
 // MySQL knows a letter such as Czech 'ch' by its very characters. 'ćh' is two letters, although each character weighs as
 // one of 'ch' does. The stored order cannot tell them apart, so a plain spelling has a divider there.
 
-// divider has several weights, and so is in no plain spelling for any other reason. Right after the start of a compound
-// letter it is taken for a divider in any text, so that a plain spelling is its own.
-const divider = '\ufdfa'
+// paddedDivider is the divider of the older collations, which store a character without weight as a space. It has several
+// weights, and so is in no plain spelling for any other reason.
+const paddedDivider = '\u2a0c'
 
-// maxCompound is the length of the longest, Hungarian 'ddzs'.
-const maxCompound = 4
+// maxCompound is the number of bytes of the longest, which has two kana or two Chinese characters.
+const maxCompound = 6
 
-// compoundAt gives the compound letter that a text begins with, if any, and its plain spelling.
-func (l *letters) compoundAt(text string) (written, plain string) {
+func (o Order) divider() rune {
+	if o.pads {
+		return paddedDivider
+	}
+	return weightless
+}
+
+// compoundAt gives the compound letter that a text begins with, if any, and the letters of its plain spelling.
+func (l *letters) compoundAt(text string) (written string, plain []string) {
 	for length := min(len(text), maxCompound); length > 1; length-- {
 		if plain, found := l.spellings[text[:length]]; found {
 			return text[:length], plain
 		}
 	}
-	return "", ""
+	return "", nil
 }
 
-// eachLetter visits the letters of a text, as Expand gives those that are no compounds. A doubled one counts as two.
-func (o Order) eachLetter(text string, visit func(letter string)) {
-	l := o.expansions.letters
-	for mayDivide := false; text != ""; {
-		r, size := utf8.DecodeRuneInString(text)
-		written, plain := l.compoundAt(text)
-		switch {
-		case len(plain) > len(written):
-			visit(plain[:len(plain)/2])
-			visit(plain[len(plain)/2:])
-		case written != "":
-			visit(plain)
-		case r != divider || !mayDivide:
-			expanded := o.Expand(text[:size])
-			for at, part := range expanded {
-				visit(expanded[at : at+max(utf8.RuneLen(part), 1)])
-			}
-			if expanded != "" {
-				r, _ = utf8.DecodeLastRuneInString(expanded)
-			}
+// lettersOf splits a text, and gives the letters that are no compounds as Expand does. A doubled one counts as two.
+func (o Order) lettersOf(text string) (parts []string) {
+	for text != "" {
+		_, size := utf8.DecodeRuneInString(text)
+		written, plain := o.expansions.letters.compoundAt(text)
+		if written == "" {
+			parts = slices.AppendSeq(parts, strings.SplitSeq(o.Expand(text[:size]), ""))
 		}
-		text, mayDivide = text[max(len(written), size):], l.compound[o.weight(r)] != nil
+		parts, text = append(parts, plain...), text[max(len(written), size):]
 	}
+	return parts
 }
 
 // divided is Expand, and puts a divider after each letter that the weights alone would join with the next.
 func (o Order) divided(text string) string {
-	var parts []string
-	weights := make([]int32, 0, len(text))
-	o.eachLetter(text, func(letter string) {
-		parts = append(parts, letter)
-		for _, r := range letter {
-			weights = append(weights, o.weight(r))
-		}
-	})
+	if o.pads && strings.ContainsRune(text, paddedDivider) &&
+		o.divided(strings.ReplaceAll(text, string(paddedDivider), string(weightless))) == text {
+		return text // since a plain spelling must be its own
+	}
+	l := o.expansions.letters
+	mark, inner, kana := l.cutRing(text)
+	parts := o.lettersOf(inner)
+	if mark != "" {
+		parts = slices.Concat([]string{mark}, parts, []string{kana})
+	}
+	weights := weightsOf(o.weight, strings.Join(parts, ""))
+	_, weighsAsRing := l.ringOf(weights)
 	var plain strings.Builder
 	for _, part := range parts {
 		length := utf8.RuneCountInString(part)
 		plain.WriteString(part)
-		if slices.ContainsFunc(o.expansions.letters.compound[weights[0]], func(compound letter) bool {
-			return compound.exact && len(compound.characters) > length && begins(weights, compound.characters)
+		if slices.ContainsFunc(l.compound[weights[0]], func(compound letter) bool {
+			return len(compound.characters) > length && begins(weights, compound.characters)
 		}) {
-			plain.WriteRune(divider)
+			plain.WriteRune(o.divider())
 		}
 		weights = weights[length:]
+	}
+	if weighsAsRing && mark == "" {
+		plain.WriteRune(o.divider())
 	}
 	return plain.String()
 }
@@ -80,21 +82,3 @@ func begins(weights, start []int32) bool {
 }
 
 func (o Order) hasCompounds() bool { return o.HasLetters() && len(o.expansions.letters.spellings) > 0 }
-
-// BeginsWithLetters is for a text whose first characters weigh as those of start do. It reports whether they also make
-// the same letters. As in MySQL, under a 0900_ai_ci collation a last letter is also the start of one that is sorted right
-// after it, as 'c' is of Spanish 'ch'.
-func (o Order) BeginsWithLetters(text []rune, start string) bool {
-	if !o.hasCompounds() {
-		return true
-	}
-	firstLevel := func(text string) []int32 {
-		return o.expansions.letters.levelsOf(weightsOf(o.weight, o.divided(text)), true).first
-	}
-	found, wanted := firstLevel(string(text[:min(len(text), len(start)+maxCompound)])), firstLevel(start)
-	if last := len(wanted) - 1; last >= 0 && last < len(found) && !o.pads && len(o.expansions.letters.usual.cases) == 0 &&
-		found[last] > wanted[last] && found[last]/spaced(0) == wanted[last]/spaced(0) {
-		found[last] = wanted[last]
-	}
-	return begins(found, wanted)
-}

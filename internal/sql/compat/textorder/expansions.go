@@ -30,6 +30,9 @@ type expansions struct {
 	ascending func() []rune
 	// pairs has the two characters that together equal a third, as 'aa' does 'å' in Danish. The first is in ASCII.
 	pairs map[[2]rune]rune
+	// stems has the first-level weights of the letters that a language adds, each with that of the letter whose own it
+	// begins with in MySQL, as 'ñ' does with 'n'. They are spaced if there are letters.
+	stems map[int32]int32
 	// letters is nil where the engine's weights of respelt texts give the order.
 	letters *letters
 }
@@ -39,18 +42,26 @@ type expansion struct {
 	weights   []int32
 }
 
-func newExpansions(weight sql.CollationSorter, table recording) *expansions {
+func newExpansions(collation sql.CollationID, table recording) *expansions {
+	weight := collation.Sorter()
 	e := &expansions{
 		spellings: make(map[rune]string), byStart: make(map[[2]int32][]expansion), outermost: make(map[int32][2]rune),
 		ascending: sync.OnceValue(func() []rune { return oneOfEachWeight(weight) }), pairs: table.pairs,
+		stems: make(map[int32]int32),
 	}
 	for r, spelling := range table.spellings {
 		if weight(r) != math.MaxInt32 { // which it is for one that the character set lacks
 			e.add(weight, r, spelling)
 		}
 	}
+	first := func(letter string) int32 { return weightsOf(weight, letter)[0] }
 	if len(table.letters) > 0 || len(table.pairs) > 0 {
-		e.letters = newLetters(weight, table)
+		o := Order{weight: weight, pads: pads(collation), expansions: e}
+		e.letters = newLetters(o, table)
+		first = func(letter string) int32 { return o.levelsOf(letter).first[0] }
+	}
+	for added, stem := range table.stems {
+		e.stems[first(added)] = first(stem)
 	}
 	return e
 }

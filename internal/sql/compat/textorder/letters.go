@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-
-	"github.com/dolthub/go-mysql-server/sql"
 )
 
 // letters has the order of a collation that does not go character by character. It compares the first-level weights of
@@ -17,9 +15,11 @@ type letters struct {
 	single map[int32]letter
 	// compound has those of several characters, by the first, and the longest first.
 	compound map[int32][]letter
-	// spellings has the compounds of ASCII as they are written, each with its plain spelling. That is itself, or for a
-	// doubled one, such as Hungarian 'ccs', the two that it equals.
-	spellings map[string]string
+	// spellings has the compounds as they are written, each with its plain letters. That is itself, or for a doubled
+	// one, such as Hungarian 'ccs', the two that it equals.
+	spellings map[string][]string
+	// rings has the ends that a ring may have, by the weights of the kana and the mark.
+	rings map[[2]int32]ring
 	// usual has the accents and the case of a character that is not listed. Its first-level weight is its own.
 	usual letter
 	// moved has the compound letters and the pairs, which are stored under their first character and may belong elsewhere.
@@ -28,8 +28,8 @@ type letters struct {
 
 type letter struct {
 	characters, first, accents, cases []int32
-	// exact marks a compound that is among the spellings.
-	exact bool
+	// kinds tells hiragana from katakana, where the collation does.
+	kinds []int32
 }
 
 type movedLetter struct {
@@ -40,11 +40,17 @@ type movedLetter struct {
 // spaced leaves room for seven letters after each of the engine's weights, and 0 for the end of a level.
 func spaced(weight int32) int32 { return (min(weight, math.MaxInt32/8-1) + 1) * 8 }
 
-func newLetters(weight sql.CollationSorter, table recording) *letters {
-	l := &letters{single: make(map[int32]letter), compound: make(map[int32][]letter)}
-	l.spellings = make(map[string]string)
+func newLetters(o Order, table recording) *letters {
+	weight := o.weight
+	l := &letters{
+		single: make(map[int32]letter), compound: make(map[int32][]letter), spellings: make(map[string][]string),
+		rings: make(map[[2]int32]ring),
+	}
+	marked := make(map[string]letter)
 	for _, recorded := range table.letters {
-		made := letter{characters: weightsOf(weight, recorded.text), accents: recorded.accents, cases: recorded.cases}
+		made := letter{
+			characters: weightsOf(weight, recorded.text), accents: recorded.accents, cases: recorded.cases, kinds: recorded.kinds,
+		}
 		for _, first := range recorded.first {
 			made.first = append(made.first, spaced(weight(first.of))+first.after)
 		}
@@ -54,11 +60,12 @@ func newLetters(weight sql.CollationSorter, table recording) *letters {
 		case 1:
 			l.single[made.characters[0]] = made
 		default:
-			if made.exact = len(recorded.text) == len(made.characters); made.exact {
-				l.spellings[recorded.text] = recorded.text
+			l.spellings[recorded.text] = []string{recorded.text}
+			if len(made.first) == 2 && len(made.cases) == 0 {
+				l.spellings[recorded.text] = slices.Repeat([]string{strings.ToLower(recorded.text[1:])}, 2)
 			}
-			if made.exact && len(made.first) == 2 && len(made.cases) == 0 {
-				l.spellings[recorded.text] = strings.Repeat(strings.ToLower(recorded.text[1:]), 2)
+			if recorded.marked {
+				marked[recorded.text] = made
 			}
 			l.compound[made.characters[0]] = append(l.compound[made.characters[0]], made)
 			if len(made.first) > 0 {
@@ -66,8 +73,14 @@ func newLetters(weight sql.CollationSorter, table recording) *letters {
 			}
 		}
 	}
+	for _, r := range table.composed {
+		l.spellings[string(r)] = []string{table.spellings[r]}
+	}
+	for written, both := range marked {
+		l.addRing(o, written, both)
+	}
 	if len(l.spellings) > 0 {
-		l.single[weight(divider)] = letter{}
+		l.single[weight(o.divider())] = letter{}
 	}
 	for _, alike := range l.compound {
 		slices.SortStableFunc(alike, func(a, b letter) int { return len(b.characters) - len(a.characters) })
@@ -83,6 +96,11 @@ func (l *letters) levelsOf(characters []int32, compounds bool) (all letter) {
 	n := len(characters)
 	room := make([]int32, 3*n)
 	all.first, all.accents, all.cases = room[:0:n], room[n:n:2*n], room[2*n:2*n]
+	ends, isRing := l.ringOf(characters)
+	if isRing {
+		all.add(ends.mark)
+		characters = characters[1 : n-1]
+	}
 	for len(characters) > 0 {
 		next, listed := l.single[characters[0]]
 		for _, compound := range l.compound[characters[0]] {
@@ -94,11 +112,16 @@ func (l *letters) levelsOf(characters []int32, compounds bool) (all letter) {
 		if !listed {
 			next, all.first = l.usual, append(all.first, spaced(characters[0]))
 		}
-		all.first, all.accents = append(all.first, next.first...), append(all.accents, next.accents...)
-		all.cases = append(all.cases, next.cases...)
+		all.add(next)
 		characters = characters[max(len(next.characters), 1):]
 	}
+	all.add(ends.kana)
 	return all
+}
+
+func (l *letter) add(next letter) {
+	l.first, l.accents = append(l.first, next.first...), append(l.accents, next.accents...)
+	l.cases, l.kinds = append(l.cases, next.cases...), append(l.kinds, next.kinds...)
 }
 
 // HasLetters reports whether texts that begin alike may lie far apart. Only their first letter then narrows a search.
@@ -109,7 +132,7 @@ func (o Order) appendLetters(key []byte, characters []int32) []byte {
 	if o.pads { // which no collation with further levels does
 		return appendPadded(key, levels.first, spaced(o.space))
 	}
-	for _, level := range [][]int32{levels.first, levels.accents, levels.cases} {
+	for _, level := range [][]int32{levels.first, levels.accents, levels.cases, levels.kinds} {
 		key = append(appendWeights(key, level), 0, 0, 0, 0)
 	}
 	return key

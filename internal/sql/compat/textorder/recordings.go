@@ -17,7 +17,10 @@ import (
 //	DF 53 53                a character that has no weight or several, and the first character with each of those alone
 //	DF DF                   one that has its own weight again
 //	61+61 E5                a pair that equals a character
-//	43+68 : 68.1 | 20 | 8   a letter: its first-level weights, those of its accents, and those of its case
+//	43+68 : 68.1 | 20 | 8   a letter: its first-level weights, those of its accents, its case, and maybe its kind of kana
+//	304B>30FC : ...         the same for a kana and a mark after it
+//	1EBF = 65 302 301       a character that equals a letter of several
+//	F1 ~ 6E                 a letter whose first-level weights are those of another, and one more
 //	* : | 20 | 2            the accents and the case of a letter that has no line
 //	[da_0900_as_cs 0900_as_cs]   the start of a language's lines, and the table that they amend
 //
@@ -56,7 +59,7 @@ var expansionsOf = func() map[sql.CollationID]func() *expansions {
 		}
 		if recorded := tables[name]; recorded != nil && collation.Sorter != nil {
 			loaders[collation.ID] = sync.OnceValue(func() *expansions {
-				return newExpansions(collation.Sorter, readRecording(recorded, strings.Contains(name, "0900")))
+				return newExpansions(collation.ID, readRecording(recorded, strings.Contains(name, "0900")))
 			})
 		}
 	}
@@ -67,15 +70,20 @@ var expansionsOf = func() map[sql.CollationID]func() *expansions {
 type recording struct {
 	spellings map[rune]string
 	pairs     map[[2]rune]rune
+	stems     map[string]string
+	// composed has the characters whose spelling is one letter.
+	composed []rune
 	// letters are in the order of their lines, of which the later goes before the earlier.
 	letters []recordedLetter
 }
 
 type recordedLetter struct {
 	// text is empty for the letters without a line.
-	text           string
-	first          []firstWeight
-	accents, cases []int32
+	text                  string
+	first                 []firstWeight
+	accents, cases, kinds []int32
+	// marked is set for a kana and a mark.
+	marked bool
 }
 
 type firstWeight struct {
@@ -84,7 +92,7 @@ type firstWeight struct {
 }
 
 func readRecording(tables []string, splitsKorean bool) recording {
-	r := recording{spellings: make(map[rune]string), pairs: make(map[[2]rune]rune)}
+	r := recording{spellings: make(map[rune]string), pairs: make(map[[2]rune]rune), stems: make(map[string]string)}
 	for syllable := '가'; splitsKorean && syllable <= '힣'; syllable++ { // which then weighs as its letters do
 		r.spellings[syllable] = norm.NFD.String(string(syllable))
 	}
@@ -98,16 +106,24 @@ func readRecording(tables []string, splitsKorean bool) recording {
 
 func (r *recording) read(line string) {
 	subject, rest, _ := strings.Cut(line, " ")
-	text := numbersIn(strings.ReplaceAll(strings.TrimPrefix(subject, "*"), "+", " "))
+	subject, mark, marked := strings.Cut(subject, ">")
+	text := numbersIn(strings.ReplaceAll(strings.TrimPrefix(subject, "*"), "+", " ") + " " + mark)
 	if levels, isLetter := strings.CutPrefix(rest, ":"); isLetter {
 		first, lower, _ := strings.Cut(levels, "|")
-		accents, cases, _ := strings.Cut(lower, "|")
-		letter := recordedLetter{text: string(text), accents: numbersIn(accents), cases: numbersIn(cases)}
+		accents, lower, _ := strings.Cut(lower, "|")
+		cases, kinds, _ := strings.Cut(lower, "|")
+		letter := recordedLetter{
+			text: string(text), accents: numbersIn(accents), cases: numbersIn(cases), kinds: numbersIn(kinds), marked: marked,
+		}
 		for field := range strings.FieldsSeq(first) {
 			parts := append(numbersIn(strings.Replace(field, ".", " ", 1)), 0)
 			letter.first = append(letter.first, firstWeight{parts[0], parts[1]})
 		}
 		r.letters = append(r.letters, letter)
+	} else if stem, isAdded := strings.CutPrefix(rest, "~"); isAdded {
+		r.stems[string(text)] = string(numbersIn(stem))
+	} else if compound, isComposed := strings.CutPrefix(rest, "="); isComposed {
+		r.spellings[text[0]], r.composed = string(numbersIn(compound)), append(r.composed, text[0])
 	} else if spelling := numbersIn(rest); len(text) == 2 {
 		r.pairs[[2]rune(text)] = spelling[0]
 	} else if len(spelling) == 1 {

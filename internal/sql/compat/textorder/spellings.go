@@ -47,7 +47,7 @@ type move struct {
 
 func (o Order) spellerOf(plain string) speller {
 	if o.hasCompounds() {
-		plain = strings.ReplaceAll(plain, string(divider), "")
+		plain = o.Expand(strings.ReplaceAll(plain, string(o.divider()), ""))
 	}
 	s := speller{Order: o, runes: []rune(plain), weights: weightsOf(o.weight, plain)}
 	if o.hasCompounds() {
@@ -73,10 +73,10 @@ func (o Order) spellerOf(plain string) speller {
 func (s speller) doubledLetters() map[int][]move {
 	moves := make(map[int][]move)
 	for written, plain := range s.expansions.letters.spellings {
-		if len(plain) == len(written) || written != strings.ToLower(written) {
+		if len(plain) == 1 || written != strings.ToLower(written) {
 			continue
 		}
-		twice := weightsOf(s.weight, plain)
+		twice := weightsOf(s.weight, strings.Join(plain, ""))
 		for at := range s.weights {
 			if begins(s.weights[at:], twice) {
 				moves[at] = append(moves[at], move{rune(written[0]), at + len(twice)/2})

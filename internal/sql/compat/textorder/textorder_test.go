@@ -58,6 +58,8 @@ func letteredTexts(random *rand.Rand, count int) (texts []string) {
 		{"c", "ć", "cs", "ccs", "cS", "s", "ß", "z", "d", "dz", "ddzs", "\u200b", "H"},
 		{"l", "j", "lj", "ǉ", "d", "ž", "ǆ", "z", "ǳ", "s", "m", "\u030c"}, {"u", "ü", "Ü", "e", "ue", "v", "w", "y", "ß", "s"},
 		{"か", "カ", "ー", "ゝ", "あ", "が", "中", "й", "и", "\U000e0100", "\U00030000"},
+		{"き", "キ", "ぎ", "ー", "ゝ", "ゞ", "ヽ", "\u3099", "\u200b"},
+		{"e", "ê", "ế", "e\u0302", "\u0301", "\u0307", "重", "庆", "重庆", "虫"},
 	}
 	parts := groups[random.IntN(len(groups))]
 	for range count {
