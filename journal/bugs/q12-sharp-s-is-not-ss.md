@@ -21,8 +21,8 @@ Those that have letters of several characters, or several levels, had also sorte
 Compound letters were first matched by the weights of their characters, so `'ćh'` and `'cH'` passed for Czech `'ch'`. They are
 now matched by code points, with each spelling recorded from MySQL (`compat/textorder/compounds.go`). All users of the order rely
 on two texts being equal just if their plain spellings are stored alike. To keep that, a plain spelling gets a divider where
-weights alone would make a letter, and Hungarian `'ccs'` is spelt `'cscs'`. The divider is a character without weight,
-but `⨌` under the older collations, which store that as a space. (At first it was `ﷺ` everywhere, and `'cﷺ'` equalled `'c'`.)
+weights alone would make a letter, and Hungarian `'ccs'` is spelt `'cscs'`. The divider is a character without weight.
+The older collations store that as a space, so there `'c h'` gets a divider too. A rare sign was tried first, and made `'cﷺ'` equal `'c'`.
 The first try forgot that an expansion can make a doubled letter, so `'ßsz'` did
 not find itself in an index; random texts compared with MySQL showed it. Sorts, groups, joins and ranges of such texts then agreed
 under 14 collations of Czech, Slovak, Spanish, Hungarian, Croatian, Danish and Lithuanian.
@@ -76,6 +76,3 @@ Where there are several levels or compound letters, only the first letter narrow
 Two spellings that are stored already in a unique key are now [twins](q48-merge-of-padded-twins.md).
 
 A unique key refuses `'こヽろ'` beside `'こゝろ'` with error 1235, since Dolt's keys for them are equal.
-
-**Limit.** Under `czech_ci`, `slovak_ci` and `spanish2_ci`, a text that is a plain spelling with a divider is taken for that, since a
-plain spelling must be its own. So `'c⨌h'` equals `'ćh'`. The sign counts as itself anywhere but inside `ch` or Spanish `ll`.

@@ -19,7 +19,7 @@ func TestACharactersWeightMayDependOnItsNeighbour(t *testing.T) {
 		{"zh_0900_as_cs", "重要 上海 重庆 北京 重\u200b庆 沈阳 大连", "重庆", "3", "4,3,7,2,6,5,1", "7"},
 		{"lt_0900_ai_ci", "i\u0307\u0301 i i\u0307 i\u0307\u0300 ia", "i", "2,3", "2,3,1,4,5", "3"},
 		{"cs_0900_ai_ci", "c c\ufdfa ćh c\ufdfah", "c", "1", "1,3,2,4", "4"},
-		{"czech_ci", "c c\ufdfa ćh c⨌", "c", "1", "1,4,3,2", "4"},
+		{"czech_ci", "c c\ufdfa ćh c⨌h", "c", "1", "1,4,3,2", "4"},
 	} {
 		for _, key := range []string{"", ", KEY (s)"} {
 			setup := []string{"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9)" + key + ") COLLATE utf8mb4_" + c.collation}
@@ -48,6 +48,22 @@ func TestAKeyKeepsMarksAndWordsApart(t *testing.T) {
 		asked("SELECT s FROM ja WHERE s LIKE 'デー%' OR s = '人々' ORDER BY s", "データ; 人々"),
 		asked("SELECT s FROM zh WHERE s BETWEEN '北京' AND '大连' ORDER BY s", "北京; 重庆"),
 		asked("SELECT s FROM zh WHERE s LIKE '重庆%'", "重庆"))
+}
+
+func TestADividerIsNoSpace(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE p (s VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_czech_ci", "INSERT INTO p VALUES ('c h'), ('c  h'), ('xćh')",
+		"CREATE TABLE c (s VARCHAR(9), FOREIGN KEY (s) REFERENCES p (s) ON DELETE CASCADE) COLLATE utf8mb4_czech_ci",
+		"INSERT INTO c VALUES ('c h'), ('c  h'), ('xcH')",
+	},
+		asked("SELECT s FROM p WHERE s IN ('ćh', 'c h', 'xc h')", "c h"), asked("SELECT s FROM p ORDER BY s", "c  h; c h; xćh"),
+		asked("SELECT COUNT(*) FROM p JOIN c USING (s)", "3"),
+		asked("INSERT INTO c VALUES ('ćh')", "error 1452"), asked("INSERT INTO c VALUES ('xc h')", "error 1452"),
+		compattest.Case{
+			Setup: []string{"INSERT INTO p VALUES ('ćh'), ('xc h')", "DELETE FROM p WHERE s IN ('ćh', 'xc h')"},
+			Query: "SELECT COUNT(*) FROM c", Want: "3",
+		},
+		compattest.Case{Setup: []string{"DELETE FROM p WHERE s = 'c h'"}, Query: "SELECT s FROM c ORDER BY s", Want: "c  h; xcH"})
 }
 
 func TestLocateComparesTheWeightsFromEachCharacterOn(t *testing.T) {

@@ -9,18 +9,23 @@ import (
 // MySQL knows a letter such as Czech 'ch' by its very characters. 'ćh' is two letters, although each character weighs as
 // one of 'ch' does. The stored order cannot tell them apart, so a plain spelling has a divider there.
 
-// paddedDivider is the divider of the older collations, which store a character without weight as a space. It has several
-// weights, and so is in no plain spelling for any other reason.
-const paddedDivider = '\u2a0c'
+// divider has no weight, so a plain spelling equals its text. The collations that pad store it as a space. There 'c h'
+// gets one too, and thus stays apart from 'ćh'.
+const divider = weightless
 
 // maxCompound is the number of bytes of the longest, which has two kana or two Chinese characters.
 const maxCompound = 6
 
-func (o Order) divider() rune {
-	if o.pads {
-		return paddedDivider
+// needsDivider takes the weights of a letter, and of what follows it.
+func (l *letters) needsDivider(start, rest []int32) bool {
+	longer := l.compound[start[0]]
+	for l.pads && len(longer) > 0 && len(rest) > 0 && rest[0] == l.dividerWeight {
+		rest = rest[1:]
 	}
-	return weightless
+	return slices.ContainsFunc(longer, func(compound letter) bool {
+		return len(compound.characters) > len(start) && begins(compound.characters, start) &&
+			begins(rest, compound.characters[len(start):])
+	})
 }
 
 // compoundAt gives the compound letter that a text begins with, if any, and the letters of its plain spelling.
@@ -48,10 +53,6 @@ func (o Order) lettersOf(text string) (parts []string) {
 
 // divided is Expand, and puts a divider after each letter that the weights alone would join with the next.
 func (o Order) divided(text string) string {
-	if o.pads && strings.ContainsRune(text, paddedDivider) &&
-		o.divided(strings.ReplaceAll(text, string(paddedDivider), string(weightless))) == text {
-		return text // since a plain spelling must be its own
-	}
 	l := o.expansions.letters
 	mark, inner, kana := l.cutRing(text)
 	parts := o.lettersOf(inner)
@@ -64,15 +65,13 @@ func (o Order) divided(text string) string {
 	for _, part := range parts {
 		length := utf8.RuneCountInString(part)
 		plain.WriteString(part)
-		if slices.ContainsFunc(l.compound[weights[0]], func(compound letter) bool {
-			return len(compound.characters) > length && begins(weights, compound.characters)
-		}) {
-			plain.WriteRune(o.divider())
+		if l.needsDivider(weights[:length], weights[length:]) {
+			plain.WriteRune(divider)
 		}
 		weights = weights[length:]
 	}
 	if weighsAsRing && mark == "" {
-		plain.WriteRune(o.divider())
+		plain.WriteRune(divider)
 	}
 	return plain.String()
 }

@@ -20,6 +20,9 @@ type letters struct {
 	spellings map[string][]string
 	// rings has the ends that a ring may have, by the weights of the kana and the mark.
 	rings map[[2]int32]ring
+	// pads is set where dividerWeight is also that of a space.
+	pads          bool
+	dividerWeight int32
 	// usual has the accents and the case of a character that is not listed. Its first-level weight is its own.
 	usual letter
 	// moved has the compound letters and the pairs, which are stored under their first character and may belong elsewhere.
@@ -44,7 +47,7 @@ func newLetters(o Order, table recording) *letters {
 	weight := o.weight
 	l := &letters{
 		single: make(map[int32]letter), compound: make(map[int32][]letter), spellings: make(map[string][]string),
-		rings: make(map[[2]int32]ring),
+		rings: make(map[[2]int32]ring), pads: o.pads, dividerWeight: weight(divider),
 	}
 	marked := make(map[string]letter)
 	for _, recorded := range table.letters {
@@ -79,8 +82,8 @@ func newLetters(o Order, table recording) *letters {
 	for written, both := range marked {
 		l.addRing(o, written, both)
 	}
-	if len(l.spellings) > 0 {
-		l.single[weight(o.divider())] = letter{}
+	if len(l.spellings) > 0 && !l.pads {
+		l.single[l.dividerWeight] = letter{}
 	}
 	for _, alike := range l.compound {
 		slices.SortStableFunc(alike, func(a, b letter) int { return len(b.characters) - len(a.characters) })
@@ -113,7 +116,11 @@ func (l *letters) levelsOf(characters []int32, compounds bool) (all letter) {
 			next, all.first = l.usual, append(all.first, spaced(characters[0]))
 		}
 		all.add(next)
-		characters = characters[max(len(next.characters), 1):]
+		length := max(len(next.characters), 1)
+		if l.pads && compounds && l.needsDivider(characters[:length], characters[length:]) {
+			length++
+		}
+		characters = characters[length:]
 	}
 	all.add(ends.kana)
 	return all

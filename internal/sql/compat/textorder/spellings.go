@@ -47,7 +47,7 @@ type move struct {
 
 func (o Order) spellerOf(plain string) speller {
 	if o.hasCompounds() {
-		plain = o.Expand(strings.ReplaceAll(plain, string(o.divider()), ""))
+		plain = o.Expand(plain)
 	}
 	s := speller{Order: o, runes: []rune(plain), weights: weightsOf(o.weight, plain)}
 	if o.hasCompounds() {
