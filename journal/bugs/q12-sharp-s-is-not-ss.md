@@ -49,6 +49,9 @@ character was wrong: `'e'` is not in `'æ'`. And `LOCATE('ー', 'カード')` is
 A refusal was the other option. But a comparison of stored texts has no way to fail that spares a read or a `DELETE` of their rows,
 and a refusal in `LOCATE` would hit everyday texts.
 
+The test of the divider found an older fault. A foreign key's search stopped at the first parent that was stored like the plain
+spelling, even if that was another text, and so refused a child whose parent was there. It now goes on (`table/finder.go`).
+
 A unique prefix key sees two spellings only if the prefix has all of both.
 
 **Test.** `internal/sql/compat/expansions_test.go`, with 300 generated scripts that agreed with MySQL 9.6, of which 36 are

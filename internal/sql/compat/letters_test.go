@@ -66,6 +66,13 @@ func TestADividerIsNoSpace(t *testing.T) {
 		compattest.Case{Setup: []string{"DELETE FROM p WHERE s = 'c h'"}, Query: "SELECT s FROM c ORDER BY s", Want: "c  h; xcH"})
 }
 
+func TestALookAlikeHidesNoParent(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE p (s VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO p VALUES ('e\u0301ss'), ('e ß')",
+		"CREATE TABLE c (s VARCHAR(9), FOREIGN KEY (s) REFERENCES p (s)) COLLATE utf8mb4_unicode_ci", "INSERT INTO c VALUES ('e ß')",
+	}, asked("SELECT s FROM c", "e ß"))
+}
+
 func TestLocateComparesTheWeightsFromEachCharacterOn(t *testing.T) {
 	cases := []compattest.Case{
 		asked("SELECT FIND_IN_SET('é', 'e' COLLATE utf8mb4_0900_ai_ci), FIND_IN_SET('é', 'e,x' COLLATE utf8mb4_0900_ai_ci)", "0,1"),

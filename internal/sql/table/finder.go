@@ -98,7 +98,7 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 			case err != nil:
 				yield(nil, err)
 				return
-			case entry.Exists():
+			case entry.Exists() && f.end.order().Compare(f.end.referenceOf(entry.Key), reference) == 0: // and not a look-alike
 				yield(slices.Clone(f.end.rowKey(entry.Key)), nil)
 				return
 			case !edits.MayHaveTwins(f.end.index()): // or else the key may be stored in another spelling
