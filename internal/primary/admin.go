@@ -67,25 +67,25 @@ func (g *Group) Mirrors() map[string]string { return maps.Clone(g.Decided().Mirr
 
 // InTouch implements repo.Mirrors.
 func (g *Group) InTouch(voter string) bool {
-	_, heard := g.rooms.of(voter)
+	_, heard := g.rooms.Of(voter)
 	return heard
 }
 
 // IsLed reports whether this voter hears from a leader, and knows no reason why the group takes no writes.
 func (g *Group) IsLed() bool {
-	leader := g.standing().Leader
-	return leader != "" && leader != g.name && g.InTouch(leader) && g.refusal() == nil
+	leader := g.seat.standing().Leader
+	return leader != "" && leader != g.name && g.InTouch(leader) && g.seat.refusal() == nil
 }
 
 // Leading reports whether this node leads the group now.
 func (g *Group) Leading() bool {
-	s := g.standing()
+	s := g.seat.standing()
 	return s.Leader == g.name && s.current
 }
 
 // Voters lists the members that this node knows of, or before it knows any, the configured peers.
 func (g *Group) Voters() []Voter {
-	members, voters := g.standing().Members, slices.Clone(g.settings.Load().Peers)
+	members, voters := g.seat.standing().Members, slices.Clone(g.settings.Load().Peers)
 	if len(members) > 0 {
 		voters = voters[:0]
 	}
@@ -117,7 +117,7 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 	if err := voter.check(); err != nil {
 		return err
 	}
-	if g.roster().Rules.Forgets(voter.Name) {
+	if g.seat.roster().Rules.Forgets(voter.Name) {
 		return fmt.Errorf("%s was forgotten: readmit it first", voter.Name)
 	}
 	if err := g.checkNoFollower(ctx, voter.Name); err != nil {
@@ -130,13 +130,16 @@ func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error
 		return err
 	}
 	// A member that is not running yet, or has much to copy, is left to finish by itself.
-	for began := time.Now(); parallel.Sleep(ctx, consensus.TickInterval); {
-		member, _ := g.standing().Find(voter.Name)
-		done := !member.Learner && (member.Replaces == "" || old == g.name) // a voter does not hear of its own leaving
-		waited := time.Since(began)
-		if done || waited > writePatience || g.links.isDown(voter.Name) && waited > linkPatience {
-			break
-		}
+	isDone := func(s standing) bool {
+		member, _ := s.Find(voter.Name)
+		return !member.Learner && (member.Replaces == "" || old == g.name) // a voter does not hear of its own leaving
+	}
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	starting, cancel := context.WithTimeout(ctx, linkPatience)
+	defer cancel()
+	if !g.seat.until(starting, isDone) {
+		g.seat.until(ctx, func(s standing) bool { return isDone(s) || g.links.isDown(voter.Name) })
 	}
 	return nil
 }
@@ -176,7 +179,7 @@ func (g *Group) RemoveVoter(ctx context.Context, name string) error {
 }
 
 func (g *Group) change(ctx context.Context, change consensus.Change) error {
-	return g.execute(ctx, 0, func(consensus.ID) { g.core.SubmitChange(change) }).err
+	return g.seat.execute(ctx, 0, func(core *consensus.Core, _ consensus.ID) { core.SubmitChange(change) }).err
 }
 
 // Coordinates implements repo.Node. The coordinator is the voter whose name comes first, rather than the leader, so

@@ -197,7 +197,7 @@ func TestALeaderWithoutAMajorityDoesNotVouchForItsPicture(t *testing.T) {
 		n.stop()
 	}
 	// It gives no picture at all once it has stepped down.
-	if cluster, err := leader.describe(t.Context(), struct{}{}); err == nil {
+	if cluster, err := leader.leadership.describe(t.Context(), struct{}{}); err == nil {
 		require.True(t, cluster.Unconfirmed)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -24,82 +25,100 @@ type job struct {
 	copyFrom string
 }
 
+// applier drives the machine: it applies what is committed, and gets the chunks or the snapshots that this takes.
+type applier struct {
+	*surroundings
+	machine    *machine
+	prepared   *preparedWrites
+	rooms      *room.Watch
+	seat       *seat
+	links      *links
+	milestones *milestoneKeeper
+	history    *history
+	routing    *routing
+	supply     *supply
+
+	// The core hands out one job at a time, so sending never blocks.
+	jobs          chan job
+	pulledToApply pullTotals
+}
+
 // runJob is the only code that changes the store's refs and notes, and one task runs all jobs.
-func (g *Group) runJob(ctx context.Context, j job) {
+func (a *applier) runJob(ctx context.Context, j job) {
 	if j.copyFrom == "" {
-		g.applyAll(ctx, j.entries)
+		a.applyAll(ctx, j.entries)
 		return
 	}
-	err := g.download(&g.copying, j.copyFrom, func() error { return g.catchUp(ctx, j.copyFrom) })
+	err := a.rooms.Copying.Run(j.copyFrom, func() error { return a.catchUp(ctx, j.copyFrom) })
 	kind := status.Resynced
 	if isDiskFull(err) {
 		kind = status.Disk
 	}
-	if g.failed(troubleApply, kind, err) {
+	if a.seat.failed(troubleApply, kind, err) {
 		parallel.Sleep(ctx, retryInterval)
 	}
-	g.tell(g.restored)
+	a.seat.tell(a.restored)
 }
 
-// restored tells the core of a snapshot. The caller holds mu.
-func (g *Group) restored() {
-	g.core.SetLacksHistory(g.lacksHistory())
-	g.core.Restored(g.machine.checkpoint)
-	g.applied.Raise()
+// restored tells the core of a snapshot.
+func (a *applier) restored(core *consensus.Core) {
+	core.SetLacksHistory(a.history.lacksHistory())
+	core.Restored(a.machine.checkpoint)
+	a.seat.applied.Raise()
 }
 
-func (g *Group) applyAll(ctx context.Context, entries []consensus.Committed) {
+func (a *applier) applyAll(ctx context.Context, entries []consensus.Committed) {
 	outcomes := make([]outcome, 0, len(entries))
-	finish := func(next func()) {
-		g.troubles.set(troubleApply, status.Disk, nil)
-		g.rememberProgress(g.machine.checkpoint)
-		g.tell(func() {
+	finish := func(next func(*consensus.Core)) {
+		a.seat.troubles.set(troubleApply, status.Disk, nil)
+		a.milestones.rememberProgress(a.machine.checkpoint)
+		a.seat.tell(func(core *consensus.Core) {
 			for i, o := range outcomes {
-				g.settle(entries[i].ID, o)
+				a.seat.settle(entries[i].ID, o)
 			}
-			next()
+			next(core)
 		})
-		g.reroute()
+		a.routing.reroute()
 	}
-	donors := &donors{group: g}
-	for pace := (pullPace{before: g.pulledToApply}); len(outcomes) < len(entries); {
-		if pace.isTooSlow(g.pulledToApply, len(entries)-len(outcomes)) && g.skipAhead(ctx) {
-			finish(g.restored)
+	donors := &donors{supply: a.supply}
+	for pace := (pullPace{before: a.pulledToApply}); len(outcomes) < len(entries); {
+		if pace.isTooSlow(a.pulledToApply, len(entries)-len(outcomes)) && a.skipAhead(ctx) {
+			finish(a.restored)
 			return
 		}
-		o, resynced, err := g.applyEntry(ctx, entries[len(outcomes)], donors)
+		o, resynced, err := a.applyEntry(ctx, entries[len(outcomes)], donors)
 		switch {
 		case err != nil:
-			g.failed(troubleApply, status.Disk, err)
+			a.seat.failed(troubleApply, status.Disk, err)
 			if !parallel.Sleep(ctx, retryInterval) {
 				return
 			}
 		case resynced:
-			finish(g.restored)
+			finish(a.restored)
 			return
 		default:
 			outcomes = append(outcomes, o)
 		}
 	}
-	finish(g.core.Applied)
-	g.applied.Raise()
+	finish((*consensus.Core).Applied)
+	a.seat.applied.Raise()
 }
 
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
-func (g *Group) applyEntry(
+func (a *applier) applyEntry(
 	ctx context.Context, e consensus.Committed, donors *donors,
 ) (o outcome, resynced bool, err error) {
-	p := g.prepared.find(e.ID)
-	o, err = g.machine.apply(ctx, e, p)
+	p := a.prepared.find(e.ID)
+	o, err = a.machine.apply(ctx, e, p)
 	if p != nil && o.position != 0 {
 		for _, shipment := range p.contents.Shipments {
-			g.transfer.Landed(shipment.ID, o.position)
+			a.transfer.Landed(shipment.ID, o.position)
 		}
 	}
 	if err == nil && e.Membership != nil {
 		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
-		_ = g.store.Sync(ctx) // a failure shows in the store's own status
-		g.recordMilestone(g.machine.checkpoint)
+		_ = a.store.Sync(ctx) // a failure shows in the store's own status
+		a.milestones.recordMilestone(a.machine.checkpoint)
 	}
 	if !chunk.IsMissing(err) {
 		return o, false, err
@@ -109,16 +128,16 @@ func (g *Group) applyEntry(
 		began := time.Now()
 		if lease, err := donors.fetch(ctx, name, e); err == nil {
 			defer lease.Release()
-			g.pulledToApply.count++
-			g.pulledToApply.took += time.Since(began)
-			o, err := g.machine.apply(ctx, e, nil)
+			a.pulledToApply.count++
+			a.pulledToApply.took += time.Since(began)
+			o, err := a.machine.apply(ctx, e, nil)
 			return o, false, err
 		}
 	}
 	for _, name := range sources {
 		// This helps a full disk too, since the chunks that did not fit may have been deleted since.
-		err = g.download(&g.applying, name, func() error {
-			return g.takeSnapshot(ctx, name, g.store.Head().Position+1)
+		err = a.rooms.Applying.Run(name, func() error {
+			return a.takeSnapshot(ctx, name, a.store.Head().Position+1)
 		})
 		if err == nil || isDiskFull(err) {
 			return outcome{}, err == nil, err
@@ -128,14 +147,14 @@ func (g *Group) applyEntry(
 }
 
 // takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
-func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Position) error {
-	before, epoch := g.store.Head().Position, g.standing().Group.Epoch
+func (a *applier) takeSnapshot(ctx context.Context, from string, atLeast reflog.Position) error {
+	before, epoch := a.store.Head().Position, a.seat.standing().Group.Epoch
 	notes := []string{noteApplied, noteGroup, noteRoster, noteCounters}
-	err := g.transfer.Snapshot(ctx, g.links.address(from), notes, func(head reflog.Head) error {
+	err := a.transfer.Snapshot(ctx, a.links.address(from), notes, func(head reflog.Head) error {
 		switch {
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)
-		case protocol.Diverged(g.store, head.Mark) || head.Position < before:
+		case protocol.Diverged(a.store, head.Mark) || head.Position < before:
 			return fmt.Errorf("this node has entries up to %d that are not in its history: %s", before,
 				protocol.SetDataAside)
 		}
@@ -144,10 +163,10 @@ func (g *Group) takeSnapshot(ctx context.Context, from string, atLeast reflog.Po
 	if err != nil {
 		return fmt.Errorf("copy from %s: %w", from, err)
 	}
-	if err := g.machine.reload(); err != nil || g.machine.checkpoint.Group.IsZero() {
+	if err := a.machine.reload(); err != nil || a.machine.checkpoint.Group.IsZero() {
 		return errors.Join(fmt.Errorf("%w: %s was copied when it had no Raft state", store.ErrCorrupt, from), err)
 	}
-	g.opts.Logger.Info("copied the state of another voter",
-		"from", from, "was_at", before, "position", g.store.Head().Position)
+	a.opts.Logger.Info("copied the state of another voter",
+		"from", from, "was_at", before, "position", a.store.Head().Position)
 	return nil
 }

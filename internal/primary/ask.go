@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -65,32 +66,44 @@ type reply struct {
 	body []byte
 }
 
+// asking is this voter's end of those connections, whether it asks or leads.
+type asking struct {
+	*surroundings
+	seat   *seat
+	links  *links
+	writer *writer
+
+	answerer atomic.Pointer[repo.Answerer]
+	// asker is guarded by the seat's lock.
+	asker *asker
+}
+
 // leaderAsker returns nil unless another voter leads and can be reached.
-func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
-	g.tell(func() {
-		s := g.core.Status()
-		if s.Leader == "" || s.Leader == g.name {
+func (as *asking) leaderAsker(ctx context.Context) (a *asker) {
+	as.seat.tell(func(core *consensus.Core) {
+		s := core.Status()
+		if s.Leader == "" || s.Leader == as.name {
 			return
 		}
-		if g.asker != nil && g.asker.way != s.WayToLeader && g.asker.idle() {
-			g.asker.end(errors.New("there is a better way to it"))
+		if as.asker != nil && as.asker.way != s.WayToLeader && as.asker.idle() {
+			as.asker.end(errors.New("there is a better way to it"))
 		}
-		if g.asker == nil || g.asker.term != s.Term || g.asker.life.Err() != nil {
+		if as.asker == nil || as.asker.term != s.Term || as.asker.life.Err() != nil {
 			next := &asker{
 				term: s.Term, way: s.WayToLeader, ready: make(chan struct{}), waiting: map[uint64]chan<- reply{},
 				patience: askPatience,
 			}
-			if old := g.asker; old != nil && old.term == next.term && old.way == next.way {
+			if old := as.asker; old != nil && old.term == next.term && old.way == next.way {
 				next.patience = redialPatience
 			}
-			next.life, next.end = context.WithCancelCause(g.life)
-			if !g.spawn(func(context.Context) { next.end(g.runAsker(next, s.Leader)) }) {
+			next.life, next.end = context.WithCancelCause(as.life)
+			if !as.spawn(func(context.Context) { next.end(as.runAsker(next, s.Leader)) }) {
 				next.end(errStopping)
 				return
 			}
-			g.asker = next
+			as.asker = next
 		}
-		a = g.asker
+		a = as.asker
 	})
 	if a == nil {
 		return nil
@@ -107,10 +120,10 @@ func (g *Group) leaderAsker(ctx context.Context) (a *asker) {
 }
 
 // runAsker dials, and hands out replies until the connection ends.
-func (g *Group) runAsker(a *asker, leader string) error {
+func (as *asking) runAsker(a *asker, leader string) error {
 	began := time.Now()
 	timeout := time.AfterFunc(linkPatience, func() { a.end(context.DeadlineExceeded) })
-	conn, err := g.links.dialByWayOf(a.life, a.way, leader, askService)
+	conn, err := as.links.dialByWayOf(a.life, a.way, leader, askService)
 	timeout.Stop()
 	if err == nil {
 		conn.Patience = askPatience + time.Since(began) // the leader's first ping takes a round trip
@@ -123,7 +136,7 @@ func (g *Group) runAsker(a *asker, leader string) error {
 	}
 	a.conn = conn
 	close(a.ready)
-	g.running.Go(func() { a.end(g.pingInTerm(a.life, conn, a.term)) })
+	as.running.Go(func() { a.end(as.pingInTerm(a.life, conn, a.term)) })
 	for {
 		kind, number, body, err := receiveNumbered(conn)
 		if err != nil {
@@ -136,9 +149,9 @@ func (g *Group) runAsker(a *asker, leader string) error {
 }
 
 // pingInTerm returns when the connection is of no more use.
-func (g *Group) pingInTerm(ctx context.Context, conn *peer.Conn, term uint64) error {
+func (as *asking) pingInTerm(ctx context.Context, conn *peer.Conn, term uint64) error {
 	for parallel.Sleep(ctx, askPing) {
-		if g.standing().Term != term {
+		if as.seat.standing().Term != term {
 			return errors.New("its term has ended")
 		}
 		if err := sendNumbered(conn, kindTerm, term); err != nil {
@@ -187,7 +200,7 @@ func (a *asker) settle(number uint64, r reply) {
 func (g sequencer) AskLeader(
 	ctx context.Context, q repo.Question, staged repo.Stage, moves ...reflog.Update,
 ) (repo.Answer, error) {
-	a := g.leaderAsker(ctx)
+	a := g.asking.leaderAsker(ctx)
 	if a == nil || len(q.Body) > maxQuestionBody {
 		return repo.Answer{}, repo.ErrNotAsked
 	}
@@ -217,9 +230,9 @@ func (g sequencer) AskLeader(
 			} else if r.kind != kindKept {
 				return repo.Answer{Body: r.body, End: func() {}, Lost: a.life.Done()}, nil
 			}
-			kept, giveBack := context.WithCancel(a.life)
+			// A voter that no longer keeps up may have a stuck disk, and a stuck writer with it, while its pings go on.
+			kept, giveBack := g.seat.endingWhen(a.life, askPing, func(s standing) bool { return !s.current })
 			a.keep(kept)
-			go g.keepWhileCurrent(kept, giveBack)
 			context.AfterFunc(kept, end)
 			return repo.Answer{Body: r.body, End: giveBack, Lost: kept.Done()}, nil
 		case <-a.life.Done():
@@ -234,19 +247,10 @@ func (g sequencer) AskLeader(
 	return repo.Answer{}, &repo.UnansweredError{Cause: cause}
 }
 
-// keepWhileCurrent gives back what the leader keeps for this voter once the voter no longer keeps up with the log. Its
-// disk may be stuck, and the writer with it, while its pings go on.
-func (g *Group) keepWhileCurrent(kept context.Context, giveBack func()) {
-	for parallel.Sleep(kept, askPing) && g.standing().current {
-		continue
-	}
-	giveBack()
-}
-
 // Serve implements repo.Sequencer.
-func (g sequencer) Serve(answerer repo.Answerer) { g.answerer.Store(&answerer) }
+func (g sequencer) Serve(answerer repo.Answerer) { g.asking.answerer.Store(&answerer) }
 
-func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
+func (as *asking) serveAsker(ctx context.Context, conn *peer.Conn) error {
 	conn.Patience = askPatience
 	kind, term, _, err := receiveNumbered(conn)
 	if err != nil {
@@ -255,11 +259,11 @@ func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
 		return conn.Unexpected(kind)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	s := &askSession{group: g, conn: conn, idle: make(chan func()), open: map[uint64]context.CancelFunc{}}
+	s := &askSession{owner: as, conn: conn, idle: make(chan func()), open: map[uint64]context.CancelFunc{}}
 	defer s.work.Wait()
 	defer cancel()
 	s.work.Go(func() {
-		_ = g.pingInTerm(ctx, conn, term)
+		_ = as.pingInTerm(ctx, conn, term)
 		conn.Close()
 	})
 	for {
@@ -277,7 +281,7 @@ func (g *Group) serveAsker(ctx context.Context, conn *peer.Conn) error {
 
 // askSession is the leader's side of one connection.
 type askSession struct {
-	group *Group
+	owner *asking
 	conn  *peer.Conn
 	work  sync.WaitGroup
 	// idle leads to the goroutines that have answered before. A new one would spend long growing its stack.
@@ -297,7 +301,7 @@ func (s *askSession) start(ctx context.Context, number uint64, question []byte) 
 	s.open[number] = end
 	task := func() {
 		defer s.end(number)
-		s.group.answer(asked, s.conn, number, question)
+		s.owner.answer(asked, s.conn, number, question)
 	}
 	select {
 	case s.idle <- task:
@@ -330,11 +334,11 @@ func (s *askSession) end(number uint64) {
 }
 
 // answer ignores a failure to send, since the asker then sees the connection end.
-func (g *Group) answer(ctx context.Context, conn *peer.Conn, number uint64, question []byte) {
-	staged := &stage{Stage: g.store.NewStage(), group: g}
+func (as *asking) answer(ctx context.Context, conn *peer.Conn, number uint64, question []byte) {
+	staged := as.writer.newStage()
 	defer staged.Close()
-	q, err := g.unpackQuestion(ctx, question, staged)
-	answerer := g.answerer.Load()
+	q, err := as.unpackQuestion(ctx, question, staged)
+	answerer := as.answerer.Load()
 	if err != nil || answerer == nil {
 		_ = sendNumbered(conn, kindDeclined, number)
 		return
@@ -349,19 +353,19 @@ func (g *Group) answer(ctx context.Context, conn *peer.Conn, number uint64, ques
 	<-ctx.Done()
 }
 
-func (g *Group) unpackQuestion(ctx context.Context, data []byte, into *stage) (repo.Question, error) {
+func (as *asking) unpackQuestion(ctx context.Context, data []byte, into *stage) (repo.Question, error) {
 	r := codec.NewReader(data)
 	q := repo.Question{Position: reflog.Position(r.Uvarint()), Body: r.Bytes()}
 	packed := r.Bytes()
 	if err := r.Close(); err != nil {
 		return q, err
 	}
-	view, err := sequencer{g}.Applied(ctx, q.Position)
+	view, err := as.seat.viewFrom(ctx, q.Position)
 	if err != nil {
 		return q, err
 	}
 	defer view.Release()
-	contents, err := bundle.Unpack(ctx, g.opts.Format, view, packed)
+	contents, err := bundle.Unpack(ctx, as.opts.Format, view, packed)
 	for _, c := range contents.Chunks {
 		err = errors.Join(err, into.PutChunk(ctx, c))
 	}

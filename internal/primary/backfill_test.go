@@ -36,7 +36,7 @@ func TestTheOldLogIsCalledLostOnlyWhileNoVoterInTouchHasIt(t *testing.T) {
 	leader.distance.Store(int64(delay))
 	keeper.distance.Store(int64(delay))
 	wiped.restartFrom(emptyDisk())
-	r.await("the snapshot", func() bool { return wiped.standing().current && wiped.store.Oldest() > 0 })
+	r.await("the snapshot", func() bool { return wiped.seat.standing().current && wiped.store.Oldest() > 0 })
 	requireNoLoss()
 	r.agree(main)
 	leader.distance.Store(0)

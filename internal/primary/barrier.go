@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
@@ -75,59 +76,61 @@ func (rs *rounds) areOverdue() bool {
 
 // barrier returns once all that was confirmed before the call is applied here. No clock is trusted: a leader
 // hears from a majority every time.
-func (g *Group) barrier(ctx context.Context) error {
-	_, err := g.passRound(ctx)
+func (v *seat) barrier(ctx context.Context) error {
+	_, err := v.passRound(ctx)
 	return err
 }
 
-func (g *Group) passRound(ctx context.Context) (*round, error) {
-	r, err := g.beginRound()
+func (v *seat) passRound(ctx context.Context) (*round, error) {
+	r, err := v.beginRound()
 	if err != nil {
 		return nil, err
 	}
-	return r, g.awaitRound(ctx, r)
+	return r, v.awaitRound(ctx, r)
 }
 
 // checkCurrent is barrier for the voter's own use, and for what the hearing of the followers needs.
-func (g *Group) checkCurrent(ctx context.Context) error {
-	r, err := g.beginRound()
+func (v *seat) checkCurrent(ctx context.Context) error {
+	r, err := v.beginRound()
 	if err != nil {
 		return err
 	}
-	return g.await(ctx, r.done, readPatience)
+	return v.await(ctx, r.done, readPatience)
 }
 
-func (g *Group) beginRound() (r *round, err error) {
-	g.tell(func() {
+func (v *seat) beginRound() (r *round, err error) {
+	v.tell(func(core *consensus.Core) {
 		// The round is listed first, because a lone voter confirms it at once.
-		r = g.rounds.join(g.core.NextRound())
-		g.core.Read()
+		r = v.rounds.join(core.NextRound())
+		core.Read()
 	})
 	if r == nil {
 		err = errStopping
 	}
-	return r, cmp.Or(g.refusal(), err)
+	return r, cmp.Or(v.refusal(), err)
 }
 
-func (g *Group) awaitRound(ctx context.Context, r *round) error {
-	err := g.await(ctx, r.done, readPatience)
-	if err == nil && !g.hasHeard() {
-		err = g.await(ctx, g.heard, readPatience)
+func (v *seat) awaitRound(ctx context.Context, r *round) error {
+	err := v.await(ctx, r.done, readPatience)
+	if err == nil && !v.hasHeard() {
+		err = v.await(ctx, v.heard, readPatience)
 	}
 	return err
 }
 
-func (g *Group) await(ctx context.Context, done <-chan struct{}, patience time.Duration) error {
+func (v *seat) await(ctx context.Context, done <-chan struct{}, patience time.Duration) error {
 	timeout := time.NewTimer(patience)
 	defer timeout.Stop()
 	select {
 	case <-done:
-		return g.refusal()
+		return v.refusal()
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-g.life.Done():
+	case <-v.life.Done():
 		return errStopping
 	case <-timeout.C:
-		return errors.New(g.standing().whyNotCurrent())
+		return errors.New(v.standing().whyNotCurrent())
 	}
 }
+
+func (v *seat) hasHeard() bool { return parallel.IsClosed(v.heard) }

@@ -25,6 +25,6 @@ func TestTheBrakeOfAnyVoterEngagesForARelayThatCannotKeepUp(t *testing.T) {
 		}
 		relay.Stored++
 		relay.tell(leader)
-		return writer.brake.Pause(time.Now(), 0, 1, writer.routing.taken()) > 0
+		return writer.writer.brake.Pause(time.Now(), 0, 1, writer.routing.taken()) > 0
 	})
 }

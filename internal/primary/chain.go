@@ -88,10 +88,10 @@ func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err e
 	if err := l.proposal.Validate(); err != nil {
 		return 0, err
 	}
-	g := l.stage.group
+	wr := l.stage.writer
 	w, fits, err := l.pack(ctx, earlier)
 	if fits {
-		position, err = g.submitWrite(ctx, w, place)
+		position, err = wr.submitWrite(ctx, w, place)
 	}
 	if !chunk.IsMissing(err) && (fits || err != nil) {
 		return position, err
@@ -102,7 +102,7 @@ func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err e
 	if earlier != nil {
 		<-earlier.ended
 	}
-	return g.Submit(ctx, l.proposal, l.stage)
+	return wr.propose(ctx, l.proposal, l.stage)
 }
 
 // pack makes the chained write, if the commit is small enough, and then waits until earlier is placed.
@@ -110,20 +110,20 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	if len(l.stage.shipped) > 0 {
 		return nil, false, nil
 	}
-	g := l.stage.group
+	wr := l.stage.writer
 	marker := l.stage.NewMarker()
 	defer marker.Release()
 	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool)}
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
 	old := chunk.Either(earlier, l.stage)
-	commit := bundle.Commit{Format: g.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
+	commit := bundle.Commit{Format: wr.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
 	w := &write{Proposal: l.proposal, chained: true}
 	if w.bundle, fits, err = commit.Pack(ctx); !fits {
 		return nil, false, err
 	}
-	if w.unpacked, err = checkBundle(ctx, g.opts.Format, old, w.bundle, walk.carried); err != nil {
+	if w.unpacked, err = checkBundle(ctx, wr.opts.Format, old, w.bundle, walk.carried); err != nil {
 		if !chunk.IsMissing(err) { // as when the link before has failed
-			g.complain("packing a write again", err)
+			wr.seat.complain("packing a write again", err)
 		}
 		return nil, false, nil
 	}

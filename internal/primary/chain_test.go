@@ -209,9 +209,9 @@ func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 
 		brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		var release func()
-		o := n.execute(brief, len(data), func(id consensus.ID) {
+		o := n.seat.execute(brief, len(data), func(core *consensus.Core, id consensus.ID) {
 			release = n.prepared.share(id, prepared)
-			n.core.Submit(data)
+			core.Submit(data)
 		})
 		cancel()
 		release()

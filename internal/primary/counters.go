@@ -9,21 +9,21 @@ import (
 )
 
 // Counters implements repo.Node.
-func (g *Group) Counters() repo.Counters { return counters{g} }
+func (g *Group) Counters() repo.Counters { return counters{g.seat} }
 
-type counters struct{ group *Group }
+type counters struct{ seat *seat }
 
 func (c counters) Counter(name repo.CounterName) repo.Counter {
-	return c.group.machine.state.Load().counters.Counter(name)
+	return c.seat.machine.state.Load().counters.Counter(name)
 }
 
 func (c counters) Reserve(ctx context.Context, r repo.Reservation) (uint64, repo.Counter, error) {
-	o := c.group.order(ctx, order{Reserve: &r})
+	o := c.seat.order(ctx, order{Reserve: &r})
 	return o.start, o.counter, harmless(o.err)
 }
 
 func (c counters) DropCounter(ctx context.Context, old repo.Counter) error {
-	return harmless(c.group.order(ctx, order{DropCounter: &old}).err)
+	return harmless(c.seat.order(ctx, order{DropCounter: &old}).err)
 }
 
 // harmless turns an unknown outcome into an error that the client may retry, as a counter's command changes no data.

@@ -24,10 +24,10 @@ func (g *Group) date(data []byte) (isWrite bool) {
 
 // checkClock keeps the voter's status up to date.
 func (g *Group) checkClock() {
-	if s := g.standing(); !s.Doubting {
+	if s := g.seat.standing(); !s.Doubting {
 		g.clocks.Keep(s.others())
 	}
-	g.troubles.set(troubleClock, status.Clock, g.clocks.Skew())
+	g.seat.troubles.set(troubleClock, status.Clock, g.clocks.Skew())
 }
 
 // dating is the replicated state from which entries get their times. The writes of earlier releases leave it zero, since

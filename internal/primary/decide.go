@@ -41,12 +41,13 @@ func (f Filler) PutIn(ctx context.Context, st *store.Store) error {
 
 // Decide puts an edit in the log, unless it changes nothing. The author is zero for the cluster itself.
 func (g *Group) Decide(ctx context.Context, author reflog.Author, edit decision.Edit) error {
-	staged, err := g.NewStage()
-	if err != nil {
-		return err
-	}
+	return g.writer.decide(ctx, author, edit)
+}
+
+func (wr *writer) decide(ctx context.Context, author reflog.Author, edit decision.Edit) error {
+	staged := wr.newStage()
 	defer staged.Close()
-	filler, err := g.opts.Filler(ctx, staged)
+	filler, err := wr.opts.Filler(ctx, staged)
 	if err != nil {
 		return err
 	}
@@ -56,10 +57,10 @@ func (g *Group) Decide(ctx context.Context, author reflog.Author, edit decision.
 	if w.edit, err = encodeReadable(edit); err != nil {
 		return err
 	}
-	if w.bundle, err = staged.(*stage).bundleFor(ctx, w.Proposal); err != nil {
+	if w.bundle, err = staged.bundleFor(ctx, w.Proposal); err != nil {
 		return err
 	}
-	if _, err = g.submitWrite(ctx, w, func() {}); errors.Is(err, reflog.ErrNoChange) {
+	if _, err = wr.submitWrite(ctx, w, func() {}); errors.Is(err, reflog.ErrNoChange) {
 		return nil
 	}
 	return err
@@ -71,14 +72,14 @@ func (g *Group) Forget(ctx context.Context, author reflog.Author, name string) e
 	if err := roster.CheckName(name); err != nil {
 		return err
 	}
-	if err := g.barrier(ctx); err != nil {
+	if err := g.seat.barrier(ctx); err != nil {
 		return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
 	_, _, isSweep := decision.ParseSweep(name)
 	// After a promotion the roster has only those that have reported since.
 	known := isSweep || g.store.Head().Epoch.Number > 0 || g.Decided().Forgotten.Has(name) ||
-		mayHaveJoined(g.roster(), g.standing().Former, name)
-	_, isMember := g.roster().Member(name)
+		mayHaveJoined(g.seat.roster(), g.seat.standing().Former, name)
+	_, isMember := g.seat.roster().Member(name)
 	noToken := !isSweep && !isMember && g.Decided().LacksToken(name)
 	switch err := g.Decide(ctx, author, decision.Edit{Forget: name}); {
 	case err == nil && noToken:
@@ -105,7 +106,7 @@ func (g *Group) Readmit(ctx context.Context, author reflog.Author, name string) 
 }
 
 // Decided returns the decisions that this voter has applied.
-func (g *Group) Decided() decision.Record { return g.machine.state.Load().decided }
+func (g *Group) Decided() decision.Record { return g.seat.decided() }
 
 // decide makes the entry that a decision becomes at view. The first also takes into the log what an earlier release had
 // kept in the notes.

@@ -48,7 +48,7 @@ func TestWhatAnEarlierReleaseKeptInTheNotesMovesIntoTheLog(t *testing.T) {
 	main := n.create("main", small)
 	mirror := &decision.MirrorEdit{Database: []byte(database), Source: []byte("follow http://source/atlas")}
 	for _, old := range []order{{Mirror: mirror}, {Forget: "web.1"}, {Forget: "web.2"}, {Readmit: "web.2"}} {
-		require.NoError(t, n.order(t.Context(), old).err)
+		require.NoError(t, n.seat.order(t.Context(), old).err)
 	}
 	r.agree(main)
 	require.EqualValues(t, 1, n.store.Head().Position, "those orders made no entries")
@@ -71,7 +71,7 @@ func TestWhatAnEarlierReleaseKeptInTheNotesMovesIntoTheLog(t *testing.T) {
 	require.Equal(t, decision.Forgotten{"web.1"}, n.decisionsInRefs().Forgotten)
 	require.Equal(t, map[string]string{database: string(mirror.Source)}, n.decisionsInRefs().Mirrors)
 	require.NotContains(t, string(n.store.Note(noteGroup)), "source")
-	require.ErrorContains(t, n.order(t.Context(), order{Readmit: "web.1"}).err, "earlier release")
+	require.ErrorContains(t, n.seat.order(t.Context(), order{Readmit: "web.1"}).err, "earlier release")
 	r.agree(main)
 }
 
@@ -91,14 +91,14 @@ func TestAnElectionDoesNotShortenWhatIsKept(t *testing.T) {
 	var voters census
 	r.await("a leader that has stopped waiting for the old one", func() bool {
 		for _, other := range others {
-			_ = other.leading(func(t *term) { n, voters = other, other.census(t) })
+			_ = other.leadership.leading(func(t *term) { n, voters = other, other.leadership.census(t) })
 		}
 		return voters.complete
 	})
-	uptime := n.roster().Uptime
-	r.await("time to pass", func() bool { return n.roster().Uptime > uptime })
+	uptime := n.seat.roster().Uptime
+	r.await("time to pass", func() bool { return n.seat.roster().Uptime > uptime })
 	require.Less(t, n.floor(), made)
-	require.Len(t, n.retentionProblems(voters), 2)
+	require.Len(t, n.leadership.retentionProblems(voters), 2)
 
 	shorter := *n.settings.Load()
 	shorter.MinHistory = time.Millisecond
@@ -113,7 +113,7 @@ func TestNotesOlderThanTheHeadGiveNoMirror(t *testing.T) {
 		opts.Filler = func(context.Context, chunk.ReadWriter) (chunk.Addr, error) { return chunk.Addr{}, errLaterRelease }
 	}).nodes[0]
 	mirror := &decision.MirrorEdit{Database: []byte("other"), Source: []byte("follow http://source/atlas")}
-	require.NoError(t, n.order(t.Context(), order{Mirror: mirror}).err)
+	require.NoError(t, n.seat.order(t.Context(), order{Mirror: mirror}).err)
 	notes := map[string][]byte{noteApplied: n.store.Note(noteApplied)}
 	n.create("main", small)
 	n.stop()
@@ -142,7 +142,7 @@ func TestTheFirstDecisionCanEndTheLastFactOfTheNotes(t *testing.T) {
 		}
 	}).nodes[0]
 	mirror := &decision.MirrorEdit{Database: []byte(database), Source: []byte("follow http://source/atlas")}
-	require.NoError(t, n.order(t.Context(), order{Mirror: mirror}).err)
+	require.NoError(t, n.seat.order(t.Context(), order{Mirror: mirror}).err)
 	require.NoError(t, n.SetMirror(context.WithValue(t.Context(), operator{}, true), database, ""))
 	require.Empty(t, n.Mirrors())
 }

@@ -22,60 +22,60 @@ const (
 )
 
 // writeLog keeps trying while the disk fails. The core then sees a slow write, and lets the others go on without it.
-func (g *Group) writeLog(ctx context.Context, record consensus.Record) {
-	if g.retryOnDisk(ctx, troubleLog, func() error { return g.appendRecord(ctx, record) }) {
-		g.tell(g.core.Written)
+func (rl *raftLog) writeLog(ctx context.Context, record consensus.Record) {
+	if rl.seat.retryOnDisk(ctx, troubleLog, func() error { return rl.appendRecord(ctx, record) }) {
+		rl.seat.tell((*consensus.Core).Written)
 	}
 }
 
 // appendRecord makes all that the entries reach durable. A chunk that came with an earlier entry is in the Raft log
 // until the store has it on disk. Any other came by a stage, and may be present but not yet flushed.
-func (g *Group) appendRecord(ctx context.Context, record consensus.Record) error {
-	if err := g.displaced(); err != nil {
+func (rl *raftLog) appendRecord(ctx context.Context, record consensus.Record) error {
+	if err := rl.seat.displaced(); err != nil {
 		return err
 	}
 	if len(record.Entries) > 0 {
-		if err := g.store.SyncAdmitted(ctx); err != nil {
+		if err := rl.store.SyncAdmitted(ctx); err != nil {
 			return err
 		}
 	}
-	if err := g.log.Append(record); err != nil {
+	if err := rl.log.Append(record); err != nil {
 		return fmt.Errorf("write the Raft log: %w", err)
 	}
 	return nil
 }
 
 // tidyLog drops old entries once the store has their effects on disk.
-func (g *Group) tidyLog(ctx context.Context) {
+func (rl *raftLog) tidyLog(ctx context.Context) {
 	var compacted uint64
 	var busyAt time.Time
 	var sizeWhenBusy int64
 	for parallel.Sleep(ctx, tidyInterval) {
-		keep := g.opts.RaftLogBytes
+		keep := rl.opts.RaftLogBytes
 		var index uint64
 		var surplus int64
 		// A voter that is out of touch, or is taking a snapshot, will need the whole of the log that is kept.
-		s := g.standing()
-		needed := !s.current || slices.ContainsFunc(s.others(), g.links.isDown) || g.spooling.Load() > 0
-		g.tell(func() {
-			_, size := g.core.Surplus(0)
+		s := rl.seat.standing()
+		needed := !s.current || slices.ContainsFunc(s.others(), rl.links.isDown) || rl.spooling.Load() > 0
+		rl.seat.tell(func(core *consensus.Core) {
+			_, size := core.Surplus(0)
 			if size < sizeWhenBusy || size > sizeWhenBusy+quietLogBytes || needed {
 				busyAt, sizeWhenBusy = time.Now(), size
 			}
 			if time.Since(busyAt) > quietAfter {
 				keep = min(keep, quietLogBytes)
 			}
-			index, surplus = g.core.Surplus(keep)
+			index, surplus = core.Surplus(keep)
 		})
-		if surplus >= min(keep, wal.SegmentSize) && g.store.Sync(ctx) == nil {
-			g.tell(func() { g.core.Compact(index) })
+		if surplus >= min(keep, wal.SegmentSize) && rl.store.Sync(ctx) == nil {
+			rl.seat.tell(func(core *consensus.Core) { core.Compact(index) })
 			compacted = index
-			if keep < g.opts.RaftLogBytes && surplus >= 2*wal.SegmentSize {
+			if keep < rl.opts.RaftLogBytes && surplus >= 2*wal.SegmentSize {
 				// A rush is over. By itself Go would take half a minute to give its memory back.
 				debug.FreeOSMemory()
 			}
 		}
-		if g.displaced() == nil && g.failed(troubleTidy, status.Disk, g.log.Tidy(compacted)) {
+		if rl.seat.displaced() == nil && rl.seat.failed(troubleTidy, status.Disk, rl.log.Tidy(compacted)) {
 			parallel.Sleep(ctx, 5*time.Second)
 		}
 	}

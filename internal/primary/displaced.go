@@ -9,24 +9,24 @@ import (
 
 // CheckRaftLog is store.Store.CheckFiles for the Raft log. Each append also checks the file that it has written.
 func (g *Group) CheckRaftLog() error {
-	err := g.log.CheckFiles()
+	err := g.raftLog.log.CheckFiles()
 	if err != nil {
 		err = fmt.Errorf("%w. Nothing more is saved. Put it back; or, on an only primary, promote the node", err)
 	}
-	g.troubles.set(troubleFiles, status.Disk, err)
+	g.seat.troubles.set(troubleFiles, status.Disk, err)
 	return err
 }
 
 // displaced is the failure of the latest check of the store's files or the Raft log's. The voter then saves nothing.
-func (g *Group) displaced() error {
-	if problem, found := g.troubles.of(troubleFiles); found {
+func (v *seat) displaced() error {
+	if problem, found := v.troubles.of(troubleFiles); found {
 		return errors.New(problem.Detail)
 	}
-	return g.store.Displaced()
+	return v.store.Displaced()
 }
 
 // FollowsAnother reports whether this voter hears a leader other than itself.
 func (g *Group) FollowsAnother() bool {
-	leader := g.standing().Leader
+	leader := g.seat.standing().Leader
 	return leader != "" && leader != g.name
 }

@@ -22,14 +22,14 @@ const (
 
 // donors chooses the voters from which the writes of one job get their chunks.
 type donors struct {
-	group *Group
+	*supply
 	// last had the turn when the last fetch ended.
 	last string
 }
 
 // inOrder lists the voters to ask for the write at an index. The one that completed the last fetch is likely quick.
 func (d *donors) inOrder(index uint64) []string {
-	names := d.group.standing().inDirectReach()
+	names := d.seat.standing().inDirectReach()
 	if i := slices.Index(names, d.last); i > 0 && slices.Contains(d.having(index), d.last) {
 		names[0], names[i] = names[i], names[0]
 	}
@@ -39,8 +39,8 @@ func (d *donors) inOrder(index uint64) []string {
 // having lists the voters in direct reach that have the write at an index: the leader, and those that have applied it.
 func (d *donors) having(index uint64) []string {
 	var applied []string
-	d.group.tell(func() { applied = d.group.core.HaveApplied(index) })
-	s := d.group.standing()
+	d.seat.tell(func(core *consensus.Core) { applied = core.HaveApplied(index) })
+	s := d.seat.standing()
 	return slices.DeleteFunc(s.inDirectReach(), func(name string) bool {
 		return name != s.Leader && !slices.Contains(applied, name)
 	})
@@ -53,25 +53,24 @@ func (d *donors) fetch(ctx context.Context, first string, e consensus.Committed)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	turns.Go(func() { d.last = d.takeTurns(ctx, first, e) })
-	return d.group.fetch(ctx, first, e.Command, true)
+	return d.supply.fetch(ctx, first, e.Command, true)
 }
 
 // takeTurns returns when ctx ends, with the voter whose turn it was.
 func (d *donors) takeTurns(ctx context.Context, donor string, e consensus.Committed) string {
-	g := d.group
 	w, err := decodeWrite(e.Data)
 	if err != nil {
 		return donor
 	}
-	contents, _ := g.prepared.unpack(ctx, w) // it names the shipments even if it lacks the bases of deltas
+	contents, _ := d.prepared.unpack(ctx, w) // it names the shipments even if it lacks the bases of deltas
 	cargo := transfer.Cargo{Shipments: contents.Shipments, Roots: slices.Concat(w.Targets(), w.oldTargets(), w.external)}
 	var toBeat int64
 	for turns := 1; ; turns++ {
-		before := g.transfer.Steer(cargo, g.links.address(donor))
+		before := d.transfer.Steer(cargo, d.links.address(donor))
 		if !parallel.Sleep(ctx, donorTurn) {
 			return donor
 		}
-		brought := g.transfer.Steer(cargo, g.links.address(donor)) - before
+		brought := d.transfer.Steer(cargo, d.links.address(donor)) - before
 		if toBeat > 0 && brought > toBeat && turns < maxTurnsInARow {
 			continue
 		}

@@ -77,7 +77,7 @@ func TestNoWriteOfAVotersLastRunLandsAfterALookAtTheNext(t *testing.T) {
 	require.ErrorIs(t, leader.land(late), reflog.ErrVoidTicket)
 
 	// The last run's first order may be late too, and the fences outlast a snapshot.
-	require.ErrorIs(t, leader.order(t.Context(), oldRun.fence(0)).err, repo.ErrUnavailable)
+	require.ErrorIs(t, leader.seat.order(t.Context(), oldRun.fence(0)).err, repo.ErrUnavailable)
 	others[1].restartFrom(emptyDisk())
 	r.awaitReady(others[1])
 	require.ErrorIs(t, others[1].land(late), reflog.ErrVoidTicket)
@@ -91,7 +91,7 @@ func TestAHoldersWriteLandsOnlyInItsTenure(t *testing.T) {
 	first, second := r.nodes[0], r.nodes[1]
 	main := first.create("main", small)
 	underLock := func(n *node, name string) *reflog.Proposal {
-		require.NoError(t, n.barrier(t.Context()))
+		require.NoError(t, n.seat.barrier(t.Context()))
 		p := n.forwarded(name, main)
 		p.Fencing.Tenure = n.Sequencer().Tenure()
 		return p

@@ -3,7 +3,6 @@ package primary
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -15,18 +14,18 @@ import (
 func (h host) Fetch(from string, c consensus.Command) {
 	g := h.g
 	g.spawn(func(ctx context.Context) {
-		lease, err := g.fetch(ctx, from, c, false)
+		lease, err := g.supply.fetch(ctx, from, c, false)
 		defer lease.Release()
 		if err != nil {
-			g.complain("cannot get the chunks of a write", err)
+			g.seat.complain("cannot get the chunks of a write", err)
 			parallel.Sleep(ctx, retryInterval)
 		}
-		g.tell(func() { g.core.Fetched(c.ID, err == nil) })
+		g.seat.tell(func(core *consensus.Core) { core.Fetched(c.ID, err == nil) })
 	})
 }
 
 // fetch gets the chunks that a write needs from another voter, unless the disk was lately too small for such a fetch.
-func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toApply bool) (*store.Lease, error) {
+func (sp *supply) fetch(ctx context.Context, from string, c consensus.Command, toApply bool) (*store.Lease, error) {
 	if !isWrite(c.Data) {
 		return nil, errLaterRelease
 	}
@@ -34,14 +33,14 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toA
 	if err != nil {
 		return nil, err
 	}
-	ctx, stop := g.untilBetterSource(ctx, from)
+	ctx, stop := sp.untilBetterSource(ctx, from)
 	defer stop()
 	var lease *store.Lease
-	err = g.download(&g.fetching, from, func() (err error) {
+	err = sp.rooms.Fetching.Run(from, func() (err error) {
 		if w.chained && !toApply { // its old target may be on no voter yet, and is not needed to acknowledge it
-			lease, err = g.pull(ctx, from, w.external, nil)
+			lease, err = sp.pull(ctx, from, w.external, nil)
 		} else {
-			lease, err = g.pullWrite(ctx, from, w)
+			lease, err = sp.pullWrite(ctx, from, w)
 		}
 		return err
 	})
@@ -49,57 +48,51 @@ func (g *Group) fetch(ctx context.Context, from string, c consensus.Command, toA
 }
 
 // pullWrite pulls the old targets first, because the bundle cannot be unpacked without them.
-func (g *Group) pullWrite(ctx context.Context, from string, w *write) (*store.Lease, error) {
+func (sp *supply) pullWrite(ctx context.Context, from string, w *write) (*store.Lease, error) {
 	if old := w.oldTargets(); len(old) > 0 {
-		lease, err := g.pull(ctx, from, old, nil)
+		lease, err := sp.pull(ctx, from, old, nil)
 		if err != nil {
 			return nil, err
 		}
 		defer lease.Release()
 	}
-	contents, err := g.prepared.unpack(ctx, w)
+	contents, err := sp.prepared.unpack(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	if err := g.transfer.AwaitFrom(ctx, g.links.address(from), contents.Shipments); err != nil {
+	if err := sp.transfer.AwaitFrom(ctx, sp.links.address(from), contents.Shipments); err != nil {
 		return nil, err
 	}
-	return g.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
+	return sp.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
 }
 
 // untilBetterSource ends a fetch once a voter other than its source has been elected, or the link to its source is
 // cut. The source may be dead or slow, and the log waits for the fetch, while a new leader has the chunks of all its
 // entries.
-func (g *Group) untilBetterSource(ctx context.Context, source string) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	former := g.standing().Leader
-	go func() {
-		for parallel.Sleep(ctx, retryInterval) {
-			s := g.standing()
-			if isNew := s.Leader != "" && s.Leader != former; isNew && s.Leader != source || s.isCutFrom(source) {
-				cancel()
-			}
-		}
-	}()
-	return ctx, cancel
+func (sp *supply) untilBetterSource(ctx context.Context, source string) (context.Context, context.CancelFunc) {
+	former := sp.seat.standing().Leader
+	isBettered := func(s standing) bool {
+		return s.Leader != "" && s.Leader != former && s.Leader != source || s.isCutFrom(source)
+	}
+	return sp.seat.endingWhen(ctx, retryInterval, isBettered) // a link that counts as cut may have mended
 }
 
 // pull makes what roots reach present and durable. It waits for another pull of the same commit rather than repeat it.
-func (g *Group) pull(ctx context.Context, from string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
+func (sp *supply) pull(ctx context.Context, from string, roots []chunk.Addr, atHand []chunk.Chunk) (*store.Lease, error) {
 	if len(roots) == 0 {
 		return nil, nil
 	}
 	own := &runningPull{from: from, ended: make(chan struct{})}
-	defer g.pulls.CompareAndDelete(roots[0], own)
+	defer sp.pulls.CompareAndDelete(roots[0], own)
 	defer close(own.ended)
-	if earlier, found := g.pulls.Swap(roots[0], own); found {
-		if err := g.awaitPull(ctx, earlier.(*runningPull), from); err != nil {
+	if earlier, found := sp.pulls.Swap(roots[0], own); found {
+		if err := sp.awaitPull(ctx, earlier.(*runningPull), from); err != nil {
 			return nil, err
 		}
 	}
-	lease, err := g.transfer.Pull(ctx, g.links.address(from), roots, atHand)
+	lease, err := sp.transfer.Pull(ctx, sp.links.address(from), roots, atHand)
 	if err == nil {
-		err = g.store.SyncAdmitted(ctx)
+		err = sp.store.SyncAdmitted(ctx)
 	}
 	if err != nil {
 		lease.Release()
@@ -115,14 +108,14 @@ type runningPull struct {
 
 // awaitPull waits for a pull to end, unless its source is out of reach and the caller has another. A pull sits out an
 // outage for minutes.
-func (g *Group) awaitPull(ctx context.Context, earlier *runningPull, other string) error {
-	for earlier.from == other || !g.links.isDown(earlier.from) {
+func (sp *supply) awaitPull(ctx context.Context, earlier *runningPull, other string) error {
+	for changed := sp.seat.changed.Next(); earlier.from == other || !sp.links.isDown(earlier.from); changed = sp.seat.changed.Next() {
 		select {
 		case <-earlier.ended:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(retryInterval):
+		case <-changed:
 		}
 	}
 	return nil

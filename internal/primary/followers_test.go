@@ -179,7 +179,7 @@ func TestAFalseReportStopsNothing(t *testing.T) {
 	liar.Shown = head.Mark
 	r.await("a true report after the false ones", func() bool {
 		liar.tell(leader)
-		count, err := leader.countPrefetched(t.Context(), 1)
+		count, err := leader.leadership.countPrefetched(t.Context(), prefetchWait{Shipment: 1})
 		return err == nil && count.Live == 1
 	})
 	leader.edit(main, 1)
@@ -195,7 +195,7 @@ func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
 	require.NoError(t, err)
 	r.await("the follower to be live", func() bool {
 		follower.tell(leader)
-		count, err := leader.countPrefetched(t.Context(), 1)
+		count, err := leader.leadership.countPrefetched(t.Context(), prefetchWait{Shipment: 1})
 		return err == nil && count.Live == 1
 	})
 

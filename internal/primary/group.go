@@ -18,18 +18,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/primary/wal"
+	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
-	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -91,65 +89,42 @@ type Options struct {
 	Describe func(*status.Node)
 }
 
-// Group is one voter's part in the group. Each of its parts has a lock of its own. They are taken in the order
-// leadership, routing, mu, and then any one of the others.
-type Group struct {
+// surroundings are what the node gives every part of its voter.
+type surroundings struct {
 	*tasks
-	opts       Options
-	name       string
-	settings   atomic.Pointer[Settings]
-	store      *store.Store
-	transfer   *transfer.Exchange
-	log        *wal.Log
+	opts     Options
+	name     string
+	settings atomic.Pointer[Settings]
+	store    *store.Store
+	transfer *transfer.Exchange
+	clocks   *clocks.Set
+}
+
+// Group is one voter's part in the group. It assembles the parts, and offers them to the node. Each part uses only those
+// that are listed before it. Their locks are taken in the order leadership, routing, seat, and then any one of the others.
+type Group struct {
+	*surroundings
 	machine    *machine
-	milestones milestoneKeeper
-	landings   repo.Landings
-
-	leadership leadership
-	routing    routing
+	prepared   *preparedWrites
+	rooms      *room.Watch
+	seat       *seat
 	links      *links
-	rounds     rounds
-	prepared   preparedWrites
-	rooms      rooms
-	contests   contests
-	lull       lull
-	clocks     *clocks.Set
+	calls      *leaderCalls
 	tickets    *tickets
-	troubles   troubles
-	brake      roster.Brake
-
-	// heard is closed once the followers have had their chance to contradict a group that has just started.
-	heard   chan struct{}
-	hearing hearing
+	milestones *milestoneKeeper
+	raftLog    *raftLog
+	history    *history
+	routing    *routing
+	supply     *supply
+	applier    *applier
+	writer     *writer
+	asking     *asking
+	leadership *leadership
+	hearing    *hearing
+	landings   repo.Landings
+	contests   contests
 	// planning is held while a promotion is planned, since there is one place for its rehearsal.
 	planning sync.Mutex
-	// pulls maps each commit that is being pulled to its latest *runningPull.
-	pulls sync.Map
-	// These space out three kinds of download while the disk is too small: a write's chunks, a snapshot that skips a
-	// write which cannot be applied, and a snapshot that Raft asks for.
-	fetching, applying, copying backoff
-	// pulledToApply belongs to the task that runs jobs.
-	pulledToApply pullTotals
-	// historyEnd is a position below which no voter in touch had the log.
-	historyEnd atomic.Uint64
-	// spooling counts the voters that are taking a snapshot from this one.
-	spooling atomic.Int32
-	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
-	halted   atomic.Pointer[string]
-	answerer atomic.Pointer[repo.Answerer]
-	// applied is raised when the core has heard that the machine has moved on.
-	applied parallel.Signal
-
-	// The core hands out one write and one job at a time, so sending on these never blocks.
-	writes chan consensus.Record
-	jobs   chan job
-
-	// mu guards the core, and what must change in step with it. It is never held across I/O, except for look-ups of
-	// chunks.
-	mu      sync.Mutex
-	core    *consensus.Core
-	waiters map[consensus.ID]chan<- outcome
-	asker   *asker
 }
 
 var (
@@ -180,28 +155,15 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 		opts.Logger.Warn("cannot remove what the plan of a promotion left", "error", err)
 	}
 	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
-	g := &Group{
-		tasks: newTasks(), opts: opts, name: opts.Self.Name, store: opts.Store, transfer: opts.Exchange,
-		leadership: leadership{opened: time.Now(), reports: make(chan []protocol.Report, reportQueue)},
-		prepared: preparedWrites{
-			store: opts.Store, format: opts.Format, byID: map[consensus.ID]*preparedWrite{},
-			toUnpack: make(chan *preparedWrite, unpackQueue),
-		},
-		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
-		writes:   make(chan consensus.Record, 1), jobs: make(chan job, 1), waiters: map[consensus.ID]chan<- outcome{},
-		routing: routing{announcers: map[uint64]int{}}, heard: make(chan struct{}), tickets: newTickets(opts.Self.Name),
-	}
-	g.settings.Store(&opts.Settings)
 	if opts.Clock == nil {
 		opts.Clock = clocks.System
 	}
-	g.clocks = clocks.New(g.name, opts.Clock)
-	g.links = newLinks(opts.Credentials, g.tasks, g.clocks, host{g})
-	var err error
-	if g.machine, err = loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret); err != nil {
+	m, err := loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret)
+	if err != nil {
 		return nil, err
 	}
-	record, err := g.openLog()
+	g := assemble(opts, m)
+	record, err := g.raftLog.openLog()
 	if err != nil {
 		return nil, err
 	}
@@ -213,22 +175,71 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
-	g.core = consensus.New(consensus.Config{
+	g.hearing.hasRun = record.Term > consensus.FirstTerm
+	g.seat.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
-		Reached: g.checkDiskAge(record), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
+		Reached: g.milestones.checkDiskAge(record), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 		Date: g.date,
 	}, host{g})
-	g.reroute()
+	g.routing.reroute()
 	server.Handle(detourService, g.links.serveDetour)
 	server.Handle(linkService, g.links.serve)
-	server.Handle(supplyService, g.serveSupply)
-	server.Handle(askService, g.serveAsker)
-	server.Handle(spoolService, g.serveSpool)
-	joinCall.handle(g, server)
-	vouchCall.handle(g, server)
-	clusterCall.handle(g, server)
-	prefetchedCall.handle(g, server)
+	server.Handle(supplyService, g.supply.serveSupply)
+	server.Handle(askService, g.asking.serveAsker)
+	server.Handle(spoolService, g.raftLog.serveSpool)
+	*g.calls = leaderCalls{
+		join:       serveCall(g, server, "leader.join", g.leadership.admit),
+		cluster:    serveCall(g, server, "leader.cluster", g.leadership.describe),
+		prefetched: serveCall(g, server, "leader.staged", g.leadership.countPrefetched),
+		vouch:      serveCall(g, server, "leader.vouch", g.hearing.takeVouch),
+	}
 	return g, nil
+}
+
+func assemble(opts Options, m *machine) *Group {
+	name := opts.Self.Name
+	around := &surroundings{
+		tasks: newTasks(), opts: opts, name: name, store: opts.Store, transfer: opts.Exchange, clocks: clocks.New(name, opts.Clock),
+	}
+	around.settings.Store(&opts.Settings)
+	g := &Group{surroundings: around, machine: m, rooms: room.NewWatch(name), calls: &leaderCalls{}}
+	g.prepared = &preparedWrites{
+		store: opts.Store, format: opts.Format, byID: map[consensus.ID]*preparedWrite{},
+		toUnpack: make(chan *preparedWrite, unpackQueue),
+	}
+	g.seat = &seat{
+		surroundings: around, machine: m, heard: make(chan struct{}), onHalt: func() { g.routing.reroute() },
+		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
+		waiters:  map[consensus.ID]chan<- outcome{},
+	}
+	g.links, g.tickets = newLinks(around, host{g}, &g.seat.changed), newTickets(g.seat)
+	g.milestones = &milestoneKeeper{surroundings: around, machine: g.machine, seat: g.seat, places: opts.Milestones}
+	g.raftLog = &raftLog{
+		surroundings: around, machine: g.machine, seat: g.seat, links: g.links, writes: make(chan consensus.Record, 1),
+	}
+	g.history = &history{surroundings: around, rooms: g.rooms, seat: g.seat, links: g.links}
+	g.routing = &routing{surroundings: around, seat: g.seat, history: g.history, announcers: map[uint64]int{}}
+	g.supply = &supply{
+		surroundings: around, prepared: g.prepared, rooms: g.rooms, seat: g.seat, links: g.links, routing: g.routing,
+	}
+	g.applier = &applier{
+		surroundings: around, machine: g.machine, prepared: g.prepared, rooms: g.rooms, seat: g.seat, links: g.links,
+		milestones: g.milestones, history: g.history, routing: g.routing, supply: g.supply, jobs: make(chan job, 1),
+	}
+	g.writer = &writer{
+		surroundings: around, machine: g.machine, prepared: g.prepared, rooms: g.rooms, seat: g.seat, calls: g.calls,
+		tickets: g.tickets, routing: g.routing, supply: g.supply,
+	}
+	g.asking = &asking{surroundings: around, seat: g.seat, links: g.links, writer: g.writer}
+	g.leadership = &leadership{
+		surroundings: around, seat: g.seat, links: g.links, routing: g.routing, writer: g.writer,
+		ownStatus: g.Status, opened: time.Now(), reports: make(chan []protocol.Report, reportQueue),
+	}
+	g.hearing = &hearing{
+		surroundings: around, rooms: g.rooms, seat: g.seat, milestones: g.milestones, routing: g.routing,
+		leadership: g.leadership,
+	}
+	return g
 }
 
 // Run takes part in the group until ctx ends, and closes the Raft log. If it fails with store.ErrCorrupt
@@ -237,48 +248,32 @@ func (g *Group) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { g.end(errStopping) })()
 	close(g.started)
 	for _, task := range []func(context.Context){
-		g.keepTime, g.keepCurrent, g.keepFloor, g.keepDecisions, g.tidyLog, g.backfill, g.watchRoom,
-		g.keepMilestone, g.hearFollowers, g.beginRun,
-		handleEach(g.writes, g.writeLog), handleEach(g.jobs, g.runJob), handleEach(g.leadership.reports, g.observe),
+		g.keepTime, g.keepCurrent, g.leadership.keepFloor, g.leadership.keepDecisions, g.raftLog.tidyLog, g.history.backfill, g.watchRoom,
+		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun,
+		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
+		handleEach(g.leadership.reports, g.leadership.observe),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
 		g.spawn(task)
 	}
 	g.wait()
-	g.recordMilestone(g.machine.checkpoint)
-	g.reroute()
+	g.milestones.recordMilestone(g.machine.checkpoint)
+	g.routing.reroute()
 	if cause := context.Cause(g.life); !errors.Is(cause, errStopping) {
-		return errors.Join(cause, g.log.Close())
+		return errors.Join(cause, g.raftLog.log.Close())
 	}
-	return g.log.Close()
+	return g.raftLog.log.Close()
 }
-
-// tell runs f with mu held, unless the group has ended. Raft panics when it finds that its rules were broken, and
-// is of no use afterwards; that ends the group with an error.
-func (g *Group) tell(f func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	defer func() {
-		if reason := recover(); reason != nil {
-			g.end(fmt.Errorf("the voter's Raft state is inconsistent: %v", reason))
-		}
-	}()
-	if g.life.Err() == nil {
-		f()
-	}
-}
-
-func (g *Group) roster() *roster.Roster { return g.machine.state.Load().roster }
 
 func (g *Group) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
 	for {
-		g.tell(func() {
-			g.core.Tick()
-			g.core.SetLacksHistory(g.lacksHistory())
+		g.seat.tell(func(core *consensus.Core) {
+			core.Tick()
+			core.SetLacksHistory(g.history.lacksHistory())
 		})
-		g.reroute()
+		g.routing.reroute()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -292,7 +287,7 @@ func (g *Group) keepCurrent(ctx context.Context) {
 	for ctx.Err() == nil {
 		// A chunk that a follower needs and this voter lacks is asked of the others.
 		var sources []string
-		for _, name := range g.standing().others() {
+		for _, name := range g.seat.standing().others() {
 			sources = append(sources, g.links.address(name))
 		}
 		slices.Sort(sources)
@@ -300,10 +295,10 @@ func (g *Group) keepCurrent(ctx context.Context) {
 		g.checkClock()
 
 		attempt, cancel := context.WithTimeout(ctx, checkInterval)
-		_ = g.checkCurrent(attempt) // a late success counts too
-		g.reroute()
-		if leader := g.standing().Leader; leader == g.name {
-			g.sendBulletin()
+		_ = g.seat.checkCurrent(attempt) // a late success counts too
+		g.routing.reroute()
+		if leader := g.seat.standing().Leader; leader == g.name {
+			g.leadership.sendBulletin()
 		} else if leader != "" {
 			postValue(g.links, kindStatus, g.Status(), leader)
 		}
@@ -315,8 +310,8 @@ func (g *Group) keepCurrent(ctx context.Context) {
 // Reconfigure takes effect at once.
 func (g *Group) Reconfigure(settings Settings) {
 	g.settings.Store(&settings)
-	g.tell(func() { g.core.SetPeers(namesOf(settings.Peers)) })
-	g.reroute()
+	g.seat.tell(func(core *consensus.Core) { core.SetPeers(namesOf(settings.Peers)) })
+	g.routing.reroute()
 }
 
 // Caching implements repo.Node. A primary has all the data.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
@@ -18,11 +19,11 @@ func (g *Group) HandOver(ctx context.Context, heir string) error {
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	for {
-		if g.standing().Leader == heir && g.barrier(ctx) == nil && g.standing().Leader == heir {
+		if g.seat.standing().Leader == heir && g.seat.barrier(ctx) == nil && g.seat.standing().Leader == heir {
 			return nil
 		}
 		err := errStopping
-		g.tell(func() { err = g.core.HandOver(heir) })
+		g.seat.tell(func(core *consensus.Core) { err = core.HandOver(heir) })
 		if err != nil {
 			return err
 		}
@@ -41,8 +42,8 @@ func (g *Group) StepDown() {
 	ctx, cancel := context.WithTimeout(g.life, stepDownPatience)
 	defer cancel()
 	var heir string
-	g.tell(func() { heir = g.core.Abdicate() })
-	for waiting := heir != ""; waiting && parallel.Sleep(ctx, farewellPoll); {
-		waiting = g.standing().Leader != heir && !g.links.isDown(heir)
+	g.seat.tell(func(core *consensus.Core) { heir = core.Abdicate() })
+	if heir != "" {
+		g.seat.until(ctx, func(s standing) bool { return s.Leader == heir || g.links.isDown(heir) })
 	}
 }

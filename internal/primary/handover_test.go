@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 func TestOnlyTheLeaderStepsDown(t *testing.T) {
@@ -13,7 +15,7 @@ func TestOnlyTheLeaderStepsDown(t *testing.T) {
 	main := leader.create("main", small)
 
 	var heir string
-	others[0].tell(func() { heir = others[0].core.Abdicate() })
+	others[0].seat.tell(func(core *consensus.Core) { heir = core.Abdicate() })
 	assert.Empty(t, heir)
 	r.await("another voter to lead, though the leader runs", func() bool {
 		leader.StepDown()

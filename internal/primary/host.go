@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -20,20 +21,20 @@ func (h host) Send(to string, m consensus.Message) {
 	h.g.links.post(linkKey{name: to, bulky: m.Bulky()}, frame{kind: kindMessage, message: m})
 }
 
-func (h host) Write(r consensus.Record)                  { h.g.writes <- r }
-func (h host) Apply(entries []consensus.Committed)       { h.g.jobs <- job{entries: entries} }
-func (h host) Copy(from string)                          { h.g.jobs <- job{copyFrom: from} }
+func (h host) Write(r consensus.Record)                  { h.g.raftLog.writes <- r }
+func (h host) Apply(entries []consensus.Committed)       { h.g.applier.jobs <- job{entries: entries} }
+func (h host) Copy(from string)                          { h.g.applier.jobs <- job{copyFrom: from} }
 func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.prepared.secure(h.g.life, c) }
 
 func (h host) Confirm(round uint64, unsaved consensus.Unsaved) {
-	h.g.rounds.confirm(round, h.g.store.Head().Position, unsaved)
+	h.g.seat.rounds.confirm(round, h.g.store.Head().Position, unsaved)
 }
 
 func (h host) Fail(id consensus.ID, err error) {
 	if errors.Is(err, consensus.ErrOutcomeLost) {
 		err = fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, err)
 	}
-	h.g.settle(id, outcome{err: err})
+	h.g.seat.settle(id, outcome{err: err})
 }
 
 func (h host) recordedAddress(name string) string {
@@ -42,33 +43,33 @@ func (h host) recordedAddress(name string) string {
 			return voter.Address
 		}
 	}
-	member, _ := h.g.standing().Find(name)
+	member, _ := h.g.seat.standing().Find(name)
 	return member.Address
 }
 
 func (h host) ownAddress() string {
-	self, _ := h.g.standing().Find(h.g.name)
+	self, _ := h.g.seat.standing().Find(h.g.name)
 	return self.Address
 }
 
 func (h host) epoch() (uint64, bool) { return h.g.Epoch() }
 
-func (h host) lost(name string) { h.g.tell(func() { h.g.core.Lost(name) }) }
+func (h host) lost(name string) { h.g.seat.tell(func(core *consensus.Core) { core.Lost(name) }) }
 
 func (h host) outlived(by string) {
-	h.g.halt(by + " is in a later epoch, so this group has been replaced. For each old voter: " +
+	h.g.seat.halt(by + " is in a later epoch, so this group has been replaced. For each old voter: " +
 		protocol.SetDataAside + ", then add it to the new group")
 }
 
 func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
 	g, from := h.g, conn.Peer.Name
-	if g.roster().Rules.Forgets(from) { // the server checks only new connections
+	if g.seat.roster().Rules.Forgets(from) { // the server checks only new connections
 		return fmt.Errorf("%s: %w", from, protocol.ErrForgotten)
 	}
 	switch kind {
 	case kindPing:
-		if news, err := peer.Decode[room](body); err == nil {
-			g.rooms.note(from, news)
+		if news, err := peer.Decode[room.Report](body); err == nil {
+			g.rooms.Note(from, news)
 		}
 		return nil
 	case kindMessage:
@@ -83,17 +84,17 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		return err
 	case kindStatus:
 		node, err := peer.Decode[status.Node](body)
-		_ = g.leading(func(t *term) { t.voters[from] = voterStatus{Node: node, at: time.Now()} })
+		_ = g.leadership.leading(func(t *term) { t.voters[from] = voterStatus{Node: node, at: time.Now()} })
 		return err
 	case kindContest:
-		return g.receiveContest(body)
+		return g.contests.receive(body)
 	case kindLull:
 		length, err := peer.Decode[time.Duration](body)
-		g.lull.begin(length)
+		g.writer.lull.begin(length)
 		return err
 	case kindBulletin:
 		news, err := peer.Decode[bulletin](body)
-		g.takeBulletin(news)
+		g.routing.takeBulletin(news)
 		return err
 	}
 	return conn.Unexpected(kind)
@@ -111,9 +112,9 @@ func (h host) receiveMessage(ctx context.Context, from string, m consensus.Messa
 		}
 	}
 	var ours consensus.Group
-	g.tell(func() {
-		g.core.Receive(from, m)
-		ours = g.core.Status().Group
+	g.seat.tell(func(core *consensus.Core) {
+		core.Receive(from, m)
+		ours = core.Status().Group
 	})
 	switch {
 	case ours.IsZero() || m.Group.IsZero():

@@ -29,7 +29,7 @@ func TestOneEntryCreatesManyRefsAndOneDropsThem(t *testing.T) {
 		began := time.Now()
 		_, err := n.Submit(t.Context(), p, nil)
 		require.NoError(t, err)
-		t.Log("took", time.Since(began), "term", n.standing().Term)
+		t.Log("took", time.Since(began), "term", n.seat.standing().Term)
 		n.edit(main, 1)
 	}
 	r.agree(main)

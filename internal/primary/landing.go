@@ -17,15 +17,15 @@ import (
 var errStillLanding = errors.New("the primaries are still saving a write from before this read")
 
 // awaitLanded waits until a write that a round found unsaved is applied here, or never will be.
-func (g *Group) awaitLanded(ctx context.Context, write consensus.Point, patience time.Duration) error {
+func (v *seat) awaitLanded(ctx context.Context, write consensus.Point, patience time.Duration) error {
 	if write == (consensus.Point{}) {
 		return nil
 	}
 	timeout := time.NewTimer(patience)
 	defer timeout.Stop()
 	for {
-		applied := g.applied.Next()
-		if !g.standing().Applied.Before(write) { // an entry of a later term ends all of the write's
+		applied := v.applied.Next()
+		if !v.standing().Applied.Before(write) { // an entry of a later term ends all of the write's
 			return nil
 		}
 		select {
@@ -34,17 +34,17 @@ func (g *Group) awaitLanded(ctx context.Context, write consensus.Point, patience
 			return errStillLanding
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-g.life.Done():
+		case <-v.life.Done():
 			return errStopping
 		}
 	}
 }
 
 // proveLanded is barrier, and then waits a while for all the writes that the leader had taken.
-func (g *Group) proveLanded(ctx context.Context, patience time.Duration) (pending bool, _ error) {
-	r, err := g.passRound(ctx)
+func (v *seat) proveLanded(ctx context.Context, patience time.Duration) (pending bool, _ error) {
+	r, err := v.passRound(ctx)
 	if err == nil {
-		err = g.awaitLanded(ctx, r.unsaved.Last, patience)
+		err = v.awaitLanded(ctx, r.unsaved.Last, patience)
 	}
 	if errors.Is(err, errStillLanding) {
 		return true, nil
@@ -54,13 +54,13 @@ func (g *Group) proveLanded(ctx context.Context, patience time.Duration) (pendin
 
 // Answer implements follower.Source.
 func (g *Group) Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error) {
-	pending, err := g.proveLanded(ctx, repo.LandingTime)
+	pending, err := g.seat.proveLanded(ctx, repo.LandingTime)
 	return protocol.Proof{Ask: ask, Head: g.store.Head().Mark, Pending: pending}, err
 }
 
 // AwaitLanding implements follower.Source.
 func (g *Group) AwaitLanding(ctx context.Context) (repo.Landing, error) {
 	began := g.clocks.Read().Earliest
-	pending, err := g.proveLanded(ctx, readPatience)
+	pending, err := g.seat.proveLanded(ctx, readPatience)
 	return repo.Landing{UnixMicro: began.UnixMicro(), Pending: pending}, err
 }

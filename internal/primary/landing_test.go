@@ -16,7 +16,7 @@ import (
 // giveUpLogged leaves a write that creates the ref "late" in the log of a leader, whose group's disks must be stalled.
 func (n *node) giveUpLogged(like *branch) {
 	ctx, giveUp := context.WithCancel(n.rig.Context())
-	_, err := n.submitWrite(ctx, &write{Proposal: creationOf("late", like)}, giveUp)
+	_, err := n.writer.submitWrite(ctx, &write{Proposal: creationOf("late", like)}, giveUp)
 	require.ErrorIs(n.rig, err, repo.ErrUnknownOutcome)
 }
 
@@ -50,7 +50,7 @@ func TestNoReadContradictsTheTimeOfAWriteThatWaitsForDisks(t *testing.T) {
 		require.ErrorIs(t, err, repo.ErrStale, "though the write is not overdue yet")
 		strict := []repo.Need{{Latest: true}, {Latest: true, TakenBy: time.Now()}, {}}
 		r.await("the write to be overdue", func() bool {
-			round, err := leader.passRound(t.Context())
+			round, err := leader.seat.passRound(t.Context())
 			return err == nil && round.unsaved.Overdue != consensus.Point{}
 		})
 		for _, n := range r.nodes {

@@ -22,9 +22,19 @@ const reportQueue = 4096
 // leadership is what a voter does for the followers while it leads: it admits them, hears their reports, and moves the
 // floor. What it has heard lasts for one term. What must outlast that is committed to the roster.
 type leadership struct {
+	*surroundings
+	seat    *seat
+	links   *links
+	routing *routing
+	writer  *writer
+
 	// opened is where the tracker's clock starts.
 	opened  time.Time
 	reports chan []protocol.Report
+	// observed is raised after each batch of reports.
+	observed parallel.Signal
+	// ownStatus is Group.Status.
+	ownStatus func() status.Node
 
 	// mu guards term. It is not the core's lock, so no write waits for the reports of a thousand followers.
 	mu   sync.Mutex
@@ -53,45 +63,44 @@ type voterStatus struct {
 var errNotLeader = errors.New("this voter does not lead the group")
 
 // leading runs f with the leadership's lock, if this voter leads.
-func (g *Group) leading(f func(t *term)) error {
-	l := &g.leadership
+func (l *leadership) leading(f func(t *term)) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	s, now := g.standing(), time.Since(l.opened)
-	if s.Leader != g.name || g.life.Err() != nil {
+	s, now := l.seat.standing(), time.Since(l.opened)
+	if s.Leader != l.name || l.life.Err() != nil {
 		l.term = nil
 		return errNotLeader
 	}
 	if l.term == nil || l.term.Term != s.Term {
-		g.opts.Logger.Info("leading the primary group", "term", s.Term)
+		l.opts.Logger.Info("leading the primary group", "term", s.Term)
 		l.term = &term{began: time.Now(), tracker: roster.NewTracker(now), voters: map[string]voterStatus{}}
-		earlier, _ := g.routing.news()
+		earlier, _ := l.routing.news()
 		l.term.tracker.Inherit(earlier.Absences, earlier.at.Sub(l.opened))
 	}
-	l.term.standing, l.term.roster, l.term.now = s, g.roster(), now
+	l.term.standing, l.term.roster, l.term.now = s, l.seat.roster(), now
 	f(l.term)
 	return nil
 }
 
 // sendBulletin tells all voters what to add to their routes.
-func (g *Group) sendBulletin() {
-	limit := g.Status().StalenessLimit
-	_ = g.leading(func(t *term) {
+func (l *leadership) sendBulletin() {
+	limit := l.ownStatus().StalenessLimit
+	_ = l.leading(func(t *term) {
 		t.tracker.UsualLimit = limit // replicas take it over when they join
-		earlier, _ := g.routing.news()
+		earlier, _ := l.routing.news()
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
-			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !g.hasHeard(),
+			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !l.seat.hasHeard(),
 		}
 		if news.Hearing {
 			news.Missing = t.tracker.MissingWitnesses(t.roster)
 		}
-		g.takeBulletin(news)
-		postValue(g.links, kindBulletin, news, t.others()...)
+		l.routing.takeBulletin(news)
+		postValue(l.links, kindBulletin, news, t.others()...)
 		duplicates := t.tracker.Duplicates(t.now)
 		for _, name := range duplicates {
 			if !slices.Contains(t.duplicates, name) {
-				g.opts.Logger.Warn("refused a second process with the same identity", "name", name)
+				l.opts.Logger.Warn("refused a second process with the same identity", "name", name)
 			}
 		}
 		t.duplicates = duplicates
@@ -123,77 +132,77 @@ func (t *term) distributors(earlier []protocol.Distributor) []protocol.Distribut
 
 // Join gives a follower its start number.
 func (g *Group) Join(ctx context.Context, join protocol.Join) (uint64, error) {
-	return joinCall.ask(ctx, g, join)
+	return g.calls.join.ask(ctx, join)
 }
 
-func (g *Group) admit(ctx context.Context, join protocol.Join) (uint64, error) {
-	if err := g.checkCurrent(ctx); err != nil {
+func (l *leadership) admit(ctx context.Context, join protocol.Join) (uint64, error) {
+	if err := l.seat.checkCurrent(ctx); err != nil {
 		return 0, err
 	}
-	if _, member := g.standing().Find(join.Name); member {
+	if _, member := l.seat.standing().Find(join.Name); member {
 		return 0, fmt.Errorf("%s is in the primary group, and cannot also follow it", join.Name)
 	}
-	if err := g.checkShown(ctx, join.Name, join.Shown, join.MAC); err != nil {
+	if err := l.checkShown(ctx, join.Name, join.Shown, join.MAC); err != nil {
 		return 0, err
 	}
-	if err := g.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
+	if err := l.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
 		return 0, err
 	}
 	join.Provenance = protocol.Provenance{} // the Raft log has no use for it
 	var refusal error
-	err := g.leading(func(t *term) { refusal = t.tracker.Admit(t.roster, join, t.now) })
+	err := l.leading(func(t *term) { refusal = t.tracker.Admit(t.roster, join, t.now) })
 	if err != nil || refusal != nil {
 		return 0, cmp.Or(err, refusal)
 	}
-	earlier, _ := g.roster().Member(join.Name)
-	o := g.order(ctx, order{Join: &joinOrder{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
+	earlier, _ := l.seat.roster().Member(join.Name)
+	o := l.seat.order(ctx, order{Join: &joinOrder{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
 	if isFirstTry := o.err == nil && o.start != earlier.Start; isFirstTry && join.Unbounded && status.Transient(join.Name) {
-		awaitWaiver(ctx, g.store, protocol.Process{Name: join.Name, Start: o.start})
+		awaitWaiver(ctx, l.store, protocol.Process{Name: join.Name, Start: o.start})
 	}
 	return o.start, o.err
 }
 
 // checkProvenance refuses what a relay says in the name of a follower that has not signed it.
-func (g *Group) checkProvenance(name string, role status.Role, from protocol.Provenance, claim func() []byte) error {
+func (l *leadership) checkProvenance(name string, role status.Role, from protocol.Provenance, claim func() []byte) error {
 	if !from.Relayed {
 		return nil
 	}
-	err := g.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
+	err := l.opts.Credentials.CheckVouched(name, role, claim(), from.Signature)
 	if err != nil {
-		g.complain("ignoring what a relay says in another follower's name", err)
+		l.seat.complain("ignoring what a relay says in another follower's name", err)
 	}
 	return err
 }
 
 // checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
 // proves that the group made it.
-func (g *Group) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC) error {
-	if g.roster().Rules.Forgets(name) || roster.Contradiction(g.store, name, shown) == "" {
+func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC) error {
+	if l.seat.roster().Rules.Forgets(name) || roster.Contradiction(l.store, name, shown) == "" {
 		return nil
 	}
-	if mac != reflog.NewSigner(g.opts.Credentials.GroupSecret).Of(shown) {
+	if mac != reflog.NewSigner(l.opts.Credentials.GroupSecret).Of(shown) {
 		err := fmt.Errorf("%s names an entry at position %d of epoch %d that does not bear the group's MAC",
 			name, shown.Position, shown.Epoch.Number)
-		g.complain("ignoring a follower's false word, or that of a relay above it", err)
+		l.seat.complain("ignoring a follower's false word, or that of a relay above it", err)
 		return err
 	}
 	// The follower may only have been quicker than this voter's own store.
-	if err := g.checkCurrent(ctx); err != nil {
+	if err := l.seat.checkCurrent(ctx); err != nil {
 		return err
 	}
-	reason := roster.Contradiction(g.store, name, shown)
+	reason := roster.Contradiction(l.store, name, shown)
 	if reason == "" {
 		return nil
 	}
 	reason += ", so the primary was restored from a backup or has been replaced. It has stopped. " +
 		"Promote the most advanced node, unless that was done already"
-	g.halt(reason)
+	l.seat.halt(reason)
 	return errors.New(reason)
 }
 
 // Report passes followers' reports to the leader.
 func (g *Group) Report(reports []protocol.Report) {
-	switch leader := g.standing().Leader; leader {
+	switch leader := g.seat.standing().Leader; leader {
 	case "":
 	case g.name:
 		g.leadership.queue(slices.Clone(reports))
@@ -209,17 +218,17 @@ func (l *leadership) queue(reports []protocol.Report) {
 	}
 }
 
-func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
+func (l *leadership) observe(ctx context.Context, reports []protocol.Report) {
 	isFalse := func(r protocol.Report) bool {
 		// An entry's MAC proves by itself that the group has lost the entry, whoever shows it.
-		return g.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil ||
-			g.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
+		return l.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil ||
+			l.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
 	}
 	reports = slices.DeleteFunc(reports, isFalse)
-	_ = g.leading(func(t *term) {
+	_ = l.leading(func(t *term) {
 		for _, report := range reports {
 			// What an earlier epoch's follower has beyond the fork is no progress in this history.
-			if report.Shown.Epoch != g.store.Head().Epoch && protocol.Diverged(g.store, report.Shown) {
+			if report.Shown.Epoch != l.store.Head().Epoch && protocol.Diverged(l.store, report.Shown) {
 				report.Durable = 0
 			}
 			if _, voter := t.Find(report.Name); !voter {
@@ -227,28 +236,29 @@ func (g *Group) observe(ctx context.Context, reports []protocol.Report) {
 			}
 		}
 	})
+	l.observed.Raise()
 }
 
 // keepFloor commits the followers' progress and the passing of time.
-func (g *Group) keepFloor(ctx context.Context) {
+func (l *leadership) keepFloor(ctx context.Context) {
 	var last time.Duration
 	for parallel.Sleep(ctx, tidyInterval) {
 		var progress roster.Progress
 		var due bool
-		_ = g.leading(func(t *term) {
-			voters := g.census(t)
-			if limits := g.limits(voters); t.now-last >= limits.Interval() && t.current {
+		_ = l.leading(func(t *term) {
+			voters := l.census(t)
+			if limits := l.limits(voters); t.now-last >= limits.Interval() && t.current {
 				for _, member := range t.Members {
 					t.tracker.Drop(member.Name)
 				}
-				progress, due = t.tracker.Progress(t.roster, limits, g.store.Head().Position, t.now)
+				progress, due = t.tracker.Progress(t.roster, limits, l.store.Head().Position, t.now)
 				progress.Limits = voters.untilComplete(limits)
 				last = t.now
 			}
 		})
 		if due {
-			g.order(ctx, order{Progress: &progress}) // if it is lost, the next one makes up for it
-			_ = g.leading(func(t *term) { t.tracker.Resume(t.now) })
+			l.seat.order(ctx, order{Progress: &progress}) // if it is lost, the next one makes up for it
+			_ = l.leading(func(t *term) { t.tracker.Resume(t.now) })
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
@@ -119,6 +120,8 @@ type links struct {
 	tasks       *tasks
 	clocks      *clocks.Set
 	owner       linkOwner
+	// changed is raised when a link breaks or mends.
+	changed *parallel.Signal
 
 	// mu is held only to use the maps, and to start a link's task.
 	mu       sync.Mutex
@@ -128,9 +131,9 @@ type links struct {
 	broken     map[string]error
 }
 
-func newLinks(credentials *peer.Credentials, tasks *tasks, clocks *clocks.Set, owner linkOwner) *links {
+func newLinks(around *surroundings, owner linkOwner, changed *parallel.Signal) *links {
 	return &links{
-		credentials: credentials, tasks: tasks, clocks: clocks, owner: owner,
+		credentials: around.opts.Credentials, tasks: around.tasks, clocks: around.clocks, owner: owner, changed: changed,
 		outgoing: map[linkKey]*link{}, introduced: map[string]string{}, broken: map[string]error{},
 	}
 }
@@ -164,7 +167,7 @@ func postValue[T any](ls *links, kind peer.Kind, v T, to ...string) {
 
 // ping tells voters of this one's room, and asks them the time. It also keeps both links to each up, so that an election waits for no
 // handshake.
-func (ls *links) ping(own room, to []string) {
+func (ls *links) ping(own room.Report, to []string) {
 	postValue(ls, kindPing, own, to...)
 	for _, name := range to {
 		ls.post(linkKey{name: name, bulky: true}, frame{kind: kindPing})
@@ -184,9 +187,13 @@ func (ls *links) isDown(name string) bool { return ls.failure(name) != nil }
 func (ls *links) noteFailure(l *link, err error) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if !l.bulky {
-		ls.broken[l.name] = err
+	if l.bulky {
+		return
 	}
+	if (err == nil) != (ls.broken[l.name] == nil) {
+		ls.changed.Raise()
+	}
+	ls.broken[l.name] = err
 }
 
 // address is where the configuration or the group has a voter, or else where it said that it is.

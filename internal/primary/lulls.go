@@ -40,14 +40,14 @@ func (l *lull) left() time.Duration {
 
 // HoldDeletes implements repo.Sequencer.
 func (g sequencer) HoldDeletes(length time.Duration) {
-	g.lull.begin(length)
-	postValue(g.links, kindLull, length, g.standing().others()...)
+	g.writer.lull.begin(length)
+	postValue(g.links, kindLull, length, g.seat.standing().others()...)
 }
 
 // awaitLull holds back a write that deletes a ref. It heeds no later request, so that deletes do not starve in turn. A write
 // that needs a lull itself does not wait.
-func (g *Group) awaitLull(ctx context.Context, p *reflog.Proposal) error {
-	left := g.lull.left()
+func (wr *writer) awaitLull(ctx context.Context, p *reflog.Proposal) error {
+	left := wr.lull.left()
 	if left <= 0 {
 		return nil
 	}

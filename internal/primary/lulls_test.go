@@ -20,7 +20,7 @@ func TestEveryVoterPutsOffDeletesForALullButNoLonger(t *testing.T) {
 		var end time.Time
 		r.await("it has heard", func() bool {
 			others[0].Sequencer().HoldDeletes(time.Hour)
-			end = time.Now().Add(n.lull.left())
+			end = time.Now().Add(n.writer.lull.left())
 			return time.Until(end) > maxLull/2
 		})
 		require.LessOrEqual(t, time.Until(end), maxLull)
@@ -34,9 +34,9 @@ func TestALullHoldsUpOnlyDeletesThatNeedNoneThemselves(t *testing.T) {
 	t.Parallel()
 	n, _ := newRig(t, 1, nil).roles()
 	b := n.create("doomed", small)
-	n.lull.mu.Lock()
-	n.lull.end = time.Now().Add(time.Hour)
-	n.lull.mu.Unlock()
+	n.writer.lull.mu.Lock()
+	n.writer.lull.end = time.Now().Add(time.Hour)
+	n.writer.lull.mu.Unlock()
 	n.edit(b, 1)
 	n.create("new", small)
 

@@ -17,7 +17,7 @@ const stragglerPatience = 10 * time.Second
 // askedVoters are the other members while they take chunks from this one. Each is asked again until it has them: a copy
 // takes long enough for two voters to have a mishap each, though a majority was there all along.
 type askedVoters struct {
-	group *Group
+	seat *seat
 	// asking counts those that are still being asked. stopAsking lets each finish its try, and dismiss ends their connections.
 	asking              sync.WaitGroup
 	stopAsking, dismiss context.CancelFunc
@@ -35,11 +35,11 @@ type askedVoter struct {
 	failure error
 }
 
-func (g *Group) askVoters(ask func(ctx context.Context, name string) error) *askedVoters {
-	ctx, dismiss := context.WithCancel(g.life)
+func (sp *supply) askVoters(ask func(ctx context.Context, name string) error) *askedVoters {
+	ctx, dismiss := context.WithCancel(sp.life)
 	again, stopAsking := context.WithCancel(ctx)
-	a := &askedVoters{group: g, dismiss: dismiss, stopAsking: stopAsking, byName: map[string]askedVoter{}}
-	for _, name := range g.standing().others() {
+	a := &askedVoters{seat: sp.seat, dismiss: dismiss, stopAsking: stopAsking, byName: map[string]askedVoter{}}
+	for _, name := range sp.seat.standing().others() {
 		a.note(name, askedVoter{})
 		a.asking.Go(func() { a.keepAsking(again, name, func() error { return ask(ctx, name) }) })
 	}
@@ -90,17 +90,17 @@ func (a *askedVoters) dismissWhenDone() {
 // awaitMajority returns when a majority of the voters have the chunks, and the leader has them or has failed to.
 // This only keeps the Raft log moving: each voter checks again before it acknowledges the entry.
 func (a *askedVoters) awaitMajority(ctx context.Context, patience time.Duration) error {
-	err := a.group.store.SyncAdmitted(ctx)
-	a.note(a.group.name, askedVoter{tries: 1, has: err == nil, failure: err})
+	err := a.seat.store.SyncAdmitted(ctx)
+	a.note(a.seat.name, askedVoter{tries: 1, has: err == nil, failure: err})
 	deadline := time.After(patience)
 	for {
-		answered := a.answered.Next()
-		if decided, err := a.verdict(a.group.standing()); decided {
+		answered, changed := a.answered.Next(), a.seat.changed.Next()
+		if decided, err := a.verdict(a.seat.standing()); decided {
 			return err
 		}
 		select {
 		case <-answered:
-		case <-time.After(retryInterval): // the leader may have changed
+		case <-changed:
 		case <-deadline:
 			return errors.New("no majority of the voters copied the commit in time")
 		case <-ctx.Done():

@@ -7,9 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -98,8 +99,13 @@ const milestoneInterval = time.Second
 
 // milestoneKeeper writes a voter's milestones, and never moves one back.
 type milestoneKeeper struct {
+	*surroundings
+	machine *machine
+	seat    *seat
+
 	places Milestones
-	logger *slog.Logger
+	// remembers says that the voter would know if its disk had gone back, or that the hearing is over.
+	remembers atomic.Bool
 	// Each place has a lock of its own, so that no write waits for the file's disk.
 	file, memory keptMilestone
 }
@@ -142,64 +148,85 @@ func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpo
 	kept.milestone = next
 	err := write(next)
 	if err != nil && !kept.failing {
-		k.logger.Warn("cannot record how far this voter has come, so an old copy of its data may go unnoticed",
+		k.opts.Logger.Warn("cannot record how far this voter has come, so an old copy of its data may go unnoticed",
 			"error", err)
 	}
 	kept.failing = err != nil
 }
 
 // checkDiskAge returns the entry that the voter must have before it trusts its log.
-func (g *Group) checkDiskAge(log consensus.Record) consensus.Point {
-	k, own := &g.milestones, g.machine.checkpoint.Group
-	k.places, k.logger = g.opts.Milestones, g.opts.Logger
-	g.hearing.hasRun = log.Term > consensus.FirstTerm
+func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
+	own := k.machine.checkpoint.Group
 	if own.IsZero() { // an empty voter takes whichever group has it, and its milestones with that
 		return consensus.Point{}
 	}
 	var err error
 	if k.file.milestone, err = k.places.readFile(); err != nil {
-		k.logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
+		k.opts.Logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
 	}
 	k.memory.milestone = k.places.recall()
-	if k.places.Memory == nil || k.memory.Group == own || log.Sound && g.isFirstStart() {
-		g.hearing.remembers.Store(true)
+	if k.places.Memory == nil || k.memory.Group == own || log.Sound && k.isFirstStart() {
+		k.remembers.Store(true)
 	} else {
-		g.hearing.doubt.Store(new(whyWaiting(nil)))
+		k.seat.waiting.Store(new(whyWaiting(nil)))
 	}
 	switch furthest := k.places.furthest(); {
 	case own == furthest.Group:
 		return furthest.Applied
 	case own.Epoch < furthest.Group.Epoch:
-		g.halted.Store(new(fmt.Sprintf("%s was in epoch %d, and now has a data directory from epoch %d. To go on from "+
-			"that, promote it. To join a living group, empty it", g.name, furthest.Group.Epoch, own.Epoch)))
+		k.seat.halted.Store(new(fmt.Sprintf("%s was in epoch %d, and now has a data directory from epoch %d. To go on from "+
+			"that, promote it. To join a living group, empty it", k.name, furthest.Group.Epoch, own.Epoch)))
 	}
 	return consensus.Point{}
 }
 
 // rememberProgress writes nothing while the voter's disk is in doubt, or its next process would take that for a memory.
-func (g *Group) rememberProgress(applied consensus.Checkpoint) {
-	if g.hearing.remembers.Load() {
-		g.milestones.remember(applied)
+func (k *milestoneKeeper) rememberProgress(applied consensus.Checkpoint) {
+	if k.remembers.Load() {
+		k.remember(applied)
 	}
 }
 
-func (g *Group) recordMilestone(applied consensus.Checkpoint) {
-	g.rememberProgress(applied)
-	g.milestones.save(applied)
+func (k *milestoneKeeper) recordMilestone(applied consensus.Checkpoint) {
+	k.rememberProgress(applied)
+	k.save(applied)
 }
 
-func (g *Group) keepMilestone(ctx context.Context) {
+func (k *milestoneKeeper) keepMilestone(ctx context.Context) {
 	var recorded reflog.Position
 	for parallel.Sleep(ctx, milestoneInterval) {
-		if position := g.store.Head().Position; position != recorded {
+		if position := k.store.Head().Position; position != recorded {
 			recorded = position
-			g.recordMilestone(g.standing().Checkpoint)
+			k.recordMilestone(k.seat.standing().Checkpoint)
 		}
 	}
 }
 
 // Epoch is that of the voter's group, which it knows before it has the data. It reports false if it knows none.
 func (g *Group) Epoch() (_ uint64, known bool) {
-	group := g.standing().Group
+	group := g.seat.standing().Group
 	return group.Epoch, !group.IsZero()
+}
+
+func (k *milestoneKeeper) startedPath() string {
+	return filepath.Join(raftDir(k.opts.Dir), startedName)
+}
+
+// isFirstStart reports whether the voter cannot have a memory yet, since its group has just been founded or promoted, or
+// has run only under a release that kept none.
+func (k *milestoneKeeper) isFirstStart() bool {
+	_, err := k.opts.FS.Stat(k.startedPath())
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (k *milestoneKeeper) noteStart() error {
+	if !k.isFirstStart() {
+		return nil
+	}
+	k.rememberProgress(k.seat.standing().Checkpoint)
+	file, err := k.opts.FS.Create(k.startedPath())
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -89,7 +89,7 @@ func TestTheMembersFromBeforeAReplacementFormNoGroup(t *testing.T) {
 	r.roles()
 	require.NoError(t, rolledBack.ReplaceVoter(t.Context(), replaced.voter.Name, heir.voter))
 	r.await("the replacement", func() bool {
-		_, stays := rolledBack.standing().Find(replaced.voter.Name)
+		_, stays := rolledBack.seat.standing().Find(replaced.voter.Name)
 		return !stays
 	})
 	rolledBack.edit(main, 1)
@@ -139,7 +139,7 @@ func TestAVoterWhoseDisksAreAllRolledBackRemembersEvenItsLastWrite(t *testing.T)
 	main := n.create("main", small)
 	oldDisk := n.copyDisk()
 	n.edit(main, 1)
-	require.GreaterOrEqual(t, n.places.recall().Applied.Index, n.standing().Applied.Index, "a kill could come now")
+	require.GreaterOrEqual(t, n.places.recall().Applied.Index, n.seat.standing().Applied.Index, "a kill could come now")
 	n.stop()
 
 	require.NoError(t, os.Remove(n.places.File))

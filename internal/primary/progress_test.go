@@ -76,11 +76,11 @@ func TestAPullDoesNotWaitForOneFromAVoterThatIsGone(t *testing.T) {
 	leader, others := r.roles()
 	puller, gone := others[0], others[1]
 	root := leader.orphan()
-	puller.pulls.Store(root, &runningPull{from: gone.name, ended: make(chan struct{})})
+	puller.supply.pulls.Store(root, &runningPull{from: gone.name, ended: make(chan struct{})})
 	gone.stop()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	lease, err := puller.pull(ctx, leader.name, []chunk.Addr{root}, nil)
+	lease, err := puller.supply.pull(ctx, leader.name, []chunk.Addr{root}, nil)
 	require.NoError(t, err)
 	lease.Release()
 }

@@ -42,7 +42,7 @@ func inDoubt(t *testing.T) (leader *node, main *branch, committed reflog.Positio
 	require.Error(t, err)
 	r.await("the write to be on the leader's disk", func() bool {
 		logged, err := readLog(disktest.Over(leader.copyDisk()), raftDir(leader.dir), 0)
-		return err == nil && tailOf(logged, leader.standing().Checkpoint).hasWrites()
+		return err == nil && tailOf(logged, leader.seat.standing().Checkpoint).hasWrites()
 	})
 	for _, n := range r.nodes {
 		n.stop()
@@ -77,7 +77,7 @@ func (n *node) leaveInDoubt(others []*node, writes int) {
 func (n *node) writesInDoubt() int {
 	logged, _ := readLog(disktest.Over(n.copyDisk()), raftDir(n.dir), 0) // the caller asks again
 	isOther := func(e consensus.Committed) bool { return !isWrite(e.Data) }
-	return len(slices.DeleteFunc(tailOf(logged, n.standing().Checkpoint).entries, isOther))
+	return len(slices.DeleteFunc(tailOf(logged, n.seat.standing().Checkpoint).entries, isOther))
 }
 
 func (n *node) promoteOptions(st *store.Store) PromoteOptions {

@@ -35,7 +35,7 @@ func TestPromotingANodeWithoutChunksLosesNoDecision(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, st.Close())
 	heir.start()
-	require.Equal(t, decision.Forgotten{"web.1"}, heir.roster().Rules.Forgotten)
+	require.Equal(t, decision.Forgotten{"web.1"}, heir.seat.roster().Rules.Forgotten)
 	require.Equal(t, map[string]string{database: "follow http://source/atlas"}, heir.Mirrors())
 }
 
@@ -64,7 +64,7 @@ func TestAPromotedNodeAllowsForReplicasWhoseTokensTheLogDoesNotList(t *testing.T
 	heir.start()
 	self := heir.Status()
 	self.StalenessLimit = time.Hour
-	require.True(t, heir.mayHaveUnknownReplicas(&term{began: time.Now()}, self))
+	require.True(t, heir.leadership.mayHaveUnknownReplicas(&term{began: time.Now()}, self))
 }
 
 func TestTheBackupOfAStoppedGroupIsRestoredWithoutItsTokens(t *testing.T) {
@@ -73,7 +73,7 @@ func TestTheBackupOfAStoppedGroupIsRestoredWithoutItsTokens(t *testing.T) {
 	main := n.create("main", small)
 	token := decision.Token{ID: "a", Expires: time.Now().Add(time.Hour), Maker: "root", Node: n.voter.Name}
 	require.NoError(t, n.Decide(t.Context(), reflog.Author{}, decision.Edit{AddToken: &token}))
-	require.NoError(t, n.order(t.Context(), order{Halt: "a follower has more"}).err)
+	require.NoError(t, n.seat.order(t.Context(), order{Halt: "a follower has more"}).err)
 	require.NoError(t, n.store.Sync(t.Context()))
 	n.stop()
 	require.NoError(t, n.fs().RemoveAll(raftDir(n.dir)))

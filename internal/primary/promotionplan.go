@@ -29,7 +29,7 @@ type Promotion struct {
 	// LostIfAside names, for people, the changes of those writes that SetInDoubtAside drops.
 	LostIfAside []string `json:"lost_if_aside,omitempty"`
 	// Log is where the Raft log ends. It is zero if the node has none, or one that damage has left with holes.
-	Log LogEnd `json:"log,omitzero"`
+	Log consensus.LogEnd `json:"log,omitzero"`
 	// Dropped names the voters that lose their place.
 	Dropped []string `json:"dropped"`
 	// Lost lists the refs that are moved back or deleted.
@@ -60,17 +60,6 @@ type Promotion struct {
 
 	// tail's commit also covers the writes that another node shows.
 	tail tail
-}
-
-// LogEnd names the last entry of a voter's Raft log.
-type LogEnd struct {
-	Group consensus.Group `json:"group"`
-	Last  consensus.Point `json:"last"`
-}
-
-// Yields reports whether an election would prefer the other log, however much shorter that is.
-func (e LogEnd) Yields(other LogEnd) bool {
-	return !e.Group.IsZero() && e.Group == other.Group && e.Last.Before(other.Last)
 }
 
 // PromoteOptions describe the node to promote.
@@ -123,7 +112,7 @@ func (g *Group) PlanPromotion(ctx context.Context, opts PromoteOptions) (Promoti
 	g.planning.Lock()
 	defer g.planning.Unlock()
 	var log consensus.Record
-	g.tell(func() { log = g.core.Unapplied() })
+	g.seat.tell(func(core *consensus.Core) { log = core.Unapplied() })
 	if !log.Sound {
 		return PlanPromotion(ctx, opts)
 	}
@@ -256,7 +245,7 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 		plan.Voters = append(plan.Voters, member.Address)
 	}
 	if plan.tail.damage == nil {
-		plan.Log = LogEnd{Group: m.checkpoint.Group, Last: m.checkpoint.Applied}
+		plan.Log = consensus.LogEnd{Group: m.checkpoint.Group, Last: m.checkpoint.Applied}
 		if n := len(plan.tail.entries); n > 0 {
 			plan.Log.Last = plan.tail.entries[n-1].Point
 		}

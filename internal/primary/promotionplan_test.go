@@ -9,14 +9,14 @@ import (
 func TestAPlanEndsTheRaftLogAtItsLastEntryAndNotAtTheLastApplied(t *testing.T) {
 	t.Parallel()
 	leader, _, _ := inDoubt(t)
-	require.Greater(t, leader.plan().Log.Last.Index, leader.standing().Applied.Index)
+	require.Greater(t, leader.plan().Log.Last.Index, leader.seat.standing().Applied.Index)
 }
 
 // A later term may have nothing but the empty entry of its leader.
 func TestAPlanCountsRaftEntriesThatAreNoWrites(t *testing.T) {
 	t.Parallel()
 	n := newRig(t, 1, nil).nodes[0]
-	elected := n.standing().Applied
+	elected := n.seat.standing().Applied
 	n.stop()
 	require.False(t, n.plan().Log.Last.Before(elected))
 }

@@ -25,9 +25,9 @@ func (f *reporter) relayed(key *peer.Credentials) protocol.Report {
 // not signed.
 func (n *node) believes(report protocol.Report) (believed bool) {
 	report.Status.Refs = report.Counter
-	n.observe(n.rig.Context(), []protocol.Report{report})
-	require.NoError(n.rig, n.leading(func(t *term) {
-		members, _ := t.tracker.Describe(t.roster, n.limits(n.census(t)), t.now)
+	n.leadership.observe(n.rig.Context(), []protocol.Report{report})
+	require.NoError(n.rig, n.leadership.leading(func(t *term) {
+		members, _ := t.tracker.Describe(t.roster, n.leadership.limits(n.leadership.census(t)), t.now)
 		for _, m := range members {
 			believed = believed || m.Name == report.Name && m.Refs == report.Counter
 		}
@@ -76,7 +76,7 @@ func TestARelayCannotSpeakForAFollower(t *testing.T) {
 	n.stop()
 	n.start()
 	n, _ = r.roles()
-	require.NoError(t, n.checkCurrent(t.Context()))
+	require.NoError(t, n.seat.checkCurrent(t.Context()))
 	refusesForgeries()
 
 	require.True(t, n.believes(follower.relayed(own)))
@@ -101,5 +101,5 @@ func TestARelayCannotMakeAFollowerUp(t *testing.T) {
 			require.ErrorContains(t, err, "sign")
 		}
 	}
-	require.Empty(t, n.roster().Members)
+	require.Empty(t, n.seat.roster().Members)
 }

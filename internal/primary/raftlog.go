@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -14,22 +15,36 @@ import (
 
 func raftDir(dir string) string { return filepath.Join(dir, "raft") }
 
+// raftLog writes and trims the Raft log on disk.
+type raftLog struct {
+	*surroundings
+	machine *machine
+	seat    *seat
+	links   *links
+
+	log *wal.Log
+	// The core hands out one record at a time, so sending never blocks.
+	writes chan consensus.Record
+	// spooling counts the voters that are taking a snapshot from this one.
+	spooling atomic.Int32
+}
+
 // openLog starts afresh if damage has cost the log an entry that is not applied. The voter is then blank, and trusts
 // only a leader. A lone voter will never have one, so it fails and leaves the log alone.
-func (g *Group) openLog() (record consensus.Record, err error) {
-	filesystem, dir, checkpoint := g.opts.FS, raftDir(g.opts.Dir), g.machine.checkpoint
-	if g.log, record, err = wal.Open(filesystem, dir, checkpoint.Applied.Index); !errors.Is(err, wal.ErrDamaged) {
+func (rl *raftLog) openLog() (record consensus.Record, err error) {
+	filesystem, dir, checkpoint := rl.opts.FS, raftDir(rl.opts.Dir), rl.machine.checkpoint
+	if rl.log, record, err = wal.Open(filesystem, dir, checkpoint.Applied.Index); !errors.Is(err, wal.ErrDamaged) {
 		return record, err
 	}
-	if g.machine.isAlone(g.name) {
+	if rl.machine.isAlone(rl.name) {
 		return record, fmt.Errorf("%w; this is the only primary, so promote it or a follower that has more "+
 			"(docs/guides/runbook.md)", err)
 	}
-	g.opts.Logger.Error("setting the Raft log aside; this voter must catch up from the others", "error", err)
+	rl.opts.Logger.Error("setting the Raft log aside; this voter must catch up from the others", "error", err)
 	if err := wal.SetAside(filesystem, dir); err != nil {
 		return record, err
 	}
-	g.log, record, err = wal.Open(filesystem, dir, 0)
+	rl.log, record, err = wal.Open(filesystem, dir, 0)
 	return record, err
 }
 

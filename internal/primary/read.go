@@ -13,7 +13,7 @@ import (
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	awaits := func(after reflog.Position) bool { return g.store.Oldest() > after && g.lacksHistory() }
+	awaits := func(after reflog.Position) bool { return g.store.Oldest() > after && g.history.lacksHistory() }
 	if err := need.AwaitLog(ctx, awaits); err != nil {
 		return nil, err
 	}
@@ -25,7 +25,7 @@ func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
 }
 
 func (g *Group) read(ctx context.Context, need repo.Need) (repo.View, error) {
-	if need.MaxStaleness > 0 && g.rounds.areOverdue() && g.meets(need, need.MaxStaleness) {
+	if need.MaxStaleness > 0 && g.seat.rounds.areOverdue() && g.meets(need, need.MaxStaleness) {
 		return g.store.View(), nil
 	}
 	if err := g.catchUpFor(ctx, need); err != nil {
@@ -38,23 +38,23 @@ func (g *Group) read(ctx context.Context, need repo.Need) (repo.View, error) {
 		}
 		return nil, err
 	}
-	return sequencer{g}.Applied(ctx, need.MinPosition)
+	return g.seat.viewFrom(ctx, need.MinPosition)
 }
 
 // catchUpFor passes a barrier, and waits for the writes in flight that the read must not miss. For a read of the latest
 // position those include the ones of this voter's last run.
 func (g *Group) catchUpFor(ctx context.Context, need repo.Need) error {
-	r, err := g.passRound(ctx)
+	r, err := g.seat.passRound(ctx)
 	switch {
 	case err != nil:
 		return err
 	case need.Latest:
-		if err := g.awaitLanded(ctx, r.unsaved.Last, readPatience); err != nil {
+		if err := g.seat.awaitLanded(ctx, r.unsaved.Last, readPatience); err != nil {
 			return err
 		}
-		return g.awaitAdmission(ctx, readPatience)
+		return g.tickets.awaitAdmission(ctx, readPatience)
 	case need.MaxStaleness == 0:
-		return g.awaitLanded(ctx, r.unsaved.Overdue, readPatience)
+		return g.seat.awaitLanded(ctx, r.unsaved.Overdue, readPatience)
 	}
 	return nil
 }
@@ -65,10 +65,10 @@ func (g *Group) meets(need repo.Need, bound time.Duration) bool {
 	if bound == 0 || need.Latest || need.MinPosition > g.store.Head().Position {
 		return false
 	}
-	provenAt := g.rounds.provenAt()
+	provenAt := g.seat.rounds.provenAt()
 	// The monotonic clock stands still while the machine is suspended, and the wall clock may be set back.
 	age := max(time.Since(provenAt), time.Since(provenAt.Round(0)))
-	return !provenAt.IsZero() && age <= bound && g.hasHeard() && g.refusal() == nil && g.life.Err() == nil
+	return !provenAt.IsZero() && age <= bound && g.seat.hasHeard() && g.seat.refusal() == nil && g.life.Err() == nil
 }
 
 // ProvenWithin reports whether the voter was provably current within bound, or counts as current now.
@@ -78,7 +78,7 @@ func (g *Group) ProvenWithin(bound time.Duration) bool {
 
 // Prove returns a head that the group had at some moment after the call began.
 func (g *Group) Prove(ctx context.Context) (reflog.Mark, error) {
-	if err := g.barrier(ctx); err != nil {
+	if err := g.seat.barrier(ctx); err != nil {
 		return reflog.Mark{}, err
 	}
 	return g.store.Head().Mark, nil
@@ -88,23 +88,23 @@ func (g *Group) Prove(ctx context.Context) (reflog.Mark, error) {
 // behind.
 func (g sequencer) Early() repo.EarlyView {
 	var idle bool
-	g.tell(func() { idle = g.core.IsIdle() })
-	if !idle || !g.standing().current {
+	g.seat.tell(func(core *consensus.Core) { idle = core.IsIdle() })
+	if !idle || !g.seat.standing().current {
 		return nil
 	}
 	view := g.store.View()
-	round, err := g.beginRound()
+	round, err := g.seat.beginRound()
 	if err != nil {
 		view.Release()
 		return nil
 	}
-	return &earlyView{View: view, group: g.Group, round: round}
+	return &earlyView{View: view, seat: g.seat, round: round}
 }
 
 // earlyView was opened before its read round began.
 type earlyView struct {
 	*store.View
-	group *Group
+	seat  *seat
 	round *round
 	// failure keeps a second call of Confirm from waiting in vain again.
 	failure error
@@ -112,7 +112,7 @@ type earlyView struct {
 
 func (v *earlyView) Confirm(ctx context.Context) (latest bool, err error) {
 	if v.failure == nil {
-		v.failure = v.group.awaitRound(ctx, v.round)
+		v.failure = v.seat.awaitRound(ctx, v.round)
 	}
 	if v.failure != nil {
 		return false, fmt.Errorf("%w: %w", repo.ErrStale, v.failure)

@@ -195,7 +195,7 @@ func TestAVoterCatchesUpUnderWritesThatOutrunItsCopy(t *testing.T) {
 			r.await("the voter to catch up", func() bool {
 				level := reflect.DeepEqual(late.store.Head(), leader.store.Head())
 				leader.edit(main, 2)
-				return level && !late.standing().Copying
+				return level && !late.seat.standing().Copying
 			})
 			for _, n := range r.nodes {
 				n.distance.Store(0)

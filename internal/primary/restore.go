@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/decision"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 // isRestored reports whether the node has a backup. On a primary that has no Raft log, or is a copy that is behind its
@@ -22,7 +23,7 @@ func (plan Promotion) isRestored(opts PromoteOptions) bool {
 	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
 	furthest := opts.Milestones.furthest() // without one, a copy looks like a survivor
 	return noLog != nil || plan.Log.Group.Epoch < furthest.Group.Epoch ||
-		plan.Log.Yields(LogEnd{Group: furthest.Group, Last: furthest.Applied})
+		plan.Log.Yields(consensus.LogEnd{Group: furthest.Group, Last: furthest.Applied})
 }
 
 // lacksDecisions reports whether a restored backup may be one that a release up to 9cc68fa made of a follower. Those kept

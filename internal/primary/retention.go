@@ -32,8 +32,8 @@ type census struct {
 	complete bool
 }
 
-func (g *Group) census(t *term) census {
-	c := census{files: map[string]decision.Retention{g.name: g.settings.Load().Retention()}, complete: true}
+func (l *leadership) census(t *term) census {
+	c := census{files: map[string]decision.Retention{l.name: l.settings.Load().Retention()}, complete: true}
 	for _, name := range t.others() {
 		if heard, ok := t.voters[name]; ok && time.Since(heard.at) < protocol.Silence && heard.Retention != nil {
 			c.files[name] = *heard.Retention
@@ -55,8 +55,8 @@ func (c census) inEpoch(epoch uint64) map[string]decision.Retention {
 }
 
 // limits says how much of the log is kept.
-func (g *Group) limits(c census) roster.Limits {
-	kept := g.Decided().Kept(c.files)
+func (l *leadership) limits(c census) roster.Limits {
+	kept := l.seat.decided().Kept(c.files)
 	return roster.Limits{Hold: kept.Hold, MinHistory: kept.MinHistory, MaxBytes: kept.MaxLogBytes}
 }
 
@@ -70,41 +70,41 @@ func (c census) untilComplete(limits roster.Limits) roster.Limits {
 
 // keepDecisions makes the decisions that nobody asks for: it records retention, waivers, and that replicas have joined by
 // tokens that the log does not list, and moves into the log what an earlier release kept in the notes.
-func (g *Group) keepDecisions(ctx context.Context) {
+func (l *leadership) keepDecisions(ctx context.Context) {
 	for parallel.Sleep(ctx, checkInterval) {
 		var edit decision.Edit
 		var due bool
-		_ = g.leading(func(t *term) {
-			c, decided := g.census(t), g.Decided()
+		_ = l.leading(func(t *term) {
+			c, decided := l.census(t), l.seat.decided()
 			if !t.current || !c.complete {
 				return
 			}
 			files := c.inEpoch(t.Group.Epoch)
-			if !decided.Knows(files) && (decided.HasRetention() || g.someNodeWouldKeepLess(t, c)) {
+			if !decided.Knows(files) && (decided.HasRetention() || l.someNodeWouldKeepLess(t, c)) {
 				edit.Retention = files
 			}
 			edit.Joined = !decided.AdmitsReplicas() &&
 				slices.ContainsFunc(t.roster.Members, func(m roster.Member) bool { return status.Transient(m.Name) })
-			edit.Waivers = t.dueWaivers(decided, g.store)
+			edit.Waivers = t.dueWaivers(decided, l.store)
 			due = edit.Retention != nil || edit.Joined || len(edit.Waivers) > 0 || decided.AwaitsLog()
 		})
 		if !due {
 			continue
 		}
-		if err := g.Decide(ctx, reflog.Author{}, edit); err != nil {
-			g.complain("cannot record the cluster's decisions yet", err)
+		if err := l.writer.decide(ctx, reflog.Author{}, edit); err != nil {
+			l.seat.complain("cannot record the cluster's decisions yet", err)
 		}
 	}
 }
 
 // someNodeWouldKeepLess counts followers, which may be promoted, and a new node on which a backup may be restored.
-func (g *Group) someNodeWouldKeepLess(t *term, c census) bool {
-	kept := g.Decided().Kept(c.files)
+func (l *leadership) someNodeWouldKeepLess(t *term, c census) bool {
+	kept := l.seat.decided().Kept(c.files)
 	all := slices.Collect(maps.Values(c.files))
-	if g.opts.DefaultRetention != nil {
-		all = append(all, *g.opts.DefaultRetention)
+	if l.opts.DefaultRetention != nil {
+		all = append(all, *l.opts.DefaultRetention)
 	}
-	followers, _ := t.tracker.Describe(t.roster, g.limits(c), t.now)
+	followers, _ := t.tracker.Describe(t.roster, l.limits(c), t.now)
 	for _, follower := range followers {
 		if follower.Retention != nil {
 			all = append(all, *follower.Retention)
@@ -114,8 +114,8 @@ func (g *Group) someNodeWouldKeepLess(t *term, c census) bool {
 }
 
 // retentionProblems names the voters whose files ask for less than is kept.
-func (g *Group) retentionProblems(c census) (problems []status.Problem) {
-	kept := g.Decided().Kept(c.files)
+func (l *leadership) retentionProblems(c census) (problems []status.Problem) {
+	kept := l.seat.decided().Kept(c.files)
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
 		if file := c.files[name]; file != kept {
 			problems = append(problems, status.Problem{Kind: status.Retention, About: name, Detail: fmt.Sprintf(

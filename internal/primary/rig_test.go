@@ -281,7 +281,7 @@ func (r *rig) awaitReady(nodes ...*node) {
 	r.Helper()
 	for _, n := range nodes {
 		r.await(n.voter.Name+" to be ready", func() bool {
-			return n.Status().State == status.Ready && !n.standing().Blank && parallel.IsClosed(n.tickets.admitted)
+			return n.Status().State == status.Ready && !n.seat.standing().Blank && parallel.IsClosed(n.tickets.admitted)
 		})
 	}
 }

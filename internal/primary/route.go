@@ -32,6 +32,10 @@ type bulletin struct {
 
 // routing has the route that flows down to followers. It has a path only while the voter is current.
 type routing struct {
+	*surroundings
+	seat    *seat
+	history *history
+
 	// mu is taken before the core's lock, so that no route is made from an older standing than the one before it.
 	mu       sync.Mutex
 	bulletin bulletin
@@ -40,7 +44,8 @@ type routing struct {
 	// announcers counts the calls of announce for each shipment.
 	announcers map[uint64]int
 	route      protocol.Route
-	changed    parallel.Signal
+	// changed is raised for each new route, and told for each bulletin.
+	changed, told parallel.Signal
 }
 
 func (r *routing) news() (bulletin, []bundle.Notice) {
@@ -58,28 +63,29 @@ func (r *routing) taken() reflog.Position {
 }
 
 // Route returns what flows down to followers, and a channel that is closed when that changes.
-func (g *Group) Route() (protocol.Route, <-chan struct{}) {
-	g.routing.mu.Lock()
-	defer g.routing.mu.Unlock()
-	return g.routing.route, g.routing.changed.Next()
+func (g *Group) Route() (protocol.Route, <-chan struct{}) { return g.routing.current() }
+
+func (r *routing) current() (protocol.Route, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.route, r.changed.Next()
 }
 
 // reroute makes any edits, and then brings the route into line with the voter's standing.
-func (g *Group) reroute(edits ...func(*routing)) {
-	r := &g.routing
+func (r *routing) reroute(edits ...func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, edit := range edits {
-		edit(r)
+		edit()
 	}
 	old := r.route
-	route := protocol.Route{Writers: g.settings.Load().Writers, Rules: g.roster().Rules}
+	route := protocol.Route{Writers: r.settings.Load().Writers, Rules: r.seat.roster().Rules}
 	route.Distributors = r.bulletin.Distributors
 	// The reports and joins of followers take no detour.
-	if s := g.standing(); s.current && !s.isCutFrom(s.Leader) {
-		route.Path, route.Announced = []string{g.name}, r.announced
+	if s := r.seat.standing(); s.current && !s.isCutFrom(s.Leader) {
+		route.Path, route.Announced = []string{r.name}, r.announced
 	}
-	if oldest := g.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == g.historyEnd.Load() {
+	if oldest := r.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == r.history.historyEnd.Load() {
 		route.Lost = oldest
 	}
 	if time.Since(r.bulletin.at) < protocol.Silence {
@@ -95,21 +101,22 @@ func (g *Group) reroute(edits ...func(*routing)) {
 	}
 }
 
-func (g *Group) takeBulletin(news bulletin) {
+func (r *routing) takeBulletin(news bulletin) {
 	news.at = time.Now()
-	g.reroute(func(r *routing) { r.bulletin = news })
+	r.reroute(func() { r.bulletin = news })
+	r.told.Raise()
 }
 
 // announce lists a shipment in the route, so that followers keep it until its entry comes. It stays until every call for it
 // has been retracted.
-func (g *Group) announce(notice bundle.Notice) (retract func()) {
-	g.reroute(func(r *routing) {
+func (r *routing) announce(notice bundle.Notice) (retract func()) {
+	r.reroute(func() {
 		if r.announcers[notice.ID]++; r.announcers[notice.ID] == 1 && len(r.announced) < maxAnnounced {
 			r.announced = append(slices.Clip(r.announced), notice)
 		}
 	})
 	return sync.OnceFunc(func() {
-		g.reroute(func(r *routing) {
+		r.reroute(func() {
 			if r.announcers[notice.ID]--; r.announcers[notice.ID] == 0 {
 				delete(r.announcers, notice.ID)
 				r.announced = slices.DeleteFunc(slices.Clone(r.announced), func(n bundle.Notice) bool { return n.ID == notice.ID })

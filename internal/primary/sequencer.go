@@ -24,15 +24,20 @@ func (g *Group) Sequencer() repo.Sequencer { return sequencer{g} }
 type sequencer struct{ *Group }
 
 func (g sequencer) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
-	if g.store.Head().Position < atLeast {
+	return g.seat.viewFrom(ctx, atLeast)
+}
+
+// viewFrom waits until the voter has applied a position.
+func (v *seat) viewFrom(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
+	if v.store.Head().Position < atLeast {
 		ctx, cancel := context.WithTimeout(ctx, readPatience)
 		defer cancel()
-		if g.store.Await(ctx, atLeast) != nil {
+		if v.store.Await(ctx, atLeast) != nil {
 			return nil, fmt.Errorf("%w: the log ends at position %d, and the read needs %d",
-				repo.ErrStale, g.store.Head().Position, atLeast)
+				repo.ErrStale, v.store.Head().Position, atLeast)
 		}
 	}
-	return g.store.View(), nil
+	return v.store.View(), nil
 }
 
 func (g sequencer) Contested(ref reflog.Ref) bool { return g.contests.age(ref) < contestedFor }
@@ -43,7 +48,7 @@ func (g sequencer) Contest(ref reflog.Ref) {
 	}
 	g.contests.note(ref)
 	notice := frame{kind: kindContest, body: codec.AppendBytes(codec.AppendBytes(nil, ref.Database), ref.Name)}
-	for _, name := range g.standing().others() {
+	for _, name := range g.seat.standing().others() {
 		g.links.post(linkKey{name: name}, notice)
 	}
 }
@@ -72,12 +77,12 @@ func (c *contests) note(ref reflog.Ref) {
 	c.noted[ref] = time.Now()
 }
 
-func (g *Group) receiveContest(body []byte) error {
+func (c *contests) receive(body []byte) error {
 	r := codec.NewReader(body)
 	ref := reflog.Ref{Database: string(r.Bytes()), Name: string(r.Bytes())}
 	if err := r.Close(); err != nil {
 		return err
 	}
-	g.contests.note(ref)
+	c.note(ref)
 	return nil
 }

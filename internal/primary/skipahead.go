@@ -41,13 +41,13 @@ func (p *pullPace) isTooSlow(now pullTotals, waiting int) bool {
 }
 
 // skipAhead reports whether it took a snapshot. If not, the entries can still be applied.
-func (g *Group) skipAhead(ctx context.Context) bool {
-	sources := g.standing().inDirectReach()
+func (a *applier) skipAhead(ctx context.Context) bool {
+	sources := a.seat.standing().inDirectReach()
 	if len(sources) == 0 {
 		return false
 	}
-	err := g.download(&g.applying, sources[0], func() error {
-		return g.takeSnapshot(ctx, sources[0], g.store.Head().Position+1)
+	err := a.rooms.Applying.Run(sources[0], func() error {
+		return a.takeSnapshot(ctx, sources[0], a.store.Head().Position+1)
 	})
-	return !g.failed(troubleApply, status.Resynced, err)
+	return !a.seat.failed(troubleApply, status.Resynced, err)
 }

@@ -35,15 +35,15 @@ const (
 	spoolPoll       = 20 * time.Millisecond
 )
 
-func (g *Group) serveSpool(ctx context.Context, conn *peer.Conn) error {
-	g.spooling.Add(1)
-	defer g.spooling.Add(-1)
-	after := g.standing().Applied.Index
+func (rl *raftLog) serveSpool(ctx context.Context, conn *peer.Conn) error {
+	rl.spooling.Add(1)
+	defer rl.spooling.Add(-1)
+	after := rl.seat.standing().Applied.Index
 	for conn.Send(kindWaiting) == nil && parallel.Sleep(ctx, spoolPoll) {
 		for {
 			var batch consensus.Message
 			err := errStopping
-			g.tell(func() { batch, err = g.core.Excerpt(after, g.opts.RaftLogBytes/batchesPerLog) })
+			rl.seat.tell(func(core *consensus.Core) { batch, err = core.Excerpt(after, rl.opts.RaftLogBytes/batchesPerLog) })
 			if err != nil {
 				return err
 			}
@@ -84,8 +84,8 @@ type spooled struct {
 
 // catchUp takes a snapshot from a voter, and then applies what that one has applied since.
 // Whatever it returns, the machine's checkpoint is durable unless ctx has ended.
-func (g *Group) catchUp(ctx context.Context, from string) error {
-	conn, err := g.links.dial(ctx, from, spoolService)
+func (a *applier) catchUp(ctx context.Context, from string) error {
+	conn, err := a.links.dial(ctx, from, spoolService)
 	if err != nil {
 		return err
 	}
@@ -94,12 +94,12 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 	if _, _, err := conn.Receive(); err != nil {
 		return fmt.Errorf("copy from %s: %w", from, err)
 	}
-	s := &spool{bytes: g.store.NewSpool(), waiting: make(chan spooled, maxSpoolBatches)}
+	s := &spool{bytes: a.store.NewSpool(), waiting: make(chan spooled, maxSpoolBatches)}
 	filled := make(chan struct{})
 	go func() {
 		defer close(filled)
 		if err := s.fill(conn); !errors.Is(err, net.ErrClosed) {
-			g.complain("no longer spooling the Raft log; this voter may need another snapshot", err)
+			a.seat.complain("no longer spooling the Raft log; this voter may need another snapshot", err)
 		}
 		conn.Close()
 	}()
@@ -108,13 +108,13 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 		<-filled
 		s.bytes.Close()
 	}()
-	if err := g.takeSnapshot(ctx, from, 0); err != nil {
+	if err := a.takeSnapshot(ctx, from, 0); err != nil {
 		return err
 	}
 	for {
-		err := g.applySpool(ctx, s)
+		err := a.applySpool(ctx, s)
 		// The core will acknowledge the checkpoint to the leader, so it must be durable first.
-		if !g.retryOnDisk(ctx, troubleApply, func() error { return g.store.Sync(ctx) }) {
+		if !a.seat.retryOnDisk(ctx, troubleApply, func() error { return a.store.Sync(ctx) }) {
 			return ctx.Err()
 		}
 		if err != nil || len(s.waiting) <= handOverBatches {
@@ -123,22 +123,22 @@ func (g *Group) catchUp(ctx context.Context, from string) error {
 	}
 }
 
-func (g *Group) applySpool(ctx context.Context, s *spool) error {
-	donors := &donors{group: g}
+func (a *applier) applySpool(ctx context.Context, s *spool) error {
+	donors := &donors{supply: a.supply}
 	for len(s.waiting) > 0 {
 		batch, err := s.take()
 		if err != nil {
 			return err
 		}
 		for _, e := range batch.Raft.GetEntries() {
-			at := g.machine.checkpoint
+			at := a.machine.checkpoint
 			if e.GetIndex() <= at.Applied.Index {
 				continue
 			}
 			if batch.Group != at.Group || e.GetIndex() != at.Applied.Index+1 {
 				return fmt.Errorf("spooled Raft entry %d does not follow the snapshot", e.GetIndex())
 			}
-			if _, _, err := g.applyEntry(ctx, consensus.Decode(e), donors); err != nil {
+			if _, _, err := a.applyEntry(ctx, consensus.Decode(e), donors); err != nil {
 				return err
 			}
 		}

@@ -18,7 +18,7 @@ import (
 // stage implements repo.Stage.
 type stage struct {
 	*store.Stage
-	group *Group
+	writer *writer
 	// shipped are the shipments that have gone ahead, and shippedBytes the size of the stage after the last.
 	shipped      []bundle.Reference
 	shippedBytes int64
@@ -28,8 +28,10 @@ type stage struct {
 
 // NewStage starts a write.
 func (g *Group) NewStage() (repo.Stage, error) {
-	return &stage{Stage: g.store.NewStage(), group: g}, nil
+	return g.writer.newStage(), nil
 }
+
+func (wr *writer) newStage() *stage { return &stage{Stage: wr.store.NewStage(), writer: wr} }
 
 // Close implements repo.Stage.
 func (st *stage) Close() {
@@ -49,19 +51,19 @@ func (st *stage) SendAhead(ctx context.Context, p *reflog.Proposal) error {
 // Spread implements repo.Stage. A failure of other voters is no error, since each checks again before it acknowledges
 // the entry.
 func (st *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
-	g := st.group
-	if len(roots) == 0 || len(g.standing().others()) == 0 {
+	wr := st.writer
+	if len(roots) == 0 || len(wr.seat.standing().others()) == 0 {
 		return nil
 	}
-	if err := g.spread(ctx, roots); err != nil {
-		g.opts.Logger.Debug("the other voters may lack what a write builds on", "error", err)
+	if err := wr.supply.spread(ctx, roots); err != nil {
+		wr.opts.Logger.Debug("the other voters may lack what a write builds on", "error", err)
 	}
 	return ctx.Err()
 }
 
 // bundleFor returns what the record of p must carry, after shipping the chunks that are too many for it.
 func (st *stage) bundleFor(ctx context.Context, p *reflog.Proposal) ([]byte, error) {
-	view := st.group.store.View()
+	view := st.writer.store.View()
 	defer view.Release()
 	commit, release := st.unsent(view, p)
 	packed, fits, err := commit.Pack(ctx)
@@ -75,7 +77,7 @@ func (st *stage) bundleFor(ctx context.Context, p *reflog.Proposal) ([]byte, err
 // unsent describes the chunks of p that have not gone ahead, for one walk.
 func (st *stage) unsent(view *store.View, p *reflog.Proposal) (_ bundle.Commit, release func()) {
 	marker := st.NewMarker()
-	commit := bundle.Commit{Format: st.group.opts.Format, Updates: p.Updates, Fresh: marker, Old: view}
+	commit := bundle.Commit{Format: st.writer.opts.Format, Updates: p.Updates, Fresh: marker, Old: view}
 	if len(st.shipped) > 0 {
 		commit.Fresh = absentOnly{marker, view}
 	}
@@ -102,7 +104,7 @@ const votersPatience = 30 * time.Second
 // ship gets the chunks of p onto a majority of the voters, and as far as it can onto the followers, while small writes
 // go on. This voter admits them, the others take them and the followers' copies cross the tree, all at the same time.
 func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal) error {
-	g := st.group
+	wr := st.writer
 	refs := make([]reflog.Ref, len(p.Updates))
 	for i, u := range p.Updates {
 		refs[i] = reflog.Ref{Database: p.Database, Name: u.Name}
@@ -110,13 +112,13 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	notice := bundle.NewNotice(bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
 	size := st.Size() - st.shippedBytes
 	// The stage counts bytes before compression, so the voters' own disks have the last word on those of a shipment.
-	if err := g.claimRoom(ctx, maxFreeingBytes); err != nil {
+	if err := wr.claimRoom(ctx, maxFreeingBytes); err != nil {
 		return err
 	}
-	shipment := g.transfer.Ship(notice)
-	retract := g.announce(notice)
+	shipment := wr.transfer.Ship(notice)
+	retract := wr.routing.announce(notice)
 	admitted := make(chan struct{})
-	others := g.offer(notice, p.Targets(), admitted)
+	others := wr.supply.offer(notice, p.Targets(), admitted)
 	var lease *store.Lease
 	withdraw := func() {
 		others.dismissWhenDone()
@@ -149,6 +151,6 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	}
 	st.withdrawals = append(st.withdrawals, withdraw)
 	st.shipped, st.shippedBytes = append(st.shipped, notice.Reference), st.Size()
-	g.awaitFollowers(ctx, notice.ID, size)
+	wr.awaitFollowers(ctx, notice.ID, size)
 	return nil
 }

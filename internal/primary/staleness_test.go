@@ -9,6 +9,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 func TestAVoterWithAMajorityReadsTheLatestWhateverAgeAReadAccepts(t *testing.T) {
@@ -17,11 +18,11 @@ func TestAVoterWithAMajorityReadsTheLatestWhateverAgeAReadAccepts(t *testing.T) 
 	behind, main := others[0], leader.create("main", small)
 	r.agree(main)
 	for name, lapse := range map[string]func(){
-		"it has just lost its leader": func() { behind.tell(func() { behind.core.Lost(leader.name) }) },
+		"it has just lost its leader": func() { behind.seat.tell(func(core *consensus.Core) { core.Lost(leader.name) }) },
 		"it was paused": func() {
-			behind.rounds.mu.Lock()
-			defer behind.rounds.mu.Unlock()
-			behind.rounds.proven = time.Now().Add(-time.Minute)
+			behind.seat.rounds.mu.Lock()
+			defer behind.seat.rounds.mu.Unlock()
+			behind.seat.rounds.proven = time.Now().Add(-time.Minute)
 		},
 	} {
 		behind.full.Store(true)
@@ -69,7 +70,7 @@ func TestAVoterWithoutAMajorityServesOnlyReadsThatAcceptItsAge(t *testing.T) {
 		require.ErrorIs(t, err, repo.ErrStale, "%+v", need)
 	}
 
-	r.await("the voter to give up on its majority", leader.rounds.areOverdue)
+	r.await("the voter to give up on its majority", leader.seat.rounds.areOverdue)
 	view, err = leader.Read(impatient{t.Context(), t}, repo.Need{MaxStaleness: time.Hour})
 	require.NoError(t, err)
 	view.Release()

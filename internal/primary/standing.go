@@ -22,23 +22,28 @@ type standing struct {
 	name string
 	// provenAt is when its latest successful read barrier began.
 	provenAt time.Time
-	// current says that it has caught up lately, is in touch with a leader, and has not stopped.
-	current bool
-	// waiting is hearing.doubt.
+	// proven says that it has caught up lately and has not stopped, and current that it is also in touch with a leader.
+	proven, current bool
+	// waiting is seat.waiting.
 	waiting *string
 }
 
 // standing takes the core's lock for a moment.
-func (g *Group) standing() standing {
-	g.mu.Lock()
-	s := standing{Status: g.core.Status(), name: g.name, provenAt: g.rounds.provenAt(), waiting: g.hearing.doubt.Load()}
-	g.mu.Unlock()
-	s.current = s.Leader != "" && time.Since(s.provenAt) < currentFor && g.refusal() == nil && g.life.Err() == nil
+func (v *seat) standing() standing {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.standingOf(v.core.Status())
+}
+
+func (v *seat) standingOf(status consensus.Status) standing {
+	s := standing{Status: status, name: v.name, provenAt: v.rounds.provenAt(), waiting: v.waiting.Load()}
+	s.proven = time.Since(s.provenAt) < currentFor && v.refusal() == nil && v.life.Err() == nil
+	s.current = s.proven && s.Leader != ""
 	return s
 }
 
 // HasLeader reports whether this voter hears a leader, or is one, however far behind it is.
-func (g *Group) HasLeader() bool { return g.standing().Leader != "" }
+func (g *Group) HasLeader() bool { return g.seat.standing().Leader != "" }
 
 // others lists the rest of the group, the leader first.
 func (s standing) others() (names []string) {
@@ -94,22 +99,22 @@ func (s standing) whyNotCurrent() string {
 }
 
 // refusal says why this voter has stopped and needs an operator. It is nil if the voter has not stopped.
-func (g *Group) refusal() error {
-	if committed := g.machine.state.Load().halted; committed != "" {
+func (v *seat) refusal() error {
+	if committed := v.machine.state.Load().halted; committed != "" {
 		return errors.New(committed)
 	}
-	if own := g.halted.Load(); own != nil {
+	if own := v.halted.Load(); own != nil {
 		return errors.New(*own)
 	}
 	return nil
 }
 
 // halt stops this voter's answers at once, and has the group record why.
-func (g *Group) halt(reason string) {
+func (v *seat) halt(reason string) {
 	data, err := (&order{Halt: reason}).encode()
-	if err == nil && g.halted.CompareAndSwap(nil, &reason) {
-		g.opts.Logger.Error("stopped", "reason", reason)
-		g.tell(func() { g.core.Submit(data) })
-		g.reroute()
+	if err == nil && v.halted.CompareAndSwap(nil, &reason) {
+		v.opts.Logger.Error("stopped", "reason", reason)
+		v.tell(func(core *consensus.Core) { core.Submit(data) })
+		v.onHalt()
 	}
 }

@@ -23,7 +23,7 @@ func TestABigCommitLandsFromAVoterThatReachesOnlyTheLeader(t *testing.T) {
 	})
 	spoke := r.nodes[1]
 	r.await("the hub to lead", func() bool {
-		s := spoke.standing()
+		s := spoke.seat.standing()
 		return s.current && s.Leader == hub && len(s.Cut) == 3
 	})
 	imported := &branch{name: "import"}

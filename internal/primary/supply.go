@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
@@ -44,9 +46,22 @@ const (
 	supplyGrace = 2 * time.Second
 )
 
+// supply moves the chunks of writes between the voters, in both directions.
+type supply struct {
+	*surroundings
+	prepared *preparedWrites
+	rooms    *room.Watch
+	seat     *seat
+	links    *links
+	routing  *routing
+
+	// pulls maps each commit that is being pulled to its latest *runningPull.
+	pulls sync.Map
+}
+
 // request returns once a voter, reached by way of another or of itself, has taken what is wanted. It keeps that until ctx ends.
-func (g *Group) request(ctx context.Context, way, name string, w wanted) error {
-	conn, err := g.links.dialByWayOf(ctx, way, name, supplyService)
+func (sp *supply) request(ctx context.Context, way, name string, w wanted) error {
+	conn, err := sp.links.dialByWayOf(ctx, way, name, supplyService)
 	if err != nil {
 		return err
 	}
@@ -63,14 +78,14 @@ func (g *Group) request(ctx context.Context, way, name string, w wanted) error {
 
 // requestRoots has a voter pull some roots. Chunks take no detour, so one that only the leader reaches pulls them from the
 // leader, once that has them.
-func (g *Group) requestRoots(ctx context.Context, name string, roots []chunk.Addr) error {
+func (sp *supply) requestRoots(ctx context.Context, name string, roots []chunk.Addr) error {
 	way, takers := name, []string{name}
-	if now := g.standing(); now.needsLeaderToReach(name) {
+	if now := sp.seat.standing(); now.needsLeaderToReach(name) {
 		way, takers = now.Leader, []string{now.Leader, name}
 	}
 	for some := range slices.Chunk(roots, repo.MaxSpread) {
 		for _, taker := range takers {
-			if err := g.request(ctx, way, taker, wanted{Roots: some}); err != nil {
+			if err := sp.request(ctx, way, taker, wanted{Roots: some}); err != nil {
 				return err
 			}
 		}
@@ -80,38 +95,32 @@ func (g *Group) requestRoots(ctx context.Context, name string, roots []chunk.Add
 
 // spread returns once a majority has some roots, or is not likely to. A write may build on chunks that only its own voter
 // has: the remains of an earlier try, or of a branch that the others have already collected.
-func (g *Group) spread(ctx context.Context, roots []chunk.Addr) error {
-	others := g.askVoters(func(ctx context.Context, name string) error { return g.requestRoots(ctx, name, roots) })
+func (sp *supply) spread(ctx context.Context, roots []chunk.Addr) error {
+	others := sp.askVoters(func(ctx context.Context, name string) error { return sp.requestRoots(ctx, name, roots) })
 	defer others.dismiss()
 	// Nobody knows how much there is to pull, so the wait lasts for as long as the group works.
-	working, cancel := context.WithCancel(ctx)
+	working, cancel := sp.seat.endingWhen(ctx, currentFor, func(s standing) bool { return !s.proven })
 	defer cancel()
-	go func() {
-		defer cancel()
-		for parallel.Sleep(working, currentFor) && g.standing().current {
-			continue
-		}
-	}()
 	return others.awaitMajority(working, maxSupplyTime)
 }
 
 // offer asks the other voters to take a shipment. One that cannot, as when it has too many under way, pulls the roots by
 // hash once admitted is closed.
-func (g *Group) offer(notice bundle.Notice, roots []chunk.Addr, admitted <-chan struct{}) *askedVoters {
-	return g.askVoters(func(ctx context.Context, name string) error {
-		if !g.standing().needsLeaderToReach(name) {
-			if err := g.request(ctx, name, name, wanted{Shipment: &notice}); !errors.Is(err, errNoShipment) {
+func (sp *supply) offer(notice bundle.Notice, roots []chunk.Addr, admitted <-chan struct{}) *askedVoters {
+	return sp.askVoters(func(ctx context.Context, name string) error {
+		if !sp.seat.standing().needsLeaderToReach(name) {
+			if err := sp.request(ctx, name, name, wanted{Shipment: &notice}); !errors.Is(err, errNoShipment) {
 				return err
 			}
 		}
 		if err := parallel.Await(ctx, admitted); err != nil {
 			return err
 		}
-		return g.requestRoots(ctx, name, roots)
+		return sp.requestRoots(ctx, name, roots)
 	})
 }
 
-func (g *Group) serveSupply(ctx context.Context, conn *peer.Conn) error {
+func (sp *supply) serveSupply(ctx context.Context, conn *peer.Conn) error {
 	conn.Patience = maxSupplyTime
 	w, err := peer.ReceiveValue[wanted](conn, kindWanted)
 	if err != nil {
@@ -119,12 +128,12 @@ func (g *Group) serveSupply(ctx context.Context, conn *peer.Conn) error {
 	}
 	retract := func() {}
 	if w.Shipment != nil {
-		shipment := g.transfer.Receive(*w.Shipment, g.links.address(conn.Peer.Name))
+		shipment := sp.transfer.Receive(*w.Shipment, sp.links.address(conn.Peer.Name))
 		if shipment == nil {
-			return fmt.Errorf("%s %w: it has too many under way", g.name, errNoShipment)
+			return fmt.Errorf("%s %w: it has too many under way", sp.name, errNoShipment)
 		}
 		defer shipment.Release()
-		retract = g.announce(*w.Shipment)
+		retract = sp.routing.announce(*w.Shipment)
 		defer retract()
 		if err := parallel.Await(ctx, shipment.Unloaded()); err != nil {
 			return err
@@ -132,10 +141,10 @@ func (g *Group) serveSupply(ctx context.Context, conn *peer.Conn) error {
 		if w.Roots, err = shipment.Roots(); isDiskFull(err) {
 			return err
 		} else if err != nil {
-			return fmt.Errorf("%s %w: %w", g.name, errNoShipment, err)
+			return fmt.Errorf("%s %w: %w", sp.name, errNoShipment, err)
 		}
 	}
-	lease, err := g.pull(ctx, conn.Peer.Name, w.Roots, nil)
+	lease, err := sp.pull(ctx, conn.Peer.Name, w.Roots, nil)
 	if err != nil {
 		return err
 	}

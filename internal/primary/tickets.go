@@ -14,8 +14,11 @@ import (
 
 // tickets numbers the writes of this process, for the group's fences.
 type tickets struct {
-	voter string
-	run   uint64
+	*surroundings
+	machine *machine
+	seat    *seat
+
+	run uint64
 	// admitted is closed once the group has taken this run in place of the one before, whose writes have then landed or
 	// never will. No ticket is given until then.
 	admitted chan struct{}
@@ -25,15 +28,18 @@ type tickets struct {
 	last, abandoned uint64
 }
 
-func newTickets(voter string) *tickets {
-	return &tickets{voter: voter, run: rand.Uint64() | 1, admitted: make(chan struct{})} //nolint:gosec // it need only differ
+func newTickets(v *seat) *tickets {
+	return &tickets{
+		surroundings: v.surroundings, seat: v, machine: v.machine,
+		run: rand.Uint64() | 1, admitted: make(chan struct{}), //nolint:gosec // it need only differ
+	}
 }
 
 func (ts *tickets) next() reflog.Ticket {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	ts.last++
-	return reflog.Ticket{Voter: ts.voter, Run: ts.run, Number: ts.last}
+	return reflog.Ticket{Voter: ts.name, Run: ts.run, Number: ts.last}
 }
 
 func (ts *tickets) abandon(t reflog.Ticket) {
@@ -46,43 +52,48 @@ func (ts *tickets) abandon(t reflog.Ticket) {
 func (ts *tickets) fence(replaces uint64) order {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	return order{Fence: &fenceOrder{Voter: ts.voter, Run: run{ID: ts.run, Void: ts.abandoned}, Replaces: replaces}}
+	return order{Fence: &fenceOrder{Voter: ts.name, Run: run{ID: ts.run, Void: ts.abandoned}, Replaces: replaces}}
 }
 
 // currentRun is the process that the group takes for this voter, as far as the voter has applied.
-func (g *Group) currentRun() uint64 { return g.machine.state.Load().fences.Runs[g.name].ID }
+func (ts *tickets) currentRun() uint64 { return ts.machine.state.Load().fences.Runs[ts.name].ID }
 
 // beginRun has the group admit this process.
-func (g *Group) beginRun(ctx context.Context) {
-	for g.currentRun() != g.tickets.run {
-		err := g.barrier(ctx)
+func (ts *tickets) beginRun(ctx context.Context) {
+	for ts.currentRun() != ts.run {
+		err := ts.seat.barrier(ctx)
 		if err == nil {
-			err = g.order(ctx, g.tickets.fence(g.currentRun())).err
+			err = ts.seat.order(ctx, ts.fence(ts.currentRun())).err
 		}
 		if err != nil && !parallel.Sleep(ctx, retryInterval) {
 			return
 		}
 	}
-	close(g.tickets.admitted)
+	close(ts.admitted)
 }
 
-func (g *Group) awaitAdmission(ctx context.Context, patience time.Duration) error {
-	if err := g.refusal(); err != nil || parallel.IsClosed(g.tickets.admitted) {
+func (ts *tickets) awaitAdmission(ctx context.Context, patience time.Duration) error {
+	if err := ts.seat.refusal(); err != nil || parallel.IsClosed(ts.admitted) {
 		return err
 	}
-	return g.await(ctx, g.tickets.admitted, patience)
+	return ts.seat.await(ctx, ts.admitted, patience)
 }
 
 // NewTicket implements repo.Sequencer.
 func (g sequencer) NewTicket(ctx context.Context) (reflog.Ticket, error) {
-	if err := g.awaitAdmission(ctx, writePatience); err != nil {
+	return g.tickets.issue(ctx)
+}
+
+// issue waits until this run is admitted.
+func (ts *tickets) issue(ctx context.Context) (reflog.Ticket, error) {
+	if err := ts.awaitAdmission(ctx, writePatience); err != nil {
 		return reflog.Ticket{}, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
-	if g.currentRun() != g.tickets.run {
+	if ts.currentRun() != ts.run {
 		return reflog.Ticket{}, fmt.Errorf("%w: another process has run as %s since this one started; stop one, and "+
-			"restart the other", repo.ErrUnavailable, g.name)
+			"restart the other", repo.ErrUnavailable, ts.name)
 	}
-	return g.tickets.next(), nil
+	return ts.next(), nil
 }
 
 // Abandon implements repo.Sequencer.
@@ -90,10 +101,10 @@ func (g sequencer) Abandon(t reflog.Ticket) { g.tickets.abandon(t) }
 
 // Fence implements repo.Sequencer.
 func (g sequencer) Fence(ctx context.Context) error {
-	if err := g.awaitAdmission(ctx, writePatience); err != nil {
+	if err := g.tickets.awaitAdmission(ctx, writePatience); err != nil {
 		return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
-	return g.order(ctx, g.tickets.fence(g.tickets.run)).err
+	return g.seat.order(ctx, g.tickets.fence(g.tickets.run)).err
 }
 
 // Tenure implements repo.Sequencer.

@@ -1,7 +1,6 @@
 package primary
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/room"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 const (
@@ -23,8 +24,28 @@ const (
 	maxWaiters = 16384
 )
 
+// writer takes the writes of this voter, and those that it makes for others, as far as the core.
+type writer struct {
+	*surroundings
+	machine  *machine
+	prepared *preparedWrites
+	rooms    *room.Watch
+	seat     *seat
+	calls    *leaderCalls
+	tickets  *tickets
+	routing  *routing
+	supply   *supply
+
+	lull  lull
+	brake roster.Brake
+}
+
 // Submit implements repo.Node. It works on any voter, and rides through an election.
 func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stage) (reflog.Position, error) {
+	return g.writer.propose(ctx, p, staged)
+}
+
+func (wr *writer) propose(ctx context.Context, p *reflog.Proposal, staged repo.Stage) (reflog.Position, error) {
 	if err := p.Validate(); err != nil {
 		return 0, err
 	}
@@ -32,82 +53,82 @@ func (g *Group) Submit(ctx context.Context, p *reflog.Proposal, staged repo.Stag
 	if staged != nil && !isOwn {
 		return 0, errors.New("the stage is not from this node")
 	}
-	if err := g.awaitLull(ctx, p); err != nil {
+	if err := wr.awaitLull(ctx, p); err != nil {
 		return 0, err
 	}
-	p, err := g.checkAhead(ctx, p)
+	p, err := wr.checkAhead(ctx, p)
 	if err != nil {
 		return 0, err
 	}
-	position, err := g.submit(ctx, p, own)
+	position, err := wr.submit(ctx, p, own)
 	if !chunk.IsMissing(err) {
 		return position, err
 	}
 	// The chunk may be in an entry that this voter has yet to apply. Or it is gone with a branch that was deleted
 	// long ago, and then the conflict is the better reason.
-	if err := g.barrier(ctx); err != nil {
+	if err := wr.seat.barrier(ctx); err != nil {
 		return 0, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
-	view := g.store.View()
+	view := wr.store.View()
 	defer view.Release()
-	if _, err := g.machine.next(view, &write{Proposal: p}); isRefusal(err) {
+	if _, err := wr.machine.next(view, &write{Proposal: p}); isRefusal(err) {
 		return 0, err
 	}
-	return g.submit(ctx, p, own)
+	return wr.submit(ctx, p, own)
 }
 
 // checkAhead refuses only by the latest state, since this voter may have yet to hear that a protection is lifted.
-func (g *Group) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Proposal, error) {
+func (wr *writer) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.Proposal, error) {
 	check := func() (*reflog.Proposal, error) {
-		view := g.store.View()
+		view := wr.store.View()
 		defer view.Release()
-		return g.machine.policies.CheckAhead(view, p)
+		return wr.machine.policies.CheckAhead(view, p)
 	}
 	if checked, err := check(); !isRefusal(err) {
 		return checked, err
 	}
-	if err := g.barrier(ctx); err != nil {
+	if err := wr.seat.barrier(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
 	return check()
 }
 
-func (g *Group) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
+func (wr *writer) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
 	w := &write{Proposal: p}
 	if staged != nil {
 		if w.bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {
 			return 0, fmt.Errorf("%w: there is no room for this write on the disk of %s: %w",
-				repo.ErrUnavailable, g.name, err)
+				repo.ErrUnavailable, wr.name, err)
 		} else if err != nil {
 			return 0, err
 		}
 		w.shippedBytes = staged.shippedBytes
 	}
-	return g.submitWrite(ctx, w, func() {})
+	return wr.submitWrite(ctx, w, func() {})
 }
 
 // submitWrite gives the write a ticket, unless it is another voter's. It calls placed whenever the core has the command.
-func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (position reflog.Position, err error) {
+func (wr *writer) submitWrite(ctx context.Context, w *write, placed func()) (position reflog.Position, err error) {
 	defer func() {
 		if err == nil {
 			size := int64(len(w.bundle)) + w.shippedBytes
-			if pause := g.brake.Pause(time.Now(), position, size, g.routing.taken()); pause > 0 {
+			if pause := wr.brake.Pause(time.Now(), position, size, wr.routing.taken()); pause > 0 {
 				parallel.Sleep(ctx, pause) // the write has landed, however this ends
 			}
 		}
 	}()
 	if isGuest(w.Proposal) {
-		return g.submitTicketed(ctx, w, placed)
+		return wr.submitTicketed(ctx, w, placed)
 	}
 	own := *w
 	own.Proposal = new(*w.Proposal)
 	for {
-		if own.Fencing.Ticket, err = (sequencer{g}).NewTicket(ctx); err != nil {
+		if own.Fencing.Ticket, err = wr.tickets.issue(ctx); err != nil {
 			return 0, err
 		}
-		position, err = g.submitTicketed(ctx, &own, placed)
+		position, err = wr.submitTicketed(ctx, &own, placed)
 		if errors.Is(err, repo.ErrUnknownOutcome) {
-			g.tickets.abandon(own.Fencing.Ticket)
+			wr.tickets.abandon(own.Fencing.Ticket)
 		}
 		if !errors.Is(err, reflog.ErrVoidTicket) { // else the fence for a later write has overtaken it
 			return position, err
@@ -118,18 +139,18 @@ func (g *Group) submitWrite(ctx context.Context, w *write, placed func()) (posit
 // isGuest reports whether the leader makes a write for another voter.
 func isGuest(p *reflog.Proposal) bool { return p.Fencing.Ticket != reflog.Ticket{} }
 
-func (g *Group) submitTicketed(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
+func (wr *writer) submitTicketed(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
 	data := w.encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
 			reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
 	if !w.makesRoom() && w.edit == nil { // a decision may be the way to free room
-		if err := g.claimRoom(ctx, int64(len(data))); err != nil {
+		if err := wr.claimRoom(ctx, int64(len(data))); err != nil {
 			return 0, err
 		}
 	}
-	prepared, err := g.prepared.prepare(ctx, data)
+	prepared, err := wr.prepared.prepare(ctx, data)
 	if err != nil {
 		return 0, err
 	}
@@ -138,79 +159,10 @@ func (g *Group) submitTicketed(ctx context.Context, w *write, placed func()) (re
 	}
 	release := prepared.releaseLeases
 	defer func() { release() }()
-	o := g.execute(ctx, len(data), func(id consensus.ID) {
-		release = g.prepared.share(id, prepared)
-		g.core.Submit(data)
+	o := wr.seat.execute(ctx, len(data), func(core *consensus.Core, id consensus.ID) {
+		release = wr.prepared.share(id, prepared)
+		core.Submit(data)
 		placed()
 	})
 	return o.position, o.err
-}
-
-func (g *Group) order(ctx context.Context, o order) outcome {
-	data, err := o.encode()
-	if err != nil {
-		return outcome{err: err}
-	}
-	return g.execute(ctx, len(data), func(consensus.ID) { g.core.Submit(data) })
-}
-
-// execute has submit, which runs with the lock, give the core one command of some size, and waits for its outcome.
-func (g *Group) execute(ctx context.Context, size int, submit func(consensus.ID)) outcome {
-	if err := ctx.Err(); err != nil {
-		return outcome{err: fmt.Errorf("%w: %w", repo.ErrUnavailable, err)}
-	}
-	result, refusal := make(chan outcome, 1), errStopping
-	var id consensus.ID
-	g.tell(func() {
-		refusal = cmp.Or(g.refusal(), g.displaced())
-		if refusal == nil && len(g.waiters) >= maxWaiters {
-			refusal = fmt.Errorf("%d writes are under way on %s, which is the limit", maxWaiters, g.name)
-		}
-		if refusal == nil {
-			id = g.core.NextID()
-			g.waiters[id] = result
-			submit(id)
-		}
-	})
-	if refusal != nil {
-		return outcome{err: fmt.Errorf("%w: %w", repo.ErrUnavailable, refusal)}
-	}
-	patience := time.NewTimer(writePatience + time.Duration(size/patienceBytes)*time.Second)
-	defer patience.Stop()
-	var cause error
-	select {
-	case o := <-result:
-		return o
-	case <-ctx.Done():
-		cause = ctx.Err()
-	case <-g.life.Done():
-		cause = errStopping
-	case <-patience.C:
-	}
-	g.giveUp(id, cause)
-	return <-result
-}
-
-// giveUp ends a command, unless its outcome has just come.
-func (g *Group) giveUp(id consensus.ID, cause error) {
-	if s := g.standing(); cause == nil && s.current {
-		cause = errors.New("the leader has not committed it in time")
-	} else if cause == nil {
-		cause = errors.New(s.whyNotCurrent())
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	class := repo.ErrUnavailable
-	if g.core.Abandon(id) {
-		class = repo.ErrUnknownOutcome
-	}
-	g.settle(id, outcome{err: fmt.Errorf("%w: %w", class, cause)})
-}
-
-// settle wakes whoever waits for a command. The caller holds mu.
-func (g *Group) settle(id consensus.ID, o outcome) {
-	if result, ok := g.waiters[id]; ok {
-		delete(g.waiters, id)
-		result <- o
-	}
 }

@@ -64,3 +64,10 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+// AwaitFor is Await for at most d, and reports whether the signal came.
+func AwaitFor(ctx context.Context, c <-chan struct{}, d time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	return Await(ctx, c) == nil
+}

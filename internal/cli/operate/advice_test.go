@@ -33,7 +33,7 @@ func followerAt(position reflog.Position) described {
 func voterAt(name string, position reflog.Position, term uint64) described {
 	return described{name: name, plan: primary.Promotion{
 		Confirmed: reflog.Mark{Position: 11}, Head: reflog.Mark{Position: position},
-		Log: primary.LogEnd{Group: consensus.Group{ID: 1}, Last: consensus.Point{Term: term, Index: uint64(position)}},
+		Log: consensus.LogEnd{Group: consensus.Group{ID: 1}, Last: consensus.Point{Term: term, Index: uint64(position)}},
 	}}
 }
 

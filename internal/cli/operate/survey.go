@@ -17,6 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
 const (
@@ -56,7 +57,7 @@ type Survivor struct {
 	head reflog.Mark
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
 	doubtful reflog.Mark
-	log      primary.LogEnd
+	log      consensus.LogEnd
 	// groupSize is primary.Promotion.GroupSize.
 	groupSize int
 	// followers are those in a voter's roster.

@@ -232,3 +232,14 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 	base := s.c.log.base
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, nil
 }
+
+// LogEnd names the last entry of a voter's Raft log.
+type LogEnd struct {
+	Group Group `json:"group"`
+	Last  Point `json:"last"`
+}
+
+// Yields reports whether an election would prefer the other log, however much shorter that is.
+func (e LogEnd) Yields(other LogEnd) bool {
+	return !e.Group.IsZero() && e.Group == other.Group && e.Last.Before(other.Last)
+}

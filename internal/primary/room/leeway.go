@@ -1,4 +1,4 @@
-package primary
+package room
 
 import "github.com/relaychain/relaychain/internal/store"
 

@@ -1,0 +1,79 @@
+package room
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/backoff"
+)
+
+// rests come after a download that has filled the disk.
+var rests = backoff.Range{Shortest: time.Second, Longest: 5 * time.Minute}
+
+// hopelessRest is the shortest if the source's data would not have fitted.
+const hopelessRest = time.Minute
+
+// Downloads spaces out one kind of download while the disk is too small for it, since each try throws its bytes away.
+type Downloads struct {
+	ledger *Ledger
+
+	mu      sync.Mutex
+	rest    backoff.Backoff
+	until   time.Time
+	failure error
+	// hopeless says that the source's data would not have fitted. The rest then ends as soon as it would.
+	hopeless bool
+	// thoughFitting counts the tries in a row that filled the disk and were not hopeless.
+	thoughFitting int
+}
+
+// Run runs work, which copies from a voter. During a rest it fails at once, as the last try did.
+func (d *Downloads) Run(from string, work func() error) error {
+	began, hopeless := time.Now(), !d.ledger.WouldFit(from)
+	if failure := d.resting(!hopeless); failure != nil {
+		return failure
+	}
+	err := work()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if errors.Is(err, syscall.ENOSPC) {
+		if d.hopeless && !hopeless { // those rests say nothing of the data as it is now
+			d.rest = backoff.Backoff{}
+		}
+		lengths := rests
+		if d.thoughFitting++; hopeless {
+			lengths.Shortest, d.thoughFitting = hopelessRest, 0
+		}
+		d.until, d.hopeless = time.Now().Add(d.rest.AfterWaste(time.Since(began), lengths)), hopeless
+		d.failure = fmt.Errorf("the disk of %s is too small for what it must copy: %w", d.ledger.Self, syscall.ENOSPC)
+		return d.failure
+	}
+	d.until, d.thoughFitting = time.Time{}, 0
+	if err == nil {
+		d.rest = backoff.Backoff{}
+	}
+	return err
+}
+
+// resting returns the last try's failure while the next must wait. fits says whether the source's data would fit now.
+func (d *Downloads) resting(fits bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Now().Before(d.until) && (!d.hopeless || !fits) {
+		return d.failure
+	}
+	return nil
+}
+
+// failedThoughFitting starts the count again if the voter has caught up in another way.
+func (d *Downloads) failedThoughFitting(caughtUp bool) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if caughtUp {
+		d.thoughFitting = 0
+	}
+	return d.thoughFitting
+}
