@@ -50,10 +50,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The mirror of {{ $labels.database }} waits for an operator. Run relaychain status."}
 
+      - alert: RelayChainMirrorIsGoingStale
+        expr: max by (database) (relaychain_mirror_staleness_used_ratio) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            The mirror of {{ $labels.database }} has been without its source for {{ $value | humanizePercentage }} of its
+            max-staleness. From 100%, every node refuses its reads.
+
+      # A lag within the mirror's own bound was agreed to.
       - alert: RelayChainMirrorIsBehind
         expr: |
           max by (database) (relaychain_mirror_lag_seconds) > 60
             unless max by (database) (relaychain_mirror_paused) == 1
+            unless max by (database) (relaychain_mirror_lag_seconds < relaychain_mirror_max_staleness_seconds)
         for: 1m
         labels: {severity: page}
         annotations:

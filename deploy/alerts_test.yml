@@ -169,6 +169,27 @@ tests:
             exp_annotations: {summary: "40 joined replicas fell silent within 5 minutes. A region may be lost."}
       - {eval_time: 21m, alertname: RelayChainJoinedReplicasWereLost}
 
+  - name: work on a source pages nobody until half of the mirror's bound is gone
+    interval: 1m
+    input_series:
+      - series: 'relaychain_mirror_lag_seconds{instance="primary-1", database="atlas"}'
+        values: 0+60x70
+      - series: 'relaychain_mirror_max_staleness_seconds{instance="primary-1", database="atlas"}'
+        values: 6000x70
+      - series: 'relaychain_mirror_staleness_used_ratio{instance="primary-1", database="atlas"}'
+        values: 0+0.01x70
+    alert_rule_test:
+      - {eval_time: 49m, alertname: RelayChainMirrorIsBehind}
+      - {eval_time: 49m, alertname: RelayChainMirrorIsGoingStale}
+      - eval_time: 51m
+        alertname: RelayChainMirrorIsGoingStale
+        exp_alerts:
+          - exp_labels: {severity: page, database: atlas}
+            exp_annotations:
+              summary: >-
+                The mirror of atlas has been without its source for 51% of its max-staleness. From 100%, every node
+                refuses its reads.
+
   - name: one mirror is paused, one falls behind across an election, and one catches up after a big commit
     interval: 15s
     input_series:

@@ -12,17 +12,19 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/dolt/mirror"
+	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
 type mirrorCmd struct {
 	remote
-	Source         string `arg:"" optional:"" name:"source-url" help:"http(s)://[USER@]HOST:PORT/DATABASE, or a file:// remote on the primary's machine."`
-	Database       string `arg:"" optional:"" help:"Its name in the cluster."`
-	Follow         bool   `short:"f" help:"After the first copy, have the primary keep it equal to the source, and refuse other writes."`
-	Yes            bool   `help:"Go ahead although the copy deletes, forces or brings back refs. Without it they are listed, and nothing changes."`
-	Stop           string `placeholder:"DATABASE" help:"End a mirror. The database stays as it is, and takes writes again."`
-	SourcePassword string `env:"DOLT_REMOTE_PASSWORD" help:"The password of the user in the URL."`
+	Source         string           `arg:"" optional:"" name:"source-url" help:"http(s)://[USER@]HOST:PORT/DATABASE, or a file:// remote on the primary's machine."`
+	Database       string           `arg:"" optional:"" help:"Its name in the cluster."`
+	Follow         bool             `short:"f" help:"After the first copy, have the primary keep it equal to the source, and refuse other writes."`
+	Yes            bool             `help:"Go ahead although the copy deletes, forces or brings back refs. Without it they are listed, and nothing changes."`
+	Stop           string           `placeholder:"DATABASE" help:"End a mirror. The database stays as it is, and takes writes again."`
+	MaxStaleness   *config.Duration `placeholder:"DURATION" help:"How long the mirror is served without its source; 0 is the leader's max_staleness. With only a database, it changes that mirror."`
+	SourcePassword string           `env:"DOLT_REMOTE_PASSWORD" help:"The password of the user in the URL."`
 }
 
 func (*mirrorCmd) Help() string {
@@ -33,18 +35,33 @@ Examples:
 
   relaychain mirror --node 127.0.0.1:7400 file:///backups/atlas atlas
   DOLT_REMOTE_PASSWORD=... relaychain mirror --node 127.0.0.1:7400 --follow http://reader@dolt-1:50051/atlas atlas
+  relaychain mirror --node 127.0.0.1:7400 --max-staleness 2h atlas
   relaychain mirror --node 127.0.0.1:7400 --stop atlas`
 }
 
+// onlyBounds reports whether the one argument is a mirror's database, and no source.
+func (c *mirrorCmd) onlyBounds() bool {
+	return c.MaxStaleness != nil && c.Source != "" && !strings.Contains(c.Source, "/") &&
+		c.Database == "" && c.Stop == "" && !c.Follow
+}
+
 func (c *mirrorCmd) Validate() error {
-	if copying := c.Source != "" || c.Follow; copying && (c.Database == "" || c.Stop != "") {
+	switch copying := c.Source != "" || c.Follow; {
+	case c.onlyBounds():
+	case copying && (c.Database == "" || c.Stop != ""):
 		return errors.New("give a source URL and a database, or --stop DATABASE, or nothing")
+	case c.MaxStaleness == nil:
+		return nil
+	case !c.Follow:
+		return errors.New("--max-staleness goes with --follow, or with only the database of a mirror")
 	}
-	return nil
+	return mirror.CheckBound(c.MaxStaleness.Duration)
 }
 
 func (c *mirrorCmd) Run(ctx context.Context, voter voterClient) error {
 	switch {
+	case c.onlyBounds():
+		return c.bound(ctx, voter.Client)
 	case c.Source != "":
 		return c.copy(ctx, voter.Client)
 	case c.Stop == "":
@@ -60,6 +77,28 @@ func (c *mirrorCmd) Run(ctx context.Context, voter voterClient) error {
 	})
 }
 
+func (c *mirrorCmd) setBound(ctx context.Context, client *httpapi.Client, database string) (mirror.Bound, error) {
+	request := mirror.Bound{Database: database, MaxStaleness: c.MaxStaleness.Duration}
+	return httpapi.Operate[mirror.Bound](ctx, client, "/v1/mirrors/bound", request, nil)
+}
+
+func (c *mirrorCmd) bound(ctx context.Context, client *httpapi.Client) error {
+	bound, err := c.setBound(ctx, client, c.Source)
+	if err != nil {
+		return err
+	}
+	return report(c.output, bound, func(w io.Writer) {
+		limit := "the leader's max_staleness"
+		if bound.MaxStaleness > 0 {
+			limit = bound.MaxStaleness.String()
+		}
+		fmt.Fprintf(w, "%s is served for %s without its source.\n", bound.Database, limit)
+		if bound.Stale {
+			fmt.Fprintln(w, "It is still stale: its source has been gone for longer, or for an unknown time.")
+		}
+	})
+}
+
 func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 	source, err := c.sourceURL()
 	if err != nil {
@@ -71,6 +110,11 @@ func (c *mirrorCmd) copy(ctx context.Context, client *httpapi.Client) error {
 	})
 	if err != nil {
 		return err
+	}
+	if c.MaxStaleness != nil {
+		if _, err := c.setBound(ctx, client, c.Database); err != nil {
+			return fmt.Errorf("%s follows its source, but its max-staleness may not be set: %w", c.Database, err)
+		}
 	}
 	return report(c.output, result, func(w io.Writer) {
 		fmt.Fprintf(w, "%s equals %s at position %d: %d refs changed and %d chunks were copied, in %s.\n",

@@ -22,9 +22,6 @@ const FailingMirror status.ProblemKind = "mirror"
 // gapShownFor is how long status reports a gap. The list of mirrors always has the latest.
 const gapShownFor = time.Hour
 
-// leastMirrorLag is tolerated even under a lower max_staleness, since a quiet source is polled only once a second.
-const leastMirrorLag = 3 * time.Second
-
 // assembleDolt adds the Dolt remote and the mirrors.
 func (i *instance) assembleDolt(cfg config.Node) {
 	i.dolt = remote.NewServer(remote.Options{
@@ -40,7 +37,7 @@ func (i *instance) assembleDolt(cfg config.Node) {
 		return
 	}
 	i.assembleMirrors(mirror.NewRunner(mirror.Options{
-		Node: i.group, Nodes: i.group.Cluster, Mirrors: i.group, Voter: cfg.Name,
+		Node: i.group, Nodes: i.group.Cluster, Mirrors: i.group, Decisions: i.group, Voter: cfg.Name,
 		Cluster: i.credentials.Cluster, Secret: i.credentials.GroupSecret,
 		Dir: filepath.Join(cfg.Data, "mirror"), Logger: i.logger,
 		Configured: func() map[string]string { return i.Config().Mirrors }, MaxStaleness: i.mirrorBound,
@@ -59,6 +56,10 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 				progress(httpapi.Progress{Done: done, Total: known})
 			})
 		})))
+	i.http.HandleCommand("POST /v1/mirrors/bound", httpapi.Operation(
+		func(ctx context.Context, bound mirror.Bound) (mirror.Bound, error) {
+			return runner.SetBound(ctx, httpapi.RightsOf(ctx).Author, bound)
+		}))
 	i.http.HandleCommand("POST /v1/mirrors/stop", httpapi.Operation(
 		func(ctx context.Context, request mirror.Request) (mirror.Request, error) {
 			return mirror.Request{Database: request.Database}, runner.Stop(ctx, request.Database)
@@ -66,7 +67,7 @@ func (i *instance) assembleMirrors(runner *mirror.Runner) {
 }
 
 func (i *instance) mirrorBound() time.Duration {
-	return max(i.config.Load().MaxStaleness.Duration, leastMirrorLag)
+	return max(i.config.Load().MaxStaleness.Duration, mirror.LeastStaleness)
 }
 
 func (i *instance) mirrorProblems() (problems []status.Problem) {
@@ -78,6 +79,8 @@ func (i *instance) mirrorProblems() (problems []status.Problem) {
 		_, stale := i.group.Decided().Stale[m.Database]
 		if stale {
 			about += " is stale, so its reads are refused"
+		} else if m.Lost > mirror.LeastStaleness && m.Lost < m.MaxStaleness {
+			about += fmt.Sprint(" is served for another ", (m.MaxStaleness - m.Lost).Round(time.Second))
 		}
 		if m.State == mirror.Failing || m.State == mirror.Paused {
 			problems = append(problems, status.Problem{Kind: FailingMirror, Detail: about + ": " + m.Error})
@@ -100,6 +103,14 @@ func (s scraper) collectMirrors(out samples) {
 	for _, m := range s.mirrors.Statuses() {
 		out.gauge("mirror_paused", "1 if the mirror waits for an operator.", oneIf(m.State == mirror.Paused),
 			"database", m.Database)
+		if m.MaxStaleness > 0 && s.group.Leading() {
+			used := m.Lost.Seconds() / m.MaxStaleness.Seconds()
+			_, stale := s.group.Decided().Stale[m.Database]
+			out.gauge("mirror_max_staleness_seconds", "For how long the mirror is served without its source.",
+				m.MaxStaleness.Seconds(), "database", m.Database)
+			out.gauge("mirror_staleness_used_ratio", "The share of that time which has passed. From 1, reads are refused.",
+				max(used, oneIf(stale)), "database", m.Database)
+		}
 		if m.Lag > 0 {
 			const help = "Time since the database was last known to have every change of its source."
 			out.gauge("mirror_lag_seconds", help, m.Lag.Seconds(), "database", m.Database)

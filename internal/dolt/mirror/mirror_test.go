@@ -62,6 +62,8 @@ type group struct {
 	// stale is the mark, and marks counts how often it was set.
 	stale bool
 	marks int
+	// decided has only the mirrors' own bounds.
+	decided decision.Record
 }
 
 type voter struct {
@@ -82,6 +84,7 @@ func (g *group) start(dir string, configured map[string]string) *voter {
 	v := &voter{group: g, name: fmt.Sprint(rand.Uint64())}
 	v.Runner = mirror.NewRunner(mirror.Options{
 		Node: g, Nodes: g.picture, Mirrors: v, Voter: v.name, Cluster: g.id, Secret: []byte("of all voters"), Dir: dir,
+		Decisions:    g,
 		Logger:       slog.New(slog.NewTextHandler(g.t.Output(), nil)),
 		Configured:   func() map[string]string { return configured },
 		MaxStaleness: func() time.Duration { return maxStaleness },

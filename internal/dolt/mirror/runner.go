@@ -32,8 +32,9 @@ const (
 
 // Options configure NewRunner.
 type Options struct {
-	Node    repo.Node
-	Mirrors repo.Mirrors
+	Node      repo.Node
+	Mirrors   repo.Mirrors
+	Decisions Decisions
 	// Voter is this node's name.
 	Voter string
 	// Cluster is the ID of this cluster.
@@ -46,7 +47,7 @@ type Options struct {
 	Dir string
 	// Configured returns the sources, by database, that the node's settings say to follow. It may be nil.
 	Configured func() map[string]string
-	// MaxStaleness returns for how long a mirror may be without its source.
+	// MaxStaleness returns for how long a mirror may be without its source, unless it has a bound of its own.
 	MaxStaleness func() time.Duration
 	Logger       *slog.Logger
 }
@@ -60,6 +61,8 @@ type Runner struct {
 	jobs map[string]*job
 	// spells has, by database, what the last job leaves to the next, for as long as this node leads.
 	spells map[string]spell
+	// watched is the outcome of the last round of watchSources, by database.
+	watched map[string]watched
 }
 
 // spell is how a source has served under one record. It outlasts a job, since a command that fails ends one too.

@@ -36,6 +36,10 @@ type Status struct {
 	Synced   time.Time       `json:"synced,omitzero"`
 	// Lag is the time since Synced, or since this node began to follow. Only the leader knows it.
 	Lag time.Duration `json:"lag_ns,omitempty"`
+	// Lost is for how long the source has been of no use, which only the leader knows. Past MaxStaleness the mirror is
+	// stale.
+	Lost         time.Duration `json:"lost_ns,omitempty"`
+	MaxStaleness time.Duration `json:"max_staleness_ns,omitempty"`
 	// Exact says that the mirror follows the source's journal, change by change. Gap is the last time that it did not.
 	Exact bool `json:"exact"`
 	Gap   Gap  `json:"gap,omitzero"`
@@ -70,6 +74,9 @@ func (r *Runner) Statuses() []Status {
 			status.State = Copying
 		case c.leaderCopies():
 			status.State = OnLeader
+		}
+		if c.lasts() {
+			status.Lost, status.MaxStaleness = r.watched[database].lost, r.boundOf(database)
 		}
 		statuses[database] = status
 	}

@@ -12,26 +12,29 @@ import (
 type watched struct {
 	synced    time.Time
 	pausedFor time.Duration
+	// lost is for how long the source has been of no use.
+	lost time.Duration
 	// unattendedFor is the time for which the voter of a single copy has been out of touch.
 	unattendedFor time.Duration
 }
 
 // watchSources keeps the marks true while this node leads, and ends abandoned copies, until ctx ends.
 func (r *Runner) watchSources(ctx context.Context) {
-	var earlier map[string]watched
 	for parallel.Sleep(ctx, superviseInterval) {
 		now := make(map[string]watched)
 		for database, record := range r.opts.Mirrors.Mirrors() {
 			if owner, _ := parseOwnership(record); owner.phase != once && !r.opts.Mirrors.Leading() {
 				continue
 			}
-			w, err := r.watch(ctx, database, record, earlier[database])
+			w, err := r.watch(ctx, database, record, r.watched[database])
 			if err != nil {
 				r.opts.Logger.Debug("cannot record the state of a mirror yet", "database", database, "error", err)
 			}
 			now[database] = w
 		}
-		earlier = now
+		r.mu.Lock()
+		r.watched = now
+		r.mu.Unlock()
 	}
 }
 
@@ -39,7 +42,7 @@ func (r *Runner) watchSources(ctx context.Context) {
 func (r *Runner) watch(ctx context.Context, database, record string, w watched) (watched, error) {
 	var lost time.Duration
 	var current bool
-	bound := r.opts.MaxStaleness()
+	bound := r.boundOf(database)
 	if owner, _ := parseOwnership(record); owner.phase == once {
 		return r.watchCopy(ctx, database, record, owner, w)
 	} else if owner.phase == paused {
@@ -51,8 +54,9 @@ func (r *Runner) watch(ctx context.Context, database, record string, w watched) 
 			w.synced, current = synced, time.Since(synced) <= bound
 		}
 	}
-	if lost <= bound && !current {
-		return w, nil
+	lost, err := r.trackOutage(ctx, database, lost, w.synced)
+	if w.lost = lost; lost <= bound && !current {
+		return w, err
 	}
 	return w, r.opts.Mirrors.MarkMirror(ctx, database, record, lost > bound, w.synced)
 }

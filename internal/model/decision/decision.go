@@ -36,6 +36,8 @@ type Record struct {
 	// Stale has the mirrors that have lost their sources, with the time at which each was last known to equal its own.
 	// That is the start of 1970 if nobody knows.
 	Stale map[string]time.Time
+	// Bounds has the mirrors that have one of their own.
+	Bounds map[string]Bound
 	// Tokens are by ID.
 	Tokens map[string]Token
 	// Joined says that replicas may have joined by tokens that are not among those.
@@ -67,6 +69,8 @@ type Edit struct {
 	Mirror  *MirrorEdit `cbor:",omitempty"`
 	Swap    *MirrorSwap `cbor:",omitempty"`
 	Stale   *StaleEdit  `cbor:",omitempty"`
+	Bound   *BoundEdit  `cbor:",omitempty"`
+	Outage  *OutageEdit `cbor:",omitempty"`
 	// AddToken is recorded, once EndTokens are gone.
 	AddToken  *Token   `cbor:",omitempty"`
 	EndTokens []string `cbor:",omitempty"`
@@ -92,6 +96,9 @@ func (e Edit) Describe() (changes []string) {
 	}
 	if e.Swap != nil {
 		changes = append(changes, "a change of the source of "+string(e.Swap.Database))
+	}
+	if e.Bound != nil {
+		changes = append(changes, "a change of the max-staleness of "+string(e.Bound.Database))
 	}
 	if e.AddToken != nil {
 		changes = append(changes, "the making of "+e.AddToken.ID)
@@ -120,6 +127,7 @@ func (r Record) AdmitsReplicas() bool { return r.Joined || len(r.Tokens) > 0 }
 // With returns the record that an edit makes of r. Its errors wrap ErrRefused.
 func (r Record) With(e Edit) (Record, error) {
 	r.Mirrors, r.Stale, r.Tokens, r.asked = clone(r.Mirrors), clone(r.Stale), clone(r.Tokens), clone(r.asked)
+	r.Bounds = clone(r.Bounds)
 	for _, id := range e.EndTokens {
 		delete(r.Tokens, id)
 	}
@@ -139,6 +147,10 @@ func (r Record) With(e Edit) (Record, error) {
 		err = r.setMirror(string(e.Swap.Database), string(e.Swap.Source))
 	case e.Stale != nil:
 		r.setStale(*e.Stale)
+	case e.Bound != nil:
+		err = r.setBound(*e.Bound)
+	case e.Outage != nil:
+		r.setOutage(*e.Outage)
 	case e.AddToken != nil:
 		err = r.addToken(*e.AddToken)
 	case e.Retention != nil:
@@ -158,6 +170,7 @@ func (r *Record) setMirror(database, source string) error {
 	case source == "":
 		delete(r.Mirrors, database)
 		delete(r.Stale, database)
+		delete(r.Bounds, database)
 	case r.Mirrors[database] == "" && len(r.Mirrors) >= maxMirrors:
 		return fmt.Errorf("%d databases are mirrors, which is the limit", maxMirrors)
 	default:

@@ -19,6 +19,7 @@ func drawEdit(t *rapid.T) Edit {
 	hours := func() time.Duration { return time.Duration(rapid.IntRange(0, 2).Draw(t, "hours")) * time.Hour }
 	return rapid.SampledFrom([]Edit{
 		{Forget: name}, {Readmit: name}, {Mirror: &MirrorEdit{[]byte(name), []byte(source)}},
+		{Bound: &BoundEdit{[]byte(name), hours()}}, {Outage: &OutageEdit{[]byte(name), int64(hours())}},
 		{Forget: Sweep("web.*", 7)}, {EndTokens: []string{name}},
 		{AddToken: &Token{ID: name, Expires: time.Unix(1e9, 0).UTC(), Maker: "ann/x"}},
 		{Retention: map[string]Retention{name: {Hold: hours(), MinHistory: hours(), MaxLogBytes: int64(hours())}}},
@@ -49,6 +50,7 @@ func TestARecordComesBackFromItsRefs(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, next.facts(), record.facts())
 			require.Equal(t, next.Mirrors, record.Mirrors)
+			require.Equal(t, next.Bounds, record.Bounds)
 			require.IsIncreasing(t, record.Forgotten)
 		}
 	})

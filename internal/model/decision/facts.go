@@ -20,6 +20,7 @@ import (
 //	properties/decided/forgotten/NAME
 //	properties/decided/mirror/DATABASE/PART/TEXT    a source is too long for one name, so it is cut into parts
 //	properties/decided/stale/DATABASE/UNIX-TIME
+//	properties/decided/bound/DATABASE/NANOSECONDS/UNIX-TIME
 //	properties/decided/token/ID/UNIX-EXPIRY/MAKER/NODE/PASSWORD
 //	properties/decided/joined/replicas
 //	properties/decided/waiver/NAME/START/GRANTED
@@ -33,6 +34,7 @@ const (
 	forgottenFact = "forgotten"
 	mirrorFact    = "mirror"
 	staleFact     = "stale"
+	boundFact     = "bound"
 	tokenFact     = "token"
 	joinedFact    = "joined"
 	waiverFact    = "waiver"
@@ -44,7 +46,8 @@ const (
 
 // fieldCounts includes the kind.
 var fieldCounts = map[string]int{
-	forgottenFact: 2, mirrorFact: 4, staleFact: 3, tokenFact: 6, joinedFact: 2, waiverFact: 4, retentionFact: 5,
+	mirrorFact: 4, staleFact: 3, boundFact: 4,
+	forgottenFact: 2, tokenFact: 6, joinedFact: 2, waiverFact: 4, retentionFact: 5,
 }
 
 func fact(fields ...string) string {
@@ -71,6 +74,9 @@ func (r Record) facts() map[string]bool {
 	for database, synced := range r.Stale {
 		facts[fact(staleFact, database, decimal(synced.Unix()))] = true
 	}
+	for database, b := range r.Bounds {
+		facts[fact(boundFact, database, decimal(int64(b.MaxStaleness)), decimal(b.LostAt))] = true
+	}
 	for id, token := range r.Tokens {
 		expiry, password := decimal(token.Expires.Unix()), decimal(int64(token.Password))
 		facts[fact(tokenFact, id, expiry, token.Maker, token.Node, password)] = true
@@ -91,7 +97,7 @@ func (r Record) facts() map[string]bool {
 func Read(refs reflog.Refs) (Record, error) {
 	r := Record{
 		Mirrors: map[string]string{}, Stale: map[string]time.Time{}, Tokens: map[string]Token{},
-		Waivers: map[string]Waiver{}, asked: map[string]amounts{},
+		Waivers: map[string]Waiver{}, Bounds: map[string]Bound{}, asked: map[string]amounts{},
 	}
 	for live, err := range refs.Refs(reflog.ClusterDatabase, factPrefix) {
 		if err != nil {
@@ -154,6 +160,8 @@ func (r *Record) take(live reflog.LiveRef) (err error) {
 		r.Mirrors[key] += fields[3]
 	case staleFact:
 		r.Stale[key] = time.Unix(number(fields[2]), 0).UTC()
+	case boundFact:
+		r.Bounds[key] = Bound{MaxStaleness: time.Duration(number(fields[2])), LostAt: number(fields[3])}
 	case tokenFact:
 		r.Tokens[key] = Token{
 			ID: key, Expires: time.Unix(number(fields[2]), 0).UTC(), Maker: fields[3], Node: fields[4],
