@@ -21,6 +21,8 @@ type Tracker struct {
 	since time.Duration
 	// counted is the time up to which Progress commands account.
 	counted time.Duration
+	// interval is that of the limits at the last Progress. The next call may be that late, even if they are lower by then.
+	interval time.Duration
 	// listening is the time since which this leader has run without a pause, and so could have heard reports.
 	listening time.Duration
 	// lost counts the transient members that went without a goodbye. missed has those of them that are still known.
@@ -177,9 +179,10 @@ func (t *Tracker) Admit(r *Roster, join protocol.Join, now time.Duration) error 
 // jumped.
 func (t *Tracker) Progress(r *Roster, limits Limits, head reflog.Position, now time.Duration) (Progress, bool) {
 	most := 2 * max(limits.Interval(), time.Second)
-	if now-t.counted > most {
+	if now-t.counted > max(most, 2*t.interval) {
 		t.listening = now
 	}
+	t.interval = limits.Interval()
 	p := Progress{Limits: limits, Elapsed: min(max(now-t.counted, 0), most), Departures: t.departures(r, now)}
 	t.counted, p.Outlived = now, t.outlived(r, now)
 	for _, name := range slices.Sorted(maps.Keys(t.latest)) {
