@@ -27,6 +27,15 @@ func needPrograms(t *testing.T, programs ...string) {
 	}
 }
 
+func bodyOf(t require.TestingT, url string) string {
+	response, err := http.Get(url)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(body)
+}
+
 // adaptExample copies a file of deploy/ into dir, with each old text replaced by the new one that follows it.
 func adaptExample(t *testing.T, dir, name string, oldAndNew ...string) string {
 	example, err := os.ReadFile(filepath.Join("../../deploy", name))
@@ -44,12 +53,8 @@ type balancer struct{ writes, reads, http, stats string }
 // awaitUp waits until HAProxy has checked all its servers, and uses them.
 func (b balancer) awaitUp(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) {
-		response, err := http.Get("http://" + b.stats + "/;csv")
-		require.NoError(c, err)
-		defer response.Body.Close()
-		servers, err := io.ReadAll(response.Body)
-		require.NoError(c, err)
-		assert.Len(c, regexp.MustCompile(",UP,.*L7OK").FindAll(servers, -1), 8)
+		servers := bodyOf(c, "http://"+b.stats+"/;csv")
+		assert.Len(c, regexp.MustCompile(",UP,.*L7OK").FindAllString(servers, -1), 8)
 	})
 }
 

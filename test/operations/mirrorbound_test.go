@@ -21,13 +21,12 @@ func TestAMirrorWithABoundOfItsOwnOutlastsWorkOnItsSource(t *testing.T) {
 	primary, reader := c.Node("primary-1"), connect(t, c.Node("replica-1").DSN(""))
 	source := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
 	addPlaces(t, source, 1, 1)
-	govern(t, primary, "user add prometheus --role monitor", primary)
 	command := func(args ...string) []string { return append([]string{"mirror", "--node", primary.HTTP}, args...) }
 	listed := func() mirror.Status { return asJSON[[]mirror.Status](t, 0, command()...)[0] }
 	read := func() error { return reader.QueryRow("SELECT id FROM atlas.places").Scan(new(int)) }
 	awaitShareUsed := func(pattern string) {
 		eventually(t, func(c *assert.CollectT) {
-			_, metrics := getAsMonitor(c, primary, "/metrics")
+			metrics := bodyOf(c, "http://"+primary.HTTP+"/metrics")
 			assert.Regexp(c, `relaychain_mirror_staleness_used_ratio\{database="atlas"\} `+pattern, metrics)
 		})
 	}
