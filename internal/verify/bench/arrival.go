@@ -56,7 +56,7 @@ func (t *trial) catchUpBig(ctx context.Context) error {
 	if err := t.timeArrival(ctx, t.unchanged().plan, replicas); err != nil {
 		return err
 	}
-	return t.target.Review(ctx, t.catalog().Atlas, plan)
+	return t.target.Review(ctx, plan)
 }
 
 func (t *trial) emptyReplicas(ctx context.Context) error { return t.fromEmpty(ctx, status.Replica) }

@@ -47,7 +47,7 @@ func Run(ctx context.Context, o Options, logger *slog.Logger) (result *Result, e
 		return nil, noDolt
 	case isOrdinary && (!s.oneBranch || o.Cluster != ""):
 		return nil, fmt.Errorf("--system %s works without --cluster, and has only the scenarios "+
-			"big-commit, scattered, branch-lag and branch-writes", o.System)
+			"changesets, big-commit, scattered, branch-lag and branch-writes", o.System)
 	case o.Pause > 0 && (o.Cluster != "" || o.Hops == 1 || o.Hops == 0 && o.Relays == 0):
 		return nil, errors.New("--pause needs a relay that the benchmark itself has started")
 	case o.Dir == "" && o.Cluster != "":

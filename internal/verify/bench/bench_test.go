@@ -59,6 +59,8 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"editing --commits 20/s --hops 2 --round-trip 10ms --link-rate 1Gbit", "limit"},
 		{"scattered --rows 50", "kb_per_commit"},
 		{"branch-lag", "readable"},
+		{"changesets --features 10000 --commits 30/s", "read_back_p99_ms"},
+		{"changesets --features 10000", "kb_per_commit"},
 		{"branch-writes", "commits_per_second"},
 		{"catch-up-big --link-rate 1Gbit --hops 1", "whole_over_one_link"},
 		{"empty-replicas", "first_query_seconds"},
@@ -193,6 +195,11 @@ func TestOrdinaryDatabasesDoTheSameWork(t *testing.T) {
 
 			result = clean(t, flags+" --scenario branch-lag --round-trip 40ms --loss 1")
 			require.GreaterOrEqual(t, result.Commits[0].Readable.P50, 40.0, "two links between regions")
+
+			if system == "postgresql" {
+				result = clean(t, flags+" --scenario changesets --features 10000 --commits 30/s")
+				require.Zero(t, result.Failures, result.Examples)
+			}
 		})
 	}
 }

@@ -76,7 +76,7 @@ func (t *trial) branchWrites(ctx context.Context) error {
 		seconds := cores * t.result.Seconds / float64(len(t.target.Replicas))
 		t.result.Figures["replica_microseconds_per_commit"] = seconds * 1e6 / float64(len(plan))
 	}
-	return t.target.Review(ctx, t.catalog().Atlas, plan)
+	return t.target.Review(ctx, plan)
 }
 
 // commitAll runs transactions without following them to the replicas, and returns how long that took.

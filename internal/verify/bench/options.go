@@ -51,6 +51,7 @@ type Options struct {
 	Branches       int         `group:"Data" default:"40000" help:"Live branches."`
 	EditedBranches int         `group:"Data" default:"40000" help:"At most this many have commits of their own."`
 	History        int         `group:"Data" help:"One-row commits in the line that all branches descend from, rounded down to an even number."`
+	Features       int64       `group:"Data" default:"1000000" help:"Points in the map of the changesets scenario, which has an eighth as many ways."`
 	Import         config.Size `group:"Data" default:"500MB" help:"The biggest commit, as text. Every node stores it."`
 
 	Changes     Rate    `group:"Load" default:"3000/h" help:"Changes to branches, per s, m or h."`
@@ -154,6 +155,7 @@ func (o Options) check() error {
 		within("branches", o.Branches, 1, 100_000_000),
 		within("edited-branches", o.EditedBranches, 0, 100_000_000),
 		within("history", o.History, 0, 100_000_000),
+		within("features", o.Features, 32, 500_000_000),
 		within("import", o.Import.Bytes, 1, 500e9),
 		within("changes times --duration", o.changeCount(), 0, mostChanges),
 		within("commits times --duration", float64(o.Commits)*o.Duration.Seconds(), 0, mostChanges/10),

@@ -50,10 +50,12 @@ type Commits struct {
 	Class string `json:"class"`
 	// Rows is how many they wrote in all.
 	Rows      int64             `json:"rows"`
+	Writing   drive.Percentiles `json:"writing,omitzero"`
 	Confirmed drive.Percentiles `json:"confirmed"`
 	Shown     drive.Percentiles `json:"shown,omitzero"`
 	Readable  drive.Percentiles `json:"readable"`
 	Whole     drive.Percentiles `json:"whole,omitzero"`
+	AllRead   drive.Percentiles `json:"all_read,omitzero"`
 	// Limit is the links' delay, plus one link's time for the fewest bytes that can describe a transaction.
 	Limit drive.Percentiles `json:"limit,omitzero"`
 }
@@ -110,11 +112,11 @@ func (r *Result) printTimes(w io.Writer) {
 
 func (r *Result) printCommits(w io.Writer) {
 	if len(r.Commits) > 0 {
-		fmt.Fprintln(w, "\nms from COMMIT, p50 / p99\tconfirmed\tshown\treadable\twhole\tlimit\tsamples")
+		fmt.Fprintln(w, "\nms from COMMIT, p50 / p99\tconfirmed\tshown\treadable\twhole\tall read\tlimit\tbefore COMMIT\tsamples")
 	}
 	for _, c := range r.Commits {
 		fmt.Fprint(w, c.Class)
-		for _, stage := range []drive.Percentiles{c.Confirmed, c.Shown, c.Readable, c.Whole, c.Limit} {
+		for _, stage := range []drive.Percentiles{c.Confirmed, c.Shown, c.Readable, c.Whole, c.AllRead, c.Limit, c.Writing} {
 			fmt.Fprint(w, "\t")
 			if stage.Samples > 0 {
 				fmt.Fprintf(w, "%.1f / %.1f", stage.P50, stage.P99)

@@ -39,6 +39,9 @@ func scenarios() []scenario {
 	}
 	allDiamonds := func(t *trial) { t.layout.Relays, t.layout.TwoUpstreams = max(t.Relays, 2), 1 }
 	return []scenario{
+		{name: "changesets", about: "--commits that edit a map of --features, with merges, bots and --queries",
+			positions: true, oneBranch: true, shape: (*trial).shapeChangesets, settle: (*trial).loadWorld,
+			run: (*trial).changesets},
 		{name: "mixed", about: "lag to the last replica under queries", run: (*trial).steady},
 		{name: "import", about: "mixed, with one big commit", run: (*trial).bigCommit},
 		{name: "big-commit",

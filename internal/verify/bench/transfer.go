@@ -177,6 +177,8 @@ func (t *trial) classify(passages []*drive.Passage) (classes []Commits) {
 			Shown:     of(func(p *drive.Passage) time.Duration { return p.Shown }),
 			Readable:  of(func(p *drive.Passage) time.Duration { return p.Readable }),
 			Whole:     of(func(p *drive.Passage) time.Duration { return p.Whole }),
+			AllRead:   of(func(p *drive.Passage) time.Duration { return p.AllRead }),
+			Writing:   of(func(p *drive.Passage) time.Duration { return p.Writing }),
 			Limit: of(func(p *drive.Passage) time.Duration {
 				return time.Duration(t.layout.Distance())*t.RoundTrip/2 + t.sendingTime(p.News)
 			}),

@@ -67,6 +67,11 @@ type Recorder struct {
 // Violation records a wrong answer that the caller has found itself.
 func (r *Recorder) Violation(err error) { r.violations.add(err) }
 
+func (r *Recorder) refusedRead(err error) {
+	r.failures.add(err)
+	r.refusedReads.Add(1)
+}
+
 // Sum must not be called while anything is still being recorded.
 func (r *Recorder) Sum() Findings {
 	sum := Findings{Violations: r.violations.count, Failures: r.failures.count}

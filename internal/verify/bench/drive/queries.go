@@ -40,8 +40,7 @@ func (r *Run) query(ctx context.Context, reader int) error {
 			kind = eventQuery
 		}
 		if err != nil {
-			r.target.Found.failures.add(err)
-			r.target.Found.refusedReads.Add(1)
+			r.target.Found.refusedRead(err)
 			time.Sleep(retryPause / 10)
 			continue
 		}

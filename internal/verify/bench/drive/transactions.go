@@ -22,7 +22,10 @@ type Passage struct {
 	// The rest count from then: until the primary confirmed it, and until the last replica showed its position,
 	// gave the right rows, and had all its data. Of one row, only Confirmed and Readable are timed.
 	Confirmed, Shown, Readable, Whole time.Duration
+	// AllRead takes the place of Shown and Whole if there is a ReadBack. One replica gives that, each in turn.
+	AllRead time.Duration
 
+	number      int
 	mu          sync.Mutex
 	done        chan struct{}
 	confirmedAt time.Time
@@ -81,7 +84,7 @@ func (x *Transactor) Play(ctx context.Context, transactions []*workload.Transact
 	start, passages := time.Now(), make([]*Passage, len(transactions))
 	byPlan := map[*workload.Transaction]*Passage{}
 	for i, t := range transactions {
-		passages[i] = &Passage{Transaction: t, done: make(chan struct{})}
+		passages[i] = &Passage{Transaction: t, number: i, done: make(chan struct{})}
 		byPlan[t] = passages[i]
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -107,6 +110,7 @@ func (x *Transactor) Play(ctx context.Context, transactions []*workload.Transact
 
 func (x *Transactor) carry(ctx context.Context, p *Passage, due time.Time) error {
 	var position uint64
+	p.Sent.Store(true)
 	err := x.writers.with(func(c *conn) (err error) {
 		position, err = x.commit(ctx, c, p, due)
 		return err
@@ -119,7 +123,9 @@ func (x *Transactor) carry(ctx context.Context, p *Passage, due time.Time) error
 	for replica := range x.probers {
 		group.Go(func() error { return x.follow(ctx, replica, p, position) })
 	}
-	return group.Wait()
+	err = group.Wait()
+	p.Everywhere.Store(err == nil)
+	return err
 }
 
 // commit repeats a transaction that fails, which is harmless: it writes the same rows again.
@@ -149,9 +155,9 @@ func (x *Transactor) attempt(ctx context.Context, c *conn, p *Passage, due time.
 		}
 		return c.exec(ctx, p.Statements...)
 	}
-	// A transaction of one row, or a merge, commits by itself.
+	// One statement for one row, or a merge, commits by itself.
 	finish := write
-	if p.Rows > 1 {
+	if p.Rows > 1 || len(p.Statements) > 1 {
 		began := time.Now()
 		if err := c.exec(ctx, "BEGIN"); err != nil {
 			return 0, err
@@ -185,10 +191,10 @@ func (c *conn) use(ctx context.Context, branch string) error {
 }
 
 func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, position uint64) error {
-	ordinary := x.target.Ordinary
+	ordinary, qualifier := x.target.Ordinary, x.target.qualifier(p.Branch)
 	read := func(c *conn, statement string) (answer []byte, err error) {
 		if ordinary == PostgreSQL {
-			return c.poll(ctx, statement, func(answer []byte) bool { return p.Check(x.atlas, answer) == nil })
+			return c.poll(ctx, statement, func(answer []byte) bool { return p.Proof.Check(answer) == nil })
 		}
 		err = persist(ctx, func() (err error) {
 			answer, err = c.query(ctx, ordinary.waitFor(position)+statement)
@@ -196,37 +202,56 @@ func (x *Transactor) follow(ctx context.Context, replica int, p *Passage, positi
 		})
 		return answer, err
 	}
+	inStages := p.Rows != 1 && p.ReadBack == nil
 	err := x.probers[replica].with(func(c *conn) error {
-		if p.Rows != 1 && ordinary == "" {
+		if inStages && ordinary == "" {
 			if _, err := read(c, "SELECT relaychain_position()"); err != nil {
 				return err
 			}
 			p.mark(&p.Shown)
 		}
-		answer, err := read(c, p.ProofSQL(ordinary == ""))
+		answer, err := read(c, p.Proof.SQL(qualifier))
 		if err != nil {
 			return err
 		}
 		p.mark(&p.Readable)
-		c.note(p.Check(x.atlas, answer))
+		c.note(p.Proof.Check(answer))
+		if p.number%len(x.probers) != replica {
+			return nil
+		}
+		for _, rows := range p.ReadBack {
+			if answer, err = c.query(ctx, rows.SQL(qualifier)); err != nil {
+				return err
+			}
+			p.mark(&p.AllRead)
+			c.note(rows.Check(answer))
+		}
 		return nil
 	})
-	if err != nil || p.Rows == 1 {
+	if err != nil || !inStages {
 		return err
 	}
 	defer p.mark(&p.Whole)
 	return x.target.AwaitWhole(ctx, x.target.Replicas[replica], position)
 }
 
+// qualifier names a branch before a table, if the database has branches.
+func (t Target) qualifier(branch string) string {
+	if t.Ordinary != "" {
+		return ""
+	}
+	return "`" + workload.Database + "/" + branch + "`."
+}
+
 // Review checks the rows of up to a thousand transactions, evenly spread, on replicas that have caught up.
-func (t Target) Review(ctx context.Context, atlas mapdata.Atlas, transactions []*workload.Transaction) error {
+func (t Target) Review(ctx context.Context, transactions []*workload.Transaction) error {
 	return t.onReplicas(ctx, func(ctx context.Context, c *conn, _ int) error {
 		for i := len(transactions) - 1; i >= 0; i -= 1 + len(transactions)/1000 {
-			answer, err := c.query(ctx, transactions[i].ProofSQL(t.Ordinary == ""))
+			answer, err := c.query(ctx, transactions[i].Proof.SQL(t.qualifier(transactions[i].Branch)))
 			if err != nil {
 				return err
 			}
-			c.note(transactions[i].Check(atlas, answer))
+			c.note(transactions[i].Proof.Check(answer))
 		}
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/verify/mapdata"
@@ -26,15 +27,26 @@ type Transaction struct {
 	Statements []string
 	// Rows is how many rows it writes. News is about the fewest bytes that can describe them.
 	Rows, News int64
-	// Proof names some of those rows: the first, the last and a few between.
-	Proof Proof
+	// Proof reads some of those rows: the first, the last and a few between. ReadBack, if any, reads them all.
+	Proof    Proof
+	ReadBack []Proof
+	// Sent is set before it can commit, and Everywhere once all replicas have given the proof.
+	Sent, Everywhere atomic.Bool
+}
+
+// Proof is a query whose answer can be judged.
+type Proof interface {
+	// SQL puts the qualifier, which names a branch or is empty, before the table.
+	SQL(qualifier string) string
+	Check(answer []byte) error
 }
 
 // Span is the roads with Count adjacent keys.
 type Span struct{ First, Count int64 }
 
-// Proof is some rows of one table, none of which may be older than Revision.
-type Proof struct {
+// AtlasRows is a Proof by some rows of one table, none of which may be older than Revision.
+type AtlasRows struct {
+	Atlas    mapdata.Atlas
 	Table    mapdata.Table
 	Keys     []int64
 	Revision mapdata.Revision
@@ -46,6 +58,7 @@ const newsPerRoad, newsPerUpdate = 275, 12
 // Editor plans the transactions of one writer. Editors change disjoint rows, so their branches merge cleanly.
 type Editor struct {
 	Branch string
+	atlas  mapdata.Atlas
 	rand   *rand.Rand
 	// roads are the prepared ones that it may update.
 	roads    Span
@@ -59,7 +72,7 @@ func (c Catalog) Editors(count int, run uint64) []*Editor {
 	editors, share := make([]*Editor, count), c.Rows(mapdata.Roads)/int64(count)
 	for i := range editors {
 		editors[i] = &Editor{
-			Branch: fmt.Sprint("editor", i), rand: rand.New(rand.NewPCG(c.Seed+uint64(i), run)),
+			Branch: fmt.Sprint("editor", i), atlas: c.Atlas, rand: rand.New(rand.NewPCG(c.Seed+uint64(i), run)),
 			roads: Span{
 				int64(i) * share,
 				share,
@@ -76,11 +89,12 @@ const ResetMain = "CALL dolt_reset('--hard', '" + BaseTag + "')"
 func (e *Editor) Reset() string { return branchCall("-f", e.Branch, BaseTag) }
 
 func (e *Editor) begin(at time.Duration, rows, news int64) *Transaction {
-	e.last = &Transaction{Class: sizeClass(rows), At: at, After: e.last, Branch: e.Branch, Rows: rows, News: news}
+	e.last = &Transaction{Class: SizeClass(rows), At: at, After: e.last, Branch: e.Branch, Rows: rows, News: news}
 	return e.last
 }
 
-func sizeClass(rows int64) string {
+// SizeClass is the Class of a transaction with so many rows.
+func SizeClass(rows int64) string {
 	if rows == 1 {
 		return "1 row"
 	}
@@ -96,7 +110,7 @@ func (e *Editor) Insert(at time.Duration, size int64) *Transaction {
 	rows := max(1, size/mapdata.Roads.RowBytes())
 	t := e.begin(at, rows, rows*newsPerRoad)
 	t.Insert, e.nextKey = Span{e.nextKey, rows}, e.nextKey+rows
-	t.Proof = Proof{Table: mapdata.Roads, Keys: spread(rows, func(i int64) int64 { return t.Insert.First + i })}
+	t.Proof = AtlasRows{e.atlas, mapdata.Roads, Spread(rows, func(i int64) int64 { return t.Insert.First + i }), 0}
 	return t
 }
 
@@ -119,17 +133,22 @@ func (e *Editor) Update(at time.Duration, rows int64, statements int, scattered 
 		}
 		t.Statements = append(t.Statements, rename(mapdata.Roads, e.revision, where))
 	}
-	t.Proof = Proof{mapdata.Roads, spread(rows, func(i int64) int64 { return keys[i] }), e.revision}
+	t.Proof = AtlasRows{e.atlas, mapdata.Roads, Spread(rows, func(i int64) int64 { return keys[i] }), e.revision}
 	return t
 }
 
 // Merge brings the editor's last transaction, and those before it, to the main branch.
 func (e *Editor) Merge(at time.Duration) *Transaction {
-	proof := e.last.Proof
-	t := e.begin(at, 0, 0)
-	t.Class, t.Branch, t.Proof = "merge to main", "main", proof
-	t.Statements = []string{"CALL dolt_merge('" + e.Branch + "')"}
-	return t
+	e.last = e.last.MergedInto("main", at)
+	return e.last
+}
+
+// MergedInto returns the merge of the transaction's branch into another, which comes after it.
+func (t *Transaction) MergedInto(branch string, at time.Duration) *Transaction {
+	return &Transaction{
+		Class: "merge to " + branch, At: at, After: t, Branch: branch, Proof: t.Proof,
+		Statements: []string{"CALL dolt_merge('" + t.Branch + "')"},
+	}
 }
 
 // Bystanders returns one-row commits to the places of the editor's branch. They come at random times, since how
@@ -147,7 +166,7 @@ func (e *Editor) Bystanders(c Catalog, count int, over time.Duration) []*Transac
 		all[i] = &Transaction{
 			Class: "1 row, same branch", At: times[i], Branch: e.Branch, Rows: 1, News: newsPerUpdate,
 			Statements: []string{rename(mapdata.Places, e.revision, fmt.Sprint("id = ", key))},
-			Proof:      Proof{mapdata.Places, []int64{key}, e.revision},
+			Proof:      AtlasRows{e.atlas, mapdata.Places, []int64{key}, e.revision},
 		}
 		if int64(i) >= places {
 			all[i].After = all[int64(i)-places]
@@ -156,14 +175,14 @@ func (e *Editor) Bystanders(c Catalog, count int, over time.Duration) []*Transac
 	return all
 }
 
-// spread returns the first and last of count keys, and three evenly between.
-func spread(count int64, key func(int64) int64) []int64 {
+// Spread returns the first and last of count items, and up to three evenly between.
+func Spread[T any](count int64, item func(int64) T) []T {
 	const steps = 4
-	var keys []int64
-	for step := range int64(steps + 1) {
-		keys = append(keys, key((count-1)*step/steps))
+	items := make([]T, min(count, steps+1))
+	for i := range items {
+		items[i] = item((count - 1) * int64(i) / int64(max(1, len(items)-1)))
 	}
-	return slices.Compact(keys)
+	return items
 }
 
 func among(keys []int64) string {
@@ -183,32 +202,28 @@ func rename(table mapdata.Table, revision mapdata.Revision, where string) string
 	)
 }
 
-// ProofSQL reads the rows of the proof, from the transaction's branch if the database has branches.
-func (t *Transaction) ProofSQL(hasBranches bool) string {
-	table := t.Proof.Table.String()
-	if hasBranches {
-		table = fmt.Sprintf("`%s/%s`.%s", Database, t.Branch, table)
-	}
-	return fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY id", table, among(t.Proof.Keys))
+// SQL implements Proof.
+func (r AtlasRows) SQL(qualifier string) string {
+	return fmt.Sprintf("SELECT * FROM %s%s WHERE %s ORDER BY id", qualifier, r.Table, among(r.Keys))
 }
 
-// Check returns an error unless answer has each row of the proof, as this transaction or a later one left it.
-func (t *Transaction) Check(atlas mapdata.Atlas, answer []byte) error {
+// Check returns an error unless answer has each row of the proof, as its transaction or a later one left it.
+func (r AtlasRows) Check(answer []byte) error {
 	rows := slices.Collect(bytes.Lines(answer))
-	if len(rows) != len(t.Proof.Keys) {
-		return fmt.Errorf("%s: got %d rows, want %d", t.ProofSQL(true), len(rows), len(t.Proof.Keys))
+	if len(rows) != len(r.Keys) {
+		return fmt.Errorf("%s: got %d rows, want %d", r.SQL(""), len(rows), len(r.Keys))
 	}
-	for i, key := range t.Proof.Keys {
+	for i, key := range r.Keys {
 		var gotKey int64
 		var revision mapdata.Revision
 		_, _ = fmt.Sscan(string(rows[i]), &gotKey, &revision) // a row that does not parse is unlike the one wanted
-		want := atlas.AppendRow(nil, t.Proof.Table, key, 0)
-		if revision = max(revision, t.Proof.Revision); revision > 0 {
+		want := r.Atlas.AppendRow(nil, r.Table, key, 0)
+		if revision = max(revision, r.Revision); revision > 0 {
 			name := md5.Sum(fmt.Appendf(nil, "%d-%d", key, revision)) //nolint:gosec // as above
 			want = fmt.Appendf(nil, "%d\t%d\t%x\t%s", key, revision, name[:8], bytes.SplitN(want, []byte{'\t'}, 4)[3])
 		}
 		if !bytes.Equal(rows[i], want) {
-			return fmt.Errorf("%s: got %.200q, want %.200q or a later revision", t.ProofSQL(true), rows[i], want)
+			return fmt.Errorf("%s: got %.200q, want %.200q or a later revision", r.SQL(""), rows[i], want)
 		}
 	}
 	return nil

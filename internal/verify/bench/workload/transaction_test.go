@@ -22,16 +22,16 @@ func TestAProofWantsEachChangedRow(t *testing.T) {
 		return rows
 	}
 	insert := editor.Insert(0, 1e5)
-	keys := insert.Proof.Keys
+	keys := insert.Proof.(workload.AtlasRows).Keys
 	require.Equal(t, []int64{insert.Insert.First, insert.Insert.First + insert.Rows - 1}, []int64{keys[0], keys[4]})
-	require.NoError(t, insert.Check(catalog.Atlas, prepared(keys)))
-	require.ErrorContains(t, insert.Check(catalog.Atlas, prepared(keys[:4])), "got 4 rows")
+	require.NoError(t, insert.Proof.Check(prepared(keys)))
+	require.ErrorContains(t, insert.Proof.Check(prepared(keys[:4])), "got 4 rows")
 	damaged := prepared(keys)
 	damaged[len(damaged)/2]++
-	require.Error(t, insert.Check(catalog.Atlas, damaged))
+	require.Error(t, insert.Proof.Check(damaged))
 
 	update := editor.Update(0, 300, 1, true)
-	require.Error(t, update.Check(catalog.Atlas, prepared(update.Proof.Keys)), "the rows are as they were before it")
+	require.Error(t, update.Proof.Check(prepared(update.Proof.(workload.AtlasRows).Keys)), "the rows are as they were before it")
 }
 
 func TestEditingAlwaysHasItsTail(t *testing.T) {
