@@ -45,6 +45,9 @@ func (c *waitCmd) Run(ctx context.Context, client *httpapi.Client) error {
 		if len(spread.Lacking) > 0 {
 			fmt.Fprintf(w, "Still without it: %s\n", console.Names(spread.Lacking))
 		}
+		if spread.Strangers {
+			fmt.Fprintln(w, "It may be missing from any replica that joined before the promotion.")
+		}
 	})
 	if err == nil && !spread.Done {
 		return errUnhealthy

@@ -35,9 +35,7 @@ func (l *leadership) describe(ctx context.Context, _ struct{}) (status.Cluster, 
 		cluster.Nodes, cluster.Problems = append(t.describeVoters(), followers...), append(problems, l.retentionProblems(voters)...)
 		cluster.FloorHeldBy, cluster.Lost = t.roster.HeldBy, t.tracker.Lost()
 		cluster.Lingering = t.tracker.Lingering(t.roster, t.now)
-		if l.mayHaveUnknownReplicas(t, self) {
-			cluster.Lingering = append(cluster.Lingering, "any replica that joined before the promotion")
-		}
+		cluster.Strangers = l.mayHaveUnknownReplicas(t, self)
 		cluster.UnixMilli, cluster.Transfers = time.Now().UnixMilli(), l.describeTransfers(t)
 		if err := l.seat.refusal(); err != nil {
 			cluster.Problems = append(cluster.Problems, status.Problem{Kind: status.Contradicted, Detail: err.Error()})
@@ -56,11 +54,11 @@ func (l *leadership) describe(ctx context.Context, _ struct{}) (status.Cluster, 
 }
 
 // mayHaveUnknownReplicas reports whether one that came by a token could still answer on a proof of the lost primaries. A
-// promoted follower has no record of those. The epoch's number is the time of its promotion, which also came before
-// this term.
+// promoted follower has no record of those, and may have stopped before the first token was made. The epoch's number is
+// the time of its promotion, which also came before this term.
 func (l *leadership) mayHaveUnknownReplicas(t *term, self status.Node) bool {
 	sincePromotion := max(time.Since(time.UnixMicro(int64(self.Epoch))), time.Since(t.began))
-	return l.seat.decided().AdmitsReplicas() && sincePromotion < self.StalenessLimit
+	return len(l.seat.store.Head().Holes()) > 0 && sincePromotion < self.StalenessLimit
 }
 
 func (l *leadership) describeTransfers(t *term) (transfers []status.Transfer) {

@@ -49,6 +49,21 @@ func TestAPromotedNodeAllowsForReplicasWhoseTokensTheLogDoesNotList(t *testing.T
 		_, err := lost.join("web.1", 1, "")
 		return err == nil && lost.Decided().AdmitsReplicas()
 	})
+	requireHeirAllowsForStrangers(t, lost, heir)
+}
+
+func TestANodeThatStoppedBeforeTheFirstTokenAllowsForJoinedReplicas(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	lost, heir := r.nodes[0], r.addNode()
+	r.agree(lost.create("main", small))
+	self := lost.Status()
+	self.StalenessLimit = time.Hour
+	require.False(t, lost.leadership.mayHaveUnknownReplicas(&term{began: time.Now()}, self), "a new cluster has no strangers")
+	requireHeirAllowsForStrangers(t, lost, heir)
+}
+
+func requireHeirAllowsForStrangers(t *testing.T, lost, heir *node) {
 	view, st := lost.store.View(), heir.openStore()
 	require.NoError(t, st.Replace(t.Context(), view.Head(), time.Time{}, view.All(), nil, nil))
 	view.Release()

@@ -12,10 +12,15 @@ token, and followed the lost primary, still answered without that write.
 
 **Cause.** Such a replica is in neither `--dir` nor the log, so the promoted node had no record of it.
 
-**Fix.** In a cluster that has tokens, `wait` does not pass until the leader's limit on staleness has gone by since the promotion. A
+**Fix.** `wait` does not pass until the leader's limit on staleness has gone by since the promotion. A
 stand-in member of the roster was weighed, but it would show in the status as a lost replica.
 
 **Test.** `TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows` in `test/operations`, seen to fail without the fix.
 
-**Cost.** In such a cluster `wait` passes 30 s after a promotion at the earliest, or as long after as `max_staleness_cap` allows. It
-does not cover a replica with a looser limit of its own.
+**Two gaps in that fix.** It first applied only if the log showed a token, and an heir that had stopped before the first one was
+seen to let `wait` pass. Refusing the first join until every node knows of a token would close that for all but backups, and would refuse
+joins while any listed node is down. So the wait follows every promotion
+(`TestANodeThatStoppedBeforeTheFirstTokenAllowsForJoinedReplicas`). And a replica with a looser limit than the leader's outlasted it, so the
+log records such a one (`TestTheLogRecordsAJoinedReplicaWithALooserLimitThanTheLeaders`).
+
+**Cost.** `wait` passes 30 s after a promotion at the earliest, or as long after as `max_staleness_cap` allows.

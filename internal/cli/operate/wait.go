@@ -21,6 +21,8 @@ type Spread struct {
 	// Reached counts the relays and replicas that have reported the position, and Lacking names the others.
 	Reached int      `json:"reached"`
 	Lacking []string `json:"lacking"`
+	// Strangers is that of the status.Cluster.
+	Strangers bool `json:"strangers,omitempty"`
 }
 
 // Goal is what to wait for.
@@ -98,6 +100,7 @@ func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
 		}
 	}
 	spread.Lacking = append(spread.Lacking, cluster.Lingering...)
-	spread.Done = len(spread.Lacking) == 0 && cluster.Position >= position
+	spread.Strangers = cluster.Strangers
+	spread.Done = len(spread.Lacking) == 0 && !spread.Strangers && cluster.Position >= position
 	return spread
 }

@@ -71,7 +71,7 @@ func (f *fetches) noteRound(ctx context.Context, synced time.Time, reached reflo
 	f.read = max(f.read, f.settled)
 	cluster, err := f.cluster(ctx)
 	f.settled, f.settledAt = reached, time.Now()
-	if err != nil || len(cluster.Lingering) > 0 { // some node's position is not known
+	if err != nil || len(cluster.Lingering) > 0 || cluster.Strangers { // some node's position is not known
 		f.settled = 0
 	}
 	for _, node := range cluster.Nodes {
@@ -94,6 +94,9 @@ func (f *fetches) suspect(ctx context.Context, deleted reflog.Position) (string,
 			return "", err
 		}
 		unreported := cluster.Lingering
+		if cluster.Strangers {
+			unreported = append(unreported, "any replica that joined before the promotion")
+		}
 		for _, node := range cluster.Nodes {
 			if node.MirrorFetched > 0 && f.counts(node.Age+node.MirrorFetched) {
 				return fmt.Sprintf("a Dolt client has lately fetched from %s", node.Name), nil

@@ -23,7 +23,7 @@ func (t *Tracker) Waivers(
 	heirs := t.laggardHeirs(r, onVoters)
 	for _, m := range r.Members {
 		switch waiver, isRecorded := recorded[m.Name]; {
-		case !status.Transient(m.Name) || !r.Traits[m.Name].Unbounded:
+		case !status.Transient(m.Name) || !t.outlastsUsualLimit(r.Traits[m.Name]):
 		case !isRecorded || waiver.Start != m.Start:
 			changes[m.Name] = &decision.Waiver{Start: m.Start}
 		case !waiver.Granted:
@@ -38,6 +38,11 @@ func (t *Tracker) Waivers(
 	}
 	t.recordedBy = recordedBy
 	return changes
+}
+
+// outlastsUsualLimit reports whether a member may still answer when a promoted node has stopped allowing for strangers.
+func (t *Tracker) outlastsUsualLimit(traits Traits) bool {
+	return traits.Unbounded || traits.StalenessLimit > t.UsualLimit
 }
 
 // laggards has the two lowest positions that any nodes have saved, and the name of the lowest.

@@ -48,3 +48,15 @@ func TestAWaiverIsGrantedOnceEveryHeirHasSavedItAndEndsWithItsProcess(t *testing
 	settle(1)
 	require.Empty(t, decided.Waivers)
 }
+
+func TestTheLogRecordsAJoinedReplicaWithALooserLimitThanTheLeaders(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	l.tracker.UsualLimit = time.Minute
+	for name, limit := range map[string]time.Duration{"usual.abcdefgh": time.Minute, "loose.abcdefgh": time.Hour} {
+		_, err := l.admit(protocol.Join{Name: name, Role: status.Replica, Instance: 1, StalenessLimit: limit})
+		require.NoError(t, err)
+	}
+	changes := l.tracker.Waivers(&l.Roster, nil, l.head, l.head)
+	require.Len(t, changes, 1)
+	require.Contains(t, changes, "loose.abcdefgh")
+}
