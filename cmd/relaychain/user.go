@@ -140,7 +140,7 @@ func (c usersCmd) listFile() error {
 type userAddCmd struct {
 	usersCmd
 	Name string      `arg:""`
-	Role access.Role `placeholder:"ROLE" help:"The role on everything: read-only, read-write or admin. Without it, a user of the cluster has only later grants, and one in a file is read-only."`
+	Role access.Role `placeholder:"ROLE" help:"The role on everything: monitor, read-only, read-write or admin. Without it, a user of the cluster has only later grants, and one in a file is read-only."`
 }
 
 func (*userAddCmd) Help() string {
@@ -181,7 +181,7 @@ type userGrantCmd struct {
 	remote
 	Name    string         `arg:""`
 	Pattern access.Pattern `arg:"" help:"DATABASE or DATABASE/PATTERN. A * stands for any run of characters."`
-	Role    access.Role    `required:"" placeholder:"ROLE" help:"read-only, read-write, or for whole databases admin."`
+	Role    access.Role    `required:"" placeholder:"ROLE" help:"read-only or read-write; for whole databases admin; for * also monitor."`
 }
 
 func (*userGrantCmd) Help() string {

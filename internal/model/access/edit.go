@@ -132,8 +132,10 @@ func (p *Policy) check(e Edit) error {
 		return checkAccount(e.User, e.Hash)
 	case e.Action == Revoke && grants[e.Pattern] == None:
 		return fmt.Errorf("user %q has no grant on %q; `relaychain user list` shows the grants", e.User, e.Pattern)
-	case e.Action == Grant && e.Role < ReadOnly:
+	case e.Action == Grant && e.Role < Monitor:
 		return fmt.Errorf("a grant on %q needs a role", e.Pattern)
+	case e.Action == Grant && e.Role == Monitor && e.Pattern != Everything:
+		return fmt.Errorf("monitor is a role on the whole cluster; grant it on * and not on %q", e.Pattern)
 	case e.Action == Grant && e.Role == Admin && refs != "*":
 		return fmt.Errorf("admin is a role on whole databases, and %q selects only some refs", e.Pattern)
 	case e.Action == Grant && grants[e.Pattern] == None && len(grants) >= maxGrants:

@@ -134,8 +134,8 @@ func (f File) check() error {
 		return errors.New("there must be at least one user, or else the line `format = 1`")
 	}
 	for name, user := range f.Users {
-		if user.Role < ReadOnly || user.Role > Admin {
-			return fmt.Errorf("user %q: set role to read-only, read-write or admin", name)
+		if user.Role < Monitor || user.Role > Admin {
+			return fmt.Errorf("user %q: set role to monitor, read-only, read-write or admin", name)
 		}
 		if err := checkAccount(name, cmp.Or(user.Hash, decoy)); err != nil {
 			return err

@@ -15,12 +15,13 @@ type Role uint8
 const (
 	None      Role = iota // a user who was removed, or whose password changed
 	Limited               // log in, and do only what grants on some refs allow
-	ReadOnly              // query, clone, read the status and the change feed
+	Monitor               // also read the status and the metrics
+	ReadOnly              // also query, clone and read the change feed
 	ReadWrite             // also write and push
 	Admin                 // also drop databases and operate the cluster
 )
 
-var roleNames = []string{"none", "limited", "read-only", "read-write", "admin"}
+var roleNames = []string{"none", "limited", "monitor", "read-only", "read-write", "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -30,8 +31,8 @@ func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 // UnmarshalText reads the name of a role that can be given.
 func (r *Role) UnmarshalText(text []byte) error {
 	i := slices.Index(roleNames, strings.ToLower(string(text)))
-	if i < int(ReadOnly) {
-		return fmt.Errorf("%q is not a role: use read-only, read-write or admin", text)
+	if i < int(Monitor) {
+		return fmt.Errorf("%q is not a role: use monitor, read-only, read-write or admin", text)
 	}
 	*r = Role(i)
 	return nil

@@ -100,14 +100,13 @@ func NewServer(opts Options) *Server {
 		return readiness{opts.Node.Status().State}, nil
 	}))
 	s.Handle("GET /readyz", access.None, Document(s.ready))
-	s.Handle("GET /v1/node", access.ReadOnly, Document(func(*http.Request) (status.Node, error) {
-		return opts.Node.Status(), nil
-	}))
-	s.Handle("GET /v1/status", access.ReadOnly, Document(s.status))
+	s.Handle("GET /v1/node", access.Monitor, Document(s.node))
+	s.Handle("GET /v1/targets", access.Monitor, Document(s.targets))
+	s.Handle("GET /v1/status", access.Monitor, Document(s.status))
 	s.Handle("GET /v1/log", access.Limited, s.asConnection(withLargeValues(Document(s.log))))
 	s.Handle("GET /v1/ref", access.Limited, Document(s.ref))
-	s.Handle("GET /{$}", access.ReadOnly, dashboard())
-	s.Handle("GET /dashboard/", access.ReadOnly, dashboard())
+	s.Handle("GET /{$}", access.Monitor, dashboard())
+	s.Handle("GET /dashboard/", access.Monitor, dashboard())
 	s.Handle("GET /debug/pprof/", access.Admin, http.HandlerFunc(pprof.Index))
 	s.Handle("GET /debug/pprof/profile", access.Admin, http.HandlerFunc(pprof.Profile))
 	s.Handle("GET /debug/pprof/trace", access.Admin, http.HandlerFunc(pprof.Trace))

@@ -25,11 +25,26 @@ const (
 	Unheard status.ProblemKind = "unheard"
 )
 
-func (s *Server) status(r *http.Request) (Status, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), leaderPatience)
+func (s *Server) node(r *http.Request) (status.Node, error) {
+	if RightsOf(r.Context()).Role < access.ReadOnly {
+		return redactNode(s.opts.Node.Status()), nil
+	}
+	return s.opts.Node.Status(), nil
+}
+
+func (s *Server) diagnose(ctx context.Context) Status {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
 	defer cancel()
 	cluster, err := s.opts.Node.Cluster(ctx)
-	answer := Diagnose(s.opts.Node.Status(), cluster, err)
+	diagnosis := Diagnose(s.opts.Node.Status(), cluster, err)
+	if RightsOf(ctx).Role < access.ReadOnly {
+		return redactStatus(diagnosis)
+	}
+	return diagnosis
+}
+
+func (s *Server) status(r *http.Request) (Status, error) {
+	answer := s.diagnose(r.Context())
 	if s.opts.Head != nil {
 		answer.Head = s.opts.Head().Mark
 	}

@@ -65,6 +65,7 @@ func (c *Client) require(needed, held access.Role, action string) error {
 // privileges are the nearest of MySQL's to each role.
 var privileges = [...]string{
 	access.Limited:  "USAGE",
+	access.Monitor:  "REPLICATION CLIENT",
 	access.ReadOnly: "SELECT, SHOW DATABASES, SHOW VIEW",
 	access.ReadWrite: "SELECT, SHOW DATABASES, SHOW VIEW, INSERT, UPDATE, DELETE, CREATE, DROP, INDEX, ALTER, " +
 		"CREATE VIEW, EXECUTE",
