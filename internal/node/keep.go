@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -41,4 +42,13 @@ func (k *keeper) run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// describeKeep keeps the text short, since it travels in every report.
+func describeKeep(patterns []string) string {
+	const most = 4
+	if len(patterns) > most {
+		return fmt.Sprintf("%s and %d more", describeKeep(patterns[:most]), len(patterns)-most)
+	}
+	return fmt.Sprintf("%.80q", patterns)
 }

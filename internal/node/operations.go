@@ -27,7 +27,7 @@ func (i *instance) handleOperations() {
 	i.http.HandleCommand("POST /v1/lead", httpapi.Operation(i.handOver))
 	i.http.HandleRescue("POST /v1/vouch", httpapi.Operation(i.vouch))
 	i.http.HandleRescue("POST /v1/promote", httpapi.Operation(i.orderPromotion))
-	i.http.Handle("GET /v1/voters", access.ReadOnly, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
+	i.http.Handle("GET /v1/voters", access.Monitor, httpapi.Document(func(*http.Request) ([]primary.Voter, error) {
 		if err := i.needGroup(); err != nil {
 			return nil, refusalOf(http.StatusMisdirectedRequest, err)
 		}

@@ -27,13 +27,18 @@ func getAsMonitor(t require.TestingT, n *localcluster.Node, path string) (code i
 
 func TestAMonitorReadsStatusAndMetricsAndNoData(t *testing.T) {
 	t.Parallel()
-	c := localtest.Up(t, config.Standard(1, 0, 1))
+	topology := config.Standard(1, 0, 1)
+	topology.Nodes[1].Settings = config.Overrides{"keep": `["atlas/secret"]`}
+	c := localtest.Up(t, topology)
 	primary, replica := c.Node("primary-1"), c.Node("replica-1")
 	addPlaces(t, primary, 1, 3)
 	govern(t, primary, "user add prometheus --role monitor", c.Nodes()...)
 	assert.Contains(t, exits(t, 0, "user", "list", "--node", primary.HTTP), "monitor")
 	refused := runWith(t, "", "user", "grant", "--node", primary.HTTP, "prometheus", "atlas", "--role", "monitor")
 	assert.Contains(t, refused.stderr, "monitor is a role on the whole cluster")
+	eventually(t, func(c *assert.CollectT) {
+		assert.Contains(c, bodyOf(c, "http://"+primary.HTTP+"/v1/status"), "atlas/secret", "others see what a node keeps")
+	})
 
 	for _, n := range c.Nodes() {
 		for path, want := range map[string]int{
@@ -42,6 +47,7 @@ func TestAMonitorReadsStatusAndMetricsAndNoData(t *testing.T) {
 		} {
 			code, body := getAsMonitor(t, n, path)
 			assert.Equal(t, want, code, "%s: %s", path, body)
+			assert.NotContains(t, body, "secret", path)
 		}
 		_, body := getAsMonitor(t, n, "/v1/ref?database=atlas&ref=main")
 		assert.Contains(t, body, `"database_exists":false`)

@@ -21,7 +21,11 @@ import (
 	"github.com/relaychain/relaychain/internal/node/config"
 )
 
-const markup = "<img/src=x>"
+const (
+	markup = "<img/src=x>"
+	// badName is refused as a branch, and the browser logs that.
+	badName = "ed*"
+)
 
 // dashboard is the page in a real browser, on a node whose leader sees 250 nodes at position 2.
 // Of those, replica-1 lacks that position, replica-2 is silent, and relay-1 is in a ring that hangs from no primary.
@@ -30,11 +34,23 @@ type dashboard struct {
 	page *rod.Page
 }
 
-func openDashboard(t *testing.T, choices string) dashboard {
+// newPage opens a browser that reaches nothing but loopback.
+func newPage(t *testing.T, chromium *launcher.Launcher) *rod.Page {
 	path, found := launcher.LookPath()
 	if !found {
 		t.Skip("needs Chromium or Chrome")
 	}
+	chromium.Bin(path).Leakless(false).NoSandbox(true).
+		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").
+		Set("no-proxy-server").Set("disable-component-update")
+	browser := rod.New().ControlURL(chromium.MustLaunch()).MustConnect()
+	t.Cleanup(chromium.Cleanup)
+	t.Cleanup(browser.MustClose)
+	return browser.MustPage().Timeout(2 * time.Minute).WithPanic(func(failure any) { t.Fatal(failure) })
+}
+
+func openDashboard(t *testing.T, choices string) dashboard {
+	page := newPage(t, launcher.New())
 	f := newFixture(t, "127.0.0.1", false)
 	f.create("main", markup)
 	f.cluster = status.Cluster{
@@ -60,19 +76,16 @@ func openDashboard(t *testing.T, choices string) dashboard {
 		f.cluster.Nodes = append(f.cluster.Nodes, member)
 	}
 
-	chromium := launcher.New().Bin(path).Leakless(false).NoSandbox(true).
-		Set("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").
-		Set("no-proxy-server").Set("disable-component-update")
-	browser := rod.New().ControlURL(chromium.MustLaunch()).MustConnect()
-	t.Cleanup(chromium.Cleanup)
-	t.Cleanup(browser.MustClose)
-	page := browser.MustPage().Timeout(2 * time.Minute).WithPanic(func(failure any) { t.Fatal(failure) })
 	var mu sync.Mutex
 	var complaints []string
 	complain := func(text string) { mu.Lock(); defer mu.Unlock(); complaints = append(complaints, text) }
 	go page.EachEvent(
 		func(e *proto.RuntimeExceptionThrown) { complain(e.ExceptionDetails.Exception.Description) },
-		func(e *proto.LogEntryAdded) { complain(e.Entry.Text) },
+		func(e *proto.LogEntryAdded) {
+			if !strings.Contains(e.Entry.URL, "ref="+badName) {
+				complain(e.Entry.Text)
+			}
+		},
 		func(e *proto.NetworkRequestWillBeSent) {
 			if !strings.HasPrefix(e.Request.URL, "http://"+f.address+"/") {
 				complain("fetched " + e.Request.URL)

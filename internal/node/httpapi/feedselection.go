@@ -17,7 +17,7 @@ import (
 func (q LogQuery) checkNames() (err error) {
 	names := slices.Concat([]string{q.Database}, q.Refs, q.Tables)
 	if slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "*") }) {
-		return refusal(http.StatusBadRequest, "database, ref and table take names and no patterns; repeat the last two")
+		return refusal(http.StatusBadRequest, "the log takes names and no patterns; a request may repeat ref and table")
 	}
 	if strings.Contains(q.Database, "/") {
 		return refusal(http.StatusBadRequest, "database takes no revision; name the branch with ref")

@@ -35,7 +35,7 @@ func redactStatus(s Status) Status {
 }
 
 func redactNode(n status.Node) status.Node {
-	n.Problems = redactProblems(n.Name, n.Problems)
+	n.Problems, n.Keep = redactProblems(n.Name, n.Problems), ""
 	return n
 }
 

@@ -13,6 +13,7 @@ import (
 
 func TestARedactedStatusNamesNoBranchOrUser(t *testing.T) {
 	relay := status.Node{Self: status.Self{Name: "relay"}, Accounts: map[string]uint32{"secret-user": 1}}
+	relay.Keep = `["atlas/secret-branch"]`
 	relay.Problems = []status.Problem{
 		{Kind: status.MirrorGap, Detail: "atlas: secret-branch may have moved twice"},
 		{Kind: status.Unreachable, Detail: "relay cannot follow a:1: secret-branch has moved"},

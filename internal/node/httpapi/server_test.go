@@ -97,7 +97,7 @@ func newFixture(t *testing.T, host string, withUsers bool) *fixture {
 	path := ""
 	if withUsers {
 		file := access.File{Users: map[string]access.User{}}
-		for _, role := range []access.Role{access.ReadOnly, access.ReadWrite, access.Admin} {
+		for _, role := range []access.Role{access.Monitor, access.ReadOnly, access.ReadWrite, access.Admin} {
 			hash, err := access.Hash(role.String())
 			require.NoError(t, err)
 			file.Users[role.String()] = access.User{Role: role, Hash: hash}

@@ -30,3 +30,6 @@ export function back({ position, holes = [] }, n) {
 }
 
 export const refusesLogin = (error) => [401, 403].includes(error?.status);
+
+// A request that is malformed, or beyond the user's rights, would only be refused again.
+export const isFinal = (error) => [400, 403].includes(error.status);

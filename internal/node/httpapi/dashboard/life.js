@@ -1,6 +1,6 @@
 // The life of one branch: every creation and deletion that the log has, and its latest updates.
 
-import { back, get, sleep } from "./api.js";
+import { back, get, isFinal, sleep } from "./api.js";
 import { ChangeTable, rowsOf } from "./changes.js";
 import { byId, show } from "./dom.js";
 import { doubtOf } from "./picture.js";
@@ -54,10 +54,11 @@ class Life {
   }
 }
 
-// Reader follows one branch until it is stopped, and carries on after failures.
+// Reader follows one branch until it is stopped or refused. It carries on after failures.
 class Reader {
   answeredAt = Date.now();
   failure = "";
+  refusal = "";
   life = null;
   ref = null;
   caughtUp = false;
@@ -75,10 +76,11 @@ class Reader {
   }
 
   async follow(redraw) {
-    while (!this.#stop.signal.aborted) {
+    while (!this.#stop.signal.aborted && !this.refusal) {
       const pause = await this.#readPage().catch((error) => {
         this.failure = error.message;
-        if (START_AGAIN.includes(error.status)) [this.life, this.caughtUp] = [null, false];
+        if (isFinal(error)) this.refusal = error.message;
+        if (this.refusal || START_AGAIN.includes(error.status)) [this.life, this.caughtUp] = [null, false];
         return 1000;
       });
       redraw();
@@ -148,18 +150,23 @@ function drawRest() {
 
 byId("life").parentElement.addEventListener("scroll", drawRest);
 
+function whyNoLife(doubt) {
+  if (!reader) return "Name a branch, or choose one of the recent changes.";
+  if (reader.refusal) return `That branch cannot be shown: ${reader.refusal}.`;
+  return doubt ? "" : "Reading the log.";
+}
+
 // drawLife returns the branch's last change, if that is known for sure.
 export function drawLife(picture) {
   const life = reader?.caughtUp ? reader.life : null;
   if (life !== shownLife) table.clear();
   shownLife = life;
   const held = table.draw(life?.rows ?? []),
-    doubt = reader ? doubtOf(reader, picture) : "";
+    doubt = reader && !reader.refusal ? doubtOf(reader, picture) : "";
   const asOf = doubt && life ? `As of position ${count(reader.position)}: ` : "";
-  const waiting = reader ? (doubt ? "" : "Reading the log.") : "Name a branch, or choose one of the recent changes.";
   byId("life").classList.toggle("doubted", doubt !== "");
   show(byId("life-state"), doubt || held);
-  show(byId("story"), life ? asOf + describe(reader, route()) : waiting);
+  show(byId("story"), life ? asOf + describe(reader, route()) : whyNoLife(doubt));
   drawRest();
   return doubt ? null : life?.last;
 }

@@ -1,6 +1,6 @@
 // The latest changes to all branches.
 
-import { back, get, sleep } from "./api.js";
+import { back, get, isFinal, sleep } from "./api.js";
 import { ChangeTable, rowsOf } from "./changes.js";
 import { byId, show } from "./dom.js";
 import { noteEvents } from "./lag.js";
@@ -30,17 +30,20 @@ async function read(redraw) {
 }
 
 export async function followRecent(redraw) {
-  for (; ; await sleep(1000))
+  for (; !reader.refusal; await sleep(1000))
     await read(redraw).catch((error) => {
       reader.failure = error.message;
+      if (isFinal(error)) reader.refusal = error.message;
     });
 }
 
 export function drawRecent(picture) {
   const held = table.draw(reader.rows),
-    doubt = doubtOf(reader, picture);
+    doubt = reader.refusal ? `Changes cannot be shown: ${reader.refusal}.` : doubtOf(reader, picture);
   byId("changes").classList.toggle("doubted", doubt !== "");
   show(byId("feed-state"), doubt || held);
+  const none = reader.position === 0 ? "Nothing has been written yet." : "No recent change of a branch is logged.";
+  show(byId("no-changes"), doubt || reader.rows.length > 0 ? "" : none);
 }
 
 byId("pause").addEventListener("click", ({ target }) => {

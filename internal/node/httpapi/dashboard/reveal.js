@@ -17,7 +17,11 @@ export function reveal() {
     changed = Object.keys(ANSWERS).find((key) => chosen[key] && chosen[key] !== answered[key]);
   answered = chosen;
   if (changed) [target, until] = [byId(ANSWERS[changed]), Date.now() + SETTLE_MS];
-  if (Date.now() < until) target.scrollIntoView({ block: "nearest" });
+  if (Date.now() >= until) return;
+  target.scrollIntoView({ block: "nearest" });
+  // On a phone a node's details lie over the map, and must not cover that node.
+  if (getComputedStyle(target).position === "sticky")
+    document.querySelector(".node.chosen")?.scrollIntoView({ block: "nearest" });
 }
 
 // A link to what is chosen already changes no address, and must lead to its answer all the same.

@@ -55,6 +55,12 @@ function verdict({ trust, answer, answeredAt, failure, nodes }, faults) {
   return late > 0 ? ["late", `${plural(late, "node")} late`, ""] : ["current", "healthy", ""];
 }
 
+// A joined replica that has left by falling silent holds the floor for as long as it could answer reads.
+function floorHolder({ floor_held_by: name, nodes }) {
+  if (!name) return "min_history";
+  return nodes.some((node) => node.name === name) ? name : `${name}, which has left`;
+}
+
 export function drawSummary(picture, faults) {
   const { cluster, nodes, answer } = picture,
     [grade, word, warning] = verdict(picture, faults);
@@ -76,7 +82,7 @@ export function drawSummary(picture, faults) {
       Position: known(() => count(cluster.position)),
       "Branches and tags": known(() => count((nodes.find((node) => node.name === cluster.leader) ?? answer.node).refs)),
       Leader: known(() => cluster.leader),
-      Floor: known(() => `${count(cluster.floor)}, by ${cluster.floor_held_by || "min_history"}`),
+      Floor: known(() => `${count(cluster.floor)}, by ${floorHolder(cluster)}`),
       Epoch: known(() => String(cluster.epoch)),
       "Seen from": answer?.node.name ?? "unknown",
     }),
