@@ -29,4 +29,3 @@ they name are not in the history.
 - [Starved voters](starved-voters.md)
 - [Reading the past by time](the-past-by-time.md)
 - [What a command costs the state machine](what-a-command-costs.md)
-- [What a monitor sees](what-a-monitor-sees.md)

@@ -1,7 +1,5 @@
 # What a monitor sees
 
-*This describes [work that was never released](README.md), and not the product.*
-
 Prometheus needed a read-only user, who can clone every database. It could not find joined replicas, and the only lag
 that it saw was the age of a proof. These choices were made by reasoning, and none was measured against its rival.
 
@@ -11,9 +9,11 @@ that it saw was the age of a proof. These choices were made by reasoning, and no
 the change feed and clones refuse a monitor with no new code. A flag beside the role would have needed a place in the
 policy, in users files and in the commands.
 
-The status was the leak. It names the refs of big commits, the accounts in nodes' files, and whatever a quoted error
+The status was the leak. It names the refs of big commits, the accounts in nodes' files, what they keep, and whatever a quoted error
 mentions. Taking known names out of the text would miss a branch that has just been deleted. So a monitor gets the
-details only of the kinds of finding that speak of nodes alone, and a new kind is hidden until it is listed.
+details only of the kinds of finding that speak of nodes alone, and a new kind is hidden until it is listed. `resync` was on
+that list at first, but a voter reports errors of applying under it. The metrics still name the databases that are mirrors,
+since an alert is of no use without that.
 
 ## Targets
 
