@@ -29,8 +29,8 @@ type serveCmd struct {
 
 func (*serveCmd) Help() string {
 	return `Nodes may start in any order. One with an empty data directory copies the data from the others. Changes to
-the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM drains
-the node.
+the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM gives
+load balancers notice and drains the node, and SIGINT only drains it.
 
 A backup is served on 127.0.0.1:3306, to its own users and to root. With --config, the host, the port, the users
 file and the certificate are that node's.
@@ -82,8 +82,11 @@ func (c *serveCmd) Run(ctx context.Context) error {
 func (c *serveCmd) serve(ctx context.Context, logger *slog.Logger, level *slog.LevelVar, stderr *linequeue.Queue) error {
 	reload := make(chan os.Signal, 1)
 	signal.Notify(reload, syscall.SIGHUP)
+	interrupted, release := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
+	context.AfterFunc(interrupted, release) // the next one ends the process at once
 	options := node.Options{
 		Config: string(c.Config), Version: version, Logger: logger, DroppedLines: stderr.Dropped, Reload: reload,
+		Hurry: interrupted.Done(),
 		Tune: func(settings config.Live) {
 			level.Set(settings.LogLevel)
 			tuneRuntime(settings)

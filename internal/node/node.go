@@ -36,6 +36,8 @@ type Options struct {
 	Tune func(config.Live)
 	// Reload makes the node read its files again. It also does so by itself when they change.
 	Reload <-chan os.Signal
+	// Hurry, once closed, makes a stop do without stop_notice.
+	Hurry <-chan struct{}
 }
 
 // Node is a configuration and an identity. They outlast any one opening of the data directory, which is an instance.

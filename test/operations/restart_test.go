@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -92,4 +93,18 @@ func TestNoWriteFailsWhileTheLeadIsHandedOver(t *testing.T) {
 	for _, name := range []string{replica.Name, "primary-9"} {
 		assert.Contains(t, exits(t, 1, "voter", "lead", "--node", primaries[0].HTTP, name), "is not a voter")
 	}
+}
+
+func TestANodeServesDuringItsNoticeUntilItIsInterrupted(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 0, 0)
+	topology.Settings = config.Overrides{"stop_notice": "1h"}
+	n := localtest.Up(t, topology).Node("primary-1")
+	readyz := "http://" + n.HTTP + "/readyz"
+	require.Contains(t, bodyOf(t, readyz), `"ready"`)
+	require.NoError(t, n.Signal(syscall.SIGTERM))
+	eventually(t, func(c *assert.CollectT) { assert.Contains(c, bodyOf(c, readyz), "about to stop") })
+	addPlaces(t, n, 1, 1)
+	require.NoError(t, n.Signal(syscall.SIGINT))
+	eventually(t, func(c *assert.CollectT) { assert.Contains(c, n.LogTail(1), "msg=stopped") })
 }

@@ -417,7 +417,7 @@ func (c *Cluster) Close() {
 	for _, role := range []status.Role{status.Replica, status.Relay, status.Primary} {
 		var stopping sync.WaitGroup
 		for _, n := range c.Nodes(role) {
-			stopping.Go(func() { _ = n.Stop() })
+			stopping.Go(func() { _ = n.end(os.Interrupt) }) // a balancer would have nowhere to turn
 		}
 		stopping.Wait()
 	}
