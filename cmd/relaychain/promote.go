@@ -13,21 +13,21 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 type promoteCmd struct {
 	remote
-	Config           configFile      `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
-	Dir              string          `type:"local" placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
-	Survivor         []string        `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
-	SurvivorUser     string          `placeholder:"USER" help:"A second user, for the nodes that do not take the first."`
-	SurvivorPassword string          `env:"RELAYCHAIN_SURVIVOR_PASSWORD" help:"The password of that user."`
-	Admit            []string        `placeholder:"NAME" help:"For data of an earlier release that cannot know who was forgotten: a relay or replica that may join, or a pattern of those in --dir. May be repeated."`
-	AllNamed         bool            `help:"Say that --survivor names every replica that joined with a token and still exists."`
-	InDoubt          primary.InDoubt `placeholder:"keep|aside" help:"What to do with writes that no node knows to be confirmed: land them, or put their commits on branches recovered/EPOCH/NAME. --force alone keeps them."`
-	Yes              bool            `help:"Act. Without it, the plan is shown and nothing changes."`
-	Force            bool            `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
+	Config           configFile        `placeholder:"FILE" help:"Promote the node of this configuration, which must be stopped and may have any role. Without it, --node must be a running primary."`
+	Dir              string            `type:"local" placeholder:"DIR" help:"The directory that init or up made. Its nodes are asked what they have, and its authority gives a follower a primary's certificate."`
+	Survivor         []string          `placeholder:"HOST:PORT" help:"The HTTP address of another node, to ask what it has. May be repeated."`
+	SurvivorUser     string            `placeholder:"USER" help:"A second user, for the nodes that do not take the first."`
+	SurvivorPassword string            `env:"RELAYCHAIN_SURVIVOR_PASSWORD" help:"The password of that user."`
+	Admit            []string          `placeholder:"NAME" help:"For data of an earlier release that cannot know who was forgotten: a relay or replica that may join, or a pattern of those in --dir. May be repeated."`
+	AllNamed         bool              `help:"Say that --survivor names every replica that joined with a token and still exists."`
+	InDoubt          promotion.InDoubt `placeholder:"keep|aside" help:"What to do with writes that no node knows to be confirmed: land them, or put their commits on branches recovered/EPOCH/NAME. --force alone keeps them."`
+	Yes              bool              `help:"Act. Without it, the plan is shown and nothing changes."`
+	Force            bool              `help:"Act even if the primary group still works, another node has more of the log or was not asked, or this node is damaged or empty."`
 }
 
 func (*promoteCmd) Help() string {
@@ -84,7 +84,7 @@ func (c *promoteCmd) promote(ctx context.Context, candidate operate.Candidate) e
 		if plan.Done {
 			fmt.Fprintf(w, "Done: the epoch is %d. Start %s if it is stopped, list it among the upstreams of "+
 				"its followers, and add voters: see docs/guides/runbook.md.\n", plan.Epoch, plan.Name)
-		} else if errors.Is(err, primary.ErrHalfPromoted) {
+		} else if errors.Is(err, promotion.ErrHalfDone) {
 			fmt.Fprintln(w, "The promotion is half done.")
 		} else if c.Yes {
 			fmt.Fprintln(w, "The promotion was not carried out.")

@@ -11,7 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/volatile"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
 )
 
 // milestonePlaces are where a voter may record how far it has come. A restore of the data directory leaves both alone.
@@ -22,8 +22,8 @@ func (n *Node) milestonePlaces() milestonePlaces {
 	return milestonePlaces{n.opts.Config + suffix, filepath.Clean(n.Config().Data) + suffix}
 }
 
-func (n *Node) milestones(file string) primary.Milestones {
-	return primary.Milestones{File: file, Memory: volatile.Of(volatile.Dir, n.opts.Config), Cluster: n.ClusterID()}
+func (n *Node) milestones(file string) milestone.Places {
+	return milestone.Places{File: file, Memory: volatile.Of(volatile.Dir, n.opts.Config), Cluster: n.ClusterID()}
 }
 
 // inUse is the place beside the data once that has been needed, since the other is out of date from then on.

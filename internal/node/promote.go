@@ -16,14 +16,16 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
 // Promotion is what promoting a node would keep and lose.
 type Promotion struct {
-	primary.Promotion
+	promotion.Plan
 	// SetAside is the path of data that the node had before it found damage, and has not copied afresh since.
 	SetAside string `json:"set_aside,omitempty"`
 	// Running has, by name, the peer addresses at which the node has just found primaries and relays.
@@ -60,19 +62,19 @@ func setAsideIn(data string) string {
 // PlanPromotion says what Promote would do to a node that is not running. First it fetches what the node lacks.
 func (n *Node) PlanPromotion(ctx context.Context, request httpapi.PromoteRequest) (plan Promotion, err error) {
 	err = n.whileStopped(func(st *store.Store) (err error) {
-		plan, err = n.planWith(ctx, st, request, primary.PlanPromotion)
+		plan, err = n.planWith(ctx, st, request, promotion.MakePlan)
 		return err
 	})
 	return plan, err
 }
 
-type planner func(context.Context, primary.PromoteOptions) (primary.Promotion, error)
+type planner func(context.Context, promotion.Options) (promotion.Plan, error)
 
 func (n *Node) planWith(
 	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, plan planner,
 ) (result Promotion, _ error) {
-	err := n.withOptions(ctx, st, request, func(options primary.PromoteOptions) (err error) {
-		result.Promotion, err = plan(ctx, options)
+	err := n.withOptions(ctx, st, request, func(options promotion.Options) (err error) {
+		result.Plan, err = plan(ctx, options)
 		return err
 	})
 	result.Others = result.Others || n.Config().Role != status.Primary
@@ -119,9 +121,9 @@ func (n *Node) PromoteWith(
 	ctx context.Context, request httpapi.PromoteRequest, groupSecret []byte,
 ) (mark reflog.Mark, err error) {
 	err = n.whileStopped(func(st *store.Store) error {
-		return n.withOptions(ctx, st, request, func(options primary.PromoteOptions) (err error) {
+		return n.withOptions(ctx, st, request, func(options promotion.Options) (err error) {
 			options.AboveEpoch, options.GroupSecret = *request.AboveEpoch, groupSecret
-			mark, err = primary.Promote(ctx, options)
+			mark, err = promotion.Promote(ctx, options)
 			return err
 		})
 	})
@@ -139,10 +141,10 @@ func (n *Node) whileStopped(use func(*store.Store) error) error {
 }
 
 // promoteOptions are for a store in dir, and know of no other node.
-func (n *Node) promoteOptions(st *store.Store, dir string) primary.PromoteOptions {
+func (n *Node) promoteOptions(st *store.Store, dir string) promotion.Options {
 	cfg := n.Config()
-	return primary.PromoteOptions{
-		Store: st, Format: serial.Format{}, Dir: dir, Self: primary.Voter{Name: cfg.Name, Address: cfg.Peer()},
+	return promotion.Options{
+		Store: st, Format: serial.Format{}, Dir: dir, Self: consensus.Member{Name: cfg.Name, Address: cfg.Peer()},
 		Peers: slices.Collect(maps.Keys(cfg.Voters)), IsPrimary: cfg.Role == status.Primary,
 		Milestones: n.milestones(n.milestonePlaces().inUse()), Amend: keepDefaultBranches, Filler: filler,
 		NotUpgraded: !isUpgraded(st),
@@ -151,7 +153,7 @@ func (n *Node) promoteOptions(st *store.Store, dir string) primary.PromoteOption
 
 // withOptions calls use with options that can fetch from the request's sources until it returns.
 func (n *Node) withOptions(
-	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, use func(primary.PromoteOptions) error,
+	ctx context.Context, st *store.Store, request httpapi.PromoteRequest, use func(promotion.Options) error,
 ) error {
 	options := n.promoteOptions(st, n.Config().Data)
 	options.Shown, options.Admit = request.Shown, slices.Concat(request.Admit, options.Peers)
@@ -161,11 +163,11 @@ func (n *Node) withOptions(
 			options.Peers = append(options.Peers, name)
 		} else {
 			options.Followers = append(options.Followers,
-				primary.Follower{Name: name, Role: role, Unbounded: slices.Contains(request.Unbounded, name)})
+				promotion.Follower{Name: name, Role: role, Unbounded: slices.Contains(request.Unbounded, name)})
 		}
 	}
 	if st.HasGap() { // so that no user and no decision is lost for the lack of their one commit
-		if err := primary.Filler(filler).PutIn(ctx, st); err != nil {
+		if err := machine.Filler(filler).PutIn(ctx, st); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -33,7 +34,7 @@ func (n *Node) VerifyStopped(ctx context.Context, backup string, progress func(h
 	if err != nil {
 		return store.Verified{}, err
 	}
-	damage, err := primary.SpareForRaftLog(st, disk.System, options.Dir)
+	damage, err := machine.SpareForRaftLog(st, disk.System, options.Dir)
 	if err != nil {
 		return store.Verified{}, errors.Join(err, st.Close())
 	}
@@ -53,9 +54,9 @@ func (n *Node) VerifyStopped(ctx context.Context, backup string, progress func(h
 
 // flawOf plans the promotion of a backup.
 func (n *Node) flawOf(ctx context.Context, st *store.Store, backup string) error {
-	plan, err := primary.PlanPromotion(ctx, n.promoteOptions(st, backup))
+	plan, err := promotion.MakePlan(ctx, n.promoteOptions(st, backup))
 	if err != nil {
 		return err
 	}
-	return Promotion{Promotion: plan, SetAside: setAsideIn(backup)}.Flaw("its node")
+	return Promotion{Plan: plan, SetAside: setAsideIn(backup)}.Flaw("its node")
 }

@@ -6,16 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -99,14 +99,6 @@ func (g *Group) Voters() []Voter {
 
 func byName(a, b Voter) int { return cmp.Compare(a.Name, b.Name) }
 
-func (v Voter) check() error {
-	_, _, err := net.SplitHostPort(v.Address)
-	if err != nil || len(v.Address) > roster.MaxName || !utf8.ValidString(v.Address) {
-		return fmt.Errorf("the address of voter %.80q must be HOST:PORT, unlike %.80q", v.Name, v.Address)
-	}
-	return roster.CheckName(v.Name)
-}
-
 // AddVoter adds a member, which votes once it has caught up. For an existing member it records the address.
 func (g *Group) AddVoter(ctx context.Context, voter Voter) error {
 	return g.ReplaceVoter(ctx, "", voter)
@@ -114,7 +106,7 @@ func (g *Group) AddVoter(ctx context.Context, voter Voter) error {
 
 // ReplaceVoter adds a member. Once that has caught up and votes, old is removed. It waits a few seconds for this.
 func (g *Group) ReplaceVoter(ctx context.Context, old string, voter Voter) error {
-	if err := voter.check(); err != nil {
+	if err := machine.CheckVoter(consensus.Member(voter)); err != nil {
 		return err
 	}
 	if g.seat.roster().Rules.Forgets(voter.Name) {
@@ -179,7 +171,7 @@ func (g *Group) RemoveVoter(ctx context.Context, name string) error {
 }
 
 func (g *Group) change(ctx context.Context, change consensus.Change) error {
-	return g.seat.execute(ctx, 0, func(core *consensus.Core, _ consensus.ID) { core.SubmitChange(change) }).err
+	return g.seat.execute(ctx, 0, func(core *consensus.Core, _ consensus.ID) { core.SubmitChange(change) }).Err
 }
 
 // Coordinates implements repo.Node. The coordinator is the voter whose name comes first, rather than the leader, so
@@ -195,4 +187,13 @@ func (g *Group) Coordinates() error {
 		return nil
 	}
 	return errors.New("this node does not know the primaries yet")
+}
+
+// PlanPromotion is promotion.MakePlan for a voter that is running.
+func (g *Group) PlanPromotion(ctx context.Context, opts promotion.Options) (promotion.Plan, error) {
+	g.planning.Lock()
+	defer g.planning.Unlock()
+	var log consensus.Record
+	g.seat.tell(func(core *consensus.Core) { log = core.Unapplied() })
+	return promotion.MakePlanFrom(ctx, opts, log)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -60,18 +62,18 @@ func TestVotersAreReplacedAndRemoved(t *testing.T) {
 
 func (n *node) promote(wantRecovered bool) reflog.Mark {
 	r, st := n.rig, n.openStore()
-	opts := PromoteOptions{
-		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter,
+	opts := promotion.Options{
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: consensus.Member(n.voter),
 		Peers: namesOf(r.voters()),
 	}
 	opts.GroupSecret = n.credentials.GroupSecret
 	before := st.Head()
-	plan, err := PlanPromotion(r.Context(), opts)
+	plan, err := promotion.MakePlan(r.Context(), opts)
 	require.NoError(r, err)
 	require.Equal(r, before, st.Head())
 	require.Equal(r, wantRecovered, plan.Head.Position > before.Position)
 	require.Len(r, plan.Dropped, len(r.nodes)-1)
-	mark, err := Promote(r.Context(), opts)
+	mark, err := promotion.Promote(r.Context(), opts)
 	require.NoError(r, err)
 	holes := st.Head().Holes()
 	require.Equal(r, plan.Confirmed.Position, holes[len(holes)-1].After)

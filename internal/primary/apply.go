@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
@@ -28,7 +29,7 @@ type job struct {
 // applier drives the machine: it applies what is committed, and gets the chunks or the snapshots that this takes.
 type applier struct {
 	*surroundings
-	machine    *machine
+	machine    *machine.Machine
 	prepared   *preparedWrites
 	rooms      *room.Watch
 	seat       *seat
@@ -63,15 +64,15 @@ func (a *applier) runJob(ctx context.Context, j job) {
 // restored tells the core of a snapshot.
 func (a *applier) restored(core *consensus.Core) {
 	core.SetLacksHistory(a.history.lacksHistory())
-	core.Restored(a.machine.checkpoint)
+	core.Restored(a.machine.Checkpoint())
 	a.seat.applied.Raise()
 }
 
 func (a *applier) applyAll(ctx context.Context, entries []consensus.Committed) {
-	outcomes := make([]outcome, 0, len(entries))
+	outcomes := make([]machine.Outcome, 0, len(entries))
 	finish := func(next func(*consensus.Core)) {
 		a.seat.troubles.set(troubleApply, status.Disk, nil)
-		a.milestones.rememberProgress(a.machine.checkpoint)
+		a.milestones.rememberProgress(a.machine.Checkpoint())
 		a.seat.tell(func(core *consensus.Core) {
 			for i, o := range outcomes {
 				a.seat.settle(entries[i].ID, o)
@@ -107,18 +108,18 @@ func (a *applier) applyAll(ctx context.Context, entries []consensus.Committed) {
 // applyEntry applies e, fetching what it lacks; or if the others have pruned that too, takes a snapshot beyond it.
 func (a *applier) applyEntry(
 	ctx context.Context, e consensus.Committed, donors *donors,
-) (o outcome, resynced bool, err error) {
+) (o machine.Outcome, resynced bool, err error) {
 	p := a.prepared.find(e.ID)
-	o, err = a.machine.apply(ctx, e, p)
-	if p != nil && o.position != 0 {
+	o, err = a.machine.Apply(ctx, e, p.forMachine())
+	if p != nil && o.Position != 0 {
 		for _, shipment := range p.contents.Shipments {
-			a.transfer.Landed(shipment.ID, o.position)
+			a.transfer.Landed(shipment.ID, o.Position)
 		}
 	}
 	if err == nil && e.Membership != nil {
 		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
 		_ = a.store.Sync(ctx) // a failure shows in the store's own status
-		a.milestones.recordMilestone(a.machine.checkpoint)
+		a.milestones.recordMilestone(a.machine.Checkpoint())
 	}
 	if !chunk.IsMissing(err) {
 		return o, false, err
@@ -130,7 +131,7 @@ func (a *applier) applyEntry(
 			defer lease.Release()
 			a.pulledToApply.count++
 			a.pulledToApply.took += time.Since(began)
-			o, err := a.machine.apply(ctx, e, nil)
+			o, err := a.machine.Apply(ctx, e, machine.Prepared{})
 			return o, false, err
 		}
 	}
@@ -140,17 +141,16 @@ func (a *applier) applyEntry(
 			return a.takeSnapshot(ctx, name, a.store.Head().Position+1)
 		})
 		if err == nil || isDiskFull(err) {
-			return outcome{}, err == nil, err
+			return machine.Outcome{}, err == nil, err
 		}
 	}
-	return outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
+	return machine.Outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
 }
 
 // takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
 func (a *applier) takeSnapshot(ctx context.Context, from string, atLeast reflog.Position) error {
 	before, epoch := a.store.Head().Position, a.seat.standing().Group.Epoch
-	notes := []string{noteApplied, noteGroup, noteRoster, noteCounters}
-	err := a.transfer.Snapshot(ctx, a.links.address(from), notes, func(head reflog.Head) error {
+	err := a.transfer.Snapshot(ctx, a.links.address(from), machine.Notes(), func(head reflog.Head) error {
 		switch {
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)
@@ -163,7 +163,7 @@ func (a *applier) takeSnapshot(ctx context.Context, from string, atLeast reflog.
 	if err != nil {
 		return fmt.Errorf("copy from %s: %w", from, err)
 	}
-	if err := a.machine.reload(); err != nil || a.machine.checkpoint.Group.IsZero() {
+	if err := a.machine.Reload(); err != nil || a.machine.Checkpoint().Group.IsZero() {
 		return errors.Join(fmt.Errorf("%w: %s was copied when it had no Raft state", store.ErrCorrupt, from), err)
 	}
 	a.opts.Logger.Info("copied the state of another voter",

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 )
 
 // A voter acknowledges an ordinary write only when it has all that the write builds on, so a write that builds on
@@ -106,7 +107,7 @@ func (l *chainLink) Submit(ctx context.Context) (position reflog.Position, err e
 }
 
 // pack makes the chained write, if the commit is small enough, and then waits until earlier is placed.
-func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fits bool, err error) {
+func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Write, fits bool, err error) {
 	if len(l.stage.shipped) > 0 {
 		return nil, false, nil
 	}
@@ -117,11 +118,11 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
 	old := chunk.Either(earlier, l.stage)
 	commit := bundle.Commit{Format: wr.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
-	w := &write{Proposal: l.proposal, chained: true}
-	if w.bundle, fits, err = commit.Pack(ctx); !fits {
+	w := &command.Write{Proposal: l.proposal, Chained: true}
+	if w.Bundle, fits, err = commit.Pack(ctx); !fits {
 		return nil, false, err
 	}
-	if w.unpacked, err = checkBundle(ctx, wr.opts.Format, old, w.bundle, walk.carried); err != nil {
+	if w.Unpacked, err = checkBundle(ctx, wr.opts.Format, old, w.Bundle, walk.carried); err != nil {
 		if !chunk.IsMissing(err) { // as when the link before has failed
 			wr.seat.complain("packing a write again", err)
 		}
@@ -130,11 +131,11 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *write, fit
 	if earlier != nil {
 		<-earlier.placed
 	}
-	w.external = slices.DeleteFunc(walk.others, func(addr chunk.Addr) bool {
+	w.External = slices.DeleteFunc(walk.others, func(addr chunk.Addr) bool {
 		return addr == l.proposal.Updates[0].Expect.Target || earlier.carries(addr)
 	})
 	l.carried = walk.carried
-	return w, len(w.external) <= maxExternal, nil
+	return w, len(w.External) <= maxExternal, nil
 }
 
 // checkBundle unpacks a bundle, and fails unless that gives exactly the chunks that it was to carry.

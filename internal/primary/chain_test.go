@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
@@ -165,7 +166,7 @@ func TestAllVotersLearnThatARefIsContested(t *testing.T) {
 }
 
 // link prepares the first link of a chain, and packs it.
-func (n *node) link(b *branch, commit chunktest.Commit) *write {
+func (n *node) link(b *branch, commit chunktest.Commit) *command.Write {
 	l := n.Sequencer().Chain(moveOf(b, commit.Root), n.stageOf(commit), nil).(*chainLink)
 	w, fits, err := l.pack(n.rig.Context(), nil)
 	require.NoError(n.rig, err)
@@ -179,16 +180,16 @@ func TestAWrongBitInABundleIsFoundBeforeItIsSent(t *testing.T) {
 	n := r.nodes[0]
 	main := n.create("main", small)
 	w, carried := n.link(main, r.graph.Edit(main.state.Target)), map[chunk.Addr]bool{}
-	for _, c := range w.unpacked.Chunks {
+	for _, c := range w.Unpacked.Chunks {
 		carried[c.Addr] = true
 	}
 	view := n.store.View()
 	defer view.Release()
-	for i := range w.bundle {
-		damaged := slices.Clone(w.bundle)
+	for i := range w.Bundle {
+		damaged := slices.Clone(w.Bundle)
 		damaged[i] ^= 1
 		if contents, err := checkBundle(t.Context(), chunktest.Format{}, view, damaged, carried); err == nil {
-			require.Equal(t, w.unpacked.Chunks, contents.Chunks, "byte %d", i)
+			require.Equal(t, w.Unpacked.Chunks, contents.Chunks, "byte %d", i)
 		}
 	}
 }
@@ -202,10 +203,10 @@ func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 		n.shows(main)
 		w := n.link(main, r.graph.Edit(main.state.Target))
 		w.Fencing.Ticket = n.tickets.next()
-		data := w.encode()
+		data := w.Encode()
 		prepared, err := n.prepared.prepare(t.Context(), slices.Clone(data))
 		require.NoError(t, err)
-		data[len(data)-len(w.bundle)/2] ^= 1
+		data[len(data)-len(w.Bundle)/2] ^= 1
 
 		brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		var release func()
@@ -215,7 +216,7 @@ func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 		})
 		cancel()
 		release()
-		require.ErrorIs(t, o.err, repo.ErrUnknownOutcome)
+		require.ErrorIs(t, o.Err, repo.ErrUnknownOutcome)
 		n.edit(main, 1)
 		r.agree(main)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 )
 
 // Counters implements repo.Node.
@@ -14,16 +15,16 @@ func (g *Group) Counters() repo.Counters { return counters{g.seat} }
 type counters struct{ seat *seat }
 
 func (c counters) Counter(name repo.CounterName) repo.Counter {
-	return c.seat.machine.state.Load().counters.Counter(name)
+	return c.seat.machine.State().Counters.Counter(name)
 }
 
 func (c counters) Reserve(ctx context.Context, r repo.Reservation) (uint64, repo.Counter, error) {
-	o := c.seat.order(ctx, order{Reserve: &r})
-	return o.start, o.counter, harmless(o.err)
+	o := c.seat.order(ctx, command.Order{Reserve: &r})
+	return o.Start, o.Counter, harmless(o.Err)
 }
 
 func (c counters) DropCounter(ctx context.Context, old repo.Counter) error {
-	return harmless(c.seat.order(ctx, order{DropCounter: &old}).err)
+	return harmless(c.seat.order(ctx, command.Order{DropCounter: &old}).Err)
 }
 
 // harmless turns an unknown outcome into an error that the client may retry, as a counter's command changes no data.
@@ -32,11 +33,4 @@ func harmless(err error) error {
 		return fmt.Errorf("%w: it did not answer a request about AUTO_INCREMENT values", repo.ErrUnavailable)
 	}
 	return err
-}
-
-// reserve uses the index of its Raft entry as the counter's era. Indexes are reused only in a new group, where every
-// voter starts afresh.
-func (s *step) reserve(r repo.Reservation) {
-	s.counters, s.outcome.start = s.counters.Reserve(r, s.checkpoint.Applied.Index)
-	s.outcome.counter, s.countersChanged = s.counters.Counter(r.CounterName), true
 }

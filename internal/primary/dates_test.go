@@ -10,7 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/primary/clocks"
 )
 
 func (n *node) lastEvent() (last reflog.Event) {
@@ -98,11 +97,4 @@ func TestTimesRiseAcrossARestartWithASlowerClock(t *testing.T) {
 	require.Equal(t, first.Time, n.lastEvent().Time)
 	require.Equal(t, first.Position+1, n.lastEvent().OrderedFrom)
 	require.Greater(t, n.lastEvent().Margin.Earlier, 50*time.Minute)
-}
-
-func TestTimesGoBackRatherThanStandStillForDays(t *testing.T) {
-	now := time.Now()
-	next, margin := dating{now.Add(2 * maxHold), 1}.next(clocks.Reading{Earliest: now, Latest: now}, 7)
-	require.Equal(t, dating{now, 7}, next)
-	require.Zero(t, margin)
 }

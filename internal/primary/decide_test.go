@@ -15,9 +15,10 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
-	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -47,8 +48,8 @@ func TestWhatAnEarlierReleaseKeptInTheNotesMovesIntoTheLog(t *testing.T) {
 	n := r.nodes[0]
 	main := n.create("main", small)
 	mirror := &decision.MirrorEdit{Database: []byte(database), Source: []byte("follow http://source/atlas")}
-	for _, old := range []order{{Mirror: mirror}, {Forget: "web.1"}, {Forget: "web.2"}, {Readmit: "web.2"}} {
-		require.NoError(t, n.seat.order(t.Context(), old).err)
+	for _, old := range []command.Order{{Mirror: mirror}, {Forget: "web.1"}, {Forget: "web.2"}, {Readmit: "web.2"}} {
+		require.NoError(t, n.seat.order(t.Context(), old).Err)
 	}
 	r.agree(main)
 	require.EqualValues(t, 1, n.store.Head().Position, "those orders made no entries")
@@ -70,8 +71,8 @@ func TestWhatAnEarlierReleaseKeptInTheNotesMovesIntoTheLog(t *testing.T) {
 	holds()
 	require.Equal(t, decision.Forgotten{"web.1"}, n.decisionsInRefs().Forgotten)
 	require.Equal(t, map[string]string{database: string(mirror.Source)}, n.decisionsInRefs().Mirrors)
-	require.NotContains(t, string(n.store.Note(noteGroup)), "source")
-	require.ErrorContains(t, n.seat.order(t.Context(), order{Readmit: "web.1"}).err, "earlier release")
+	require.NotContains(t, string(n.store.Note("primary.group")), "source")
+	require.ErrorContains(t, n.seat.order(t.Context(), command.Order{Readmit: "web.1"}).Err, "earlier release")
 	r.agree(main)
 }
 
@@ -110,25 +111,27 @@ func TestAnElectionDoesNotShortenWhatIsKept(t *testing.T) {
 func TestNotesOlderThanTheHeadGiveNoMirror(t *testing.T) {
 	t.Parallel()
 	n := newRig(t, 1, func(opts *Options) {
-		opts.Filler = func(context.Context, chunk.ReadWriter) (chunk.Addr, error) { return chunk.Addr{}, errLaterRelease }
+		opts.Filler = func(context.Context, chunk.ReadWriter) (chunk.Addr, error) {
+			return chunk.Addr{}, command.ErrLaterRelease
+		}
 	}).nodes[0]
 	mirror := &decision.MirrorEdit{Database: []byte("other"), Source: []byte("follow http://source/atlas")}
-	require.NoError(t, n.seat.order(t.Context(), order{Mirror: mirror}).err)
-	notes := map[string][]byte{noteApplied: n.store.Note(noteApplied)}
+	require.NoError(t, n.seat.order(t.Context(), command.Order{Mirror: mirror}).Err)
+	notes := map[string][]byte{"primary.applied": n.store.Note("primary.applied")}
 	n.create("main", small)
 	n.stop()
 	st := n.openStore()
 	defer func() { require.NoError(t, st.Close()) }()
-	m, err := loadMachine(st, chunktest.Format{}, n.credentials.GroupSecret)
+	m, err := machine.Load(st, chunktest.Format{}, n.credentials.GroupSecret)
 	require.NoError(t, err)
-	log, err := readLog(disktest.Over(n.fs()), raftDir(n.dir), 0)
+	log, err := wal.Read(disktest.Over(n.fs()), wal.DirIn(n.dir), 0)
 	require.NoError(t, err)
 	log.Commit = math.MaxUint64
-	require.NoError(t, m.replay(t.Context(), tailOf(log, m.checkpoint)))
-	require.Len(t, m.state.Load().decided.Mirrors, 1)
+	require.NoError(t, m.Replay(t.Context(), machine.TailOf(log, m.Checkpoint())))
+	require.Len(t, m.State().Decided.Mirrors, 1)
 	require.NoError(t, st.Apply(t.Context(), store.Batch{Notes: notes}))
-	require.NoError(t, m.reload())
-	require.Empty(t, m.state.Load().decided.Mirrors)
+	require.NoError(t, m.Reload())
+	require.Empty(t, m.State().Decided.Mirrors)
 }
 
 func TestTheFirstDecisionCanEndTheLastFactOfTheNotes(t *testing.T) {
@@ -142,20 +145,10 @@ func TestTheFirstDecisionCanEndTheLastFactOfTheNotes(t *testing.T) {
 		}
 	}).nodes[0]
 	mirror := &decision.MirrorEdit{Database: []byte(database), Source: []byte("follow http://source/atlas")}
-	require.NoError(t, n.seat.order(t.Context(), order{Mirror: mirror}).err)
+	require.NoError(t, n.seat.order(t.Context(), command.Order{Mirror: mirror}).Err)
 	require.NoError(t, n.SetMirror(context.WithValue(t.Context(), operator{}, true), database, ""))
 	require.Empty(t, n.Mirrors())
 }
 
 // operator marks the context of a decision that the leader did not make by itself.
 type operator struct{}
-
-func TestAPatternSparesAVoter(t *testing.T) {
-	t.Parallel()
-	s := &step{shared: shared{roster: &roster.Roster{}}}
-	s.checkpoint.Members = []consensus.Member{{Name: "web.promoted"}}
-	s.decided.Forgotten = decision.Forgotten{decision.Sweep("web.*", 9), "web.promoted"}
-	require.True(t, s.shutOut())
-	require.False(t, s.roster.Rules.Forgets("web.promoted"))
-	require.True(t, s.roster.Rules.Forgets("web.another1"))
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/room"
 )
@@ -64,11 +65,11 @@ func (g *Group) watchRoom(ctx context.Context) {
 
 // makesRoom reports whether a write may use the margin. A forced move may only if it brings no chunks, since an amended
 // commit and each entry of a mirror force a ref too, and there is no end of those.
-func (w *write) makesRoom() bool {
+func makesRoom(w *command.Write) bool {
 	frees := func(u reflog.Update) bool {
-		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.bundle) == 0)
+		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.Bundle) == 0)
 	}
-	return len(w.bundle) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
+	return len(w.Bundle) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
 }
 
 // claimRoom refuses a write of so many bytes if the voters have no room for it.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -58,12 +59,12 @@ func (d *donors) fetch(ctx context.Context, first string, e consensus.Committed)
 
 // takeTurns returns when ctx ends, with the voter whose turn it was.
 func (d *donors) takeTurns(ctx context.Context, donor string, e consensus.Committed) string {
-	w, err := decodeWrite(e.Data)
+	w, err := command.DecodeWrite(e.Data)
 	if err != nil {
 		return donor
 	}
 	contents, _ := d.prepared.unpack(ctx, w) // it names the shipments even if it lacks the bases of deltas
-	cargo := transfer.Cargo{Shipments: contents.Shipments, Roots: slices.Concat(w.Targets(), w.oldTargets(), w.external)}
+	cargo := transfer.Cargo{Shipments: contents.Shipments, Roots: slices.Concat(w.Targets(), w.OldTargets(), w.External)}
 	var toBeat int64
 	for turns := 1; ; turns++ {
 		before := d.transfer.Steer(cargo, d.links.address(donor))

@@ -77,7 +77,7 @@ func TestNoWriteOfAVotersLastRunLandsAfterALookAtTheNext(t *testing.T) {
 	require.ErrorIs(t, leader.land(late), reflog.ErrVoidTicket)
 
 	// The last run's first order may be late too, and the fences outlast a snapshot.
-	require.ErrorIs(t, leader.seat.order(t.Context(), oldRun.fence(0)).err, repo.ErrUnavailable)
+	require.ErrorIs(t, leader.seat.order(t.Context(), oldRun.fence(0)).Err, repo.ErrUnavailable)
 	others[1].restartFrom(emptyDisk())
 	r.awaitReady(others[1])
 	require.ErrorIs(t, others[1].land(late), reflog.ErrVoidTicket)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -26,10 +27,10 @@ func (h host) Fetch(from string, c consensus.Command) {
 
 // fetch gets the chunks that a write needs from another voter, unless the disk was lately too small for such a fetch.
 func (sp *supply) fetch(ctx context.Context, from string, c consensus.Command, toApply bool) (*store.Lease, error) {
-	if !isWrite(c.Data) {
-		return nil, errLaterRelease
+	if !command.IsWrite(c.Data) {
+		return nil, command.ErrLaterRelease
 	}
-	w, err := decodeWrite(c.Data)
+	w, err := command.DecodeWrite(c.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -37,8 +38,8 @@ func (sp *supply) fetch(ctx context.Context, from string, c consensus.Command, t
 	defer stop()
 	var lease *store.Lease
 	err = sp.rooms.Fetching.Run(from, func() (err error) {
-		if w.chained && !toApply { // its old target may be on no voter yet, and is not needed to acknowledge it
-			lease, err = sp.pull(ctx, from, w.external, nil)
+		if w.Chained && !toApply { // its old target may be on no voter yet, and is not needed to acknowledge it
+			lease, err = sp.pull(ctx, from, w.External, nil)
 		} else {
 			lease, err = sp.pullWrite(ctx, from, w)
 		}
@@ -48,8 +49,8 @@ func (sp *supply) fetch(ctx context.Context, from string, c consensus.Command, t
 }
 
 // pullWrite pulls the old targets first, because the bundle cannot be unpacked without them.
-func (sp *supply) pullWrite(ctx context.Context, from string, w *write) (*store.Lease, error) {
-	if old := w.oldTargets(); len(old) > 0 {
+func (sp *supply) pullWrite(ctx context.Context, from string, w *command.Write) (*store.Lease, error) {
+	if old := w.OldTargets(); len(old) > 0 {
 		lease, err := sp.pull(ctx, from, old, nil)
 		if err != nil {
 			return nil, err
@@ -63,7 +64,7 @@ func (sp *supply) pullWrite(ctx context.Context, from string, w *write) (*store.
 	if err := sp.transfer.AwaitFrom(ctx, sp.links.address(from), contents.Shipments); err != nil {
 		return nil, err
 	}
-	return sp.pull(ctx, from, append(w.Targets(), w.oldTargets()...), contents.Chunks)
+	return sp.pull(ctx, from, append(w.Targets(), w.OldTargets()...), contents.Chunks)
 }
 
 // untilBetterSource ends a fetch once a voter other than its source has been elected, or the link to its source is

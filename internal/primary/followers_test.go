@@ -134,7 +134,7 @@ func TestAGroupRestoredFromABackupIsStoppedByAReport(t *testing.T) {
 	follower.Shown, follower.MAC = n.store.Head().Mark, n.store.Head().MAC
 
 	n.restartFrom(backup)
-	r.await("the stop", func() bool { follower.tell(n); return n.machine.state.Load().halted != "" })
+	r.await("the stop", func() bool { follower.tell(n); return n.machine.State().Halted != "" })
 	n.stop()
 	n.start()
 	r.await("the stop to be replayed", func() bool { return n.Status().State == status.Stopped })

@@ -24,6 +24,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -70,13 +73,13 @@ type Options struct {
 	Store    *store.Store
 	Exchange *transfer.Exchange
 	Format   chunk.Format
-	Filler   Filler
+	Filler   machine.Filler
 	// DefaultRetention, if not nil, is what a node keeps whose file says nothing.
 	DefaultRetention *decision.Retention
 	// Dir is the data directory. The Raft log is kept in its subdirectory "raft".
 	Dir string
 	// Milestones are outside Dir.
-	Milestones Milestones
+	Milestones milestone.Places
 	// FS is nil for the real disk.
 	FS disk.FS
 	// Clock is nil for the machine's.
@@ -104,7 +107,7 @@ type surroundings struct {
 // that are listed before it. Their locks are taken in the order leadership, routing, seat, and then any one of the others.
 type Group struct {
 	*surroundings
-	machine    *machine
+	machine    *machine.Machine
 	prepared   *preparedWrites
 	rooms      *room.Watch
 	seat       *seat
@@ -133,17 +136,13 @@ var (
 	_ follower.Source = (*Group)(nil)
 )
 
-var (
-	errStopping = errors.New("the node is stopping")
-	errNoSecret = errors.New("the primary's key file lacks the group's secret, which follows the key: put back the " +
-		"whole file")
-)
+var errStopping = errors.New("the node is stopping")
 
 // Open reads the Raft log, leases what it needs, and adds the group's services to server. Call it before any
 // collection.
 func Open(opts Options, server *peer.Server) (*Group, error) {
 	if len(opts.Credentials.GroupSecret) == 0 {
-		return nil, errNoSecret
+		return nil, machine.ErrNoSecret
 	}
 	if err := opts.Store.RequireAll(); err != nil {
 		return nil, fmt.Errorf("%w: it was a follower's, and %w", store.ErrCorrupt, err)
@@ -151,14 +150,14 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if opts.FS == nil {
 		opts.FS = disk.System
 	}
-	if err := opts.FS.RemoveAll(rehearsalDir(opts.Dir)); err != nil {
+	if err := opts.FS.RemoveAll(promotion.RehearsalDir(opts.Dir)); err != nil {
 		opts.Logger.Warn("cannot remove what the plan of a promotion left", "error", err)
 	}
 	opts.RaftLogBytes = cmp.Or(opts.RaftLogBytes, min(defaultRaftLogBytes, opts.Store.Room().Total/32))
 	if opts.Clock == nil {
 		opts.Clock = clocks.System
 	}
-	m, err := loadMachine(opts.Store, opts.Format, opts.Credentials.GroupSecret)
+	m, err := machine.Load(opts.Store, opts.Format, opts.Credentials.GroupSecret)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +168,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	}
 	// What the rest of the log needs can be leased only once these entries have put their chunks back.
 	// An entry that was committed without this voter enters its log before its chunks come. Those are fetched later.
-	err = g.machine.replay(g.life, tailOf(record, g.machine.checkpoint))
+	err = g.machine.Replay(g.life, machine.TailOf(record, g.machine.Checkpoint()))
 	if err != nil && !chunk.IsMissing(err) {
 		opts.Logger.Warn("cannot replay the Raft log yet", "error", err)
 	}
@@ -177,7 +176,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	g.hearing.hasRun = record.Term > consensus.FirstTerm
 	g.seat.core = consensus.New(consensus.Config{
-		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.checkpoint, Log: record,
+		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.Checkpoint(), Log: record,
 		Reached: g.milestones.checkDiskAge(record), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
 		Date: g.date,
 	}, host{g})
@@ -196,7 +195,7 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	return g, nil
 }
 
-func assemble(opts Options, m *machine) *Group {
+func assemble(opts Options, m *machine.Machine) *Group {
 	name := opts.Self.Name
 	around := &surroundings{
 		tasks: newTasks(), opts: opts, name: name, store: opts.Store, transfer: opts.Exchange, clocks: clocks.New(name, opts.Clock),
@@ -210,7 +209,7 @@ func assemble(opts Options, m *machine) *Group {
 	g.seat = &seat{
 		surroundings: around, machine: m, heard: make(chan struct{}), onHalt: func() { g.routing.reroute() },
 		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
-		waiters:  map[consensus.ID]chan<- outcome{},
+		waiters:  map[consensus.ID]chan<- machine.Outcome{},
 	}
 	g.links, g.tickets = newLinks(around, host{g}, &g.seat.changed), newTickets(g.seat)
 	g.milestones = &milestoneKeeper{surroundings: around, machine: g.machine, seat: g.seat, places: opts.Milestones}
@@ -257,7 +256,7 @@ func (g *Group) Run(ctx context.Context) error {
 		g.spawn(task)
 	}
 	g.wait()
-	g.milestones.recordMilestone(g.machine.checkpoint)
+	g.milestones.recordMilestone(g.machine.Checkpoint())
 	g.routing.reroute()
 	if cause := context.Cause(g.life); !errors.Is(cause, errStopping) {
 		return errors.Join(cause, g.raftLog.log.Close())

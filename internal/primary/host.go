@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -34,7 +35,7 @@ func (h host) Fail(id consensus.ID, err error) {
 	if errors.Is(err, consensus.ErrOutcomeLost) {
 		err = fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, err)
 	}
-	h.g.seat.settle(id, outcome{err: err})
+	h.g.seat.settle(id, machine.Outcome{Err: err})
 }
 
 func (h host) recordedAddress(name string) string {

@@ -2,7 +2,6 @@ package primary
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"testing"
 
@@ -49,29 +48,4 @@ func TestAPlanNamesEachChangeThatSettingAsideWouldDrop(t *testing.T) {
 		"the delete of " + database + "/refs/heads/doubtful", "the forgetting of replica-1",
 		"the drop of the database " + database,
 	}, leader.plan().LostIfAside)
-}
-
-func TestABranchThatAWriteOnlyChecksIsNotSetAside(t *testing.T) {
-	t.Parallel()
-	n := newRig(t, 1, nil).nodes[0]
-	main := n.create("refs/heads/main", small)
-	aside, err := n.machine.divert(&reflog.Proposal{Database: database, Updates: []reflog.Update{
-		{Name: main.name, Expect: main.state, Target: main.state.Target}, {Name: "refs/tags/v1", Target: main.state.Target},
-	}}, 1)
-	require.NoError(t, err)
-	require.Equal(t, []reflog.Update{{Name: "refs/tags/recovered/0/v1", Target: main.state.Target}}, aside.Updates)
-}
-
-func TestACommitIsSetAsideUnderANumberIfItsNameWillNotDo(t *testing.T) {
-	t.Parallel()
-	n := newRig(t, 1, nil).nodes[0]
-	target := n.create("refs/heads/main", small).state.Target
-	n.create("refs/heads/recovered/0/EDIT", small)
-	for _, name := range []string{"edit", strings.Repeat("x", reflog.MaxRefName-len("refs/heads/"))} {
-		aside, err := n.machine.divert(&reflog.Proposal{
-			Database: database, Updates: []reflog.Update{{Name: "refs/heads/" + name, Target: target}},
-		}, 7)
-		require.NoError(t, err)
-		require.Equal(t, []reflog.Update{{Name: "refs/heads/recovered/0/7-0", Target: target}}, aside.Updates)
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -155,11 +156,11 @@ func (l *leadership) admit(ctx context.Context, join protocol.Join) (uint64, err
 		return 0, cmp.Or(err, refusal)
 	}
 	earlier, _ := l.seat.roster().Member(join.Name)
-	o := l.seat.order(ctx, order{Join: &joinOrder{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
-	if isFirstTry := o.err == nil && o.start != earlier.Start; isFirstTry && join.Unbounded && status.Transient(join.Name) {
-		awaitWaiver(ctx, l.store, protocol.Process{Name: join.Name, Start: o.start})
+	o := l.seat.order(ctx, command.Order{Join: &command.Join{Join: join, AtLeast: uint64(max(0, time.Now().UnixMilli()))}})
+	if isFirstTry := o.Err == nil && o.Start != earlier.Start; isFirstTry && join.Unbounded && status.Transient(join.Name) {
+		awaitWaiver(ctx, l.store, protocol.Process{Name: join.Name, Start: o.Start})
 	}
-	return o.start, o.err
+	return o.Start, o.Err
 }
 
 // checkProvenance refuses what a relay says in the name of a follower that has not signed it.
@@ -257,7 +258,7 @@ func (l *leadership) keepFloor(ctx context.Context) {
 			}
 		})
 		if due {
-			l.seat.order(ctx, order{Progress: &progress}) // if it is lost, the next one makes up for it
+			l.seat.order(ctx, command.Order{Progress: &progress}) // if it is lost, the next one makes up for it
 			_ = l.leading(func(t *term) { t.tracker.Resume(t.now) })
 		}
 	}

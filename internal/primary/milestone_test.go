@@ -21,12 +21,14 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 func (r *rig) keepMilestones() {
 	for _, n := range r.nodes {
 		file := filepath.Join(r.TempDir(), "reached")
-		n.places = Milestones{File: file, Memory: volatile.Of(r.TempDir(), file), Cluster: n.credentials.Cluster}
+		n.places = milestone.Places{File: file, Memory: volatile.Of(r.TempDir(), file), Cluster: n.credentials.Cluster}
 		r.Cleanup(func() {
 			n.stop()
 			n.places.Memory.Close()
@@ -59,7 +61,7 @@ func TestVotersThatAllHaveOldDisksWait(t *testing.T) {
 			}
 			// The others may commit an entry after the first has stopped.
 			furthest := slices.MaxFunc(r.nodes, func(a, b *node) int {
-				return cmp.Compare(a.places.furthest().Applied.Index, b.places.furthest().Applied.Index)
+				return cmp.Compare(a.places.Furthest().Applied.Index, b.places.Furthest().Applied.Index)
 			})
 			current := furthest.disk
 			for _, n := range r.nodes {
@@ -139,7 +141,7 @@ func TestAVoterWhoseDisksAreAllRolledBackRemembersEvenItsLastWrite(t *testing.T)
 	main := n.create("main", small)
 	oldDisk := n.copyDisk()
 	n.edit(main, 1)
-	require.GreaterOrEqual(t, n.places.recall().Applied.Index, n.seat.standing().Applied.Index, "a kill could come now")
+	require.GreaterOrEqual(t, n.places.Recall().Applied.Index, n.seat.standing().Applied.Index, "a kill could come now")
 	n.stop()
 
 	require.NoError(t, os.Remove(n.places.File))
@@ -229,11 +231,11 @@ func TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock(t *testing.T) {
 	n := newRig(t, 1, nil).nodes[0]
 	n.stop()
 	opts := n.promoteOptions(n.openStore())
-	opts.Milestones = Milestones{File: filepath.Join(t.TempDir(), "reached"), Cluster: n.credentials.Cluster}
+	opts.Milestones = milestone.Places{File: filepath.Join(t.TempDir(), "reached"), Cluster: n.credentials.Cluster}
 	ahead := consensus.Group{Epoch: uint64(time.Now().Add(time.Hour).UnixMicro()), ID: 1}
-	recorded, err := json.Marshal(milestone{Cluster: opts.Milestones.Cluster, Group: ahead})
+	recorded, err := json.Marshal(milestone.Milestone{Cluster: opts.Milestones.Cluster, Group: ahead})
 	require.NoError(t, errors.Join(err, os.WriteFile(opts.Milestones.File, recorded, 0o600)))
-	head, err := Promote(t.Context(), opts)
+	head, err := promotion.Promote(t.Context(), opts)
 	require.NoError(t, errors.Join(err, opts.Store.Close()))
 	require.Greater(t, head.Epoch.Number, ahead.Epoch)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -16,7 +17,7 @@ import (
 // The bundle's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
 // Raft later takes back. A chained write is prepared before its bundle is unpacked.
 type preparedWrite struct {
-	*write
+	*command.Write
 	contents bundle.Contents
 	leases   []*store.Lease
 	users    int
@@ -50,12 +51,12 @@ const leaseBatch = 4096
 // prepare decodes a write and leases what it needs. It fails with a *chunk.MissingError if any of that is absent.
 func (ps *preparedWrites) prepare(ctx context.Context, data []byte) (p *preparedWrite, err error) {
 	p = &preparedWrite{}
-	if p.write, err = decodeWrite(data); err != nil {
+	if p.Write, err = command.DecodeWrite(data); err != nil {
 		return nil, err
 	}
-	needs := p.external
-	if !p.chained {
-		if p.contents, err = ps.unpack(ctx, p.write); err != nil {
+	needs := p.External
+	if !p.Chained {
+		if p.contents, err = ps.unpack(ctx, p.Write); err != nil {
 			return nil, err
 		}
 		if needs, err = p.needs(ps.format); err != nil {
@@ -95,32 +96,22 @@ func (p *preparedWrite) needs(format chunk.Format) (needs []chunk.Addr, err erro
 		unvouched, _, _ := chunk.Unshared(children, vouched)
 		needs = append(needs, unvouched...)
 	}
-	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), p.oldTargets()...), nil
+	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), p.OldTargets()...), nil
 }
 
-// oldTargets lists the commits that the write moves refs from. Its bundle may hold deltas against their chunks.
-func (w *write) oldTargets() (addrs []chunk.Addr) {
-	for _, u := range w.Updates {
-		if len(w.bundle) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
-			addrs = append(addrs, u.Expect.Target)
-		}
-	}
-	return addrs
-}
-
-func (ps *preparedWrites) unpack(ctx context.Context, w *write) (bundle.Contents, error) {
+func (ps *preparedWrites) unpack(ctx context.Context, w *command.Write) (bundle.Contents, error) {
 	view := ps.store.View()
 	defer view.Release()
-	return bundle.Unpack(ctx, ps.format, view, w.bundle)
+	return bundle.Unpack(ctx, ps.format, view, w.Bundle)
 }
 
 // secure implements consensus.Host.Secure.
 func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (release func(), ok bool) {
-	if !isWrite(c.Data) {
-		_, err := decodeOrder(c.Data)
+	if !command.IsWrite(c.Data) {
+		_, err := command.DecodeOrder(c.Data)
 		return nil, err == nil
 	}
-	if !isIntact(c.Data) { // the write that is prepared may have come as another copy
+	if !command.IsIntact(c.Data) { // the write that is prepared may have come as another copy
 		return nil, false
 	}
 	if release := ps.share(c.ID, nil); release != nil {
@@ -144,7 +135,7 @@ func (ps *preparedWrites) share(id consensus.ID, fresh *preparedWrite) (release 
 		return nil
 	case p == nil:
 		p, ps.byID[id] = fresh, fresh
-		if p.chained {
+		if p.Chained {
 			select {
 			case ps.toUnpack <- p:
 			default:

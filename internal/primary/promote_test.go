@@ -19,7 +19,10 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -41,8 +44,8 @@ func inDoubt(t *testing.T) (leader *node, main *branch, committed reflog.Positio
 	_, err := leader.submit(ctx, reflog.Update{Name: main.name, Expect: main.state, Target: commit.Root}, commit.Chunks)
 	require.Error(t, err)
 	r.await("the write to be on the leader's disk", func() bool {
-		logged, err := readLog(disktest.Over(leader.copyDisk()), raftDir(leader.dir), 0)
-		return err == nil && tailOf(logged, leader.seat.standing().Checkpoint).hasWrites()
+		logged, err := wal.Read(disktest.Over(leader.copyDisk()), wal.DirIn(leader.dir), 0)
+		return err == nil && machine.TailOf(logged, leader.seat.standing().Checkpoint).HasWrites()
 	})
 	for _, n := range r.nodes {
 		n.stop()
@@ -75,23 +78,23 @@ func (n *node) leaveInDoubt(others []*node, writes int) {
 
 // writesInDoubt counts those on a running voter's disk that it has not applied.
 func (n *node) writesInDoubt() int {
-	logged, _ := readLog(disktest.Over(n.copyDisk()), raftDir(n.dir), 0) // the caller asks again
-	isOther := func(e consensus.Committed) bool { return !isWrite(e.Data) }
-	return len(slices.DeleteFunc(tailOf(logged, n.seat.standing().Checkpoint).entries, isOther))
+	logged, _ := wal.Read(disktest.Over(n.copyDisk()), wal.DirIn(n.dir), 0) // the caller asks again
+	isOther := func(e consensus.Committed) bool { return !command.IsWrite(e.Data) }
+	return len(slices.DeleteFunc(machine.TailOf(logged, n.seat.standing().Checkpoint).Entries, isOther))
 }
 
-func (n *node) promoteOptions(st *store.Store) PromoteOptions {
-	return PromoteOptions{
-		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: n.voter,
+func (n *node) promoteOptions(st *store.Store) promotion.Options {
+	return promotion.Options{
+		Store: st, Format: chunktest.Format{}, Dir: n.dir, FS: disktest.Over(n.fs()), Self: consensus.Member(n.voter),
 		Peers: namesOf(n.rig.voters()), GroupSecret: n.credentials.GroupSecret,
 	}
 }
 
-func (n *node) plan(shown ...reflog.Mark) Promotion {
+func (n *node) plan(shown ...reflog.Mark) promotion.Plan {
 	opts := n.promoteOptions(n.openStore())
 	before := opts.Store.Head()
 	opts.Shown = shown
-	plan, err := PlanPromotion(n.rig.Context(), opts)
+	plan, err := promotion.MakePlan(n.rig.Context(), opts)
 	require.Equal(n.rig, before, opts.Store.Head())
 	require.NoError(n.rig, errors.Join(err, opts.Store.Close()))
 	return plan
@@ -100,7 +103,7 @@ func (n *node) plan(shown ...reflog.Mark) Promotion {
 func (n *node) promoteAndStart(shown ...reflog.Mark) {
 	opts := n.promoteOptions(n.openStore())
 	opts.Shown = shown
-	_, err := Promote(n.rig.Context(), opts)
+	_, err := promotion.Promote(n.rig.Context(), opts)
 	require.NoError(n.rig, errors.Join(err, opts.Store.Close()))
 	n.start()
 }
@@ -166,8 +169,8 @@ func TestWritesInDoubtThatAreSetAsideChangeNoBranchAndLoseNoCommit(t *testing.T)
 	require.True(t, leader.plan().MayBeRefused)
 
 	opts := leader.promoteOptions(leader.openStore())
-	opts.InDoubt = SetInDoubtAside
-	head, err := Promote(t.Context(), opts)
+	opts.InDoubt = promotion.SetInDoubtAside
+	head, err := promotion.Promote(t.Context(), opts)
 	require.NoError(t, errors.Join(err, opts.Store.Close()))
 	leader.start()
 	leader.shows(main, old)
@@ -238,13 +241,13 @@ func TestAPromotionKeepsTheWritesAfterACommitThatTheVoterLacks(t *testing.T) {
 		others[1].stop()
 
 		// It has been sent the entries, and not the chunks of the big commit.
-		logged, err := readLog(disktest.Over(leader.fs()), raftDir(leader.dir), 0)
+		logged, err := wal.Read(disktest.Over(leader.fs()), wal.DirIn(leader.dir), 0)
 		require.NoError(t, err)
 		if isKnownCommitted {
 			logged.Commit = logged.Entries[len(logged.Entries)-1].GetIndex()
 		}
 		record := consensus.Record{State: logged.State, Entries: logged.Entries, Reset: true}
-		require.NoError(t, wal.Create(disktest.Over(slow.fs()), raftDir(slow.dir), record))
+		require.NoError(t, wal.Create(disktest.Over(slow.fs()), wal.DirIn(slow.dir), record))
 
 		plan := slow.plan()
 		require.Len(t, plan.Lost, 1)
@@ -308,13 +311,13 @@ func TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite(t *testing.T) {
 	require.NoError(t, err)
 	opts := leader.promoteOptions(st)
 	opts.FS = watched
-	_, err = Promote(t.Context(), opts)
+	_, err = promotion.Promote(t.Context(), opts)
 	require.NoError(t, errors.Join(err, st.Close()))
 
 	for _, leader.disk = range crashes {
 		st := leader.openStore()
 		if st.Head().Epoch.Number != 0 {
-			require.ErrorIs(t, CheckPromotion(t.Context(), st, status.Relay), ErrHalfPromoted)
+			require.ErrorIs(t, promotion.CheckFinished(t.Context(), st, status.Relay), promotion.ErrHalfDone)
 		}
 		require.NoError(t, st.Close())
 		leader.promoteAndStart()

@@ -10,6 +10,11 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
+	"github.com/relaychain/relaychain/internal/primary/wal"
 )
 
 func TestPromotingANodeWithoutChunksLosesNoDecision(t *testing.T) {
@@ -23,15 +28,15 @@ func TestPromotingANodeWithoutChunksLosesNoDecision(t *testing.T) {
 	view.Release()
 	lost.stop()
 
-	opts := PromoteOptions{
-		Store: st, Format: chunktest.Format{}, Dir: heir.dir, FS: disktest.Over(heir.fs()), Self: heir.voter,
+	opts := promotion.Options{
+		Store: st, Format: chunktest.Format{}, Dir: heir.dir, FS: disktest.Over(heir.fs()), Self: consensus.Member(heir.voter),
 		GroupSecret: heir.credentials.GroupSecret,
 	}
-	require.NoError(t, Filler(filler).PutIn(t.Context(), st))
-	plan, err := PlanPromotion(t.Context(), opts)
+	require.NoError(t, machine.Filler(filler).PutIn(t.Context(), st))
+	plan, err := promotion.MakePlan(t.Context(), opts)
 	require.NoError(t, err)
 	require.Empty(t, plan.Lost)
-	_, err = Promote(t.Context(), opts)
+	_, err = promotion.Promote(t.Context(), opts)
 	require.NoError(t, err)
 	require.NoError(t, st.Close())
 	heir.start()
@@ -69,9 +74,9 @@ func requireHeirAllowsForStrangers(t *testing.T, lost, heir *node) {
 	view.Release()
 	lost.stop()
 
-	require.NoError(t, Filler(filler).PutIn(t.Context(), st))
-	_, err := Promote(t.Context(), PromoteOptions{
-		Store: st, Format: chunktest.Format{}, Dir: heir.dir, FS: disktest.Over(heir.fs()), Self: heir.voter,
+	require.NoError(t, machine.Filler(filler).PutIn(t.Context(), st))
+	_, err := promotion.Promote(t.Context(), promotion.Options{
+		Store: st, Format: chunktest.Format{}, Dir: heir.dir, FS: disktest.Over(heir.fs()), Self: consensus.Member(heir.voter),
 		GroupSecret: heir.credentials.GroupSecret,
 	})
 	require.NoError(t, err)
@@ -88,15 +93,15 @@ func TestTheBackupOfAStoppedGroupIsRestoredWithoutItsTokens(t *testing.T) {
 	main := n.create("main", small)
 	token := decision.Token{ID: "a", Expires: time.Now().Add(time.Hour), Maker: "root", Node: n.voter.Name}
 	require.NoError(t, n.Decide(t.Context(), reflog.Author{}, decision.Edit{AddToken: &token}))
-	require.NoError(t, n.seat.order(t.Context(), order{Halt: "a follower has more"}).err)
+	require.NoError(t, n.seat.order(t.Context(), command.Order{Halt: "a follower has more"}).Err)
 	require.NoError(t, n.store.Sync(t.Context()))
 	n.stop()
-	require.NoError(t, n.fs().RemoveAll(raftDir(n.dir)))
+	require.NoError(t, n.fs().RemoveAll(wal.DirIn(n.dir)))
 
 	st := n.openStore()
 	opts := n.promoteOptions(st)
 	opts.IsPrimary, opts.Filler = true, filler
-	_, err := Promote(t.Context(), opts)
+	_, err := promotion.Promote(t.Context(), opts)
 	require.NoError(t, err)
 	require.NoError(t, st.Close())
 	n.start()

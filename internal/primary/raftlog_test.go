@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -47,7 +48,7 @@ func TestAStoppedVoterCollectsNothingWhileItsRaftLogHasWrites(t *testing.T) {
 	n.stop()
 	st := n.openStore()
 	require.Zero(t, st.Head().Position, "only the Raft log has the entry")
-	require.NoError(t, errors.Join(SpareForRaftLog(st, disktest.Over(n.fs()), n.dir)))
+	require.NoError(t, errors.Join(machine.SpareForRaftLog(st, disktest.Over(n.fs()), n.dir)))
 	_, err := st.Collect(t.Context(), store.CollectOptions{Full: true})
 	require.ErrorContains(t, err, "Raft log")
 	require.NoError(t, st.Close())

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/wal"
 )
 
 // The file is the whole Raft log of the leader of three voters of this package's rig, at db34dfc. It has ordinary,
@@ -31,7 +32,7 @@ func TestARaftLogOfDb34dfcGivesTheSameEntries(t *testing.T) {
 		require.NoError(t, err)
 		log, err := gzip.NewReader(packed)
 		require.NoError(t, err)
-		file, err := n.disk.Create(filepath.Join(raftDir(n.dir), "000000000001.raft"), "")
+		file, err := n.disk.Create(filepath.Join(wal.DirIn(n.dir), "000000000001.raft"), "")
 		require.NoError(t, err)
 		_, err = io.Copy(file, log)
 		require.NoError(t, err)

@@ -26,6 +26,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/peer/peertest"
@@ -60,7 +61,7 @@ type node struct {
 	credentials *peer.Credentials
 	dir         string
 	// places is zero unless the test gives the node places outside its disk.
-	places Milestones
+	places milestone.Places
 	disk   *vfs.MemFS
 	full   atomic.Bool
 	// storeFull spares the Raft log, whose files have their blocks.

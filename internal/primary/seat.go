@@ -13,14 +13,16 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 // seat is the voter's place in Raft: the core, and those who wait for it. Every other part of the voter builds on it.
 type seat struct {
 	*surroundings
-	machine  *machine
+	machine  *machine.Machine
 	rounds   rounds
 	troubles troubles
 	// heard is closed once the followers have had their chance to contradict a group that has just started. Until then
@@ -38,7 +40,7 @@ type seat struct {
 	// chunks.
 	mu      sync.Mutex
 	core    *consensus.Core
-	waiters map[consensus.ID]chan<- outcome
+	waiters map[consensus.ID]chan<- machine.Outcome
 	place   place
 }
 
@@ -108,24 +110,24 @@ func (v *seat) endingWhen(
 	return ctx, cancel
 }
 
-func (v *seat) roster() *roster.Roster { return v.machine.state.Load().roster }
+func (v *seat) roster() *roster.Roster { return v.machine.State().Roster }
 
-func (v *seat) decided() decision.Record { return v.machine.state.Load().decided }
+func (v *seat) decided() decision.Record { return v.machine.State().Decided }
 
-func (v *seat) order(ctx context.Context, o order) outcome {
-	data, err := o.encode()
+func (v *seat) order(ctx context.Context, o command.Order) machine.Outcome {
+	data, err := o.Encode()
 	if err != nil {
-		return outcome{err: err}
+		return machine.Outcome{Err: err}
 	}
 	return v.execute(ctx, len(data), func(core *consensus.Core, _ consensus.ID) { core.Submit(data) })
 }
 
 // execute has submit, which runs with the lock, give the core one command of some size, and waits for its outcome.
-func (v *seat) execute(ctx context.Context, size int, submit func(*consensus.Core, consensus.ID)) outcome {
+func (v *seat) execute(ctx context.Context, size int, submit func(*consensus.Core, consensus.ID)) machine.Outcome {
 	if err := ctx.Err(); err != nil {
-		return outcome{err: fmt.Errorf("%w: %w", repo.ErrUnavailable, err)}
+		return machine.Outcome{Err: fmt.Errorf("%w: %w", repo.ErrUnavailable, err)}
 	}
-	result, refusal := make(chan outcome, 1), errStopping
+	result, refusal := make(chan machine.Outcome, 1), errStopping
 	var id consensus.ID
 	v.tell(func(core *consensus.Core) {
 		refusal = cmp.Or(v.refusal(), v.displaced())
@@ -139,7 +141,7 @@ func (v *seat) execute(ctx context.Context, size int, submit func(*consensus.Cor
 		}
 	})
 	if refusal != nil {
-		return outcome{err: fmt.Errorf("%w: %w", repo.ErrUnavailable, refusal)}
+		return machine.Outcome{Err: fmt.Errorf("%w: %w", repo.ErrUnavailable, refusal)}
 	}
 	patience := time.NewTimer(writePatience + time.Duration(size/patienceBytes)*time.Second)
 	defer patience.Stop()
@@ -170,11 +172,11 @@ func (v *seat) giveUp(id consensus.ID, cause error) {
 	if v.core.Abandon(id) {
 		class = repo.ErrUnknownOutcome
 	}
-	v.settle(id, outcome{err: fmt.Errorf("%w: %w", class, cause)})
+	v.settle(id, machine.Outcome{Err: fmt.Errorf("%w: %w", class, cause)})
 }
 
 // settle wakes whoever waits for a command. The caller holds mu.
-func (v *seat) settle(id consensus.ID, o outcome) {
+func (v *seat) settle(id consensus.ID, o machine.Outcome) {
 	if result, ok := v.waiters[id]; ok {
 		delete(v.waiters, id)
 		result <- o

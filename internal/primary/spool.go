@@ -131,7 +131,7 @@ func (a *applier) applySpool(ctx context.Context, s *spool) error {
 			return err
 		}
 		for _, e := range batch.Raft.GetEntries() {
-			at := a.machine.checkpoint
+			at := a.machine.Checkpoint()
 			if e.GetIndex() <= at.Applied.Index {
 				continue
 			}

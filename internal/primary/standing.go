@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 )
 
@@ -100,7 +101,7 @@ func (s standing) whyNotCurrent() string {
 
 // refusal says why this voter has stopped and needs an operator. It is nil if the voter has not stopped.
 func (v *seat) refusal() error {
-	if committed := v.machine.state.Load().halted; committed != "" {
+	if committed := v.machine.State().Halted; committed != "" {
 		return errors.New(committed)
 	}
 	if own := v.halted.Load(); own != nil {
@@ -111,7 +112,7 @@ func (v *seat) refusal() error {
 
 // halt stops this voter's answers at once, and has the group record why.
 func (v *seat) halt(reason string) {
-	data, err := (&order{Halt: reason}).encode()
+	data, err := (&command.Order{Halt: reason}).Encode()
 	if err == nil && v.halted.CompareAndSwap(nil, &reason) {
 		v.opts.Logger.Error("stopped", "reason", reason)
 		v.tell(func(core *consensus.Core) { core.Submit(data) })

@@ -10,12 +10,14 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 )
 
 // tickets numbers the writes of this process, for the group's fences.
 type tickets struct {
 	*surroundings
-	machine *machine
+	machine *machine.Machine
 	seat    *seat
 
 	run uint64
@@ -49,21 +51,21 @@ func (ts *tickets) abandon(t reflog.Ticket) {
 }
 
 // fence voids the tickets up to the last that was abandoned. Those of them that are still wanted are taken anew.
-func (ts *tickets) fence(replaces uint64) order {
+func (ts *tickets) fence(replaces uint64) command.Order {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	return order{Fence: &fenceOrder{Voter: ts.name, Run: run{ID: ts.run, Void: ts.abandoned}, Replaces: replaces}}
+	return command.Order{Fence: &command.Fence{Voter: ts.name, Run: command.Run{ID: ts.run, Void: ts.abandoned}, Replaces: replaces}}
 }
 
 // currentRun is the process that the group takes for this voter, as far as the voter has applied.
-func (ts *tickets) currentRun() uint64 { return ts.machine.state.Load().fences.Runs[ts.name].ID }
+func (ts *tickets) currentRun() uint64 { return ts.machine.State().Fences.Runs[ts.name].ID }
 
 // beginRun has the group admit this process.
 func (ts *tickets) beginRun(ctx context.Context) {
 	for ts.currentRun() != ts.run {
 		err := ts.seat.barrier(ctx)
 		if err == nil {
-			err = ts.seat.order(ctx, ts.fence(ts.currentRun())).err
+			err = ts.seat.order(ctx, ts.fence(ts.currentRun())).Err
 		}
 		if err != nil && !parallel.Sleep(ctx, retryInterval) {
 			return
@@ -104,8 +106,8 @@ func (g sequencer) Fence(ctx context.Context) error {
 	if err := g.tickets.awaitAdmission(ctx, writePatience); err != nil {
 		return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
 	}
-	return g.seat.order(ctx, g.tickets.fence(g.tickets.run)).err
+	return g.seat.order(ctx, g.tickets.fence(g.tickets.run)).Err
 }
 
 // Tenure implements repo.Sequencer.
-func (g sequencer) Tenure() uint64 { return g.machine.state.Load().fences.Tenure }
+func (g sequencer) Tenure() uint64 { return g.machine.State().Fences.Tenure }

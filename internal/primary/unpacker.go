@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 )
 
 const (
@@ -20,20 +21,23 @@ func (ps *preparedWrites) unpackAhead(ctx context.Context, p *preparedWrite) {
 	p.unpacking.Do(func() {
 		view := ps.store.View()
 		defer view.Release()
-		if contents, err := bundle.Unpack(ctx, ps.format, chunk.Either(&ps.recent, view), p.bundle); err == nil {
+		if contents, err := bundle.Unpack(ctx, ps.format, chunk.Either(&ps.recent, view), p.Bundle); err == nil {
 			p.ahead = &contents
 			ps.recent.add(contents.Chunks)
 		}
 	})
 }
 
-// contentsIfUnpacked returns the contents of the prepared write's bundle, or nil if the caller must unpack it.
-func (p *preparedWrite) contentsIfUnpacked() *bundle.Contents {
-	if !p.chained {
-		return &p.contents
+// forMachine waits for an unpacking that has begun. p may be nil.
+func (p *preparedWrite) forMachine() machine.Prepared {
+	switch {
+	case p == nil:
+		return machine.Prepared{}
+	case !p.Chained:
+		return machine.Prepared{Write: p.Write, Contents: &p.contents}
 	}
 	p.unpacking.Do(func() {})
-	return p.ahead
+	return machine.Prepared{Write: p.Write, Contents: p.ahead}
 }
 
 // recentChunks has the bases that the next writes of a chain need, and that the store does not have yet.

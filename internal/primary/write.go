@@ -10,7 +10,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -27,7 +29,7 @@ const (
 // writer takes the writes of this voter, and those that it makes for others, as far as the core.
 type writer struct {
 	*surroundings
-	machine  *machine
+	machine  *machine.Machine
 	prepared *preparedWrites
 	rooms    *room.Watch
 	seat     *seat
@@ -71,7 +73,7 @@ func (wr *writer) propose(ctx context.Context, p *reflog.Proposal, staged repo.S
 	}
 	view := wr.store.View()
 	defer view.Release()
-	if _, err := wr.machine.next(view, &write{Proposal: p}); isRefusal(err) {
+	if _, err := wr.machine.Next(view, &command.Write{Proposal: p}); machine.IsRefusal(err) {
 		return 0, err
 	}
 	return wr.submit(ctx, p, own)
@@ -82,9 +84,9 @@ func (wr *writer) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.P
 	check := func() (*reflog.Proposal, error) {
 		view := wr.store.View()
 		defer view.Release()
-		return wr.machine.policies.CheckAhead(view, p)
+		return wr.machine.CheckAhead(view, p)
 	}
-	if checked, err := check(); !isRefusal(err) {
+	if checked, err := check(); !machine.IsRefusal(err) {
 		return checked, err
 	}
 	if err := wr.seat.barrier(ctx); err != nil {
@@ -94,24 +96,24 @@ func (wr *writer) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.P
 }
 
 func (wr *writer) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
-	w := &write{Proposal: p}
+	w := &command.Write{Proposal: p}
 	if staged != nil {
-		if w.bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {
+		if w.Bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {
 			return 0, fmt.Errorf("%w: there is no room for this write on the disk of %s: %w",
 				repo.ErrUnavailable, wr.name, err)
 		} else if err != nil {
 			return 0, err
 		}
-		w.shippedBytes = staged.shippedBytes
+		w.ShippedBytes = staged.shippedBytes
 	}
 	return wr.submitWrite(ctx, w, func() {})
 }
 
 // submitWrite gives the write a ticket, unless it is another voter's. It calls placed whenever the core has the command.
-func (wr *writer) submitWrite(ctx context.Context, w *write, placed func()) (position reflog.Position, err error) {
+func (wr *writer) submitWrite(ctx context.Context, w *command.Write, placed func()) (position reflog.Position, err error) {
 	defer func() {
 		if err == nil {
-			size := int64(len(w.bundle)) + w.shippedBytes
+			size := int64(len(w.Bundle)) + w.ShippedBytes
 			if pause := wr.brake.Pause(time.Now(), position, size, wr.routing.taken()); pause > 0 {
 				parallel.Sleep(ctx, pause) // the write has landed, however this ends
 			}
@@ -139,13 +141,13 @@ func (wr *writer) submitWrite(ctx context.Context, w *write, placed func()) (pos
 // isGuest reports whether the leader makes a write for another voter.
 func isGuest(p *reflog.Proposal) bool { return p.Fencing.Ticket != reflog.Ticket{} }
 
-func (wr *writer) submitTicketed(ctx context.Context, w *write, placed func()) (reflog.Position, error) {
-	data := w.encode()
+func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, placed func()) (reflog.Position, error) {
+	data := w.Encode()
 	if len(data) > reflog.MaxEntrySize {
 		return 0, fmt.Errorf("%w: it has %d bytes, and the limit is %d",
 			reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
-	if !w.makesRoom() && w.edit == nil { // a decision may be the way to free room
+	if !makesRoom(w) && w.Edit == nil { // a decision may be the way to free room
 		if err := wr.claimRoom(ctx, int64(len(data))); err != nil {
 			return 0, err
 		}
@@ -154,8 +156,8 @@ func (wr *writer) submitTicketed(ctx context.Context, w *write, placed func()) (
 	if err != nil {
 		return 0, err
 	}
-	if w.unpacked != nil {
-		prepared.unpacking.Do(func() { prepared.ahead = w.unpacked })
+	if w.Unpacked != nil {
+		prepared.unpacking.Do(func() { prepared.ahead = w.Unpacked })
 	}
 	release := prepared.releaseLeases
 	defer func() { release() }()
@@ -164,5 +166,5 @@ func (wr *writer) submitTicketed(ctx context.Context, w *write, placed func()) (
 		core.Submit(data)
 		placed()
 	})
-	return o.position, o.err
+	return o.Position, o.Err
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/operate"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -72,7 +72,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		p.Name, p.Position)
 	if p.InDoubt > 0 {
 		fate := "They are kept, at positions of the new epoch"
-		if p.Choice == primary.SetInDoubtAside {
+		if p.Choice == promotion.SetInDoubtAside {
 			fate = "Their commits go under recovered/EPOCH/NAME, and their other changes, such as deletes, are dropped"
 		}
 		fmt.Fprintf(w, "Its Raft log has %d more writes that no node knows to be confirmed. %s. Their old positions count "+
@@ -81,7 +81,7 @@ func Promotion(w io.Writer, p operate.Promotion) {
 	if p.MayBeRefused {
 		fmt.Fprintln(w, "Some came through another primary, so their clients may have got an error. See --in-doubt.")
 	}
-	if p.Choice == primary.SetInDoubtAside {
+	if p.Choice == promotion.SetInDoubtAside {
 		for _, change := range p.LostIfAside {
 			fmt.Fprintf(w, "LOST: %s, which may have been confirmed.\n", plain(change))
 		}

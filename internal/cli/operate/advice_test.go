@@ -13,32 +13,32 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 // described is a node that has these entries.
 type described struct {
 	Candidate
 	name string
-	plan primary.Promotion
+	plan promotion.Plan
 }
 
 func followerAt(position reflog.Position) described {
 	head := reflog.Mark{Position: position}
-	return described{name: "follower", plan: primary.Promotion{Confirmed: head, Head: head}}
+	return described{name: "follower", plan: promotion.Plan{Confirmed: head, Head: head}}
 }
 
 // voterAt knows position 11 to be confirmed. Its Raft log goes on to a later one, and ends in a term.
 func voterAt(name string, position reflog.Position, term uint64) described {
-	return described{name: name, plan: primary.Promotion{
+	return described{name: name, plan: promotion.Plan{
 		Confirmed: reflog.Mark{Position: 11}, Head: reflog.Mark{Position: position},
 		Log: consensus.LogEnd{Group: consensus.Group{ID: 1}, Last: consensus.Point{Term: term, Index: uint64(position)}},
 	}}
 }
 
 func (d described) Describe(context.Context, httpapi.PromoteRequest) (self Description, _ error) {
-	self.Name, self.Promotion.Promotion = d.name, d.plan
+	self.Name, self.Promotion.Plan = d.name, d.plan
 	return self, nil
 }
 
@@ -95,9 +95,9 @@ func TestWritesThatMayHaveBeenRefusedLandOnlyByChoice(t *testing.T) {
 	plan := deposed.planAmong(t)
 	assert.ErrorContains(t, plan.Objection(), "--in-doubt aside")
 	assert.Error(t, plan.Choose("drop"))
-	require.NoError(t, plan.Choose(primary.SetInDoubtAside))
+	require.NoError(t, plan.Choose(promotion.SetInDoubtAside))
 	assert.NoError(t, plan.Objection())
-	assert.Equal(t, primary.SetInDoubtAside, plan.request.InDoubt)
+	assert.Equal(t, promotion.SetInDoubtAside, plan.request.InDoubt)
 }
 
 func TestTheLatestEntriesOfManySurvivorsReachTheCandidate(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 const promotionPatience = 2 * time.Minute
@@ -106,7 +106,7 @@ func (s Stopped) Promote(ctx context.Context, request httpapi.PromoteRequest) (u
 	}
 	cfg.Role, cfg.Upstreams, cfg.Voters = status.Primary, nil, map[string]string{cfg.Name: cfg.Peer()}
 	if err := provision.Install(authority, cfg, s.Path); err != nil {
-		return 0, fmt.Errorf("%w; %w", err, primary.ErrHalfPromoted)
+		return 0, fmt.Errorf("%w; %w", err, promotion.ErrHalfDone)
 	}
 	return mark.Epoch.Number, nil
 }

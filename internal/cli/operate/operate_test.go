@@ -14,7 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 func answering[Body any](t *testing.T, code int, body Body) *httptest.Server {
@@ -78,7 +78,7 @@ func TestALaggingVoterDoesNotHideAWorkingLeader(t *testing.T) {
 
 func TestASurvivorThatIsBehindMayStillHaveALostCommit(t *testing.T) {
 	plan := Promotion{
-		Position: 9, LostRefs: []primary.LostRef{{Database: "atlas", Ref: "import", Since: 8}},
+		Position: 9, LostRefs: []promotion.LostRef{{Database: "atlas", Ref: "import", Since: 8}},
 		Survivors: []Survivor{{Name: "replica-1", Position: 8, Whole: 8}},
 	}
 	assert.ErrorContains(t, plan.Objection(), "replica-1 has the commit")
@@ -90,7 +90,7 @@ func TestASurvivorThatKeepsSomeRefsMayHaveALostCommit(t *testing.T) {
 	objection := func(keeps reflog.Selection) error {
 		replica := status.Node{Self: status.Self{Name: "replica-1"}, Position: 8, Whole: 8, Partial: true}
 		return Promotion{
-			Position: 9, LostRefs: []primary.LostRef{{Database: "atlas", Ref: "refs/heads/import", Since: 8}},
+			Position: 9, LostRefs: []promotion.LostRef{{Database: "atlas", Ref: "refs/heads/import", Since: 8}},
 			Survivors: []Survivor{survivorOf(httpapi.Status{Node: replica, Keeps: keeps})},
 		}.Objection()
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 // Candidate is a node that may be promoted.
@@ -46,14 +46,14 @@ type Promotion struct {
 	// LostIfAside names the changes of those writes that have no commit to set aside.
 	LostIfAside []string `json:"lost_if_aside,omitempty"`
 	// Choice is what happens to those writes. If it is empty they are kept.
-	Choice primary.InDoubt `json:"in_doubt_choice,omitempty"`
+	Choice promotion.InDoubt `json:"in_doubt_choice,omitempty"`
 	// Lost counts the entries that a survivor has, and that are not kept. Nodes that did not answer may have more.
 	Lost uint64 `json:"lost"`
 	// Ahead names the survivors that have entries which are not kept. They stop, until they are wiped.
 	Ahead   []string `json:"ahead"`
 	Dropped []string `json:"dropped"`
 	// LostRefs are moved back or deleted, because no node that answered could give their commits.
-	LostRefs []primary.LostRef `json:"lost_refs"`
+	LostRefs []promotion.LostRef `json:"lost_refs"`
 	// Damage says why writes may be missing from the node's Raft log, or from its store.
 	Damage string `json:"damage,omitempty"`
 	// SetAside is the path of the data that the node had before it found damage.
@@ -73,7 +73,7 @@ type Promotion struct {
 
 	// hasOthers says that the node knows of other nodes, which may have more.
 	hasOthers bool
-	// mayBeOldBackup is that of primary.Promotion. An operator who takes the node for a survivor does not expect ShutsOutAll.
+	// mayBeOldBackup is that of promotion.Plan. An operator who takes the node for a survivor does not expect ShutsOutAll.
 	mayBeOldBackup bool
 	// flaw is that of the node's own data.
 	flaw    error
@@ -91,12 +91,12 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 	plan := Promotion{
 		Name: self.Name, Position: self.Confirmed.Position, InDoubt: uint64(self.Head.Position - self.Confirmed.Position),
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
-		LostRefs: append([]primary.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
+		LostRefs: append([]promotion.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
 		mayBeOldBackup: self.MayBeOldBackup,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
-	plan.self.learn(self.Promotion.Promotion)
+	plan.self.learn(self.Promotion.Plan)
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	plan.Survivors = withOverlooked(plan.Survivors, plan.self)
 	all := append(slices.Clone(plan.Survivors), plan.self)
@@ -131,7 +131,7 @@ func (p *Promotion) Succeed(epoch uint64) {
 }
 
 // Choose says what happens to the writes in doubt.
-func (p *Promotion) Choose(choice primary.InDoubt) error {
+func (p *Promotion) Choose(choice promotion.InDoubt) error {
 	p.Choice, p.request.InDoubt = choice, choice
 	return choice.Check()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/primary"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 const (
@@ -58,7 +59,7 @@ type Survivor struct {
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
 	doubtful reflog.Mark
 	log      consensus.LogEnd
-	// groupSize is primary.Promotion.GroupSize.
+	// groupSize is promotion.Plan.GroupSize.
 	groupSize int
 	// followers are those in a voter's roster.
 	followers map[string]string
@@ -134,7 +135,7 @@ func (s *Survivor) ask(ctx context.Context, target string, login httpapi.Login) 
 		s.refused = refusesAccount(err)
 		return
 	}
-	s.learn(plan.Promotion)
+	s.learn(plan.Plan)
 	s.running = plan.Running
 	s.lacks = func(ctx context.Context, entry reflog.Mark) bool { return logLacks(ctx, target, login, entry) }
 }
@@ -156,7 +157,7 @@ func (s *Survivor) isDown(err error) bool {
 }
 
 // learn takes what a node's own plan says that it has.
-func (s *Survivor) learn(plan primary.Promotion) {
+func (s *Survivor) learn(plan promotion.Plan) {
 	s.Epoch, s.Position = plan.Head.Epoch.Number, plan.Head.Position
 	s.head, s.doubtful, s.log, s.followers = plan.Confirmed, plan.Head, plan.Log, plan.Followers
 	s.groupSize = plan.GroupSize

@@ -17,7 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 )
 
 // greeting is a port that says something to whoever connects, and hangs up.
@@ -79,14 +79,14 @@ func TestTheOrderOfAPromotionFitsARequestHoweverManyTheNodes(t *testing.T) {
 
 func TestADeadFollowerCountsAsAskedIfItsAddressWasNamed(t *testing.T) {
 	var voter Survivor
-	voter.learn(primary.Promotion{Followers: map[string]string{"web.a": "192.0.2.1:7400", "web.b": "192.0.2.2:7400", "web.c": ""}})
+	voter.learn(promotion.Plan{Followers: map[string]string{"web.a": "192.0.2.1:7400", "web.b": "192.0.2.2:7400", "web.c": ""}})
 	dead := Survivor{Name: "192.0.2.1:7400", Error: "connection refused"}
 	assert.Equal(t, []string{"web.b at 192.0.2.2:7400", "web.c"}, unnamed([]Survivor{voter, dead}))
 }
 
 func TestAFollowerThatHasMovedDoesNotCountAsAskedAtItsOldAddress(t *testing.T) {
 	var voter Survivor
-	voter.learn(primary.Promotion{Followers: map[string]string{"moved": "192.0.2.9:7400", "dead": "192.0.2.2:7400"}})
+	voter.learn(promotion.Plan{Followers: map[string]string{"moved": "192.0.2.9:7400", "dead": "192.0.2.2:7400"}})
 	nodes := []Survivor{
 		voter, {Name: "moved", asked: "192.0.2.1:7400", Error: "connection refused"},
 		{Name: "dead", asked: "192.0.2.2:7400", Error: "connection refused"},

@@ -7,7 +7,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
 )
 
@@ -194,7 +194,7 @@ type PromoteRequest struct {
 	// Unbounded names those of them that serve without proof.
 	Unbounded []string `json:"serve_without_proof,omitempty"`
 	// InDoubt is "keep", which is the default, or "aside".
-	InDoubt primary.InDoubt `json:"in_doubt,omitempty"`
+	InDoubt promotion.InDoubt `json:"in_doubt,omitempty"`
 	// Admit names the nodes that may join after the restore of a backup that cannot know who was forgotten.
 	Admit []string `json:"admit,omitempty"`
 	// Upstreams has the peer addresses that those list. It is not sent, since a running primary knows its group.

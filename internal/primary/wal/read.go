@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -148,4 +149,16 @@ func readAround(file disk.File) (data []byte, unreadable []int64, err error) {
 		offset += sectorSize
 	}
 	return data, unreadable, nil
+}
+
+// DirIn is the place of the log in a data directory.
+func DirIn(dir string) string { return filepath.Join(dir, "raft") }
+
+// Read is Open for a log that is not to be written.
+func Read(filesystem disk.FS, dir string, applied uint64) (consensus.Record, error) {
+	log, record, err := Open(filesystem, dir, applied)
+	if err != nil {
+		return record, err
+	}
+	return record, log.Close()
 }

@@ -1,4 +1,5 @@
-package primary
+// Package promotion begins a new epoch from one node, when the majority of the voters is lost or a backup is restored.
+package promotion
 
 import (
 	"context"
@@ -10,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
@@ -36,19 +38,19 @@ const (
 	promotionFounded = "founded"
 )
 
-// ErrHalfPromoted is the state of a node whose promotion began to change its data, and did not end.
-var ErrHalfPromoted = errors.New("the promotion is half done, and the node does not start until it is finished: " +
+// ErrHalfDone is the state of a node whose promotion began to change its data, and did not end.
+var ErrHalfDone = errors.New("the promotion is half done, and the node does not start until it is finished: " +
 	"run `relaychain promote --config` again")
 
-// CheckPromotion must pass before a node of that role uses its store.
-func CheckPromotion(ctx context.Context, st *store.Store, role status.Role) error {
+// CheckFinished must pass before a node of that role uses its store.
+func CheckFinished(ctx context.Context, st *store.Store, role status.Role) error {
 	switch note := st.Note(notePromotion); {
 	case note == nil:
 		return nil
 	case string(note) == promotionFounded && role == status.Primary:
 		return notePromotionStep(ctx, st, "")
 	}
-	return ErrHalfPromoted
+	return ErrHalfDone
 }
 
 func notePromotionStep(ctx context.Context, st *store.Store, step string) error {
@@ -57,11 +59,11 @@ func notePromotionStep(ctx context.Context, st *store.Store, step string) error 
 
 // Promote begins a new epoch and makes a stopped node the only voter. It returns the node's last entry. If it fails
 // with ErrHalfPromoted it must be run again, and then begins one more epoch. After any other error the node is as it was.
-func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
+func Promote(ctx context.Context, opts Options) (reflog.Mark, error) {
 	if len(opts.GroupSecret) == 0 {
-		return reflog.Mark{}, errNoSecret
+		return reflog.Mark{}, machine.ErrNoSecret
 	}
-	plan, err := PlanPromotion(ctx, opts)
+	plan, err := MakePlan(ctx, opts)
 	if err == nil {
 		err = errors.Join(opts.InDoubt.Check(), plan.checkFits(opts))
 	}
@@ -69,13 +71,13 @@ func Promote(ctx context.Context, opts PromoteOptions) (reflog.Mark, error) {
 		return reflog.Mark{}, err
 	}
 	if err := plan.carryOut(ctx, opts); err != nil {
-		return reflog.Mark{}, fmt.Errorf("%w; %w", err, ErrHalfPromoted)
+		return reflog.Mark{}, fmt.Errorf("%w; %w", err, ErrHalfDone)
 	}
 	return opts.Store.Head().Mark, nil
 }
 
 // checkFits finds the failures that can be foreseen.
-func (plan Promotion) checkFits(opts PromoteOptions) error {
+func (plan Plan) checkFits(opts Options) error {
 	const (
 		neededRoom = 2 * wal.SegmentSize
 		// bytesPerLoss is what an entry has for a lost ref, besides its names.
@@ -99,68 +101,68 @@ func (plan Promotion) checkFits(opts PromoteOptions) error {
 	return nil
 }
 
-func tooManyLost(opts PromoteOptions, refs int) error {
+func tooManyLost(opts Options, refs int) error {
 	return fmt.Errorf("%s lacks the commits of %d refs, which is too many for one entry: promote another node",
 		opts.Self.Name, refs)
 }
 
 // carryOut applies the Raft log as a follower would have its entries, whether or not their chunks are here. Writes that
 // may not have been committed go into the new epoch, since the old group may have given their positions to others.
-func (plan Promotion) carryOut(ctx context.Context, opts PromoteOptions) error {
+func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 	st := opts.Store
 	floor := st.Oldest()
 	if !st.KeepsHistory() {
 		floor = st.Head().Position
 	}
-	m, err := loadMachine(st, opts.Format, opts.GroupSecret)
+	m, err := machine.Load(st, opts.Format, opts.GroupSecret)
 	if err != nil {
 		return err
 	}
-	m.mayLack = true
+	m.AllowLoss()
 	begun := promotionBegun
 	if plan.isRestored(opts) || plan.MayBeOldBackup {
 		begun = restoreBegun
 	}
-	if err := errors.Join(notePromotionStep(ctx, st, begun), m.replay(ctx, plan.tail)); err != nil {
+	if err := errors.Join(notePromotionStep(ctx, st, begun), m.Replay(ctx, plan.tail)); err != nil {
 		return err
 	}
-	inDoubt, replay := plan.tail.inDoubt(), m.replay
-	if opts.InDoubt == SetInDoubtAside {
-		replay = m.replayAside
-	}
-	hasWrites := inDoubt.hasWrites()
+	inDoubt := partInDoubt(plan.tail)
+	hasWrites := inDoubt.HasWrites()
 	if hasWrites {
-		if err := m.beginEpoch(ctx, opts, reflog.Loss{}); err != nil {
+		if err := beginEpoch(ctx, m, opts, reflog.Loss{}); err != nil {
 			return err
 		}
 	}
-	if err := replay(ctx, inDoubt); err != nil {
+	if opts.InDoubt == SetInDoubtAside {
+		err = replayAside(ctx, m, inDoubt)
+	} else {
+		err = m.Replay(ctx, inDoubt)
+	}
+	if err != nil {
 		return err
 	}
 	// Only the first entry of an epoch can give up commits, so that may take a second one.
 	if !hasWrites || st.HasGap() {
-		if err := m.giveUpLost(ctx, opts); err != nil {
+		if err := giveUpLost(ctx, m, opts); err != nil {
 			return err
 		}
 	}
-	resumed := *m.state.Load()
-	resumed.halted = "" // it was the old group that stopped, and all its commands are now applied or refused
-	m.state.Store(&resumed)
+	m.Resume()
 	if begun == restoreBegun {
-		if err := m.distrust(ctx, opts, plan); err != nil {
+		if err := distrust(ctx, m, opts, plan); err != nil {
 			return err
 		}
 	}
-	return m.foundAlone(ctx, opts, plan.Dropped, floor)
+	return foundAlone(ctx, m, opts, plan.Dropped, floor)
 }
 
 // giveUpLost begins an epoch with the changes that make the store whole.
-func (m *machine) giveUpLost(ctx context.Context, opts PromoteOptions) error {
-	st := m.store
+func giveUpLost(ctx context.Context, m *machine.Machine, opts Options) error {
+	st := m.Store()
 	if !st.HasGap() {
-		return m.beginEpoch(ctx, opts, reflog.Loss{})
+		return beginEpoch(ctx, m, opts, reflog.Loss{})
 	}
-	loss, _, err := (&salvage{store: st, format: m.format}).loss()
+	loss, _, err := (&salvage{store: st, format: opts.Format}).loss()
 	if err != nil {
 		return err
 	}
@@ -179,7 +181,7 @@ func (m *machine) giveUpLost(ctx context.Context, opts PromoteOptions) error {
 		defer lease.Release()
 		loss.Changes = append(loss.Changes, added...)
 	}
-	if err := m.beginEpoch(ctx, opts, loss); err != nil {
+	if err := beginEpoch(ctx, m, opts, loss); err != nil {
 		return err
 	}
 	gap, err := st.Gap(st.Oldest())
@@ -189,41 +191,37 @@ func (m *machine) giveUpLost(ctx context.Context, opts PromoteOptions) error {
 	return errors.Join(st.CloseGap(gap), st.RequireAll())
 }
 
-func (m *machine) beginEpoch(ctx context.Context, opts PromoteOptions, loss reflog.Loss) error {
-	head := m.store.Head()
-	above := max(head.Epoch.Number, uint64(head.Position), opts.AboveEpoch, opts.Milestones.furthest().Group.Epoch)
-	s := &step{progress: m.progress, shared: *m.state.Load(), groupChanged: true}
-	s.batch.Entry = reflog.BeginEpoch(head, reflog.NextEpoch(above, time.Now()), loss, time.Now())
-	if len(s.batch.Entry.Bytes()) > reflog.MaxEntrySize {
+func beginEpoch(ctx context.Context, m *machine.Machine, opts Options, loss reflog.Loss) error {
+	head := m.Store().Head()
+	above := max(head.Epoch.Number, uint64(head.Position), opts.AboveEpoch, opts.Milestones.Furthest().Group.Epoch)
+	first := reflog.BeginEpoch(head, reflog.NextEpoch(above, time.Now()), loss, time.Now())
+	if len(first.Bytes()) > reflog.MaxEntrySize {
 		return tooManyLost(opts, len(loss.Changes))
 	}
-	return m.commit(ctx, s, false)
+	return m.BeginEpoch(ctx, first)
 }
 
 // foundAlone makes the node the only voter of the epoch that its store is in.
-func (m *machine) foundAlone(ctx context.Context, opts PromoteOptions, dropped []string, floor reflog.Position) error {
-	s := &step{progress: m.progress, shared: *m.state.Load()}
-	s.roster, s.counters = s.roster.Clone(), s.counters.Lapsed()
+func foundAlone(ctx context.Context, m *machine.Machine, opts Options, dropped []string, floor reflog.Position) error {
+	followers := m.State().Roster.Clone()
 	for _, follower := range opts.Followers {
-		s.roster.Expect(follower.Name, follower.Role, follower.Unbounded)
+		followers.Expect(follower.Name, follower.Role, follower.Unbounded)
 	}
-	for name := range s.decided.Waivers {
-		s.roster.Expect(name, status.Replica, true)
+	for name := range m.State().Decided.Waivers {
+		followers.Expect(name, status.Replica, true)
 	}
-	s.roster.Drop(opts.Self.Name)
-	s.roster.BeginEpoch(m.store.Head().Epoch.Number, max(floor, s.roster.Rules.Floor))
-	first, err := m.found(ctx, s, consensus.Membership{
+	followers.Drop(opts.Self.Name)
+	followers.BeginEpoch(m.Store().Head().Epoch.Number, max(floor, followers.Rules.Floor))
+	alone := consensus.Membership{
 		Members: []consensus.Member{{Name: opts.Self.Name, Address: opts.Self.Address}},
-		Former:  slices.Concat(dropped, m.checkpoint.Former),
-	})
-	if err == nil {
-		err = createLog(ctx, m.store, opts.filesystem(), opts.Dir, first)
+		Former:  slices.Concat(dropped, m.Checkpoint().Former),
 	}
+	err := m.FoundNext(ctx, followers, machine.Founding{Membership: alone, FS: opts.filesystem(), Dir: opts.Dir})
 	if err == nil {
-		err = notePromotionStep(ctx, m.store, promotionFounded)
+		err = notePromotionStep(ctx, m.Store(), promotionFounded)
 	}
 	if err != nil {
 		return err
 	}
-	return m.store.Sync(ctx)
+	return m.Store().Sync(ctx)
 }

@@ -1,4 +1,4 @@
-package primary
+package promotion
 
 import (
 	"cmp"
@@ -12,13 +12,17 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
+	"github.com/relaychain/relaychain/internal/primary/wal"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// Promotion is a plan for starting a new epoch from one node.
-type Promotion struct {
+// Plan is a plan for starting a new epoch from one node.
+type Plan struct {
 	// Confirmed is the last entry that is known to be committed, and so the last that keeps its position.
 	Confirmed reflog.Mark `json:"confirmed"`
 	// Head is the entry that the old group made of the Raft log's last write, if it committed that. The writes after
@@ -34,7 +38,7 @@ type Promotion struct {
 	Dropped []string `json:"dropped"`
 	// Lost lists the refs that are moved back or deleted.
 	Lost []LostRef `json:"lost"`
-	// Foreign has those of PromoteOptions.Shown that are no part of what is kept.
+	// Foreign has those of Options.Shown that are no part of what is kept.
 	Foreign []reflog.Mark `json:"foreign"`
 	// Unfinished is set if refs are lost because the node never finished its first copy, or a resync.
 	Unfinished bool `json:"unfinished,omitempty"`
@@ -49,7 +53,7 @@ type Promotion struct {
 	// It is not set for a restored backup, which is meant to give up what came later.
 	AdmitsReplicas bool `json:"admits_replicas,omitempty"`
 	// ShutsOutAll is set for a backup that cannot know who was forgotten. All earlier tokens end, and so do all names
-	// but those in PromoteOptions.Admit.
+	// but those in Options.Admit.
 	ShutsOutAll bool `json:"shuts_out_all,omitempty"`
 	// MayBeOldBackup is set if that is only because a follower's data cannot be told from such a backup.
 	MayBeOldBackup bool `json:"may_be_old_backup,omitempty"`
@@ -59,24 +63,24 @@ type Promotion struct {
 	Voters []string `json:"-"`
 
 	// tail's commit also covers the writes that another node shows.
-	tail tail
+	tail machine.Tail
 }
 
-// PromoteOptions describe the node to promote.
-type PromoteOptions struct {
+// Options describe the node to promote.
+type Options struct {
 	// Store was opened with HistoryAsFound.
 	Store  *store.Store
 	Format chunk.Format
 	Dir    string
 	// FS is nil for the real disk.
 	FS   disk.FS
-	Self Voter
+	Self consensus.Member
 	// IsPrimary says that the node is configured as one.
 	IsPrimary bool
 	// NotUpgraded says that a follower's data may never have followed primaries that keep their decisions in the log.
 	NotUpgraded bool
-	// Filler is that of Options.
-	Filler Filler
+	// Filler is that of primary.Options.
+	Filler machine.Filler
 	// Peers names the voters that are known from outside the node's data. It will not wait for them.
 	Peers []string
 	// Followers are known from outside the node's data too. They count as members until they are forgotten.
@@ -90,64 +94,60 @@ type PromoteOptions struct {
 	Shown []reflog.Mark
 	// AboveEpoch is the highest epoch or position that any other node is known to have seen.
 	AboveEpoch uint64
-	// Milestones are those of Options.
-	Milestones Milestones
+	// Milestones are those of primary.Options.
+	Milestones milestone.Places
 	// Amend, unless it is nil, may add to the changes that give up lost commits, which view does not have yet.
 	Amend func(ctx context.Context, view *store.View, stage *store.Stage, lost []reflog.Change) ([]reflog.Change, error)
 	// GroupSecret is needed for Promote.
 	GroupSecret []byte
 }
 
-func (opts PromoteOptions) filesystem() disk.FS { return cmp.Or(opts.FS, disk.System) }
+func (opts Options) filesystem() disk.FS { return cmp.Or(opts.FS, disk.System) }
 
-// PlanPromotion changes nothing that a stopped node shows. It keeps the chunks that it fetches.
-func PlanPromotion(ctx context.Context, opts PromoteOptions) (Promotion, error) {
-	return planPromotion(ctx, opts, func(applied consensus.Checkpoint) (tail, error) {
-		return readTail(opts.filesystem(), opts.Dir, applied)
+// MakePlan changes nothing that a stopped node shows. It keeps the chunks that it fetches.
+func MakePlan(ctx context.Context, opts Options) (Plan, error) {
+	return makePlan(ctx, opts, func(applied consensus.Checkpoint) (machine.Tail, error) {
+		return machine.ReadTail(opts.filesystem(), opts.Dir, applied)
 	})
 }
 
-// PlanPromotion is that function for a voter that is running.
-func (g *Group) PlanPromotion(ctx context.Context, opts PromoteOptions) (Promotion, error) {
-	g.planning.Lock()
-	defer g.planning.Unlock()
-	var log consensus.Record
-	g.seat.tell(func(core *consensus.Core) { log = core.Unapplied() })
+// MakePlanFrom is MakePlan for a voter that is running, and has this Raft log beyond what it has applied.
+func MakePlanFrom(ctx context.Context, opts Options, log consensus.Record) (Plan, error) {
 	if !log.Sound {
-		return PlanPromotion(ctx, opts)
+		return MakePlan(ctx, opts)
 	}
-	return planPromotion(ctx, opts, func(applied consensus.Checkpoint) (tail, error) {
-		return tailOf(log, applied), nil
+	return makePlan(ctx, opts, func(applied consensus.Checkpoint) (machine.Tail, error) {
+		return machine.TailOf(log, applied), nil
 	})
 }
 
 // tailReader gives what a node's Raft log has after a checkpoint.
-type tailReader func(consensus.Checkpoint) (tail, error)
+type tailReader func(consensus.Checkpoint) (machine.Tail, error)
 
-func planPromotion(ctx context.Context, opts PromoteOptions, read tailReader) (plan Promotion, err error) {
+func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, err error) {
 	st := opts.Store
 	if st.Keeps().Partial {
 		return plan, fmt.Errorf("%s cannot be promoted: %w", opts.Self.Name, st.RequireAll())
 	}
-	m, err := loadMachine(st, opts.Format, opts.GroupSecret)
+	m, err := machine.Load(st, opts.Format, opts.GroupSecret)
 	if err == nil {
-		plan.tail, err = read(m.checkpoint)
+		plan.tail, err = read(m.Checkpoint())
 	}
-	if err = errors.Join(err, opts.Self.check()); err != nil {
+	if err = errors.Join(err, machine.CheckVoter(opts.Self)); err != nil {
 		return plan, err
 	}
-	if plan.tail.damage != nil {
-		plan.Damage = plan.tail.damage.Error()
+	if plan.tail.Damage != nil {
+		plan.Damage = plan.tail.Damage.Error()
 	} else if err := st.CheckLengths(); err != nil {
 		plan.Damage = err.Error()
 	}
-	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.checkpoint.Members))
+	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.Checkpoint().Members))
 	if opts.Fetch != nil {
 		if err := gather(ctx, opts, plan.tail); err != nil {
 			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
 		}
 	}
-	if plan.tail.hasWrites() {
+	if plan.tail.HasWrites() {
 		err = plan.rehearse(ctx, opts, read)
 	} else {
 		err = plan.judge(opts, m)
@@ -161,18 +161,18 @@ func planPromotion(ctx context.Context, opts PromoteOptions, read tailReader) (p
 }
 
 // gather fetches the chunks that the store's entries lack, and those of the writes that are still in the Raft log.
-func gather(ctx context.Context, opts PromoteOptions, t tail) error {
+func gather(ctx context.Context, opts Options, t machine.Tail) error {
 	s := &salvage{store: opts.Store, format: opts.Format}
 	if opts.Store.HasGap() {
 		if err := s.fill(ctx, opts.Fetch); err != nil {
 			return err
 		}
 	}
-	for _, e := range t.entries {
-		if !isWrite(e.Data) {
+	for _, e := range t.Entries {
+		if !command.IsWrite(e.Data) {
 			continue
 		}
-		w, err := decodeWrite(e.Data)
+		w, err := command.DecodeWrite(e.Data)
 		if err != nil {
 			return err
 		}
@@ -181,7 +181,7 @@ func gather(ctx context.Context, opts PromoteOptions, t tail) error {
 			continue // whoever had its commit would have given the ancestor
 		}
 		view := opts.Store.View()
-		contents, _ := bundle.Unpack(ctx, opts.Format, view, w.bundle) // it fails if its bases are lost too
+		contents, _ := bundle.Unpack(ctx, opts.Format, view, w.Bundle) // it fails if its bases are lost too
 		view.Release()
 		if err := opts.Fetch(ctx, w.Targets(), contents.Chunks); err != nil {
 			return err
@@ -190,13 +190,13 @@ func gather(ctx context.Context, opts PromoteOptions, t tail) error {
 	return s.failure
 }
 
-// rehearsalDir has a store that shares its files with the node's, while a promotion is being planned.
-func rehearsalDir(dir string) string { return filepath.Join(dir, "rehearsal") }
+// RehearsalDir has a store that shares its files with the node's, while a promotion is being planned.
+func RehearsalDir(dir string) string { return filepath.Join(dir, "rehearsal") }
 
 // rehearse applies the whole Raft log to a clone of the store, as the old group would have, and judges that. The store
 // itself must not change: the node may yet go on in its group, which may not have committed all of those writes.
-func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read tailReader) (err error) {
-	dir := rehearsalDir(opts.Dir)
+func (plan *Plan) rehearse(ctx context.Context, opts Options, read tailReader) (err error) {
+	dir := RehearsalDir(opts.Dir)
 	if err := opts.filesystem().RemoveAll(dir); err != nil {
 		return err
 	}
@@ -206,26 +206,27 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 		return err
 	}
 	defer func() { err = errors.Join(err, clone.Close()) }()
-	m, err := loadMachine(clone, opts.Format, opts.GroupSecret)
+	m, err := machine.Load(clone, opts.Format, opts.GroupSecret)
 	if err == nil {
-		plan.tail, err = read(m.checkpoint) // a running voter may have gone on
+		plan.tail, err = read(m.Checkpoint()) // a running voter may have gone on
 	}
 	if err != nil {
 		return err
 	}
-	m.mayLack, plan.Confirmed = true, clone.Head().Mark
-	for _, e := range plan.tail.entries {
-		isAlone := m.isAlone(opts.Self.Name)
-		o, err := m.apply(ctx, e, nil)
+	m.AllowLoss()
+	plan.Confirmed = clone.Head().Mark
+	for _, e := range plan.tail.Entries {
+		isAlone := m.IsAlone(opts.Self.Name)
+		o, err := m.Apply(ctx, e, machine.Prepared{})
 		if err != nil {
 			return err
 		}
-		if isAlone || o.position != 0 && slices.Contains(opts.Shown, clone.Head().Mark) {
-			plan.tail.commit = max(plan.tail.commit, e.Index)
+		if isAlone || o.Position != 0 && slices.Contains(opts.Shown, clone.Head().Mark) {
+			plan.tail.Commit = max(plan.tail.Commit, e.Index)
 		}
-		if e.Index <= plan.tail.commit {
+		if e.Index <= plan.tail.Commit {
 			plan.Confirmed, plan.LostIfAside = clone.Head().Mark, nil
-		} else if o.position != 0 {
+		} else if o.Position != 0 {
 			lost, err := lostIfAside(e.Data)
 			if err != nil {
 				return err
@@ -233,21 +234,21 @@ func (plan *Promotion) rehearse(ctx context.Context, opts PromoteOptions, read t
 			plan.LostIfAside = append(plan.LostIfAside, lost...)
 		}
 	}
-	plan.MayBeRefused = plan.Confirmed != clone.Head().Mark && plan.tail.inDoubt().hasWriteFromOutside(opts.Self.Name)
+	plan.MayBeRefused = plan.Confirmed != clone.Head().Mark && hasWriteFromOutside(partInDoubt(plan.tail), opts.Self.Name)
 	return plan.judge(opts, m)
 }
 
 // judge fills in the plan from a machine that has all that is kept.
-func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
-	st := m.store
-	plan.Head, plan.Dropped = st.Head().Mark, append(plan.Dropped, namesOfMembers(m.checkpoint.Members)...)
-	for _, member := range m.checkpoint.Members {
+func (plan *Plan) judge(opts Options, m *machine.Machine) (err error) {
+	st := m.Store()
+	plan.Head, plan.Dropped = st.Head().Mark, append(plan.Dropped, namesOfMembers(m.Checkpoint().Members)...)
+	for _, member := range m.Checkpoint().Members {
 		plan.Voters = append(plan.Voters, member.Address)
 	}
-	if plan.tail.damage == nil {
-		plan.Log = consensus.LogEnd{Group: m.checkpoint.Group, Last: m.checkpoint.Applied}
-		if n := len(plan.tail.entries); n > 0 {
-			plan.Log.Last = plan.tail.entries[n-1].Point
+	if plan.tail.Damage == nil {
+		plan.Log = consensus.LogEnd{Group: m.Checkpoint().Group, Last: m.Checkpoint().Applied}
+		if n := len(plan.tail.Entries); n > 0 {
+			plan.Log.Last = plan.tail.Entries[n-1].Point
 		}
 	}
 	isResumed := st.Note(notePromotion) != nil
@@ -258,21 +259,21 @@ func (plan *Promotion) judge(opts PromoteOptions, m *machine) (err error) {
 			plan.Foreign = append(plan.Foreign, mark)
 		}
 	}
-	_, noLog := opts.filesystem().Stat(raftDir(opts.Dir))
+	_, noLog := opts.filesystem().Stat(wal.DirIn(opts.Dir))
 	if noLog == nil {
-		roster := m.state.Load().roster
+		roster := m.State().Roster
 		plan.Followers = map[string]string{}
 		for _, follower := range roster.Members {
 			plan.Followers[follower.Name] = roster.Traits[follower.Name].HTTP
 		}
-		plan.Others = len(m.checkpoint.Members) > 1 || len(plan.Followers) > 0
-		if voters := m.checkpoint.Voters(); plan.tail.damage == nil && slices.Contains(voters, opts.Self.Name) {
+		plan.Others = len(m.Checkpoint().Members) > 1 || len(plan.Followers) > 0
+		if voters := m.Checkpoint().Voters(); plan.tail.Damage == nil && slices.Contains(voters, opts.Self.Name) {
 			plan.GroupSize = len(voters)
 		}
 	}
 	isRestored := plan.isRestored(opts)
-	plan.AdmitsReplicas = !isRestored && m.state.Load().decided.AdmitsReplicas()
-	plan.ShutsOutAll = (isRestored || !opts.IsPrimary && opts.NotUpgraded) && plan.Head.Position > 0 && m.lacksDecisions()
+	plan.AdmitsReplicas = !isRestored && m.State().Decided.AdmitsReplicas()
+	plan.ShutsOutAll = (isRestored || !opts.IsPrimary && opts.NotUpgraded) && plan.Head.Position > 0 && lacksDecisions(m)
 	plan.MayBeOldBackup = plan.ShutsOutAll && !isRestored
 	if st.HasGap() {
 		_, plan.Lost, err = (&salvage{store: st, format: opts.Format}).loss()

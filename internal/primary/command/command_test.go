@@ -1,4 +1,4 @@
-package primary
+package command
 
 import (
 	"encoding/binary"
@@ -11,8 +11,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-func sampleWrite() *write {
-	return &write{
+func sampleWrite() *Write {
+	return &Write{
 		Proposal: &reflog.Proposal{
 			Request: reflog.RequestID{1, 2}, Database: "db\xff", Scope: reflog.AnyDatabase, NoTombstoneSince: 9,
 			Mirror: "source", Locks: 6,
@@ -26,35 +26,35 @@ func sampleWrite() *write {
 			},
 			Guards: []reflog.Guard{{Name: "c", Incarnation: 7}},
 		},
-		bundle: []byte("bundle"), shippedBytes: 99,
+		Bundle: []byte("bundle"), ShippedBytes: 99,
 	}
 }
 
 func TestAWriteSurvivesEncoding(t *testing.T) {
-	decoded, err := decodeWrite(sampleWrite().encode())
+	decoded, err := DecodeWrite(sampleWrite().Encode())
 	require.NoError(t, err)
 	require.Equal(t, sampleWrite(), decoded)
 }
 
 func FuzzCommand(f *testing.F) {
-	f.Add(sampleWrite().encode())
-	forget, err := (&order{Forget: "r1"}).encode()
+	f.Add(sampleWrite().Encode())
+	forget, err := (&Order{Forget: "r1"}).Encode()
 	require.NoError(f, err)
 	f.Add(forget)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if hasFencing(data) {
+		if HasFencing(data) {
 			data = slices.Clone(data)
 			binary.LittleEndian.PutUint64(data[checksumAt:], checksumOf(data))
 		}
-		if !isWrite(data) {
-			if o, err := decodeOrder(data); err == nil {
-				_, err = o.encode()
+		if !IsWrite(data) {
+			if o, err := DecodeOrder(data); err == nil {
+				_, err = o.Encode()
 				require.NoError(t, err)
 			}
-		} else if w, err := decodeWrite(data); err == nil {
-			again, err := decodeWrite(w.encode())
+		} else if w, err := DecodeWrite(data); err == nil {
+			again, err := DecodeWrite(w.Encode())
 			require.NoError(t, err)
-			w.time, w.term = again.time, again.term // only earlier releases wrote these
+			w.Time, w.Term = again.Time, again.Term // only earlier releases wrote these
 			require.Equal(t, w, again)
 		}
 	})

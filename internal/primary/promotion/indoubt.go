@@ -1,4 +1,4 @@
-package primary
+package promotion
 
 import (
 	"cmp"
@@ -14,7 +14,10 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/machine"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // InDoubt says what a promotion does with the writes of its Raft log that no node knows to be committed. The log looks the
@@ -37,43 +40,43 @@ func (choice InDoubt) Check() error {
 	return nil
 }
 
-// inDoubt is the part that is not known to be committed, as a tail that can be replayed.
-func (t tail) inDoubt() tail {
-	return tail{commit: math.MaxUint64, entries: slices.DeleteFunc(slices.Clone(t.entries),
-		func(e consensus.Committed) bool { return e.Index <= t.commit })}
+// partInDoubt is the part that is not known to be committed, as a tail that can be replayed.
+func partInDoubt(t machine.Tail) machine.Tail {
+	return machine.Tail{Commit: math.MaxUint64, Entries: slices.DeleteFunc(slices.Clone(t.Entries),
+		func(e consensus.Committed) bool { return e.Index <= t.Commit })}
 }
 
 // hasWriteFromOutside reports whether a write came through another voter than one. Only there can its client have been
 // told that it failed: this voter's own clients have had no outcome. A write of an earlier release names no voter.
-func (t tail) hasWriteFromOutside(voter string) bool {
-	return slices.ContainsFunc(t.entries, func(e consensus.Committed) bool {
-		if !isWrite(e.Data) {
+func hasWriteFromOutside(t machine.Tail, voter string) bool {
+	return slices.ContainsFunc(t.Entries, func(e consensus.Committed) bool {
+		if !command.IsWrite(e.Data) {
 			return false
 		}
-		w, err := decodeWrite(e.Data)
+		w, err := command.DecodeWrite(e.Data)
 		return err != nil || w.Fencing.Ticket.Voter != voter
 	})
 }
 
-// replayAside is replay with each write turned into one that SetInDoubtAside allows.
-func (m *machine) replayAside(ctx context.Context, t tail) error {
-	for _, e := range t.entries {
-		var diverted *preparedWrite
-		if isWrite(e.Data) {
-			w, err := decodeWrite(e.Data)
+// replayAside is Machine.Replay with each write turned into one that SetInDoubtAside allows.
+func replayAside(ctx context.Context, m *machine.Machine, t machine.Tail) error {
+	for _, e := range t.Entries {
+		var diverted machine.Prepared
+		if command.IsWrite(e.Data) {
+			w, err := command.DecodeWrite(e.Data)
 			if err == nil {
-				w.Proposal, err = m.divert(w.Proposal, e.Index)
+				w.Proposal, err = divert(m.Store(), w.Proposal, e.Index)
 			}
 			if err != nil {
 				return err
 			}
-			if w.edit != nil || len(w.Updates) == 0 {
+			if w.Edit != nil || len(w.Updates) == 0 {
 				continue
 			}
-			w.chained = true // so that it is unpacked when it is applied
-			diverted = &preparedWrite{write: w}
+			w.Chained = true // so that it is unpacked when it is applied
+			diverted.Write = w
 		}
-		if _, err := m.apply(ctx, e, diverted); err != nil {
+		if _, err := m.Apply(ctx, e, diverted); err != nil {
 			return err
 		}
 	}
@@ -91,13 +94,13 @@ func onlyChecks(u reflog.Update) bool { return u.Target == u.Expect.Target && !u
 // lostIfAside describes what replayAside drops of a write.
 func lostIfAside(data []byte) (lost []string, _ error) {
 	const mostNamed = 100 // one write may delete millions of refs
-	w, err := decodeWrite(data)
+	w, err := command.DecodeWrite(data)
 	if err != nil {
 		return nil, err
 	}
-	if w.edit != nil {
+	if w.Edit != nil {
 		var edit decision.Edit
-		err := cbor.Unmarshal(w.edit, &edit)
+		err := cbor.Unmarshal(w.Edit, &edit)
 		return edit.Describe(), err
 	}
 	if w.Scope == reflog.DropDatabase {
@@ -123,8 +126,8 @@ func lostIfAside(data []byte) (lost []string, _ error) {
 
 // divert makes the proposal that sets another's branches and tags aside. Writes that build on each other share a ref.
 // One that does not gets its Raft index after the name, so that none replaces another.
-func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, error) {
-	view := m.store.View()
+func divert(st *store.Store, p *reflog.Proposal, index uint64) (*reflog.Proposal, error) {
+	view := st.View()
 	defer view.Release()
 	epoch := view.Head().Epoch.Number
 	aside := &reflog.Proposal{
@@ -145,7 +148,7 @@ func (m *machine) divert(p *reflog.Proposal, index uint64) (*reflog.Proposal, er
 		aside.Updates = append(aside.Updates, reflog.Update{Name: ref.Name, Expect: state, Target: u.Target})
 	}
 	// A name that has become too long, or the twin of another, must not cost the commit.
-	if _, err := reflog.Next(view.Head(), view, aside, time.Time{}); isRefusal(err) {
+	if _, err := reflog.Next(view.Head(), view, aside, time.Time{}); machine.IsRefusal(err) {
 		for i, u := range aside.Updates {
 			aside.Updates[i] = reflog.Update{Name: recovered(u.Name, epoch, fmt.Sprint(index, "-", i)), Target: u.Target}
 		}

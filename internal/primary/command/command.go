@@ -1,4 +1,6 @@
-package primary
+// Package command has the commands of the Raft log, and their bytes. A command never changes its meaning, since the log
+// outlasts an upgrade.
+package command
 
 import (
 	"encoding/binary"
@@ -65,33 +67,43 @@ const (
 	flagRenew
 )
 
-// errLaterRelease holds a voter up: to skip a command that others apply would fork the history.
-var errLaterRelease = errors.New("the command is from a later release")
+// ErrLaterRelease holds a voter up: to skip a command that others apply would fork the history.
+var ErrLaterRelease = errors.New("the command is from a later release")
 
 var errDamagedWrite = errors.New("a write fails its checksum")
 
-// write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
-type write struct {
+// Write asks for an entry of the log. Every voter makes the entry itself when it applies the command.
+type Write struct {
 	*reflog.Proposal
-	// time is that of the entry. The machine sets it, except for a write of an earlier release.
-	time   time.Time
-	bundle []byte
-	// shippedBytes is the size of a big commit, whose chunks went ahead.
-	shippedBytes int64
+	// Time is that of the entry. The machine sets it, except for a write of an earlier release.
+	Time   time.Time
+	Bundle []byte
+	// ShippedBytes is the size of a big commit, whose chunks went ahead.
+	ShippedBytes int64
 	// A chained write needs only the external chunks, besides its bundle and what its old target reaches.
-	chained  bool
-	external []chunk.Addr
-	// unpacked is the bundle of a chained write, on the voter that packed it.
-	unpacked *bundle.Contents
+	Chained  bool
+	External []chunk.Addr
+	// Unpacked is the bundle of a chained write, on the voter that packed it.
+	Unpacked *bundle.Contents
 	// term, if not zero, is the only one in which a chained write of an earlier release makes an entry.
-	term uint64
-	// edit is set for a decision, whose proposal is a decision.Blank.
-	edit []byte
+	Term uint64
+	// Edit is set for a decision, whose proposal is a decision.Blank.
+	Edit []byte
 }
 
-// order is any other command. One field is set.
-type order struct {
-	Join     *joinOrder       `cbor:",omitempty"`
+// OldTargets lists the commits that the write moves refs from. Its bundle may hold deltas against their chunks.
+func (w *Write) OldTargets() (addrs []chunk.Addr) {
+	for _, u := range w.Updates {
+		if len(w.Bundle) > 0 && !u.Expect.Target.IsZero() && !u.Target.IsZero() {
+			addrs = append(addrs, u.Expect.Target)
+		}
+	}
+	return addrs
+}
+
+// Order is any other command. One field is set.
+type Order struct {
+	Join     *Join            `cbor:",omitempty"`
 	Progress *roster.Progress `cbor:",omitempty"`
 	// Forget, Readmit and Mirror are only in the Raft logs of earlier releases.
 	Forget  string               `cbor:",omitempty"`
@@ -100,23 +112,36 @@ type order struct {
 	// Reserve and DropCounter are about AUTO_INCREMENT values.
 	Reserve     *repo.Reservation `cbor:",omitempty"`
 	DropCounter *repo.Counter     `cbor:",omitempty"`
-	Fence       *fenceOrder       `cbor:",omitempty"`
+	Fence       *Fence            `cbor:",omitempty"`
 	// Halt is why the group must take no more writes.
 	Halt string `cbor:",omitempty"`
 }
 
-type joinOrder struct {
+// Join admits a follower, with a start number of at least AtLeast.
+type Join struct {
 	protocol.Join
 	AtLeast uint64
 }
 
-func (o *order) encode() ([]byte, error) {
-	body, err := encodeReadable(*o)
+// Run is a process whose tickets up to Void no longer count.
+type Run struct{ ID, Void uint64 }
+
+// Fence voids tickets of a run. The first of a run also puts that in the place of the one before, by
+// compare-and-swap, so that a late order of a dead process cannot put that back.
+type Fence struct {
+	Voter    string
+	Run      Run
+	Replaces uint64
+}
+
+// Encode returns the command.
+func (o *Order) Encode() ([]byte, error) {
+	body, err := EncodeReadable(*o)
 	return append([]byte{commandOrder}, body...), err
 }
 
-// encodeReadable fails unless its result can be decoded, since a command that cannot would stop every voter.
-func encodeReadable[T any](v T) ([]byte, error) {
+// EncodeReadable fails unless its result can be decoded, since a command that cannot would stop every voter.
+func EncodeReadable[T any](v T) ([]byte, error) {
 	body, err := cbor.Marshal(v)
 	if err == nil {
 		err = cbor.Unmarshal(body, new(T))
@@ -124,17 +149,18 @@ func encodeReadable[T any](v T) ([]byte, error) {
 	return body, err
 }
 
-func (w *write) encode() []byte {
-	b := append(make([]byte, 0, 240+len(w.bundle)+96*len(w.Updates)), commandWrite)
+// Encode returns the command, with no times yet.
+func (w *Write) Encode() []byte {
+	b := append(make([]byte, 0, 240+len(w.Bundle)+96*len(w.Updates)), commandWrite)
 	if w.AllowTwins {
 		b[0] = commandTwinWrite
 	}
-	if w.chained {
+	if w.Chained {
 		b[0] = commandChainedWrite
 	}
 	ticket := w.Fencing.Ticket
 	b = binary.LittleEndian.AppendUint64(codec.AppendBytes(b[:checkedAt], ticket.Voter), ticket.Run)
-	for _, number := range [...]uint64{ticket.Number, w.Fencing.Tenure, w.Locks, uint64(w.shippedBytes)} {
+	for _, number := range [...]uint64{ticket.Number, w.Fencing.Tenure, w.Locks, uint64(w.ShippedBytes)} {
 		b = binary.AppendUvarint(b, number)
 	}
 	b = append(codec.AppendBytes(append(b, w.Request[:]...), w.Database), byte(w.Scope))
@@ -154,15 +180,15 @@ func (w *write) encode() []byte {
 	for _, guard := range w.Guards {
 		b = binary.AppendUvarint(codec.AppendBytes(b, guard.Name), uint64(guard.Incarnation))
 	}
-	b = codec.AppendBytes(b, w.bundle)
-	if w.chained {
-		b = binary.AppendUvarint(b, uint64(len(w.external)))
-		for _, addr := range w.external {
+	b = codec.AppendBytes(b, w.Bundle)
+	if w.Chained {
+		b = binary.AppendUvarint(b, uint64(len(w.External)))
+		for _, addr := range w.External {
 			b = append(b, addr[:]...)
 		}
 	}
-	if w.edit != nil {
-		b = codec.AppendBytes(b, w.edit)
+	if w.Edit != nil {
+		b = codec.AppendBytes(b, w.Edit)
 		b[0] = commandDecision
 	}
 	if len(w.Watches) > 0 {
@@ -186,30 +212,33 @@ func (w *write) encode() []byte {
 
 func checksumOf(data []byte) uint64 { return xxh3.HashSeed(data[checkedAt:], uint64(data[0])) }
 
-// hasFencing reports whether a command is a write of this release.
-func hasFencing(data []byte) bool {
-	return isWrite(data) && data[0]&withFencing != 0 && len(data) >= checkedAt
+// HasFencing reports whether a command is a write of this release.
+func HasFencing(data []byte) bool {
+	return IsWrite(data) && data[0]&withFencing != 0 && len(data) >= checkedAt
 }
 
-// isIntact reports whether a write has the bytes that its voter made, as far as that can be told.
-func isIntact(data []byte) bool {
+// IsIntact reports whether a write has the bytes that its voter made, as far as that can be told.
+func IsIntact(data []byte) bool {
 	return data[0]&withFencing == 0 ||
 		len(data) >= checkedAt && binary.LittleEndian.Uint64(data[checksumAt:]) == checksumOf(data)
 }
 
-func putReading(data []byte, reading clocks.Reading) {
+// PutReading dates a write that HasFencing.
+func PutReading(data []byte, reading clocks.Reading) {
 	binary.LittleEndian.PutUint64(data[earliestAt:], uint64(reading.Earliest.UnixMicro()))
 	binary.LittleEndian.PutUint64(data[latestAt:], uint64(reading.Latest.UnixMicro()))
 }
 
-func readingOf(data []byte) clocks.Reading {
+// ReadingOf returns what PutReading put.
+func ReadingOf(data []byte) clocks.Reading {
 	timeAt := func(offset int) time.Time { return time.UnixMicro(int64(binary.LittleEndian.Uint64(data[offset:]))) }
 	return clocks.Reading{Earliest: timeAt(earliestAt), Latest: timeAt(latestAt)}
 }
 
 func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing) }
 
-func isWrite(data []byte) bool {
+// IsWrite tells a write from an order.
+func IsWrite(data []byte) bool {
 	if len(data) == 0 {
 		return false
 	}
@@ -218,21 +247,21 @@ func isWrite(data []byte) bool {
 		kind == commandWatchedWrite
 }
 
-// decodeWrite keeps data.
-func decodeWrite(data []byte) (*write, error) {
+// DecodeWrite keeps data.
+func DecodeWrite(data []byte) (*Write, error) {
 	const minUpdateSize, minGuardSize, minWatchSize = 43, 2, 17
-	if !isIntact(data) {
+	if !IsIntact(data) {
 		return nil, errDamagedWrite
 	}
-	kind, r, w := kindOf(data), codec.NewReader(data[1:]), &write{Proposal: &reflog.Proposal{}}
-	if hasFencing(data) {
+	kind, r, w := kindOf(data), codec.NewReader(data[1:]), &Write{Proposal: &reflog.Proposal{}}
+	if HasFencing(data) {
 		r = codec.NewReader(data[checkedAt:])
 		w.Fencing.Ticket = reflog.Ticket{Voter: string(r.Bytes()), Run: r.Uint64(), Number: r.Uvarint()}
 		w.Fencing.Tenure, w.Locks = r.Uvarint(), r.Uvarint()
 	} else {
-		w.time = time.UnixMicro(int64(r.Uint64()))
+		w.Time = time.UnixMicro(int64(r.Uint64()))
 	}
-	w.shippedBytes, w.AllowTwins = int64(r.Uvarint()), kind == commandTwinWrite
+	w.ShippedBytes, w.AllowTwins = int64(r.Uvarint()), kind == commandTwinWrite
 	r.Fill(w.Request[:])
 	w.Database, w.Scope = string(r.Bytes()), reflog.Scope(r.Byte())
 	w.NoTombstoneSince, w.Mirror = reflog.Position(r.Uvarint()), string(r.Bytes())
@@ -249,18 +278,18 @@ func decodeWrite(data []byte) (*write, error) {
 	for i := range w.Guards {
 		w.Guards[i] = reflog.Guard{Name: string(r.Bytes()), Incarnation: reflog.Position(r.Uvarint())}
 	}
-	w.bundle, w.chained = r.Bytes(), kind == commandChainedWrite
-	if w.chained {
-		if !hasFencing(data) {
-			w.term = r.Uvarint()
+	w.Bundle, w.Chained = r.Bytes(), kind == commandChainedWrite
+	if w.Chained {
+		if !HasFencing(data) {
+			w.Term = r.Uvarint()
 		}
-		w.external = make([]chunk.Addr, r.Count(chunk.AddrSize))
-		for i := range w.external {
-			r.Fill(w.external[i][:])
+		w.External = make([]chunk.Addr, r.Count(chunk.AddrSize))
+		for i := range w.External {
+			r.Fill(w.External[i][:])
 		}
 	}
 	if kind == commandDecision {
-		w.edit = r.Bytes()
+		w.Edit = r.Bytes()
 	}
 	if kind == commandWatchedWrite {
 		w.Watches = make([]reflog.Watch, r.Count(minWatchSize))
@@ -278,11 +307,11 @@ func decodeWrite(data []byte) (*write, error) {
 	return w, nil
 }
 
-func decodeOrder(data []byte) (*order, error) {
+func DecodeOrder(data []byte) (*Order, error) {
 	if len(data) == 0 || data[0] != commandOrder {
-		return nil, errLaterRelease
+		return nil, ErrLaterRelease
 	}
-	o := &order{}
+	o := &Order{}
 	if err := cbor.Unmarshal(data[1:], o); err != nil {
 		return nil, fmt.Errorf("decode a command: %w", err)
 	}

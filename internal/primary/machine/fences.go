@@ -1,4 +1,4 @@
-package primary
+package machine
 
 import (
 	"fmt"
@@ -7,31 +7,21 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 )
 
-// fences is the replicated state by which a write is refused once its writer has been given up. The write may be in any
+// Fences is the replicated state by which a write is refused once its writer has been given up. The write may be in any
 // queue or on any link until then, and none has to be searched. It is never changed in place.
-type fences struct {
+type Fences struct {
 	// Runs has the one process of each voter whose writes may land.
-	Runs map[string]run `cbor:",omitempty"`
+	Runs map[string]command.Run `cbor:",omitempty"`
 	// Tenure is the index of a Raft entry since which the same voter has kept the named locks. It is zero until the first
-	// fenceOrder, since some voters may have applied the entries before that under a release without tenures.
+	// command.Fence, since some voters may have applied the entries before that under a release without tenures.
 	Tenure uint64 `cbor:",omitempty"`
 }
 
-// run is a process whose tickets up to Void no longer count.
-type run struct{ ID, Void uint64 }
-
-// fenceOrder voids tickets of a run. The first of a run also puts that in the place of the one before, by
-// compare-and-swap, so that a late order of a dead process cannot put that back.
-type fenceOrder struct {
-	Voter    string
-	Run      run
-	Replaces uint64
-}
-
 // after returns the fences that an order leaves, which has a Raft index.
-func (f fences) after(o fenceOrder, index uint64) (_ fences, changed bool, _ error) {
+func (f Fences) after(o command.Fence, index uint64) (_ Fences, changed bool, _ error) {
 	current := f.Runs[o.Voter]
 	switch {
 	case current.ID == o.Run.ID && current.Void >= o.Run.Void:
@@ -39,7 +29,7 @@ func (f fences) after(o fenceOrder, index uint64) (_ fences, changed bool, _ err
 	case current.ID != o.Run.ID && current.ID != o.Replaces:
 		return f, false, fmt.Errorf("%w: another process runs as %s", repo.ErrUnavailable, o.Voter)
 	}
-	runs := map[string]run{}
+	runs := map[string]command.Run{}
 	maps.Copy(runs, f.Runs)
 	runs[o.Voter], f.Runs = o.Run, runs
 	if f.Tenure == 0 {
@@ -49,7 +39,7 @@ func (f fences) after(o fenceOrder, index uint64) (_ fences, changed bool, _ err
 }
 
 // afterChange ends the tenure if a change of voters, which has a Raft index, makes another the first.
-func (f fences) afterChange(before, after []string, index uint64) fences {
+func (f Fences) afterChange(before, after []string, index uint64) Fences {
 	if f.Tenure != 0 && coordinatorOf(before) != coordinatorOf(after) {
 		f.Tenure = index
 	}
@@ -57,7 +47,7 @@ func (f fences) afterChange(before, after []string, index uint64) fences {
 }
 
 // check refuses a write whose ticket or locks are void.
-func (f fences) check(w reflog.Fencing, voters func() []string) error {
+func (f Fences) check(w reflog.Fencing, voters func() []string) error {
 	if current := f.Runs[w.Ticket.Voter]; w.Ticket.Run != current.ID || w.Ticket.Number <= current.Void {
 		return fmt.Errorf("%w: %w", repo.ErrUnavailable, reflog.ErrVoidTicket)
 	}

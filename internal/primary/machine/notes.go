@@ -1,4 +1,4 @@
-package primary
+package machine
 
 import (
 	"encoding/binary"
@@ -37,15 +37,18 @@ const (
 	datedVersion = 2
 )
 
-// shared is the replicated state besides the refs. It is never changed in place.
-type shared struct {
-	roster *roster.Roster
-	// decided is a copy of what the refs hold, once that is InLog.
-	decided  decision.Record
-	counters repo.CounterList
-	fences   fences
-	// halted is why the group takes no writes, if it was contradicted.
-	halted string
+// Notes names all that a snapshot must bring.
+func Notes() []string { return []string{noteApplied, noteGroup, noteRoster, noteCounters} }
+
+// State is the replicated state besides the refs. It is never changed in place.
+type State struct {
+	Roster *roster.Roster
+	// Decided is a copy of what the refs hold, once that is InLog.
+	Decided  decision.Record
+	Counters repo.CounterList
+	Fences   Fences
+	// Halted is why the group takes no writes, if it was contradicted.
+	Halted string
 }
 
 type groupNote struct {
@@ -53,7 +56,7 @@ type groupNote struct {
 	// Mirrors are here only until the decisions are in the log.
 	Mirrors []decision.MirrorEdit `cbor:",omitempty"`
 	Halted  string
-	Fences  fences `cbor:",omitzero"`
+	Fences  Fences `cbor:",omitzero"`
 }
 
 // progress is how far a machine has got.
@@ -80,14 +83,14 @@ func (p progress) appliedNote(head reflog.Mark) []byte {
 	return b
 }
 
-func (s *shared) groupNote(membership consensus.Membership) ([]byte, error) {
-	note := groupNote{Membership: membership, Halted: s.halted, Fences: s.fences}
-	if s.decided.InLog {
+func (s *State) groupNote(membership consensus.Membership) ([]byte, error) {
+	note := groupNote{Membership: membership, Halted: s.Halted, Fences: s.Fences}
+	if s.Decided.InLog {
 		encoded, err := encodeNote(note)
 		encoded[0] = decidedVersion
 		return encoded, err
 	}
-	for database, source := range s.decided.Mirrors {
+	for database, source := range s.Decided.Mirrors {
 		note.Mirrors = append(note.Mirrors, decision.MirrorEdit{Database: []byte(database), Source: []byte(source)})
 	}
 	return encodeNote(note)
@@ -122,23 +125,23 @@ func decodeNote[T any](view *store.View, name string, v *T) error {
 
 // readNotes returns zero progress unless the notes are those of the store's head. They are older if the store was
 // seeded from a voter and has since followed one. Their mirrors and members may have ended long ago, and are left out.
-func readNotes(st *store.Store) (progress, *shared, error) {
+func readNotes(st *store.Store) (progress, *State, error) {
 	view := st.View()
 	defer view.Release()
 	var group groupNote
-	state := &shared{roster: &roster.Roster{}}
+	state := &State{Roster: &roster.Roster{}}
 	if err := decodeNote(view, noteGroup, &group); err != nil {
 		return progress{}, nil, err
 	}
-	if err := decodeNote(view, noteRoster, state.roster); err != nil {
+	if err := decodeNote(view, noteRoster, state.Roster); err != nil {
 		return progress{}, nil, err
 	}
 	var err error
-	if state.decided, err = decision.Read(view); err != nil {
+	if state.Decided, err = decision.Read(view); err != nil {
 		return progress{}, nil, err
 	}
-	if !state.decided.InLog {
-		state.decided.Forgotten = state.roster.Rules.Forgotten
+	if !state.Decided.InLog {
+		state.Decided.Forgotten = state.Roster.Rules.Forgotten
 	}
 	body, err := noteBody(view, noteApplied)
 	if body == nil {
@@ -155,12 +158,12 @@ func readNotes(st *store.Store) (progress, *shared, error) {
 		p.dating = dating{last: time.UnixMicro(int64(r.Uint64())), orderedFrom: reflog.Position(r.Uvarint())}
 	}
 	if headHash != hashPrefix(view.Head().Mark) || r.Close() != nil {
-		state.roster.Members = nil
+		state.Roster.Members = nil
 		return progress{}, state, nil
 	}
 	for _, mirror := range group.Mirrors {
-		state.decided.Mirrors[string(mirror.Database)] = string(mirror.Source)
+		state.Decided.Mirrors[string(mirror.Database)] = string(mirror.Source)
 	}
-	state.halted, state.fences = group.Halted, group.Fences
-	return p, state, decodeNote(view, noteCounters, &state.counters)
+	state.Halted, state.Fences = group.Halted, group.Fences
+	return p, state, decodeNote(view, noteCounters, &state.Counters)
 }

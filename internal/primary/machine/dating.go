@@ -1,0 +1,37 @@
+package machine
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
+)
+
+// maxHold is how far the clocks may be behind the log while its times stand still and wait for them. Past that they go
+// back, or clocks that were once a year ahead together would stop them for a year.
+const maxHold = 24 * time.Hour
+
+// dating is the replicated state from which entries get their times. The writes of earlier releases leave it zero, since
+// some voters have applied them without keeping it.
+type dating struct {
+	// last and orderedFrom are the Time and the OrderedFrom of the last entry.
+	last        time.Time
+	orderedFrom reflog.Position
+}
+
+// next dates the entry at a position. It takes the earliest time that the reading allows, so that a clock which is in
+// doubt cannot hold up the times of later entries.
+func (d dating) next(reading clocks.Reading, position reflog.Position) (_ dating, margin reflog.Margin) {
+	at := reading.Earliest
+	if at.Before(d.last) && d.last.Sub(reading.Latest) <= maxHold {
+		at = d.last
+	}
+	if earlier := at.Sub(reading.Earliest); earlier > reflog.ClockTolerance {
+		margin.Earlier = earlier
+	}
+	margin.Later = max(0, reading.Latest.Sub(at))
+	if d.orderedFrom == 0 || margin.Earlier > 0 || at.Before(d.last) {
+		d.orderedFrom = position
+	}
+	return dating{at, d.orderedFrom}, margin
+}
