@@ -114,7 +114,7 @@ var bugs = []struct {
 		{"replication/transfer/detach.go", "if before >= fetchAhead || fetching >= maxFetching {", "if false {"},
 	}, "TestABacklogOfMoreBundles", ""},
 	{"fill the gaps of siblings from afar", []edit{
-		{"replication/transfer/pull.go", `courier != "" &&`, "false &&"},
+		{"replication/transfer/pull.go", `courier.Address != "" &&`, "false &&"},
 	}, "TestSiblingsFillTheirGaps", ""},
 	{"trust a courier", []edit{
 		{"replication/follower/courier.go", "case !signedRecord(body).isSignedBy(p.Key):", "case false:"},

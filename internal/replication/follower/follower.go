@@ -197,12 +197,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	now := f.opts.Clock()
 	event(now)
 	f.dialUpstreams()
-	f.transfer.SetSharing(f.opts.Discover)
-	f.transfer.SetSources(f.core.Sources())
-	courier, isCourier := f.core.Courier()
-	f.transfer.SetCourier(transfer.Courier{Address: courier, IsSelf: isCourier})
-	nearest, _ := f.core.Nearest()
-	f.transfer.SetNearest(nearest)
+	f.steerTransfers()
 	f.prefetchAnnounced(now)
 	// A stream of events must not keep postponing a short tick. A long tick is only a fallback, so each event resets
 	// it.
@@ -219,6 +214,20 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	if !reflect.DeepEqual(route, f.route) {
 		f.route = route
 		f.routeChanged.Raise()
+	}
+}
+
+// steerTransfers says where chunks come from. The caller holds the lock.
+func (f *Follower) steerTransfers() {
+	f.transfer.SetSharing(f.opts.Discover)
+	courier, isSelf := f.core.Courier()
+	changed := f.transfer.SetCourier(transfer.Courier{Address: courier.Address, Lacking: courier.Lacking, IsSelf: isSelf})
+	f.transfer.SetSources(f.core.Sources())
+	nearest, _ := f.core.Nearest()
+	f.transfer.SetNearest(nearest)
+	f.transfer.SetEntrance(f.core.Entrance())
+	if changed {
+		f.restartFill() // it may have asked another region for megabytes
 	}
 }
 

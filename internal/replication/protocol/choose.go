@@ -22,9 +22,9 @@ const (
 // parent is the one upstream that sends every entry, and that takes this node's asks and reports.
 type parent struct {
 	*upstream
-	// The node took it at since, when it was at from.
 	since time.Duration
-	from  reflog.Position
+	// from is the node's position when it took this parent, or last kept up with it.
+	from reflog.Position
 	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.
 	busyUntil time.Duration
 	// unread is what the host last had of an unfinished record.
@@ -95,8 +95,7 @@ func (f *Follower) chooseParent() {
 	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.Until(),
 		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog(),
 		// Siblings share a courier only once they have all come to the same upstream.
-		!current.listed() && f.isFar(current) && !rival.listed() && f.isSound(rival) && f.now >= rival.avoided.Until() &&
-			f.compareDiscovered(rival, current) < 0:
+		f.isMeetingPlace(rival) && f.isSound(rival) && f.now >= rival.avoided.Until():
 		f.follow(rival)
 	}
 }

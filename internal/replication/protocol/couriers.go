@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,9 +33,17 @@ type Sharing struct {
 	// Home is the same for all siblings.
 	Home string
 	// Address is where they can reach this replica. Without one it cannot be their courier.
-	Address string `cbor:",omitempty"`
-	// Refuses is the address of a courier that has just failed this replica.
-	Refuses string `cbor:",omitempty"`
+	Address string  `cbor:",omitempty"`
+	Refuses Refusal `cbor:",omitzero"`
+	// Lacking says that it is empty, or keeps only a part. It is then no courier for those that have the data.
+	Lacking bool `cbor:",omitempty"`
+}
+
+// Refusal names a courier that has just failed a replica.
+type Refusal struct {
+	Address string
+	// ForDelay says that it was only late. The region's link may be the cause, so the refusal ends with the courier's term.
+	ForDelay bool `cbor:",omitempty"`
 }
 
 // Referral tells a replica from which sibling to take the records that it has subscribed to.
@@ -41,6 +51,8 @@ type Referral struct {
 	Address string
 	// Key verifies the upstream's signatures.
 	Key [32]byte
+	// Lacking is that of the courier's Sharing.
+	Lacking bool `cbor:",omitempty"`
 }
 
 // Couriers are those of one upstream. All its Downstreams share them, and may do so concurrently.
@@ -48,8 +60,8 @@ type Couriers struct {
 	key [32]byte
 
 	mu sync.Mutex
-	// byHome has the couriers of each family of siblings, the longest serving first. There is one for each kind of
-	// subscription, and more only while some siblings refuse it, or are too far behind or ahead of it.
+	// byHome has the couriers of each family of siblings, in order of precedence. There is one for each kind of
+	// subscription, and more only while some siblings refuse it, or are too far behind it.
 	byHome map[string][]*courier
 }
 
@@ -59,10 +71,30 @@ func NewCouriers(key [32]byte) *Couriers { return &Couriers{key: key, byHome: ma
 type courier struct {
 	address string
 	wants   Entries
+	lacking bool
 	// It has been sent the entries in (from, sent].
 	from, sent     reflog.Position
 	since, heardAt time.Duration
 	retired        bool
+	// takers counts the siblings that are referred to it.
+	takers int
+}
+
+// byPrecedence puts first the courier that most siblings are content with. One that they have all left then takes from
+// its successor, so refusals replace a courier and do not add to them.
+func byPrecedence(a, b *courier) int {
+	return cmp.Or(falseFirst(a.lacking, b.lacking), cmp.Compare(b.takers, a.takers))
+}
+
+// refusal is a Refusal as its upstream remembers it.
+type refusal struct {
+	at time.Duration
+	// during is the term with which it ends, or nil.
+	during *courier
+}
+
+func (r refusal) isOver(now time.Duration) bool {
+	return now-r.at >= refusalLasts || r.during != nil && r.during.retired
 }
 
 // seat is the place of one subscription among its siblings. The lock of the Couriers guards the couriers in it.
@@ -71,26 +103,25 @@ type seat struct {
 	sharing Sharing
 	// At most one is set: own while the replica is a courier, and referredTo while it takes from one.
 	own, referredTo *courier
-	refusedAt       map[string]time.Duration
+	refused         map[string]refusal
 }
 
 // take begins a new subscription, which is not shared if sharing is nil.
 func (s *seat) take(now time.Duration, sharing *Sharing) {
+	last := s.referredTo
 	s.leave()
 	if sharing == nil {
 		return
 	}
 	s.sharing = *sharing
-	for address, at := range s.refusedAt {
-		if now-at >= refusalLasts {
-			delete(s.refusedAt, address)
-		}
+	if s.refused == nil {
+		s.refused = map[string]refusal{}
 	}
-	if s.refusedAt == nil {
-		s.refusedAt = map[string]time.Duration{}
+	if !sharing.Refuses.ForDelay {
+		last = nil
 	}
-	if sharing.Refuses != "" && len(s.refusedAt) < maxRefusals {
-		s.refusedAt[sharing.Refuses] = now
+	if sharing.Refuses.Address != "" && len(s.refused) < maxRefusals {
+		s.refused[sharing.Refuses.Address] = refusal{at: now, during: last}
 	}
 }
 
@@ -101,6 +132,9 @@ func (s *seat) leave() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.retire()
+		if s.referredTo != nil {
+			s.referredTo.takers--
+		}
 		s.sharing, s.referredTo = Sharing{}, nil
 	}
 }
@@ -117,7 +151,7 @@ func (s *seat) retire() {
 	s.own.retired, s.own = true, nil
 }
 
-// update refers the replica to the longest serving courier that has what follows its cursor, or else makes it a courier.
+// update refers the replica to the first courier that has what follows its cursor, or else makes it a courier.
 func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.Position) {
 	if !s.isShared() || s.referredTo != nil {
 		return
@@ -129,21 +163,26 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.P
 			return
 		}
 	}
-	for _, c := range s.byHome[s.sharing.Home] {
-		if c == s.own {
-			return
-		}
-		refusedAt, refused := s.refusedAt[c.address]
-		if c.wants == wants && c.from <= cursor && cursor <= c.sent+MaxEarly && now-c.heardAt < courierSilence &&
-			(!refused || now-refusedAt >= refusalLasts) {
+	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return r.isOver(now) })
+	family, precedes := s.byHome[s.sharing.Home], true
+	slices.SortStableFunc(family, byPrecedence)
+	for _, c := range family {
+		precedes = precedes && c != s.own
+		_, refused := s.refused[c.address]
+		suits := c.wants == wants && now-c.heardAt < courierSilence && !refused && (!c.lacking || s.sharing.Lacking)
+		if suits && c.from <= cursor && (precedes && cursor <= c.sent+MaxEarly || cursor+MaxEarly < c.sent) {
 			s.retire()
 			s.referredTo = c
+			c.takers++
 			return
 		}
 	}
-	if s.sharing.Address != "" {
-		s.own = &courier{address: s.sharing.Address, wants: wants, from: cursor, sent: cursor, since: now, heardAt: heardAt}
-		s.byHome[s.sharing.Home] = append(s.byHome[s.sharing.Home], s.own)
+	if s.own == nil && s.sharing.Address != "" {
+		s.own = &courier{
+			address: s.sharing.Address, wants: wants, lacking: s.sharing.Lacking,
+			from: cursor, sent: cursor, since: now, heardAt: heardAt,
+		}
+		s.byHome[s.sharing.Home] = append(family, s.own)
 	}
 }
 
@@ -154,5 +193,5 @@ func (s *seat) referral() (to Referral, retired bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Referral{Address: s.referredTo.address, Key: s.key}, s.referredTo.retired
+	return Referral{Address: s.referredTo.address, Key: s.key, Lacking: s.referredTo.lacking}, s.referredTo.retired
 }

@@ -126,7 +126,7 @@ func (f *Follower) discover() {
 			if f.isSound(u) {
 				listedSound++
 			}
-		case u == f.parent.upstream || slices.Contains(f.feeds.extra, u):
+		case u == f.parent.upstream || slices.Contains(f.feeds.extra, u) || u.heard() && f.isMeetingPlace(u):
 			u.found.usedAt = f.now
 		case f.now-u.found.usedAt < trialFor:
 			onTrial++
@@ -145,38 +145,56 @@ func (f *Follower) discover() {
 	case f.discovery.borrowing && unsoundFor > 0:
 		votersToo := f.isRelay() || unsoundFor >= f.patience()+votersAfter
 		staysNear := f.nearOneServes()
-		f.dial(maxOnTrial-onTrial, votersToo, func(d *discovered) bool {
-			return !staysNear || d.shortestTrip == 0 || !f.isBeyondHome(d.shortestTrip)
+		f.dial(maxOnTrial-onTrial, votersToo, func(u *upstream) bool {
+			return !staysNear || u.shortestTrip == 0 || !f.isBeyondHome(u.shortestTrip)
 		})
 	case wanted > 1 && f.freshness.Settled != 0 && unsoundFor == 0 && (f.isRelay() || listedSound < wanted):
 		tooFew := 1+len(f.feeds.extra) < wanted && f.position() > 0 && onTrial == 0
-		f.dial(maxOnTrial-onTrial, f.isRelay(), func(d *discovered) bool {
+		f.dial(maxOnTrial-onTrial, f.isRelay(), func(u *upstream) bool {
+			d := u.found
 			if d.wasSound {
 				return tooFew && !f.isBeyondHome(d.shortestTrip) || f.now-d.usedAt >= surveyInterval
 			}
 			return f.now >= d.retry.Until()
 		})
 	}
+	if f.borrowsFromAfar() {
+		f.dial(maxOnTrial-onTrial, true, f.isMeetingPlace)
+	}
+}
+
+func (f *Follower) borrowsFromAfar() bool {
+	p := f.parent.upstream
+	return p != nil && !p.listed() && f.isFar(p)
+}
+
+// isMeetingPlace reports whether the siblings prefer u to the far parent that this node has borrowed. It keeps in touch
+// with those, or else siblings that a fault had scattered would each keep their own parent, and their own copy.
+func (f *Follower) isMeetingPlace(u *upstream) bool {
+	return f.borrowsFromAfar() && f.compareDiscovered(u, f.parent.upstream) < 0
 }
 
 // dial adds to the upstreams up to count of the distributors that are due for a trial. Those known to be near come
 // first.
-func (f *Follower) dial(count int, votersToo bool, due func(*discovered) bool) {
+func (f *Follower) dial(count int, votersToo bool, due func(*upstream) bool) {
 	self := f.config.Self.Name
 	var candidates []*upstream
 	for _, distributor := range f.discovery.distributors {
 		d, isVoter := f.discovery.known[distributor.Address], distributor.Role == status.Primary
 		linked := func(u *upstream) bool { return u.name == distributor.Name || u.address == distributor.Address }
-		if count <= 0 || isVoter && !votersToo || d != nil && (f.now-d.usedAt < trialFor+restFor || !due(d)) ||
+		if count <= 0 || isVoter && !votersToo || d != nil && f.now-d.usedAt < trialFor+restFor ||
 			distributor.Name == self || f.rules.Forgets(distributor.Name) || slices.ContainsFunc(f.upstreams, linked) {
 			continue
 		}
 		if d == nil {
 			d = &discovered{isVoter: isVoter}
 		}
-		candidates = append(candidates, &upstream{
+		u := &upstream{
 			address: distributor.Address, name: distributor.Name, downAt: f.now, found: d, shortestTrip: d.shortestTrip,
-		})
+		}
+		if due(u) {
+			candidates = append(candidates, u)
+		}
 	}
 	slices.SortFunc(candidates, func(a, b *upstream) int {
 		if f.isFar(a) && f.isFar(b) {

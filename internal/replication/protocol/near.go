@@ -76,8 +76,8 @@ func (f *Follower) blameRegionLink() {
 	}
 }
 
-// leftInVain reports whether the node is still behind after a trial of a far parent, in which a near upstream has come
-// at least half as far. The two then share the narrow link.
+// leftInVain reports whether the node is behind after a trial of a far parent, and a near upstream has come at least half
+// of the way that the node has made since it fell behind. The two then share the narrow link.
 func (f *Follower) leftInVain() bool {
 	halfWay := f.parent.from + (f.position()-f.parent.from)/2
 	return f.isFar(f.parent.upstream) && f.now-f.parent.since >= trialFor && f.lag() >= behindAfter &&
@@ -101,4 +101,18 @@ func (f *Follower) makesProgress(u *upstream) bool {
 	}
 	isBehind := u.offer.Route.Lagging || u.lateness >= lateAfter || f.behindFor() >= lateAfter
 	return !isBehind || u.offer.Route.Receiving || f.now-u.advancedAt < stalledAfter
+}
+
+// Entrance returns the one source by which data enters this replica's region: its courier, or a near parent whose
+// alternatives are all far. It is empty if there is no such source.
+func (f *Follower) Entrance() string {
+	if courier, _ := f.Courier(); courier.Address != "" {
+		return courier.Address
+	}
+	p := f.parent.upstream
+	isNearToo := func(u *upstream) bool { return u != p && !f.isFar(u) && f.useOf(u) != useless }
+	if p == nil || f.isRelay() || f.isFar(p) || slices.ContainsFunc(f.upstreams, isNearToo) {
+		return ""
+	}
+	return p.address
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 // This file has the side of a replica that takes from a courier. See couriers.go.
@@ -53,14 +54,21 @@ func (f *Follower) Pickup(address string) (p Pickup, ok bool) {
 	return p, p.Address != ""
 }
 
-// Courier returns the address of the courier that brings the parent's records, or else says whether this node may be the
-// courier of its siblings.
-func (f *Follower) Courier() (address string, isSelf bool) {
+// Courier returns the courier that brings the parent's records, or else says whether this node may be the courier of its
+// siblings.
+func (f *Follower) Courier() (courier Referral, isSelf bool) {
 	u := f.parent.upstream
-	if u == nil || !u.subscription.shared {
-		return "", false
+	if u == nil || !u.subscription.shared || f.awaitsCourier() {
+		return courier, false
 	}
-	return u.pickup.Address, u.pickup.Address == ""
+	return u.pickup.Referral, u.pickup.Address == ""
+}
+
+// awaitsCourier reports whether a far parent has yet to say who the courier is. The node asks nobody for chunks
+// meanwhile, since all its siblings would do the same.
+func (f *Follower) awaitsCourier() bool {
+	u := f.parent.upstream
+	return u != nil && f.shares(u) && f.mayCopy() && u.pickup.Address == "" && !u.carries
 }
 
 // CourierReached says that the courier of a link has answered.
@@ -74,7 +82,7 @@ func (f *Follower) CourierReached(address string, p Pickup) {
 func (f *Follower) CourierFailed(now time.Duration, address string, p Pickup) {
 	if u := f.upstream(address); u != nil && u.pickup.Pickup == p && u.hasCourier() {
 		defer f.step(now)()
-		f.refuseCourier(u)
+		f.refuseCourier(u, false)
 	}
 }
 
@@ -89,6 +97,16 @@ func (f *Follower) shares(u *upstream) bool {
 	return f.config.Settings.Discover && f.isFar(u) && f.now >= f.couriers.alone.Until()
 }
 
+// sharing describes the node to an upstream, for a shared subscription.
+func (f *Follower) sharing(u *upstream) *Sharing {
+	var self status.Node
+	f.host.Describe(&self)
+	return &Sharing{
+		Home: f.homeName(), Address: f.config.SiblingAddress, Refuses: u.refused,
+		Lacking: self.Partial || f.freshness.refill.wholeAt == 0,
+	}
+}
+
 // takeReferral follows the offer that answers the present subscription.
 func (f *Follower) takeReferral(u *upstream) {
 	to := u.offer.Referral
@@ -97,8 +115,9 @@ func (f *Follower) takeReferral(u *upstream) {
 	case u.offer.CourierRetired:
 		f.sendSubscription(u, u.subscription.wants)
 	case to.Address == "":
-		u.pickup = pickup{}
+		u.pickup, u.carries = pickup{}, u.subscription.wants == AllEntries
 	case to != u.pickup.Referral || u.pickup.subscription != u.subscription.number:
+		u.carries = false
 		u.pickup = pickup{since: f.now, Pickup: Pickup{
 			Referral: to, Upstream: u.name, After: f.position(), subscription: u.subscription.number,
 		}}
@@ -127,15 +146,15 @@ func (f *Follower) watchCourier() {
 			record.slow = min(record.slow+1, maxCourierDoublings)
 		}
 	}
-	f.refuseCourier(u)
+	f.refuseCourier(u, u.pickup.reached)
 }
 
-func (f *Follower) refuseCourier(u *upstream) {
+func (f *Follower) refuseCourier(u *upstream, forDelay bool) {
 	if !u.pickup.reached {
 		if f.couriers.unreached++; f.couriers.unreached >= maxUnreached {
 			f.couriers.alone.Begin(f.now, pausesUpTo(surveyInterval))
 		}
 	}
-	u.refused, u.pickup = u.pickup.Address, pickup{}
+	u.refused, u.pickup = Refusal{Address: u.pickup.Address, ForDelay: forDelay}, pickup{}
 	f.sendSubscription(u, u.subscription.wants)
 }

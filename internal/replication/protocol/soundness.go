@@ -118,6 +118,9 @@ func (f *Follower) watchParent() {
 		p.heardAt, p.busyUntil = f.now, f.now+busyFor
 	}
 	p.unread = unread
+	if f.lag() < crowdedAfter {
+		p.from = f.position()
+	}
 	if f.now-p.since > longestAvoided && !f.parentHasBacklog() {
 		f.busyParentsLeft = 0
 	}

@@ -70,8 +70,10 @@ type connection struct {
 
 	subscription subscription
 	pickup       pickup
-	// refused is the address of the last courier that failed.
-	refused string
+	// carries says that the upstream has answered a subscription to all entries without a referral.
+	carries bool
+	// refused is the last courier that failed.
+	refused Refusal
 }
 
 type sighting struct {

@@ -21,6 +21,10 @@ const (
 	// A replica with a round trip under localTrip sends no receipts. If it falls behind the cause is hardly its link, and
 	// shipments would give it more work.
 	localTrip = 5 * time.Millisecond
+	// A node that catches up gets its bundles with their entries, which costs the least. But if after slowCatchUp it needs
+	// as long again, the last maxHurried entries go first. It has room to keep so many until their bundles come.
+	slowCatchUp = 2 * time.Second
+	maxHurried  = 8192
 )
 
 // Receipt tells the parent how far its records have come. Each repeats the earlier ones, so any may be lost.
@@ -32,9 +36,11 @@ type Receipt struct {
 
 // window is the upstream's account of one link.
 type window struct {
-	// open says that the follower sends receipts, and level that it has been sent the head and has kept near it. A node
-	// that is catching up gets its bundles with their entries, which costs the least.
-	open, level bool
+	// open says that the follower sends receipts, and entriesFirst that the window applies.
+	open, entriesFirst bool
+	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
+	since time.Duration
+	from  reflog.Position
 	// attached and detached are the long records that have no receipt yet, and owed is the sum of their sizes.
 	attached, detached []longRecord
 	owed               int
@@ -46,6 +52,23 @@ type longRecord struct {
 	position    reflog.Position
 	size        int
 	deliveredAt time.Duration
+}
+
+// review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
+func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling bool) {
+	switch {
+	case sent >= head:
+		w.entriesFirst, w.since, w.from = true, now, sent
+	case head-sent > maxHurried:
+		w.entriesFirst = false
+	case isSibling, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
+		w.entriesFirst = true
+	}
+}
+
+// pace is the entries a second at which the follower has been catching up.
+func (w *window) pace(now time.Duration, sent reflog.Position) float64 {
+	return float64(sent-w.from) / (now - w.since).Seconds()
 }
 
 func (w *window) take(now time.Duration, r Receipt) {
@@ -62,7 +85,7 @@ func (w *window) take(now time.Duration, r Receipt) {
 
 // detaches counts a long record as sent, and reports whether it must go without its bundle.
 func (w *window) detaches(now time.Duration, record longRecord) bool {
-	if !w.open || !w.level {
+	if !w.open || !w.entriesFirst {
 		return false
 	}
 	w.delivered = slices.DeleteFunc(w.delivered, func(r longRecord) bool { return now-r.deliveredAt > windowTime })

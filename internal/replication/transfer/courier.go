@@ -4,24 +4,27 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
-// A replica that has a courier takes shipments from there too, and fills its gaps from there by hash. Only the first
-// part of each shipment, which has the origin's key, comes from its upstream. So do a first copy, which siblings share
-// anyway, and the chunks that a query waits for.
+// A replica that has a courier takes shipments from there too, and loads all else from there by hash. Only the first
+// part of each shipment, which has the origin's key, comes from its upstream. So does a first copy if the courier lacks
+// the data too, and siblings share that anyway.
 
 // Courier says what couriers have to do with a replica. See protocol/couriers.go.
 type Courier struct {
 	// Address is that of the replica's courier, if it has one.
 	Address string
+	// Lacking says that this courier is empty, or keeps only a part.
+	Lacking bool
 	// IsSelf says that its siblings may have it as theirs.
 	IsSelf bool
 }
 
 // SetCourier takes effect on the shipments that are under way too.
-func (x *Exchange) SetCourier(courier Courier) {
+func (x *Exchange) SetCourier(courier Courier) (changed bool) {
 	old := x.couriering()
 	if x.courier.Store(&courier); old.Address != courier.Address {
 		x.Rewatch()
 	}
+	return old != courier
 }
 
 // couriering returns what SetCourier was last given.

@@ -80,6 +80,8 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	above, mayAsk := c.above(request.hops)
 	l.from = func() []string { return above }
 	if mayAsk {
+		c.passedUp.Add(1)
+		defer c.passedUp.Add(-1)
 		return l.run(ctx)
 	}
 	return l.takeNearby()

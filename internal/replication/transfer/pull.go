@@ -66,8 +66,8 @@ func (f fetcher) from() []string {
 		return f.addresses
 	}
 	addresses := f.sources.Load().addresses
-	if courier := f.couriering().Address; courier != "" && f.store.WholeAt() > 0 {
-		addresses = append([]string{courier}, addresses...)
+	if courier := f.couriering(); courier.Address != "" && (f.store.WholeAt() > 0 || !courier.Lacking) {
+		addresses = append([]string{courier.Address}, addresses...)
 	}
 	return f.stalls.putLast(addresses, bulkService)
 }

@@ -74,7 +74,6 @@ func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
 // relays that list each other would wait for each other for ever.
 func (s *Shipment) download() error {
 	var stalled []string
-	var failedCourier string
 	timesLeft := map[string]int{}
 	for progressAt := time.Now(); ; {
 		own, before := s.ownSource.Load(), s.spool.extent().size
@@ -84,14 +83,13 @@ func (s *Shipment) download() error {
 			return slices.Contains(stalled, address)
 		})
 		courier := s.x.couriering().Address
-		if len(untried) > 0 && courier != "" && courier != failedCourier && own == nil {
+		if len(untried) > 0 && courier != "" && own == nil {
 			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, sources.replaced)
-			if err != nil && s.life.Err() == nil {
-				if !errors.Is(err, errRerouted) {
-					failedCourier = courier
-				}
+			if errors.Is(err, errStalled) {
+				return err
+			}
+			if errors.Is(err, errRerouted) {
 				progressAt = time.Now()
-				continue
 			}
 		} else if len(untried) > 0 {
 			err = s.downloadFrom(s.x.session(untried[0], bulkService), sources.replaced, timesLeft[untried[0]])

@@ -35,6 +35,8 @@ type caller struct {
 	// owed counts the requests and shipments that are under way.
 	owed  atomic.Int64
 	owing chan struct{}
+	// passedUp counts the requests that wait for this node's sources.
+	passedUp atomic.Int64
 	// bursting has a token while a burst goes out.
 	bursting chan struct{}
 	// cancels has a context.CancelFunc for each request that is being answered, by its number.
@@ -58,7 +60,7 @@ func (x *Exchange) serve(ctx context.Context, conn carrier, from peer.Identity, 
 	}
 	shipper := newShipper(c)
 	defer shipper.close()
-	start(c.keepAlive)
+	start(func(ctx context.Context) error { return c.keepAlive(ctx, shipper) })
 	start(shipper.run)
 	err := c.read(ctx, start, shipper)
 	cancel()
@@ -110,16 +112,20 @@ func (c *caller) owe() {
 
 // keepAlive sends kindAlive while the caller is owed an answer, so that it can tell a slow answer from a dead link. It
 // runs no timer while nothing is owed.
-func (c *caller) keepAlive(ctx context.Context) error {
+func (c *caller) keepAlive(ctx context.Context, shipper *shipper) error {
 	for {
 		if c.owed.Load() == 0 {
 			_ = parallel.Await(ctx, c.owing) // the sleep checks ctx
 		}
+		received, sign := c.Received(), kindAlive
 		if !parallel.Sleep(ctx, aliveInterval) {
 			return nil
 		}
+		if c.Received() > received && (c.passedUp.Load() > 0 || shipper.awaitsParts()) {
+			sign = kindQueued
+		}
 		if c.owed.Load() > 0 {
-			if err := c.conn.Send(kindAlive); err != nil {
+			if err := c.conn.Send(sign); err != nil {
 				return err
 			}
 		}

@@ -196,7 +196,7 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 		s.x.received.Add(uint64(len(body)))
 		buffer = body
 		switch kind {
-		case kindAlive:
+		case kindAlive, kindQueued:
 		case kindNotice:
 			err = s.takeNotice(ctx, body)
 		case kindPart:

@@ -258,6 +258,18 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	return best, state
 }
 
+// awaitsParts reports whether a delivery has sent all that has reached this node, and more is to come.
+func (sh *shipper) awaitsParts() bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for _, d := range sh.sending {
+		if now := d.spool.extent(); !now.ended && now.size <= d.offset {
+			return true
+		}
+	}
+	return false
+}
+
 func (d *delivery) isComplete(now extent) bool {
 	return now.ended && now.size <= d.offset || d.keyOnly && d.offset > 0
 }

@@ -15,6 +15,9 @@ import (
 //
 // A stall is measured up to the source's latest kindAlive, and not up to now. That frame stands in the same queue as the
 // data, so neither a narrow link nor a busy caller is taken for a stalled source.
+//
+// The entrance of a region has not stalled while it waits behind other data on the region's link. If its replicas asked
+// further afield then, each would add a copy to that link, and keep the entrance waiting for ever.
 
 // longestStall is how long a source may give nothing if there is no better one, and how long a stall is remembered.
 const longestStall = 30 * time.Second
@@ -33,11 +36,19 @@ func patienceOf(limit time.Duration) patience {
 	return patience{limit, func(source *session, began time.Time) bool { return source.idleSince(began) >= limit }}
 }
 
+// SetEntrance names the source by which data enters this node's region. Empty means none.
+func (x *Exchange) SetEntrance(address string) { x.entrance.Store(&address) }
+
+func (x *Exchange) isEntrance(address string) bool {
+	entrance := x.entrance.Load()
+	return entrance != nil && *entrance == address
+}
+
 // noteFrame records whether a frame was data or only a sign of life.
 func (s *session) noteFrame(kind peer.Kind) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if kind == kindAlive {
+	if kind == kindAlive || kind == kindQueued && !s.x.isEntrance(s.address) {
 		s.aliveAt = time.Now()
 	} else {
 		s.fedAt = time.Now()

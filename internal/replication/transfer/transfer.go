@@ -50,9 +50,10 @@ type Exchange struct {
 	end   context.CancelFunc
 	tasks sync.WaitGroup
 
-	sources atomic.Pointer[sources]
-	nearest atomic.Pointer[string]
-	courier atomic.Pointer[Courier]
+	sources  atomic.Pointer[sources]
+	nearest  atomic.Pointer[string]
+	courier  atomic.Pointer[Courier]
+	entrance atomic.Pointer[string]
 	// aloof keeps a replica from using its siblings, and from offering itself to them.
 	aloof    atomic.Bool
 	sessions sessions
@@ -136,6 +137,9 @@ func (x *Exchange) SetSharing(shares bool) {
 // querySources lists whom a query asks, in order.
 func (x *Exchange) querySources() []string {
 	addresses, nearest := x.sources.Load().addresses, x.nearest.Load()
+	if courier := x.couriering().Address; courier != "" {
+		addresses = append([]string{courier}, addresses...)
+	}
 	if nearest == nil || *nearest == "" {
 		return addresses
 	}
@@ -145,17 +149,17 @@ func (x *Exchange) querySources() []string {
 
 // Serve offers the node's chunks, shipments, refs and log on peers.
 func (x *Exchange) Serve(peers *peer.Server) {
-	peers.Handle(urgentService, func(ctx context.Context, conn *peer.Conn) error {
-		conn.Patience = idlePatience
-		return x.serve(ctx, conn, conn.Peer, urgent)
-	})
-	x.serveBulk(peers)
+	x.serveChunks(peers)
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(copyService, x.serveCopy)
 	peers.Handle(backfillService, x.serveBackfill)
 }
 
-func (x *Exchange) serveBulk(peers *peer.Server) {
+func (x *Exchange) serveChunks(peers *peer.Server) {
+	peers.Handle(urgentService, func(ctx context.Context, conn *peer.Conn) error {
+		conn.Patience = idlePatience
+		return x.serve(ctx, conn, conn.Peer, urgent)
+	})
 	bulk.Handle(peers, bulkService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
 		return x.serve(ctx, link, link.Peer, background)
 	})
@@ -164,7 +168,7 @@ func (x *Exchange) serveBulk(peers *peer.Server) {
 // ServeSiblings lets other replicas take from this one, when their upstream refers them to it. A node that is being
 // promoted may Pull from it too.
 func (x *Exchange) ServeSiblings(peers *peer.Server) {
-	x.serveBulk(peers)
+	x.serveChunks(peers)
 	bulk.Handle(peers, siblingService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
 		link.AllowQueue(siblingQueue)
 		return x.serve(ctx, link, link.Peer, background)

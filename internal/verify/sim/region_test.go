@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -337,5 +338,145 @@ func TestReplicasLeaveARelayThatAdvancesTooLateForThem(t *testing.T) {
 			}
 		}
 		r.write(smallCommit, 0.2, time.Minute)
+	})
+}
+
+// copiesOf returns how many copies of a commit the link carried while do ran.
+func (r *region) copiesOf(commit chunktest.Shape, do func()) float64 {
+	size, before, began := 0, r.link.bytes, r.now
+	for _, c := range r.graph.Tree(commit).Chunks {
+		size += len(chunk.Pack(c.Data))
+	}
+	do()
+	return (float64(r.link.bytes-before) - regionReplicas*heartbeats*(r.now-began).Seconds()) / float64(size)
+}
+
+// readEverywhere has each replica read all its branches at once.
+func (r *region) readEverywhere() {
+	var open []*transaction
+	for _, n := range r.replicas {
+		tx := n.process.begin()
+		tx.readAll()
+		open = append(open, tx)
+	}
+	for _, tx := range open {
+		for !tx.done {
+			r.runFor(100 * time.Millisecond)
+		}
+		r.must(tx.err, tx.Name, "read all")
+	}
+}
+
+func TestColdReadsEnterARegionOnce(t *testing.T) {
+	for name, fault := range map[string]func(*node){
+		"through a relay that lacks the data": func(n *node) { n.keep(only()) },
+		"without a relay":                     func(n *node) { n.crash(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRegion(t, []string{"east"}, func(r *region) {
+				for _, n := range r.replicas {
+					n.crash(false)
+					n.Keeps, n.cacheSize = only(), 1<<30
+					n.start()
+				}
+				r.runFor(5 * time.Second)
+				fault(r.relay)
+				r.write(smallCommit, 0.1, 3*time.Second)
+				r.createUnshipped("import", several)
+				r.runFor(time.Second)
+				r.requireCopies(r.copiesOf(several, r.readEverywhere), 1.5)
+			})
+		})
+	}
+}
+
+func TestWipedReplicasFillInFromTheirCourier(t *testing.T) {
+	inRegion(t, []string{"east"}, func(r *region) {
+		r.createUnshipped("import", several)
+		r.awaitCurrent(r.replicas...)
+		r.relay.crash(false)
+		r.write(shape, 0.02, 10*time.Second)
+		courier := r.courier()
+		r.requireCopies(r.copiesOf(several, func() {
+			for _, n := range slices.DeleteFunc(slices.Clone(r.replicas[:5]), func(n *node) bool { return n == courier }) {
+				n.crash(false)
+				n.wipe()
+				n.start()
+				r.awaitCurrent(n)
+			}
+		}), 1)
+	})
+}
+
+func TestReplicasWaitForARelayWhoseLinkIsFull(t *testing.T) {
+	inRegion(t, []string{"east"}, func(r *region) {
+		for _, n := range r.replicas {
+			n.keep(only("wanted"))
+		}
+		const ahead = 12
+		r.requireCopies(r.copiesOf(several, func() {
+			for i := range ahead {
+				r.create(fmt.Sprint("ahead", i), several)
+			}
+			r.create("wanted", several)
+			r.awaitCurrent(append(r.replicas, r.relay)...)
+		}), ahead+2)
+	})
+}
+
+func TestReplicasDoNotGoBackToARelayThatIsFarBehindThem(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.write(smallCommit, 0.3, 20*time.Second)
+		pauseCourier := func() {
+			courier := r.courier()
+			r.replicas = slices.DeleteFunc(slices.Clone(r.replicas), func(n *node) bool { return n == courier })
+			courier.pause()
+			r.write(smallCommit, 0.3, 4*time.Second)
+			courier.crash(false)
+		}
+		pauseCourier()
+		pauseCourier() // the next is borne for nearly 3 s
+		r.relay.start()
+		r.write(smallCommit, 0.3, 11*time.Second)
+		r.worstLag = 0
+		pauseCourier()
+		for _, n := range r.replicas {
+			if n.process.followed() == r.relay.Name {
+				r.fail("%s has gone back to a relay that is %s behind", n.Name, r.lagOf(r.relay))
+			}
+		}
+	})
+}
+
+func TestAFullLinkDoesNotMultiplyTheCouriers(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.write(smallCommit, 0.2, 3*time.Second)
+		r.mayRefuse = true
+		r.write(smallCommit, 8, 4*time.Second)
+		r.write(smallCommit, 0.1, 62*time.Second) // the backlog needs 31 s
+		r.worstLag = 0
+		r.requireCopies(r.write(smallCommit, 0.2, 5*time.Second), 1.2)
+		r.requireLagWithin(time.Second / 2)
+	})
+}
+
+func TestNodesThatReturnBehindANearlyFullLinkSoonServe(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		away := []*node{r.relay, r.replicas[0], r.replicas[1], r.replicas[2]}
+		r.replicas = r.replicas[3:]
+		for _, n := range away {
+			n.crash(false)
+			r.write(middlingCommit, 0.8, 6*time.Second)
+		}
+		for _, n := range away {
+			n.start()
+		}
+		r.write(middlingCommit, 0.8, 15*time.Second)
+		r.replicas = append(r.replicas, away...)
+		r.worstLag = 0
+		r.write(middlingCommit, 0.8, 5*time.Second)
+		r.requireLagWithin(3 * time.Second)
 	})
 }
