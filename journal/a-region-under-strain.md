@@ -95,5 +95,6 @@ its queue. And a heartbeat waited for a whole frame of every other connection, w
 
 - A relay that is steadily up to 20 s late through its own line is now borne, where its replicas used to leave after a second.
 - Replicas whose first upstream is itself in another region take a copy each. A replica cannot tell whether such siblings are near each other.
-- Without a relay, the chunks that queries wait for, and snapshots of the refs, still cross once for each replica.
-- The storm has no capped link that a region shares. Its proxies have too little delay for any upstream to be far, unless it is `TestLossyStorm`.
+- Without a relay, snapshots of the refs still cross once for each replica.
+
+[Six more ways](bugs/full-link-multiplies-the-copies.md) in which the copies grew were found later. With `-line`, the storm now puts each region behind one capped link.
