@@ -59,9 +59,23 @@ is known only while they are saturated, so the age still decides when the brake 
 
 Waiting for the slowest relay was rejected, since one narrow region would then set the pace for all.
 
+## Floods of small commits
+
+These were first left to the brake. A shipment costs a relay about 0.8 ms for each replica, so 350 a second to 40 replicas would take eleven cores.
+
+| Option | Against |
+|---|---|
+| Send the entries bare, and fill the gap with a copy | Not built. The replicas would load by hash through their relay meanwhile, as whole chunks, which is a new loop |
+| **One shipment for all the bundles of a ref in a span of the log** | The link rests for 100 ms to gather them, and other changes wait for that |
+
+Small bundles have their own window. In one with the long ones, a single long commit on a busy branch would have had all that follow it detached.
+In the simulator, commits of 5 kB at twice a link's rate for 10 s left other changes under a second behind, where they had waited for the whole backlog of 11 s.
+The first version was not whole 22 s later: with its entries on time the relay no longer counted as behind, so its extra feeds went on sending the flood.
+
 ## What is left
 
-- A flood of commits under 14 KiB still delays other changes: by 3 to 7 s with the brake, and by its whole backlog if only a minority of the relays is behind.
+- A flood of commits under 14 KiB that is spread over more than about eight branches still delays other changes: by 3 to 7 s with the brake, and by its
+  whole backlog if only a minority of the relays is behind.
 - The first three seconds of a burst are not braked.
 - Refs take turns, so a bot that writes each commit to a new branch takes most turns. That delays the data of other commits over 14 KiB, and no entry.
 - A cluster whose only relay trickles has its big writes slowed to one a second for each connection.

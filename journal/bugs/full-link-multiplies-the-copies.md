@@ -32,6 +32,9 @@ the courier had dropped was fetched from afar, where its chunks were next door.
 
 So the last fix did the most. I had thought of it first, and put it off as a cure for the relay alone.
 
+Sending "queued" in place of "alive" brought out an older fault. A source that had never said "alive" had been idle for a time so negative that it wrapped
+round, and so it counted as stalled after a second. The storms above still had that.
+
 **Not chosen.** A returning relay could fill in from its own replicas, so that nothing crosses twice. It would hold whole chunks in place of deltas,
 and its log would have no bundles for that time.
 

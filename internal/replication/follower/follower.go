@@ -221,8 +221,8 @@ func (f *Follower) tell(event func(now time.Duration)) {
 func (f *Follower) steerTransfers() {
 	f.transfer.SetSharing(f.opts.Discover)
 	courier, isSelf := f.core.Courier()
-	changed := f.transfer.SetCourier(transfer.Courier{Address: courier.Address, Lacking: courier.Lacking, IsSelf: isSelf})
-	f.transfer.SetSources(f.core.Sources())
+	changed := f.transfer.SetSourcesAndCourier(f.core.Sources(),
+		transfer.Courier{Address: courier.Address, Lacking: courier.Lacking, IsSelf: isSelf})
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
 	f.transfer.SetEntrance(f.core.Entrance())

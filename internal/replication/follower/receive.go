@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
@@ -56,7 +55,7 @@ func (f *Follower) applied(record store.Record) (next arrival) {
 	position := record.Entry.Position
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.core.Took(len(record.Bundle), !bundle.IsInline(record.Bundle))
+	f.core.Took(len(record.Bundle))
 	if f.core.Applied(f.opts.Clock()) {
 		f.publishFreshness()
 	}

@@ -21,7 +21,7 @@ import (
 
 const (
 	// sendWindow is the bytes of records read for one follower at a time. The socket's buffer is the only other queue.
-	sendWindow = 256 << 10
+	sendWindow = transfer.MaxSpan
 	// followerPatience is how long a follower may neither send nor read before its link is closed. A follower with
 	// nothing to say sends pings.
 	followerPatience = 5 * time.Minute
@@ -43,6 +43,8 @@ type sender struct {
 	unsent reflog.Position
 	// overBudgetAt is when the budget last ran out.
 	overBudgetAt time.Time
+	// flooded says that small bundles have just been detached.
+	flooded bool
 
 	mu         sync.Mutex
 	downstream *protocol.Downstream
@@ -133,6 +135,10 @@ func (s *sender) send(ctx context.Context) error {
 		if spacing == nil && cursor.Announces && s.unsent > offered.Head.Position {
 			spacing = time.After(protocol.OfferSpacing)
 		}
+		if s.flooded && !more {
+			parallel.Sleep(ctx, protocol.FloodPause)
+			s.flooded = false
+		}
 		switch {
 		case more:
 			changed = alreadyClosed
@@ -182,29 +188,35 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 		return cursor, false, err
 	}
 	last := after
+	var sent []store.Record
 	for _, record := range records {
 		last = record.Entry.Position
 		if wants == protocol.SmallEntries && !s.races(record) {
 			s.unsent = record.Entry.Position
-		} else if err := s.queue(record, cursor.Signed); err != nil {
-			return cursor, false, err
+		} else {
+			sent = append(sent, record)
 		}
 	}
 	s.mu.Lock()
+	transfer.Detach(sent, s.detaches)
 	s.downstream.Sent(after, last)
 	s.mu.Unlock()
+	for _, record := range sent {
+		if err := s.queue(record, cursor.Signed); err != nil {
+			return cursor, false, err
+		}
+	}
 	return cursor, last < s.store.Head().Position, s.conn.Flush()
 }
 
+// detaches is called under the lock.
+func (s *sender) detaches(record store.Record) bool {
+	detaches := s.downstream.Detaches(s.now(), record.Entry, len(record.Bundle))
+	s.flooded = s.flooded || detaches && len(record.Bundle) <= protocol.MaxSmallRecord
+	return detaches
+}
+
 func (s *sender) queue(record store.Record, signed bool) error {
-	if len(record.Bundle) > protocol.MaxSmallRecord && bundle.IsInline(record.Bundle) {
-		s.mu.Lock()
-		detaches := s.downstream.Detaches(s.now(), record.Entry.Position, len(record.Bundle))
-		s.mu.Unlock()
-		if detaches {
-			record = transfer.Detach(record)
-		}
-	}
 	if signed {
 		return s.conn.Queue(kindSignedRecord, signRecord(s.secret, record))
 	}

@@ -7,16 +7,20 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// Entries apply in order, so on a link that long records have filled, every later change would wait for all of them. A
-// link therefore carries only a window of such records. Beyond that the upstream detaches their bundles: the entry goes
+// Entries apply in order, so on a link that records have filled, every later change would wait for all of them. A
+// link therefore carries only a window of long records, and another of small ones. Beyond that the upstream detaches their bundles: the entry goes
 // at once, and the bundle follows as a shipment, which gives way to the log.
 const (
 	// The window is leastWindow bytes, and as many more as the link has delivered in the last windowTime.
 	leastWindow = 256 << 10
 	windowTime  = 150 * time.Millisecond
+	// A ref floods a link if it has had floodBytes of the small bundles lately.
+	floodBytes = leastWindow / 8
+	// FloodPause is how long a link rests after it has detached small bundles, so that many make one shipment.
+	FloodPause = 100 * time.Millisecond
 	// maxDetached bounds the detached bundles that are counted one by one.
 	maxDetached = 1024
-	// receiptAfter is how many bytes of long records a follower takes before it sends a Receipt.
+	// receiptAfter is how many bytes of bundles a follower takes before it sends a Receipt.
 	receiptAfter = leastWindow / 4
 	// A replica with a round trip under localTrip sends no receipts. If it falls behind the cause is hardly its link, and
 	// shipments would give it more work.
@@ -39,19 +43,45 @@ type window struct {
 	// open says that the follower sends receipts, and entriesFirst that the window applies.
 	open, entriesFirst bool
 	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
-	since time.Duration
-	from  reflog.Position
-	// attached and detached are the long records that have no receipt yet, and owed is the sum of their sizes.
-	attached, detached []longRecord
-	owed               int
-	// delivered has the attached ones whose receipts came in the last windowTime.
-	delivered []longRecord
+	since       time.Duration
+	from        reflog.Position
+	long, small flow
+	lately      shares
 }
 
-type longRecord struct {
+// flow counts the bundles of one kind.
+type flow struct {
+	// attached and detached are those that have no receipt yet, and owed is the sum of their sizes.
+	attached, detached []sentBundle
+	owed               int
+	// delivered has the attached ones whose receipts came in the last windowTime.
+	delivered []sentBundle
+}
+
+type sentBundle struct {
 	position    reflog.Position
 	size        int
 	deliveredAt time.Duration
+}
+
+// shares has the bytes that each ref has had of about the last window.
+type shares struct {
+	byRef map[reflog.Ref]int
+	added int
+}
+
+func (s *shares) add(ref reflog.Ref, size int) (share int) {
+	if s.added += size; s.byRef == nil || s.added > leastWindow {
+		halved := map[reflog.Ref]int{}
+		for ref, share := range s.byRef {
+			if share >= floodBytes {
+				halved[ref] = share / 2
+			}
+		}
+		s.byRef, s.added = halved, 0
+	}
+	s.byRef[ref] += size
+	return s.byRef[ref]
 }
 
 // review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
@@ -73,50 +103,70 @@ func (w *window) pace(now time.Duration, sent reflog.Position) float64 {
 
 func (w *window) take(now time.Duration, r Receipt) {
 	w.open = true
-	for len(w.attached) > 0 && w.attached[0].position <= r.Shown {
-		record := w.attached[0]
-		record.deliveredAt = now
-		w.attached, w.delivered, w.owed = w.attached[1:], append(w.delivered, record), w.owed-record.size
+	w.long.take(now, r)
+	w.small.take(now, r)
+}
+
+func (f *flow) take(now time.Duration, r Receipt) {
+	for len(f.attached) > 0 && f.attached[0].position <= r.Shown {
+		sent := f.attached[0]
+		sent.deliveredAt = now
+		f.attached, f.delivered, f.owed = f.attached[1:], append(f.delivered, sent), f.owed-sent.size
 	}
-	for len(w.detached) > 0 && w.detached[0].position <= r.Stored {
-		w.detached, w.owed = w.detached[1:], w.owed-w.detached[0].size
+	for len(f.detached) > 0 && f.detached[0].position <= r.Stored {
+		f.detached, f.owed = f.detached[1:], f.owed-f.detached[0].size
 	}
 }
 
-// detaches counts a long record as sent, and reports whether it must go without its bundle.
-func (w *window) detaches(now time.Duration, record longRecord) bool {
-	if !w.open || !w.entriesFirst {
-		return false
-	}
-	w.delivered = slices.DeleteFunc(w.delivered, func(r longRecord) bool { return now-r.deliveredAt > windowTime })
-	room := leastWindow - w.owed
-	for _, r := range w.delivered {
-		room += r.size
-	}
-	w.owed += record.size
-	switch n := len(w.detached); {
-	case room > 0:
-		w.attached = append(w.attached, record)
-	case n < maxDetached:
-		w.detached = append(w.detached, record)
-	default:
-		w.detached[n-1] = longRecord{position: record.position, size: w.detached[n-1].size + record.size}
+func (f *flow) isFull(now time.Duration) bool {
+	f.delivered = slices.DeleteFunc(f.delivered, func(b sentBundle) bool { return now-b.deliveredAt > windowTime })
+	room := leastWindow - f.owed
+	for _, b := range f.delivered {
+		room += b.size
 	}
 	return room <= 0
 }
 
-// Detaches must be called for each record that is sent, if it has over MaxSmallRecord bytes of chunks inline. It reports
-// whether they are to follow as a shipment.
-func (d *Downstream) Detaches(now time.Duration, position reflog.Position, size int) bool {
-	return d.window.detaches(now, longRecord{position: position, size: size})
+func (f *flow) count(sent sentBundle, detached bool) {
+	f.owed += sent.size
+	switch n := len(f.detached); {
+	case !detached:
+		f.attached = append(f.attached, sent)
+	case n < maxDetached:
+		f.detached = append(f.detached, sent)
+	default:
+		f.detached[n-1] = sentBundle{position: sent.position, size: f.detached[n-1].size + sent.size}
+	}
 }
 
-// Took says that the node has applied an entry with a bundle of size bytes, which may refer to a shipment.
-func (f *Follower) Took(size int, refers bool) {
-	if size > MaxSmallRecord {
-		f.unreceipted += size
+// Detaches must be called for each record that is sent with size bytes of chunks inline. It reports whether they are to
+// follow as a shipment. Small ones do only if their ref floods the link.
+func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) bool {
+	w := &d.window
+	if !w.open || !w.entriesFirst || d.wants != AllEntries {
+		return false
 	}
-	if f.unreceipted < receiptAfter && !refers {
+	kind, mayDetach := &w.long, true
+	if size <= MaxSmallRecord {
+		kind, mayDetach = &w.small, w.lately.add(entry.Changes[0].Ref, size) >= floodBytes
+	}
+	full := kind.isFull(now)
+	if !full || mayDetach {
+		kind.count(sentBundle{position: entry.Position, size: size}, full)
+	}
+	return full && mayDetach
+}
+
+// MetDetached says that an entry has come without its bundle. So a link is full, and the extra feeds would bring such
+// bundles a second time.
+func (f *Follower) MetDetached() {
+	f.feeds.behindUntil = f.now + behindAfter
+	f.unreceipted += receiptAfter / 4
+}
+
+// Took says that the node has applied an entry with a bundle of size bytes.
+func (f *Follower) Took(size int) {
+	if f.unreceipted += size; f.unreceipted < receiptAfter {
 		return
 	}
 	if receipt := f.receipt(); receipt != nil {

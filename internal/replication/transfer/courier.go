@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"slices"
+
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
@@ -18,22 +20,17 @@ type Courier struct {
 	IsSelf bool
 }
 
-// SetCourier takes effect on the shipments that are under way too.
-func (x *Exchange) SetCourier(courier Courier) (changed bool) {
-	old := x.couriering()
-	if x.courier.Store(&courier); old.Address != courier.Address {
-		x.Rewatch()
+// SetSourcesAndCourier is SetSources for a follower. It changes both in one step, or else all siblings would for a moment
+// take from a far source. That goes for the shipments that are under way too.
+func (x *Exchange) SetSourcesAndCourier(addresses []string, courier Courier) (courierChanged bool) {
+	old := x.sources.Load()
+	if courier != old.courier || !slices.Equal(addresses, old.addresses) {
+		close(x.sources.Swap(newSources(addresses, courier)).replaced)
 	}
-	return old != courier
+	return courier != old.courier
 }
 
-// couriering returns what SetCourier was last given.
-func (x *Exchange) couriering() (courier Courier) {
-	if set := x.courier.Load(); set != nil {
-		courier = *set
-	}
-	return courier
-}
+func (x *Exchange) couriering() Courier { return x.sources.Load().courier }
 
 // downloadByCourier is downloadFrom for a replica with a courier.
 func (s *Shipment) downloadByCourier(upstream *session, courier string, rerouted <-chan struct{}) error {

@@ -2,22 +2,62 @@ package transfer
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A detached bundle is a shipment like any other to the node that takes it. But it has no origin: it is named after its
-// entry, so any upstream that has the bundle in its log can make it when it is asked for. See protocol/window.go.
+// Detached bundles are a shipment like any other to the node that takes them. One shipment has all the inline bundles of
+// one ref in a span of the log. It has no origin: it is named after the span's last entry, so any upstream that has the
+// bundles in its log can make it when it is asked for. See protocol/window.go.
 
-// Detach returns a record that refers to its bundle as a shipment.
-func Detach(record store.Record) store.Record {
-	return store.Record{Entry: record.Entry, Bundle: bundle.Refer(nil, detachedReference(record))}
+const (
+	// detachedMark is the top two bits of such a shipment's ID. The ID of any other has the top bit set.
+	detachedMark = 1
+	// MaxSpan bounds the bytes of the records that Detach is given, unless there is only one.
+	MaxSpan = 256 << 10
+)
+
+// Detach makes some of a run of records refer to shipments in place of their bundles. It asks detaches about each that
+// has chunks inline. Once one is detached, so are the later ones of its ref, which could not be stored any sooner.
+func Detach(records []store.Record, detaches func(store.Record) bool) {
+	if at := slices.IndexFunc(records, func(r store.Record) bool { return !bundle.IsInline(r.Bundle) }); at >= 0 {
+		defer Detach(records[at+1:], detaches) // no span reaches across another shipment, which it may build on
+		records = records[:at]
+	}
+	spans := map[reflog.Ref][]int{}
+	for i, record := range records {
+		if ref, ok := refOf(record); ok && (detaches(record) || spans[ref] != nil) {
+			spans[ref] = append(spans[ref], i)
+		}
+	}
+	for _, span := range spans {
+		first, last := records[span[0]].Entry, records[span[len(span)-1]].Entry
+		reference := bundle.Refer(nil, bundle.Reference{ID: detachedID(first.After(), last), After: first.After()})
+		for _, i := range span {
+			records[i].Bundle = reference
+		}
+	}
 }
 
-func detachedReference(record store.Record) bundle.Reference {
-	return bundle.Reference{ID: binary.LittleEndian.Uint64(record.Entry.Hash[:]) | 1<<63, After: record.Entry.After()}
+// refOf returns the first ref of a record that has a bundle.
+func refOf(record store.Record) (ref reflog.Ref, ok bool) {
+	if len(record.Bundle) == 0 || len(record.Entry.Changes) == 0 {
+		return ref, false
+	}
+	return record.Entry.Changes[0].Ref, true
 }
+
+func detachedID(after reflog.Position, last *reflog.Entry) uint64 {
+	return (binary.LittleEndian.Uint64(last.Hash[:])+uint64(after))<<2>>2 | detachedMark<<62
+}
+
+// IsDetached reports whether a shipment is of detached bundles.
+func IsDetached(shipment bundle.Reference) bool { return shipment.ID>>62 == detachedMark }
 
 // A follower asks for a detached bundle when its turn is near: among the first fetchAhead of its refs, and the first
 // maxFetching of all. So a backlog of any length takes no more shipments, and none of them waits until it is given up.
@@ -28,7 +68,7 @@ const (
 
 // Postpones reports whether a record's bundle is detached, and is to be fetched only by Replay.
 func (x *Exchange) Postpones(record store.Record, shipments []bundle.Reference) bool {
-	if len(shipments) != 1 || shipments[0] != detachedReference(record) {
+	if len(shipments) != 1 || !IsDetached(shipments[0]) {
 		return false
 	}
 	notice, before, fetching := bundle.NoticeOf(shipments[0], record.Entry), 0, 0
@@ -63,17 +103,43 @@ func (x *Exchange) fetchPostponed() {
 	}
 }
 
-// shipDetached makes the shipment that a caller wants, if that is a bundle in this node's log.
+// detachedIn returns the records whose bundles make a shipment, or none if this node's log does not have them all.
+func (x *Exchange) detachedIn(shipment bundle.Reference) (span []store.Record) {
+	var records []store.Record
+	end := -1
+	for after, size := shipment.After, 0; end < 0 && size <= MaxSpan; {
+		more, _ := x.store.Records(after, frameSize) // what cannot be read is loaded by hash
+		if len(more) == 0 {
+			return nil
+		}
+		for _, record := range more {
+			after, size = record.Entry.Position, size+len(record.Entry.Bytes())+len(record.Bundle)
+		}
+		records = append(records, more...)
+		end = slices.IndexFunc(records, func(r store.Record) bool { return detachedID(shipment.After, r.Entry) == shipment.ID })
+	}
+	if end < 0 {
+		return nil
+	}
+	ref, _ := refOf(records[end])
+	for _, record := range records[:end+1] {
+		if its, ok := refOf(record); ok && its == ref {
+			span = append(span, record)
+		}
+	}
+	if slices.ContainsFunc(span, func(r store.Record) bool { return !bundle.IsInline(r.Bundle) }) {
+		return nil
+	}
+	return span
+}
+
+// shipDetached makes the shipment that a caller wants, if that is of bundles in this node's log.
 func (x *Exchange) shipDetached(request want) {
-	if !x.store.KeepsHistory() || x.depot.find(request.ID) != nil {
+	if !IsDetached(request.Reference) || !x.store.KeepsHistory() || x.depot.find(request.ID) != nil {
 		return
 	}
-	records, err := x.store.Records(request.After, 0)
-	if err != nil || len(records) == 0 {
-		return
-	}
-	record := records[0]
-	if detachedReference(record) != request.Reference || !bundle.IsInline(record.Bundle) {
+	span := x.detachedIn(request.Reference)
+	if len(span) == 0 {
 		return
 	}
 	x.depot.mu.Lock()
@@ -81,14 +147,19 @@ func (x *Exchange) shipDetached(request want) {
 		x.depot.mu.Unlock()
 		return
 	}
-	s := x.add(bundle.NoticeOf(request.Reference, record.Entry)) // it is pushed to nobody: the others have the bundle
-	s.land(record.Entry.Position)
+	s := x.add(bundle.NoticeOf(request.Reference, span[0].Entry)) // it is pushed to nobody: the others have the bundles
+	s.land(span[0].Entry.Position)
 	x.depot.mu.Unlock()
 	defer s.Release()
+	var targets []chunk.Addr
+	var commits []byte
+	for _, record := range span {
+		targets, commits = append(targets, record.Entry.Targets()...), codec.AppendBytes(commits, record.Bundle)
+	}
 	_ = s.produce(func(emit func(kind byte, body []byte) error) error { // the spool has the failure
-		if err := emitRoots(emit, record.Entry.Targets()); err != nil {
+		if err := emitRoots(emit, targets); err != nil {
 			return err
 		}
-		return emit(partChunks, record.Bundle)
+		return emit(partCommits, commits)
 	})
 }

@@ -248,6 +248,7 @@ func Fetch(
 ) (chunk.Packed, error) {
 	x := &Exchange{opts: Options{Credentials: credentials}}
 	x.life, x.end = context.WithCancel(ctx)
+	x.sources.Store(newSources(nil, Courier{}))
 	defer x.Close()
 	var found chunk.Packed
 	var failures []error

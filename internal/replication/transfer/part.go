@@ -27,7 +27,7 @@ const (
 	partChunks  = byte(bundle.Chunks)  // a bundle
 	partKey     = 3                    // the first part: the public key for the signatures
 	partEnd     = 4                    // the last part, with no body
-	partCommits = byte(bundle.Commits) // small commits of a copy
+	partCommits = byte(bundle.Commits) // small commits of a copy, or detached bundles
 	partCut     = 6                    // a copy ends here, although there is more
 )
 

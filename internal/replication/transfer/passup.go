@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -84,8 +85,15 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 		defer c.passedUp.Add(-1)
 		return l.run(ctx)
 	}
-	return l.takeNearby()
+	err := l.takeNearby()
+	if err == nil && request.hops < maxHops && c.peer.Role == status.Replica && c.role() == status.Replica &&
+		len(l.lacking()) > 0 {
+		return errNoCourier // the chunks may well exist further up
+	}
+	return err
 }
+
+var errNoCourier = errors.New("it is no courier any more")
 
 func (x *Exchange) passesUp() bool { return x.role() == status.Relay || x.couriering().IsSelf }
 

@@ -82,8 +82,8 @@ func (s *Shipment) download() error {
 		untried := slices.DeleteFunc(slices.Clone(sources.addresses), func(address string) bool {
 			return slices.Contains(stalled, address)
 		})
-		courier := s.x.couriering().Address
-		if len(untried) > 0 && courier != "" && own == nil {
+		courier := sources.courier.Address
+		if len(untried) > 0 && courier != "" {
 			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, sources.replaced)
 			if errors.Is(err, errStalled) {
 				return err
@@ -257,7 +257,7 @@ func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 		address = ""
 	}
 	_ = source.send(ctx, kindShare, []byte(address))
-	_ = sendValue(ctx, source, kindWatch, watch{Selection: keeps, KeyOnly: x.couriering().Address != ""})
+	_ = sendValue(ctx, source, kindWatch, watch{Selection: keeps, KeyOnly: sources.courier.Address != ""})
 	select {
 	case <-sources.replaced:
 		_ = sendValue(ctx, source, kindWatch, watch{Selection: reflog.Selection{Partial: true}})
@@ -273,7 +273,7 @@ func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
 // Rewatch tells the source again which refs the store keeps, and whether this node shares.
 func (x *Exchange) Rewatch() {
 	old := x.sources.Load()
-	if x.sources.CompareAndSwap(old, &sources{old.addresses, make(chan struct{})}) {
+	if x.sources.CompareAndSwap(old, newSources(old.addresses, old.courier)) {
 		close(old.replaced)
 	}
 }

@@ -63,7 +63,8 @@ func (s *session) idleSince(began time.Time) time.Duration {
 	if s.service == urgentService.Name {
 		return s.aliveAt.Sub(began)
 	}
-	return min(s.aliveAt.Sub(began), s.aliveAt.Sub(s.fedAt)) - s.slack()
+	// Before the first kindAlive the differences are so far below zero that taking off more would wrap round.
+	return max(0, min(s.aliveAt.Sub(began), s.aliveAt.Sub(s.fedAt))) - s.slack()
 }
 
 // stalled records that the server was given up, and returns the error for that.

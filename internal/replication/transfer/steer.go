@@ -61,7 +61,7 @@ func (o *ownSource) set(addresses ...string) {
 	if old != nil && slices.Equal(old.addresses, addresses) {
 		return
 	}
-	o.Store(&sources{addresses, make(chan struct{})})
+	o.Store(newSources(addresses, Courier{}))
 	if old != nil {
 		close(old.replaced)
 	}

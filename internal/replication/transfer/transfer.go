@@ -52,7 +52,6 @@ type Exchange struct {
 
 	sources  atomic.Pointer[sources]
 	nearest  atomic.Pointer[string]
-	courier  atomic.Pointer[Courier]
 	entrance atomic.Pointer[string]
 	// aloof keeps a replica from using its siblings, and from offering itself to them.
 	aloof    atomic.Bool
@@ -74,8 +73,13 @@ type Exchange struct {
 // sources are the nodes that this one takes from, the best first.
 type sources struct {
 	addresses []string
+	courier   Courier
 	// replaced is closed when there is a newer list.
 	replaced chan struct{}
+}
+
+func newSources(addresses []string, courier Courier) *sources {
+	return &sources{addresses: addresses, courier: courier, replaced: make(chan struct{})}
 }
 
 // New returns an Exchange without sources, which must be closed before its store.
@@ -85,7 +89,7 @@ func New(opts Options) *Exchange {
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
-	x.sources.Store(&sources{replaced: make(chan struct{})})
+	x.sources.Store(newSources(nil, Courier{}))
 	if x.role() != status.Primary {
 		x.tasks.Go(x.watch)
 	}
@@ -114,11 +118,7 @@ func (x *Exchange) role() status.Role { return x.opts.Credentials.Role }
 func (x *Exchange) SiblingAddress() string { return x.opts.SiblingAddress }
 
 // SetSources says where chunks come from, the best first. A follower is sent the first one's shipments unasked.
-func (x *Exchange) SetSources(addresses []string) {
-	if !slices.Equal(addresses, x.sources.Load().addresses) {
-		close(x.sources.Swap(&sources{addresses, make(chan struct{})}).replaced)
-	}
-}
+func (x *Exchange) SetSources(addresses []string) { x.SetSourcesAndCourier(addresses, Courier{}) }
 
 // SetNearest names the node that this node's own queries ask first, before the sources. Empty means none.
 func (x *Exchange) SetNearest(address string) {

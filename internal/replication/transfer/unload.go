@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -171,6 +172,14 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 	for parts.nextKind(ctx) == partRoots {
 		roots = append(roots, addrsIn(parts.take())...)
 	}
+	if parts.nextKind(ctx) == partCommits {
+		// Each may build on the one before.
+		for commits := codec.NewReader(parts.take()); commits.More(); {
+			if err := s.x.unpackPart(ctx, stage, commits.Bytes(), nil, 0); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if err := s.x.unpackChunks(ctx, parts, stage, func(context.Context, int) error { return nil }); err != nil {
 		return nil, err
 	}
@@ -237,7 +246,7 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 		return err
 	}
 	for i, c := range contents.Chunks {
-		if start := contents.RecordAt[i]; start == 0 {
+		if start := contents.RecordAt[i]; start == 0 || from == nil {
 			err = stage.PutPacked(ctx, c, contents.Packed[i])
 		} else {
 			record := part[start:][:len(contents.Packed[i])+chunk.ChecksumSize]

@@ -480,3 +480,14 @@ func TestNodesThatReturnBehindANearlyFullLinkSoonServe(t *testing.T) {
 		r.requireLagWithin(3 * time.Second)
 	})
 }
+
+func TestAFloodOfSmallCommitsDelaysNoOtherBranch(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.write(smallCommit, 2, 5*time.Second) // the extra feeds take a moment to stop
+		r.worstLag = 0
+		r.write(smallCommit, 2, 5*time.Second)
+		r.requireLagWithin(time.Second)
+		r.write(smallCommit, 0.1, 16*time.Second) // the backlog needs 11 s, if it crosses once
+		r.requireWell(smallCommit)
+	})
+}
