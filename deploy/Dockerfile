@@ -12,6 +12,6 @@ COPY --from=build /src/bin/relaychain /usr/local/bin/relaychain
 # A primary keeps a record in /dev/shm. Mount the machine's there, or a new container counts as a reboot.
 USER 65532:65532
 VOLUME /var/lib/relaychain
-EXPOSE 3306 7400 7401
+EXPOSE 3306 7400 7401 7401/udp
 ENTRYPOINT ["/usr/local/bin/relaychain"]
 CMD ["--help"]

@@ -36,6 +36,7 @@ type replicator interface {
 }
 
 func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {
+	i.useDatagrams(listeners.datagrams, cfg)
 	self := status.Self{
 		Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP(),
 	}

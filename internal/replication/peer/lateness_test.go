@@ -20,7 +20,7 @@ func TestOnlyAFewHandshakesMayBeSlow(t *testing.T) {
 			for range callers {
 				_, silent := net.Pipe()
 				go func() {
-					_ = server.handshake(t.Context(), tls.Server(silent, &tls.Config{}))
+					_, _ = server.handshake(t.Context(), tls.Server(silent, &tls.Config{}))
 					ended <- time.Since(began)
 				}()
 			}
