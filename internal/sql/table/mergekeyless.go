@@ -125,9 +125,15 @@ func (r *rowMerger) checkWinnable(ctx *sql.Context, loser *contents, base, lost 
 // or with keys from two counters, equal rows that each side has added may be two rows. With a winner, either side's rows
 // are the answer.
 func (m *merger) addedTwice(ctx *sql.Context, name string, base, both *contents) (bool, error) {
-	switch {
-	case !both.layout.Keyless && !m.hadTwoCounters(both.layout) || m.winners.of(name) != 0:
+	if m.winners.of(name) != 0 {
 		return false, nil
+	}
+	if !both.layout.Keyless {
+		if two, err := m.hadTwoCounters(ctx, both.layout); !two {
+			return false, err
+		}
+	}
+	switch {
 	case base == nil:
 		return true, nil
 	case base.layout.Keyless && extends(base.layout, both.layout):

@@ -284,20 +284,32 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 		merged = withCopies(replayed, tuple.Copies(ours.Value)+tuple.Copies(theirs.Value)-tuple.Copies(base.Value))
 	case !identified || r.mode == Replay:
 		return ours, merged, rowClash("both sides changed it")
-	case !base.Exists() && r.hadTwoCounters(r.ours.layout):
-		return ours, merged, errKeyGeneratedTwice
-	case sameRow(ours, theirs):
-		return ours, ours, nil
-	case !ours.Exists() || !theirs.Exists():
-		return ours, merged, rowClash("one side deleted it and the other changed it")
 	default:
-		merged, err = r.mergeCells(ctx, base, ours, theirs)
+		merged, err = r.join(ctx, base, ours, theirs)
 		return ours, merged, err
 	}
 	if converted && merged.Exists() {
 		err = r.check(ctx, merged)
 	}
 	return ours, merged, err
+}
+
+// join gives what a row is to become that both sides have changed.
+func (r *rowMerger) join(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
+	if !base.Exists() {
+		if two, err := r.hadTwoCounters(ctx, r.ours.layout); err != nil {
+			return layout.Row{}, err
+		} else if two {
+			return layout.Row{}, errKeyGeneratedTwice
+		}
+	}
+	switch {
+	case sameRow(ours, theirs):
+		return ours, nil
+	case !ours.Exists() || !theirs.Exists():
+		return layout.Row{}, rowClash("one side deleted it and the other changed it")
+	}
+	return r.mergeCells(ctx, base, ours, theirs)
 }
 
 // findOurs finds our row for a change in our layout. identified is false if only its values tell that row from others.

@@ -18,6 +18,8 @@ import (
 type Branches struct {
 	Base, Ours, Theirs chunk.Addr
 	ByUs, ByThem       Traces
+	// InFull, unless it is nil, gives the same with the traces of routine commits, which these may lack. It is slow.
+	InFull func(context.Context) (Branches, error)
 }
 
 // Tables yields the names of the tables that may clash.
@@ -196,19 +198,27 @@ func withDefaults(ctx *sql.Context, coder *coder, row layout.Row, positions []in
 }
 
 // hadTwoCounters reports whether the sides may have generated the same keys for a table.
-func (m *merger) hadTwoCounters(l *layout.Layout) bool {
+func (m *merger) hadTwoCounters(ctx context.Context, l *layout.Layout) (bool, error) {
 	if l.AutoIncrement < 0 {
-		return false
+		return false, nil
+	}
+	b := &m.branches
+	if b.InFull != nil {
+		full, err := b.InFull(ctx)
+		if err != nil {
+			return false, err
+		}
+		b.ByUs.counters, b.ByThem.counters, b.InFull = full.ByUs.counters, full.ByThem.counters, nil
 	}
 	tag := l.Columns[l.AutoIncrement].Tag
-	for ours := range m.branches.ByUs.counters {
-		for theirs := range m.branches.ByThem.counters {
+	for ours := range b.ByUs.counters {
+		for theirs := range b.ByThem.counters {
 			if ours.tag == tag && theirs.tag == tag && ours.table != theirs.table {
-				return true
+				return true, nil
 			}
 		}
 	}
-	return false
+	return false, nil
 }
 
 const errKeyGeneratedTwice rowClash = "both sides added it, and each may have generated its key for a row of its own " +

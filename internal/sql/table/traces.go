@@ -76,6 +76,9 @@ func (t *Traces) IsEmpty() bool {
 	return len(t.events)+len(t.renames)+len(t.counters)+len(t.names) == 0
 }
 
+// IsRoutine reports whether a merge can do without them, until it asks for Branches.InFull.
+func (t *Traces) IsRoutine() bool { return len(t.events)+len(t.renames)+len(t.names) == 0 }
+
 // Add takes in those of other commits.
 func (t *Traces) Add(other Traces) {
 	t.events = append(t.events, other.events...)

@@ -16,10 +16,12 @@ type merging struct {
 	chunks chunk.ReadWriter
 	store  table.Store
 	walks  *[]*walk
+	// inFull has the walks read routine commits too.
+	inFull bool
 }
 
 func (c *change) merging() merging {
-	return merging{c.staged(), c.store(c.proposal.Database), &c.walks}
+	return merging{chunks: c.staged(), store: c.store(c.proposal.Database), walks: &c.walks}
 }
 
 func (m merging) source() tree.Source {

@@ -211,7 +211,7 @@ func (c *change) merge(ctx *sql.Context, ours, theirs *commit.Commit, options Me
 	var made *commit.Commit
 	switch {
 	case !options.Squash:
-		made, err = commit.Write(ctx, c.stage, c.repo.nodes, root, options.Meta, ours, theirs)
+		made, err = c.merging().commit(ctx, root, options.Meta, ours, theirs)
 	case root == ours.Root:
 		return Outcome{Head: ours.Addr}, nil
 	default:

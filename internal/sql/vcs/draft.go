@@ -129,3 +129,8 @@ func (r *Repo) storeOf(d *draft) table.Store {
 	writable := func() (chunk.ReadWriter, error) { return d.staged(), nil }
 	return table.Store{Cache: r.tables, Chunks: d.chunks, Writable: writable, Files: r.newFiles()}
 }
+
+// write stores a commit of a draft's tables.
+func (r *Repo) write(ctx context.Context, d *draft, meta commit.Meta, parents ...*commit.Commit) (*commit.Commit, error) {
+	return merging{chunks: d.staged(), store: table.Store{Cache: r.tables}}.commit(ctx, d.Root, meta, parents...)
+}

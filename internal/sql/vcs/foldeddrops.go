@@ -84,5 +84,5 @@ func (m merging) fold(
 		return nil, err
 	}
 	meta.Message = withAddedAgain(meta.Message, columns)
-	return commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, ours)
+	return m.commit(ctx, root, meta, ours)
 }

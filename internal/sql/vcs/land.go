@@ -133,18 +133,14 @@ func (r *Repo) commitInPlaceOf(ctx *sql.Context, d *draft, head branchHead) (*co
 	if head.state != d.Read {
 		return nil, &reflog.ConflictError{Ref: d.Ref, Expected: d.Read, Found: head.state}
 	}
-	var parents []*commit.Commit
-	for _, addr := range head.Parents {
-		parent, err := commit.Load(ctx, d.chunks, addr)
-		if err != nil {
-			return nil, err
-		}
-		parents = append(parents, parent)
+	parents, err := commit.LoadParents(ctx, d.chunks, head.Commit)
+	if err != nil {
+		return nil, err
 	}
 	if owns, err := adopts(ctx, tree.Source{Chunks: d.chunks, Cache: r.nodes}, head.Commit); err != nil {
 		return nil, err
 	} else if owns {
 		return r.commitAdopting(ctx, d, parents[0], parents[1])
 	}
-	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, parents...)
+	return r.write(ctx, d, d.Meta, parents...)
 }

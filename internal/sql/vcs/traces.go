@@ -6,12 +6,19 @@ import (
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // branches reads what a merge must know of the commits between its base and its sides.
 func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit) (b table.Branches, err error) {
 	b = table.Branches{Base: base.Root, Ours: ours.Root, Theirs: theirs.Root}
+	if !m.inFull {
+		thorough := m
+		thorough.inFull = true
+		b.InFull = func(ctx context.Context) (table.Branches, error) { return thorough.branches(ctx, base, ours, theirs) }
+	}
 	if b.ByUs, err = m.tracesBetween(ctx, base, ours); err == nil {
 		b.ByThem, err = m.tracesBetween(ctx, base, theirs)
 	}
@@ -30,15 +37,32 @@ func (m merging) historyStore() table.Store {
 	return table.Store{Cache: m.store.Cache, Chunks: m.chunks}
 }
 
+// commit writes one. It is routine unless it leaves a trace that every merge across it must see.
+func (m merging) commit(
+	ctx context.Context, root chunk.Addr, meta commit.Meta, parents ...*commit.Commit,
+) (*commit.Commit, error) {
+	write := commit.Write
+	// A commit whose tables cannot be read is a landmark, and it is for a merge to fail on it.
+	own, unread := m.tracesOver(ctx, serial.Commit{Root: root, Message: meta.Message}, parents)
+	if unread == nil && own.IsRoutine() {
+		write = commit.WriteRoutine
+	}
+	return write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, parents...)
+}
+
 // tracesOf gives those that a commit made itself, and did not take from one of its parents.
-func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (own table.Traces, _ error) {
+func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, error) {
+	parents, err := commit.LoadParents(ctx, m.chunks, c)
+	if err != nil {
+		return table.Traces{}, err
+	}
+	return m.tracesOver(ctx, c.Commit, parents)
+}
+
+func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (own table.Traces, _ error) {
 	store := m.historyStore()
 	addedAgain, undone := foldedIn(c.Message)
-	for i, addr := range c.Parents {
-		parent, err := commit.Load(ctx, m.chunks, addr)
-		if err != nil {
-			return own, err
-		}
+	for i, parent := range parents {
 		step := table.Step{
 			From: parent.Root, To: c.Root, Height: c.Height, IsRevert: strings.HasPrefix(c.Message, revertPrefix+`"`),
 		}

@@ -6,10 +6,12 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -69,4 +71,38 @@ func TestTheWalksOfManyRevertsReadEachCommitAboutOnce(t *testing.T) {
 		reads, _ := chunks.Calls()
 		require.Less(t, reads, 20*commits)
 	}
+}
+
+func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
+	const commits = 20000
+	ctx, chunks := sql.NewContext(t.Context()), dolttest.NewMemory()
+	afresh := func() merging {
+		writable := func() (chunk.ReadWriter, error) { return chunks, nil }
+		store := table.Store{Cache: table.NewCache(8 << 20), Chunks: chunks, Writable: writable}
+		return merging{chunks: chunks, store: store, walks: new([]*walk)}
+	}
+	m := afresh()
+	main, err := commit.Initial(ctx, chunks, 0, commit.Meta{})
+	require.NoError(t, err)
+	old, err := m.commit(ctx, main.Root, commit.Meta{Message: "old"}, main)
+	require.NoError(t, err)
+	for i := range commits {
+		var meta commit.Meta
+		if i == commits/2 {
+			meta.Message = withAddedAgain("", []table.ColumnName{{Table: "t"}})
+		}
+		main, err = m.commit(ctx, main.Root, meta, main)
+		require.NoError(t, err)
+	}
+	m = afresh()
+	chunks.Calls()
+	root, err := m.mergeRoots(ctx, main, old, nil)
+	require.NoError(t, err)
+	_, err = m.commit(ctx, root, commit.Meta{}, main, old)
+	require.NoError(t, err)
+	traces, err := m.tracesSince(ctx, old, main)
+	require.NoError(t, err)
+	require.False(t, traces.IsEmpty())
+	reads, _ := chunks.Calls()
+	require.Less(t, reads, 50)
 }

@@ -120,7 +120,7 @@ func (r *Repo) commitOn(ctx context.Context, d *draft, head *commit.Commit) (*co
 			return r.commitAdopting(ctx, d, start, head)
 		}
 	}
-	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, head)
+	return r.write(ctx, d, d.Meta, head)
 }
 
 // commitAdopting writes the commit of a draft that adopts the run from start to last. Its edits join the run first.
@@ -128,11 +128,11 @@ func (r *Repo) commitAdopting(ctx context.Context, d *draft, start, last *commit
 	if d.Root != last.Root {
 		unnamed := d.Meta
 		unnamed.Message = DefaultMessage
-		if last, err = commit.Write(ctx, d.staged(), r.nodes, d.Root, unnamed, last); err != nil {
+		if last, err = r.write(ctx, d, unnamed, last); err != nil {
 			return nil, err
 		}
 	}
-	return commit.Write(ctx, d.staged(), r.nodes, d.Root, d.Meta, start, last)
+	return r.write(ctx, d, d.Meta, start, last)
 }
 
 // createdAt returns the commit that an incarnation of a branch began with, or zero if the log no longer says.

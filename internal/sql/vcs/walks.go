@@ -24,6 +24,8 @@ const (
 type walk struct {
 	since, head *commit.Commit
 	traces      table.Traces
+	// inFull says that it has read routine commits too.
+	inFull bool
 	// steps are the commits that have any, unless there are too many.
 	steps   []step
 	tooMany bool
@@ -80,6 +82,8 @@ func (m merging) takeWalk(ctx context.Context, since, head *commit.Commit) (*wal
 	for _, w := range slices.SortedFunc(slices.Values(*m.walks), longerFirst) {
 		line := []*commit.Commit{w.since, since, w.head, head}
 		switch {
+		case w.inFull != m.inFull:
+			continue
 		case since.Addr == w.since.Addr:
 			line = line[2:]
 		case since.Height < w.since.Height:
@@ -94,7 +98,7 @@ func (m merging) takeWalk(ctx context.Context, since, head *commit.Commit) (*wal
 			return w, nil
 		}
 	}
-	return &walk{since: since, head: since}, nil
+	return &walk{since: since, head: since, inFull: m.inFull}, nil
 }
 
 // isLine reports whether each commit is an ancestor of the next, or that commit itself.
@@ -112,7 +116,11 @@ func (m merging) read(ctx context.Context, w *walk, head *commit.Commit, exclude
 		_, err := m.tracesOf(ctx, c)
 		return err
 	}
-	commits := commit.LogExcept(ctx, m.source(), []*commit.Commit{head}, excluded)
+	log := commit.Landmarks
+	if m.inFull {
+		log = commit.LogExcept
+	}
+	commits := log(ctx, m.source(), []*commit.Commit{head}, excluded)
 	for c, err := range chunk.Prefetching(ctx, m.chunks, commits, peek) {
 		if err != nil {
 			return err

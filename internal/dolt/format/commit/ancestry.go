@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -26,43 +25,6 @@ func (c *Commit) ancestors(ctx context.Context, source tree.Source) (tree.Tree, 
 			serial.ErrMalformed, c.Addr)
 	}
 	return source.Load(ctx, tree.Closure(), c.Closure)
-}
-
-// writeClosure adds to the first parent's ancestors the parents, and what only the other parents descend from.
-func writeClosure(ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, parents []*Commit) (chunk.Addr, error) {
-	source := tree.Source{Chunks: out, Cache: cache}
-	base, err := parents[0].ancestors(ctx, source)
-	if err != nil {
-		return chunk.Addr{}, err
-	}
-	keys := [][]byte{parents[0].key()}
-	for _, parent := range parents[1:] {
-		other, err := parent.ancestors(ctx, source)
-		if err != nil {
-			return chunk.Addr{}, err
-		}
-		for difference, err := range tree.Diff(ctx, base, other) {
-			if err != nil {
-				return chunk.Addr{}, err
-			}
-			if difference.To.Key != nil {
-				keys = append(keys, difference.To.Key)
-			}
-		}
-		keys = append(keys, parent.key())
-	}
-	slices.SortFunc(keys, tree.CompareClosureKeys)
-	editor := base.Edit(out)
-	for _, key := range slices.CompactFunc(keys, slices.Equal) {
-		if err := editor.Put(ctx, key, nil); err != nil {
-			return chunk.Addr{}, err
-		}
-	}
-	closure, err := editor.Finish(ctx)
-	if err != nil {
-		return chunk.Addr{}, err
-	}
-	return out.Put(ctx, closure.Root.Bytes())
 }
 
 // IsAncestor reports whether descendant is ancestor or descends from it. It costs one tree lookup.

@@ -70,13 +70,18 @@ func Peel(ctx context.Context, chunks chunk.Getter, target chunk.Addr) (*Commit,
 func Write(
 	ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, root chunk.Addr, meta Meta, parents ...*Commit,
 ) (*Commit, error) {
+	return write(ctx, out, cache, serial.Commit{Root: root}, meta, parents)
+}
+
+// write completes a commit that has its root value and its landmark.
+func write(
+	ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, begun serial.Commit, meta Meta, parents []*Commit,
+) (*Commit, error) {
 	if meta.Committer == (serial.Signer{}) {
 		meta.Committer = meta.Author
 	}
-	c := &Commit{Commit: serial.Commit{
-		Root: root, Height: 1, Author: asStored(meta.Author), Committer: asStored(meta.Committer),
-		Message: meta.Message,
-	}}
+	c := &Commit{Commit: begun}
+	c.Height, c.Author, c.Committer, c.Message = 1, asStored(meta.Author), asStored(meta.Committer), meta.Message
 	for _, parent := range parents {
 		c.Parents, c.Height = append(c.Parents, parent.Addr), max(c.Height, parent.Height+1)
 	}

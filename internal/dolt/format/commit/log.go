@@ -21,6 +21,13 @@ func Log(ctx context.Context, chunks chunk.Getter, heads ...*Commit) iter.Seq2[*
 
 // LogExcept is Log without the excluded commits and their ancestors. It costs what it yields, however long the rest is.
 func LogExcept(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
+	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c, nil })
+}
+
+// walk is LogExcept. If leap gives another commit for one that it meets, it goes on from there instead.
+func walk(
+	ctx context.Context, source tree.Source, heads, excluded []*Commit, leap func(*Commit) (*Commit, error),
+) iter.Seq2[*Commit, error] {
 	return func(yield func(*Commit, error) bool) {
 		var waiting frontier
 		for _, head := range heads {
@@ -34,6 +41,13 @@ func LogExcept(ctx context.Context, source tree.Source, heads, excluded []*Commi
 				yield(nil, err)
 				return
 			} else if covered {
+				continue
+			}
+			if further, err := leap(c); err != nil {
+				yield(nil, err)
+				return
+			} else if further != c {
+				waiting = waiting.with(further)
 				continue
 			}
 			if !yield(c, nil) {

@@ -10,6 +10,18 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
+// LoadParents reads those of c, in their order.
+func LoadParents(ctx context.Context, chunks chunk.Getter, c *Commit) (parents []*Commit, _ error) {
+	for _, addr := range c.Parents {
+		parent, err := Load(ctx, chunks, addr)
+		if err != nil {
+			return nil, err
+		}
+		parents = append(parents, parent)
+	}
+	return parents, nil
+}
+
 // FirstParents yields c, its first parent, the first parent of that, and so on. It loads none before it is wanted.
 func FirstParents(ctx context.Context, source tree.Source, c *Commit) iter.Seq2[*Commit, error] {
 	return func(yield func(*Commit, error) bool) {

@@ -25,6 +25,7 @@ type Commit struct {
 	Author, Committer Signer
 	Message           string
 	Signature         string
+	Landmark          Landmark
 }
 
 // DecodeCommit reads a DCMT message.
@@ -34,7 +35,7 @@ func DecodeCommit(data []byte) (Commit, error) {
 	c := Commit{
 		Root: r.addr(o, 0), Height: r.uint64(o, 1), Closure: r.addr(o, 3),
 		Author:  Signer{Name: r.string(o, 4), Email: r.string(o, 5), Time: r.time(o, 8)},
-		Message: r.string(o, 6), Signature: r.string(o, 9),
+		Message: r.string(o, 6), Signature: r.string(o, 9), Landmark: r.landmark(o, 0),
 	}
 	c.Committer = Signer{
 		Name: cmp.Or(r.string(o, 10), c.Author.Name), Email: cmp.Or(r.string(o, 11), c.Author.Email),
@@ -56,6 +57,7 @@ func DecodeCommitRoot(data []byte) (chunk.Addr, error) {
 // Encode writes a DCMT message.
 func (c *Commit) Encode() []byte {
 	b := newBuilder(512 + len(c.Message))
+	b.landmark(c.Landmark)
 	parentAddrs := make([]byte, 0, 2*chunk.AddrSize)
 	for _, parent := range c.Parents {
 		parentAddrs = append(parentAddrs, parent[:]...)

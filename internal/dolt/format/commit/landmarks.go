@@ -1,0 +1,73 @@
+package commit
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// A commit is a landmark unless its writer has found it routine: of no concern to a later merge. A routine commit names
+// one landmark, which is or reaches all the landmarks among its ancestors. So a walk can leap over any number of routine
+// commits. Those of Dolt and of earlier releases name none, and so are all landmarks.
+
+// WriteRoutine is Write for a routine commit. It is a landmark all the same if it joins lines of history that each have
+// a landmark which the other lacks.
+func WriteRoutine(
+	ctx context.Context, out chunk.ReadWriter, cache *tree.Cache, root chunk.Addr, meta Meta, parents ...*Commit,
+) (*Commit, error) {
+	landmark, err := landmarkOver(ctx, tree.Source{Chunks: out, Cache: cache}, parents)
+	if err != nil {
+		return nil, err
+	}
+	return write(ctx, out, cache, serial.Commit{Root: root, Landmark: landmark}, meta, parents)
+}
+
+// landmarkOver returns the landmark that is or reaches all those under some commits, or zero.
+func landmarkOver(ctx context.Context, source tree.Source, commits []*Commit) (serial.Landmark, error) {
+	var nearest []serial.Landmark
+	for _, c := range commits {
+		nearest = append(nearest, cmp.Or(c.Landmark, serial.Landmark{Height: c.Height, Addr: c.Addr}))
+	}
+	if nearest = slices.Compact(nearest); len(nearest) <= 1 {
+		return cmp.Or(nearest...), nil
+	}
+	var landmarks []*Commit
+	for _, c := range commits {
+		landmark, err := c.nearestLandmark(ctx, source)
+		if err != nil {
+			return serial.Landmark{}, err
+		}
+		landmarks = append(landmarks, landmark)
+	}
+	top := slices.MaxFunc(landmarks, byHeight)
+	for _, landmark := range landmarks {
+		if covered, err := IsAncestor(ctx, source, landmark, top); !covered {
+			return serial.Landmark{}, err
+		}
+	}
+	return serial.Landmark{Height: top.Height, Addr: top.Addr}, nil
+}
+
+// nearestLandmark may be c itself. A commit may come from anywhere, so what it names counts only if that is an ancestor.
+func (c *Commit) nearestLandmark(ctx context.Context, source tree.Source) (*Commit, error) {
+	if c.Landmark == (serial.Landmark{}) {
+		return c, nil
+	}
+	named := &Commit{Addr: c.Landmark.Addr, Commit: serial.Commit{Height: c.Landmark.Height}}
+	if reached, err := IsAncestor(ctx, source, named, c); !reached {
+		return c, err
+	}
+	return Load(ctx, source.Chunks, named.Addr)
+}
+
+// Landmarks is LogExcept without the routine commits, which cost nothing.
+func Landmarks(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
+	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c.nearestLandmark(ctx, source) })
+}
+
+func byHeight(a, b *Commit) int { return cmp.Compare(a.Height, b.Height) }

@@ -1,0 +1,51 @@
+package serial
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Landmark names an ancestor of a commit: see package commit. The zero Landmark names none.
+//
+// It is no field, since Dolt refuses a message with one that it does not know. It follows the address of the root value,
+// with which Dolt ends the message. No offset leads there, so Dolt copies these bytes and never reads them:
+//
+//	height(8) address(20) tag(4)
+type Landmark struct {
+	Height uint64
+	Addr   chunk.Addr
+}
+
+const (
+	// landmarkTag must change if more kinds of commit come to count as landmarks, so that the old ones are not heeded.
+	landmarkTag  = "RCL1"
+	landmarkSize = 8 + chunk.AddrSize + len(landmarkTag)
+)
+
+// landmark is the first thing to be built, and so the last in the message.
+func (b builder) landmark(l Landmark) {
+	if l == (Landmark{}) {
+		return
+	}
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, landmarkSize), l.Height)
+	data = append(append(data, l.Addr[:]...), landmarkTag...)
+	b.Prep(1, landmarkSize)
+	for i := landmarkSize - 1; i >= 0; i-- {
+		b.PlaceByte(data[i])
+	}
+}
+
+// landmark reads what follows the address in a slot.
+func (r *reader) landmark(o object, slot int) Landmark {
+	pos, present := o.field(slot)
+	if !present || r.follow(pos)+4+chunk.AddrSize != len(r.buf)-landmarkSize {
+		return Landmark{}
+	}
+	data := r.span(len(r.buf)-landmarkSize, landmarkSize)
+	if !bytes.HasSuffix(data, []byte(landmarkTag)) {
+		return Landmark{}
+	}
+	return Landmark{Height: binary.LittleEndian.Uint64(data), Addr: chunk.Addr(data[8:])}
+}
