@@ -32,6 +32,10 @@ until the heir has its whole log, and the voters send theirs again, so none fail
 and systemd does not know it, so a leader that is told to stop does the same by itself. It waits at most a second, after
 which an election is as quick.
 
+In one run, 15 clients on three voters made 6,469 writes during 60 handovers: updates of one row, generated keys, new
+branches and rows of 1.2 MB. None failed, and the row's count was exact. The slowest took 0.9 s, on three cores that ran
+other tests too, so that figure is rough.
+
 ## A mirror's own bound
 
 `max_staleness` bounded both a node without its primaries and a mirror without its source. Raising it for an hour's work
