@@ -252,7 +252,7 @@ func TestALimitedUserReadsNothingElse(t *testing.T) {
 		feed := exits(t, 0, append([]string{"log", "--rows"}, login...)...)
 		assert.Contains(t, feed, "release/1")
 		assert.NotRegexp(t, "main|payroll|bots|place 2", feed)
-		assert.Contains(t, exits(t, 1, append([]string{"status"}, login...)...), "needs the role read-only")
+		assert.Contains(t, exits(t, 1, append([]string{"status"}, login...)...), "needs the role monitor")
 		state, err := httpapi.Get[httpapi.RefState](t.Context(), clientAs(t, "viewer", n),
 			"/v1/ref?database=payroll&ref=main")
 		require.NoError(t, err)
