@@ -23,6 +23,15 @@ type span struct {
 	clean  chunk.Addr
 }
 
+// isTakenBackBy reports whether nothing is left of the user's changes after a change by another. A delete need not end
+// a ref that others have built on, since an undo may bring it back.
+func (s span) isTakenBackBy(c reflog.Change) bool {
+	if s.editor == "" {
+		return c.Old == s.clean || c.New == s.clean
+	}
+	return c.New == s.clean && c.Kind != reflog.Delete
+}
+
 // readLog brings spans up to the view's position.
 func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 	if u.read == 0 && !u.Time.IsZero() {
@@ -89,7 +98,7 @@ func (u *undoing) note(c reflog.Change, user string) {
 		return
 	case !seen:
 		s.then, s.clean = c.Before(), c.Old
-	case byOther && (c.Old == s.clean || c.New == s.clean): // the user's changes have been taken back
+	case byOther && s.isTakenBackBy(c):
 		delete(u.spans, c.Ref.Name)
 		return
 	case byOther:

@@ -21,7 +21,7 @@ import (
 )
 
 // point gives a branch of atlas a commit of its own.
-func point(t *testing.T, node *repotest.Node, branch string) {
+func point(t *testing.T, node repo.Node, branch string) {
 	remotetest.Set(t, node, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
 		_, position := remotetest.Refs(t, node, "atlas")
 		made, err := commit.Initial(t.Context(), stage, 0, commit.Meta{Message: fmt.Sprint(position)})

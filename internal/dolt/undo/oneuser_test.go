@@ -1,0 +1,80 @@
+package undo
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+)
+
+// login is a node whose writes are one user's.
+type login struct {
+	*repotest.Node
+	user string
+}
+
+func (l login) Submit(ctx context.Context, p *reflog.Proposal, stage repo.Stage) (reflog.Position, error) {
+	p.Author.Name = l.user
+	return l.Node.Submit(ctx, p, stage)
+}
+
+var botsChanges = Request{Pattern: "atlas", Position: 1, By: "bot", Apply: true}
+
+func TestAnUndoOfOneUserLeavesEachRefAsTheOthersLeftIt(t *testing.T) {
+	for seed := range uint64(200) {
+		node, random := newNode(t), rand.New(rand.NewPCG(seed, 1))
+		want, _ := remotetest.Refs(t, node, "atlas")
+		// hasBots says whether a ref has a change of the bot, and builtOn whether it had when ada last changed it.
+		hasBots, builtOn := map[string]bool{}, map[string]bool{}
+		for range 12 {
+			as, branch := login{node, []string{"bot", "ada"}[random.IntN(2)]}, fmt.Sprint("b", random.IntN(4))
+			ref := "refs/heads/" + branch
+			if refs, _ := remotetest.Refs(t, node, "atlas"); !refs[ref].IsZero() && random.IntN(3) == 0 {
+				remotetest.Point(t, as, "atlas", ref, chunk.Addr{})
+				hasBots[ref] = false
+			} else {
+				point(t, as, branch)
+				hasBots[ref] = hasBots[ref] || as.user == "bot"
+			}
+			if refs, _ := remotetest.Refs(t, node, "atlas"); as.user == "ada" {
+				want[ref], builtOn[ref] = refs[ref], hasBots[ref]
+			}
+		}
+		plan, err := Run(t.Context(), node, reflog.Author{Name: "root"}, botsChanges)
+		require.NoError(t, err)
+		refs, _ := remotetest.Refs(t, node, "atlas")
+		for ref := range hasBots {
+			require.Equal(t, want[ref], refs[ref], "seed %d: %s", seed, ref)
+			if builtOn[ref] {
+				require.Contains(t, plan.Left, Left{ref, "ada has built on a change of bot"}, "seed %d", seed)
+			}
+		}
+		again, err := Run(t.Context(), node, reflog.Author{Name: "root"}, botsChanges)
+		require.NoError(t, err)
+		require.Empty(t, again.Steps)
+		require.Equal(t, plan.Left, again.Left)
+	}
+}
+
+func TestAnUndoOfOneUserNamesWhatThatUserChangedMeanwhile(t *testing.T) {
+	node := newNode(t)
+	point(t, login{node, "bot"}, "spam")
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+		node.SetFaults(repotest.Faults{})
+		point(t, login{node, "ada"}, "work")
+		point(t, login{node, "bot"}, "more")
+		return nil
+	}})
+	plan, err := Run(t.Context(), node, reflog.Author{}, botsChanges)
+	require.NoError(t, err)
+	require.Len(t, plan.Steps, 1)
+	require.Equal(t, []Left{{"refs/heads/more", "bot changed it during the undo; run that again"}}, plan.Left)
+}
