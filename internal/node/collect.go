@@ -58,7 +58,11 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	if state := i.Status().State; state == status.Joining || state == status.Stopped {
 		return store.Collected{}, fmt.Errorf("%w, and this one is %s", errNotCollecting, state)
 	}
-	options.Floor = i.Floor()
+	floor, err := i.ownFloor()
+	if err != nil {
+		return store.Collected{}, err
+	}
+	options.Floor = floor
 	if f, follows := i.replicator.(*follower.Follower); follows && !options.DryRun {
 		f.DropSpareCache()
 	}

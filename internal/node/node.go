@@ -141,6 +141,6 @@ func (n *Node) storeOptions() store.Options {
 	return store.Options{
 		Dir: cfg.Data, Cluster: n.credentials.Cluster, Format: serial.Format{}, Logger: n.logger,
 		KeepHistory: cfg.Role != status.Replica, SyncInterval: cfg.SyncInterval.Duration,
-		Repair: n.fetchToRepair,
+		Repair: n.fetchToRepair, Archives: func() bool { return !n.config.Load().History.IsOff() },
 	}
 }

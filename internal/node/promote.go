@@ -131,6 +131,10 @@ func (n *Node) PromoteWith(
 }
 
 func (n *Node) whileStopped(use func(*store.Store) error) error {
+	if cfg := n.Config(); !cfg.History.IsOff() {
+		return fmt.Errorf("%s is an archive, and a primary would prune its past: copy its data directory if you need "+
+			"that, and then remove history from its file", cfg.Name)
+	}
 	options := n.storeOptions()
 	options.HistoryAsFound = true
 	st, err := openExisting(options)

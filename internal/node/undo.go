@@ -1,10 +1,16 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/undo"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -13,8 +19,35 @@ func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, e
 		return undo.Plan{}, err
 	}
 	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
+	if isTooOld(err) {
+		plan, err = i.undoWithArchives(ctx, request, err)
+	}
 	if _, mirrored := i.group.Mirrors()[plan.Database]; mirrored && plan.Entry == 0 {
 		plan.Objection = repo.ErrMirrored.Error()
 	}
 	return plan, err
+}
+
+func isTooOld(err error) bool {
+	_, pruned := errors.AsType[*reflog.PrunedError](err)
+	return pruned || errors.Is(err, repo.ErrBeyondLog)
+}
+
+// undoWithArchives tries each archive, and first the one that goes back furthest.
+func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, failure error) (undo.Plan, error) {
+	cluster, err := i.Cluster(ctx)
+	if err != nil {
+		return undo.Plan{}, errors.Join(failure, err)
+	}
+	archives := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(m status.Member) bool { return m.Archive == nil })
+	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(a.Oldest, b.Oldest) })
+	for _, m := range archives {
+		archive := i.exchange.Load().Archive(m.Peer, m.Oldest)
+		plan, err := undo.RunWith(ctx, i.group, archive, httpapi.RightsOf(ctx).Author, request)
+		if !isTooOld(err) && !errors.Is(err, undo.ErrArchive) {
+			return plan, err
+		}
+		failure = fmt.Errorf("%w\n%s, whose log is unbroken after position %d: %w", failure, m.Name, m.Oldest, err)
+	}
+	return undo.Plan{}, failure
 }

@@ -286,7 +286,7 @@ func (c *Cluster) resume() error {
 				cfg.Address = t.Nodes[i].Address
 				c.link(cfg, t.Nodes[i].Upstreams)
 			}
-			return cfg.Apply(c.opts.Topology.Settings)
+			return cfg.Apply(c.opts.Topology.SettingsOf(cfg.Role))
 		})
 		if err != nil {
 			return err

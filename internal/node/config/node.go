@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/tomlfile"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -140,6 +141,9 @@ func (n Node) Check() error {
 	if n.Role != status.Primary && len(n.Mirrors) > 0 {
 		errs = append(errs,
 			errors.New("mirrors: only a primary copies from a source; move the key to the primaries' files"))
+	}
+	if keeps, _ := refname.Select(n.Keep); !n.History.IsOff() && (n.Role != status.Relay || keeps.Partial) {
+		errs = append(errs, errors.New("history: only a relay that keeps all refs can be an archive; remove the key"))
 	}
 	if n.Data == "" || n.Authority == "" || n.Cert == "" || n.Key == "" {
 		errs = append(errs,

@@ -186,9 +186,18 @@ func (t Topology) Configs(users string) ([]Node, error) {
 				n.Voters[voter] = peers[voter]
 			}
 		}
-		if err := cmp.Or(n.Apply(m.Settings.Over(t.Settings)), n.Check()); err != nil {
+		if err := cmp.Or(n.Apply(m.Settings.Over(t.SettingsOf(m.Role))), n.Check()); err != nil {
 			return nil, fmt.Errorf("node %q: %w", m.Name, err)
 		}
 	}
 	return nodes, nil
+}
+
+// SettingsOf returns the shared settings for the nodes of one role. Only the relays take history.
+func (t Topology) SettingsOf(role status.Role) Overrides {
+	settings := t.Settings.Over(nil)
+	if role != status.Relay {
+		delete(settings, "history")
+	}
+	return settings
 }

@@ -33,6 +33,43 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return err
 }
 
+// History is for how long a relay keeps the log below the floor. It is written as a Duration, or as "forever".
+//
+// A relay that has one is an archive: any moment within it can be read, backed up and gone back to. It is off by
+// default because the disk then keeps all that was written, even what was deleted on purpose. Turn it on for one or two
+// relays that have room, when a mistake may go unnoticed for longer than min_history. See journal/archives.md.
+type History struct {
+	Span    time.Duration
+	Forever bool
+}
+
+const forever = "forever"
+
+// IsOff reports whether the node prunes up to the floor.
+func (h History) IsOff() bool { return h == History{} }
+
+// MarshalText gives a form that UnmarshalText reads.
+func (h History) MarshalText() ([]byte, error) {
+	if h.Forever {
+		return []byte(forever), nil
+	}
+	return Duration{h.Span}.MarshalText()
+}
+
+// UnmarshalText refuses a negative duration.
+func (h *History) UnmarshalText(text []byte) error {
+	if strings.EqualFold(strings.TrimSpace(string(text)), forever) {
+		*h = History{Forever: true}
+		return nil
+	}
+	span, err := duration.Parse(string(text))
+	if err != nil {
+		return fmt.Errorf("%w, or %q", err, forever)
+	}
+	*h = History{Span: span}
+	return nil
+}
+
 // Size is written as in "64MiB" or "2GB".
 type Size struct{ Bytes int64 }
 

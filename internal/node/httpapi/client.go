@@ -165,19 +165,7 @@ func Operate[Result, Request any](
 		return result, err
 	}
 	defer body.Close()
-	for lines := json.NewDecoder(body); ; {
-		var s step[Result]
-		switch err := lines.Decode(&s); {
-		case err != nil:
-			return result, fmt.Errorf("the node's answer broke off, so the outcome is unknown: %w", err)
-		case s.Error != "":
-			return result, errors.New(s.Error)
-		case s.Result != nil:
-			return *s.Result, nil
-		case s.Progress != nil && progress != nil:
-			progress(*s.Progress)
-		}
-	}
+	return awaitResult[Result](json.NewDecoder(body), progress)
 }
 
 func post[Request any](ctx context.Context, c *Client, path string, request Request) (io.ReadCloser, error) {

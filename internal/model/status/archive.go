@@ -1,0 +1,25 @@
+package status
+
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// Archive is the past that a relay with the setting history has.
+type Archive struct {
+	// After is the position after which its log begins, and Since the time of that entry, if it is known.
+	After reflog.Position `json:"after"`
+	Since time.Time       `json:"since,omitzero"`
+	// Skipped are the latest stretches, at most MaxSkipped, that it lacks since it was resynced.
+	Skipped []Skip `json:"skipped,omitempty"`
+}
+
+// MaxSkipped bounds Archive.Skipped.
+const MaxSkipped = 16
+
+// Skip says that a log goes from one position straight to another.
+type Skip struct {
+	From reflog.Position `json:"from"`
+	To   reflog.Position `json:"to"`
+}

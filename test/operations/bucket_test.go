@@ -1,0 +1,214 @@
+package operations_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/bucket"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// objectStore is a real S3 server on loopback, with a bucket named vault.
+type objectStore struct {
+	*minio.Client
+	// env is all that a command is given.
+	env []string
+}
+
+func startObjectStore(t *testing.T) objectStore {
+	if _, err := exec.LookPath("weed"); err != nil {
+		t.Skip("needs weed, the server of SeaweedFS")
+	}
+	const id, secret = "operator", "a long secret"
+	dir := t.TempDir()
+	args := []string{
+		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
+		"-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=1MiB", "-s3.port.iceberg=0",
+		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
+	}
+	var ports config.Address
+	for _, service := range []string{"master", "volume", "filer", "s3"} {
+		var err error
+		ports, err = localcluster.FreePorts()
+		require.NoError(t, err)
+		args = append(args, fmt.Sprintf("-%s.port=%d", service, ports.HTTPPort),
+			fmt.Sprintf("-%s.port.grpc=%d", service, ports.PeerPort))
+	}
+	s := objectStore{env: []string{
+		"HOME=" + dir, "AWS_ENDPOINT_URL=http://" + ports.HTTP(), "AWS_ACCESS_KEY_ID=" + id, "AWS_SECRET_ACCESS_KEY=" + secret,
+	}}
+	server := exec.CommandContext(t.Context(), "weed", append([]string{"-logtostderr"}, args...)...)
+	server.Dir, server.Env, server.SysProcAttr = dir, s.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread() // that signal comes when the thread ends
+	t.Cleanup(runtime.UnlockOSThread)
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	var err error
+	s.Client, err = minio.New(ports.HTTP(), &minio.Options{Creds: credentials.NewStaticV4(id, secret, "")})
+	require.NoError(t, err)
+	eventually(t, func(c *assert.CollectT) {
+		_ = s.MakeBucket(t.Context(), "vault", minio.MakeBucketOptions{}) // an earlier try may have made it
+		assert.NoError(c, s.write(t, "ready", "yes"))
+	})
+	return s
+}
+
+func (s objectStore) write(t *testing.T, key, content string) error {
+	_, err := s.PutObject(t.Context(), "vault", key, strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+	return err
+}
+
+func (s objectStore) with(env ...string) objectStore {
+	s.env = slices.Concat(s.env, env)
+	return s
+}
+
+func (s objectStore) exits(t *testing.T, code int, args ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), localtest.Binary(t), args...)
+	cmd.Env = s.env
+	out, _ := cmd.CombinedOutput()
+	require.Equal(t, code, cmd.ProcessState.ExitCode(), "%v\n%s", args, out)
+	return string(out)
+}
+
+func (s objectStore) seed(t *testing.T, n *localcluster.Node, args ...string) (done bucket.Uploaded) {
+	t.Helper()
+	out := s.exits(t, 0, append([]string{"seed", "--json", "--node", n.HTTP}, args...)...)
+	require.NoError(t, json.Unmarshal([]byte(out), &done), out)
+	return done
+}
+
+// failingAfter is the store behind a proxy that lets only so many writes through.
+func (s objectStore) failingAfter(t *testing.T, writes int64) objectStore {
+	var count atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(s.EndpointURL())
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && count.Add(1) > writes {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	return s.with("AWS_ENDPOINT_URL=" + front.URL)
+}
+
+func TestBackupsInObjectStorage(t *testing.T) {
+	t.Parallel()
+	s := startObjectStore(t)
+	t.Run("a cluster restored to a past moment shows what its replicas did", s.restoresAPastMoment)
+	t.Run("a second backup sends what is new, and a node starts from it", s.sendsOnlyWhatIsNew)
+	t.Run("no unfinished or damaged backup is restored", s.restoresOnlyWhatIsWhole)
+}
+
+func (s objectStore) restoresAPastMoment(t *testing.T) {
+	a := upWithArchive(t, 3, "1h")
+	friday, saturday := a.fridayAndSaturday()
+	then := s.seed(t, a.archive, "--at", friday.time(), "s3://vault/past")
+	assert.Equal(t, saturday.position, s.seed(t, a.archive, "s3://vault/past").Position)
+	for _, n := range a.Nodes() {
+		require.NoError(t, n.Wipe())
+	}
+
+	s.exits(t, 0, "restore", then.Dir, a.first.Data)
+	exits(t, 0, "promote", "--config", a.first.Config, "--yes")
+	a.requireRebuiltAs(friday, saturday)
+
+	// The archive's whole backup has its past too.
+	whole := t.TempDir()
+	s.exits(t, 0, "restore", "s3://vault/past/", whole)
+	db, stop := serveBackup(t, whole)
+	defer stop()
+	assert.Equal(t, saturday.shown, shownBy(t, db))
+	assert.Equal(t, "1,2,3", valueOf(t, db, friday.asOf()))
+}
+
+func (s objectStore) sendsOnlyWhatIsNew(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 0))
+	primary, relay := c.Node("primary-1"), c.Nodes(status.Relay)[0]
+	addPlaces(t, primary, 1, 2)
+	execAll(t, connect(t, primary.DSN("atlas")), "CREATE TABLE tiles (id INT PRIMARY KEY, data LONGBLOB)")
+	tile := make([]byte, 20<<20) // so that a file is sent in parts
+	_, _ = rand.Read(tile)
+	_, err := connect(t, primary.DSN("atlas")).Exec("INSERT INTO tiles VALUES (1, ?)", tile)
+	require.NoError(t, err)
+	first := s.seed(t, primary, "s3://vault/nightly")
+	assert.Equal(t, first.Bytes, first.SentBytes)
+	addPlaces(t, primary, 3, 3)
+	second := s.seed(t, primary, "s3://vault/nightly")
+	assert.Less(t, second.SentBytes, second.Bytes/10)
+	eventually(t, func(c *assert.CollectT) {
+		left, _ := os.ReadDir(filepath.Join(primary.Data, "exports"))
+		assert.Empty(c, left)
+	})
+
+	require.NoError(t, relay.Wipe())
+	keys := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(keys, []byte("[default]\n"+strings.ToLower(strings.Join(s.env[2:], "\n"))), 0o600))
+	keyless := s.with("AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")
+	assert.Contains(t, keyless.exits(t, 1, "restore", "s3://vault/nightly", relay.Data), "no keys")
+	keyless.with("AWS_SHARED_CREDENTIALS_FILE="+keys).exits(t, 0, "restore", "s3://vault/nightly", relay.Data)
+	assert.Contains(t, s.exits(t, 1, "restore", "s3://vault/nightly", relay.Data), "not empty")
+	addPlaces(t, primary, 4, 4)
+	start(t, c, relay)
+	awaitPlaces(t, "1,2,3,4", relay)
+	exits(t, 0, "verify", "--node", relay.HTTP)
+	assert.Less(t, statusOf(t, relay).BytesReceived, uint64(len(tile)/10))
+}
+
+func (s objectStore) restoresOnlyWhatIsWhole(t *testing.T) {
+	t.Parallel()
+	const place = "s3://vault/shaky"
+	primary, dir := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1"), t.TempDir()
+	addPlaces(t, primary, 1, 2)
+	refused := func(url, reason string) {
+		t.Helper()
+		assert.Contains(t, s.exits(t, 1, "restore", url, dir), reason)
+		assert.NoError(t, store.RequireEmpty(dir))
+	}
+	s.with("AWS_SECRET_ACCESS_KEY=wrong").exits(t, 1, "seed", "--node", primary.HTTP, place)
+	assert.Contains(t, s.failingAfter(t, 2).exits(t, 1, "seed", "--node", primary.HTTP, place), "no backup was made")
+	refused(place, "no finished backup")
+	resumed := s.seed(t, primary, place)
+	assert.Less(t, resumed.SentBytes, resumed.Bytes)
+
+	addPlaces(t, primary, 3, 3)
+	s.failingAfter(t, 1).exits(t, 1, "seed", "--node", primary.HTTP, place)
+	assert.Contains(t, s.exits(t, 0, "restore", place, t.TempDir()), fmt.Sprintf("position %d.", resumed.Position))
+
+	other := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, other, 1, 1)
+	assert.Contains(t, s.exits(t, 1, "seed", "--node", other.HTTP, place), "choose another path")
+
+	for object := range s.ListObjectsIter(t.Context(), "vault", minio.ListObjectsOptions{Prefix: "shaky/files/"}) {
+		require.NoError(t, s.write(t, object.Key, strings.Repeat("x", int(object.Size))))
+	}
+	refused(place, "is damaged")
+	require.NoError(t, s.write(t, "odd/latest", `{"format": 1, "files": [{"name": "../MANIFEST", "size": 3}]}`))
+	refused("s3://vault/odd", "it lists a file")
+	refused("s3://vault/a/../shaky", "must have the form")
+}
