@@ -14,8 +14,18 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// collector counts collection passes, for the metrics.
-type collector struct{ passes, failures, bytesFreed atomic.Uint64 }
+type collector struct {
+	// These are for the metrics.
+	passes, failures, bytesFreed atomic.Uint64
+	// tight is kept for the status, which must not wait for the disk.
+	tight atomic.Bool
+}
+
+func (i *instance) checkTightness() {
+	if tight := i.store.IsTight(); !i.collector.tight.Swap(tight) && tight {
+		i.logger.Warn("the disk is filling; with min_history = auto, the cluster now keeps only a day of its log")
+	}
+}
 
 var errNotCollecting = errors.New("a node collects only while it takes part in the cluster")
 

@@ -258,6 +258,7 @@ func (l *leadership) keepFloor(ctx context.Context) {
 			}
 		})
 		if due {
+			progress.MinHistory = max(progress.MinHistory, l.roomyHistory())
 			l.seat.order(ctx, command.Order{Progress: &progress}) // if it is lost, the next one makes up for it
 			_ = l.leading(func(t *term) { t.tracker.Resume(t.now) })
 		}

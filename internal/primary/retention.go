@@ -60,6 +60,28 @@ func (l *leadership) limits(c census) roster.Limits {
 	return roster.Limits{Hold: kept.Hold, MinHistory: kept.MinHistory, MaxBytes: kept.MaxLogBytes}
 }
 
+// roomyHistory is the most that a voter asks to keep while there is room, or zero if a node that is in touch has none.
+// It is no promise, so the log does not record it.
+func (l *leadership) roomyHistory() (longest time.Duration) {
+	nodes := []status.Member{{Node: l.ownStatus()}}
+	err := l.leading(func(t *term) {
+		t.voters[l.name] = voterStatus{Node: nodes[0].Node, at: time.Now()}
+		followers, _ := t.tracker.Describe(t.roster, l.limits(l.census(t)), t.now)
+		nodes = append(t.describeVoters(), followers...)
+	})
+	if err != nil {
+		return math.MaxInt64
+	}
+	for _, node := range nodes {
+		if node.Tight && node.Age < protocol.Silence {
+			return 0
+		} else if node.Role == status.Primary {
+			longest = max(longest, node.RoomyHistory)
+		}
+	}
+	return longest
+}
+
 // untilComplete keeps the floor where it is while a voter that has yet to speak may ask for more.
 func (c census) untilComplete(limits roster.Limits) roster.Limits {
 	if !c.complete {

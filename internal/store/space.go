@@ -85,6 +85,22 @@ func (s *Store) Room() Room {
 	}
 }
 
+// IsTight reports whether the disk is filling, well before a write would be refused, and a higher floor would help. That
+// frees nothing on an archive, and on a replica only the log itself.
+func (s *Store) IsTight() bool {
+	const enough = 1 << 30
+	spare, _ := s.space.spare()
+	_, total := s.space.onDisk()
+	if s.IsArchive() || spare >= min(total/4, max(enough, s.Stats().DiskBytes/8)) {
+		return false
+	}
+	var logBytes int64
+	for _, seg := range s.state.Load().saved.Log {
+		logBytes += seg.Size
+	}
+	return s.opts.KeepHistory || logBytes > spare
+}
+
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
 const maxAllowance = 16 << 20
 

@@ -218,3 +218,19 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheDefaultHistoryGivesWay(t *testing.T) {
+	const day = 24 * time.Hour
+	for line, want := range map[string][2]time.Duration{
+		"": {day, 7 * day}, "min_history = 'auto'": {day, 7 * day},
+		"min_history = '1d'": {day, 0}, "min_history = '7d'": {7 * day, 0},
+	} {
+		path := write(t, replica+line)
+		for range 2 {
+			n, err := config.Read(path)
+			require.NoError(t, err)
+			assert.Equal(t, want, [2]time.Duration{n.MinHistory.Duration, n.MinHistory.WithRoom()}, line)
+			require.NoError(t, n.Write(path))
+		}
+	}
+}

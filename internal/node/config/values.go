@@ -33,6 +33,59 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return err
 }
 
+// MinHistory is for how long the log is kept whatever the disks say. It is written as a Duration, or as "auto", which is
+// sureHistory, and roomyHistory while there is room.
+type MinHistory struct {
+	time.Duration
+	// named tells a sureHistory that was written as a duration from that of "auto".
+	named bool
+}
+
+const (
+	auto         = "auto"
+	sureHistory  = day
+	roomyHistory = 7 * day
+)
+
+func (h MinHistory) isAuto() bool { return h == MinHistory{Duration: sureHistory} }
+
+// WithRoom is for how long the log is kept while no disk is tight. It is zero if that is no longer.
+func (h MinHistory) WithRoom() time.Duration {
+	if h.isAuto() {
+		return roomyHistory
+	}
+	return 0
+}
+
+// MarshalText gives a form that UnmarshalText reads.
+func (h MinHistory) MarshalText() ([]byte, error) {
+	if h.isAuto() {
+		return []byte(auto), nil
+	}
+	return Duration{h.Duration}.MarshalText()
+}
+
+// UnmarshalText refuses a negative duration.
+func (h *MinHistory) UnmarshalText(text []byte) error {
+	span, isAuto, err := parseDurationOr(auto, text)
+	if isAuto {
+		*h = MinHistory{Duration: sureHistory}
+	} else if err == nil {
+		*h = MinHistory{Duration: span, named: span == sureHistory}
+	}
+	return err
+}
+
+func parseDurationOr(word string, text []byte) (span time.Duration, isWord bool, err error) {
+	if strings.EqualFold(strings.TrimSpace(string(text)), word) {
+		return 0, true, nil
+	}
+	if span, err = duration.Parse(string(text)); err != nil {
+		err = fmt.Errorf("%w, or %q", err, word)
+	}
+	return span, false, err
+}
+
 // History is for how long a relay keeps the log below the floor. It is written as a Duration, or as "forever".
 //
 // A relay that has one is an archive: any moment within it can be read, backed up and gone back to. It is off by
@@ -58,16 +111,11 @@ func (h History) MarshalText() ([]byte, error) {
 
 // UnmarshalText refuses a negative duration.
 func (h *History) UnmarshalText(text []byte) error {
-	if strings.EqualFold(strings.TrimSpace(string(text)), forever) {
-		*h = History{Forever: true}
-		return nil
+	span, isForever, err := parseDurationOr(forever, text)
+	if err == nil {
+		*h = History{Span: span, Forever: isForever}
 	}
-	span, err := duration.Parse(string(text))
-	if err != nil {
-		return fmt.Errorf("%w, or %q", err, forever)
-	}
-	*h = History{Span: span}
-	return nil
+	return err
 }
 
 // Size is written as in "64MiB" or "2GB".
