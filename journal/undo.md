@@ -35,3 +35,18 @@ Each branch has a commit of its own. The database is dropped, and every node col
 | Show the plan | 0.30 | 0.30 | 0.34 |
 | Plan again and carry it out | 0.61 | 0.78 | 0.61 |
 | Then until every node has it, with all chunks | 0.48 | 1.10 | 0.68 |
+
+## One user's changes
+
+A rampage runs for days among good work, which a plain undo would take too. Each entry names its user, so `--by` puts each ref back to where
+anyone else last left it.
+
+The first version left a ref alone once another user had built on the first one's change. A bot that had shared `main` for days, and then reset it, got
+away with that. Now the changes after the other's are taken back, and the ref is listed for the earlier ones. Reverting those would need merges
+that can clash, and is left to `dolt_revert`. A property test then found that the list lost such a ref once an undo had brought it back.
+
+A branch that another user has made of one of the commits is listed too. A merge of one, or an annotated tag, is not: that would take a walk of every commit since.
+
+It does not watch the refs outside its plan, since every write of another user would defeat it. It lists what the user changed meanwhile instead.
+
+The search for the culprit begins at blame, which shows the committer, and `--author` used to set that too. Now it sets only the author.

@@ -12,7 +12,7 @@
 
 **Fix.** `config.CheckLocalPath` refuses a path that has `://`, or whose first part ends in a colon, as in `host:/backups`. The parser applies
 it to every flag that names a file or a directory, and so do `POST /v1/seed` and the setting `data`. A colon elsewhere is allowed, since
-backups are often named by their time.
+backups are often named by their time. `seed` has since learned [to write to a bucket](../backups-in-a-bucket.md).
 
 **Test.** `TestNoPathIsTakenFromAURL` in `cmd/relaychain`, seen to fail without the fix.
 

@@ -12,7 +12,6 @@ they name are not in the history.
 - [A position is used once](a-position-is-used-once.md)
 - [A relay that refills](a-relay-that-refills.md)
 - [A slow leader, and a link that is cut](a-slow-leader.md)
-- [Getting any past state back](archives.md)
 - [Clogged links between voters](clogged-links.md)
 - [One row, and commits a second](commits-a-second.md)
 - [Datagrams under the connections](datagrams-under-the-connections.md)
