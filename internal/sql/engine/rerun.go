@@ -9,9 +9,20 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
-// maxRuns bounds how often one statement is run. From the second run on it holds the turn, and so clashes again only
+// maxRuns bounds how often one statement is run. From the second run on it has the turn, and so clashes again only
 // with writers that take none, such as a push, or if the turn was lost in an election.
 const maxRuns = 64
+
+// reopen readies the transaction for another run of its statement, after so many.
+func (s executor) reopen(ctx *sql.Context, runs int) error {
+	switch s.current.meant.AST.(type) {
+	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+		if runs == 1 && s.locks == nil {
+			return s.tx.Requeue(ctx)
+		}
+	}
+	return s.tx.Reopen(ctx)
+}
 
 // traces are what a run of a statement leaves in its session besides its edits, and what the next run could read.
 type traces struct {

@@ -262,11 +262,10 @@ func (s admission) checkPosition(ctx context.Context) error {
 	if !s.tx.Started() && epoch == nil {
 		return nil
 	}
-	view, err := s.tx.View(ctx)
+	head, err := s.tx.Head(ctx)
 	if err != nil {
 		return err
 	}
-	head := view.Head()
 	if err := (repo.Need{Kept: s.settings.minPosition}).Check(head); err != nil {
 		return err
 	}
@@ -274,7 +273,7 @@ func (s admission) checkPosition(ctx context.Context) error {
 		return fmt.Errorf("%w: it is in epoch %d, so a promotion may have undone position %d of epoch %d",
 			repo.ErrStale, head.Epoch.Number, s.settings.minPosition, *epoch)
 	}
-	if position := view.Head().Position; position < s.settings.minPosition {
+	if position := head.Position; position < s.settings.minPosition {
 		return fmt.Errorf("%w: the open transaction reads position %d, below @@%s; end it first", repo.ErrStale,
 			position, varMinPosition)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -37,13 +36,14 @@ func (w Winners) of(table string) Side {
 }
 
 // Merge is like the function in the mode MergeBranches, and settles the rows that clash.
-func (w Winners) Merge(ctx *sql.Context, store Store, branches Branches) (chunk.Addr, error) {
+func (w Winners) Merge(ctx *sql.Context, store Store, branches Branches) (Merged, error) {
 	m, err := newMerger(ctx, store, branches)
 	if err != nil {
-		return chunk.Addr{}, err
+		return Merged{}, err
 	}
-	m.winners = w
-	return m.run(ctx)
+	m.winners, m.replayable = w, m.changesOnlyRows()
+	root, err := m.run(ctx)
+	return Merged{root, m.replayable}, err
 }
 
 // settle takes a change of theirs that clashes, and returns our row and the winner's.

@@ -94,6 +94,8 @@ type merger struct {
 	listed             RowChanges
 	clashes            []string
 	winners            Winners
+	// replayable is as in Merged, for what has been merged so far.
+	replayable bool
 	// preview, if set, is given the rows that clash, and no rows are merged.
 	preview func(Conflict) bool
 }
@@ -209,6 +211,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		}
 	}
 	ours, theirs := sides[1], sides[2]
+	m.replayable = m.replayable && m.isPlain(name, sides[0], ours, theirs)
 	base, err := m.withoutOldValues(ctx, name, sides[0], ours, theirs)
 	if err != nil {
 		return err

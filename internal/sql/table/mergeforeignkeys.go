@@ -226,6 +226,7 @@ func (s *orphanSearch) test(ctx *sql.Context, at end, row layout.Row, reference 
 	}
 	for _, side := range s.sides {
 		if wasOrphan, err := side.isOrphan(ctx, storage, reference); wasOrphan || err != nil {
+			s.replayable = false
 			return err
 		}
 	}

@@ -269,6 +269,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err := r.refuseOldValues(ctx, base, ours, theirs); err != nil {
 		return ours, merged, err
 	}
+	r.replayable = r.replayable && sameRow(ours, base)
 	replayed := theirs
 	if r.swapped {
 		replayed = ours

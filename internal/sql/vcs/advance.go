@@ -53,9 +53,13 @@ func (t *Tx) Advance(ctx *sql.Context, keep []Savepoint) error {
 }
 
 func isClash(err error) bool {
-	_, rows := errors.AsType[*table.ClashError](err)
 	_, ref := errors.AsType[*reflog.ConflictError](err)
-	return rows || ref
+	return ref || isRowClash(err)
+}
+
+func isRowClash(err error) bool {
+	_, clash := errors.AsType[*table.ClashError](err)
+	return clash
 }
 
 // carry gives the checkout of c's branch at the transaction's position, with c's edits and footprint.

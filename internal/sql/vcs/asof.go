@@ -30,6 +30,7 @@ func (t *Tx) AsOf(ctx context.Context, revision Revision, when time.Time) (_ *co
 		c, err := t.firstParentAt(ctx, revision.Commit, when)
 		return c, true, err
 	}
+	t.place.stray()
 	held, existed, err := past{t, revision.Source, when}.held(ctx)
 	if err != nil {
 		return nil, false, err

@@ -30,29 +30,29 @@ func (m merging) source() tree.Source {
 
 // mergeRoots merges the tables of two commits. If they have several bases, no one of those is what both started from:
 // against it, undoing a change of another would look like no change. So the bases are merged first, as git does.
-func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, winners table.Winners) (chunk.Addr, error) {
+func (m merging) mergeRoots(ctx *sql.Context, ours, theirs *commit.Commit, winners table.Winners) (table.Merged, error) {
 	if err := ctx.Err(); err != nil {
-		return chunk.Addr{}, err
+		return table.Merged{}, err
 	}
 	bases, err := commit.MergeBases(ctx, m.source(), ours, theirs)
 	if err != nil {
-		return chunk.Addr{}, err
+		return table.Merged{}, err
 	}
 	base, err := m.joinBases(ctx, bases)
 	if _, clash := errors.AsType[*table.ClashError](err); clash {
 		return m.mergeOnEach(ctx, bases, ours, theirs, winners)
 	} else if err != nil {
-		return chunk.Addr{}, err
+		return table.Merged{}, err
 	}
 	return m.mergeOn(ctx, base, ours, theirs, winners)
 }
 
 func (m merging) mergeOn(
 	ctx *sql.Context, base, ours, theirs *commit.Commit, winners table.Winners,
-) (chunk.Addr, error) {
+) (table.Merged, error) {
 	branches, err := m.branches(ctx, base, ours, theirs)
 	if err != nil {
-		return chunk.Addr{}, err
+		return table.Merged{}, err
 	}
 	return winners.Merge(ctx, m.store, branches)
 }
@@ -61,12 +61,12 @@ func (m merging) mergeOn(
 func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Commit, error) {
 	joined := bases[0]
 	for _, base := range bases[1:] {
-		root, err := m.mergeRoots(ctx, joined, base, nil)
+		merged, err := m.mergeRoots(ctx, joined, base, nil)
 		if err != nil {
 			return nil, err
 		}
 		meta := commit.Meta{Author: base.Author}
-		if joined, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, joined, base); err != nil {
+		if joined, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), merged.Root, meta, joined, base); err != nil {
 			return nil, err
 		}
 	}
@@ -76,19 +76,19 @@ func (m merging) joinBases(ctx *sql.Context, bases []*commit.Commit) (*commit.Co
 // mergeOnEach is for bases that clash with each other. It succeeds only if the choice among them makes no difference.
 func (m merging) mergeOnEach(
 	ctx *sql.Context, bases []*commit.Commit, ours, theirs *commit.Commit, winners table.Winners,
-) (chunk.Addr, error) {
+) (table.Merged, error) {
 	var agreed chunk.Addr
 	for i, base := range bases {
-		root, err := m.mergeOn(ctx, base, ours, theirs, winners)
+		merged, err := m.mergeOn(ctx, base, ours, theirs, winners)
 		if err != nil {
-			return chunk.Addr{}, err
+			return table.Merged{}, err
 		}
-		if i > 0 && root != agreed {
+		if i > 0 && merged.Root != agreed {
 			clash := "the result depends on whether " + bases[0].Addr.String() + " or " + base.Addr.String() +
 				" is taken as the common ancestor, and those two clash"
-			return chunk.Addr{}, &table.ClashError{Clashes: []string{clash}}
+			return table.Merged{}, &table.ClashError{Clashes: []string{clash}}
 		}
-		agreed = root
+		agreed = merged.Root
 	}
-	return agreed, nil
+	return table.Merged{Root: agreed}, nil
 }

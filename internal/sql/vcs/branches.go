@@ -6,15 +6,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // The operations here finish the transaction, which must have no edits. In each, at is the session's place: its
@@ -160,67 +157,6 @@ func (t *Tx) Reset(ctx context.Context, at Name, spec string) error {
 		}
 		return c.point(ctx, current.Source, to.Commit)
 	})
-}
-
-// MergeOptions describes a merge. Meta is for its commit; an empty message gets the usual one.
-type MergeOptions struct {
-	commit.Meta
-	NoFastForward, OnlyFastForward bool
-	// Squash makes a commit whose only parent is ours.
-	Squash  bool
-	Winners table.Winners
-}
-
-// Merge brings a revision into the branch at. It fails with ErrMergeRefused if rows or schemas clash.
-func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions) (outcome Outcome, err error) {
-	err = t.apply(ctx, at.Database, func(c *change) error {
-		ours, err := c.currentBranch(ctx, at)
-		if err != nil {
-			return err
-		}
-		theirs, err := c.resolve(ctx, at.Relative(spec))
-		if err != nil {
-			return err
-		}
-		if options.Message == "" {
-			options.Message = fmt.Sprintf("Merge branch '%s' into %s", spec, ours.Branch)
-		}
-		outcome, err = c.merge(ctx, ours.Commit, theirs.Commit, options)
-		c.set(ours.Source, outcome.Head, false)
-		return err
-	})
-	return outcome, err
-}
-
-func (c *change) merge(ctx *sql.Context, ours, theirs *commit.Commit, options MergeOptions) (Outcome, error) {
-	base, err := commit.MergeBase(ctx, c.History(), ours, theirs)
-	switch {
-	case err != nil:
-		return Outcome{}, err
-	case base.Addr == theirs.Addr:
-		return Outcome{Head: ours.Addr}, nil
-	case base.Addr == ours.Addr && !options.NoFastForward && !options.Squash:
-		return Outcome{Head: theirs.Addr, Moved: true, FastForward: true}, nil
-	case options.OnlyFastForward:
-		return Outcome{}, fmt.Errorf("%w: it is not a fast-forward", ErrMergeRefused)
-	}
-	root, err := c.merging().mergeRoots(ctx, ours, theirs, options.Winners)
-	if err != nil {
-		return Outcome{}, refuseClash(err)
-	}
-	var made *commit.Commit
-	switch {
-	case !options.Squash:
-		made, err = c.merging().commit(ctx, root, options.Meta, ours, theirs)
-	case root == ours.Root:
-		return Outcome{Head: ours.Addr}, nil
-	default:
-		made, err = c.merging().fold(ctx, base, ours, theirs, root, options.Meta)
-	}
-	if err != nil {
-		return Outcome{}, err
-	}
-	return Outcome{Head: made.Addr, Moved: true}, nil
 }
 
 // CreateTag names a revision.

@@ -18,6 +18,10 @@ import (
 type change struct {
 	*Tx
 	proposal reflog.Proposal
+	// queue, unless it is nil, has the same effect as the proposal, by way of the branch's queue.
+	queue func() error
+	// mayQueueNextTime says that after a conflict the change is likely to have such a way, and so needs no turn.
+	mayQueueNextTime bool
 }
 
 // apply finishes a transaction without edits by submitting what decide asks for, and asks again if a ref has moved.
@@ -29,7 +33,7 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		return err
 	}
 	seen := make(map[string]reflog.State)
-	for {
+	for tries := 1; ; tries++ {
 		name, err := t.Database(ctx, database)
 		if err != nil {
 			return err
@@ -44,7 +48,11 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		if changes, err := c.checkIncarnations(seen); !changes || err != nil {
 			return err
 		}
-		_, err = t.submit(ctx, &c.proposal)
+		if c.queue != nil {
+			err = c.queue()
+		} else {
+			_, err = t.submit(ctx, &c.proposal)
+		}
 		if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
 			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it",
 				twin.Twin, ErrExists, twin.Name)
@@ -54,6 +62,9 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			return err
 		}
 		t.forget()
+		if c.mayQueueNextTime && tries == 1 {
+			continue
+		}
 		if _, err := t.holdTurn(ctx, conflict.Ref); err != nil {
 			return err
 		}

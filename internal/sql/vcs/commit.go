@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // CommitOptions describes the commit that a transaction becomes.
@@ -24,6 +22,8 @@ type CommitOptions struct {
 	Amend bool
 	// Adopt makes the changes of unnamed commits at the branch's head those of this commit too.
 	Adopt Adopting
+	// Repeatable says that a clash only makes the statement run again, and so need not be certain.
+	Repeatable bool
 	// Alteration may be nil.
 	Alteration *Alteration
 }
@@ -71,25 +71,33 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 		return Outcome{}, ErrNotBranch
 	}
 	d := t.draft(c, root)
-	d.Meta, d.amend = options.Meta, options.Amend
+	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
 	if d.amend {
 		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))
 	}
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
-	if err := t.confirmEarly(ctx); err != nil {
-		return Outcome{}, err
-	}
-	landed, err := t.land(ctx, c, d)
-	t.repo.doubts.note(err)
-	if _, clash := errors.AsType[*table.ClashError](err); !clash {
-		t.releaseTurns()
-	}
+	landed, err := t.landForOwner(ctx, c, &d)
 	if err != nil {
 		return Outcome{}, err
 	}
-	t.owner.Wrote(landed.Position)
 	t.owner.OwnWrites().note(&d, landed)
 	return Outcome{Head: landed.Head, Moved: true}, nil
+}
+
+// landForOwner is land, with what the session must know of it. After a clash the turns stay held, for another try.
+func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
+	if err := t.confirmEarly(ctx); err != nil {
+		return landing{}, err
+	}
+	landed, err := t.land(ctx, c, *d)
+	t.repo.doubts.note(err)
+	if !isRowClash(err) {
+		t.releaseTurns()
+	}
+	if err == nil {
+		t.owner.Wrote(landed.Position)
+	}
+	return landed, err
 }
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
@@ -111,26 +119,4 @@ func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, e
 		applied.Release()
 	}
 	return position, err
-}
-
-// Reopen starts the transaction afresh after a clash. It holds the turns of the branches that it wrote or depended on,
-// so that no writer on any voter can cause another, and fails if the written one is no longer the same incarnation.
-func (t *Tx) Reopen(ctx context.Context) error {
-	read := refsOf(t.protected())
-	t.forget()
-	if _, err := t.holdTurn(ctx, t.clashed.Ref, read...); err != nil {
-		return err
-	}
-	if _, err := t.View(ctx); err != nil {
-		return err
-	}
-	found, err := t.view.Ref(t.clashed.Ref)
-	if err != nil {
-		return err
-	}
-	if err := checkIncarnation(t.clashed.Ref, t.clashed.State, found); err != nil {
-		return err
-	}
-	t.finished = false
-	return nil
 }

@@ -36,6 +36,10 @@ type draft struct {
 	ExposedAfter reflog.Position
 	// Adoption is nil unless the commit is to adopt the unnamed commits before it.
 	Adoption *adoption `cbor:",omitempty"`
+	// Merge is nil unless the commit is one.
+	Merge *mergeDraft `cbor:",omitempty"`
+	// Repeatable is as in CommitOptions.
+	Repeatable bool `cbor:",omitempty"`
 
 	// A draft that amends its parent is landed by its own voter.
 	amend bool
@@ -85,8 +89,9 @@ func checkIncarnation(ref reflog.Ref, read, found reflog.State) error {
 func (d *draft) proposal(from reflog.State, to chunk.Addr) *reflog.Proposal {
 	move := reflog.Update{Name: d.Ref.Name, Expect: from, Target: to}
 	return &reflog.Proposal{
-		Request: d.Request, Author: d.Author, Database: d.Ref.Database, Updates: []reflog.Update{move},
-		Locks: uint64(d.Locks), Fencing: d.Fencing,
+		Request: d.Request, Author: d.Author, Database: d.Ref.Database,
+		Updates: append([]reflog.Update{move}, d.Merge.expectations()...),
+		Locks:   uint64(d.Locks), Fencing: d.Fencing,
 	}
 }
 
@@ -132,5 +137,10 @@ func (r *Repo) storeOf(d *draft) table.Store {
 
 // write stores a commit of a draft's tables.
 func (r *Repo) write(ctx context.Context, d *draft, meta commit.Meta, parents ...*commit.Commit) (*commit.Commit, error) {
-	return merging{chunks: d.staged(), store: table.Store{Cache: r.tables}}.commit(ctx, d.Root, meta, parents...)
+	return r.mergingOf(d).commit(ctx, d.Root, meta, parents...)
+}
+
+// mergingOf reads and writes the history of a draft.
+func (r *Repo) mergingOf(d *draft) merging {
+	return merging{chunks: d.staged(), store: table.Store{Cache: r.tables}, walks: new([]*walk)}
 }

@@ -27,6 +27,11 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
 	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes &&
 		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
+	if t.place != nil {
+		if landed, err := t.landInPlace(ctx, d, queued); !errors.Is(err, errOvertaken) {
+			return landed, err
+		}
+	}
 	for tries := 0; queued && tries < maxQueuedTries; tries++ {
 		landed, err := t.repo.landQueued(ctx, d)
 		if errors.Is(err, errMustHold) || d.mayOutlast(err) {
@@ -111,6 +116,9 @@ func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*refl
 	t.earlier, d.chunks = append(t.earlier, view), chunk.Either(d.chunks, view)
 	head, err := t.repo.headIn(ctx, view, d)
 	if err != nil {
+		return nil, err
+	}
+	if err := d.Merge.checkSource(view); err != nil {
 		return nil, err
 	}
 	d.meetLocks(view)

@@ -130,14 +130,14 @@ func (c *change) pick(ctx *sql.Context, head, from, to *commit.Commit, options P
 	if from.Root == to.Root && !options.AllowEmpty {
 		return nil, errors.New("nothing to commit: that revision changes no table")
 	}
-	root, err := c.merging().mergeOn(ctx, from, head, to, options.Winners)
+	merged, err := c.merging().mergeOn(ctx, from, head, to, options.Winners)
 	if err != nil {
 		return nil, refuseClash(err)
 	}
-	if root == head.Root && !options.AllowEmpty {
+	if merged.Root == head.Root && !options.AllowEmpty {
 		return nil, errors.New("no changes were made, nothing to commit")
 	}
-	return c.merging().fold(ctx, from, head, to, root, options.Meta)
+	return c.merging().fold(ctx, from, head, to, merged.Root, options.Meta)
 }
 
 func refuseClash(err error) error {

@@ -47,6 +47,7 @@ type queue struct {
 	// last and lockers belong to whoever has the turn. lockers are the recent commits that held locks.
 	last    *queuedCommit
 	lockers []*queuedCommit
+	loans   loans
 }
 
 // queuedCommit is on its way to the log.
@@ -123,10 +124,25 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	if err := q.take(ctx); err != nil {
 		return landing{}, err
 	}
-	earlier := q.underWay()
-	made, err := r.extend(ctx, q, earlier, d)
-	if err != nil {
-		return landing{}, earlier.confirm(ctx, d, err)
+	return r.useTurn(ctx, turn{q, q.underWay(), q.pass}, d)
+}
+
+// turn is a writer's, in a queue of this voter.
+type turn struct {
+	queue *queue
+	// earlier is the commit to build on, or nil if that is the branch's head.
+	earlier *queuedCommit
+	pass    func()
+}
+
+// useTurn is the rest of enqueue.
+func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landing, error) {
+	earlier := own.earlier
+	made, err := r.extend(ctx, own, d)
+	if d.Repeatable && isRowClash(err) {
+		return landing{}, err
+	} else if err != nil {
+		return landing{}, earlier.confirm(ctx, d.Position, err)
 	}
 	defer close(made.ended)
 	if made.position, err = made.link.Submit(ctx); err == nil {
@@ -145,22 +161,23 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 
 // confirm decides what to report of a draft that failed with err when it was replayed on c, which may be nil. The error
 // stands only if c lands, and not before the draft's position. Otherwise the draft must try again.
-func (c *queuedCommit) confirm(ctx context.Context, d draft, err error) error {
+func (c *queuedCommit) confirm(ctx context.Context, position reflog.Position, err error) error {
 	if c == nil {
 		return err
 	}
 	if err := parallel.Await(ctx, c.ended); err != nil {
 		return err
 	}
-	if c.broken.Load() || c.position < d.Position {
+	if c.broken.Load() || c.position < position {
 		return errOvertaken
 	}
 	return err
 }
 
 // extend uses the turn to make the next commit, and passes it on.
-func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft) (*queuedCommit, error) {
-	defer q.pass()
+func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error) {
+	defer own.pass()
+	q, earlier := own.queue, own.earlier
 	view, err := r.sequencer.Applied(ctx, d.Position)
 	if err != nil {
 		return nil, err
@@ -179,6 +196,9 @@ func (r *Repo) extend(ctx *sql.Context, q *queue, earlier *queuedCommit, d draft
 		head, err = r.headIn(ctx, view, &d)
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := d.Merge.checkSource(view); err != nil {
 		return nil, err
 	}
 	q.meetLocks(view, &d)

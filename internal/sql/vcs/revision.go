@@ -56,7 +56,7 @@ type Revision struct {
 
 // Resolve finds a commit, or fails with ErrNotFound. It reads only the refs that the name could mean.
 func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
-	if _, err := t.View(ctx); err != nil {
+	if err := t.start(ctx); err != nil {
 		return Revision{}, err
 	}
 	if view, outdated := t.view.(repo.Outdated); outdated {
@@ -66,6 +66,9 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 	source, err := t.findRef(ctx, name.Database, base)
 	if err != nil {
 		return Revision{}, err
+	}
+	if t.place != nil && source.Ref != t.clashed.Ref {
+		t.place.stray()
 	}
 	revision := Revision{Database: source.Database, Source: source}
 	if !source.Exists() {
@@ -93,7 +96,7 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 // Unedited finds the head of a branch without opening it. It reports false for all that needs Open: any other name, and
 // a transaction that has edits or protects its reads.
 func (t *Tx) Unedited(ctx context.Context, name Name) (head table.Commit, found bool, err error) {
-	if _, err := t.View(ctx); err != nil || t.Edited() != nil || t.protectsReads() {
+	if err := t.start(ctx); err != nil || t.Edited() != nil || t.protectsReads() || t.place != nil {
 		return head, false, err
 	}
 	base, steps := splitSteps(name.Revision)
@@ -151,15 +154,14 @@ func (t *Tx) ref(database, name string) (reflog.LiveRef, error) {
 
 // Database returns the log's spelling of a database's name, or fails with ErrNotFound.
 func (t *Tx) Database(ctx context.Context, name string) (string, error) {
-	view, err := t.View(ctx)
-	if err != nil {
+	if err := t.start(ctx); err != nil {
 		return "", err
 	}
 	// Nearly every database has this branch, and one ref is much cheaper to read than the list.
 	if first, err := t.ref(name, refname.BranchPrefix+defaultbranch.Initial); err != nil || first.Exists() {
 		return name, err
 	}
-	names, err := view.Databases()
+	names, err := t.rights.Filter(t.view).Databases()
 	if err != nil {
 		return "", err
 	}
@@ -204,7 +206,7 @@ func noParent(c *commit.Commit, number uint64) error {
 
 // NamesRef reports whether a name is known to be that of a ref. Unlike Resolve, it does not read the ref's commit.
 func (t *Tx) NamesRef(ctx context.Context, name Name) bool {
-	if _, err := t.View(ctx); err != nil || t.Outdated() != nil {
+	if err := t.start(ctx); err != nil || t.Outdated() != nil {
 		return false
 	}
 	source, err := t.findRef(ctx, name.Database, name.Revision)

@@ -96,9 +96,9 @@ func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
 	}
 	m = afresh()
 	chunks.Calls()
-	root, err := m.mergeRoots(ctx, main, old, nil)
+	merged, err := m.mergeRoots(ctx, main, old, nil)
 	require.NoError(t, err)
-	_, err = m.commit(ctx, root, commit.Meta{}, main, old)
+	_, err = m.commit(ctx, merged.Root, commit.Meta{}, main, old)
 	require.NoError(t, err)
 	traces, err := m.tracesSince(ctx, old, main)
 	require.NoError(t, err)

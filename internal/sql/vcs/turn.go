@@ -3,6 +3,7 @@ package vcs
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -68,23 +69,16 @@ func (t *Tx) releaseTurns() {
 	t.turns = nil
 }
 
-// holdHere takes the turn in this voter's queue, and waits for the commits that are under way.
-func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
-	r.sequencer.Contest(ref)
-	q := r.queues.join(ref)
+// occupy takes the turn in a queue that the caller has joined, for work that may take long.
+func (r *Repo) occupy(ctx context.Context, q *queue) (pass func(), _ error) {
+	r.sequencer.Contest(q.ref)
 	if err := q.take(ctx); err != nil {
-		r.queues.leave(q)
-		return heldTurn{}, err
+		return nil, err
 	}
 	held, stop := context.WithCancel(context.Background())
-	turn := heldTurn{ref: ref, release: func() {
-		stop()
-		q.pass()
-		r.queues.leave(q)
-	}}
 	go func() {
 		for parallel.Sleep(held, contestInterval) {
-			r.sequencer.Contest(ref)
+			r.sequencer.Contest(q.ref)
 		}
 	}()
 	go func() {
@@ -92,6 +86,24 @@ func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
 			_ = r.sequencer.Fence(held) // its outcome does not matter
 		}
 	}()
+	return sync.OnceFunc(func() {
+		stop()
+		q.pass()
+	}), nil
+}
+
+// holdHere takes the turn in this voter's queue, and waits for the commits that are under way.
+func (r *Repo) holdHere(ctx context.Context, ref reflog.Ref) (heldTurn, error) {
+	q := r.queues.join(ref)
+	pass, err := r.occupy(ctx, q)
+	if err != nil {
+		r.queues.leave(q)
+		return heldTurn{}, err
+	}
+	turn := heldTurn{ref: ref, release: func() {
+		pass()
+		r.queues.leave(q)
+	}}
 	if last := q.underWay(); last != nil {
 		if err := parallel.Await(ctx, last.ended); err != nil {
 			turn.release()

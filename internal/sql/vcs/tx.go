@@ -113,6 +113,8 @@ type Tx struct {
 	earlier []repo.View
 	// turns are the branches that this transaction keeps other writers off.
 	turns []heldTurn
+	// place is nil unless its statement is running again in a queue.
+	place *place
 	// clashed is the branch on which Commit met a clash.
 	clashed  reflog.LiveRef
 	finished bool
@@ -152,6 +154,7 @@ func (r *Repo) newFiles() *edits.Files {
 
 // Close drops what was not committed.
 func (t *Tx) Close() {
+	t.leavePlace()
 	t.releaseTurns()
 	t.forget()
 	t.files.Close()
@@ -203,23 +206,44 @@ func (t *Tx) Finished() bool { return t.finished }
 
 // View gives the refs at the transaction's position that its user may read.
 func (t *Tx) View(ctx context.Context) (repo.View, error) {
-	if t.view == nil {
-		view, err := t.read(ctx)
-		if err != nil {
-			return nil, err
-		}
-		t.view = watch(view)
+	if err := t.start(ctx); err != nil {
+		return nil, err
 	}
+	t.place.stray()
 	return t.rights.Filter(t.view), nil
 }
 
-// read opens a view, and then takes up the rights that the user has at its position or later.
+// Head gives the end of the log at the transaction's position.
+func (t *Tx) Head(ctx context.Context) (reflog.Head, error) {
+	if err := t.start(ctx); err != nil {
+		return reflog.Head{}, err
+	}
+	return t.view.Head(), nil
+}
+
+// start fixes the transaction's position, unless it has one.
+func (t *Tx) start(ctx context.Context) error {
+	if t.view != nil {
+		return nil
+	}
+	view, err := t.read(ctx)
+	if err == nil {
+		t.view = watch(view)
+	}
+	return err
+}
+
+// read opens a view, and admits it.
 func (t *Tx) read(ctx context.Context) (repo.View, error) {
 	if err := t.repo.Settle(ctx, t.owner.Doubt()); err != nil {
 		return nil, err
 	}
 	t.need = t.owner.Need()
-	view, err := t.repo.node.Read(ctx, t.need)
+	return t.admit(t.repo.node.Read(ctx, t.need))
+}
+
+// admit passes on the result of a read, and takes up the rights that the user has at its position or later.
+func (t *Tx) admit(view repo.View, err error) (repo.View, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -105,6 +105,9 @@ func (a *adoption) extendTo(ctx context.Context, source tree.Source, head *commi
 
 // commitOn writes the commit of a draft that has been replayed on head.
 func (r *Repo) commitOn(ctx context.Context, d *draft, head *commit.Commit) (*commit.Commit, error) {
+	if d.Merge != nil {
+		return r.commitMerge(ctx, d, head)
+	}
 	if a := d.Adoption; a != nil {
 		if a.onlyOwn && a.Head != head.Addr {
 			return nil, errInterleaved

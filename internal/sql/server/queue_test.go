@@ -1,0 +1,234 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+)
+
+// queueWatcher tells of the steps of a branch's queue. Its functions may be nil.
+type queueWatcher struct {
+	repo.Sequencer
+	// inTurn is called once a writer knows which commit it builds on, and chained once it has built on one under way.
+	inTurn, chained atomic.Pointer[func()]
+}
+
+func call(f *func()) {
+	if f != nil {
+		(*f)()
+	}
+}
+
+func (w *queueWatcher) Applied(ctx context.Context, atLeast reflog.Position) (repo.View, error) {
+	view, err := w.Sequencer.Applied(ctx, atLeast)
+	call(w.inTurn.Load())
+	return view, err
+}
+
+func (w *queueWatcher) Chain(p *reflog.Proposal, stage repo.Stage, earlier repo.Link) repo.Link {
+	if earlier != nil {
+		call(w.chained.Load())
+	}
+	return w.Sequencer.Chain(p, stage, earlier)
+}
+
+// keepUnderWay starts a write, and holds it back from the log until a step of the queue. It then fails with fate, unless
+// that is nil. wait returns once it has ended.
+func keepUnderWay(
+	node *repotest.Node, c testClient, write string, until *atomic.Pointer[func()], fate error,
+) (wait func()) {
+	submitted, released := make(chan struct{}), make(chan struct{})
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+		node.SetFaults(repotest.Faults{})
+		close(submitted)
+		<-released
+		return fate
+	}})
+	var writer sync.WaitGroup
+	writer.Go(func() { assert.Equal(c.t, fate == nil, c.ask(write) == "") })
+	<-submitted
+	until.Store(new(sync.OnceFunc(func() { close(released) })))
+	return writer.Wait
+}
+
+// secondRun has a statement clash on row 1, which then has 11, and run again while another write is under way.
+type secondRun struct {
+	statement, underWay string
+	fate                error
+	untilChained        bool
+	answer, rows        string
+}
+
+func (run secondRun) check(t *testing.T) {
+	node := newNode(t)
+	watcher := &queueWatcher{Sequencer: node.Sequencer()}
+	scripted := scriptedNode{sequencedNode{node, watcher}, make(chan func() error, 2)}
+	server := serve(t, Options{Node: scripted})
+	c, neighbour, rival := server.withTable(), server.connect("db"), serve(t, Options{Node: node}).connect("db")
+	c.must("CALL dolt_branch('side')")
+	scripted.steps <- func() error {
+		assert.Empty(t, rival.ask("UPDATE t SET v = 11 WHERE id = 1"))
+		return nil
+	}
+	waits := make(chan func(), 1)
+	scripted.steps <- func() error {
+		until := &watcher.inTurn
+		if run.untilChained {
+			until = &watcher.chained
+		}
+		waits <- keepUnderWay(node, neighbour, run.underWay, until, run.fate)
+		return nil
+	}
+	assert.Regexp(t, run.answer, c.ask(run.statement), "%+v", run)
+	(<-waits)()
+	assert.Equal(t, run.rows, c.ask("SELECT * FROM t"), "%+v", run)
+}
+
+func TestASecondRunBuildsOnACommitUnderWay(t *testing.T) {
+	secondRun{
+		statement: "UPDATE t SET v = v + 1 WHERE id = 1", underWay: "UPDATE t SET v = v * 2 WHERE id = 1",
+		untilChained: true, answer: "^$", rows: "1,23; 2,20",
+	}.check(t)
+}
+
+func TestASecondRunCountsOnlyIfTheCommitBeforeItLands(t *testing.T) {
+	for _, race := range []struct{ statement, underWay, answer, ifLanded, ifLost string }{
+		{"UPDATE t SET v = v + 1 WHERE id = 1", "UPDATE t SET v = 50 WHERE id = 1", "^$", "1,51; 2,20", "1,12; 2,20"},
+		{"UPDATE t SET v = v + 1 WHERE id = 1", "DELETE FROM t WHERE id = 1", "^$", "2,20", "1,12; 2,20"},
+		{"UPDATE t SET id = 3 WHERE id = 1", "INSERT INTO t VALUES (3, 30)", "^error 1062", "1,11; 2,20; 3,30", "2,20; 3,11"},
+		{
+			"UPDATE t a, t b SET a.v = b.v WHERE a.id = 1 AND b.id = 2", "UPDATE t SET v = 50 WHERE id = 2",
+			"^$", "1,50; 2,50", "1,20; 2,20",
+		},
+	} {
+		run := secondRun{statement: race.statement, underWay: race.underWay, answer: race.answer, rows: race.ifLanded}
+		run.check(t)
+		run.fate, run.answer, run.rows = repo.ErrUnavailable, "^$", race.ifLost
+		run.check(t)
+	}
+}
+
+// The list of branches lacks a commit that is under way.
+func TestASecondRunReadsOnePosition(t *testing.T) {
+	secondRun{
+		statement: "UPDATE t SET v = (SELECT COUNT(*) FROM dolt_branches WHERE name = 'main' AND hash = hashof('main')) WHERE id = 1",
+		underWay:  "UPDATE t SET v = 50 WHERE id = 2", answer: "^$", rows: "1,1; 2,50",
+	}.check(t)
+}
+
+func TestAMergeBuildsOnACommitUnderWay(t *testing.T) {
+	for fate, rows := range map[error]string{nil: "1,11; 2,21; 3,30", repo.ErrUnavailable: "1,11; 2,21"} {
+		node := newNode(t)
+		watcher := &queueWatcher{Sequencer: node.Sequencer()}
+		server := serve(t, Options{Node: sequencedNode{node, watcher}})
+		c := server.withTable()
+		c.must("CALL dolt_branch('side')", "UPDATE `db/side`.t SET v = 11 WHERE id = 1", "UPDATE t SET v = 21 WHERE id = 2")
+		wait := keepUnderWay(node, server.connect("db"), "INSERT INTO t VALUES (3, 30)", &watcher.chained, fate)
+		answer := c.ask("CALL dolt_merge('side')")
+		wait()
+		require.Contains(t, answer, c.ask("SELECT hashof('main')"))
+		c.expect("SELECT * FROM t", rows)
+		c.expect("SELECT hashof('main^2') = hashof('side')", "1")
+	}
+}
+
+// randomChange is mostly of rows, and may fail.
+func randomChange(random *rand.Rand) string {
+	changes := []string{
+		"UPDATE t SET a = ? WHERE id = #", "UPDATE t SET b = ? WHERE id = #", "UPDATE t SET code = # + 10 WHERE id = #",
+		"UPDATE t SET a = ? WHERE id = 1", "UPDATE t SET a = 0", "DELETE FROM t WHERE id = #", "INSERT INTO t (id) VALUES (# + 3)",
+		"REPLACE INTO child VALUES (?, #)", "DELETE FROM child", "INSERT INTO bag VALUES (?)", "DELETE FROM bag LIMIT 1",
+	}
+	if random.IntN(6) == 0 {
+		changes = []string{
+			"ALTER TABLE t DROP b; ALTER TABLE t ADD b INT", "ALTER TABLE t ADD c INT", "ALTER TABLE t ADD CHECK (a < 2)",
+			"ALTER TABLE t ADD UNIQUE (b)", "RENAME TABLE child TO kid; CREATE TABLE child LIKE kid", "DROP TABLE child",
+			"CALL dolt_revert('HEAD')",
+		}
+	}
+	values := strings.NewReplacer("?", fmt.Sprint(random.IntN(3)), "#", fmt.Sprint(1+random.IntN(4)))
+	return values.Replace(changes[random.IntN(len(changes))])
+}
+
+func randomChanges(random *rand.Rand, most int) (statements []string) {
+	for range 1 + random.IntN(most) {
+		statements = append(statements, strings.Split(randomChange(random), ";")...)
+	}
+	return statements
+}
+
+// createForChanges makes a database that randomChange suits, and uses it.
+func (c testClient) createForChanges(database string) {
+	c.must("CREATE DATABASE "+database, "USE "+database,
+		"CREATE TABLE t (id INT PRIMARY KEY, code INT UNIQUE, a INT DEFAULT 0, b INT, KEY (a))",
+		"CREATE TABLE child (id INT PRIMARY KEY, t INT, FOREIGN KEY (t) REFERENCES t (id))", "CREATE TABLE bag (v INT)",
+		"INSERT INTO t (id) VALUES (1), (2), (3), (4)", "INSERT INTO child VALUES (9, 1)", "INSERT INTO bag VALUES (9)")
+}
+
+func (c testClient) try(statements []string) {
+	for _, statement := range statements {
+		c.ask(statement)
+	}
+}
+
+// changedTables gives all that randomChange can affect.
+func (c testClient) changedTables() (answers []string) {
+	for _, name := range []string{"t", "child", "kid", "bag"} {
+		answers = append(answers, c.ask("SHOW CREATE TABLE "+name), c.ask("SELECT * FROM "+name))
+	}
+	return append(answers, c.ask("SELECT a, id FROM t FORCE INDEX (a) WHERE a >= 0"))
+}
+
+func TestAnOvertakenMergeEndsAsOneThatBeganLater(t *testing.T) {
+	node := newNode(t)
+	c, rival := serve(t, Options{Node: node}).connect(""), serve(t, Options{Node: node}).connect("")
+	var merged, refused int
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		theirs, ours, meanwhile := randomChanges(random, 3), randomChanges(random, 2), randomChanges(random, 2)
+		if random.IntN(4) == 0 {
+			meanwhile = append([]string{[]string{
+				"CALL dolt_merge('side~1')", "CALL dolt_merge('side')", "CALL dolt_cherry_pick('side')",
+				"CALL dolt_reset('--hard', 'HEAD~1')", "UPDATE `db/side`.t SET a = 7 WHERE id = 4",
+			}[random.IntN(5)]}, meanwhile...)
+		}
+		var overtaken atomic.Bool
+		play := func(overtake func()) (ends []string) {
+			c.createForChanges("db")
+			// Without the empty commit, like changes within one millisecond would be one commit.
+			c.must("CALL dolt_checkout('-b', 'side')", "CALL dolt_commit('--allow-empty', '-m', 'begun')")
+			c.try(theirs)
+			c.must("CALL dolt_checkout('main')")
+			c.try(ours)
+			rival.must("USE db")
+			overtake()
+			isRefused := strings.HasPrefix(c.ask("CALL dolt_merge('--no-ff', 'side')"), "error")
+			node.SetFaults(repotest.Faults{})
+			ends = append(c.changedTables(), c.ask("SELECT COUNT(*) FROM dolt_log"), fmt.Sprint(isRefused))
+			c.must("DROP DATABASE db")
+			return ends
+		}
+		raced := play(func() { onSubmit(node, func() { rival.try(meanwhile); overtaken.Store(true) }) })
+		if !overtaken.Load() {
+			continue
+		}
+		require.Equal(t, play(func() { rival.try(meanwhile) }), raced, "seed %d: %q, %q, %q", seed, theirs, ours, meanwhile)
+		if raced[len(raced)-1] == "true" {
+			refused++
+		} else {
+			merged++
+		}
+	}
+	require.Greater(t, min(merged, refused), 20)
+}

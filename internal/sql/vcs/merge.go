@@ -1,0 +1,85 @@
+package vcs
+
+import (
+	"fmt"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// MergeOptions describes a merge. Meta is for its commit; an empty message gets the usual one.
+type MergeOptions struct {
+	commit.Meta
+	NoFastForward, OnlyFastForward bool
+	// Squash makes a commit whose only parent is ours.
+	Squash  bool
+	Winners table.Winners
+}
+
+// Merge brings a revision into the branch at. It fails with ErrMergeRefused if rows or schemas clash.
+func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions) (outcome Outcome, err error) {
+	err = t.apply(ctx, at.Database, func(c *change) error {
+		ours, err := c.currentBranch(ctx, at)
+		if err != nil {
+			return err
+		}
+		theirs, err := c.resolve(ctx, at.Relative(spec))
+		if err != nil {
+			return err
+		}
+		if options.Message == "" {
+			options.Message = fmt.Sprintf("Merge branch '%s' into %s", spec, ours.Branch)
+		}
+		var replayable *commit.Commit
+		outcome, replayable, err = c.merge(ctx, ours.Commit, theirs.Commit, options)
+		c.set(ours.Source, outcome.Head, false)
+		c.mayQueueNextTime = outcome.FastForward
+		if replayable != nil && len(t.turns) == 0 && len(t.protected()) == 0 {
+			c.queue = func() (err error) {
+				outcome.Head, err = c.landMerge(ctx, ours, theirs, replayable)
+				return err
+			}
+		}
+		return err
+	})
+	return outcome, err
+}
+
+// merge also returns the commit that it made, if that can be replayed on a later head.
+func (c *change) merge(
+	ctx *sql.Context, ours, theirs *commit.Commit, options MergeOptions,
+) (_ Outcome, replayable *commit.Commit, _ error) {
+	base, err := commit.MergeBase(ctx, c.History(), ours, theirs)
+	switch {
+	case err != nil:
+		return Outcome{}, nil, err
+	case base.Addr == theirs.Addr:
+		return Outcome{Head: ours.Addr}, nil, nil
+	case base.Addr == ours.Addr && !options.NoFastForward && !options.Squash:
+		return Outcome{Head: theirs.Addr, Moved: true, FastForward: true}, nil, nil
+	case options.OnlyFastForward:
+		return Outcome{}, nil, fmt.Errorf("%w: it is not a fast-forward", ErrMergeRefused)
+	}
+	merged, err := c.merging().mergeRoots(ctx, ours, theirs, options.Winners)
+	if err != nil {
+		return Outcome{}, nil, refuseClash(err)
+	}
+	var made *commit.Commit
+	switch {
+	case !options.Squash:
+		made, err = c.merging().commit(ctx, merged.Root, options.Meta, ours, theirs)
+		if merged.Replayable {
+			replayable = made
+		}
+	case merged.Root == ours.Root:
+		return Outcome{Head: ours.Addr}, nil, nil
+	default:
+		made, err = c.merging().fold(ctx, base, ours, theirs, merged.Root, options.Meta)
+	}
+	if err != nil {
+		return Outcome{}, nil, err
+	}
+	return Outcome{Head: made.Addr, Moved: true}, replayable, nil
+}
