@@ -81,20 +81,15 @@ func (ps *preparedWrites) prepare(ctx context.Context, data []byte) (p *prepared
 func (p *preparedWrite) needs(format chunk.Format) (needs []chunk.Addr, err error) {
 	needs = p.Targets()
 	carried := make(map[chunk.Addr]bool, len(p.contents.Chunks))
-	var children, vouched []chunk.Addr
 	for i, c := range p.contents.Chunks {
-		carried[c.Addr], vouched = true, vouched[:0]
-		base := p.contents.Edits[i].Base
-		children, err = format.Children(children[:0], c.Data)
-		if err == nil && len(children) > 0 && !base.Addr.IsZero() {
-			needs = append(needs, base.Addr)
-			vouched, err = format.Children(vouched, base.Data)
+		carried[c.Addr] = true
+		if edit := p.contents.Edits[i]; edit.Base.IsZero() {
+			if needs, err = format.Children(needs, c.Data); err != nil {
+				return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
+			}
+		} else if !edit.IsLeaf {
+			needs = append(append(needs, edit.Base), edit.Unshared...)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
-		}
-		unvouched, _, _ := chunk.Unshared(children, vouched)
-		needs = append(needs, unvouched...)
 	}
 	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), p.OldTargets()...), nil
 }

@@ -40,7 +40,7 @@ func (st *Stage) Admit(ctx context.Context, roots []chunk.Addr) (lease *Lease, e
 func (st *Stage) reached(roots []chunk.Addr) (chunks []chunk.Chunk, isSmall bool, err error) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.closed || st.spill != nil || len(roots) > manyAddrs {
+	if st.closed || st.spill != nil || st.borrowed > 0 || len(roots) > manyAddrs {
 		return nil, false, nil
 	}
 	seen := make(map[chunk.Addr]bool, len(st.small))

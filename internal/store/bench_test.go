@@ -62,7 +62,7 @@ func (a *atlas) edit(hinted bool) (b Batch) {
 			base.Data, _ = a.origin.Get(a.t.Context(), base.Addr)
 			b.Chunks = append(b.Chunks, c)
 			if hinted {
-				b.Edits = append(b.Edits, chunk.Edit{Base: base})
+				b.Edits = append(b.Edits, editOf(base, c))
 			}
 		}
 	}

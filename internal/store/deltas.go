@@ -29,23 +29,19 @@ type recordWriter struct {
 	// cut is the state that is being flushed. Its files stay open while the flush holds its turn.
 	cut *View
 	// bases has, for each chunk that this flush has written, the base that its later versions should use.
-	bases   map[chunk.Addr]deltaBase
-	differs map[chunk.Addr]chunk.Differ
+	bases map[chunk.Addr]deltaBase
 }
 
 // deltaBase is a chunk that is stored whole, in a record of length bytes.
 type deltaBase struct {
 	addr   chunk.Addr
 	length uint32
+	// latest is the delta of the version that is being edited, or nil if that is the base itself.
+	latest chunk.Delta
 }
 
-// maxDiffers bounds the bases that a flush keeps ready, at about 40 kB each.
-const maxDiffers = 64
-
 func (s *Store) newRecordWriter(cut *state) *recordWriter {
-	return &recordWriter{
-		cut: &View{store: s, state: cut}, bases: map[chunk.Addr]deltaBase{}, differs: map[chunk.Addr]chunk.Differ{},
-	}
+	return &recordWriter{cut: &View{store: s, state: cut}, bases: map[chunk.Addr]deltaBase{}}
 }
 
 // append adds a chunk to the tail's pack.
@@ -54,10 +50,11 @@ func (w *recordWriter) append(t *tail, c freshChunk) index.Entry {
 	base, delta := w.deltaFor(c)
 	if delta != nil {
 		entry.Location = pack.Append(t.pack, c.Addr, pack.Record{Base: base.addr, Block: delta})
+		base.latest = delta
 	} else {
 		t.packed = pack.Compress(t.packed, c.Data)
 		entry.Location = pack.Append(t.pack, c.Addr, pack.Record{Block: t.packed})
-		base = deltaBase{c.Addr, entry.Length}
+		base = deltaBase{addr: c.Addr, length: entry.Length}
 	}
 	if len(c.Data) >= w.cut.store.limits.deltaBytes {
 		w.bases[c.Addr] = base
@@ -86,22 +83,26 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 	if base.addr == c.base {
 		return base, c.delta
 	}
-	delta := w.diff(base.addr, c.Data)
-	if isNewBaseDue(c, len(delta), int(base.length)) {
+	delta := chunk.Compose(base.latest, c.delta, c.Data)
+	if delta == nil {
+		delta = w.diff(base.addr, c.Data)
+	}
+	if isNewBaseDue(c.Addr, len(c.Data), len(c.delta), len(delta), int(base.length)) {
 		return deltaBase{}, nil
 	}
 	return base, delta
 }
 
-// isNewBaseDue reports whether a chunk should be stored whole, so that its later versions get smaller deltas.
-func isNewBaseDue(c freshChunk, deltaBytes, baseBytes int) bool {
+// isNewBaseDue reports whether a chunk should be stored whole, so that its later versions get smaller deltas. Its
+// edit is its delta on the version before it.
+func isNewBaseDue(addr chunk.Addr, size, editBytes, deltaBytes, baseBytes int) bool {
 	// If each version adds an edit to the delta, the cost of a version is least when the base changes at this size.
-	if 2*deltaBytes > len(c.Data) || deltaBytes*deltaBytes > 2*baseBytes*len(c.delta) {
+	if 2*deltaBytes > size || deltaBytes*deltaBytes > 2*baseBytes*editBytes {
 		return true
 	}
 	// If the edits are all in one place, the delta stops growing, and that size is never reached. Then the address
 	// serves as a random number, chosen so that the base changes once the deltas have wasted about four times its size.
-	return int(binary.LittleEndian.Uint32(c.Addr[:]))%(4*baseBytes) < deltaBytes-len(c.delta)
+	return int(binary.LittleEndian.Uint32(addr[:]))%(4*baseBytes) < deltaBytes-editBytes
 }
 
 // storedBase returns the base for edits of a chunk that an earlier flush stored: the chunk itself, or its own base.
@@ -109,7 +110,7 @@ func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
 	s := w.cut.store
 	entry, found, _ := w.cut.state.locate(edited, index.Checked)
 	if !found || !entry.IsDelta {
-		return deltaBase{edited, entry.Length}, found
+		return deltaBase{addr: edited, length: entry.Length}, found
 	}
 	buf := s.buffers.get()
 	defer s.buffers.put(buf)
@@ -123,26 +124,18 @@ func (w *recordWriter) storedBase(edited chunk.Addr) (deltaBase, bool) {
 	now := s.state.Load()
 	s.mu.Unlock()
 	entry, found, _ = now.locate(record.Base, index.Checked)
-	return deltaBase{record.Base, entry.Length}, found && !entry.IsDelta
+	return deltaBase{record.Base, entry.Length, slices.Clone(chunk.Delta(record.Block))}, found && !entry.IsDelta
 }
 
 func (w *recordWriter) diff(base chunk.Addr, data []byte) chunk.Delta {
-	differ, ready := w.differs[base]
-	if !ready {
-		baseData, found := w.cut.state.unflushed.Get(base)
-		if !found {
-			var err error
-			if baseData, err = w.cut.unpack(base, nil); err != nil {
-				return nil
-			}
+	baseData, found := w.cut.state.unflushed.Get(base)
+	if !found {
+		var err error
+		if baseData, err = w.cut.unpack(base, nil); err != nil {
+			return nil
 		}
-		if len(w.differs) == maxDiffers {
-			clear(w.differs)
-		}
-		differ = chunk.NewDiffer(baseData)
-		w.differs[base] = differ
 	}
-	return differ.Diff(data)
+	return chunk.Diff(baseData, data)
 }
 
 // maxDepth is more deltas than ever lie on top of each other.

@@ -142,7 +142,12 @@ func (o *origin) edit(c chunk.Chunk, base chunk.Addr) chunk.Edit {
 	if err != nil {
 		return chunk.Edit{}
 	}
-	return chunk.Edit{Base: chunk.Chunk{Addr: base, Data: data}, Delta: chunk.Diff(data, c.Data)}
+	return editOf(chunk.Chunk{Addr: base, Data: data}, c)
+}
+
+func editOf(base, c chunk.Chunk) chunk.Edit {
+	edit, _ := chunk.NewEdit(chunktest.Format{}, base, c.Data, chunk.Diff(base.Data, c.Data)) // the zero Edit will do
+	return edit
 }
 
 func (o *origin) repair(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {

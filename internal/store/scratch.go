@@ -25,13 +25,18 @@ func (r *ScratchReader) Get(ctx context.Context, addr chunk.Addr) ([]byte, error
 		buf := r.store.buffers.get()
 		r.buffers, r.free = append(r.buffers, buf), buf[:]
 	}
-	view := r.store.View()
-	defer view.Release()
-	data, err := view.GetInto(ctx, addr, r.free)
+	data, err := r.GetInto(ctx, addr, r.free)
 	if len(data) > 0 && &data[0] == &r.free[0] {
 		r.free = r.free[len(data):]
 	}
 	return data, err
+}
+
+// GetInto implements chunk.Filler. It is safe for concurrent use.
+func (r *ScratchReader) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error) {
+	view := r.store.View()
+	defer view.Release()
+	return view.GetInto(ctx, addr, buf)
 }
 
 // Release gives the memory back.

@@ -88,13 +88,13 @@ func (sh *shrinking) consider(r bundle.Replacement) error {
 	if err != nil || len(data) < sh.store.limits.deltaBytes {
 		return nil //nolint:nilerr // a damaged chunk is repaired when it moves
 	}
-	c := freshChunk{Chunk: chunk.Chunk{Addr: r.New, Data: data}, delta: sh.view.diff(r.Old, data)}
-	delta := c.delta
+	edit := sh.view.diff(r.Old, data)
+	delta := edit
 	if base.Addr != r.Old {
 		delta = sh.view.diff(base.Addr, data)
 	}
 	gain := int(entry.Length) - len(delta) - chunk.AddrSize
-	if delta == nil || gain <= 0 || isNewBaseDue(c, len(delta), int(base.Length)) {
+	if delta == nil || gain <= 0 || isNewBaseDue(r.New, len(data), len(edit), len(delta), int(base.Length)) {
 		return nil
 	}
 	sh.bases[r.New] = base.Addr

@@ -29,7 +29,7 @@ func onEachRole(t *testing.T, test func(t *testing.T, opts Options)) {
 // roomyLimits send every tree through a stage on disk, into packs that could hold hundreds.
 func roomyLimits() limits {
 	l := defaultLimits()
-	l.stageBytes, l.deadBytes, l.smallStore = 1, 1, 0
+	l.stageBytes, l.lentBytes, l.deadBytes, l.smallStore = 1, 0, 1, 0
 	return l
 }
 

@@ -30,10 +30,12 @@ type Stage struct {
 	admitted  atomic.Bool
 
 	// mu guards the fields below. Puts to a spill share it. It may be held during I/O, but never with Store.mu.
-	mu     sync.RWMutex
-	small  map[chunk.Addr][]byte
-	spill  *spill
-	closed bool
+	mu    sync.RWMutex
+	small map[chunk.Addr][]byte
+	// borrowed is the stage's part of Store.lent.
+	borrowed int64
+	spill    *spill
+	closed   bool
 }
 
 // NewStage starts a set of chunks that do not count as present. A small one never touches the disk.
@@ -75,6 +77,7 @@ func (st *Stage) put(ctx context.Context, c chunk.Chunk, packed chunk.Packed, ow
 }
 
 // putSmall keeps c in memory if there is room. Otherwise it moves the stage to disk, and leaves c to the caller.
+// Chunks that are not owned come in bulk, so they borrow no memory.
 func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done bool, err error) {
 	const overhead = 64
 	st.mu.Lock()
@@ -85,7 +88,8 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 	if _, held := st.small[c.Addr]; held || st.spill != nil {
 		return held, nil
 	}
-	if int(st.Size())+len(c.Data)+overhead*len(st.small) > st.store.limits.stageBytes {
+	excess := st.Size() + int64(len(c.Data)+overhead*len(st.small)-st.store.limits.stageBytes)
+	if excess > 0 && (!owned || !st.borrow(excess)) {
 		return false, st.moveToDisk(ctx)
 	}
 	if !owned {
@@ -99,12 +103,26 @@ func (st *Stage) putSmall(ctx context.Context, c chunk.Chunk, owned bool) (done 
 	return true, nil
 }
 
+// borrow raises the stage's share of Store.lent to so many bytes. If it returns false, the stage must move to disk.
+// The caller holds mu.
+func (st *Stage) borrow(bytes int64) bool {
+	more := bytes - st.borrowed
+	st.borrowed = bytes
+	return st.store.lent.Add(more) <= st.store.limits.lentBytes
+}
+
+// dropSmall frees the stage's memory. The caller holds mu.
+func (st *Stage) dropSmall() {
+	st.store.lent.Add(-st.borrowed)
+	st.small, st.borrowed = nil, 0
+}
+
 // moveToDisk turns small into a spill. The caller holds mu.
 func (st *Stage) moveToDisk(ctx context.Context) error {
 	// Every put waits for this, so the chunks are compressed in parallel. They are written by one goroutine, because
 	// each further writer would start a pack of its own.
 	addrs, packed := slices.Collect(maps.Keys(st.small)), make([]chunk.Packed, len(st.small))
-	err := parallel.Each(len(addrs), func(i int) error {
+	err := parallel.EachInBulk(len(addrs), func(i int) error {
 		packed[i] = chunk.Pack(st.small[addrs[i]])
 		return nil
 	})
@@ -118,7 +136,8 @@ func (st *Stage) moveToDisk(ctx context.Context) error {
 			return err
 		}
 	}
-	st.spill, st.small = onDisk, nil
+	st.spill = onDisk
+	st.dropSmall()
 	st.spilled.Store(true)
 	return nil
 }
@@ -210,5 +229,6 @@ func (st *Stage) Close() {
 	if st.resumable && !st.closed {
 		st.store.resuming.Release(1)
 	}
-	st.small, st.spill, st.closed = nil, nil, true
+	st.dropSmall()
+	st.spill, st.closed = nil, true
 }

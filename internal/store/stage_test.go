@@ -118,3 +118,21 @@ func TestSyncAdmittedFlushesOnlyForAStage(t *testing.T) {
 	require.NoError(t, f.SyncAdmitted(t.Context()))
 	require.Empty(t, f.state.Load().waiting)
 }
+
+func TestStagesShareTheMemoryThatTheyBorrow(t *testing.T) {
+	limits := defaultLimits()
+	limits.stageBytes, limits.lentBytes = 50_000, 100_000
+	f := newFixture(t, testOptions(vfs.NewMem()), limits)
+	shape := chunktest.Shape{Depth: 1, Fanout: 120, LeafSize: 1000}
+	first, second := f.NewStage(), f.NewStage()
+	for _, stage := range []*Stage{first, second} {
+		for _, c := range f.origin.Tree(shape).Chunks {
+			require.NoError(t, stage.PutChunk(t.Context(), c))
+		}
+	}
+	require.False(t, first.spilled.Load())
+	require.True(t, second.spilled.Load())
+	first.Close()
+	second.Close()
+	require.Zero(t, f.lent.Load())
+}

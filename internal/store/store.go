@@ -75,6 +75,8 @@ type limits struct {
 	packBytes, segmentBytes          int64
 	// A stage moves to disk when it outgrows stageBytes, and then writes its index in runs of stageEntries.
 	stageBytes, stageEntries int
+	// But stages may borrow lentBytes between them, so that a changeset of a few thousand rows stays in memory.
+	lentBytes int64
 	// smallStore is a number of chunks so low that a pass over all of them is always affordable.
 	smallStore uint64
 	// deltaBytes is the smallest chunk that is kept as a delta.
@@ -87,10 +89,10 @@ type limits struct {
 
 func defaultLimits() limits {
 	return limits{
-		flushBytes: 3 << 20, waitingBytes: 10 << 20,
+		flushBytes: 3 << 20, waitingBytes: 32 << 20,
 		checkpointChunks: 32 << 10, checkpointRefs: 16 << 10, checkpointBytes: 16 << 20,
 		packBytes: 256 << 20, segmentBytes: 32 << 20,
-		stageBytes: 4 << 20, stageEntries: 48 << 10,
+		stageBytes: 4 << 20, stageEntries: 48 << 10, lentBytes: 48 << 20,
 		smallStore: 16 << 10, deltaBytes: 512, deadBytes: 1 << 20, openFiles: files.OpenLimit() / 2,
 	}
 }
@@ -115,6 +117,8 @@ type Store struct {
 	repairer  repairer
 	space     space
 	gaps      gaps
+	// lent is the memory that stages have borrowed.
+	lent atomic.Int64
 	// resuming is held by the one resumable stage that may be open.
 	resuming *semaphore.Weighted
 

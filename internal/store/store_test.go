@@ -102,9 +102,9 @@ func TestBaseVouchesOnlyForWhatItHasAndIfPresent(t *testing.T) {
 
 	edit := chunktest.New(nil, a.Addr, absent.Addr, b.Addr)
 	twin := chunktest.New([]byte("twin"), a.Addr, absent.Addr, b.Addr)
-	addsAChild := Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{{Base: base}}}
+	addsAChild := Batch{Chunks: []chunk.Chunk{edit}, Edits: []chunk.Edit{editOf(base, edit)}}
 	requireMissing(t, f.Apply(t.Context(), addsAChild), absent.Addr)
-	circular := Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{{Base: twin}, {Base: edit}}}
+	circular := Batch{Chunks: []chunk.Chunk{edit, twin}, Edits: []chunk.Edit{editOf(twin, edit), editOf(edit, twin)}}
 	requireMissing(t, f.Apply(t.Context(), circular), absent.Addr)
 }
 

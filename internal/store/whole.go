@@ -20,8 +20,8 @@ func (s *Store) checkWhole(
 	addrs := s.addrs[:0]
 	for i, c := range chunks {
 		addrs = append(addrs, c.Addr)
-		if i < len(edits) && !edits[i].Base.Addr.IsZero() {
-			addrs = append(addrs, edits[i].Base.Addr)
+		if i < len(edits) && !edits[i].Base.IsZero() {
+			addrs = append(addrs, edits[i].Base)
 		}
 	}
 	addrs, err := s.unfound(now, addrs)
@@ -39,28 +39,21 @@ func (s *Store) checkWhole(
 			continue
 		}
 		unstored[c.Addr] = true
-		start := len(needed)
-		if needed, err = s.appendChildren(needed, c); err != nil {
-			return nil, err
+		var edit chunk.Edit
+		if i < len(edits) {
+			edit = edits[i]
 		}
-		end := len(needed)
-		fresh = append(fresh, freshChunk{Chunk: c, leaf: end == start})
-		if i >= len(edits) || edits[i].Base.Addr.IsZero() {
-			continue
-		}
-		edit := edits[i]
-		if _, absent := unstored[edit.Base.Addr]; absent {
-			continue
-		}
-		if s.isWorthKeeping(c, edit) {
-			fresh[len(fresh)-1].base, fresh[len(fresh)-1].delta = edit.Base.Addr, edit.Delta
-		}
-		if end > start {
-			if needed, err = s.appendChildren(needed, edit.Base); err != nil {
+		if _, absent := unstored[edit.Base]; absent || edit.Base.IsZero() || len(c.Data) > chunk.MaxSize {
+			start := len(needed)
+			if needed, err = s.appendChildren(needed, c); err != nil {
 				return nil, err
 			}
-			unvouched, _, _ := chunk.Unshared(needed[start:end], needed[end:])
-			needed = append(needed[:start], unvouched...)
+			fresh = append(fresh, freshChunk{Chunk: c, leaf: len(needed) == start})
+			continue
+		}
+		needed, fresh = append(needed, edit.Unshared...), append(fresh, freshChunk{Chunk: c, leaf: edit.IsLeaf})
+		if s.isWorthKeeping(c, edit) {
+			fresh[len(fresh)-1].base, fresh[len(fresh)-1].delta = edit.Base, edit.Delta
 		}
 	}
 	if cap(needed) <= manyAddrs {

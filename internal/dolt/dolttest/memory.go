@@ -32,13 +32,17 @@ func (m *Memory) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 }
 
 // Put implements chunk.Putter.
-func (m *Memory) Put(_ context.Context, data []byte) (chunk.Addr, error) {
-	addr := serial.Format{}.Hash(data)
+func (m *Memory) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	return chunk.HashAndPut(ctx, serial.Format{}, m, data)
+}
+
+// PutChunk implements chunk.Putter.
+func (m *Memory) PutChunk(_ context.Context, c chunk.Chunk) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.puts++
-	m.chunks[addr] = data
-	return addr, nil
+	m.chunks[c.Addr] = c.Data
+	return nil
 }
 
 // Calls returns the numbers of calls since it was last asked.

@@ -203,10 +203,13 @@ func (c *client) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 	return record.Data, err
 }
 
-func (c *client) Put(_ context.Context, data []byte) (chunk.Addr, error) {
-	addr := serial.Format{}.Hash(data)
-	c.made[addr] = data
-	return addr, nil
+func (c *client) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	return chunk.HashAndPut(ctx, serial.Format{}, c, data)
+}
+
+func (c *client) PutChunk(_ context.Context, made chunk.Chunk) error {
+	c.made[made.Addr] = made.Data
+	return nil
 }
 
 func (c *client) has(addr chunk.Addr) bool {

@@ -66,13 +66,16 @@ func (b *batch) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return b.rootStore.Get(ctx, addr)
 }
 
-func (b *batch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
-	addr := serial.Format{}.Hash(data)
-	b.chunks[addr] = data
+func (b *batch) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	return chunk.HashAndPut(ctx, serial.Format{}, b, data)
+}
+
+func (b *batch) PutChunk(_ context.Context, c chunk.Chunk) error {
+	b.chunks[c.Addr] = c.Data
 	if len(b.chunks) >= rootStoreBatch {
-		return addr, b.save()
+		return b.save()
 	}
-	return addr, nil
+	return nil
 }
 
 // save makes the chunks and the pins durable together.

@@ -9,11 +9,7 @@
 package bundle
 
 import (
-	"context"
 	"encoding/binary"
-	"fmt"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
@@ -77,114 +73,6 @@ type Contents struct {
 	Shipments []Reference
 	// RecordAt[i] is the offset of Packed[i] in the bundle if its checksum follows it there, and otherwise zero.
 	RecordAt []int
-}
-
-// Unpack decodes and hashes the chunks of a bundle. It leaves out the deltas whose bases old lacks, and then returns
-// the rest together with a *chunk.MissingError.
-func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, bundle []byte) (Contents, error) {
-	if len(bundle) == 0 {
-		return Contents{}, nil
-	}
-	u := unpacker{
-		format: format, old: old, reader: codec.NewReader(bundle), size: len(bundle), room: MaxSize, baseRoom: maxBases,
-	}
-	if got := u.reader.Byte(); got != version {
-		return Contents{}, fmt.Errorf("unpack bundle: format version %d, and this release reads %d", got, version)
-	}
-	const usual = 8
-	u.Chunks, u.Packed = make([]chunk.Chunk, 0, usual), make([]chunk.Packed, 0, usual)
-	u.Edits, u.RecordAt = make([]chunk.Edit, 0, usual), make([]int, 0, usual)
-	var missing error
-	for u.reader.More() {
-		if err := u.next(ctx); chunk.IsMissing(err) {
-			missing = err
-		} else if err != nil {
-			return Contents{}, fmt.Errorf("unpack bundle: %w", err)
-		}
-	}
-	if err := u.reader.Close(); err != nil {
-		return Contents{}, fmt.Errorf("unpack bundle: %w", err)
-	}
-	return u.Contents, missing
-}
-
-type unpacker struct {
-	Contents
-	format               chunk.Format
-	old                  chunk.Getter
-	reader               *codec.Reader
-	size, room, baseRoom int
-}
-
-func (u *unpacker) next(ctx context.Context) error {
-	switch r := u.reader; r.Byte() {
-	case reference:
-		u.Shipments = append(u.Shipments, Reference{ID: r.Uint64(), After: reflog.Position(r.Uvarint())})
-		return u.charge(0)
-	case whole:
-		return u.takeWhole(r.Bytes(), 0)
-	case record:
-		if bytes := r.Bytes(); len(bytes) > chunk.ChecksumSize {
-			return u.takeWhole(bytes[:len(bytes)-chunk.ChecksumSize], u.size-r.Len()-len(bytes))
-		}
-	case delta:
-		var base chunk.Addr
-		r.Fill(base[:])
-		return u.takeDelta(ctx, base, r.Bytes())
-	}
-	return codec.ErrMalformed
-}
-
-func (u *unpacker) takeWhole(packed chunk.Packed, recordAt int) error {
-	if err := u.chargeBlock(packed); err != nil {
-		return err
-	}
-	data, err := packed.Unpack(nil)
-	if err == nil {
-		u.add(data, packed, chunk.Edit{}, recordAt)
-	}
-	return err
-}
-
-func (u *unpacker) takeDelta(ctx context.Context, base chunk.Addr, block chunk.Delta) error {
-	if err := u.chargeBlock(block); err != nil {
-		return err
-	}
-	baseData, err := u.old.Get(ctx, base)
-	if err != nil {
-		return err
-	}
-	u.baseRoom -= len(baseData)
-	if u.baseRoom < 0 {
-		return fmt.Errorf("its bases are over the limit of %d bytes", maxBases)
-	}
-	data, err := block.Unpack(nil, baseData)
-	if err == nil {
-		u.add(data, nil, chunk.Edit{Base: chunk.Chunk{Addr: base, Data: baseData}, Delta: block}, 0)
-	}
-	return err
-}
-
-func (u *unpacker) add(data []byte, packed chunk.Packed, edit chunk.Edit, recordAt int) {
-	u.Chunks = append(u.Chunks, chunk.Chunk{Addr: u.format.Hash(data), Data: data})
-	u.Packed, u.Edits = append(u.Packed, packed), append(u.Edits, edit)
-	u.RecordAt = append(u.RecordAt, recordAt)
-}
-
-func (u *unpacker) chargeBlock(block []byte) error {
-	size, err := s2.DecodedLen(block)
-	if err != nil {
-		return codec.ErrMalformed
-	}
-	return u.charge(size)
-}
-
-func (u *unpacker) charge(size int) error {
-	u.room -= max(size, itemOverhead)
-	if u.room < 0 {
-		return fmt.Errorf("over the limit of %d bytes", MaxSize)
-	}
-	return nil
 }
 
 // IsInline reports whether a bundle carries all its chunks itself, and refers to no shipment. It unpacks nothing.

@@ -56,7 +56,7 @@ func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 	require.NoError(t, err)
 	for i, c := range contents.Chunks {
 		if len(c.Data) > 1000 {
-			require.Equal(t, edit.Replaces[c.Addr], contents.Edits[i].Base.Addr)
+			require.Equal(t, edit.Replaces[c.Addr], contents.Edits[i].Base)
 		}
 	}
 

@@ -62,7 +62,7 @@ func (h History) commits(ctx context.Context, heads []chunk.Addr) iter.Seq2[item
 			next := todo[len(todo)-1]
 			todo = todo[:len(todo)-1]
 			if next.entered {
-				if !yield(item{chunk.Chunk{Addr: next.addr}, chunk.Chunk{Addr: next.parent}}, nil) {
+				if !yield(newItem(next.addr, next.parent), nil) {
 					return
 				}
 				continue

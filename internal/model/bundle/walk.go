@@ -34,16 +34,24 @@ type Commit struct {
 type item struct {
 	chunk.Chunk
 	base chunk.Chunk
+	// near, unless it is empty, has the old chunks that the item may share its content with, where a tree's nodes were
+	// split or joined. The base is one of them.
+	near []chunk.Addr
+}
+
+func newItem(addr, base chunk.Addr) item {
+	return item{Chunk: chunk.Chunk{Addr: addr}, base: chunk.Chunk{Addr: base}}
 }
 
 // walk yields each new chunk that the targets reach. A chunk comes before its children, so a node that applies the
-// entry early soon has the top of the tree. walk guesses each chunk's base from the children alone: a new target
-// replaces the old one, and a new child replaces the child that stood in its place. A wrong guess costs only bytes.
+// entry early soon has the top of the tree. walk finds each chunk's base from the lists of children: a new target
+// replaces the old one, and a new child the one that had its key or its place. So the old target reaches every base. A
+// wrong guess costs only bytes.
 func (c Commit) walk(ctx context.Context) iter.Seq2[item, error] {
 	var todo []item
 	for _, u := range slices.Backward(c.Updates) {
 		if !u.Target.IsZero() {
-			todo = append(todo, item{chunk.Chunk{Addr: u.Target}, chunk.Chunk{Addr: u.Expect.Target}})
+			todo = append(todo, newItem(u.Target, u.Expect.Target))
 		}
 	}
 	return c.walkDown(ctx, todo, &childPairs{})
@@ -66,7 +74,7 @@ func (c Commit) walkDown(ctx context.Context, todo []item, children *childPairs)
 	}
 }
 
-// descend reads parent, and pushes those of its children that its base lacks.
+// descend reads parent, and pushes those of its children that the chunks which it replaces lack.
 func (c Commit) descend(ctx context.Context, todo []item, parent *item, children *childPairs) (_ []item, err error) {
 	if parent.Data, err = c.Fresh.Get(ctx, parent.Addr); err != nil {
 		return nil, err
@@ -75,14 +83,12 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	if err != nil || len(children.after) == 0 {
 		return todo, err
 	}
-	if err := c.readBase(ctx, parent); err != nil {
+	replaced, err := c.readReplaced(ctx, parent)
+	if err != nil {
 		return nil, err
 	}
-	children.before = children.before[:0]
-	if parent.base.Data != nil {
-		if children.before, err = c.Format.Children(children.before, parent.base.Data); err != nil {
-			return nil, err
-		}
+	if err := children.list(c.Format, replaced, parent.Data); err != nil {
+		return nil, err
 	}
 	waiting := len(todo)
 	todo = children.appendNew(todo)
@@ -90,66 +96,47 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	return todo, nil
 }
 
-// readBase reads an item's base, or drops the base if it is gone. The ref has then moved on, so the proposal will be
-// refused anyway.
+// readBase reads an item's base, unless that was done.
 func (c Commit) readBase(ctx context.Context, it *item) (err error) {
-	if it.base.Addr.IsZero() || it.base.Data != nil {
-		return nil
-	}
-	if it.base.Data, err = c.Old.Get(ctx, it.base.Addr); chunk.IsMissing(err) {
-		it.base = chunk.Chunk{}
-		return nil
+	if it.base.Data == nil {
+		_, err = c.readReplaced(ctx, it)
 	}
 	return err
 }
 
-// childPairs lines up the children of a chunk with those of its base.
-type childPairs struct {
-	before, after []chunk.Addr
+// readReplaced reads the old chunks near an item, or else its base, and makes the most similar one its base. It passes
+// over any that are gone. The ref has then moved on, so the proposal will be refused anyway.
+func (c Commit) readReplaced(ctx context.Context, it *item) (replaced []chunk.Chunk, err error) {
+	addrs := it.near
+	if len(addrs) == 0 && !it.base.Addr.IsZero() {
+		addrs = []chunk.Addr{it.base.Addr}
+	}
+	for _, addr := range addrs {
+		if data, err := c.Old.Get(ctx, addr); err == nil {
+			replaced = append(replaced, chunk.Chunk{Addr: addr, Data: data})
+		} else if !chunk.IsMissing(err) {
+			return nil, err
+		}
+	}
+	if len(replaced) > 1 && it.Data == nil {
+		if it.Data, err = c.Fresh.Get(ctx, it.Addr); err != nil {
+			return nil, err
+		}
+	}
+	it.base, it.near = mostLike(it.Data, replaced), nil
+	return replaced, nil
 }
 
-// appendNew appends an item for each child that the base lacks. The children that both have are anchors. Between two
-// anchors, the new children are paired in order with the ones that are gone. One extra child may share the last base,
-// as when a tree node was split.
-func (p *childPairs) appendNew(items []item) []item {
-	before, after, _ := chunk.Unshared(p.before, p.after)
-	places := make(map[chunk.Addr]int, len(before))
-	for i, addr := range before {
-		places[addr] = i
+// mostLike returns the zero Chunk if there are no candidates.
+func mostLike(data []byte, candidates []chunk.Chunk) (best chunk.Chunk) {
+	if len(candidates) == 1 {
+		return candidates[0]
 	}
-	kept := make([]bool, len(before))
-	for _, addr := range after {
-		if i, shared := places[addr]; shared {
-			kept[i] = true
+	most := -1
+	for _, candidate := range candidates {
+		if likeness := chunk.Likeness(candidate.Data, data); likeness > most {
+			best, most = candidate, likeness
 		}
 	}
-	var place int
-	var split chunk.Addr
-	for _, addr := range after {
-		if i, shared := places[addr]; shared {
-			place, split = i+1, chunk.Addr{}
-			continue
-		}
-		base := split
-		split = chunk.Addr{}
-		if place < len(before) && !kept[place] {
-			base, split = before[place], before[place]
-			place++
-		}
-		items = append(items, item{chunk.Chunk{Addr: addr}, chunk.Chunk{Addr: base}})
-	}
-	return items
-}
-
-// Replacement is a chunk, and the one that probably took its place.
-type Replacement struct{ Old, New chunk.Addr }
-
-// Replacements lines up the children of two versions of a chunk, as the making of deltas does.
-func Replacements(before, after []chunk.Addr) (replaced []Replacement) {
-	for _, it := range (&childPairs{before, after}).appendNew(nil) {
-		if !it.base.Addr.IsZero() {
-			replaced = append(replaced, Replacement{Old: it.base.Addr, New: it.Addr})
-		}
-	}
-	return replaced
+	return best
 }

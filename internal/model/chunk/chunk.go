@@ -6,6 +6,7 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -32,7 +33,12 @@ func ParseAddr(s string) (Addr, error) {
 func (a Addr) String() string { return addrEncoding.EncodeToString(a[:]) }
 
 // IsZero reports whether a names no chunk.
-func (a Addr) IsZero() bool { return a == Addr{} }
+func (a Addr) IsZero() bool { return a.Equal(&Addr{}) }
+
+// Equal is == for loops over many addresses. The operator costs a call.
+func (a *Addr) Equal(b *Addr) bool {
+	return [16]byte(a[:]) == [16]byte(b[:]) && [4]byte(a[16:]) == [4]byte(b[16:])
+}
 
 // MarshalText gives the form of String.
 func (a Addr) MarshalText() ([]byte, error) { return addrEncoding.AppendEncode(nil, a[:]), nil }
@@ -52,12 +58,17 @@ type Chunk struct {
 // Format is a database format, as replication sees it.
 type Format interface {
 	Hash(data []byte) Addr
+	// HashAll sets the Addr of each chunk from its Data. From a few dozen chunks on it may be several times quicker.
+	HashAll(chunks []Chunk)
 	// Children appends the non-zero addresses that data points at, in a fixed order, possibly with repeats.
 	// It fails on bytes that it does not fully understand, since those could hide an address.
 	Children(dst []Addr, data []byte) ([]Addr, error)
 	// Parents lists the children of a commit that are earlier commits, the most similar first. Other chunks have none.
 	// It only guides the choice of deltas, so a wrong answer costs nothing but bytes.
 	Parents(data []byte) []Addr
+	// Keys appends what the first children are listed under, in the order of Children, with nil for a child that has no
+	// key. A child's next version mostly has the same key. Like Parents, it only guides the choice of deltas.
+	Keys(dst [][]byte, data []byte) [][]byte
 }
 
 // Getter reads chunks. Callers must not change the bytes. An absent chunk is a *MissingError.
@@ -65,9 +76,30 @@ type Getter interface {
 	Get(ctx context.Context, addr Addr) ([]byte, error)
 }
 
+// Filler is a Getter that can use the capacity of buf for its result.
+type Filler interface {
+	GetInto(ctx context.Context, addr Addr, buf []byte) ([]byte, error)
+}
+
+// GetInto uses buf if from is a Filler.
+func GetInto(ctx context.Context, from Getter, addr Addr, buf []byte) ([]byte, error) {
+	if filler, fills := from.(Filler); fills {
+		return filler.GetInto(ctx, addr, buf)
+	}
+	return from.Get(ctx, addr)
+}
+
 // Putter takes new chunks, in any order, and owns data afterwards.
 type Putter interface {
 	Put(ctx context.Context, data []byte) (Addr, error)
+	// PutChunk is Put for a chunk that the caller has hashed.
+	PutChunk(ctx context.Context, c Chunk) error
+}
+
+// HashAndPut is Put in terms of PutChunk.
+func HashAndPut(ctx context.Context, format Format, out Putter, data []byte) (Addr, error) {
+	c := Chunk{Addr: format.Hash(data), Data: data}
+	return c.Addr, out.PutChunk(ctx, c)
 }
 
 // ReadWriter reads back what it was given, and whatever lies under it.
@@ -97,14 +129,24 @@ func (e *MissingError) Error() string {
 	return fmt.Sprintf("chunk %s and %d more are missing", e.Addrs[0], len(e.Addrs)-1)
 }
 
-// Unshared cuts the addresses that two lists of children have in common from both ends of each, which is nearly all of
-// them if one chunk is an edit of the other. start is how many it cut from the front.
-func Unshared(a, b []Addr) (restA, restB []Addr, start int) {
-	for ; len(a) > 0 && len(b) > 0 && a[0] == b[0]; start++ {
-		a, b = a[1:], b[1:]
+// DropShared drops from children, in place, addresses that base has too. If one list is an edit of the other, in however
+// many places, that is nearly all that they share. It compares only nearby places, and so may keep some.
+func DropShared(children, base []Addr) []Addr {
+	const nearby = 8
+	for len(children) > 0 && len(base) > 0 && children[len(children)-1].Equal(&base[len(base)-1]) {
+		children, base = children[:len(children)-1], base[:len(base)-1]
 	}
-	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
-		a, b = a[:len(a)-1], b[:len(b)-1]
+	kept := children[:0]
+	// An edit may have replaced the first addresses of base, as many as were kept since the last shared one.
+	replaced := 0
+	for _, addr := range children {
+		if len(base) > 0 && base[0].Equal(&addr) {
+			base, replaced = base[1:], 0
+		} else if i := slices.Index(base[:min(len(base), replaced+nearby)], addr); i >= 0 {
+			base, replaced = base[i+1:], 0
+		} else {
+			kept, replaced = append(kept, addr), min(replaced+1, 4*nearby)
+		}
 	}
-	return a, b, start
+	return kept
 }

@@ -1,7 +1,9 @@
 package chunk
 
 import (
+	"bytes"
 	"errors"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -9,30 +11,64 @@ import (
 // Delta is a chunk as an S2 block that has another chunk, its base, as the dictionary.
 type Delta []byte
 
-// Edit says how a chunk was made from another. The zero Edit says nothing.
+// Edit says how a chunk was made from another. The zero Edit says nothing, and only NewEdit makes any other.
 type Edit struct {
-	Base  Chunk
+	Base  Addr
 	Delta Delta
+	// Unshared has the chunk's children, less most of those that its base has. A node that has the base has those.
+	Unshared []Addr
+	IsLeaf   bool
+}
+
+// childLists is scratch space.
+var childLists = sync.Pool{New: func() any { return new([2][]Addr) }}
+
+// NewEdit describes data as an edit of base, and keeps the bytes of neither. It fails if either is malformed.
+func NewEdit(format Format, base Chunk, data []byte, delta Delta) (_ Edit, err error) {
+	lists := childLists.Get().(*[2][]Addr)
+	defer childLists.Put(lists)
+	edit := Edit{Base: base.Addr, Delta: delta}
+	if lists[0], err = format.Children(lists[0][:0], data); err != nil {
+		return Edit{}, err
+	}
+	if edit.IsLeaf = len(lists[0]) == 0; edit.IsLeaf {
+		return edit, nil
+	}
+	if lists[1], err = format.Children(lists[1][:0], base.Data); err != nil {
+		return Edit{}, err
+	}
+	edit.Unshared = append(edit.Unshared, DropShared(lists[0], lists[1])...)
+	return edit, nil
 }
 
 // Diff returns data as a delta, or nil if base is too short to be one.
-func Diff(base, data []byte) Delta { return NewDiffer(base).Diff(data) }
-
-// Differ makes deltas on one base, which it indexes only once.
-type Differ struct{ dictionary *s2.Dict }
-
-// NewDiffer may keep base.
-func NewDiffer(base []byte) Differ { return Differ{s2.MakeDict(base, nil)} }
-
-// Diff returns data as a delta, or nil if the base is too short to be one.
-func (d Differ) Diff(data []byte) Delta {
-	if d.dictionary == nil {
+func Diff(base, data []byte) Delta {
+	if delta := patch(base, data); delta != nil {
+		return delta
+	}
+	dictionary := s2.MakeDict(base, nil)
+	if dictionary == nil {
 		return nil
 	}
-	return d.dictionary.Encode(nil, data)
+	return dictionary.Encode(nil, data)
 }
 
-// Unpack is Packed.Unpack for a delta. It copies base unless that has 16 bytes of room to spare.
+// Likeness counts how many of a few samples of data are somewhere in base. It costs less than a Diff.
+func Likeness(base, data []byte) (found int) {
+	const samples, sampleSize = 8, 24
+	for i := 0; i < samples && len(data) >= sampleSize; i++ {
+		at := (2*i + 1) * (len(data) - sampleSize) / (2 * samples)
+		if bytes.Contains(base, data[at:at+sampleSize]) {
+			found++
+		}
+	}
+	return found
+}
+
+// roomToSpare is what S2 wants after a dictionary.
+const roomToSpare = 16
+
+// Unpack is Packed.Unpack for a delta. It copies base unless that has roomToSpare, as unpacked chunks do.
 func (d Delta) Unpack(buf, base []byte) ([]byte, error) {
 	dictionary := s2.MakeDict(base, nil)
 	if dictionary == nil {

@@ -22,6 +22,9 @@ func decode(decoder func(buf, block []byte) ([]byte, error), buf, block []byte) 
 	if err == nil && size > MaxSize {
 		err = fmt.Errorf("%d bytes is over the limit of %d", size, MaxSize)
 	}
+	if err == nil && cap(buf) < size {
+		buf = make([]byte, size, size+roomToSpare)
+	}
 	if err == nil {
 		data, err = decoder(buf, block)
 	}

@@ -24,11 +24,15 @@ func Either(first, second Getter) Getter { return either{first, second} }
 type either struct{ first, second Getter }
 
 func (e either) Get(ctx context.Context, addr Addr) ([]byte, error) {
-	data, err := e.first.Get(ctx, addr)
+	return e.GetInto(ctx, addr, nil)
+}
+
+func (e either) GetInto(ctx context.Context, addr Addr, buf []byte) ([]byte, error) {
+	data, err := GetInto(ctx, e.first, addr, buf)
 	if err == nil {
 		return data, nil
 	}
-	data, secondErr := e.second.Get(ctx, addr)
+	data, secondErr := GetInto(ctx, e.second, addr, buf)
 	if secondErr != nil && !IsMissing(err) {
 		return nil, errors.Join(err, secondErr)
 	}

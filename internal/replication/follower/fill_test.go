@@ -166,6 +166,8 @@ func (c countingFormat) Hash(data []byte) chunk.Addr {
 	return c.Format.Hash(data)
 }
 
+func (c countingFormat) HashAll(chunks []chunk.Chunk) { chunktest.HashEach(c, chunks) }
+
 func openStoreOn(t *testing.T, disk vfs.FS) (st *store.Store, closeStore func()) {
 	st, err := store.Open(store.Options{
 		Dir: "/node", FS: disktest.Over(disk), Cluster: "test", Format: chunktest.Format{},
@@ -304,6 +306,8 @@ func (g gatedFormat) Hash(data []byte) chunk.Addr {
 	}
 	return g.Format.Hash(data)
 }
+
+func (g gatedFormat) HashAll(chunks []chunk.Chunk) { chunktest.HashEach(g, chunks) }
 
 func TestDeletesOfOtherBranchesDoNotMakeAFillStartAgain(t *testing.T) {
 	o := newOrigin(t)

@@ -29,6 +29,8 @@ func (f *haltingFormat) Hash(data []byte) chunk.Addr {
 	return f.Format.Hash(data)
 }
 
+func (f *haltingFormat) HashAll(chunks []chunk.Chunk) { chunktest.HashEach(f, chunks) }
+
 func TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt(t *testing.T) {
 	o := newOrigin(t)
 	o.create("main", 2)

@@ -183,6 +183,8 @@ func (f *countingFormat) Hash(data []byte) chunk.Addr {
 	return f.Format.Hash(data)
 }
 
+func (f *countingFormat) HashAll(chunks []chunk.Chunk) { chunktest.HashEach(f, chunks) }
+
 func TestAnInterruptedSnapshotGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)

@@ -54,6 +54,11 @@ func (s countingStage) Put(ctx context.Context, data []byte) (chunk.Addr, error)
 	return s.Stage.Put(ctx, data)
 }
 
+func (s countingStage) PutChunk(ctx context.Context, c chunk.Chunk) error {
+	s.chunks.Add(1)
+	return s.Stage.PutChunk(ctx, c)
+}
+
 // meter runs statements on a server that caches nothing.
 type meter struct {
 	testClient

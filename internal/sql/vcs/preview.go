@@ -96,16 +96,19 @@ func (s *scratch) Prefetch(addrs []chunk.Addr) {
 	}
 }
 
-func (s *scratch) Put(_ context.Context, data []byte) (chunk.Addr, error) {
-	addr := serial.Format{}.Hash(data)
+func (s *scratch) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	return chunk.HashAndPut(ctx, serial.Format{}, s, data)
+}
+
+func (s *scratch) PutChunk(_ context.Context, c chunk.Chunk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, made := s.chunks[addr]; !made {
-		s.size += len(data)
+	if _, made := s.chunks[c.Addr]; !made {
+		s.size += len(c.Data)
 		if s.size > maxScratchBytes {
-			return addr, fmt.Errorf("the preview needs over %d MiB of merged data", maxScratchBytes>>20)
+			return fmt.Errorf("the preview needs over %d MiB of merged data", maxScratchBytes>>20)
 		}
-		s.chunks[addr] = slices.Clone(data)
+		s.chunks[c.Addr] = slices.Clone(c.Data)
 	}
-	return addr, nil
+	return nil
 }

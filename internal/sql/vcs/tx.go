@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
@@ -385,10 +386,14 @@ type meteredStage struct {
 }
 
 func (s *meteredStage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
-	if s.written.Add(int64(len(data))) > s.limit {
-		return chunk.Addr{}, fmt.Errorf("%w: the limit is %d bytes of chunks", ErrTooLarge, s.limit)
+	return chunk.HashAndPut(ctx, serial.Format{}, s, data)
+}
+
+func (s *meteredStage) PutChunk(ctx context.Context, c chunk.Chunk) error {
+	if s.written.Add(int64(len(c.Data))) > s.limit {
+		return fmt.Errorf("%w: the limit is %d bytes of chunks", ErrTooLarge, s.limit)
 	}
-	return s.Stage.Put(ctx, data)
+	return s.Stage.PutChunk(ctx, c)
 }
 
 // History reads commits and their ancestors. The transaction must have resolved a name already.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 
+	"github.com/relaychain/relaychain/internal/base/sha512x8"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -15,6 +16,16 @@ func (Format) Hash(data []byte) chunk.Addr {
 	sum := sha512.Sum512(data)
 	return chunk.Addr(sum[:chunk.AddrSize])
 }
+
+// HashAll implements chunk.Format.
+func (Format) HashAll(chunks []chunk.Chunk) { sha512x8.Sum(messages(chunks)) }
+
+// messages implements sha512x8.Messages.
+type messages []chunk.Chunk
+
+func (m messages) Len() int                            { return len(m) }
+func (m messages) Message(i int) []byte                { return m[i].Data }
+func (m messages) SetSum(i int, sum [sha512.Size]byte) { m[i].Addr = chunk.Addr(sum[:]) }
 
 // Children lists exactly the addresses that Dolt's own walker follows. It allocates only to grow dst.
 func (Format) Children(dst []chunk.Addr, data []byte) ([]chunk.Addr, error) {
@@ -38,19 +49,30 @@ func (Format) Parents(data []byte) []chunk.Addr {
 	return w.found
 }
 
+// Keys implements chunk.Format. A tree's node is listed under the last key in it, and a table or an index by its name.
+func (Format) Keys(dst [][]byte, data []byte) [][]byte {
+	w := walker{wantsKeys: true, keys: dst[len(dst):]}
+	w.walk(w.open(data))
+	return append(dst, w.keys...)
+}
+
 type walker struct {
 	reader
 	found []chunk.Addr
+	// If wantsKeys is set, the walker only counts the addresses, and keys[i] is the key of the one numbered i.
+	wantsKeys bool
+	count     int
+	keys      [][]byte
 }
 
 func (w *walker) walk(root object) {
 	switch w.kind {
 	case KindTupleMap:
 		w.positions(root, 6, 3)
-		w.list(root, 7)
+		w.keyedList(root, 7)
 		w.positions(root, 11, 0)
 	case KindAddressMap:
-		w.list(root, 2)
+		w.keyedList(root, 2)
 	case KindClosure:
 		w.list(root, 1)
 		if w.uint8(root, 4) == 0 {
@@ -92,7 +114,11 @@ func (w *walker) walk(root object) {
 }
 
 func (w *walker) add(addr chunk.Addr) {
-	if !addr.IsZero() {
+	switch {
+	case addr.IsZero():
+	case w.wantsKeys:
+		w.count++
+	default:
 		w.found = append(w.found, addr)
 	}
 }
@@ -104,8 +130,30 @@ func (w *walker) single(o object, slots ...int) {
 }
 
 func (w *walker) list(o object, slot int) {
-	for b := w.addrs(o, slot); len(b) > 0; b = b[chunk.AddrSize:] {
+	b := w.addrs(o, slot)
+	if !w.wantsKeys {
+		w.found = chunk.AppendAddrs(w.found, b)
+		return
+	}
+	for ; len(b) > 0; b = b[chunk.AddrSize:] {
 		w.add(chunk.Addr(b))
+	}
+}
+
+// keyedList is list for a node whose first two slots have the keys of the addresses, and their offsets.
+func (w *walker) keyedList(o object, slot int) {
+	first := w.count
+	w.list(o, slot)
+	if w.count == first {
+		return
+	}
+	w.keys = append(w.keys, make([][]byte, w.count-len(w.keys))...)
+	keys, offsets := w.bytes(o, 0), w.vector(o, 1, 2)
+	for i := first; i < w.count && len(offsets) >= 4; i, offsets = i+1, offsets[2:] {
+		start, end := int(binary.LittleEndian.Uint16(offsets)), int(binary.LittleEndian.Uint16(offsets[2:]))
+		if start <= end && end <= len(keys) {
+			w.keys[i] = keys[start:end]
+		}
 	}
 }
 
@@ -137,10 +185,11 @@ func (w *walker) embedded(o object, slot int, kind Kind) {
 	if len(data) == 0 || w.err != nil {
 		return
 	}
-	inner := walker{found: w.found}
-	root := inner.openAs(kind, data)
-	if inner.err == nil {
-		inner.walk(root)
+	outer := w.reader
+	w.reader = reader{}
+	if root := w.openAs(kind, data); w.err == nil {
+		w.walk(root)
 	}
-	w.found, w.err = inner.found, inner.err
+	outer.err = w.err
+	w.reader = outer
 }

@@ -15,7 +15,12 @@ type Cache struct {
 	inner, leaves *addrcache.Cache[*Node]
 	verdicts      verdicts
 	sorted        sortedCopies
+	// written has the nodes that edits have made. Most are replaced by the next edit, and would fill the other parts.
+	written *addrcache.Cache[*Node]
 }
+
+// maxWrittenBytes has room for a few changesets of a thousand scattered rows.
+const maxWrittenBytes = 48 << 20
 
 // NewCache returns a cache of about maxBytes, which it takes only as it fills.
 // Sorted copies of trees may take as much again, or minSortedBytes, and the verdicts on their order a sixteenth.
@@ -24,8 +29,9 @@ func NewCache(maxBytes int64) *Cache {
 	part := func(bytes int64) *addrcache.Cache[*Node] {
 		return addrcache.New(bytes, targetNodeSize, func(n *Node) int { return overhead + cap(n.data) + 8*len(n.ends) })
 	}
+	written := min(maxBytes/8, maxWrittenBytes)
 	return &Cache{
-		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4),
+		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4 - written), written: part(written),
 		verdicts: newVerdicts(maxBytes),
 		sorted:   sortedCopies{maxBytes: max(maxBytes, minSortedBytes), making: make(chan struct{}, 1)},
 	}
@@ -42,13 +48,26 @@ func (c *Cache) get(addr chunk.Addr, leaf bool) *Node {
 	if c == nil {
 		return nil
 	}
-	n, _ := c.part(leaf).Get(addr)
+	n, found := c.part(leaf).Get(addr)
+	if !found {
+		n, _ = c.written.Get(addr)
+	}
 	return n
 }
 
 // Holds reports whether a node is kept.
 func (c *Cache) Holds(addr chunk.Addr) bool {
-	return c != nil && (c.inner.Has(addr) || c.leaves.Has(addr))
+	return c != nil && (c.inner.Has(addr) || c.leaves.Has(addr) || c.written.Has(addr))
+}
+
+// Get implements chunk.Getter, for the nodes that are kept.
+func (c *Cache) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
+	for _, leaf := range [...]bool{true, false} {
+		if n := c.get(addr, leaf); n != nil {
+			return n.data, nil
+		}
+	}
+	return nil, chunk.Missing(addr)
 }
 
 // Source is where nodes come from.

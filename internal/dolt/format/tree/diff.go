@@ -103,8 +103,7 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 			return Difference{}, false, nil
 		case !d.exhaustive && fromLevel == toLevel && bytes.Equal(from.Value, to.Value) &&
 			bytes.Equal(from.Key, to.Key):
-			d.from.skip()
-			d.to.skip()
+			d.skipShared()
 		case fromLevel > 0 && fromLevel >= toLevel:
 			err = d.descend(ctx, &d.from)
 		case toLevel > 0:
@@ -117,6 +116,22 @@ func (d *Differ) Next(ctx context.Context) (Difference, bool, error) {
 			return Difference{}, false, err
 		}
 	}
+}
+
+// skipShared passes the heads, which are equal, and then as many more equal entries as their nodes have.
+func (d *Differ) skipShared() {
+	from, to := d.from.path[len(d.from.path)-1], d.to.path[len(d.to.path)-1]
+	count, most := 1, min(from.node.count-from.index, to.node.count-to.index)
+	// The address of a subtree stands for its last key too.
+	for ; count < most; count++ {
+		i, j := from.index+count, to.index+count
+		if !bytes.Equal(from.node.values.at(i), to.node.values.at(j)) ||
+			from.node.level == 0 && !bytes.Equal(from.node.keys.at(i), to.node.keys.at(j)) {
+			break
+		}
+	}
+	d.from.skipSome(count)
+	d.to.skipSome(count)
 }
 
 // take consumes the lesser of two leaf entries, or both if their keys are equal. A side that has ended has no key.
@@ -178,9 +193,13 @@ func (s *side) weight() uint64 {
 	return f.node.under(f.index)
 }
 
-func (s *side) skip() {
-	s.passed += s.weight()
-	s.path[len(s.path)-1].index++
+func (s *side) skip() { s.skipSome(1) }
+
+// skipSome passes entries of the head's node.
+func (s *side) skipSome(count int) {
+	f := &s.path[len(s.path)-1]
+	s.passed += f.node.before(f.index+count) - f.node.before(f.index)
+	f.index += count
 }
 
 // pass skips the first count leaf entries, and reads only the nodes on the way to the next.

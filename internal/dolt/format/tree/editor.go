@@ -17,8 +17,8 @@ var (
 	ErrTooLarge = errors.New("the entry is too large")
 )
 
-// Editor makes a new tree from an old one and edits in strictly rising key order. It holds one node for each level,
-// and reads and writes only the nodes around the edits. Editing the empty tree is a bulk build.
+// Editor makes a new tree from an old one and edits in strictly rising key order. It holds a few dozen nodes, and
+// reads and writes only the nodes around the edits. Editing the empty tree is a bulk build.
 //
 // The result is the tree that a build from its entries gives, with one exception that Dolt shares: an entry of
 // over 48 KiB can force a boundary before itself, and that boundary outlives the entry.
@@ -29,6 +29,8 @@ type Editor struct {
 	rest []remainder
 	// open has the unfinished node of each level of the new tree.
 	open []*openNode
+	// closed has the finished nodes that have yet to be stored.
+	closed closedNodes
 
 	edited  bool
 	lastKey []byte
@@ -45,7 +47,10 @@ type remainder struct {
 
 // Edit starts a new tree, whose nodes go to out. Out must also read what t reads. After an error, drop the Editor.
 func (t Tree) Edit(out chunk.ReadWriter) *Editor {
-	return &Editor{old: t, out: out, rest: []remainder{{frame: frame{node: t.Root}, rightmost: true}}}
+	return &Editor{
+		old: t, out: out, rest: []remainder{{frame: frame{node: t.Root}, rightmost: true}},
+		closed: closedNodes{cache: t.Source.Cache},
+	}
 }
 
 // Put adds an entry, or replaces the key and value of an equal one. It keeps neither slice.
@@ -95,6 +100,9 @@ func (e *Editor) Finish(ctx context.Context) (Tree, error) {
 		if e.open[level].count > 0 {
 			err = e.close(ctx, level)
 		}
+	}
+	if err == nil {
+		err = e.closed.store(ctx, e.out, e.open)
 	}
 	if err != nil {
 		return Tree{}, err
@@ -204,14 +212,9 @@ func (e *Editor) openAt(level int) *openNode {
 }
 
 func (e *Editor) add(ctx context.Context, level int, key, value []byte, under uint64) error {
-	o := e.openAt(level)
-	if o.size()+len(key)+len(value) > MaxEntrySize {
-		if o.count <= min(level, 1) {
-			return fmt.Errorf("%w: a key of %d bytes does not fit in a node", ErrTooLarge, len(key))
-		}
-		if err := e.close(ctx, level); err != nil {
-			return err
-		}
+	o, err := e.makeRoom(ctx, level, key, len(value))
+	if err != nil {
+		return err
 	}
 	e.addrs = e.addrs[:0]
 	if list := e.old.Layout.valueAddrs; list != nil && level == 0 {
@@ -223,15 +226,34 @@ func (e *Editor) add(ctx context.Context, level int, key, value []byte, under ui
 	return nil
 }
 
-// close stores the open node of a level. It does so even if the cache has that node, as the store may have dropped it.
+// makeRoom returns the open node of a level, once an entry fits in it.
+func (e *Editor) makeRoom(ctx context.Context, level int, key []byte, valueSize int) (*openNode, error) {
+	o := e.openAt(level)
+	if o.size()+len(key)+valueSize <= MaxEntrySize {
+		return o, nil
+	}
+	if o.count <= min(level, 1) {
+		return nil, fmt.Errorf("%w: a key of %d bytes does not fit in a node", ErrTooLarge, len(key))
+	}
+	return o, e.close(ctx, level)
+}
+
+// close finishes the open node of a level, and lists it in its parent with a blank for its address.
 func (e *Editor) close(ctx context.Context, level int) error {
 	o := e.open[level]
-	addr, err := e.out.Put(ctx, o.encode())
+	defer o.reset()
+	parent, err := e.makeRoom(ctx, level+1, o.lastKey, chunk.AddrSize)
 	if err != nil {
 		return err
 	}
-	err = e.add(ctx, level+1, o.lastKey, addr[:], o.raw.Total)
-	o.reset()
+	e.closed.add(o, parent.count)
+	var blank chunk.Addr
+	if parent.add(o.lastKey, blank[:], o.raw.Total, nil) {
+		err = e.close(ctx, level+1)
+	}
+	if err == nil && level == 0 && e.closed.areMany() {
+		err = e.closed.store(ctx, e.out, e.open)
+	}
 	return err
 }
 

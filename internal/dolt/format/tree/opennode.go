@@ -31,8 +31,6 @@ type openNode struct {
 	lastKey   []byte
 	lastUnder uint64
 	salt      uint64
-	// ended is the share of nodes that end at or below the present size, or 0 if that is not yet worked out.
-	ended float64
 }
 
 // salts seed the hash that decides where nodes end. Each level has its own.
@@ -58,7 +56,7 @@ func (o *openNode) reset() {
 	raw := &o.raw
 	raw.Keys, raw.Values, raw.ValueAddrs, raw.Counts = raw.Keys[:0], raw.Values[:0], raw.ValueAddrs[:0], raw.Counts[:0]
 	raw.KeyOffsets, raw.ValueOffsets = append(raw.KeyOffsets[:0], 0, 0), append(raw.ValueOffsets[:0], 0, 0)
-	raw.Total, o.count, o.lastUnder, o.ended = 0, 0, 0, 0
+	raw.Total, o.count, o.lastUnder = 0, 0, 0
 }
 
 func (o *openNode) size() int { return len(o.raw.Keys) + len(o.raw.Values) }
@@ -101,7 +99,7 @@ func (o *openNode) addRun(n *Node, first, end int, valueAddrs func([]int, []byte
 	raw.Keys, raw.Values = n.keys.appendRun(raw.Keys, first, end), n.values.appendRun(raw.Values, first, end)
 	raw.Total += n.before(end) - n.before(first)
 	o.count += end - first
-	o.lastKey, o.ended = raw.Keys[len(raw.Keys)-len(n.keys.at(end-1)):], 0
+	o.lastKey = raw.Keys[len(raw.Keys)-len(n.keys.at(end-1)):]
 }
 
 // countRun adds a run's value offsets to a leaf, or its subtree counts to an inner node. It returns the number of leaf
@@ -149,18 +147,26 @@ func (o *openNode) crossesBoundary(sizeBefore int) bool {
 	if size < minNodeSize || size > maxNodeSize {
 		return size > maxNodeSize
 	}
-	before := o.ended
-	if before == 0 {
-		before = weibull(sizeBefore)
-	}
-	o.ended = weibull(size)
-	draw := float64(uint32(xxh3.HashSeed(o.lastKey, o.salt))) / math.MaxUint32
-	return 1-before <= 0 || draw < (o.ended-before)/(1-before)
+	return endsAt(uint32(xxh3.HashSeed(o.lastKey, o.salt)), sizeBefore, size)
 }
 
-func weibull(size int) float64 {
+// endsAt reports whether a node ends with the entry that has this hash and takes it from one size to the other.
+func endsAt(hash uint32, sizeBefore, size int) bool {
+	// The chance is below the growth of the hazard, which decides nearly all draws without an exponential. Up to twice
+	// the target, rounding moves the chance by far less than the margin.
+	const margin = 1e-6
+	hazardBefore, hazardAfter := hazard(sizeBefore), hazard(size)
+	if size <= 2*targetNodeSize && float64(hash) > (hazardAfter-hazardBefore+margin)*math.MaxUint32 {
+		return false
+	}
+	before, after := -math.Expm1(-hazardBefore), -math.Expm1(-hazardAfter)
+	return 1-before <= 0 || float64(hash)/math.MaxUint32 < (after-before)/(1-before)
+}
+
+// hazard is the cumulative hazard of the distribution of sizes.
+func hazard(size int) float64 {
 	t := float64(size) / targetNodeSize
-	return -math.Expm1(-(t * t * t * t))
+	return t * t * t * t
 }
 
 func (o *openNode) encode() []byte { return o.raw.Encode() }

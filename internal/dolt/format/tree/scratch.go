@@ -37,14 +37,9 @@ func (s *Scratch) Reset() {
 	*s = Scratch{}
 }
 
-// filler is a chunk.Getter that can use the capacity of buf for its result.
-type filler interface {
-	GetInto(ctx context.Context, addr chunk.Addr, buf []byte) ([]byte, error)
-}
-
 // Get implements chunk.Getter, in the Scratch if there is one.
 func (s Source) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
-	chunks, fills := s.Chunks.(filler)
+	chunks, fills := s.Chunks.(chunk.Filler)
 	if s.Scratch == nil || !fills {
 		return s.Chunks.Get(ctx, addr)
 	}

@@ -40,10 +40,13 @@ func (m memoryChunks) Get(_ context.Context, addr chunk.Addr) ([]byte, error) {
 	return nil, chunk.Missing(addr)
 }
 
-func (m memoryChunks) Put(_ context.Context, data []byte) (chunk.Addr, error) {
-	addr := serial.Format{}.Hash(data)
-	m[addr] = bytes.Clone(data)
-	return addr, nil
+func (m memoryChunks) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	return chunk.HashAndPut(ctx, serial.Format{}, m, data)
+}
+
+func (m memoryChunks) PutChunk(_ context.Context, c chunk.Chunk) error {
+	m[c.Addr] = bytes.Clone(c.Data)
+	return nil
 }
 
 // sortedCopies are those that were used last.

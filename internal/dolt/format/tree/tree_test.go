@@ -294,6 +294,7 @@ type anyAddress []byte
 
 func (a anyAddress) Get(context.Context, chunk.Addr) ([]byte, error) { return a, nil }
 func (a anyAddress) Put(context.Context, []byte) (chunk.Addr, error) { return chunk.Addr{1}, nil }
+func (a anyAddress) PutChunk(context.Context, chunk.Chunk) error     { return nil }
 
 func FuzzNodes(f *testing.F) {
 	for _, n := range []int{0, 3, 200} {

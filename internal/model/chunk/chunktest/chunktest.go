@@ -20,6 +20,19 @@ func (Format) Hash(data []byte) chunk.Addr {
 	return chunk.Addr(sum[:chunk.AddrSize])
 }
 
+// HashAll implements chunk.Format.
+func (f Format) HashAll(chunks []chunk.Chunk) { HashEach(f, chunks) }
+
+// HashEach is the HashAll of a Format whose Hash must see every chunk.
+func HashEach(f chunk.Format, chunks []chunk.Chunk) {
+	for i := range chunks {
+		chunks[i].Addr = f.Hash(chunks[i].Data)
+	}
+}
+
+// Keys implements chunk.Format. No child has one.
+func (Format) Keys(dst [][]byte, _ []byte) [][]byte { return dst }
+
 // Children implements chunk.Format.
 func (Format) Children(dst []chunk.Addr, data []byte) ([]chunk.Addr, error) {
 	count, start := binary.Uvarint(data)

@@ -141,13 +141,16 @@ func (s *stage) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return s.node.Get(ctx, addr)
 }
 
-func (s *stage) Put(_ context.Context, data []byte) (chunk.Addr, error) {
+func (s *stage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
+	return chunk.HashAndPut(ctx, s.node.format, s, data)
+}
+
+func (s *stage) PutChunk(_ context.Context, c chunk.Chunk) error {
 	if s.closed.Load() {
-		return chunk.Addr{}, errReleased
+		return errReleased
 	}
-	addr := s.node.format.Hash(data)
-	s.chunks.Store(addr, data)
-	return addr, nil
+	s.chunks.Store(c.Addr, c.Data)
+	return nil
 }
 
 func (s *stage) Fill(ctx context.Context, roots []chunk.Addr, from chunk.Supplier) error {

@@ -97,18 +97,24 @@ func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) 
 	return m.settleOn(ctx, storage, old)
 }
 
+// mostCachedBytes is where edits count as an import, whose nodes would push those of all queries out of the cache.
+const mostCachedBytes = 8 << 20
+
 // settleOn cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
 func (m Map) settleOn(ctx context.Context, storage *Storage, old tree.Tree) (Map, error) {
-	const worthAPart, worthABulkPart = 128, 8192
+	const worthAPart = 128
 	err := old.MakeEditable(ctx, storage.Out)
 	if err != nil {
 		return Map{}, err
 	}
-	count := m.count()
-	bounds := m.cut(max(min(count/worthAPart, parallel.Ways()), min(count/worthABulkPart, parallel.BulkWays())))
+	bounds := m.cut(min(m.count()/worthAPart, parallel.BulkWays()))
 	parts, seams := make([]tree.Tree, len(bounds)-1), make([][]byte, len(bounds)-1)
 	err = parallel.EachInBulk(len(parts), func(i int) (err error) {
-		parts[i], seams[i], err = m.apply(ctx, old.Edit(storage.Out), bounds[i], bounds[i+1])
+		editor := old.Edit(storage.Out)
+		if len(m.spilled) > 0 || m.unspilled() > mostCachedBytes {
+			editor.SpareCache()
+		}
+		parts[i], seams[i], err = m.apply(ctx, editor, bounds[i], bounds[i+1])
 		return err
 	})
 	if err != nil {

@@ -1,0 +1,170 @@
+package bundle
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// unpackedTogether is how many chunks a core decodes, and then hashes while they are in its cache.
+const unpackedTogether = 48
+
+// Unpack decodes and hashes the chunks of a bundle. If they are many it uses idle cores, so old must be safe for
+// concurrent use. It leaves out the deltas whose bases old lacks, and then returns the rest together with a
+// *chunk.MissingError.
+func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, bundle []byte) (Contents, error) {
+	if len(bundle) == 0 {
+		return Contents{}, nil
+	}
+	u := &unpacker{format: format, old: old}
+	err := u.read(bundle)
+	if err == nil {
+		err = parallel.EachInBulk((len(u.Chunks)+unpackedTogether-1)/unpackedTogether, func(i int) error {
+			return u.decode(ctx, i*unpackedTogether, min((i+1)*unpackedTogether, len(u.Chunks)))
+		})
+	}
+	if err != nil {
+		return Contents{}, fmt.Errorf("unpack bundle: %w", err)
+	}
+	if missing := u.missing.Load(); missing != nil {
+		u.dropUndecoded()
+		return u.Contents, *missing
+	}
+	return u.Contents, nil
+}
+
+type unpacker struct {
+	Contents
+	format chunk.Format
+	old    chunk.Getter
+	// size counts the bytes of the chunks, and bases those of the bases.
+	size    int
+	bases   atomic.Int64
+	missing atomic.Pointer[error]
+}
+
+// read lists the items, and leaves it to decode to fill in their chunks and edits.
+func (u *unpacker) read(bundle []byte) error {
+	r := codec.NewReader(bundle)
+	if got := r.Byte(); got != version {
+		return fmt.Errorf("format version %d, and this release reads %d", got, version)
+	}
+	const usualItemBytes, mostExpected = 96, 4096
+	expected := min(len(bundle)/usualItemBytes+4, mostExpected)
+	u.Packed, u.Edits = make([]chunk.Packed, 0, expected), make([]chunk.Edit, 0, expected)
+	u.RecordAt = make([]int, 0, expected)
+	for r.More() {
+		if err := u.readItem(r, len(bundle)); err != nil {
+			return err
+		}
+	}
+	u.Chunks = make([]chunk.Chunk, len(u.Packed))
+	return r.Close()
+}
+
+func (u *unpacker) readItem(r *codec.Reader, bundleSize int) error {
+	switch r.Byte() {
+	case reference:
+		u.Shipments = append(u.Shipments, Reference{ID: r.Uint64(), After: reflog.Position(r.Uvarint())})
+		return u.charge(0)
+	case whole:
+		packed := r.Bytes()
+		u.add(packed, chunk.Edit{}, 0)
+		return u.chargeBlock(packed)
+	case record:
+		if bytes := r.Bytes(); len(bytes) > chunk.ChecksumSize {
+			packed := bytes[:len(bytes)-chunk.ChecksumSize]
+			u.add(packed, chunk.Edit{}, bundleSize-r.Len()-len(bytes))
+			return u.chargeBlock(packed)
+		}
+	case delta:
+		var edit chunk.Edit
+		r.Fill(edit.Base[:])
+		edit.Delta = r.Bytes()
+		u.add(nil, edit, 0)
+		return u.chargeBlock(edit.Delta)
+	}
+	return codec.ErrMalformed
+}
+
+func (u *unpacker) add(packed chunk.Packed, edit chunk.Edit, recordAt int) {
+	u.Packed, u.Edits = append(u.Packed, packed), append(u.Edits, edit)
+	u.RecordAt = append(u.RecordAt, recordAt)
+}
+
+func (u *unpacker) chargeBlock(block []byte) error {
+	size, err := s2.DecodedLen(block)
+	if err != nil {
+		return codec.ErrMalformed
+	}
+	return u.charge(size)
+}
+
+func (u *unpacker) charge(size int) error {
+	u.size += max(size, itemOverhead)
+	if u.size > MaxSize {
+		return fmt.Errorf("over the limit of %d bytes", MaxSize)
+	}
+	return nil
+}
+
+// decode fills in the chunks from first up to end. One whose base is missing gets no Data.
+func (u *unpacker) decode(ctx context.Context, first, end int) (err error) {
+	buf := baseBuffers.Get().(*baseBuffer)
+	defer baseBuffers.Put(buf)
+	for i := first; i < end; i++ {
+		if u.Packed[i] != nil {
+			u.Chunks[i].Data, err = u.Packed[i].Unpack(nil)
+		} else {
+			u.Chunks[i].Data, err = u.decodeDelta(ctx, &u.Edits[i], buf[:0])
+		}
+		if chunk.IsMissing(err) {
+			u.missing.Store(new(err))
+		} else if err != nil {
+			return err
+		}
+	}
+	u.format.HashAll(u.Chunks[first:end])
+	return nil
+}
+
+// baseBuffer holds a base of ordinary size, for the moment in which it is needed.
+type baseBuffer [32 << 10]byte
+
+var baseBuffers = sync.Pool{New: func() any { return new(baseBuffer) }}
+
+func (u *unpacker) decodeDelta(ctx context.Context, edit *chunk.Edit, buf []byte) ([]byte, error) {
+	base, err := chunk.GetInto(ctx, u.old, edit.Base, buf)
+	if err != nil {
+		return nil, err
+	}
+	if u.bases.Add(int64(len(base))) > maxBases {
+		return nil, fmt.Errorf("its bases are over the limit of %d bytes", maxBases)
+	}
+	data, err := edit.Delta.Unpack(nil, base)
+	if err == nil {
+		*edit, err = chunk.NewEdit(u.format, chunk.Chunk{Addr: edit.Base, Data: base}, data, edit.Delta)
+	}
+	return data, err
+}
+
+func (u *unpacker) dropUndecoded() {
+	kept := 0
+	for i := range u.Chunks {
+		if u.Packed[i] != nil || u.Chunks[i].Data != nil {
+			u.Chunks[kept], u.Packed[kept] = u.Chunks[i], u.Packed[i]
+			u.Edits[kept], u.RecordAt[kept] = u.Edits[i], u.RecordAt[i]
+			kept++
+		}
+	}
+	u.Chunks, u.Packed = u.Chunks[:kept], u.Packed[:kept]
+	u.Edits, u.RecordAt = u.Edits[:kept], u.RecordAt[:kept]
+}
