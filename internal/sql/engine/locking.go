@@ -18,7 +18,7 @@ func (s executor) readMode() table.ReadMode {
 	_, _, isEdit := editClauses(ast)
 	_, isInsert := ast.(*sqlparser.Insert)
 	writes := isRepeatable(ast)
-	selects := writes && selectsOrJoins(ast)
+	selects := writes && s.current.meant.scanned == nil && selectsOrJoins(ast)
 	switch {
 	case isEdit && s.traits.isolation == serializable && s.spansStatements(),
 		(selects || !writes) && syntax.HasLockingRead(ast): // which spares a long INSERT a second walk

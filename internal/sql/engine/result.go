@@ -46,6 +46,7 @@ func (s *Session) Run(
 	if explain, ok := statement.AST.(*sqlparser.Explain); ok && explain.ExplainFormat == "" {
 		explain.Plan = true
 	}
+	statement = statement.withBound(bindings)
 	var last *sqltypes.Result
 	err = s.Query(ctx, statement, bindings, func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) (err error) {
 		last, err = s.current.encode(ctx, schema, rows, send)

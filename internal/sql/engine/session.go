@@ -78,8 +78,11 @@ type Session struct {
 	// usedDatabase is the one that USE chose, while a prepared statement runs in another. Otherwise it is nil.
 	usedDatabase *string
 	// variables has the sizes of the user variables.
-	variables holdings
-	lookups   lookups
+	variables   holdings
+	lookups     lookups
+	writeShapes writeShapes
+	// plansEveryWrite is for the tests that compare recipes with plans.
+	plansEveryWrite bool
 }
 
 // maxWarnings bounds what one statement keeps, such as a load that skips a million duplicates.
@@ -124,7 +127,7 @@ func (s *Session) start() {
 			_ = s.BaseSession.SetSessionVariable(ctx, name, value)
 		}
 	}
-	s.settings = settings{}
+	s.settings, s.writeShapes = settings{}, writeShapes{}
 	s.ownWrites, s.addedAll = vcs.OwnWrites{}, false
 	s.readSettings(ctx)
 	s.traits = s.settings.traits

@@ -44,9 +44,12 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 	if strings.EqualFold(name, varMinPosition) {
 		position, _ := s.BaseSession.GetSessionVariable(ctx, name)
 		s.settings.minPosition = reflog.Position(position.(int64))
-	} else {
-		s.readSettings(ctx)
+		return nil
 	}
+	if !strings.EqualFold(name, sql.AutoCommitSessionVar) { // which some drivers set for each transaction
+		s.writeShapes = writeShapes{}
+	}
+	s.readSettings(ctx)
 	return nil
 }
 

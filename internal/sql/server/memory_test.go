@@ -64,7 +64,7 @@ func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
 		"SELECT ST_GeomFromGeoJSON(" + members + ")", "INSERT INTO documents VALUES (" + members + ")",
 		fmt.Sprintf("SELECT LENGTH(REGEXP_REPLACE(REPEAT('a', %d), '(((a)))', ''))", memory.ReadHeap().Limit/100),
 		`SELECT 'a' REGEXP REPEAT('\\w', 100000)`,
-		"INSERT INTO t VALUES " + timesOver(int(memory.ReadHeap().Limit/500), "(1,1)"),
+		"INSERT INTO t VALUES " + timesOver(int(memory.ReadHeap().Limit/500), "(1,+1)"),
 	} {
 		c.refused(query, 3170, "memory_limit")
 	}

@@ -21,7 +21,11 @@ func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
 	if t := targets[0].editor.table; deletesAll(ctx) {
 		t.root.LockTable(t.name)
 	}
-	return s.eachRow(ctx, node.Child, func(found sql.Row) error {
+	return s.deleteFound(ctx, targets, s.rowsOf(ctx, node.Child))
+}
+
+func (s *statement) deleteFound(ctx *sql.Context, targets []*target, each foundRows) error {
+	return each(func(found sql.Row) error {
 		for _, t := range targets {
 			copies, err := t.meet(ctx, t.own(found))
 			for ; copies > 0 && err == nil; copies-- {

@@ -55,9 +55,7 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 	if err := t.start(ctx, &read.rows, table, position, columns); err != nil {
 		return nil, err
 	}
-	for _, column := range t.unread {
-		read.rows.outputs[column].place = nowhere
-	}
+	read.rows.leaveUnread(t.unread)
 	return read, nil
 }
 

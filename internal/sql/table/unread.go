@@ -37,6 +37,12 @@ func leaveBlobsUnread(ctx *sql.Context, write sql.Node) (sql.Node, transform.Tre
 	})
 }
 
+func (r *Rows) leaveUnread(columns []int) {
+	for _, column := range columns {
+		r.outputs[column].place = nowhere
+	}
+}
+
 // onlyTable returns the table of a write whose rows come straight from it, or nil.
 func onlyTable(write sql.Node) *Table {
 	for node := write; ; node = node.Children()[0] {

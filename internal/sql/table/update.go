@@ -53,8 +53,12 @@ func (s *statement) update(ctx *sql.Context, node *plan.Update) error {
 		return err
 	}
 	s.skips = node.Ignore
+	return s.updateFound(ctx, targets, s.rowsOf(ctx, source.Child))
+}
+
+func (s *statement) updateFound(ctx *sql.Context, targets []*updateTarget, each foundRows) error {
 	var info plan.UpdateInfo
-	err = s.eachRow(ctx, source.Child, func(found sql.Row) error {
+	err := each(func(found sql.Row) error {
 		row := found.Copy()
 		var earlier *stages
 		if len(targets) > 1 {

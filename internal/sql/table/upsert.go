@@ -32,7 +32,7 @@ func (in *insertion) upsert(ctx *sql.Context, rival sql.UniqueKeyError, values, 
 			return err
 		}
 	}
-	changed, err := in.coder.Revise(ctx, before, after, columnsOf(in.onDuplicate))
+	changed, err := in.coder.Revise(ctx, before, after, in.updated)
 	if err != nil {
 		return err
 	}
@@ -163,6 +163,7 @@ func (in *insertion) bindOnDuplicate(ctx *sql.Context, node *plan.InsertInto, so
 		}
 		in.onDuplicate = append(in.onDuplicate, a)
 	}
+	in.updated = columnsOf(in.onDuplicate)
 	return nil
 }
 

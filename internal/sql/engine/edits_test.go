@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/stretchr/testify/require"
+)
+
+const nodesTable = `CREATE TABLE nodes (id BIGINT PRIMARY KEY, version INT NOT NULL, changeset BIGINT NOT NULL,
+	tags JSON NOT NULL, geom POINT NOT NULL SRID 4326, note VARCHAR(200), SPATIAL KEY (geom), KEY (changeset))`
+
+func joinIDs(ids []int, separator string, text func(id int) string) string {
+	parts := make([]string, len(ids))
+	for i, id := range ids {
+		parts[i] = text(id)
+	}
+	return strings.Join(parts, separator)
+}
+
+func placeOf(id, version int) string {
+	return fmt.Sprintf("ST_GeomFromText('POINT(52.%07d 13.%07d)', 4326)", id*7+version, id*13+version)
+}
+
+func insertNodes(ids []int, version int) string {
+	return "INSERT INTO nodes (id, version, changeset, tags, geom) VALUES " + joinIDs(ids, ",", func(id int) string {
+		return fmt.Sprintf(`(%d, %d, %[2]d, '{"name": "%[1]d Street", "highway": "crossing"}', %[3]s)`,
+			id, version, placeOf(id, version))
+	})
+}
+
+func amongIDs(ids []int) string {
+	return " WHERE id IN (" + joinIDs(ids, ",", func(id int) string { return fmt.Sprint(id) }) + ")"
+}
+
+// edits are the statements of which changesets are made, and the query that reads them back.
+var edits = []struct {
+	name string
+	// A transaction has so many statements, each of so many rows.
+	statements, rows int
+	statement        func(ids []int, version int) string
+}{
+	{"insert", 1, 1000, func(ids []int, version int) string {
+		for i := range ids {
+			ids[i] = 500_000 + i
+		}
+		return insertNodes(ids, version)
+	}},
+	{"upsert", 1, 3000, func(ids []int, version int) string {
+		return insertNodes(ids, version) + " ON DUPLICATE KEY UPDATE version = version + 1, " +
+			"changeset = VALUES(changeset), tags = VALUES(tags), geom = VALUES(geom)"
+	}},
+	{"replace", 1, 1000, func(ids []int, version int) string {
+		return "REPLACE" + strings.TrimPrefix(insertNodes(ids, version), "INSERT")
+	}},
+	{"update", 1, 1000, func(ids []int, version int) string {
+		return fmt.Sprintf("UPDATE nodes SET changeset = id * 7 + %d, note = CONCAT(id, ' moved')", version) + amongIDs(ids)
+	}},
+	{"update-each", 1000, 1, func(ids []int, version int) string {
+		return fmt.Sprintf(`UPDATE nodes SET version = version + 1, changeset = %d, tags = '{"name": "Lane"}', geom = %s `+
+			"WHERE id = %d", version, placeOf(ids[0], version), ids[0])
+	}},
+	{"delete", 1, 1000, func(ids []int, _ int) string { return "DELETE FROM nodes" + amongIDs(ids) }},
+}
+
+// BenchmarkEdits times a transaction's statements without its commit, on rows that lie scattered among 100,000.
+func BenchmarkEdits(b *testing.B) {
+	const stored = 100_000
+	im, random := newImporter(b), rand.New(rand.NewPCG(1, 1))
+	im.must(nodesTable, insertNodes(random.Perm(stored), 1))
+	transaction := func(statements, rows int, statement func([]int, int) string) func(*testing.B) {
+		queries, ids := []string{"BEGIN"}, random.Perm(stored)
+		for i := range statements {
+			queries = append(queries, statement(ids[i*rows:][:rows], 2))
+		}
+		queries = append(queries, "ROLLBACK")
+		return func(b *testing.B) {
+			for b.Loop() {
+				for _, query := range queries {
+					parsed, _, err := im.Parse(query, false)
+					if err == nil {
+						_, err = im.Run(b.Context(), parsed, nil, func(*sqltypes.Result) error { return nil })
+					}
+					if err != nil {
+						require.NoError(b, err)
+					}
+				}
+			}
+		}
+	}
+	for _, way := range []string{"planned", "recipe"} {
+		im.plansEveryWrite = way == "planned"
+		for _, edit := range edits {
+			b.Run(way+"/"+edit.name, transaction(edit.statements, edit.rows, edit.statement))
+		}
+	}
+	b.Run("other/case", transaction(1, 1000, func(ids []int, version int) string {
+		return "UPDATE nodes SET geom = CASE id " + joinIDs(ids, " ", func(id int) string {
+			return fmt.Sprint("WHEN ", id, " THEN ", placeOf(id, version))
+		}) + " END" + amongIDs(ids)
+	}))
+	b.Run("other/read", transaction(1, 1000, func(ids []int, _ int) string {
+		return "SELECT id, version, changeset, tags, ST_AsText(geom) FROM nodes" + amongIDs(ids) + " ORDER BY id"
+	}))
+}
