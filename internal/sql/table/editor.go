@@ -134,10 +134,16 @@ func (e *editor) release() *writer {
 	return w
 }
 
-func (e *editor) Insert(ctx *sql.Context, row sql.Row) error {
+func (e *editor) Insert(ctx *sql.Context, row sql.Row) error { return e.insert(ctx, row, false) }
+
+// insert gives a rivalError for a duplicate if the caller wants the rival.
+func (e *editor) insert(ctx *sql.Context, row sql.Row, wantsRival bool) error {
 	if err := e.open(ctx); err != nil {
 		return err
 	}
+	w := e.writer
+	w.tellsRivals = wantsRival
+	defer func() { w.tellsRivals = false }()
 	if e.enforcer != nil {
 		return e.protectRefusal(ctx, e.enforcer.insert(ctx, row))
 	}

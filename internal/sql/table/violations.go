@@ -29,7 +29,13 @@ func DriverMessage(err error) (message string, found bool) {
 	return v.forDrivers, found
 }
 
-// errDuplicate is the error that REPLACE and upserts act on, which carries the row that is in the way.
+// rivalError is what REPLACE and upserts get in place of errDuplicate, whose words and stack traces would take longer
+// than the rest of their work. No client sees it.
+type rivalError sql.UniqueKeyError
+
+func (*rivalError) Error() string { return "another row has that key" }
+
+// errDuplicate carries the row that is in the way.
 func errDuplicate(ctx *sql.Context, coder *coder, l *layout.Layout, index *layout.Index, rival layout.Row) error {
 	values, err := coder.Decode(ctx, rival)
 	if err != nil {

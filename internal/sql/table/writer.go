@@ -32,6 +32,8 @@ type writer struct {
 	changed bool
 	// takesTwins lets in primary keys that are equal but spelt otherwise.
 	takesTwins bool
+	// tellsRivals is set while a duplicate is no mistake, but an upsert's or a REPLACE's next step. See rivalError.
+	tellsRivals bool
 	// protector is told of each change. It is nil unless the writer is a statement's.
 	protector *Root
 
@@ -352,7 +354,14 @@ func (ix *indexWriter) apply(ctx *sql.Context) error {
 }
 
 func (w *writer) duplicate(ctx *sql.Context, index *layout.Index, rival layout.Row) error {
-	return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
+	if !w.tellsRivals {
+		return errDuplicate(ctx, w.coder, w.table.layout, index, rival)
+	}
+	values, err := w.coder.Decode(ctx, rival)
+	if err != nil {
+		return err
+	}
+	return &rivalError{IsPK: index.Primary, Existing: values}
 }
 
 func describeKey(ctx *sql.Context, l *layout.Layout, columns []int, values sql.Row) string {
