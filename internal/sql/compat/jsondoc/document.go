@@ -55,13 +55,18 @@ func (d Document) String() string { return string(Append(nil, d.Value)) }
 
 // Stored is a document in a row. It is parsed when it is first needed.
 type Stored struct {
-	text  []byte
-	value func() (Value, error)
+	text    []byte
+	parsing sync.Once
+	parsed  Value
+	err     error
 }
 
 // NewStored keeps text, which is what Marshal or Dolt wrote.
-func NewStored(text []byte) *Stored {
-	return &Stored{text, sync.OnceValues(func() (Value, error) { return decode(text, storedNumber) })}
+func NewStored(text []byte) *Stored { return &Stored{text: text} }
+
+func (s *Stored) value() (Value, error) {
+	s.parsing.Do(func() { s.parsed, s.err = decode(s.text, storedNumber) })
+	return s.parsed, s.err
 }
 
 // GetBytes implements types.JSONBytes.

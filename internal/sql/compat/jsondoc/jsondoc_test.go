@@ -1,6 +1,8 @@
 package jsondoc
 
 import (
+	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ func FuzzDocumentsAndPaths(f *testing.F) {
 	f.Add(`{"aa": {"zz": 1.0, "y": []}, "b": [{}, true, 2.50]}`, `$.*`)
 	f.Add(`{"a": 1}`, `$."a"[0][0]`)
 	f.Fuzz(func(t *testing.T, text, pathText string) {
+		requireCompactedAsParsed(t, text)
 		value, err := Parse(text)
 		if err != nil {
 			return
@@ -44,4 +47,55 @@ func FuzzDocumentsAndPaths(f *testing.F) {
 func TestNumbersThatWereStoredAsDoubles(t *testing.T) {
 	stored := NewStored([]byte(`[1,2.5,1234567890123456800,100000000000000000000,1e+21,0.000001]`))
 	require.Equal(t, `[1, 2.5, 1234567890123456800, 1e20, 1e21, 0.000001]`, stored.String())
+}
+
+func requireCompactedAsParsed(t *testing.T, text string) (compacted bool) {
+	stored := Compact(text)
+	if stored == nil {
+		return false
+	}
+	value, err := Parse(text)
+	require.NoError(t, err, text)
+	want, err := Marshal(value)
+	require.NoError(t, err, text)
+	require.Equal(t, string(want), string(stored.text), text)
+	readBack, err := stored.value()
+	require.NoError(t, err, text)
+	require.Equal(t, value, readBack, text)
+	return true
+}
+
+func randomDocument(random *rand.Rand, depth int) string {
+	oneOf := func(from ...string) string { return from[random.IntN(len(from))] }
+	spaced := func(text string) string { return oneOf("", "", " ", "\n\t") + text + oneOf("", "", " \r") }
+	quoted := func() string {
+		return `"` + oneOf("", "a", "a ", "a!", "ab", "b", "B", "é", "<&>", "\x7f", "😀", ",]}", oneOf(`\n`, "\u2028", "\xff", "z")) + `"`
+	}
+	kind := random.IntN(4)
+	if depth == 0 || kind < 2 {
+		return spaced(oneOf(quoted(), quoted(), "true", "false", "null", "0", "-0", "-0.0", "7", "-12", "4294967296", "1.0",
+			"1.10", "2.5", "0.30000000000000004441", "1e2", "1E-7", "1e21", "1e20", "123456789012345678901", "0.000001",
+			"18446744073709551615", "-9223372036854775809", oneOf("1e999", "01", "tru", "", "1")))
+	}
+	parts := make([]string, random.IntN(4))
+	for i := range parts {
+		if parts[i] = randomDocument(random, depth-1); kind == 2 {
+			parts[i] = spaced(quoted()) + ":" + parts[i]
+		}
+	}
+	if kind == 2 {
+		return spaced("{" + spaced(strings.Join(parts, ",")) + "}")
+	}
+	return spaced("[" + spaced(strings.Join(parts, ",")) + "]")
+}
+
+func TestCompactingStoresWhatParsingDoes(t *testing.T) {
+	const documents = 20_000
+	random, compacted := rand.New(rand.NewPCG(1, 1)), 0
+	for range documents {
+		if requireCompactedAsParsed(t, randomDocument(random, 3)) {
+			compacted++
+		}
+	}
+	require.Greater(t, compacted, documents/2)
 }

@@ -55,7 +55,11 @@ func (o Operand) forJSONColumn(ctx *sql.Context) (any, error) {
 	if _, parsed := o.Value.(sql.JSONWrapper); parsed || !o.IsText() {
 		return o.Value, nil
 	}
-	value, err := jsondoc.Parse(o.Text(ctx))
+	text := o.Text(ctx)
+	if stored := jsondoc.Compact(text); stored != nil {
+		return stored, nil
+	}
+	value, err := jsondoc.Parse(text)
 	if errors.Is(err, memory.ErrShort) {
 		return nil, err
 	} else if err != nil {
