@@ -202,8 +202,8 @@ type writtenKeys struct {
 
 // protectWrite locks a row that a change leaves as the transaction found it. Any other shows in the transaction's
 // edits, where a replay finds it. Both rows have the same key, and one may be the zero Row.
-func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, before, after layout.Row) error {
-	key := after.Key
+func (r *Root) protectWrite(ctx context.Context, w *writer, before, after layout.Row) error {
+	name, l, key := w.name, w.table.layout, after.Key
 	if !after.Exists() {
 		key = before.Key
 	}
@@ -234,7 +234,7 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 		if err != nil || base == nil || base.layout.ID != l.ID { // then any other change of the table clashes
 			return err
 		}
-		if original, err = base.maps[0].Find(ctx, &r.storage, l.Primary, key); err != nil {
+		if original, err = w.rows.FindIn(ctx, &base.maps[0], key); err != nil {
 			return err
 		}
 	}
@@ -251,12 +251,12 @@ func (r *Root) protectWrite(ctx context.Context, name string, l *layout.Layout, 
 }
 
 // protectReplace is protectWrite for a change that may give the row another key.
-func (r *Root) protectReplace(ctx context.Context, name string, l *layout.Layout, before, after layout.Row) error {
+func (r *Root) protectReplace(ctx context.Context, w *writer, before, after layout.Row) error {
 	if !before.Exists() || !after.Exists() || bytes.Equal(before.Key, after.Key) {
-		return r.protectWrite(ctx, name, l, before, after)
+		return r.protectWrite(ctx, w, before, after)
 	}
-	if err := r.protectWrite(ctx, name, l, before, layout.Row{}); err != nil {
+	if err := r.protectWrite(ctx, w, before, layout.Row{}); err != nil {
 		return err
 	}
-	return r.protectWrite(ctx, name, l, layout.Row{}, after)
+	return r.protectWrite(ctx, w, layout.Row{}, after)
 }

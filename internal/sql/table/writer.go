@@ -209,7 +209,7 @@ func (w *writer) replace(ctx *sql.Context, before, after layout.Row) error {
 		}
 	}
 	if w.protector != nil {
-		if err := w.protector.protectReplace(ctx, w.name, w.table.layout, before, after); err != nil {
+		if err := w.protector.protectReplace(ctx, w, before, after); err != nil {
 			return err
 		}
 	}

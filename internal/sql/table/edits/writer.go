@@ -36,6 +36,10 @@ type Writer struct {
 	refusesTwins bool
 	unplain      keyMarks
 
+	// found is the row that was last found in a tree, whose root is foundIn. One change asks for its row several times.
+	found   layout.Row
+	foundIn *tree.Node
+
 	sortKey []byte
 }
 
@@ -148,7 +152,26 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	if edit, found, err := w.base.find(w.sortKey); found || err != nil {
 		return rowAfter(edit), err
 	}
-	return w.base.findSettled(ctx, w.storage, w.index, key)
+	return w.findSettled(ctx, &w.base, key)
+}
+
+// FindIn is Map.Find, on an earlier version of the Writer's entries.
+func (w *Writer) FindIn(ctx context.Context, earlier *Map, key tuple.Tuple) (layout.Row, error) {
+	if !earlier.isEmpty() {
+		return earlier.Find(ctx, w.storage, w.index, key)
+	}
+	return w.findSettled(ctx, earlier, key)
+}
+
+func (w *Writer) findSettled(ctx context.Context, m *Map, key tuple.Tuple) (layout.Row, error) {
+	if m.root != nil && m.root == w.foundIn && bytes.Equal(key, w.found.Key) {
+		return w.found, nil
+	}
+	row, err := m.findSettled(ctx, w.storage, w.index, key)
+	if err == nil && row.Exists() && w.index.Primary {
+		w.found, w.foundIn = row, m.root
+	}
+	return row, err
 }
 
 // Following looks among the entries that have the fields of key before a position, for the lowest field at that
