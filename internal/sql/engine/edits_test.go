@@ -106,3 +106,41 @@ func BenchmarkEdits(b *testing.B) {
 		return "SELECT id, version, changeset, tags, ST_AsText(geom) FROM nodes" + amongIDs(ids) + " ORDER BY id"
 	}))
 }
+
+func TestLongCasesChooseAsShortOnesDo(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	keys := []string{"0", "1", "2", "3", "-1", "200", "70000", "4294967295", "9007199254740991"}
+	for range 60 {
+		im, kind := newImporter(t), oneOf(random, columnKinds...)
+		im.must(fmt.Sprintf("CREATE TABLE t (id INT PRIMARY KEY, k %s, v %s)",
+			oneOf(random, "INT", "BIGINT", "BIGINT UNSIGNED", "TINYINT UNSIGNED"), kind[0]))
+		for id, key := range append([]string{"NULL", "18446744073709551615", "9007199254740993"}, keys...) {
+			im.must(fmt.Sprintf("INSERT IGNORE INTO t (id, k) VALUES (%d, %s)", id, key))
+		}
+		form := oneOf(random, []string{"CASE KEY", " WHEN %s THEN %s"}, []string{"CASE", " WHEN (KEY = %s) THEN %s"})
+		choice := form[0]
+		for range 10 {
+			choice += fmt.Sprintf(form[1], oneOf(random, keys...), oneOf(random, kind[1:]...))
+		}
+		choice += oneOf(random, " END", " ELSE v END")
+		outcome := func(key string) string {
+			im.now = 0
+			return im.ask("BEGIN", nil) + im.ask("UPDATE t SET v = "+strings.ReplaceAll(choice, "KEY", key), nil) +
+				im.ask("SELECT * FROM t", nil) + im.ask("ROLLBACK", nil)
+		}
+		require.Equal(t, outcome("COALESCE(k)"), outcome("k"), choice)
+	}
+}
+
+func TestAListOfKeysIsReadInOrderWithoutASort(t *testing.T) {
+	im := newImporter(t)
+	ids := rand.New(rand.NewPCG(1, 1)).Perm(400)
+	im.must(nodesTable, insertNodes(ids, 1), "UPDATE nodes SET changeset = 399 - id")
+	for _, listed := range [][]int{ids[:3], ids[:300]} {
+		query := "SELECT id, tags FROM nodes" + amongIDs(listed) + " ORDER BY "
+		require.NotContains(t, im.ask("EXPLAIN PLAN "+query+"id", nil), "Sort")
+		for order, sorted := range map[string]string{"id": "id + 0", "id DESC": "-id", "changeset": "-id"} {
+			require.Equal(t, im.ask(query+sorted, nil), im.ask(query+order, nil), order)
+		}
+	}
+}

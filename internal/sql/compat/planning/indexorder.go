@@ -122,8 +122,22 @@ func (read orderedReader) table(ctx *sql.Context, table plan.TableIdNode, order 
 		if !search.IsStatic() {
 			return nil, nil
 		}
-		if lookup, _, err := search.GetLookup(ctx, nil); lookup.IsReverse || err != nil {
+		lookup, _, err := search.GetLookup(ctx, nil)
+		if lookup.IsReverse || err != nil {
 			return nil, err
+		}
+		// The engine would compare each range with every other. If they follow each other, the first can stand for all.
+		ranges, _ := lookup.Ranges.(sql.MySQLRangeCollection)
+		if len(ranges) > 1 && len(order) == 1 && order[0].Order == sql.Ascending && riseInFirstColumn(ctx, ranges) {
+			lookup.Ranges = ranges[:1]
+			first, err := plan.NewStaticIndexedAccessForTableNode(ctx, search.TableNode, lookup)
+			if err != nil {
+				return nil, err
+			}
+			if ordered, err := read.table(ctx, first.WithColumns(search.Columns()), order); ordered == nil {
+				return nil, err
+			}
+			return search, nil
 		}
 	}
 	order = slices.Clone(order)
@@ -139,4 +153,13 @@ func (read orderedReader) table(ctx *sql.Context, table plan.TableIdNode, order 
 		return nil, err
 	}
 	return ordered, nil
+}
+
+func riseInFirstColumn(ctx *sql.Context, ranges sql.MySQLRangeCollection) bool {
+	for i, next := range ranges[1:] {
+		if order, err := ranges[i][0].UpperBound.Compare(ctx, next[0].LowerBound, next[0].Typ); order > 0 || err != nil {
+			return false
+		}
+	}
+	return true
 }
