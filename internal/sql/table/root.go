@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -56,6 +57,15 @@ type Root struct {
 	protection protection
 	// standsInFor, unless it is nil, has the footprint that takes this Root's reads.
 	standsInFor *Root
+	// lastStored is the stored table that was last asked for, as a statement does many times. A prefetch asks on
+	// several goroutines.
+	lastStored atomic.Pointer[storedTable]
+}
+
+type storedTable struct {
+	in       *rootValue
+	name     string
+	contents *contents
 }
 
 // version is immutable.
@@ -115,11 +125,18 @@ func (r *Root) get(ctx context.Context, name string) (*contents, error) {
 }
 
 func (r *Root) getFrom(ctx context.Context, value *rootValue, name string) (*contents, error) {
+	if last := r.lastStored.Load(); last != nil && last.in == value && last.name == name {
+		return last.contents, nil
+	}
 	addr, err := r.tablesOf(value).Addr(ctx, name)
 	if err != nil || addr.IsZero() {
 		return nil, err
 	}
-	return r.store.Cache.table(ctx, r.storage.Source, name, addr)
+	table, err := r.store.Cache.table(ctx, r.storage.Source, name, addr)
+	if err == nil && r.storage.Source.Scratch == nil {
+		r.lastStored.Store(&storedTable{value, name, table})
+	}
+	return table, err
 }
 
 // find is get in any letter case. It also returns the name as stored.
