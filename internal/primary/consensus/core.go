@@ -232,9 +232,7 @@ func (c *Core) receiveRaft(from string, m *pb.Message) {
 			c.step(m)
 		}
 	case pb.MsgReadIndex:
-		if c.reign != nil && c.mayRead() {
-			c.step(m)
-		}
+		c.receiveRead(from, m)
 	case pb.MsgAppResp:
 		// Raft would offer the same entries again at once, for ever, to a follower that has lost what it acknowledged.
 		if c.reign != nil && m.GetReject() && m.GetTerm() == c.reign.term && m.GetIndex() <= c.matches()[m.GetFrom()] {

@@ -3,6 +3,10 @@ package consensus
 import (
 	"encoding/binary"
 	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/relaychain/relaychain/internal/model/codec"
 )
 
 // reads shares one ReadIndex among all callers that arrive while the one before it is under way.
@@ -88,9 +92,12 @@ func (c *Core) Read() {
 func (c *Core) IsIdle() bool { return c.log.last().Index == c.checkpoint.Applied.Index }
 
 // mayRead holds back a new leader. Raft does that too, but not for a lone voter, whose saved commit index lags.
-func (c *Core) mayRead() bool {
+func (c *Core) mayRead() bool { return c.hasCommittedInTerm() || len(c.checkpoint.Voters()) > 1 }
+
+// hasCommittedInTerm reports whether a leader's commit index covers all that earlier leaders committed.
+func (c *Core) hasCommittedInTerm() bool {
 	term, _ := c.log.term(c.state.Commit)
-	return term == c.state.Term || len(c.checkpoint.Voters()) > 1
+	return term == c.state.Term
 }
 
 func (c *Core) askRead() {
@@ -101,15 +108,41 @@ func (c *Core) askRead() {
 	}
 	r.asked++
 	r.inFlight, r.askedAt = true, c.now
-	c.node.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, c.run), r.asked))
+	c.node.ReadIndex(readRequest{run: c.run, round: r.asked, term: c.state.Term}.encode())
+}
+
+// readRequest is a round of a run, which asked while it was in a term.
+type readRequest struct{ run, round, term uint64 }
+
+func (r readRequest) encode() []byte {
+	order := binary.LittleEndian
+	return order.AppendUint64(order.AppendUint64(order.AppendUint64(make([]byte, 0, 24), r.run), r.round), r.term)
+}
+
+func decodeRead(data []byte) readRequest {
+	r := codec.NewReader(data)
+	return readRequest{run: r.Uint64(), round: r.Uint64(), term: r.Uint64()}
+}
+
+// receiveRead takes the request itself for the asker's word that it knows of no later term. If the two are a majority, no other
+// leader had been elected when the round began, and nobody else need be heard.
+func (c *Core) receiveRead(from string, m *pb.Message) {
+	if c.reign == nil || !c.mayRead() || len(m.Entries) != 1 {
+		return
+	}
+	voters, request := c.checkpoint.Voters(), m.Entries[0].Data
+	areMajority := len(voters) <= 3 && slices.Contains(voters, from) && slices.Contains(voters, c.name)
+	if areMajority && c.hasCommittedInTerm() && decodeRead(request).term == c.reign.term {
+		c.send(from, Message{ReadAnswer: new(c.answerRead(request, c.state.Commit))})
+	} else {
+		c.step(m)
+	}
 }
 
 // answerRead completes Raft's answer to the request that askRead made.
 func (c *Core) answerRead(request []byte, index uint64) ReadAnswer {
-	a := ReadAnswer{Index: index, Unsaved: Unsaved{Last: c.log.last(), Overdue: c.log.last()}}
-	if len(request) == 16 {
-		a.Run, a.Round = binary.LittleEndian.Uint64(request), binary.LittleEndian.Uint64(request[8:])
-	}
+	asked := decodeRead(request)
+	a := ReadAnswer{Run: asked.run, Round: asked.round, Index: index, Unsaved: Unsaved{Last: c.log.last(), Overdue: c.log.last()}}
 	if c.reign != nil {
 		a.Unsaved = c.reign.dated.after(index, c.now)
 	}
