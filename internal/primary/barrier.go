@@ -20,9 +20,10 @@ type round struct {
 	number uint64
 	began  time.Time
 	done   chan struct{}
-	// position includes every write confirmed before the round began. It and unsaved may be read once done is closed.
+	// position includes every write confirmed before the round began. It and the rest may be read once done is closed.
 	position reflog.Position
 	unsaved  consensus.Unsaved
+	term     uint64
 }
 
 // rounds are the read rounds that the core has yet to confirm. A caller only ever joins a round that the core has not
@@ -33,6 +34,40 @@ type rounds struct {
 	waiting []*round
 	// proven is when the latest confirmed round began.
 	proven time.Time
+	// slow counts the rounds of a term that took farRound or longer.
+	term     uint64
+	slow     int
+	anyQuick bool
+	// overlapped is when a round last began without waiting for the one before it.
+	overlapped time.Time
+}
+
+// The voters count as far apart once farRounds rounds of a term have all taken farRound or longer.
+const (
+	farRound  = 5 * time.Millisecond
+	farRounds = 4
+)
+
+// overlapInterval bounds the rounds that a busy voter begins.
+const overlapInterval = 2 * time.Millisecond
+
+func (rs *rounds) areFar() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.far()
+}
+
+func (rs *rounds) far() bool { return !rs.anyQuick && rs.slow >= farRounds }
+
+// mayOverlap spares a caller the wait for a round that is under way between distant voters.
+func (rs *rounds) mayOverlap() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if !rs.far() || time.Since(rs.overlapped) < overlapInterval {
+		return false
+	}
+	rs.overlapped = time.Now()
+	return true
 }
 
 func (rs *rounds) join(number uint64) *round {
@@ -49,12 +84,20 @@ func (rs *rounds) join(number uint64) *round {
 }
 
 // confirm ends the round with that number and all earlier ones, at the position that the voter has applied.
-func (rs *rounds) confirm(number uint64, position reflog.Position, unsaved consensus.Unsaved) {
+func (rs *rounds) confirm(number, term uint64, position reflog.Position, unsaved consensus.Unsaved) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for len(rs.waiting) > 0 && rs.waiting[0].number <= number {
 		r := rs.waiting[0]
-		r.position, r.unsaved = position, unsaved
+		r.position, r.unsaved, r.term = position, unsaved, term
+		if term != rs.term {
+			rs.term, rs.slow, rs.anyQuick = term, 0, false
+		}
+		if time.Since(r.began) < farRound {
+			rs.anyQuick = true
+		} else {
+			rs.slow++
+		}
 		rs.proven, rs.waiting = r.began, rs.waiting[1:]
 		close(r.done)
 	}
@@ -102,7 +145,7 @@ func (v *seat) beginRound() (r *round, err error) {
 	v.tell(func(core *consensus.Core) {
 		// The round is listed first, because a lone voter confirms it at once.
 		r = v.rounds.join(core.NextRound())
-		core.Read()
+		core.Read(v.rounds.mayOverlap())
 	})
 	if r == nil {
 		err = errStopping

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -27,13 +28,15 @@ func (h host) Apply(entries []consensus.Committed)       { h.g.applier.jobs <- j
 func (h host) Copy(from string)                          { h.g.applier.jobs <- job{copyFrom: from} }
 func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.prepared.secure(h.g.life, c) }
 
-func (h host) Confirm(round uint64, unsaved consensus.Unsaved) {
-	h.g.seat.rounds.confirm(round, h.g.store.Head().Position, unsaved)
+func (h host) Confirm(round, term uint64, unsaved consensus.Unsaved) {
+	h.g.seat.rounds.confirm(round, term, h.g.store.Head().Position, unsaved)
 }
 
 func (h host) Fail(id consensus.ID, err error) {
 	if errors.Is(err, consensus.ErrOutcomeLost) {
 		err = fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, err)
+	} else if refused, ok := errors.AsType[*consensus.RefusedError](err); ok && refused.Reason == consensus.FalsePremise {
+		err = reflog.ErrFalsePremise
 	}
 	h.g.seat.settle(id, machine.Outcome{Err: err})
 }

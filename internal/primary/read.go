@@ -7,8 +7,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/primary/consensus"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
@@ -82,40 +80,4 @@ func (g *Group) Prove(ctx context.Context) (reflog.Mark, error) {
 		return reflog.Mark{}, err
 	}
 	return g.store.Head().Mark, nil
-}
-
-// Early implements repo.Sequencer. It declines while the Raft log has entries to apply, since the view would then be
-// behind.
-func (g sequencer) Early() repo.EarlyView {
-	var idle bool
-	g.seat.tell(func(core *consensus.Core) { idle = core.IsIdle() })
-	if !idle || !g.seat.standing().current {
-		return nil
-	}
-	view := g.store.View()
-	round, err := g.seat.beginRound()
-	if err != nil {
-		view.Release()
-		return nil
-	}
-	return &earlyView{View: view, seat: g.seat, round: round}
-}
-
-// earlyView was opened before its read round began.
-type earlyView struct {
-	*store.View
-	seat  *seat
-	round *round
-	// failure keeps a second call of Confirm from waiting in vain again.
-	failure error
-}
-
-func (v *earlyView) Confirm(ctx context.Context) (latest bool, err error) {
-	if v.failure == nil {
-		v.failure = v.seat.awaitRound(ctx, v.round)
-	}
-	if v.failure != nil {
-		return false, fmt.Errorf("%w: %w", repo.ErrStale, v.failure)
-	}
-	return v.round.position == v.Head().Position && v.round.unsaved.Overdue == consensus.Point{}, nil
 }

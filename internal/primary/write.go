@@ -163,7 +163,7 @@ func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, placed f
 	defer func() { release() }()
 	o := wr.seat.execute(ctx, len(data), func(core *consensus.Core, id consensus.ID) {
 		release = wr.prepared.share(id, prepared)
-		core.Submit(data)
+		core.SubmitOn(consensus.Premise(w.Fencing.Premise), data)
 		placed()
 	})
 	return o.Position, o.Err

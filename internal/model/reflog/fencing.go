@@ -8,7 +8,12 @@ type Fencing struct {
 	Ticket Ticket
 	// Tenure, unless it is zero, is the one in which the writer holds named locks.
 	Tenure uint64
+	// Premise is zero if the writer knows that what it read was current.
+	Premise Premise `cbor:",omitzero"`
 }
+
+// Premise is a condition, known only to the voters, under which a write's landing shows that what it read was current.
+type Premise struct{ Term, After uint64 }
 
 // Ticket names one attempt at a write.
 type Ticket struct {
@@ -21,6 +26,7 @@ type Ticket struct {
 
 // Reasons for which the primary refuses a write by its Fencing.
 var (
-	ErrVoidTicket = errors.New("the write's voter has given it up, or has been started again")
-	ErrVoidLocks  = errors.New("another node may have given out the writer's named locks, which are void")
+	ErrVoidTicket   = errors.New("the write's voter has given it up, or has been started again")
+	ErrFalsePremise = errors.New("the write may rest on a state that was not current")
+	ErrVoidLocks    = errors.New("another node may have given out the writer's named locks, which are void")
 )

@@ -16,7 +16,7 @@ type Sequencer interface {
 	// the view may lack confirmed changes.
 	Applied(ctx context.Context, atLeast reflog.Position) (View, error)
 	// Early opens such a view, and starts to find out whether it is the latest. It returns nil if that is unlikely.
-	Early() EarlyView
+	Early(context.Context, EarlyScope) EarlyView
 	// Chain prepares a proposal that moves one ref to a descendant of its old target. That target may be the one of
 	// earlier, which is still under way; else earlier is nil. The caller must call Submit.
 	Chain(p *reflog.Proposal, stage Stage, earlier Link) Link
@@ -44,12 +44,25 @@ type Sequencer interface {
 	Tenure() uint64
 }
 
+// EarlyScope says what an EarlyView is for.
+type EarlyScope int
+
+const (
+	// ForStatement is for a write that can be run again if the view was behind.
+	ForStatement EarlyScope = iota
+	// ForTransaction is for a client's transaction, which then fails.
+	ForTransaction
+)
+
 // EarlyView is a view that a writer may work on while the voter hears from a majority.
 type EarlyView interface {
 	View
 	// Confirm waits for that, and reports whether the view has all that was confirmed before it was opened. It fails
 	// with ErrStale, as Node.Read would have.
 	Confirm(ctx context.Context) (latest bool, err error)
+	// Premise, unless it is zero, lets a write be proposed without Confirm. If it lands, the view was the latest at some moment
+	// since it was opened. It may fail with reflog.ErrFalsePremise. After Confirm it is zero.
+	Premise() reflog.Premise
 }
 
 // Link is one proposal of a chain. As a Getter it has the new chunks of the links up to it that have yet to land.

@@ -14,7 +14,7 @@ import (
 // ErrOutcomeLost ends a command whose entry, if it has one, was skipped by a snapshot.
 var ErrOutcomeLost = errors.New("this voter was resynced while the command was under way")
 
-// RefusedError ends a change of membership that the leader would not make.
+// RefusedError ends a command that the leader would not take.
 type RefusedError struct{ Reason string }
 
 func (e *RefusedError) Error() string { return e.Reason }
@@ -74,6 +74,11 @@ func (c *Core) NextID() ID { return ID{Run: c.run, Seq: c.pending.lastSeq + 1} }
 // Submit has the group commit data, which is not empty and which the host can secure until the command ends:
 // in Host.Apply, in Host.Fail or with Abandon.
 func (c *Core) Submit(data []byte) { c.submit(Proposal{Command: Command{Data: data}}) }
+
+// SubmitOn is Submit for a command that is to be refused unless a premise holds.
+func (c *Core) SubmitOn(premise Premise, data []byte) {
+	c.submit(Proposal{Command: Command{Data: data}, Premise: premise})
+}
 
 // SubmitChange is Submit for a change of membership.
 func (c *Core) SubmitChange(change Change) { c.submit(Proposal{Change: &change}) }
@@ -199,6 +204,8 @@ func (c *Core) propose(p parked) bool {
 	index := c.log.last().Index + 1
 	switch {
 	case taken || p.ID.Seq < s.oldest:
+	case !c.reign.upholds(p.Premise):
+		reason, s.taken[p.ID.Seq] = FalsePremise, FalsePremise
 	case c.backlogged() || c.changing() || c.node.BasicStatus().LeadTransferee != 0:
 		return false
 	case p.Change != nil:

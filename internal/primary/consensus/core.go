@@ -49,8 +49,8 @@ type Host interface {
 	// Fail ends a command that will not be seen in Apply, with a *RefusedError or ErrOutcomeLost.
 	Fail(id ID, err error)
 	// Confirm says that the state machine is current for all read rounds up to this one, but for what the
-	// leader had yet to commit.
-	Confirm(round uint64, unsaved Unsaved)
+	// leader had yet to commit. The voter is in that term now.
+	Confirm(round, term uint64, unsaved Unsaved)
 }
 
 // Config is what a voter starts from.

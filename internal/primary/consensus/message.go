@@ -64,7 +64,8 @@ type Proposal struct {
 	Change *Change `cbor:",omitempty"`
 	Term   uint64
 	// Oldest is the lowest Seq that the origin still waits for.
-	Oldest uint64
+	Oldest  uint64
+	Premise Premise `cbor:",omitzero"`
 }
 
 // Refusal says that the leader of Term will never take a Proposal.

@@ -81,8 +81,10 @@ const (
 // NextRound returns the round that the next call of Read will join.
 func (c *Core) NextRound() uint64 { return c.reads.asked + 1 }
 
-// Read has the host confirm its round once all that was committed before this call is applied.
-func (c *Core) Read() {
+// Read has the host confirm its round once all that was committed before this call is applied. The round waits for
+// the one that is under way, unless it is to overlap that.
+func (c *Core) Read(overlap bool) {
+	c.reads.inFlight = c.reads.inFlight && !overlap
 	c.reads.wanted = c.NextRound()
 	c.askRead()
 	c.drain()
@@ -162,7 +164,7 @@ func (c *Core) noteRead(a ReadAnswer) {
 func (c *Core) confirmReads() {
 	r := &c.reads
 	for len(r.waiting) > 0 && r.waiting[0].Index <= c.checkpoint.Applied.Index {
-		c.host.Confirm(r.waiting[0].Round, r.waiting[0].Unsaved)
+		c.host.Confirm(r.waiting[0].Round, c.state.Term, r.waiting[0].Unsaved)
 		r.waiting = r.waiting[1:]
 	}
 }

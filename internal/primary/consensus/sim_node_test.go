@@ -88,6 +88,7 @@ func (n *simNode) start() {
 	n.core = New(Config{
 		Name: n.name, Peers: peers, Checkpoint: n.machine.Checkpoint, Log: n.disk.clone().log,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
+		Date: func([]byte) bool { return true },
 	}, n)
 	n.every(TickInterval, func() {
 		n.plant()
@@ -247,6 +248,11 @@ func (n *simNode) applyEntry(e Committed) {
 			m.blob = blob
 		}
 	}
+	if op := n.byValue[m.value]; len(e.Data) > 0 && op != nil && op.read != nil {
+		if n.reached["premise held"]++; !op.read.wasCurrent && op.read.register != before {
+			violated("stale read: the write at index %d rests on a state that was not current", e.Index)
+		}
+	}
 	n.observe(n, e, before)
 	if e.Membership != nil {
 		n.disk.machine = n.machine
@@ -278,9 +284,17 @@ func (n *simNode) Copy(from string) {
 	})
 }
 
-func (n *simNode) Fail(id ID, _ error) { delete(n.swaps, id) }
+func (n *simNode) Fail(id ID, err error) {
+	if op := n.swaps[id]; op != nil && err.Error() == FalsePremise {
+		if op.failed = true; op.index != 0 {
+			violated("applied twice, or after it had failed: value %d was refused", op.value)
+		}
+		n.reached["false premise"]++
+	}
+	delete(n.swaps, id)
+}
 
-func (n *simNode) Confirm(round uint64, _ Unsaved) {
+func (n *simNode) Confirm(round, _ uint64, _ Unsaved) {
 	for _, earlier := range slices.Sorted(maps.Keys(n.reads)) {
 		if earlier > round {
 			return
@@ -299,7 +313,33 @@ func (n *simNode) Confirm(round uint64, _ Unsaved) {
 
 const clientPatience = 4 * time.Second
 
-func (n *simNode) swap(withBlob bool) *operation {
+func (n *simNode) swap(withBlob bool) *operation { return n.swapOn(Premise{}, withBlob) }
+
+// swapUnproven reads the register without a round, and swaps it on the premise that what it read was current.
+func (n *simNode) swapUnproven() {
+	premise, index := n.core.Premise()
+	if premise.Term == 0 || n.machine.Applied.Index < index {
+		return
+	}
+	read := &unprovenRead{register: n.machine.register, wasCurrent: n.machine.register == n.states[n.last]}
+	switch n.bug {
+	case "take a write in a later term than it read in":
+		if premise.After == 0 {
+			premise.Term = 0
+		}
+	case "take a write that has missed another":
+		premise.After = 0
+	}
+	n.swapOn(premise, false).read = read
+}
+
+// unprovenRead must have been current when it was made, or else be so when its write is applied.
+type unprovenRead struct {
+	register
+	wasCurrent bool
+}
+
+func (n *simNode) swapOn(premise Premise, withBlob bool) *operation {
 	op := &operation{value: uint64(2*len(n.operations) + 1), began: n.now}
 	if withBlob {
 		op.value++
@@ -308,7 +348,7 @@ func (n *simNode) swap(withBlob bool) *operation {
 	n.operations, n.byValue[op.value] = append(n.operations, op), op
 	id, release := n.core.NextID(), n.lease(op.value)
 	n.swaps[id] = op
-	n.core.Submit(append(binary.LittleEndian.AppendUint64(nil, op.value), make([]byte, n.filler)...))
+	n.core.SubmitOn(premise, append(binary.LittleEndian.AppendUint64(nil, op.value), make([]byte, n.filler)...))
 	n.after(clientPatience, func() {
 		release()
 		if n.swaps[id] == nil {
@@ -327,10 +367,10 @@ func (n *simNode) read() *operation {
 	op, round := &operation{began: n.now, index: n.last}, n.core.NextRound()
 	n.operations, n.reads[round] = append(n.operations, op), append(n.reads[round], op)
 	if n.bug == "a leader reads alone" && n.core.reign != nil && n.machine.Applied == n.core.log.last() {
-		n.Confirm(round, Unsaved{})
+		n.Confirm(round, 0, Unsaved{})
 		return op
 	}
-	n.core.Read()
+	n.core.Read(n.premises && n.random.IntN(2) == 0)
 	return op
 }
 

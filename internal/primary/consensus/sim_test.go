@@ -33,6 +33,8 @@ func (w *world) clients() {
 	if n := pick(w, w.nodes...); n.core != nil && w.now >= n.pausedUntil {
 		if w.random.IntN(2) == 0 {
 			n.read()
+		} else if w.premises && w.random.IntN(4) > 0 {
+			n.swapUnproven()
 		} else {
 			n.swap(w.random.IntN(8) == 0)
 		}
@@ -267,6 +269,10 @@ func TestSimulationWithBadLinks(t *testing.T) {
 	simulateSeeds(t, func(s *scenario) { s.badLinks = true }, rarePaths...)
 }
 
+func TestSimulationWithPremises(t *testing.T) {
+	simulateSeeds(t, func(s *scenario) { s.premises = true }, "premise held", "false premise")
+}
+
 func simulateSeeds(t *testing.T, adjust func(*scenario), mustReach ...string) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
@@ -306,13 +312,16 @@ func TestASeedRepeats(t *testing.T) {
 
 func TestTheSimulationCatchesPlantedBugs(t *testing.T) {
 	ofLinks := []string{"keep a slow leader", "take no detour", "keep a half-cut leader"}
-	for _, bug := range append([]string{
+	ofPremises := []string{"take a write in a later term than it read in", "take a write that has missed another"}
+	for _, bug := range slices.Concat([]string{
 		"trust the disk", "vote without catching up", "acknowledge before the sync", "acknowledge without the data",
 		"a leader reads alone", "forget what was proposed", "resend into a new term at once",
-	}, ofLinks...) {
+	}, ofLinks, ofPremises) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			plant := func(s *scenario) { s.bug, s.badLinks = bug, slices.Contains(ofLinks, bug) }
+			plant := func(s *scenario) {
+				s.bug, s.badLinks, s.premises = bug, slices.Contains(ofLinks, bug), slices.Contains(ofPremises, bug)
+			}
 			for seed := range uint64(500) {
 				if _, failure := simulate(seed, plant); failure != "" {
 					t.Logf("seed %d: %.100s", seed, failure)

@@ -51,6 +51,8 @@ type scenario struct {
 	badLinks bool
 	// cleanStops has faults that are aimed at farewells in the place of the usual ones.
 	cleanStops bool
+	// premises has some writes do without a read round, and read rounds overlap.
+	premises bool
 	// bug names a planted fault.
 	bug string
 }
@@ -189,6 +191,8 @@ type operation struct {
 	index uint64
 	// failed means that the client was told that the swap did not happen.
 	failed, done bool
+	// read is set for a swap on a premise.
+	read *unprovenRead
 }
 
 // observe checks an entry that a voter has applied against the one history.

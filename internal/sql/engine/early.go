@@ -6,32 +6,62 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
 // A voter must hear from a majority before it knows that its view is the latest. A write that is a transaction of its
 // own is planned and run meanwhile. In the rare case that its view was behind it runs again, as it would after a clash.
+//
+// The commit itself may be what shows that. Between distant voters a client's transaction relies on this too, for as long as it
+// only writes: all that it learns until then is how many rows it would change, and it cannot commit if the view was behind.
 
 // mayRunEarly picks the statements that leave no trace until they submit a change or give a result.
-func mayRunEarly(ast sqlparser.Statement) bool {
-	switch ast := ast.(type) {
+func mayRunEarly(ast sqlparser.Statement, scope repo.EarlyScope) bool {
+	return isRowWrite(ast) || scope == repo.ForStatement && (isCallOf(ast, "dolt_branch") || isCallOf(ast, "dolt_merge"))
+}
+
+func isRowWrite(ast sqlparser.Statement) bool {
+	switch ast.(type) {
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
 		return true
-	case *sqlparser.Call:
-		return strings.EqualFold(ast.ProcName.Name.String(), "dolt_branch")
 	}
 	return false
+}
+
+func isCallOf(ast sqlparser.Statement, procedure string) bool {
+	call, isCall := ast.(*sqlparser.Call)
+	return isCall && strings.EqualFold(call.ProcName.Name.String(), procedure)
+}
+
+// confirmUnlessWriting comes before each statement. A transaction that began on an early view goes on unconfirmed only to write
+// more rows at that position, or to end.
+func (s *Session) confirmUnlessWriting(ctx *sql.Context) error {
+	ast := s.current.meant.AST
+	_, commits := ast.(*sqlparser.Commit)
+	if _, rollsBack := ast.(*sqlparser.Rollback); rollsBack || commits || isCallOf(ast, "dolt_commit") {
+		return nil
+	}
+	s.current.unconfirmed = s.tx.IsUnconfirmed() && isRowWrite(ast) && !s.followsCommits() && !s.current.previews
+	if s.current.unconfirmed {
+		return nil
+	}
+	return s.tx.ConfirmEarly(ctx)
 }
 
 // executeEarly is execute, without the wait for a majority if the statement can do without it.
 func (s executor) executeEarly(
 	ctx *sql.Context, statement Statement, bindings Bindings, consume Consumer,
 ) (sql.Schema, *[]sql.Row, error) {
-	if s.spansStatements() || s.locks != nil || !mayRunEarly(s.current.meant.AST) {
-		return s.execute(ctx, statement, bindings, consume)
+	scope := repo.ForStatement
+	if s.spansStatements() {
+		scope = repo.ForTransaction
 	}
-	early := s.tx.ReadEarly()
-	if early == nil {
+	isFirst := s.locks == nil && mayRunEarly(s.current.meant.AST, scope) && s.tx.ReadEarly(ctx, scope)
+	if !isFirst && !s.current.unconfirmed {
 		return s.execute(ctx, statement, bindings, consume)
 	}
 	// A result may be worked out only as it is read, so all of it is read before any is given.
@@ -55,14 +85,20 @@ func (s executor) executeEarly(
 	if s.current.wrote != "" || mayHaveWritten(err) { // which it did only on a confirmed view
 		return of, rows, err
 	}
-	latest, refusal := early.Confirm(ctx)
-	if refusal != nil {
-		return nil, nil, refusal
+	showsNoData := s.endsWithStatement() || types.IsOkResultSchema(of) // until the commit, that is
+	if err == nil && s.current.failure == nil && showsNoData && s.tx.IsUnconfirmed() && !s.tx.Finished() && s.tx.Edited() != nil {
+		return of, rows, nil
 	}
-	if latest {
+	refusal := s.tx.ConfirmEarly(ctx)
+	if refusal == nil {
 		return of, rows, err
 	}
-	s.tx.ForgetEarly()
+	if isFirst {
+		s.tx.ForgetEarly()
+	}
+	if !isFirst || !errors.Is(refusal, vcs.ErrBehind) {
+		return nil, nil, refusal
+	}
 	s.forgetRun()
 	return s.execute(ctx, statement, bindings, consume)
 }

@@ -40,8 +40,9 @@ type Outcome struct {
 // Commit finishes the transaction. If its branch has moved, the edits are replayed on the new head, or it fails with a
 // *table.ClashError, as it does if a row in its footprint has changed.
 // If the branch is gone, or is another incarnation, it fails with a *reflog.ConflictError.
-func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
+func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, err error) {
 	t.finished = true
+	defer func() { err = t.confirmUnlessMoved(ctx, outcome.Moved, err) }()
 	if err := t.CheckOneBranch(); err != nil {
 		return Outcome{}, err
 	}
@@ -86,10 +87,11 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (Outcome, error) {
 
 // landForOwner is land, with what the session must know of it. After a clash the turns stay held, for another try.
 func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
-	if err := t.confirmEarly(ctx); err != nil {
-		return landing{}, err
-	}
-	landed, err := t.land(ctx, c, *d)
+	var landed landing
+	err := t.onPremise(ctx, &d.Fencing, func() (err error) {
+		landed, err = t.land(ctx, c, *d)
+		return err
+	})
 	t.repo.doubts.note(err)
 	if !isRowClash(err) {
 		t.releaseTurns()
@@ -101,16 +103,17 @@ func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, err
 }
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
-	if err := t.confirmEarly(ctx); err != nil {
-		return 0, err
-	}
 	_, _ = rand.Read(p.Request[:])
 	rights, err := t.owner.Rights()
 	if err != nil {
 		return 0, err
 	}
 	p.Author, p.Fencing.Tenure = rights.Author, t.owner.Tenure()
-	position, err := t.repo.node.Submit(ctx, p, t.stage.Stage)
+	var position reflog.Position
+	err = t.onPremise(ctx, &p.Fencing, func() (err error) {
+		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
+		return err
+	})
 	t.repo.doubts.note(err)
 	if err == nil {
 		t.owner.Wrote(position)

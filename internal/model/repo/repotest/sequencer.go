@@ -21,7 +21,7 @@ func (s sequencer) Applied(context.Context, reflog.Position) (repo.View, error) 
 }
 
 // Early declines, so that every view comes from Read, which tests can make fail.
-func (sequencer) Early() repo.EarlyView { return nil }
+func (sequencer) Early(context.Context, repo.EarlyScope) repo.EarlyView { return nil }
 
 func (s sequencer) Chain(p *reflog.Proposal, stage repo.Stage, earlier repo.Link) repo.Link {
 	l := &link{node: s.node, proposal: p, stage: stage, done: make(chan struct{})}

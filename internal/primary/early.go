@@ -1,0 +1,88 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/store"
+)
+
+// A write can do without a read barrier if it is proposed on a consensus.Premise. That has a price: if the voter has just lost
+// its majority, the write's outcome is unknown, where the barrier would have refused it. So a premise is used only where the
+// barrier costs much, which is between distant voters and at a busy leader.
+
+// busyWaiters is how many commands a busy voter has under way.
+const busyWaiters = 2
+
+// Early implements repo.Sequencer. A voter without a premise declines while its Raft log has entries to apply, since the view
+// would then be behind.
+func (g sequencer) Early(ctx context.Context, scope repo.EarlyScope) repo.EarlyView {
+	var premise consensus.Premise
+	var index uint64
+	var current, idle, busy bool
+	g.seat.tell(func(core *consensus.Core) {
+		premise, index = core.Premise()
+		current, idle, busy = g.seat.standingOf(core.Status()).current, core.IsIdle(), len(g.seat.waiters) >= busyWaiters
+	})
+	far, leads := g.seat.rounds.areFar(), premise.Term != 0 && premise.After == 0
+	relies := premise.Term != 0 && (leads && (far || busy) || far && !g.contests.any()) && g.seat.hasHeard()
+	switch {
+	case !current, !relies && !idle, scope == repo.ForTransaction && !(relies && leads && far):
+		return nil
+	case !relies:
+		premise = consensus.Premise{}
+	case g.seat.awaitLanded(ctx, consensus.Point{Term: premise.Term, Index: index}, retryInterval) != nil:
+		return nil
+	}
+	v := &earlyView{View: g.store.View(), seat: g.seat, premise: premise}
+	if relies && !far { // most such writes will never need the round
+		return v
+	}
+	if v.round, v.failure = g.seat.beginRound(); v.failure != nil {
+		v.Release()
+		return nil
+	}
+	return v
+}
+
+// earlyView was opened before its read round began.
+type earlyView struct {
+	*store.View
+	seat    *seat
+	premise consensus.Premise
+	// round is nil until it is needed.
+	round *round
+	// failure keeps a second call of Confirm from waiting in vain again.
+	failure error
+	// confirmed is final.
+	confirmed bool
+}
+
+func (v *earlyView) Premise() reflog.Premise {
+	if v.failure != nil || v.round != nil && parallel.IsClosed(v.round.done) {
+		return reflog.Premise{}
+	}
+	return reflog.Premise(v.premise)
+}
+
+func (v *earlyView) Confirm(ctx context.Context) (latest bool, err error) {
+	if v.confirmed {
+		return true, nil
+	}
+	if v.round == nil && v.failure == nil {
+		v.round, v.failure = v.seat.beginRound()
+	}
+	if v.failure == nil {
+		v.failure = v.seat.awaitRound(ctx, v.round)
+	}
+	if v.failure != nil {
+		return false, fmt.Errorf("%w: %w", repo.ErrStale, v.failure)
+	}
+	stillLeads := v.premise == consensus.Premise{Term: v.round.term}
+	v.confirmed = stillLeads || v.round.position == v.Head().Position && v.round.unsaved.Overdue == consensus.Point{}
+	return v.confirmed, nil
+}
