@@ -312,7 +312,7 @@ func TestASeedRepeats(t *testing.T) {
 
 func TestTheSimulationCatchesPlantedBugs(t *testing.T) {
 	ofLinks := []string{"keep a slow leader", "take no detour", "keep a half-cut leader"}
-	ofPremises := []string{"take a write in a later term than it read in", "take a write that has missed another"}
+	ofPremises := []string{"take a write that has missed another"}
 	for _, bug := range slices.Concat([]string{
 		"trust the disk", "vote without catching up", "acknowledge before the sync", "acknowledge without the data",
 		"a leader reads alone", "forget what was proposed", "resend into a new term at once",

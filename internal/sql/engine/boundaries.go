@@ -3,6 +3,8 @@ package engine
 import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/repo"
 )
 
 // boundaries is the part of a session that begins and ends its transactions.
@@ -104,8 +106,10 @@ func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot b
 		if err := s.joinReadLocks(ctx); err != nil {
 			return err
 		}
-	} else if _, err := s.tx.View(ctx); err != nil {
-		return err
+	} else if !s.tx.ReadEarly(ctx, repo.ForTransaction) {
+		if _, err := s.tx.View(ctx); err != nil {
+			return err
+		}
 	}
 	if access != "" {
 		s.traits.readOnly = access == sqlparser.TxReadOnly
