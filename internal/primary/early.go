@@ -29,7 +29,7 @@ func (g sequencer) Early(ctx context.Context, scope repo.EarlyScope) repo.EarlyV
 		current, idle, busy = g.seat.standingOf(core.Status()).current, core.IsIdle(), len(g.seat.waiters) >= busyWaiters
 	})
 	far, leads := g.seat.rounds.areFar(), premise.Term != 0 && premise.After == 0
-	relies := premise.Term != 0 && (leads && (far || busy) || far && !g.contests.any()) && g.seat.hasHeard()
+	relies := premise.Term != 0 && (leads && (far || busy) || far && g.prepared.isEmpty()) && g.seat.hasHeard()
 	switch {
 	case !current, !relies && !idle, scope == repo.ForTransaction && !(relies && leads && far):
 		return nil

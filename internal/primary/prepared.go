@@ -155,3 +155,10 @@ func (ps *preparedWrites) find(id consensus.ID) *preparedWrite {
 	defer ps.mu.Unlock()
 	return ps.byID[id]
 }
+
+// isEmpty reports whether the voter knows of no write that is under way.
+func (ps *preparedWrites) isEmpty() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return len(ps.byID) == 0
+}

@@ -57,14 +57,6 @@ func (g sequencer) Contest(ref reflog.Ref) {
 type contests struct {
 	mu    sync.Mutex
 	noted map[reflog.Ref]time.Time
-	last  time.Time
-}
-
-// any reports whether some ref is contested.
-func (c *contests) any() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.last) < contestedFor
 }
 
 func (c *contests) age(ref reflog.Ref) time.Duration {
@@ -82,8 +74,7 @@ func (c *contests) note(ref reflog.Ref) {
 	if c.noted == nil || len(c.noted) >= maxContested {
 		c.noted = make(map[reflog.Ref]time.Time)
 	}
-	c.last = time.Now()
-	c.noted[ref] = c.last
+	c.noted[ref] = time.Now()
 }
 
 func (c *contests) receive(body []byte) error {

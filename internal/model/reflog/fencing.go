@@ -15,6 +15,9 @@ type Fencing struct {
 // Premise is a condition, known only to the voters, under which a write's landing shows that what it read was current.
 type Premise struct{ Term, After uint64 }
 
+// NeedsQuiet reports whether any other write that comes first makes the premise false.
+func (p Premise) NeedsQuiet() bool { return p.After != 0 }
+
 // Ticket names one attempt at a write.
 type Ticket struct {
 	// Voter has the writer's connection, and Run names its process.

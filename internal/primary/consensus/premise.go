@@ -20,12 +20,12 @@ func (r *reign) upholds(p Premise) bool {
 }
 
 // Premise returns one for a writer that reads the state machine after this call, once that has applied an index. It is zero if
-// there is none that is likely to hold.
+// there is none that could hold.
 func (c *Core) Premise() (_ Premise, index uint64) {
 	switch applied := c.checkpoint.Applied; {
 	case c.reign != nil && c.isSecure():
 		return Premise{Term: c.reign.term}, c.state.Commit
-	case c.reign == nil && c.leader != "" && applied.Term == c.state.Term && c.IsIdle() && len(c.pending.list) == 0:
+	case c.reign == nil && c.leader != "" && applied.Term == c.state.Term:
 		return Premise{Term: applied.Term, After: applied.Index}, applied.Index
 	}
 	return Premise{}, 0

@@ -9,7 +9,9 @@ import (
 )
 
 func ledWorld(voters int, bug string) (w *world, leader, other *simNode) {
-	w = newWorld(1, func(s *scenario) { *s = scenario{voters: voters, latency: time.Millisecond, sync: time.Millisecond, bug: bug} })
+	w = newWorld(1, func(s *scenario) {
+		*s = scenario{voters: voters, latency: time.Millisecond, sync: time.Millisecond, bug: bug}
+	})
 	w.healed = true
 	w.run(5 * time.Second)
 	leader = w.leader()
