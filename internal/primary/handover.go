@@ -1,11 +1,11 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -18,20 +18,35 @@ func (g *Group) HandOver(ctx context.Context, heir string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
-	for {
-		if g.seat.standing().Leader == heir && g.seat.barrier(ctx) == nil && g.seat.standing().Leader == heir {
-			return nil
-		}
+	if err := g.urgeHandOver(ctx, heir); err != nil {
+		return err
+	}
+	if err := g.seat.barrier(ctx); err != nil {
+		return fmt.Errorf("%s took the lead, but no majority has confirmed that: %w", heir, err)
+	}
+	if g.seat.standing().Leader != heir {
+		return fmt.Errorf("%s took the lead, and lost it again", heir)
+	}
+	return nil
+}
+
+// urgeHandOver asks only until the heir has led once. Otherwise two requests would pass the lead to and fro.
+func (g *Group) urgeHandOver(ctx context.Context, heir string) error {
+	for ctx.Err() == nil {
 		err := errStopping
 		g.seat.tell(func(core *consensus.Core) { err = core.HandOver(heir) })
-		if err != nil {
+		if err = cmp.Or(err, g.life.Err()); err != nil {
 			return err
 		}
-		if !parallel.Sleep(ctx, retryInterval) {
-			return fmt.Errorf("%s has not taken the lead: it must be in touch with a majority, have caught up and "+
-				"have room on its disk. See its status", heir)
+		round, cancel := context.WithTimeout(ctx, retryInterval)
+		led := g.seat.until(round, func(s standing) bool { return s.Leader == heir })
+		cancel()
+		if led {
+			return nil
 		}
 	}
+	return fmt.Errorf("%s has not taken the lead: it must be in touch with a majority, have caught up and "+
+		"have room on its disk. See its status", heir)
 }
 
 // stepDownPatience allows for a few round trips between regions. After that an election is as quick.

@@ -1,7 +1,9 @@
 package primary
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -23,4 +25,23 @@ func TestOnlyTheLeaderStepsDown(t *testing.T) {
 	})
 	leader.edit(main, 1)
 	r.agree(main)
+}
+
+func TestRivalHandoversDoNotPassTheLeadToAndFro(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	r.agree(leader.create("main", small))
+	before := leader.seat.standing().Term
+	var rivals sync.WaitGroup
+	for _, n := range append(others, leader) {
+		rivals.Go(func() {
+			if err := n.HandOver(t.Context(), n.voter.Name); err != nil {
+				assert.ErrorContains(t, err, "and lost it again")
+			}
+		})
+		time.Sleep(retryInterval / 3)
+	}
+	rivals.Wait()
+	assert.Less(t, leader.seat.standing().Term, before+10)
 }
