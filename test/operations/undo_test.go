@@ -166,3 +166,30 @@ func TestUndoWhatOneUserDid(t *testing.T) {
 	assert.Contains(t, exits(t, 0, append(command, "--yes")...), "nothing to do")
 	assert.Contains(t, exits(t, 1, "undo", "--node", primary.HTTP, "atlas", "--by", "", "--to", position), "names nobody")
 }
+
+func TestAnUndoOfOneUserListsWhatOthersMergedOrTagged(t *testing.T) {
+	t.Parallel()
+	_, primary, _, root := governed(t)
+	govern(t, primary, "user grant bot atlas --role read-write")
+	execAll(t, root, "CALL dolt_branch('import')", "CALL dolt_branch('hers')", "CALL dolt_branch('shared')",
+		"INSERT INTO places VALUES (3, 'good')", "CALL dolt_branch('clean')")
+	position := valueOf(t, root, "SELECT relaychain_position()")
+	bot := connectAs(t, "bot", primary, "atlas")
+	execAll(t, bot, "CALL `atlas/import`.dolt_merge('main')", "INSERT INTO `atlas/import`.places VALUES (666, 'bad')",
+		"CALL `atlas/import`.dolt_commit('-am', 'import')")
+	execAll(t, root, "INSERT INTO places VALUES (4, 'good')", "INSERT INTO `atlas/hers`.places VALUES (5, 'good')",
+		"INSERT INTO `atlas/clean`.places VALUES (6, 'good')", "CALL dolt_merge('import')",
+		"CALL `atlas/hers`.dolt_merge('main')", "CALL `atlas/shared`.dolt_merge('main')",
+		"CALL dolt_tag('-m', 'annotated', 'v2', 'import')")
+	execAll(t, bot, "INSERT INTO `atlas/shared`.places VALUES (667, 'bad')")
+
+	var want []undo.Left
+	for _, ref := range []string{"refs/heads/hers", "refs/heads/main", "refs/heads/shared", "refs/tags/v2"} {
+		want = append(want, undo.Left{Ref: ref, Reason: "root has given it a commit of bot"})
+	}
+	for _, steps := range []int{2, 0} {
+		done := asJSON[undo.Plan](t, 0, "undo", "--node", primary.HTTP, "atlas", "--by", "bot", "--to", position, "--yes")
+		assert.Len(t, done.Steps, steps)
+		assert.Equal(t, want, done.Left)
+	}
+}

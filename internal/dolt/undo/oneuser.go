@@ -10,7 +10,6 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/access"
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 )
@@ -21,29 +20,6 @@ import (
 type Left struct {
 	Ref    string `json:"ref"`
 	Reason string `json:"reason"`
-}
-
-// copies finds the refs that others have pointed at the user's commits, as by making a branch or a tag of one.
-type copies struct {
-	// commits are those to which the user has moved a branch forward.
-	commits map[chunk.Addr]bool
-	// refs has, for each such ref, who gave it the commit.
-	refs map[string]string
-}
-
-func (k *copies) note(c reflog.Change, user string, byOther bool) {
-	if k.commits == nil {
-		k.commits, k.refs = map[chunk.Addr]bool{}, map[string]string{}
-	}
-	switch {
-	case c.Ref.IsProperty():
-	case !byOther && c.Kind == reflog.Move:
-		k.commits[c.New] = true
-	case byOther && k.commits[c.New]:
-		k.refs[c.Ref.Name] = user
-	case c.Kind == reflog.Delete:
-		delete(k.refs, c.Ref.Name)
-	}
 }
 
 // leaveOut removes from spans the refs that must stay as they are, and lists them.
@@ -68,9 +44,13 @@ func (u *undoing) leaveOut(ctx context.Context, view repo.View, spans map[string
 			left = append(left, Left{displayName(name), fmt.Sprintf("%s has built on a change of %s", s.editor, u.By)})
 		}
 	}
-	for name, maker := range u.copies.refs {
-		if _, changed := u.spans[name]; !changed {
-			leave(name, fmt.Sprintf("%s has given it a commit of %s", maker, u.By))
+	givers, err := u.spread.givers(ctx, view, u.By)
+	if err != nil {
+		return nil, err
+	}
+	for name, giver := range givers {
+		if u.spans[name].editor == "" {
+			left = append(left, Left{name, fmt.Sprintf("%s has given it a commit of %s", giver, u.By)})
 		}
 	}
 	const choice = string(property.DefaultBranch)

@@ -91,7 +91,7 @@ func (u *undoing) note(c reflog.Change, user string) {
 	byOther := u.By != "" && user != u.By
 	user = cmp.Or(user, "the cluster")
 	if u.By != "" {
-		u.copies.note(c, user, byOther)
+		u.spread.note(c, user, byOther)
 	}
 	switch {
 	case !seen && byOther:

@@ -113,7 +113,7 @@ type undoing struct {
 	// spans has the selected refs that changed after Position, up to the position read.
 	spans  map[string]span
 	read   reflog.Position
-	copies copies
+	spread spread
 	// ceilings has those of the database's AUTO_INCREMENT values that were deleted meanwhile, as they last were.
 	ceilings map[string]chunk.Addr
 }
