@@ -208,6 +208,9 @@ func (s objectStore) restoresOnlyWhatIsWhole(t *testing.T) {
 		require.NoError(t, s.write(t, object.Key, strings.Repeat("x", int(object.Size))))
 	}
 	refused(place, "is damaged")
+	// A backup that needs none of the damaged objects must not make them pass for sound ones.
+	s.seed(t, primary, "--at", fmt.Sprint(resumed.Position), place)
+	s.exits(t, 0, "restore", s.seed(t, primary, place).Dir, t.TempDir())
 	require.NoError(t, s.write(t, "odd/latest", `{"format": 1, "files": [{"name": "../MANIFEST", "size": 3}]}`))
 	refused("s3://vault/odd", "it lists a file")
 	refused("s3://vault/a/../shaky", "must have the form")

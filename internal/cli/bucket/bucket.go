@@ -2,7 +2,7 @@
 //
 //	files/SHA256            the content of one file of a data directory, for all backups that have it
 //	backups/TIME-POSITION   the list of one backup's files, as JSON
-//	latest                  a copy of the list that was written last
+//	latest                  a copy of the list that was written last, with the tags of all files
 //
 // A list is written only once all its files are there, and an object appears whole or not at all. So an upload that is
 // interrupted leaves no backup, and the next one goes on with what it did leave. Nothing is ever removed.
@@ -43,6 +43,8 @@ const (
 type list struct {
 	Format int `json:"format"`
 	httpapi.Export
+	// Tags has, by hash, the ETag that each file under the path had when it was sound.
+	Tags map[string]string `json:"tags,omitempty"`
 }
 
 // IsURL reports whether a text is meant as a place in a bucket.
@@ -94,12 +96,12 @@ func (p place) url(name string) string { return scheme + path.Join(p.bucket, p.k
 
 func objectOf(f httpapi.File) string { return path.Join(filesDir, f.SHA256) }
 
-func (p place) put(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := p.client.PutObject(ctx, p.bucket, p.key(name), content, size, minio.PutObjectOptions{SendContentMd5: true})
+func (p place) put(ctx context.Context, name string, content io.Reader, size int64) (tag string, _ error) {
+	object, err := p.client.PutObject(ctx, p.bucket, p.key(name), content, size, minio.PutObjectOptions{SendContentMd5: true})
 	if err != nil {
-		return fmt.Errorf("write %s: %w", p.url(name), err)
+		return "", fmt.Errorf("write %s: %w", p.url(name), err)
 	}
-	return nil
+	return object.ETag, nil
 }
 
 // get calls read with the content of an object.
@@ -117,10 +119,10 @@ func (p place) get(ctx context.Context, name string, read func(io.Reader) error)
 
 func (p place) putList(ctx context.Context, name string, l list) error {
 	text, err := json.MarshalIndent(l, "", "\t")
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = p.put(ctx, name, bytes.NewReader(text), int64(len(text)))
 	}
-	return p.put(ctx, name, bytes.NewReader(text), int64(len(text)))
+	return err
 }
 
 func (p place) getList(ctx context.Context, name string) (l list, err error) {

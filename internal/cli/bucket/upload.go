@@ -30,15 +30,20 @@ func Upload(
 	if err != nil {
 		return done, err
 	}
-	sizes, err := p.sizesOfFiles(ctx)
+	last, err := p.getList(ctx, latestName)
+	if err != nil && !isAbsent(err) {
+		return done, fmt.Errorf("no backup was made: %w", err)
+	}
+	sizes, tags, err := p.soundFiles(ctx, last.Tags)
 	if err != nil {
 		return done, err
 	}
 	request := httpapi.ExportRequest{Moment: at, Have: slices.Collect(maps.Keys(sizes))}
-	export, err := node.Export(ctx, request, progress, func(f httpapi.File, content io.Reader) error {
+	export, err := node.Export(ctx, request, progress, func(f httpapi.File, content io.Reader) (err error) {
 		sizes[f.SHA256] = f.Size
 		done.SentBytes += f.Size
-		return p.put(ctx, objectOf(f), check(f, content), f.Size)
+		tags[f.SHA256], err = p.put(ctx, objectOf(f), check(f, content), f.Size)
+		return err
 	})
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
@@ -49,30 +54,43 @@ func Upload(
 		}
 		done.Bytes += f.Size
 	}
-	if last, err := p.getList(ctx, latestName); err != nil && !isAbsent(err) {
-		return done, fmt.Errorf("no backup was made: %w", err)
-	} else if err == nil && last.Cluster != export.Cluster {
+	if last.Cluster != "" && last.Cluster != export.Cluster {
 		return done, fmt.Errorf("no backup was made: %s has those of cluster %q; choose another path", url, last.Cluster)
 	}
 	name := path.Join(backupsDir, fmt.Sprintf("%s-%d", time.Now().UTC().Format("20060102T150405Z"), export.Position))
-	for _, name := range []string{name, latestName} {
-		if err := p.putList(ctx, name, list{Format: listFormat, Export: export}); err != nil {
-			return done, err
-		}
+	if err := p.putList(ctx, name, list{Format: listFormat, Export: export}); err != nil {
+		return done, err
+	}
+	if err := p.putList(ctx, latestName, list{Format: listFormat, Export: export, Tags: tags}); err != nil {
+		return done, err
 	}
 	done.Seeded = export.Seeded
 	done.Dir = p.url(name)
 	return done, nil
 }
 
-// sizesOfFiles is by hash.
-func (p place) sizesOfFiles(ctx context.Context) (map[string]int64, error) {
-	sizes := map[string]int64{}
+// soundFiles is by hash. It reads only the files without a known tag: those that were overwritten, or that an
+// interrupted upload left.
+func (p place) soundFiles(
+	ctx context.Context, known map[string]string,
+) (sizes map[string]int64, tags map[string]string, _ error) {
+	sizes, tags = map[string]int64{}, map[string]string{}
 	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(filesDir) + "/"}) {
 		if object.Err != nil {
-			return nil, fmt.Errorf("list %s: %w", p.url(""), object.Err)
+			return nil, nil, fmt.Errorf("list %s: %w", p.url(""), object.Err)
 		}
-		sizes[path.Base(object.Key)] = object.Size
+		f := httpapi.File{SHA256: path.Base(object.Key), Size: object.Size}
+		if tag, has := known[f.SHA256]; has && tag == object.ETag || p.isSound(ctx, f) {
+			sizes[f.SHA256], tags[f.SHA256] = f.Size, object.ETag
+		}
 	}
-	return sizes, ctx.Err()
+	return sizes, tags, ctx.Err()
+}
+
+// isSound is false for a file that cannot be read, too: that costs only its upload.
+func (p place) isSound(ctx context.Context, f httpapi.File) bool {
+	return p.get(ctx, objectOf(f), func(content io.Reader) error {
+		_, err := io.Copy(io.Discard, check(f, content))
+		return err
+	}) == nil
 }
