@@ -605,5 +605,13 @@ A model that had not written the change read each of these, except where the las
 | Expected failures that now assert the documented behaviour: q20, q28, q32, q34, q41, q46, q50 and others | no fault of ours | Sound, but they are no fixes |
 | `TestTheIndexFindsWhatAScanFinds`, a client without plugins, error 1040 before the login | by mistake | Each had lost cases, which were put back |
 | The test of an index on a Turkish formula builds its table itself | SQL now refuses it | It lost its prepared run |
-| The simulator's sockets fill, and a reset drops the peer's queue | links that a region shares | **Not read** |
-| One case of `isolation.txt` expected a session to go back to a read lock | that was a bug | **Not read** |
+| The simulator's sockets fill, and a reset drops the peer's queue | links that a region shares | Stricter. Both are what TCP does, no fault went, and couriers' frames are garbled too |
+| One case of `isolation.txt` expected a session to go back to a read lock | that was a bug | It follows the cure. Every line of db34dfc's file is still there |
+| `TestATreeOfOrdinaryKeysIsNotReadWhole`, and the cold search's bound of 30 chunks | every index under a Unicode collation [is now checked whole](keys-in-two-orders.md) | **Weaker, of need,** for the first search alone. The 60 reads still bind later ones and two other collations. The cold search may take 15 round trips, not 20, and 1,000 chunks |
+| `TestKindsAreComparedAsInMySQL` records `BETWEEN` by itself | MySQL answers it otherwise than `>= AND <=` | Stricter: two more queries, and no old checksum changed |
+| The dashboard's test ignores the browser's log of a request for `ed*` | a new case sends it on purpose | As strict for every other request |
+| Four cases expect the login as the committer | `--author` no longer sets it | They follow that, and three check the author too. The case of `dolt_blame_t` now tells its commits apart only by their messages |
+| A limited user's `status` needs "the role monitor" | the new role | As strict |
+| A waiver is not heeded before its grant; the expected failure of a kana mark is an assertion | the cures | Stricter |
+| Two more groups of letters in `textorder` | kana marks and Chinese words | Wider, with somewhat fewer draws for each old group |
+| `workload/transaction_test.go`, `primary/promotedecisions_test.go`, and the fixtures of floats, mirrors, decisions and HTTP | moved code, and new kinds | Every assertion stays, and some were added |

@@ -45,7 +45,7 @@ The first version left a ref alone once another user had built on the first one'
 away with that. Now the changes after the other's are taken back, and the ref is listed for the earlier ones. Reverting those would need merges
 that can clash, and is left to `dolt_revert`. A property test then found that the list lost such a ref once an undo had brought it back.
 
-A branch that another user has made of one of the commits is listed too. A merge of one, or an annotated tag, is not: that would take a walk of every commit since.
+A branch that another user has made of one of the commits is listed too. So is [a merge of one, or an annotated tag](bugs/undo-by-misses-merges.md).
 
 It does not watch the refs outside its plan, since every write of another user would defeat it. It lists what the user changed meanwhile instead.
 
