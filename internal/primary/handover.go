@@ -18,6 +18,11 @@ func (g *Group) HandOver(ctx context.Context, heir string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
+	if g.seat.standing().Leader == heir { // that may be a reign whose end this voter has yet to hear of
+		if err := g.seat.barrier(ctx); err != nil {
+			return fmt.Errorf("cannot tell whether %s leads: %w", heir, err)
+		}
+	}
 	if err := g.urgeHandOver(ctx, heir); err != nil {
 		return err
 	}
