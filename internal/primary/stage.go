@@ -111,6 +111,7 @@ func (st *stage) ship(ctx context.Context, view *store.View, p *reflog.Proposal)
 	}
 	notice := bundle.NewNotice(bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}, refs)
 	size := st.Size() - st.shippedBytes
+	notice.Size = size
 	// The stage counts bytes before compression, so the voters' own disks have the last word on those of a shipment.
 	if err := wr.claimRoom(ctx, maxFreeingBytes); err != nil {
 		return err

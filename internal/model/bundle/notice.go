@@ -16,6 +16,8 @@ type Notice struct {
 	Refs []reflog.Ref `cbor:",omitempty"`
 	// IsCopy marks a stream of History, which goes only to the nodes that ask for it.
 	IsCopy bool `cbor:",omitempty"`
+	// Size is the bytes of the commit's new chunks, so the stream is seldom longer. It is zero if unknown.
+	Size int64 `cbor:",omitempty"`
 }
 
 // NewNotice describes a shipment for some refs.

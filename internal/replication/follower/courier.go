@@ -202,7 +202,7 @@ func (l *link) pickUp(ctx context.Context, p protocol.Pickup) error {
 		case !signedRecord(body).isSignedBy(p.Key):
 			err = fmt.Errorf("%s sent a record that %s has not signed", conn.Peer.Name, p.Upstream)
 		default:
-			err = f.receive(l.life, arrival{record, l.address})
+			err = f.receive(l.life, arrival{Record: record, address: l.address})
 		}
 		if err != nil {
 			return err

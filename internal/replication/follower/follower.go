@@ -75,6 +75,8 @@ type Follower struct {
 	currentUntil atomic.Int64
 	// turn is held by the link that applies an entry.
 	turn chan struct{}
+	// held is the record that waits for its shipments, or nil. The turn guards it.
+	held *heldRecord
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins int
 	decisions decision.Records
@@ -219,14 +221,14 @@ func (f *Follower) tell(event func(now time.Duration)) {
 
 // steerTransfers says where chunks come from. The caller holds the lock.
 func (f *Follower) steerTransfers() {
-	f.transfer.SetSharing(f.opts.Discover)
 	courier, isSelf := f.core.Courier()
-	changed := f.transfer.SetSourcesAndCourier(f.core.Sources(),
-		transfer.Courier{Address: courier.Address, Lacking: courier.Lacking, IsSelf: isSelf})
+	ways := transfer.Ways{
+		Courier:  transfer.Courier{Address: courier.Address, Lacking: courier.Lacking, IsSelf: isSelf},
+		Entrance: f.core.Entrance(), ShortCut: f.core.ShortCut(), Aloof: !f.opts.Discover,
+	}
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
-	f.transfer.SetEntrance(f.core.Entrance())
-	if changed {
+	if f.transfer.SetWays(f.core.Sources(), ways).Courier != ways.Courier {
 		f.restartFill() // it may have asked another region for megabytes
 	}
 }

@@ -300,14 +300,14 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		if err != nil {
 			return err
 		}
-		return f.receive(ctx, arrival{record, l.address})
+		return f.receive(ctx, arrival{Record: record, address: l.address})
 	case kindSignedRecord:
 		record, err := signedRecord(body).decode()
 		if err != nil {
 			return err
 		}
 		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
-		return f.receive(ctx, arrival{record, l.address})
+		return f.receive(ctx, arrival{Record: record, address: l.address})
 	case kindOffer:
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {

@@ -14,20 +14,43 @@ import (
 type arrival struct {
 	store.Record
 	address string
+	// wasHeld says that it has waited for its shipments already.
+	wasHeld bool
 }
 
 // receive applies a record from a link, and then any that had arrived ahead of it. Every entry takes this path, so it
 // runs on the goroutine that read the record and waits for no disk write. The links take turns, so that two copies of
 // an entry that arrive together are not both unpacked.
 func (f *Follower) receive(ctx context.Context, next arrival) error {
+	if err := f.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer f.endTurn()
+	if held := f.held; held != nil && next.Entry.Position > held.Entry.Position {
+		if err := f.release(ctx); err != nil {
+			return err
+		}
+	} else if held != nil && next.Entry.Hash == held.Entry.Hash {
+		return nil
+	}
+	return f.applyFrom(ctx, next)
+}
+
+func (f *Follower) takeTurn(ctx context.Context) error {
 	select {
 	case f.turn <- struct{}{}:
-		defer func() { <-f.turn }()
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (f *Follower) endTurn() { <-f.turn }
+
+// applyFrom is receive for a caller that has the turn.
+func (f *Follower) applyFrom(ctx context.Context, next arrival) error {
 	for f.admit(next) {
-		if err := f.apply(ctx, next.Record); err != nil {
+		if err := f.apply(ctx, next); err != nil {
 			return f.notApplied(ctx, next.Entry.Position, err)
 		}
 		next = f.applied(next.Record)
@@ -70,6 +93,8 @@ func (f *Follower) applied(record store.Record) (next arrival) {
 // notApplied returns the error with which the link should end, if any.
 func (f *Follower) notApplied(ctx context.Context, position reflog.Position, err error) error {
 	switch {
+	case errors.Is(err, errHeld):
+		return nil
 	case errors.Is(err, reflog.ErrNotNext):
 		return nil // a snapshot was quicker
 	case errors.Is(err, reflog.ErrMismatch):

@@ -19,10 +19,12 @@ const (
 	replayLimit = 32
 )
 
-// parent is the one upstream that sends every entry, and that takes this node's asks and reports.
+// parent is the one upstream that takes this node's asks and reports. It sends every entry, unless a short cut does.
 type parent struct {
 	*upstream
 	since time.Duration
+	// relievedAt is when a short cut last sent the entries in its place.
+	relievedAt time.Duration
 	// from is the node's position when it took this parent, or last kept up with it.
 	from reflog.Position
 	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.

@@ -131,7 +131,8 @@ func (f *Follower) discover() {
 		case f.now-u.found.usedAt < trialFor:
 			onTrial++
 		default:
-			u.found.shortestTrip, u.found.wasSound = u.shortestTrip, f.isSound(u)
+			// A trial says nothing of an upstream that could not have been a feed, as while this node takes a snapshot.
+			u.found.shortestTrip, u.found.wasSound = u.shortestTrip, f.isSound(u) && f.useOf(u) == forEverything
 			u.found.retry.Begin(f.now, pausesUpTo(surveyInterval))
 			return true
 		}
@@ -148,8 +149,9 @@ func (f *Follower) discover() {
 		f.dial(maxOnTrial-onTrial, votersToo, func(u *upstream) bool {
 			return !staysNear || u.shortestTrip == 0 || !f.isBeyondHome(u.shortestTrip)
 		})
+	case f.position() == 0: // an empty node takes no feeds
 	case wanted > 1 && f.freshness.Settled != 0 && unsoundFor == 0 && (f.isRelay() || listedSound < wanted):
-		tooFew := 1+len(f.feeds.extra) < wanted && f.position() > 0 && onTrial == 0
+		tooFew := 1+len(f.feeds.extra) < wanted && onTrial == 0
 		f.dial(maxOnTrial-onTrial, f.isRelay(), func(u *upstream) bool {
 			d := u.found
 			if d.wasSound {

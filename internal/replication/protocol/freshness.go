@@ -140,5 +140,8 @@ func (f *Follower) ask() {
 	}
 	ask := Ask{ID: state.last.ID + 1, At: f.now, Shown: f.position()}
 	state.last, state.askedOf, state.wanted = ask, u, false
-	f.host.Send(u.address, Up{Ask: &ask, Receipt: f.receipt()})
+	f.host.Send(u.address, Up{Ask: &ask})
+	if f.now-f.receiptAt >= HeartbeatInterval {
+		f.sendReceipt()
+	}
 }

@@ -94,6 +94,8 @@ func (f *Follower) isLetDown() bool {
 	switch {
 	case f.parent.pickup.Address != "":
 		return false // it is the courier that is late
+	case f.parent.relievedAt != 0 && f.now-f.parent.relievedAt < busyFor:
+		return false // it has only just been asked, if at all
 	case f.isFar(f.parent.upstream):
 		overdue = lateAfter // siblings that left it one by one would each need a copy
 	}

@@ -31,7 +31,7 @@ const (
 	maxHurried  = 8192
 )
 
-// Receipt tells the parent how far its records have come. Each repeats the earlier ones, so any may be lost.
+// Receipt tells an upstream how far its records have come. Each repeats the earlier ones, so any may be lost.
 type Receipt struct {
 	Shown reflog.Position
 	// Stored is the position up to which no bundle is awaited.
@@ -166,19 +166,14 @@ func (f *Follower) MetDetached() {
 
 // Took says that the node has applied an entry with a bundle of size bytes.
 func (f *Follower) Took(size int) {
-	if f.unreceipted += size; f.unreceipted < receiptAfter {
-		return
-	}
-	if receipt := f.receipt(); receipt != nil {
-		f.host.Send(f.parent.address, Up{Receipt: receipt})
+	if f.unreceipted += size; f.unreceipted >= receiptAfter {
+		f.sendReceipt()
 	}
 }
 
-// receipt returns nil if the node sends none.
-func (f *Follower) receipt() *Receipt {
-	f.unreceipted = 0
-	if u := f.parent.upstream; u == nil || !f.isRelay() && u.shortestTrip < localTrip || u.hasCourier() {
-		return nil
+func (f *Follower) sendReceipt() {
+	f.unreceipted, f.receiptAt = 0, f.now
+	if u := f.supplier(); u != nil && (f.isRelay() || u.shortestTrip >= localTrip) && !u.hasCourier() {
+		f.host.Send(u.address, Up{Receipt: &Receipt{Shown: f.position(), Stored: f.host.Stored()}})
 	}
-	return &Receipt{Shown: f.position(), Stored: f.host.Stored()}
 }

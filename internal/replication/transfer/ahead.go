@@ -70,7 +70,11 @@ func (a *arrivals) drop() {
 }
 
 // Prefetch requests chunks that a query will soon read. It does not wait, and nothing depends on its success.
-func (x *Exchange) Prefetch(addrs []chunk.Addr) { x.prefetch(addrs, true) }
+func (x *Exchange) Prefetch(addrs []chunk.Addr) {
+	if x.imminentFor() <= 0 {
+		x.prefetch(addrs, true)
+	}
+}
 
 // Warm is Prefetch for chunks that no query has asked for yet.
 func (x *Exchange) Warm(addrs []chunk.Addr) { x.prefetch(addrs, false) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -40,6 +41,7 @@ type shortfall struct {
 
 type deferred struct {
 	position  reflog.Position
+	at        time.Time
 	bundle    []byte
 	shipments []bundle.Reference
 	notice    bundle.Notice
@@ -62,8 +64,8 @@ func (x *Exchange) Defer(record store.Record, shipments []bundle.Reference, post
 	})
 	d := &deferred{
 		position: record.Entry.Position, bundle: record.Bundle, shipments: shipments, targets: record.Entry.Targets(),
-		postponed: postponed,
-		notice:    bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
+		postponed: postponed, at: time.Now(),
+		notice: bundle.NoticeOf(bundle.Reference{}, record.Entry), replayed: make(chan struct{}),
 	}
 	b := &x.backlog
 	b.mu.Lock()
@@ -159,7 +161,9 @@ func (x *Exchange) Replayed() reflog.Position {
 // cannot be stored. The fill that follows then fetches what is missing, or reports the cause.
 func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	x.backlog.endShortfall()
+	defer x.brought.Raise()
 	for d := x.backlog.advance(nil); d != nil && d.position <= until; d = x.backlog.advance(d) {
+		x.brought.Raise()
 		x.fetchPostponed()
 		if err := x.Await(ctx, d.shipments); err != nil {
 			return err

@@ -1,8 +1,6 @@
 package transfer
 
 import (
-	"slices"
-
 	"github.com/relaychain/relaychain/internal/base/parallel"
 )
 
@@ -20,17 +18,7 @@ type Courier struct {
 	IsSelf bool
 }
 
-// SetSourcesAndCourier is SetSources for a follower. It changes both in one step, or else all siblings would for a moment
-// take from a far source. That goes for the shipments that are under way too.
-func (x *Exchange) SetSourcesAndCourier(addresses []string, courier Courier) (courierChanged bool) {
-	old := x.sources.Load()
-	if courier != old.courier || !slices.Equal(addresses, old.addresses) {
-		close(x.sources.Swap(newSources(addresses, courier)).replaced)
-	}
-	return courier != old.courier
-}
-
-func (x *Exchange) couriering() Courier { return x.sources.Load().courier }
+func (x *Exchange) couriering() Courier { return x.sources.Load().Courier }
 
 // downloadByCourier is downloadFrom for a replica with a courier.
 func (s *Shipment) downloadByCourier(upstream *session, courier string, rerouted <-chan struct{}) error {

@@ -55,7 +55,7 @@ func (d *detour) follow(to referral) {
 // takeFrom takes the shipment from a sibling, and returns nil when the spool has ended. The upstream is told to stop
 // sending only once the sibling has answered, so a sibling that cannot be reached costs little.
 func (d *detour) takeFrom(ctx context.Context, to referral) error {
-	if d.x.aloof.Load() {
+	if d.x.sources.Load().Aloof {
 		return errors.New("this node dials only its upstreams")
 	}
 	sibling := d.x.session(to.Address, siblingService)

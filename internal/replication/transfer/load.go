@@ -216,8 +216,10 @@ func (x *Exchange) Read(ctx context.Context, addr chunk.Addr) (data []byte, remo
 		data, err = arrived.packed.Unpack(nil)
 		return data, arrived.remote, err
 	}
-	if data, err := x.nearby.Get(ctx, addr); err == nil {
-		return data, false, nil
+	if packed := x.awaitNearby(ctx, addr); packed != nil {
+		if data, err := packed.Unpack(nil); err == nil {
+			return data, false, nil
+		}
 	}
 	limited, cancel := drain.WithTimeout(ctx, ReadPatience)
 	defer cancel()
@@ -248,7 +250,7 @@ func Fetch(
 ) (chunk.Packed, error) {
 	x := &Exchange{opts: Options{Credentials: credentials}}
 	x.life, x.end = context.WithCancel(ctx)
-	x.sources.Store(newSources(nil, Courier{}))
+	x.sources.Store(newSources(nil, Ways{}))
 	defer x.Close()
 	var found chunk.Packed
 	var failures []error
@@ -272,6 +274,3 @@ func Fetch(
 	}
 	return nil, fmt.Errorf("%w: %w", store.ErrNoCopy, chunk.Missing(addr))
 }
-
-// Sources returns what SetSources was last given.
-func (x *Exchange) Sources() []string { return x.sources.Load().addresses }

@@ -67,7 +67,7 @@ func (f fetcher) from() []string {
 	}
 	addresses := f.sources.Load().addresses
 	if courier := f.couriering(); courier.Address != "" && (f.store.WholeAt() > 0 || !courier.Lacking) {
-		addresses = append([]string{courier.Address}, addresses...)
+		addresses = withFirst(courier.Address, addresses)
 	}
 	return f.stalls.putLast(addresses, bulkService)
 }

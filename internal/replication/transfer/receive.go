@@ -73,6 +73,7 @@ func (x *Exchange) fetchShipment(notice bundle.Notice, from string) *Shipment {
 // best source, unless that stalls after the entry has come. Otherwise, once the origin had dropped the shipment, two
 // relays that list each other would wait for each other for ever.
 func (s *Shipment) download() error {
+	s.awaitShortCut()
 	var stalled []string
 	timesLeft := map[string]int{}
 	for progressAt := time.Now(); ; {
@@ -82,7 +83,7 @@ func (s *Shipment) download() error {
 		untried := slices.DeleteFunc(slices.Clone(sources.addresses), func(address string) bool {
 			return slices.Contains(stalled, address)
 		})
-		courier := sources.courier.Address
+		courier := sources.Courier.Address
 		if len(untried) > 0 && courier != "" {
 			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, sources.replaced)
 			if errors.Is(err, errStalled) {
@@ -233,47 +234,8 @@ func (s *session) takePart(body []byte) error {
 	if shipment.fillsGap.Load() {
 		s.x.progress.add(uint64(len(body)))
 	}
+	if offset == shipment.spool.extent().size {
+		s.news.Add(int64(len(body)))
+	}
 	return shipment.spool.take(offset, body[header:])
-}
-
-// watch asks the best source to push its shipments as they begin, which saves a round trip at every hop. It asks again
-// whenever the sources change.
-func (x *Exchange) watch() {
-	for x.life.Err() == nil {
-		sources := x.sources.Load()
-		if len(sources.addresses) == 0 {
-			_ = parallel.Await(x.life, sources.replaced) // the loop checks life
-			continue
-		}
-		x.watchSource(x.life, sources)
-	}
-}
-
-func (x *Exchange) watchSource(ctx context.Context, sources *sources) {
-	source := x.session(sources.addresses[0], bulkService)
-	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
-	keeps, address := x.store.Keeps(), x.opts.SiblingAddress
-	if keeps.Partial || x.aloof.Load() {
-		address = ""
-	}
-	_ = source.send(ctx, kindShare, []byte(address))
-	_ = sendValue(ctx, source, kindWatch, watch{Selection: keeps, KeyOnly: sources.courier.Address != ""})
-	select {
-	case <-sources.replaced:
-		_ = sendValue(ctx, source, kindWatch, watch{Selection: reflog.Selection{Partial: true}})
-	case <-source.life.Done():
-		select {
-		case <-sources.replaced:
-		case <-ctx.Done():
-		case <-time.After(aliveInterval):
-		}
-	}
-}
-
-// Rewatch tells the source again which refs the store keeps, and whether this node shares.
-func (x *Exchange) Rewatch() {
-	old := x.sources.Load()
-	if x.sources.CompareAndSwap(old, newSources(old.addresses, old.courier)) {
-		close(old.replaced)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -53,6 +54,8 @@ type session struct {
 	outbox chan frame
 	// usedAt is when the session was last handed out. The lock of the sessions guards it.
 	usedAt time.Time
+	// news counts the bytes of the parts that the server has sent, and that this node lacked.
+	news atomic.Int64
 
 	mu sync.Mutex
 	// calls has the open requests under small numbers, and the awaited shipments under their random IDs.

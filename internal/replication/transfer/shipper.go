@@ -69,7 +69,7 @@ type delivery struct {
 
 func newShipper(c *caller) *shipper {
 	sh := &shipper{
-		caller: c, more: make(chan struct{}, 1), watched: watch{Selection: reflog.Selection{Partial: true}},
+		caller: c, more: make(chan struct{}, 1), watched: watchNothing,
 		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{}, turns: map[reflog.Ref]int{},
 	}
 	c.depot.mu.Lock()
@@ -90,7 +90,7 @@ func inOrder[V any](shippers map[*shipper]V) []*shipper {
 func (sh *shipper) push(s *Shipment) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if s.Concerns(sh.watched.Selection) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
+	if sh.watched.covers(s.Notice) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
 		sh.add(&delivery{Shipment: s, unasked: true, noticeDue: true, keyOnly: sh.watched.KeyOnly})
 	}
 }

@@ -36,19 +36,11 @@ func patienceOf(limit time.Duration) patience {
 	return patience{limit, func(source *session, began time.Time) bool { return source.idleSince(began) >= limit }}
 }
 
-// SetEntrance names the source by which data enters this node's region. Empty means none.
-func (x *Exchange) SetEntrance(address string) { x.entrance.Store(&address) }
-
-func (x *Exchange) isEntrance(address string) bool {
-	entrance := x.entrance.Load()
-	return entrance != nil && *entrance == address
-}
-
 // noteFrame records whether a frame was data or only a sign of life.
 func (s *session) noteFrame(kind peer.Kind) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if kind == kindAlive || kind == kindQueued && !s.x.isEntrance(s.address) {
+	if kind == kindAlive || kind == kindQueued && s.address != s.x.sources.Load().Entrance {
 		s.aliveAt = time.Now()
 	} else {
 		s.fedAt = time.Now()

@@ -61,7 +61,7 @@ func (o *ownSource) set(addresses ...string) {
 	if old != nil && slices.Equal(old.addresses, addresses) {
 		return
 	}
-	o.Store(newSources(addresses, Courier{}))
+	o.Store(newSources(addresses, Ways{}))
 	if old != nil {
 		close(old.replaced)
 	}

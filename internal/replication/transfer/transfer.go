@@ -13,13 +13,13 @@ package transfer
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/bulk"
@@ -52,9 +52,6 @@ type Exchange struct {
 
 	sources  atomic.Pointer[sources]
 	nearest  atomic.Pointer[string]
-	entrance atomic.Pointer[string]
-	// aloof keeps a replica from using its siblings, and from offering itself to them.
-	aloof    atomic.Bool
 	sessions sessions
 	nearby   nearby
 	flights  flights
@@ -62,24 +59,14 @@ type Exchange struct {
 	depot    depot
 	backlog  backlog
 	progress progress
+	// brought is raised when a shipment or the backlog has yielded chunks.
+	brought  parallel.Signal
 	received atomic.Uint64
 	// logWanted is set once a reader has waited for a backfill.
 	logWanted atomic.Bool
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
 	repairing   sync.Map
 	diskReaders diskReaders
-}
-
-// sources are the nodes that this one takes from, the best first.
-type sources struct {
-	addresses []string
-	courier   Courier
-	// replaced is closed when there is a newer list.
-	replaced chan struct{}
-}
-
-func newSources(addresses []string, courier Courier) *sources {
-	return &sources{addresses: addresses, courier: courier, replaced: make(chan struct{})}
 }
 
 // New returns an Exchange without sources, which must be closed before its store.
@@ -89,7 +76,7 @@ func New(opts Options) *Exchange {
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
 	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
-	x.sources.Store(newSources(nil, Courier{}))
+	x.sources.Store(newSources(nil, Ways{}))
 	if x.role() != status.Primary {
 		x.tasks.Go(x.watch)
 	}
@@ -116,36 +103,6 @@ func (x *Exchange) role() status.Role { return x.opts.Credentials.Role }
 
 // SiblingAddress is that of the Options.
 func (x *Exchange) SiblingAddress() string { return x.opts.SiblingAddress }
-
-// SetSources says where chunks come from, the best first. A follower is sent the first one's shipments unasked.
-func (x *Exchange) SetSources(addresses []string) { x.SetSourcesAndCourier(addresses, Courier{}) }
-
-// SetNearest names the node that this node's own queries ask first, before the sources. Empty means none.
-func (x *Exchange) SetNearest(address string) {
-	if old := x.nearest.Swap(&address); address != "" && (old == nil || *old != address) {
-		x.session(address, urgentService) // so that the first cold read need not wait for a handshake
-	}
-}
-
-// SetSharing says whether a replica may take shipments from its siblings, and pass them on. At first it may.
-func (x *Exchange) SetSharing(shares bool) {
-	if wasAloof := x.aloof.Swap(!shares); wasAloof == shares {
-		x.Rewatch()
-	}
-}
-
-// querySources lists whom a query asks, in order.
-func (x *Exchange) querySources() []string {
-	addresses, nearest := x.sources.Load().addresses, x.nearest.Load()
-	if courier := x.couriering().Address; courier != "" {
-		addresses = append([]string{courier}, addresses...)
-	}
-	if nearest == nil || *nearest == "" {
-		return addresses
-	}
-	others := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == *nearest })
-	return append([]string{*nearest}, others...)
-}
 
 // Serve offers the node's chunks, shipments, refs and log on peers.
 func (x *Exchange) Serve(peers *peer.Server) {

@@ -245,6 +245,7 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}
+	defer x.brought.Raise()
 	for i, c := range contents.Chunks {
 		if start := contents.RecordAt[i]; start == 0 || from == nil {
 			err = stage.PutPacked(ctx, c, contents.Packed[i])

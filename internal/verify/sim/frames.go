@@ -89,6 +89,9 @@ func (s *socket) carry(frame []byte, arrival, took time.Duration) {
 	if s.entryIn(frame) != 0 {
 		s.wire.records++
 	}
+	if s.serves("bulk") {
+		s.wire.bulkBytes += len(frame)
+	}
 	if frame == nil || !s.unreliable() {
 		s.garble(frame)
 		s.lastArrival = max(s.lastArrival, arrival)

@@ -52,7 +52,7 @@ type wire struct {
 	lag     time.Duration
 	garbled bool
 
-	messages, records int
+	messages, records, bulkBytes int
 }
 
 // way is one direction of a wire.

@@ -32,6 +32,9 @@ func (p *primary) beginShipping(origin *voter, name string, commit chunktest.Com
 	reference := bundle.Reference{ID: p.w.Uint64() | 1<<63, After: p.store.Head().Position}
 	s := &shipping{primary: p, commit: commit, update: p.move(name, commit.Root)}
 	s.notice = bundle.NewNotice(reference, []reflog.Ref{branch(name)})
+	for _, c := range commit.Chunks {
+		s.notice.Size += int64(len(c.Data))
+	}
 	s.origin = origin.exchange.Ship(s.notice)
 	for _, v := range p.voters {
 		if v != origin && v.program != nil {
