@@ -225,6 +225,7 @@ func (f *Follower) steerTransfers() {
 	ways := transfer.Ways{
 		Courier:  transfer.Courier{Address: courier.Address, Lacking: courier.Lacking, IsSelf: isSelf},
 		Entrance: f.core.Entrance(), ShortCut: f.core.ShortCut(), Aloof: !f.opts.Discover,
+		RoundTrip: f.core.ShortestTrip().Round(time.Millisecond),
 	}
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)

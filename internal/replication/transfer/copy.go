@@ -22,7 +22,7 @@ import (
 )
 
 // A copy is a shipment of many commits, which a node makes when a follower that is empty or far behind asks for it. All
-// empty nodes get the same one, the first copy, so it passes through empty relays and along chains of siblings as a big
+// empty nodes get the same one, the first copy, so it passes through empty relays and from sibling to sibling as a big
 // commit does.
 
 // copyRequest asks for the commits that Wants reach and Haves do not. Both are addresses end to end. Without Wants it

@@ -54,9 +54,7 @@ type depot struct {
 	// pulls has the roots of each pull that can be steered.
 	pulls map[*pull][]chunk.Addr
 	// watchers are told of each new shipment, under mu.
-	watchers map[*shipper]struct{}
-	// shippers counts those that there have been.
-	shippers uint64
+	watchers []*shipper
 	sweeping bool
 	// firstCopy is the latest first copy, or nil.
 	firstCopy *Shipment
@@ -67,13 +65,13 @@ type Shipment struct {
 	bundle.Notice
 	x     *Exchange
 	spool *spool
-	// openedAt is when this node first heard of it.
-	openedAt time.Time
 	// life ends when the shipment is dropped.
 	life context.Context
 	drop context.CancelFunc
 	// fillsGap says that the store has a gap which this shipment fills, so its bytes count as progress.
 	fillsGap atomic.Bool
+	// upstreamHas is the size of the upstream's spool, as a detour last heard.
+	upstreamHas atomic.Int64
 	// ownSource, if set, says where it comes from, in place of the node's sources.
 	ownSource ownSource
 
@@ -85,8 +83,10 @@ type Shipment struct {
 	landedAt time.Time
 	// unloading is nil on a node that only passes the shipment on.
 	unloading *unloading
-	// referring is set while a referrer runs.
-	referring bool
+	// fanOuts has the trees of the near replicas and of the others, once planned. A nil one means that none shares.
+	fanOuts map[bool]*fanOut
+	// detour is the latest, on a replica that was referred to its siblings.
+	detour *detour
 }
 
 // open finds or creates a shipment, takes a hold on it, and reports whether it is new. The caller holds the depot's
@@ -99,7 +99,7 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 		return s, false
 	}
 	s = x.add(notice)
-	for _, watcher := range inOrder(d.watchers) {
+	for _, watcher := range d.watchers {
 		watcher.push(s)
 	}
 	return s, true
@@ -108,7 +108,7 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 // add creates a shipment with one hold on it. The caller holds the depot's lock.
 func (x *Exchange) add(notice bundle.Notice) *Shipment {
 	d := &x.depot
-	s := &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), openedAt: time.Now(), holds: 1}
+	s := &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), fanOuts: map[bool]*fanOut{}, holds: 1}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
 	d.shipments[notice.ID] = s

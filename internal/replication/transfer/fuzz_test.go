@@ -74,8 +74,7 @@ func encoded[T any](t testing.TB, value T) []byte {
 
 // Whatever a caller sends, the server ends with the connection and keeps no shipment for it.
 func FuzzCallersFrames(f *testing.F) {
-	input := appendFrame(nil, kindWatch, encoded(f, reflog.Selection{}))
-	input = appendFrame(input, kindShare, []byte("address"))
+	input := appendFrame(nil, kindWatch, encoded(f, watch{Sibling: sibling{Address: "address"}}))
 	input = appendFrame(input, kindWant, encoded(f, want{
 		Notice: bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}},
 	}))
@@ -100,7 +99,7 @@ func FuzzServersFrames(f *testing.F) {
 	input := appendFrame(nil, kindNotice, encoded(f, bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}))
 	input = appendFrame(input, kindPart, appendNumbers(nil, fuzzedShipment, 0, 0, 0))
 	f.Add(appendFrame(input, kindRefer,
-		append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{"sibling", 2})...)))
+		append(appendNumbers(nil, fuzzedShipment), encoded(f, referral{[]string{"sibling"}, time.Second})...)))
 	input = appendFrame(nil, kindChunks, codec.AppendBytes(append(appendNumbers(nil, 1), 0), chunk.Pack(c.Data)))
 	f.Add(appendFrame(appendFrame(input, kindDone, appendNumbers(nil, 1)), kindGone, appendNumbers(nil, 1)))
 	f.Fuzz(func(t *testing.T, input []byte) {

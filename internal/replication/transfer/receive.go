@@ -13,7 +13,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
 // stallPatience is how long a shipment may make no progress for want of a source.
@@ -149,7 +148,6 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 		leave()
 		return err
 	}
-	detour := &detour{Shipment: s, upstream: source, stop: func() {}}
 	checks := time.NewTicker(stallPatience / 10)
 	defer checks.Stop()
 	size, grewAt := s.spool.extent().size, time.Now()
@@ -162,11 +160,8 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 			} else if s.hasStalled(source, source.idleSince(grewAt)) {
 				err = source.stalled()
 			}
-		case f := <-c.frames:
-			var to referral
-			if to, err = referralIn(f); err == nil {
-				detour.follow(to)
-			} else if errors.Is(err, errGone) && timesLeft > 0 {
+		case <-c.frames:
+			if err = errGone; timesLeft > 0 {
 				timesLeft--
 				err = s.ask(s.life, source)
 			}
@@ -176,13 +171,10 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 			err = source.failure()
 		}
 	}
-	detour.stop()
 	source.answered(leave)
 	now := s.spool.extent()
-	if detour.taken {
-		_ = source.send(s.x.life, kindReached, s.reached())
-	}
-	if now.failure != nil || !now.ended || detour.taken {
+	if now.failure != nil || !now.ended {
+		s.endDetour()
 		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
 	}
 	if now.ended {
@@ -204,15 +196,11 @@ func (s *Shipment) hasStalled(source *session, idle time.Duration) bool {
 }
 
 func (s *Shipment) ask(ctx context.Context, source *session) error {
-	return sendValue(ctx, source, kindWant, want{Notice: s.Notice, Position: s.landedPosition(), Offset: s.spool.extent().size})
+	return sendValue(ctx, source, kindWant, s.rest())
 }
 
-// referralIn reads a source's answer about a shipment that it does not send: either a referral, or errGone.
-func referralIn(f frame) (referral, error) {
-	if f.kind != kindRefer {
-		return referral{}, errGone
-	}
-	return peer.Decode[referral](f.body[idSize:])
+func (s *Shipment) rest() want {
+	return want{Notice: s.Notice, Position: s.landedPosition(), Offset: s.spool.extent().size}
 }
 
 // takePart gives a part to its spool. It ignores those of a shipment that is not wanted here.

@@ -1,139 +1,74 @@
 package transfer
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 )
 
 const (
-	referInterval = 20 * time.Millisecond
-	// A replica with maxStrikes takes no part in chains, until it has had none for strikeMemory.
-	maxStrikes   = 3
-	strikeMemory = time.Minute
+	// nearTrip divides the replicas that share into those of their upstream's region and the others. Each kind has a
+	// fanOut of its own, so that a far replica holds up no near one.
+	nearTrip = 10 * time.Millisecond
+	// unknownSize stands for the size of a shipment whose notice gives none. Such a one is long.
+	unknownSize = 1 << 30
+	// copyPatience is longer than for a commit, as the parts of a copy are.
+	copyPatience = 16 * leastPatience
 )
 
-// sibling is what an upstream knows of a replica that shares shipments with other replicas. The depot's lock guards it.
+// sibling is what a replica that shares shipments says of itself.
 type sibling struct {
-	// address is where the replica listens, and empty if it does not share.
-	address string
-	// since gives the replica its place in new chains. The order is stable, so they reuse the connections of earlier
-	// ones.
-	since time.Time
-	// strikes counts the times that the replica was at either end of a slow link.
-	strikes  int
-	struckAt time.Time
+	// Address is where the replica serves its siblings, and empty if it does not.
+	Address   string
+	RoundTrip time.Duration
+	// OnSameHost says that its copy crosses no link. It then shares only long shipments.
+	OnSameHost bool `cbor:",omitempty"`
 }
 
-func (s *sibling) goLast() { s.since = time.Now() }
+func (s sibling) shares(notice bundle.Notice) bool {
+	return s.Address != "" && (!s.OnSameHost || expectedSize(notice) > maxShort)
+}
 
-func (s *sibling) strike() {
-	if time.Since(s.struckAt) >= strikeMemory {
-		s.strikes = 0
+func expectedSize(notice bundle.Notice) int64 {
+	if IsDetached(notice.Reference) {
+		return MaxSpan / 2
 	}
-	s.strikes, s.struckAt = s.strikes+1, time.Now()
-	s.goLast()
+	return cmp.Or(notice.Size, unknownSize)
 }
 
-func (s *sibling) isOut() bool {
-	return s.strikes >= maxStrikes && time.Since(s.struckAt) < strikeMemory
-}
+func (s sibling) isNear() bool { return s.RoundTrip < nearTrip }
 
-// referrer keeps the chain of one shipment, and tells its members from whom to take.
-type referrer struct {
-	*Shipment
-	chain chain
-	// seats has the members by their connections.
-	seats map[*shipper]seat
-}
+// inOrder is the order in which callers are pushed a shipment, and so get their places. Every shipment has the same.
+func inOrder(a, b *shipper) int { return cmp.Compare(a.sibling.Address, b.sibling.Address) }
 
-type seat struct {
-	*member
-	delivery *delivery
-}
-
-// startReferring starts the shipment's referrer, unless that is running. It is called under the depot's lock, whenever
-// the shipment is to go to a replica that shares.
-func (s *Shipment) startReferring() {
-	if s.referring {
-		return
+// refer says from whom a replica should take the shipment. The caller holds the depot's lock.
+func (s *Shipment) refer(to sibling) referral {
+	if !to.shares(s.Notice) {
+		return referral{}
 	}
-	s.referring = true
-	r := &referrer{Shipment: s, seats: map[*shipper]seat{}}
-	s.x.spawn(func() {
-		_, _ = s.spool.await(s.life, 0) // it may wait behind hundreds of others. The first step sees if it has ended.
-		for began := time.Now(); r.step(time.Since(began)) && parallel.Sleep(s.life, referInterval); {
-		}
-	})
+	tree, planned := s.fanOuts[to.isNear()]
+	if !planned {
+		tree = s.planFanOut(to.isNear())
+		s.fanOuts[to.isNear()] = tree
+	}
+	if tree == nil {
+		return referral{}
+	}
+	return referral{Sources: tree.seat(to.Address), Patience: tree.patience}
 }
 
-// step updates the chain and sends the referrals. It returns false once the chain is of no more use, and has then
-// referred all members back to this node.
-func (r *referrer) step(now time.Duration) bool {
-	r.x.depot.mu.Lock()
-	defer r.x.depot.mu.Unlock()
-	r.seatNewcomers()
-	extent := r.spool.extent()
-	for _, sh := range inOrder(r.seats) {
-		s := r.seats[sh]
-		if _, connected := r.x.depot.watchers[sh]; !connected || !sh.observe(s, extent) {
-			r.chain.remove(s.member)
-			delete(r.seats, sh)
+func (s *Shipment) planFanOut(near bool) *fanOut {
+	var replicas int
+	var longest time.Duration
+	hosts := map[string]bool{}
+	for _, sh := range s.x.depot.watchers {
+		if r := sh.sibling; r.shares(s.Notice) && r.isNear() == near {
+			replicas, longest, hosts[hostOf(r.Address)] = replicas+1, max(longest, r.RoundTrip), true
 		}
 	}
-	r.referring = r.chain.update(now, extent)
-	for _, sh := range inOrder(r.seats) {
-		s := r.seats[sh]
-		var to referral
-		if s.source != nil && r.referring {
-			to = referral{Address: s.source.address, Hops: len(r.seats)}
-		}
-		sh.refer(s.delivery, to)
+	if s.IsCopy { // It is a cascade however few there are, since others may yet start and ask for it.
+		return &fanOut{width: 1, patience: copyPatience + 8*longest}
 	}
-	return r.referring
-}
-
-func (r *referrer) seatNewcomers() {
-	newcomers := map[*shipper]*delivery{}
-	for sh := range r.x.depot.watchers {
-		if _, seated := r.seats[sh]; !seated && sh.sibling.address != "" {
-			sh.mu.Lock()
-			if d := sh.sending[r.ID]; d != nil {
-				newcomers[sh] = d
-			}
-			sh.mu.Unlock()
-		}
-	}
-	earlier := func(a, b *shipper) int { return a.sibling.since.Compare(b.sibling.since) }
-	for _, sh := range slices.SortedStableFunc(slices.Values(inOrder(newcomers)), earlier) {
-		sh.mu.Lock()
-		r.seats[sh] = seat{r.chain.add(&sh.sibling, headway{moved: sh.moved}), newcomers[sh]}
-		sh.mu.Unlock()
-	}
-}
-
-// observe brings a member up to date. It returns false if the replica neither has nor wants the shipment.
-func (sh *shipper) observe(s seat, now extent) bool {
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	d := s.delivery
-	s.headway = headway{
-		offset: d.offset, moved: sh.moved, detoured: d.detoured, complete: now.ended && d.offset >= now.size,
-	}
-	s.refused, d.refused = d.refused, false
-	return s.address != "" && (s.complete || sh.sending[d.ID] == d)
-}
-
-// refer queues a referral, unless the caller already has it. No referral goes before the first part, which has the
-// origin's key.
-func (sh *shipper) refer(d *delivery, to referral) {
-	sh.mu.Lock()
-	defer sh.mu.Unlock()
-	if d.referral.Address != to.Address && d.offset > 0 {
-		d.referral, d.referralDue = to, true
-	}
-	if d.referralDue || d.referral.Address != "" && !d.detoured {
-		parallel.Wake(sh.more) // the time that the caller gets to switch may also have run out
-	}
+	return newFanOut(expectedSize(s.Notice), replicas, len(hosts), longest)
 }

@@ -56,6 +56,9 @@ type session struct {
 	usedAt time.Time
 	// news counts the bytes of the parts that the server has sent, and that this node lacked.
 	news atomic.Int64
+	// connected is set once the server of a bulk link has spoken, which it does at once.
+	connected atomic.Bool
+	dialledAt time.Time
 
 	mu sync.Mutex
 	// calls has the open requests under small numbers, and the awaited shipments under their random IDs.
@@ -95,7 +98,7 @@ func (x *Exchange) session(address string, service peer.Service) *session {
 		return s
 	}
 	s := &session{x: x, sessionKey: key, outbox: make(chan frame, outboxSize), calls: map[uint64]*call{}}
-	s.usedAt = time.Now()
+	s.dialledAt, s.usedAt = time.Now(), time.Now()
 	s.toSibling = service.Name == siblingService.Name || address == x.couriering().Address
 	s.life, s.end = context.WithCancelCause(x.life)
 	s.watchdog = time.AfterFunc(idlePatience, s.checkSilence)
@@ -125,7 +128,7 @@ func (all *sessions) forget(ended *session) {
 func (s *session) closeWhenUnused(ctx context.Context) error {
 	patience := longestStall
 	if s.toSibling {
-		patience = idlePatience // the next chain is likely to use it again
+		patience = idlePatience // the next fan-out is likely to use it again
 	}
 	for parallel.Sleep(ctx, patience) {
 		s.x.sessions.mu.Lock()
@@ -157,7 +160,7 @@ func (s *session) dial(ctx context.Context, service peer.Service) (carrier, erro
 	if service.Name != urgentService.Name {
 		link, err := bulk.Dial(ctx, s.x.opts.Credentials, s.address, service, idlePatience)
 		if err == nil {
-			link.Limit, link.Heard = limit, s.heard
+			link.Limit, link.Heard = limit, s.hearLink
 		}
 		return link, err
 	}
@@ -171,7 +174,7 @@ func (s *session) dial(ctx context.Context, service peer.Service) (carrier, erro
 func (s *session) write(ctx context.Context, conn carrier) error {
 	pings := time.Tick(idlePatience / 4)
 	if s.toSibling {
-		pings = nil // chains change, so a connection that is no longer used must end
+		pings = nil // fan-outs change, so a connection that is no longer used must end
 	}
 	for {
 		next := frame{kind: kindAlive}
@@ -204,7 +207,11 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 			err = s.takeNotice(ctx, body)
 		case kindPart:
 			err = s.takePart(body)
-		case kindChunks, kindDone, kindGone, kindRefer:
+		case kindRefer:
+			err = s.takeReferral(ctx, body)
+		case kindHas:
+			s.takeSize(codec.NewReader(body))
+		case kindChunks, kindDone, kindGone:
 			s.deliver(ctx, frame{kind, body})
 			buffer = nil
 		default:
@@ -310,6 +317,11 @@ func (s *session) heard() {
 	default:
 		s.owedSince = time.Now()
 	}
+}
+
+func (s *session) hearLink() {
+	s.connected.Store(true)
+	s.heard()
 }
 
 func (s *session) slack() time.Duration { return s.x.opts.Credentials.Slack(s.address) }

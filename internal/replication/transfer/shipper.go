@@ -25,15 +25,18 @@ const (
 	// pushMemory is how long a finished push is remembered. A request within that time has crossed the push on the way,
 	// and needs no answer.
 	pushMemory = shipmentGrace / 2
+	// farAhead is more than a link has on its way.
+	farAhead = 16 << 20
 )
 
 // shipper sends shipments to one caller, a part at a time, and keeps only an offset for each.
 type shipper struct {
 	*caller
-	// number counts the depot's shippers.
-	number uint64
 	// more wakes run.
-	more    chan struct{}
+	more chan struct{}
+	// opened is woken by each new shipment in the depot.
+	opened chan struct{}
+	// sibling is guarded by the depot's lock.
 	sibling sibling
 
 	// mu is taken after the depot's lock, never before it.
@@ -45,8 +48,6 @@ type shipper struct {
 	// turns has, for the refs of recent deliveries, the count of finished ones when their last was finished.
 	turns    map[reflog.Ref]int
 	finished int
-	// moved counts the bytes by which all deliveries have advanced.
-	moved int64
 }
 
 // delivery is a shipment on its way to one caller. It keeps the shipment in the depot only while it advances, or waits
@@ -59,35 +60,30 @@ type delivery struct {
 	unasked, noticeDue bool
 	dropped, keyOnly   bool
 	stopWaking         func()
-	// referral is the caller's latest referral, and referralDue says that it has yet to be sent.
+	// referral names the siblings that the caller should take from, and referralDue says that it has yet to be sent.
 	referral    referral
 	referralDue bool
-	referredAt  time.Time
-	// detoured is set while the caller takes from a sibling, and refused when it could not.
-	detoured, refused bool
+	// detoured is set while the caller is sent only the first part, which has the origin's key. reached is how far it
+	// last said that it had come.
+	detoured bool
+	reached  int64
 }
 
 func newShipper(c *caller) *shipper {
 	sh := &shipper{
-		caller: c, more: make(chan struct{}, 1), watched: watchNothing,
+		caller: c, more: make(chan struct{}, 1), opened: make(chan struct{}, 1), watched: watchNothing,
 		sending: map[uint64]*delivery{}, pushed: map[uint64]time.Time{}, turns: map[reflog.Ref]int{},
 	}
 	c.depot.mu.Lock()
 	defer c.depot.mu.Unlock()
-	c.depot.shippers++
-	sh.number = c.depot.shippers
-	c.depot.watchers[sh] = struct{}{}
+	c.depot.watchers = append(c.depot.watchers, sh)
+	slices.SortStableFunc(c.depot.watchers, inOrder)
 	return sh
-}
-
-// inOrder lists some shippers, the oldest first. A map's own order depends on their addresses, which would keep a
-// simulation from being replayed.
-func inOrder[V any](shippers map[*shipper]V) []*shipper {
-	return slices.SortedFunc(maps.Keys(shippers), func(a, b *shipper) int { return cmp.Compare(a.number, b.number) })
 }
 
 // push offers a new shipment. The caller holds the depot's lock.
 func (sh *shipper) push(s *Shipment) {
+	parallel.Wake(sh.opened)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if sh.watched.covers(s.Notice) && sh.sending[s.ID] == nil && len(sh.sending) < maxShipments {
@@ -97,8 +93,11 @@ func (sh *shipper) push(s *Shipment) {
 
 // add is called under the depot's lock and the shipper's.
 func (sh *shipper) add(d *delivery) {
-	if sh.sibling.address != "" && !d.keyOnly {
-		d.startReferring()
+	// Siblings soon drop a short shipment, so a replica that asks for one late gets it from here.
+	if !d.keyOnly && (d.unasked || expectedSize(d.Notice) > maxShort) {
+		d.referral = d.refer(sh.sibling)
+		d.detoured = len(d.referral.Sources) > 0
+		d.referralDue = d.detoured
 	}
 	sh.sending[d.ID], d.stopWaking = d, d.spool.notify(sh.more)
 	sh.owe()
@@ -110,20 +109,19 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	switch kind {
 	case kindWatch:
 		watched, err := peer.Decode[watch](body)
-		sh.mu.Lock()
-		defer sh.mu.Unlock()
-		sh.watched = watched
-		return err
-	case kindShare:
-		return sh.share(string(body))
-	case kindDrop, kindReached, kindRefused:
-		sh.note(kind, codec.NewReader(body))
+		return cmp.Or(err, sh.watch(watched))
+	case kindDrop:
+		sh.drop(codec.NewReader(body).Uint64())
 		return nil
+	case kindReached:
+		r := codec.NewReader(body)
+		return sh.detour(r.Uint64(), int64(r.Uint64()))
 	case kindWant:
 		request, err := peer.Decode[want](body)
 		if err != nil || request.Offset < 0 {
 			return fmt.Errorf("request for a shipment: %w", codec.ErrMalformed)
 		}
+		sh.awaitNotice(request.ID)
 		if sh.shipDetached(request); !sh.start(request) {
 			return sh.conn.Send(kindGone, appendNumbers(nil, request.ID))
 		}
@@ -132,38 +130,64 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 	return unexpected(sh.peer.Name, kind)
 }
 
-// share records the address at which the caller serves its siblings, which lets it join chains. An empty address
-// withdraws it.
-func (sh *shipper) share(address string) error {
-	if len(address) > maxAddress || address != "" && sh.peer.Role != status.Replica {
+// watch records what the caller wants pushed, and whether it shares.
+func (sh *shipper) watch(watched watch) error {
+	self := watched.Sibling
+	if len(self.Address) > maxAddress || self.Address != "" && sh.peer.Role != status.Replica {
 		return fmt.Errorf("offer to share: %w", codec.ErrMalformed)
 	}
+	self.RoundTrip = min(max(self.RoundTrip, 0), aliveInterval) // it sets the patience of its siblings
 	sh.depot.mu.Lock()
 	defer sh.depot.mu.Unlock()
-	if sh.role() != status.Replica && address != sh.sibling.address {
-		sh.sibling.address = address
-		sh.sibling.goLast()
+	if sh.role() != status.Replica {
+		sh.sibling = self
+		slices.SortStableFunc(sh.depot.watchers, inOrder)
 	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.watched = watched
 	return nil
 }
 
-// note takes what the caller says of one delivery.
-func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
+func (sh *shipper) drop(id uint64) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	d := sh.sending[body.Uint64()]
-	switch {
-	case d == nil:
-	case kind == kindDrop:
+	if d := sh.sending[id]; d != nil {
 		d.dropped = true
 		parallel.Wake(sh.more)
-	case kind == kindRefused:
-		d.refused, d.referral = true, referral{}
-		parallel.Wake(sh.more)
-	default:
-		offset := int64(min(body.Uint64(), uint64(d.spool.extent().size)))
-		sh.moved += max(0, offset-d.offset)
-		d.offset, d.detoured = offset, true
+	}
+}
+
+// detour takes the word of a caller that takes from a sibling, and tells it how much it could have by now.
+func (sh *shipper) detour(id uint64, reached int64) error {
+	sh.mu.Lock()
+	d := sh.sending[id]
+	if d == nil {
+		sh.mu.Unlock()
+		return nil
+	}
+	size := d.spool.extent().size
+	reached = min(reached, size)
+	advanced := reached > d.reached
+	d.detoured, d.reached = true, max(d.reached, reached)
+	sh.mu.Unlock()
+	if advanced {
+		d.touch()
+	}
+	return sh.conn.Send(kindHas, appendNumbers(nil, id, uint64(size)))
+}
+
+// awaitNotice lets a replica hear of a shipment that its sibling has heard of a moment sooner.
+func (sh *shipper) awaitNotice(id uint64) {
+	if sh.role() != status.Replica || sh.passesUp() {
+		return
+	}
+	for late := time.After(leastPatience / 2); sh.depot.find(id) == nil; {
+		select {
+		case <-sh.opened:
+		case <-late:
+			return
+		}
 	}
 }
 
@@ -171,7 +195,12 @@ func (sh *shipper) note(kind peer.Kind, body *codec.Reader) {
 func (sh *shipper) start(request want) bool {
 	sh.depot.mu.Lock()
 	defer sh.depot.mu.Unlock()
-	if sh.depot.shipments[request.ID] == nil && !sh.mayPassUp(request) {
+	here := sh.depot.shipments[request.ID]
+	if here == nil && !sh.mayPassUp(request) {
+		return false
+	}
+	// A replica that began a long shipment late is no use to a sibling that is far ahead of it.
+	if here != nil && sh.role() == status.Replica && !sh.passesUp() && request.Offset-here.spool.extent().size > farAhead {
 		return false
 	}
 	// This may push the shipment to the caller, so it comes before the shipper's own lock.
@@ -183,16 +212,25 @@ func (sh *shipper) start(request want) bool {
 	s.holds, s.idleAt = s.holds-1, time.Now()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if d := sh.sending[s.ID]; d != nil {
-		if d.dropped || d.detoured || d.offset < request.Offset {
-			d.offset, d.dropped, d.detoured = request.Offset, false, false
-		}
-		d.referral, d.keyOnly = referral{}, request.KeyOnly // the caller follows no referral now
-		parallel.Wake(sh.more)
-	} else if request.KeyOnly || time.Since(sh.pushed[s.ID]) >= pushMemory {
-		sh.add(&delivery{Shipment: s, offset: request.Offset, keyOnly: request.KeyOnly})
+	d := sh.sending[s.ID]
+	switch {
+	case d == nil && time.Since(sh.pushed[s.ID]) < pushMemory && !request.Itself && !request.KeyOnly:
+		return false
+	case d == nil:
+		d = &delivery{Shipment: s, offset: request.Offset, keyOnly: request.KeyOnly}
+		sh.add(d)
+	case d.dropped:
+		d.offset, d.dropped, d.referralDue = request.Offset, false, d.detoured
+	case d.detoured && request.Itself:
+		d.offset = request.Offset
+	default:
+		d.offset = max(d.offset, request.Offset)
 	}
-	return sh.sending[s.ID] != nil
+	if d.keyOnly = request.KeyOnly; request.Itself || request.KeyOnly {
+		d.detoured, d.referralDue = false, false
+	}
+	parallel.Wake(sh.more)
+	return true
 }
 
 // mayPassUp reports whether this node should fetch a shipment for its caller. It should not if it has the commit's
@@ -223,7 +261,7 @@ func (sh *shipper) run(ctx context.Context) error {
 // close ends all deliveries, once run and take have returned.
 func (sh *shipper) close() {
 	sh.depot.mu.Lock()
-	delete(sh.depot.watchers, sh)
+	sh.depot.watchers = slices.DeleteFunc(sh.depot.watchers, func(other *shipper) bool { return other == sh })
 	sh.depot.mu.Unlock()
 	for _, d := range sh.sending {
 		d.stopWaking()
@@ -237,11 +275,11 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	defer sh.mu.Unlock()
 	for _, d := range sh.sending {
 		now := d.spool.extent()
-		if d.dropped || d.noticeDue || d.referralDue || now.failure != nil || d.isComplete(now) {
+		if d.dropped || d.noticeDue || d.mayRefer() || now.failure != nil || d.isComplete(now) {
 			best = d
 			break
 		}
-		if now.size <= d.offset || d.detoured || d.isSwitching() {
+		if now.size <= d.offset || d.detoured && d.offset > 0 {
 			continue
 		}
 		if best == nil || sh.goesBefore(d, best) {
@@ -250,10 +288,8 @@ func (sh *shipper) next() (best *delivery, state delivery) {
 	}
 	if best != nil {
 		state = *best
-		if best.referralDue {
-			best.referredAt = time.Now()
-		}
-		best.noticeDue, best.referralDue = false, false
+		best.referralDue = best.referralDue && (state.noticeDue || !state.mayRefer())
+		best.noticeDue = false
 	}
 	return best, state
 }
@@ -274,11 +310,8 @@ func (d *delivery) isComplete(now extent) bool {
 	return now.ended && now.size <= d.offset || d.keyOnly && d.offset > 0
 }
 
-// isSwitching reports whether the caller was referred to a sibling a moment ago. It is sent nothing while it connects,
-// which leaves the link to the head of the chain.
-func (d *delivery) isSwitching() bool {
-	return d.referral.Hops > 0 && time.Since(d.referredAt) < time.Duration(d.referral.Hops)*hopCost/2
-}
+// mayRefer reports whether the referral should go now. It follows the origin's key, which checks what siblings send.
+func (d *delivery) mayRefer() bool { return d.referralDue && d.offset > 0 }
 
 func (sh *shipper) goesBefore(d, other *delivery) bool {
 	if long, otherLong := d.offset >= headStart, other.offset >= headStart; long != otherLong {
@@ -308,7 +341,7 @@ func (sh *shipper) sendNext(d *delivery, state delivery, buffer []byte) ([]byte,
 			return buffer, err
 		}
 		return buffer, sh.conn.Send(kindNotice, notice)
-	case state.referralDue:
+	case state.mayRefer():
 		to, err := cbor.Marshal(state.referral)
 		if err != nil {
 			return buffer, err
@@ -336,7 +369,6 @@ func (sh *shipper) advance(d *delivery, from, by int64) {
 	defer sh.mu.Unlock()
 	if d.offset == from {
 		d.offset += by
-		sh.moved += by
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,14 +40,21 @@ type family struct {
 	// uplink carries all that the upstream sends.
 	uplink   *faultnet.Proxy
 	replicas []*replica
-	graph    *chunktest.Graph
-	commit   chunktest.Commit
+	// entrances are for the replicas, in the order of the cascade.
+	entrances []entrance
+	graph     *chunktest.Graph
+	commit    chunktest.Commit
 }
 
 type replica struct {
 	*Exchange
 	// door is the way by which its siblings reach it.
 	door *faultnet.Proxy
+}
+
+type entrance struct {
+	listener net.Listener
+	door     *faultnet.Proxy
 }
 
 func newFamily(t *testing.T) *family {
@@ -56,6 +65,12 @@ func newFamily(t *testing.T) *family {
 	f.uplink = uplink
 	f.serve(f.upstream, listener, f.upstream.Serve)
 	uplink.SetOneWay(faultnet.Down, faultnet.Conditions{BytesPerSecond: 4 << 20, Queue: 20 * time.Millisecond})
+	for range familySize {
+		listener, door := f.listen()
+		f.Cleanup(func() { _ = listener.Close() })
+		f.entrances = append(f.entrances, entrance{listener, door})
+	}
+	slices.SortFunc(f.entrances, func(a, b entrance) int { return strings.Compare(a.door.Addr(), b.door.Addr()) })
 	return f
 }
 
@@ -92,21 +107,22 @@ func (f *family) serve(x *Exchange, listener net.Listener, offer func(*peer.Serv
 	f.Cleanup(func() { assert.NoError(f, <-done) })
 }
 
-// add starts the next replica of the chain. offer is nil for an honest one.
+// add starts the next replica of the cascade. offer is nil for an honest one.
 func (f *family) add(offer func(*peer.Server)) {
-	listener, door := f.listen()
+	listener, door := f.entrances[len(f.replicas)].listener, f.entrances[len(f.replicas)].door
 	r := &replica{f.exchange(fmt.Sprint("replica-", len(f.replicas)), status.Replica, door.Addr()), door}
 	if offer == nil {
 		offer = r.ServeSiblings
 	}
 	f.serve(r.Exchange, listener, offer)
 	f.replicas = append(f.replicas, r)
-	r.SetSources([]string{f.uplink.Addr()})
+	// By this name the upstream is not on the replica's own host.
+	r.SetSources([]string{strings.Replace(f.uplink.Addr(), "127.0.0.1", "localhost", 1)})
 	require.Eventually(f, func() bool {
 		f.upstream.depot.mu.Lock()
 		defer f.upstream.depot.mu.Unlock()
-		for sh := range f.upstream.depot.watchers {
-			if sh.sibling.address == door.Addr() {
+		for _, sh := range f.upstream.depot.watchers {
+			if sh.sibling.Address == door.Addr() {
 				return true
 			}
 		}

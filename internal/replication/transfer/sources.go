@@ -1,6 +1,9 @@
 package transfer
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Ways is what a follower knows of the ways that data takes, besides its sources.
 type Ways struct {
@@ -11,6 +14,8 @@ type Ways struct {
 	ShortCut string
 	// Aloof keeps a replica from using its siblings, and from offering itself to them.
 	Aloof bool
+	// RoundTrip is roughly the shortest to the best source.
+	RoundTrip time.Duration
 }
 
 // sources are the nodes that this one takes from, the best first.

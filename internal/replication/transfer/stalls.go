@@ -42,7 +42,7 @@ func (s *session) noteFrame(kind peer.Kind) {
 	defer s.mu.Unlock()
 	if kind == kindAlive || kind == kindQueued && s.address != s.x.sources.Load().Entrance {
 		s.aliveAt = time.Now()
-	} else {
+	} else if kind != kindHas {
 		s.fedAt = time.Now()
 	}
 }

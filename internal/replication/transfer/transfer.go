@@ -13,12 +13,14 @@ package transfer
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -59,6 +61,7 @@ type Exchange struct {
 	depot    depot
 	backlog  backlog
 	progress progress
+	siblings siblings
 	// brought is raised when a shipment or the backlog has yielded chunks.
 	brought  parallel.Signal
 	received atomic.Uint64
@@ -75,7 +78,8 @@ func New(opts Options) *Exchange {
 	x.life, x.end = context.WithCancel(context.Background())
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
-	x.depot.shipments, x.depot.watchers = map[uint64]*Shipment{}, map[*shipper]struct{}{}
+	x.depot.shipments = map[uint64]*Shipment{}
+	x.siblings.began, x.siblings.shunned = time.Now(), map[string]backoff.Backoff{}
 	x.sources.Store(newSources(nil, Ways{}))
 	if x.role() != status.Primary {
 		x.tasks.Go(x.watch)
@@ -103,6 +107,11 @@ func (x *Exchange) role() status.Role { return x.opts.Credentials.Role }
 
 // SiblingAddress is that of the Options.
 func (x *Exchange) SiblingAddress() string { return x.opts.SiblingAddress }
+
+// IsOwnHost reports whether a replica reaches an address without crossing any link.
+func (x *Exchange) IsOwnHost(address string) bool {
+	return hostOf(address) == hostOf(x.opts.SiblingAddress) && os.Getenv(peer.ProxyVariable) == ""
+}
 
 // Serve offers the node's chunks, shipments, refs and log on peers.
 func (x *Exchange) Serve(peers *peer.Server) {

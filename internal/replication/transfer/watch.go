@@ -25,8 +25,9 @@ func isShort(notice bundle.Notice) bool { return 0 < notice.Size && notice.Size 
 // watch asks the server to push the new shipments that concern some refs, or only the first part of each.
 type watch struct {
 	reflog.Selection
-	KeyOnly         bool `cbor:",omitempty"`
-	NoShort, NoLong bool `cbor:",omitempty"`
+	KeyOnly         bool    `cbor:",omitempty"`
+	NoShort, NoLong bool    `cbor:",omitempty"`
+	Sibling         sibling `cbor:",omitzero"`
 }
 
 var watchNothing = watch{NoShort: true, NoLong: true}
@@ -55,17 +56,18 @@ func (x *Exchange) watchSources(sources *sources) (now *sources) {
 	ctx, keeps := x.life, x.store.Keeps()
 	best := x.session(sources.addresses[0], bulkService)
 	x.session(sources.addresses[0], urgentService) // so that the first cold read need not wait for a handshake
-	quickest, address := best, x.opts.SiblingAddress
+	quickest := best
 	if sources.ShortCut != "" {
 		quickest = x.session(sources.ShortCut, bulkService)
 		_ = sendValue(ctx, quickest, kindWatch, watch{Selection: keeps, NoLong: true})
 	}
-	if keeps.Partial || sources.Aloof {
-		address = ""
+	request := watch{Selection: keeps, KeyOnly: sources.Courier.Address != "", NoShort: quickest != best}
+	if !keeps.Partial && !sources.Aloof {
+		request.Sibling = sibling{
+			Address: x.opts.SiblingAddress, RoundTrip: sources.RoundTrip, OnSameHost: x.IsOwnHost(best.address),
+		}
 	}
-	_ = best.send(ctx, kindShare, []byte(address))
-	_ = sendValue(ctx, best, kindWatch,
-		watch{Selection: keeps, KeyOnly: sources.Courier.Address != "", NoShort: quickest != best})
+	_ = sendValue(ctx, best, kindWatch, request)
 	select {
 	case <-sources.replaced:
 	case <-best.life.Done():
