@@ -17,7 +17,7 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// This file passes a far upstream's records from a courier to its siblings. Package protocol decides who takes from whom.
+// This file passes an upstream's records from a courier to its siblings. Package protocol decides who takes from whom.
 
 // signedRecord is signature(64) record. The signature is the upstream's, over the record's SHA-256.
 type signedRecord []byte

@@ -121,7 +121,7 @@ func NewFollower(opts Options) *Follower {
 	}
 	config := protocol.Config{
 		Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings,
-		SiblingAddress: opts.Exchange.SiblingAddress(),
+		SiblingAddress: opts.Exchange.SiblingAddress(), IsOwnHost: opts.Exchange.IsOwnHost,
 	}
 	if config.Distributors = knownDistributors(opts.Store); len(config.Distributors) == 0 {
 		config.Distributors = opts.Fallbacks

@@ -191,7 +191,7 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	var sent []store.Record
 	for _, record := range records {
 		last = record.Entry.Position
-		if wants == protocol.SmallEntries && !s.races(record) {
+		if wants == protocol.SmallEntries && !s.races(record) || cursor.Skips(recordSize(record)) {
 			s.unsent = record.Entry.Position
 		} else {
 			sent = append(sent, record)
@@ -202,7 +202,7 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	s.downstream.Sent(after, last)
 	s.mu.Unlock()
 	for _, record := range sent {
-		if err := s.queue(record, cursor.Signed); err != nil {
+		if err := s.queue(record, cursor.Signs(recordSize(record))); err != nil {
 			return cursor, false, err
 		}
 	}

@@ -32,6 +32,8 @@ const (
 type Sharing struct {
 	// Home is the same for all siblings.
 	Home string
+	// Near says that the upstream is in the replica's own region. See nearcouriers.go.
+	Near bool `cbor:",omitempty"`
 	// Address is where they can reach this replica. Without one it cannot be their courier.
 	Address string  `cbor:",omitempty"`
 	Refuses Refusal `cbor:",omitzero"`
@@ -60,13 +62,21 @@ type Couriers struct {
 	key [32]byte
 
 	mu sync.Mutex
-	// byHome has the couriers of each family of siblings, in order of precedence. There is one for each kind of
+	// families has the couriers of each family of siblings, in order of precedence. There is one for each kind of
 	// subscription, and more only while some siblings refuse it, or are too far behind it.
-	byHome map[string][]*courier
+	families map[family][]*courier
+}
+
+// family is the siblings of one home behind a far link, or else all that are near.
+type family struct {
+	home string
+	near bool
 }
 
 // NewCouriers takes the public key for the signatures of the upstream's records.
-func NewCouriers(key [32]byte) *Couriers { return &Couriers{key: key, byHome: map[string][]*courier{}} }
+func NewCouriers(key [32]byte) *Couriers {
+	return &Couriers{key: key, families: map[family][]*courier{}}
+}
 
 type courier struct {
 	address string
@@ -127,6 +137,15 @@ func (s *seat) take(now time.Duration, sharing *Sharing) {
 
 func (s *seat) isShared() bool { return s.sharing.Home != "" }
 
+func (s *seat) isFar() bool { return s.isShared() && !s.sharing.Near }
+
+func (s *seat) family() family {
+	if s.sharing.Near {
+		return family{near: true}
+	}
+	return family{home: s.sharing.Home}
+}
+
 func (s *seat) leave() {
 	if s.isShared() {
 		s.mu.Lock()
@@ -143,47 +162,66 @@ func (s *seat) retire() {
 	if s.own == nil {
 		return
 	}
-	home := s.sharing.Home
-	s.byHome[home] = slices.DeleteFunc(s.byHome[home], func(c *courier) bool { return c == s.own })
-	if len(s.byHome[home]) == 0 {
-		delete(s.byHome, home)
+	family := s.family()
+	s.families[family] = slices.DeleteFunc(s.families[family], func(c *courier) bool { return c == s.own })
+	if len(s.families[family]) == 0 {
+		delete(s.families, family)
 	}
 	s.own.retired, s.own = true, nil
 }
 
-// update refers the replica to the first courier that has what follows its cursor, or else makes it a courier.
-func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor reflog.Position) {
-	if !s.isShared() || s.referredTo != nil {
-		return
+// update may refer the replica to a courier, or make it one. It reports whether the replica's records need signatures.
+func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head reflog.Position) (carries bool) {
+	if !s.isShared() || s.referredTo != nil || wants == NoEntries {
+		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.own != nil {
-		if s.own.sent, s.own.heardAt = cursor, heardAt; now-s.own.since < leastTerm {
-			return
-		}
+		s.own.sent, s.own.heardAt = cursor, heardAt
 	}
 	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return r.isOver(now) })
-	family, precedes := s.byHome[s.sharing.Home], true
-	slices.SortStableFunc(family, byPrecedence)
-	for _, c := range family {
-		precedes = precedes && c != s.own
-		_, refused := s.refused[c.address]
-		suits := c.wants == wants && now-c.heardAt < courierSilence && !refused && (!c.lacking || s.sharing.Lacking)
-		if suits && c.from <= cursor && (precedes && cursor <= c.sent+MaxEarly || cursor+MaxEarly < c.sent) {
-			s.retire()
-			s.referredTo = c
-			c.takers++
-			return
+	var next *courier
+	if s.sharing.Near {
+		// A near courier keeps only what comes while it has takers, so a replica must first have caught up.
+		if s.own != nil || cursor < head {
+			return s.own != nil && s.own.takers > 0
 		}
+		next = s.nearCourier(now, head)
+	} else if s.own == nil || now-s.own.since >= leastTerm {
+		next = s.farCourier(now, wants, cursor)
 	}
-	if s.own == nil && s.sharing.Address != "" {
+	if next != nil {
+		s.retire()
+		s.referredTo = next
+		next.takers++
+	} else if s.own == nil && s.sharing.Address != "" {
 		s.own = &courier{
 			address: s.sharing.Address, wants: wants, lacking: s.sharing.Lacking,
 			from: cursor, sent: cursor, since: now, heardAt: heardAt,
 		}
-		s.byHome[s.sharing.Home] = append(family, s.own)
+		s.families[s.family()] = append(s.families[s.family()], s.own)
 	}
+	return s.own != nil && !s.sharing.Near
+}
+
+// farCourier returns the first courier that has what follows the cursor, and that the replica should prefer to being one.
+func (s *seat) farCourier(now time.Duration, wants Entries, cursor reflog.Position) *courier {
+	family, precedes := s.families[s.family()], true
+	slices.SortStableFunc(family, byPrecedence)
+	for _, c := range family {
+		precedes = precedes && c != s.own
+		suits := c.wants == wants && s.mayUse(now, c) && (!c.lacking || s.sharing.Lacking)
+		if suits && c.from <= cursor && (precedes && cursor <= c.sent+MaxEarly || cursor+MaxEarly < c.sent) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *seat) mayUse(now time.Duration, c *courier) bool {
+	_, refused := s.refused[c.address]
+	return !refused && now-c.heardAt < courierSilence
 }
 
 // referral returns the replica's courier, if any, and whether that has retired.

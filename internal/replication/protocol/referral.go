@@ -41,6 +41,8 @@ type pickup struct {
 type courierRecord struct {
 	unreached int
 	alone     backoff.Backoff
+	// direct keeps the node from sharing with near siblings.
+	direct backoff.Backoff
 	// left counts those that were left for any delay, and slow those of them that did bring something.
 	left, slow uint
 	leftAt     time.Duration
@@ -58,7 +60,7 @@ func (f *Follower) Pickup(address string) (p Pickup, ok bool) {
 // siblings.
 func (f *Follower) Courier() (courier Referral, isSelf bool) {
 	u := f.parent.upstream
-	if u == nil || !u.subscription.shared || f.awaitsCourier() {
+	if u == nil || u.subscription.shared != sharedFar || f.awaitsCourier() {
 		return courier, false
 	}
 	return u.pickup.Referral, u.pickup.Address == ""
@@ -68,7 +70,7 @@ func (f *Follower) Courier() (courier Referral, isSelf bool) {
 // meanwhile, since all its siblings would do the same.
 func (f *Follower) awaitsCourier() bool {
 	u := f.parent.upstream
-	return u != nil && f.shares(u) && f.mayCopy() && u.pickup.Address == "" && !u.carries
+	return u != nil && f.sharesFar(u) && f.mayCopy() && u.pickup.Address == "" && !u.carries
 }
 
 // CourierReached says that the courier of a link has answered.
@@ -92,8 +94,26 @@ func (u *upstream) hasCourier() bool {
 	return u.pickup.Address != "" && u.pickup.subscription == u.subscription.number
 }
 
-// shares reports whether the node's subscription to u should be shared with its siblings.
-func (f *Follower) shares(u *upstream) bool {
+// shared says how a replica shares a subscription with its siblings.
+type shared int
+
+const (
+	unshared shared = iota
+	sharedNear
+	sharedFar
+)
+
+func (f *Follower) howShared(u *upstream) shared {
+	switch {
+	case f.sharesFar(u):
+		return sharedFar
+	case f.sharesNear(u):
+		return sharedNear
+	}
+	return unshared
+}
+
+func (f *Follower) sharesFar(u *upstream) bool {
 	return f.config.Settings.Discover && f.isFar(u) && f.now >= f.couriers.alone.Until()
 }
 
@@ -102,7 +122,7 @@ func (f *Follower) sharing(u *upstream) *Sharing {
 	var self status.Node
 	f.host.Describe(&self)
 	return &Sharing{
-		Home: f.homeName(), Address: f.config.SiblingAddress, Refuses: u.refused,
+		Home: f.homeName(), Address: f.config.SiblingAddress, Refuses: u.refused, Near: u.subscription.shared == sharedNear,
 		Lacking: self.Partial || f.freshness.refill.wholeAt == 0,
 	}
 }
@@ -134,6 +154,10 @@ func (f *Follower) watchCourier() {
 	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
 		return
 	}
+	if u.subscription.shared == sharedNear {
+		f.watchNearCourier(u)
+		return
+	}
 	waited := min(u.waited(f.now, f.position()), f.now-u.pickup.since)
 	maxStaleness := f.config.Settings.MaxStaleness
 	stalled := min(waited, f.now-f.advancedAt) >= min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
@@ -150,7 +174,9 @@ func (f *Follower) watchCourier() {
 }
 
 func (f *Follower) refuseCourier(u *upstream, forDelay bool) {
-	if !u.pickup.reached {
+	if u.subscription.shared == sharedNear {
+		f.couriers.direct.Begin(f.now, pausesUpTo(surveyInterval))
+	} else if !u.pickup.reached {
 		if f.couriers.unreached++; f.couriers.unreached >= maxUnreached {
 			f.couriers.alone.Begin(f.now, pausesUpTo(surveyInterval))
 		}

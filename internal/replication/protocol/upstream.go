@@ -44,6 +44,8 @@ type upstream struct {
 // connection is the part of an upstream that is forgotten when its link goes down.
 type connection struct {
 	connected bool
+	// onOwnHost says that the connection crosses no link.
+	onOwnHost bool
 	offer     Offer
 	heardAt   time.Duration
 	// unsoundAt is when the upstream was last seen not to be sound.

@@ -255,22 +255,25 @@ func (r *region) courier() *node {
 	return slices.MaxFunc(r.replicas, func(a, b *node) int { return taken[a.Name] - taken[b.Name] })
 }
 
-func TestAFaultyCourierCostsItsSiblingsAMoment(t *testing.T) {
-	onWiresTo := func(spoil func(*wire)) func(*node) {
-		return func(n *node) {
-			for _, l := range n.w.network.wires {
-				if l.to == n.Name {
-					spoil(l)
-				}
+func onWiresTo(spoil func(*wire)) func(*node) {
+	return func(n *node) {
+		for _, l := range n.w.network.wires {
+			if l.to == n.Name {
+				spoil(l)
 			}
 		}
 	}
-	for name, fault := range map[string]func(*node){
-		"killed":      func(n *node) { n.crash(false) },
-		"paused":      (*node).pause,
-		"unreachable": onWiresTo((*wire).cut),
-		"garbling":    onWiresTo(func(l *wire) { l.garbled = true }),
-	} {
+}
+
+var courierFaults = map[string]func(*node){
+	"killed":      func(n *node) { n.crash(false) },
+	"paused":      (*node).pause,
+	"unreachable": onWiresTo((*wire).cut),
+	"garbling":    onWiresTo(func(l *wire) { l.garbled = true }),
+}
+
+func TestAFaultyCourierCostsItsSiblingsAMoment(t *testing.T) {
+	for name, fault := range courierFaults {
 		t.Run(name, func(t *testing.T) {
 			inRegion(t, nil, func(r *region) {
 				r.relay.crash(false)

@@ -139,9 +139,7 @@ func TestTheTreeBringsWhatAShortCutDoesNot(t *testing.T) {
 				for range 10 {
 					w.create("shipped", medium)
 					w.primary.set("inline", w.graph.Tree(bigRecord))
-					if w.runFor(700 * time.Millisecond); !w.last().isCurrent() {
-						w.fail("the replica lacks a commit: %+v", w.last().process.follower.Status())
-					}
+					w.requireCurrentAfter(700*time.Millisecond, w.nodes)
 				}
 				shortCut.rate = 10 << 20
 			})
@@ -155,9 +153,7 @@ func TestALongRecordCrossesOneLinkOnce(t *testing.T) {
 		w.settle(byRegion)
 		for range 10 {
 			w.primary.set("main", w.graph.Tree(bigRecord))
-			if w.runFor(75 * time.Millisecond); !w.last().isCurrent() {
-				w.fail("the replica lacks a commit: %+v", w.last().process.follower.Status())
-			}
+			w.requireCurrentAfter(75*time.Millisecond, w.nodes)
 			w.runFor(time.Second)
 			w.requireRecords(map[string]int{"a<voter0": 1, "b<voter0": 1, "c<voter0": 1, "c-replica<c": 1})
 		}

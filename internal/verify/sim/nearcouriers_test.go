@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const nearReplicas = 14
+
+// besideARelay plays a case in which all replicas are a millisecond from their relay, and from each other.
+func besideARelay(t *testing.T, do func(w *world)) {
+	nodes := []Placement{relay("relay", "voter0")}
+	for i := range nearReplicas {
+		nodes = append(nodes, replica(fmt.Sprint("replica", i), "relay"))
+	}
+	script(t, nodes, func(w *world) {
+		w.Discover = true
+		w.settle(byRegion)
+		do(w)
+	})
+}
+
+// directTakers returns the replicas that the relay has sent a record since the last count.
+func (w *world) directTakers() (names []string) {
+	for wire := range w.countRecords() {
+		if name, ok := strings.CutSuffix(wire, "<relay"); ok {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (w *world) requireCurrentAfter(d time.Duration, nodes []*node) {
+	w.runFor(d)
+	for _, n := range nodes {
+		if !n.isCurrent() {
+			w.fail("%s lacks a commit after %s: %+v", n.Name, d, n.process.follower.Status())
+		}
+	}
+}
+
+func TestARelaySendsLongRecordsToAFewAndSmallOnesToAll(t *testing.T) {
+	besideARelay(t, func(w *world) {
+		for range 5 {
+			w.primary.set("long", w.graph.Tree(bigRecord))
+			w.requireCurrentAfter(90*time.Millisecond, w.nodes)
+			long := w.directTakers()
+			w.primary.set("small", w.graph.Tree(shape))
+			w.requireCurrentAfter(43*time.Millisecond, w.nodes)
+			if small := w.directTakers(); len(long) != 6 || len(small) != nearReplicas {
+				w.fail("the relay sent a long record to %v, and a small one to %v", long, small)
+			}
+			w.runFor(time.Second)
+		}
+	})
+}
+
+func TestAFaultyNearCourierCostsItsTakersAMomentOnce(t *testing.T) {
+	for name, fault := range courierFaults {
+		t.Run(name, func(t *testing.T) {
+			besideARelay(t, func(w *world) {
+				w.primary.set("long", w.graph.Tree(bigRecord))
+				w.runFor(time.Second)
+				courier := w.directTakers()[0]
+				at := slices.IndexFunc(w.nodes, func(n *node) bool { return n.Name == courier })
+				others := slices.Delete(slices.Clone(w.nodes), at, at+1)
+				fault(w.nodes[at])
+				delayed := map[*node]int{}
+				for range 20 {
+					w.primary.set("long", w.graph.Tree(bigRecord))
+					w.primary.set("small", w.graph.Tree(shape))
+					w.runFor(90 * time.Millisecond)
+					for _, n := range others {
+						if n.isCurrent() {
+							continue
+						}
+						if delayed[n]++; delayed[n] > 1 {
+							w.fail("%s is delayed again", n.Name)
+						}
+					}
+					w.requireCurrentAfter(300*time.Millisecond, others)
+				}
+			})
+		})
+	}
+}
