@@ -182,7 +182,7 @@ func (sh *shipper) awaitNotice(id uint64) {
 	if sh.role() != status.Replica || sh.passesUp() {
 		return
 	}
-	for late := time.After(leastPatience / 2); sh.depot.find(id) == nil; {
+	for late := time.After(noticeSkew); sh.depot.find(id) == nil; {
 		select {
 		case <-sh.opened:
 		case <-late:

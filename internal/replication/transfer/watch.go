@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -18,6 +19,8 @@ const (
 	// outlasts a loss which takes a round trip to mend.
 	shortCutDue      = 128 << 10
 	shortCutPatience = 250 * time.Millisecond
+	// noticeSkew is how much later a notice may come than other news of its shipment.
+	noticeSkew = 50 * time.Millisecond
 )
 
 func isShort(notice bundle.Notice) bool { return 0 < notice.Size && notice.Size <= maxShort }
@@ -32,11 +35,9 @@ type watch struct {
 
 var watchNothing = watch{NoShort: true, NoLong: true}
 
+// covers leaves a shipment of unknown size to be asked for, if either length is unwanted.
 func (w watch) covers(notice bundle.Notice) bool {
-	unwanted := w.NoLong
-	if isShort(notice) {
-		unwanted = w.NoShort
-	}
+	unwanted := w.NoLong && !isShort(notice) || w.NoShort && notice.Size <= maxShort
 	return !unwanted && notice.Concerns(w.Selection)
 }
 
@@ -99,8 +100,15 @@ func (x *Exchange) Rewatch() {
 // should be asked of the best source.
 func (s *Shipment) awaitShortCut() {
 	address := s.x.sources.Load().ShortCut
-	if address == "" || !isShort(s.Notice) {
+	if address == "" || s.Size > maxShort || s.IsCopy || IsDetached(s.Reference) {
 		return
+	}
+	if s.Size == 0 { // its entry has come first
+		soon, cancel := context.WithTimeout(s.life, noticeSkew)
+		defer cancel()
+		if _, err := s.spool.await(soon, 0); err != nil {
+			return
+		}
 	}
 	// It may wait behind other shipments, so all that the short cut brings counts.
 	pusher := s.x.session(address, bulkService)
