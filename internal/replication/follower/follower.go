@@ -97,8 +97,7 @@ type Follower struct {
 	links map[string]*link
 	// passing has the joins from below that are on their way over a late link.
 	passing map[lateJoinKey]*lateJoin
-	// early holds the records that arrived ahead of their predecessors, each at its position modulo the length.
-	early [protocol.MaxEarly]arrival
+	early   earlyRecords
 	// announced holds the shipments that the route lists. It has nil for one that this node does not take.
 	announced    map[uint64]*transfer.Shipment
 	route        protocol.Route
@@ -197,6 +196,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := f.opts.Clock()
+	f.core.Shipped(now, f.transfer.ShortBytes())
 	event(now)
 	f.dialUpstreams()
 	f.steerTransfers()

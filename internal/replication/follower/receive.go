@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -14,24 +15,47 @@ import (
 type arrival struct {
 	store.Record
 	address string
+	at      time.Duration
 	// wasHeld says that it has waited for its shipments already.
 	wasHeld bool
+}
+
+// earlyRecords are those that arrived ahead of their turn, each at its predecessor's position modulo the length.
+type earlyRecords [protocol.MaxEarly]arrival
+
+// after returns the record that follows a position. Its Entry is nil if there is none.
+func (e *earlyRecords) after(position reflog.Position) arrival {
+	if next := e[position%protocol.MaxEarly]; next.Entry != nil && next.Entry.After() == position {
+		return next
+	}
+	return arrival{}
+}
+
+// keep reports whether the record is new.
+func (e *earlyRecords) keep(a arrival) bool {
+	if had := e.after(a.Entry.After()).Entry; had != nil && had.Hash == a.Entry.Hash {
+		return false
+	}
+	e[a.Entry.After()%protocol.MaxEarly] = a
+	return true
 }
 
 // receive applies a record from a link, and then any that had arrived ahead of it. Every entry takes this path, so it
 // runs on the goroutine that read the record and waits for no disk write. The links take turns, so that two copies of
 // an entry that arrive together are not both unpacked.
 func (f *Follower) receive(ctx context.Context, next arrival) error {
+	next.at = f.opts.Clock()
 	if err := f.takeTurn(ctx); err != nil {
 		return err
 	}
 	defer f.endTurn()
-	if held := f.held; held != nil && next.Entry.Position > held.Entry.Position {
+	for f.held != nil {
+		if f.joinsHold(next) {
+			return nil
+		}
 		if err := f.release(ctx); err != nil {
 			return err
 		}
-	} else if held != nil && next.Entry.Hash == held.Entry.Hash {
-		return nil
 	}
 	return f.applyFrom(ctx, next)
 }
@@ -68,7 +92,7 @@ func (f *Follower) admit(a arrival) bool {
 	defer f.mu.Unlock()
 	verdict := f.core.Admit(f.opts.Clock(), a.address, a.Entry)
 	if verdict == protocol.Early && recordSize(a.Record) <= protocol.MaxSmallRecord {
-		f.early[a.Entry.After()%protocol.MaxEarly] = a
+		f.early.keep(a)
 	}
 	return verdict == protocol.Apply
 }
@@ -82,11 +106,7 @@ func (f *Follower) applied(record store.Record) (next arrival) {
 	if f.core.Applied(f.opts.Clock()) {
 		f.publishFreshness()
 	}
-	slot := &f.early[position%protocol.MaxEarly]
-	if slot.Entry != nil && slot.Entry.After() == position {
-		next = *slot
-	}
-	*slot = arrival{}
+	next, f.early[position%protocol.MaxEarly] = f.early.after(position), arrival{}
 	return next
 }
 

@@ -23,7 +23,7 @@ const (
 type parent struct {
 	*upstream
 	since time.Duration
-	// relievedAt is when a short cut last sent the entries in its place.
+	// relievedAt is when it last had a reason to send no entry: a short cut, a courier or a shipment was to come first.
 	relievedAt time.Duration
 	// from is the node's position when it took this parent, or last kept up with it.
 	from reflog.Position

@@ -39,7 +39,7 @@ func (f *Follower) sharesNear(u *upstream) bool {
 
 // watchNearCourier leaves a courier soon, since the upstream is as near.
 func (f *Follower) watchNearCourier(u *upstream) {
-	waited := min(u.waited(f.now, f.position()), f.now-u.pickup.since)
+	waited := min(u.waited(f.now, f.Received()), f.now-u.pickup.since)
 	if waited > 0 {
 		f.parent.relievedAt = f.now
 	}

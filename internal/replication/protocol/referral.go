@@ -158,7 +158,7 @@ func (f *Follower) watchCourier() {
 		f.watchNearCourier(u)
 		return
 	}
-	waited := min(u.waited(f.now, f.position()), f.now-u.pickup.since)
+	waited := min(u.waited(f.now, f.Received()), f.now-u.pickup.since)
 	maxStaleness := f.config.Settings.MaxStaleness
 	stalled := min(waited, f.now-f.advancedAt) >= min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
 	if !stalled && waited < maxStaleness/3<<record.slow {

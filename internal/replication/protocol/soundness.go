@@ -53,7 +53,7 @@ func (f *Follower) parentHasBacklog() bool {
 // behindFor is how long the node has lacked an entry that it could have had.
 func (f *Follower) behindFor() (longest time.Duration) {
 	for _, u := range f.upstreams {
-		longest = max(longest, u.waited(f.now, f.position()))
+		longest = max(longest, u.waited(f.now, f.Received()))
 	}
 	return longest
 }
@@ -80,14 +80,14 @@ func (f *Follower) isLetDown() bool {
 	for _, u := range f.upstreams {
 		// A short cut is ahead of the listed tree by design.
 		if u != f.parent.upstream && f.useOf(u) >= parentUse && (busy || f.mayBeParent(u)) {
-			forEntry = max(forEntry, min(u.waited(f.now, f.position()), f.now-f.parent.since))
+			forEntry = max(forEntry, min(u.waited(f.now, f.Received()), f.now-f.parent.since))
 		}
 	}
 	if forProof >= unprovenAfter && !f.parentHasBacklog() {
 		return true
 	}
 	if busy {
-		forEntry = max(forEntry, min(f.parent.waited(f.now, f.position()), f.now-f.parent.since))
+		forEntry = max(forEntry, min(f.parent.waited(f.now, f.Received()), f.now-f.parent.since))
 		return max(forProof, forEntry, f.parent.lateness) >= f.config.Settings.MaxStaleness/3<<f.busyParentsLeft
 	}
 	overdue := overdueAfter
@@ -95,7 +95,7 @@ func (f *Follower) isLetDown() bool {
 	case f.parent.pickup.Address != "":
 		return false // it is the courier that is late
 	case f.parent.relievedAt != 0 && f.now-f.parent.relievedAt < busyFor:
-		return false // it has only just been asked, if at all
+		return false
 	case f.isFar(f.parent.upstream):
 		overdue = lateAfter // siblings that left it one by one would each need a copy
 	}
@@ -106,7 +106,14 @@ func (f *Follower) isLetDown() bool {
 // isLagging reports whether the nodes below would do better elsewhere.
 func (f *Follower) isLagging() bool {
 	u := f.parent.upstream
-	return u != nil && (!f.isSound(u) || max(u.lateness, u.waited(f.now, f.position())) >= lateAfter)
+	return u != nil && (!f.isSound(u) || max(u.lateness, u.waited(f.now, f.Received())) >= lateAfter)
+}
+
+// Shipped takes the count of the bytes of short shipments. A parent that is passing one on may hold its entry back.
+func (f *Follower) Shipped(now time.Duration, bytes uint64) {
+	if bytes != f.shipped {
+		f.shipped, f.parent.relievedAt = bytes, now
+	}
 }
 
 // watchParent notes that a long record is still arriving, during which the parent can send no offer.

@@ -11,9 +11,10 @@ import (
 // link therefore carries only a window of long records, and another of small ones. Beyond that the upstream detaches their bundles: the entry goes
 // at once, and the bundle follows as a shipment, which gives way to the log.
 const (
-	// The window is leastWindow bytes, and as many more as the link has delivered in the last windowTime.
+	// The window is leastWindow bytes, and as many more as the link has lately delivered within windowTime.
 	leastWindow = 256 << 10
 	windowTime  = 150 * time.Millisecond
+	peakLasts   = 10 * time.Second
 	// A ref floods a link if it has had floodBytes of the small bundles lately.
 	floodBytes = leastWindow / 8
 	// FloodPause is how long a link rests after it has detached small bundles, so that many make one shipment.
@@ -33,7 +34,7 @@ const (
 
 // Receipt tells an upstream how far its records have come. Each repeats the earlier ones, so any may be lost.
 type Receipt struct {
-	Shown reflog.Position
+	Received reflog.Position
 	// Stored is the position up to which no bundle is awaited.
 	Stored reflog.Position
 }
@@ -54,8 +55,10 @@ type flow struct {
 	// attached and detached are those that have no receipt yet, and owed is the sum of their sizes.
 	attached, detached []sentBundle
 	owed               int
-	// delivered has the attached ones whose receipts came in the last windowTime.
+	// delivered has the attached ones whose receipts came in the last windowTime. Their sizes have lately had a peak at peakAt.
 	delivered []sentBundle
+	peak      int
+	peakAt    time.Duration
 }
 
 type sentBundle struct {
@@ -108,7 +111,7 @@ func (w *window) take(now time.Duration, r Receipt) {
 }
 
 func (f *flow) take(now time.Duration, r Receipt) {
-	for len(f.attached) > 0 && f.attached[0].position <= r.Shown {
+	for len(f.attached) > 0 && f.attached[0].position <= r.Received {
 		sent := f.attached[0]
 		sent.deliveredAt = now
 		f.attached, f.delivered, f.owed = f.attached[1:], append(f.delivered, sent), f.owed-sent.size
@@ -120,14 +123,21 @@ func (f *flow) take(now time.Duration, r Receipt) {
 
 func (f *flow) isFull(now time.Duration) bool {
 	f.delivered = slices.DeleteFunc(f.delivered, func(b sentBundle) bool { return now-b.deliveredAt > windowTime })
-	room := leastWindow - f.owed
+	var delivered int
 	for _, b := range f.delivered {
-		room += b.size
+		delivered += b.size
 	}
-	return room <= 0
+	if delivered >= f.peak || now-f.peakAt >= peakLasts {
+		f.peak, f.peakAt = delivered, now
+	}
+	return f.owed >= leastWindow+f.peak
 }
 
 func (f *flow) count(sent sentBundle, detached bool) {
+	if detached {
+		// It is owed for three times as long, since it must be asked for. In full it would keep a free link's window full.
+		sent.size /= 3
+	}
 	f.owed += sent.size
 	switch n := len(f.detached); {
 	case !detached:
@@ -174,6 +184,6 @@ func (f *Follower) Took(size int) {
 func (f *Follower) sendReceipt() {
 	f.unreceipted, f.receiptAt = 0, f.now
 	if u := f.supplier(); u != nil && (f.isRelay() || u.shortestTrip >= localTrip) && !u.hasCourier() {
-		f.host.Send(u.address, Up{Receipt: &Receipt{Shown: f.position(), Stored: f.host.Stored()}})
+		f.host.Send(u.address, Up{Receipt: &Receipt{Received: f.Received(), Stored: f.host.Stored()}})
 	}
 }

@@ -193,16 +193,6 @@ func (x *Exchange) Await(ctx context.Context, shipments []bundle.Reference) erro
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return slices.Contains(shipments, s.Reference) })
 }
 
-// AreArriving reports whether Await would wait.
-func (x *Exchange) AreArriving(shipments []bundle.Reference) bool {
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	return slices.ContainsFunc(shipments, func(reference bundle.Reference) bool {
-		s := x.depot.shipments[reference.ID]
-		return s != nil && s.unloading != nil && !parallel.IsClosed(s.unloading.done)
-	})
-}
-
 // AwaitFrom is like Await, but takes the rest of the shipments from the node at address, which has their entry. Their
 // origin may be dead or slow by now.
 func (x *Exchange) AwaitFrom(ctx context.Context, address string, shipments []bundle.Reference) error {

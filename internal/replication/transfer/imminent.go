@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -43,3 +45,23 @@ func (x *Exchange) awaitNearby(ctx context.Context, addr chunk.Addr) chunk.Packe
 		}
 	}
 }
+
+// AreImminent reports whether some of the shipments are still arriving, and all are likely to be in soon.
+func (x *Exchange) AreImminent(shipments []bundle.Reference) (arriving bool) {
+	if x.store.HasGap() && x.imminentFor() <= 0 {
+		return false // they may have to wait for its filling
+	}
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	for _, reference := range shipments {
+		if s := x.depot.shipments[reference.ID]; s != nil && s.unloading != nil && !parallel.IsClosed(s.unloading.done) {
+			if arriving = true; s.Size > maxShort {
+				return false
+			}
+		}
+	}
+	return arriving
+}
+
+// ShortBytes counts the bytes of short shipments that have come. While it rises, the source may be holding entries back.
+func (x *Exchange) ShortBytes() uint64 { return x.shortBytes.Load() }

@@ -100,7 +100,9 @@ func (s *Shipment) download() error {
 		if err == nil || s.life.Err() != nil || errors.Is(err, errStalled) && len(untried) == 1 {
 			return err
 		}
-		if errors.Is(err, errGone) && own != nil && len(untried) > 1 { // it was steered to a node that lacks it
+		// It was steered to a node that lacks it, or was detached by another of a relay's upstreams.
+		mayBeElsewhere := own != nil || IsDetached(s.Reference) && s.x.role() == status.Relay
+		if errors.Is(err, errGone) && mayBeElsewhere && len(untried) > 1 {
 			stalled = append(stalled, untried[0])
 			continue
 		}
@@ -224,6 +226,9 @@ func (s *session) takePart(body []byte) error {
 	}
 	if offset == shipment.spool.extent().size {
 		s.news.Add(int64(len(body)))
+	}
+	if isShort(shipment.Notice) {
+		s.x.shortBytes.Add(uint64(len(body)))
 	}
 	return shipment.spool.take(offset, body[header:])
 }

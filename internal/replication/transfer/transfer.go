@@ -63,8 +63,8 @@ type Exchange struct {
 	progress progress
 	siblings siblings
 	// brought is raised when a shipment or the backlog has yielded chunks.
-	brought  parallel.Signal
-	received atomic.Uint64
+	brought              parallel.Signal
+	received, shortBytes atomic.Uint64
 	// logWanted is set once a reader has waited for a backfill.
 	logWanted atomic.Bool
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
