@@ -134,10 +134,6 @@ func (f *flow) isFull(now time.Duration) bool {
 }
 
 func (f *flow) count(sent sentBundle, detached bool) {
-	if detached {
-		// It is owed for three times as long, since it must be asked for. In full it would keep a free link's window full.
-		sent.size /= 3
-	}
 	f.owed += sent.size
 	switch n := len(f.detached); {
 	case !detached:
@@ -170,7 +166,7 @@ func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) 
 // MetDetached says that an entry has come without its bundle. So a link is full, and the extra feeds would bring such
 // bundles a second time.
 func (f *Follower) MetDetached() {
-	f.feeds.behindUntil = f.now + behindAfter
+	f.feeds.behindUntil, f.feeds.detached = f.now+behindAfter, f.position()+1
 	f.unreceipted += receiptAfter / 4
 }
 

@@ -82,9 +82,12 @@ func (s *Shipment) download() error {
 		untried := slices.DeleteFunc(slices.Clone(sources.addresses), func(address string) bool {
 			return slices.Contains(stalled, address)
 		})
-		courier := sources.Courier.Address
+		courier, rerouted := sources.Courier.Address, sources.replaced
+		if own == nil && stalled == nil {
+			rerouted = sources.redirected // to ask the same source again would repeat what is on its way
+		}
 		if len(untried) > 0 && courier != "" {
-			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, sources.replaced)
+			err = s.downloadByCourier(s.x.session(untried[0], bulkService), courier, rerouted)
 			if errors.Is(err, errStalled) {
 				return err
 			}
@@ -92,7 +95,7 @@ func (s *Shipment) download() error {
 				progressAt = time.Now()
 			}
 		} else if len(untried) > 0 {
-			err = s.downloadFrom(s.x.session(untried[0], bulkService), sources.replaced, timesLeft[untried[0]])
+			err = s.downloadFrom(s.x.session(untried[0], bulkService), rerouted, timesLeft[untried[0]])
 			if errors.Is(err, errRerouted) {
 				timesLeft[untried[0]]++
 			}

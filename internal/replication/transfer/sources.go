@@ -22,12 +22,32 @@ type Ways struct {
 type sources struct {
 	addresses []string
 	Ways
-	// replaced is closed when there is a newer list.
-	replaced chan struct{}
+	// replaced is closed when there is a newer list, and redirected only when that has another best source or courier.
+	replaced, redirected chan struct{}
 }
 
 func newSources(addresses []string, ways Ways) *sources {
-	return &sources{addresses: addresses, Ways: ways, replaced: make(chan struct{})}
+	return &sources{addresses: addresses, Ways: ways, replaced: make(chan struct{}), redirected: make(chan struct{})}
+}
+
+// best is empty if there is no source.
+func (s *sources) best() string {
+	if len(s.addresses) == 0 {
+		return ""
+	}
+	return s.addresses[0]
+}
+
+// replaceSources is called under the lock steering.
+func (x *Exchange) replaceSources(next *sources) {
+	old := x.sources.Load()
+	if next.best() == old.best() && next.Courier == old.Courier {
+		next.redirected = old.redirected
+	} else {
+		defer close(old.redirected)
+	}
+	x.sources.Store(next)
+	close(old.replaced)
 }
 
 // SetSources says where chunks come from, the best first. A follower is sent the first one's shipments unasked.
@@ -36,9 +56,11 @@ func (x *Exchange) SetSources(addresses []string) { x.SetWays(addresses, Ways{})
 // SetWays is SetSources for a follower. It changes both in one step, or else all siblings would for a moment take from a
 // far source. That goes for the shipments that are under way too. It returns the former ways.
 func (x *Exchange) SetWays(addresses []string, ways Ways) (former Ways) {
+	x.steering.Lock()
+	defer x.steering.Unlock()
 	old := x.sources.Load()
 	if ways != old.Ways || !slices.Equal(addresses, old.addresses) {
-		close(x.sources.Swap(newSources(addresses, ways)).replaced)
+		x.replaceSources(newSources(addresses, ways))
 	}
 	return old.Ways
 }

@@ -52,6 +52,8 @@ type Exchange struct {
 	end   context.CancelFunc
 	tasks sync.WaitGroup
 
+	// steering is held to replace the sources.
+	steering sync.Mutex
 	sources  atomic.Pointer[sources]
 	nearest  atomic.Pointer[string]
 	sessions sessions

@@ -81,7 +81,7 @@ func (x *Exchange) watchSources(sources *sources) (now *sources) {
 	}
 	now = x.sources.Load()
 	for _, former := range []*session{best, quickest} {
-		if former.address != now.ShortCut && (len(now.addresses) == 0 || former.address != now.addresses[0]) {
+		if former.address != now.ShortCut && former.address != now.best() {
 			_ = sendValue(ctx, former, kindWatch, watchNothing)
 		}
 	}
@@ -90,10 +90,10 @@ func (x *Exchange) watchSources(sources *sources) (now *sources) {
 
 // Rewatch tells the sources again which refs the store keeps.
 func (x *Exchange) Rewatch() {
+	x.steering.Lock()
+	defer x.steering.Unlock()
 	old := x.sources.Load()
-	if x.sources.CompareAndSwap(old, newSources(old.addresses, old.Ways)) {
-		close(old.replaced)
-	}
+	x.replaceSources(newSources(old.addresses, old.Ways))
 }
 
 // awaitShortCut waits while a shipment comes by the short cut. It returns when the spool has ended, or when the rest
