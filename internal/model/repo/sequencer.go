@@ -27,6 +27,8 @@ type Sequencer interface {
 	// HoldDeletes asks all voters to put off the writes that delete a ref, so that a creation with NoTombstoneSince can land.
 	// They do so for that long, or at most for a few seconds.
 	HoldDeletes(length time.Duration)
+	// Leading reports whether this voter leads, and so has nobody to ask.
+	Leading() bool
 	// AskLeader has the leader answer a question. The chunks that moves need go along from stage, which may be nil.
 	// It fails with ErrNotAsked, or else with an *UnansweredError.
 	AskLeader(ctx context.Context, q Question, stage Stage, moves ...reflog.Update) (Answer, error)

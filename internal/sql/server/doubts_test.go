@@ -100,6 +100,7 @@ type slowLink struct {
 }
 
 func (slowLink) Contested(reflog.Ref) bool { return true }
+func (slowLink) Leading() bool             { return false }
 
 func (l slowLink) AskLeader(
 	ctx context.Context, q repo.Question, stage repo.Stage, _ ...reflog.Update,

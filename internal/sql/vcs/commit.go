@@ -52,17 +52,20 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	}
 	t.clashed = c.Source
 	root := c.Commit.Root
-	if c.Root.Dirty() {
-		var err error
-		if root, err = c.Root.Flush(ctx); err != nil {
-			return Outcome{}, err
-		}
+	unbuilt, err := c.Root.RowEdits(ctx)
+	// The holder of LOCK TABLES asks afterwards for the addresses of its own tables.
+	if err == nil && c.Root.Dirty() && (unbuilt == nil || options.Amend || c.Root.HoldsLocks()) {
+		unbuilt = nil
+		root, err = c.Root.Flush(ctx)
+	}
+	if err != nil {
+		return Outcome{}, err
 	}
 	adopted, err := t.findAdoption(ctx, c, options)
 	if err != nil {
 		return Outcome{}, err
 	}
-	if root == c.Commit.Root && !options.AllowEmpty && !options.Amend && adopted == nil {
+	if root == c.Commit.Root && unbuilt == nil && !options.AllowEmpty && !options.Amend && adopted == nil {
 		return Outcome{Head: c.Commit.Addr}, t.checkLocks(ctx)
 	}
 	if err := t.StartWriting(); err != nil {
@@ -72,11 +75,15 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 		return Outcome{}, ErrNotBranch
 	}
 	d := t.draft(c, root)
+	d.unbuilt = unbuilt
 	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
 	if d.amend {
 		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))
 	}
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
+	if err := t.buildAhead(ctx, &d); err != nil {
+		return Outcome{}, err
+	}
 	landed, err := t.landForOwner(ctx, c, &d)
 	if err != nil {
 		return Outcome{}, err

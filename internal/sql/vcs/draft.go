@@ -48,6 +48,8 @@ type draft struct {
 	stage      *meteredStage
 	// chunks reads the stage, and all that Base and Root reach.
 	chunks chunk.Getter
+	// unbuilt, unless it is nil, has the edits in place of Root. The first replay builds their trees.
+	unbuilt *table.RowEdits
 	// rows may list the edits, to shorten a replay.
 	rows table.RowChanges
 }
@@ -114,12 +116,23 @@ func (r *Repo) headIn(ctx context.Context, view repo.View, d *draft) (head branc
 // replay checks a draft's footprint against a later head, and moves its edits there.
 func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	if head.Root == d.Base {
-		return nil
+		return d.build(ctx)
 	}
 	store := r.storeOf(d)
 	defer store.Files.Close()
 	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
 		return d.changedSince(err)
+	}
+	if d.unbuilt != nil {
+		if root, err := d.unbuilt.Onto(ctx, store, head.Root); err != nil {
+			return err
+		} else if !root.IsZero() {
+			d.Base, d.Root, d.unbuilt = head.Root, root, nil
+			return nil
+		}
+	}
+	if err := d.build(ctx); err != nil {
+		return err
 	}
 	root, err := d.rows.Merge(ctx, store, table.Replay, d.Base, head.Root, d.Root)
 	if err != nil {
@@ -127,6 +140,18 @@ func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	}
 	d.Base, d.Root = head.Root, root
 	return nil
+}
+
+// build puts any unbuilt edits into the trees of Base.
+func (d *draft) build(ctx context.Context) error {
+	if d.unbuilt == nil {
+		return nil
+	}
+	root, err := d.unbuilt.Flush(ctx)
+	if err == nil {
+		d.Root, d.unbuilt = root, nil
+	}
+	return err
 }
 
 // storeOf is where a draft is moved to a later head. Its Files must be closed.

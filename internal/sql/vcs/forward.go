@@ -45,6 +45,9 @@ var (
 
 // forward tries once to land a draft through the leader's queue. It may fail as enqueue does, or with repo.ErrNotAsked.
 func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
+	if err := d.build(ctx); err != nil {
+		return landing{}, err
+	}
 	if d.Fencing.Ticket, err = r.sequencer.NewTicket(ctx); err != nil {
 		return landing{}, err
 	}

@@ -49,6 +49,20 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	return t.landAlone(ctx, c, &d)
 }
 
+// buildAhead builds the trees of many edits before the turn, on the newest head that this voter has.
+func (t *Tx) buildAhead(ctx *sql.Context, d *draft) error {
+	if d.unbuilt == nil || d.unbuilt.AreFew() {
+		return nil
+	} else if t.place != nil {
+		return d.build(ctx)
+	}
+	head, err := t.appliedHead(ctx, d, d.Position)
+	if err != nil {
+		return err
+	}
+	return t.repo.replay(ctx, d, head.Commit)
+}
+
 func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if err := ctx.Err(); err != nil {
 		return landing{}, err
@@ -56,7 +70,7 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if d.Fencing.Premise.NeedsQuiet() && r.sequencer.Contested(d.Ref) {
 		return landing{}, reflog.ErrFalsePremise
 	}
-	if r.sequencer.Contested(d.Ref) {
+	if r.sequencer.Contested(d.Ref) && !r.sequencer.Leading() {
 		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
 			return landed, err
 		}
@@ -107,24 +121,30 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 	}
 }
 
-// propose replays a draft on the head that this voter knows, once it has applied a position, and writes its commit.
-func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
+// appliedHead readies a draft for a replay on the head that this voter knows, once it has applied a position.
+func (t *Tx) appliedHead(ctx *sql.Context, d *draft, atLeast reflog.Position) (branchHead, error) {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return branchHead{}, err
 	}
 	view, err := t.repo.sequencer.Applied(ctx, atLeast)
 	if err != nil {
-		return nil, err
+		return branchHead{}, err
 	}
-	t.earlier, d.chunks = append(t.earlier, view), chunk.Either(d.chunks, view)
+	t.earlier, d.chunks, d.Position = append(t.earlier, view), chunk.Either(d.chunks, view), view.Head().Position
 	head, err := t.repo.headIn(ctx, view, d)
+	if err != nil {
+		return branchHead{}, err
+	}
+	d.meetLocks(view)
+	return head, d.Merge.checkSource(view)
+}
+
+// propose replays a draft on its appliedHead, and writes its commit.
+func (t *Tx) propose(ctx *sql.Context, d *draft, atLeast reflog.Position) (*reflog.Proposal, error) {
+	head, err := t.appliedHead(ctx, d, atLeast)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.Merge.checkSource(view); err != nil {
-		return nil, err
-	}
-	d.meetLocks(view)
 	var made *commit.Commit
 	if d.amend {
 		made, err = t.repo.commitInPlaceOf(ctx, d, head)

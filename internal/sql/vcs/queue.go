@@ -117,7 +117,7 @@ func (q *queue) underWay() *queuedCommit {
 func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 	q := r.queues.join(d.Ref)
 	defer r.queues.leave(q)
-	if q.members.Load() > 1 {
+	if q.members.Load() > 1 && d.unbuilt == nil {
 		// If this fails, the replay does too, and says why.
 		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
 	}

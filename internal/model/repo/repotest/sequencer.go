@@ -33,6 +33,7 @@ func (s sequencer) Chain(p *reflog.Proposal, stage repo.Stage, earlier repo.Link
 
 func (sequencer) Contest(reflog.Ref)        {}
 func (sequencer) Contested(reflog.Ref) bool { return false }
+func (sequencer) Leading() bool             { return true }
 func (sequencer) Serve(repo.Answerer)       {}
 
 func (s sequencer) HoldDeletes(time.Duration) {
