@@ -118,11 +118,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A promotion keeps a write, but its position is then called lost](kept-write-called-lost.md) |
 | 3 | fixed | [The command that `promote` gives for listing the lost entries is refused](lost-entries-cannot-be-listed.md) |
 | 3 | fixed | [With a joined replica, the runbook and the refusal both lead to `promote --force`](no-account-can-promote-past-joined.md) |
+| 3 | fixed | [On a relay, a follower's backup from 9cc68fa brings forgotten names back](old-backup-passes-for-survivor.md) |
 | 3 | fixed | [A relay's backup from 9cc68fa is restored without the forgotten names](old-relay-backup-readmits-forgotten.md) |
 | 3 | fixed | [Promoting a deposed leader can land writes whose clients got an error](promote-lands-refused-write.md) |
 | 3 | fixed | [`promote` says that a dead follower was not asked, though it was named](promote-refuses-named-dead-follower.md) |
 | 3 | fixed | [`promote` takes a backup whose pack or log is cut short](promote-takes-cut-short-backup.md) |
 | 3 | fixed | [After a follower's promotion, `wait` passes while a joined replica serves without proof](promotion-drops-unproven-joined-replica.md) |
+| 3 | fixed | [After a promotion, `wait` misses a replica that serves without proof and was not reached](promotion-misses-unreached-replica.md) |
 | 3 | fixed | [With 1,000 long names, the order of a promotion is larger than a node takes](promotion-order-too-large.md) |
 | 3 | fixed | [An upgraded replica behind a relay of 1252a5d is ready, and its reads fail](q42-upgraded-replica-ready-but-fails.md) |
 | 3 | fixed | [`seed` writes a backup into the node's own data directory through a symbolic link](seed-into-own-data-through-link.md) |
@@ -264,6 +266,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A malformed table on a scratch branch stops `AUTO_INCREMENT` on main](malformed-table-stops-counter.md) |
 | 3 | fixed | [A mirror that follows a stale mirror as an admin never grows stale](mirror-of-stale-mirror-serves.md) |
 | 3 | fixed | [A mirror of a node with `serve_without_proof` never grows stale](mirror-of-unproven-node-serves.md) |
+| 3 | fixed | [A value that Dolt did not round is missed, or rounded on its way](mirrored-value-has-further-places.md) |
 | 3 | fixed | [Another host name for the same source pauses the mirror if a branch was created meanwhile](new-host-name-pauses-mirror.md) |
 | 3 | fixed | [After a change of the URL to another node of the same cluster, a mirror merges a delete and a re-creation](new-url-misses-recreation.md) |
 | 3 | fixed | [A branch that was deleted long ago pauses a mirror when it is checked out again](old-delete-pauses-mirror.md) |
@@ -411,7 +414,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`NULLIF(AVG(x), 0)` shows nine places](nullif-shows-hidden-places.md) |
 | 2 | fixed | [A sorted query with an offset and no limit gives error 1815, and rolls back the open transaction](offset-without-limit-panics.md) |
 | 2 | fixed | [A number that is bound to ORDER BY ? sorts by the column at that position](order-by-parameter-is-position.md) |
-| 2 | partly fixed | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
+| 2 | fixed | [Under the Unicode collations `'ß'` is not `'ss'`](q12-sharp-s-is-not-ss.md) |
 | 2 | fixed | [A merge puts the edits of a dropped column into a new one of the same name and type](q13-merge-into-column-added-again.md) |
 | 2 | fixed | [`CREATE TABLE ... LIKE` drops the checks of a table that has a virtual column](q14-like-drops-checks.md) |
 | 2 | fixed | [An `AS OF` inside a view does not take the definition that the inner view had there](q15-view-within-view.md) |
@@ -441,6 +444,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
+| 2 | fixed | [A search misses the keys that an upgraded Dolt has misplaced](upgraded-dolt-misplaces-keys.md) |
 | 2 | fixed | [A user variable turns an ENUM or a SET into its number, and a DATE into a DATETIME(6)](user-variable-changes-value.md) |
 | 2 | fixed | [A text in a user variable loses its collation](user-variable-loses-collation.md) |
 | 2 | fixed | [`CREATE VIEW other.v` reads the tables of `other`, and not those of the current database](view-elsewhere-reads-other-table.md) |
@@ -453,6 +457,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`ANY_VALUE` in a `WHERE` gives an internal error](any-value-in-condition-fails.md) |
 | 3 | fixed | [`<=>` beside another equality on a binary key is an internal error](binary-key-with-two-equalities-panics.md) |
 | 3 | fixed | [A `CASE` that gives an `ENUM` from a `UNION` fails with an internal error](case-of-member-from-union.md) |
+| 3 | fixed | [A definition heeded the trailing spaces of a document's text](definition-heeds-spaces-of-a-document.md) |
 | 3 | fixed | [Dropping a column of a renamed table makes merges of its successor clash](drop-in-archive-blocks-merge.md) |
 | 3 | fixed | [Common statements get a bare syntax error, or a false reason](everyday-spellings-are-syntax-errors.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
@@ -470,6 +475,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Edits of a column still clash after its drop and its new add were reverted](reverted-readd-still-clashes.md) |
 | 3 | fixed | [`ROUND(?) + unsigned_column` is refused for a negative sum](rounded-parameter-loses-sign.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
+| 3 | fixed | [Texts beside dates, times and bytes were compared otherwise than in MySQL](texts-beside-other-kinds-differ.md) |
 | 3 | fixed | [A view written `AS(SELECT ...)` makes the database's dump unloadable](view-after-bare-as-dumps-broken.md) |
 | 3 | fixed | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
 | 3 | fixed | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
@@ -657,6 +663,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A primary that has caught up by a snapshot tells a consumer of the feed that a current position "was pruned"](refilling-voter-says-pruned.md) |
 | 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
 | 2 | fixed | [On a node with a slow clock, AS OF a time within a resync gives the state after it](resync-dated-by-a-slow-clock.md) |
+| 2 | fixed | [A resync whose sender knows no time is dated by the receiver's clock](resync-without-a-time.md) |
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
 | 2 | fixed | [After a squash that added a column again, the next merge of that branch gives wrong rows](squashed-column-merges-against-default.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
@@ -730,7 +737,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A voter refuses everything while a big commit crosses its narrow link to the leader](straggler-waits-on-narrow-link.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
 | 3 | fixed | [`AS OF` a recent time fails on a replica whose relay was just paused](as-of-waits-on-paused-relay.md) |
+| 3 | fixed | [A big commit is refused after two voters have had a mishap each](big-commit-refused-after-two-mishaps.md) |
 | 3 | fixed | [When large packets are dropped at the leader, a write stalls for 12.6 s](black-hole-at-leader-stalls-writes.md) |
+| 3 | fixed | [On a full link, the copies that enter a region grow with its replicas](full-link-multiplies-the-copies.md) |
 | 3 | fixed | [The status names no relay whose reads hang](hung-reads-have-no-finding.md) |
 | 3 | fixed | [A leader whose links are 400 ms late slows every write for good](l1-late-leader.md) |
 | 3 | fixed | [A `latest` read on a replica gives up after 5 s of asking the leader](latest-read-gives-up-early.md) |
@@ -742,6 +751,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | no fault | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
+| 3 | fixed | [Replicas go back to a relay that is far behind them](replicas-go-back-to-a-relay-far-behind.md) |
 | 3 | fixed | [Scans on a replica delay every change](scans-delay-changes.md) |
 | 3 | fixed | [Signed reports double a relay's uplink, and on a narrow one its followers go stale](signed-reports-choke-uplink.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
@@ -761,6 +771,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
 | 3 | fixed | [A test of collection puts the chunk back that it then looks for](collection-test-refills-the-cache.md) |
 | 3 | fixed | [A no-break space in a setting is reported as U+00C2](config-error-names-wrong-character.md) |
+| 3 | fixed | [Small faults of the dashboard](dashboard-small-faults.md) |
 | 3 | fixed | [After root's `promote` or `verify` is killed and run again, the node cannot start](hung-up-root-command-locks-node-out.md) |
 | 3 | fixed | [After an election, `join` ignores the token's `--upstream` if that relay is down](join-passes-over-named-upstream.md) |
 | 3 | fixed | [Polls count as cache hits](k15-polls-count-as-hits.md) |
@@ -787,6 +798,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
+| 3 | fixed | [A rolling restart loses connections](stop-gives-balancer-no-notice.md) |
 | 3 | fixed | [Tests fail now and then because another test has taken a stopped replica's ports](stopped-replicas-lose-their-ports.md) |
 | 3 | fixed | [The tests of power loss fail now and then on a shared machine](t1-power-loss-tests-fail-beside-other-mounts.md) |
 | 3 | not repeated | [The unreleased work's storms had 817 violations of "available"](t2-storm-on-an-overloaded-machine.md) |
