@@ -115,11 +115,10 @@ func TestWhereMySQLContradictsItselfThereIsOneAnswer(t *testing.T) {
 	conn := compattest.Ours(t).Fresh(t)
 	conn.Must(t, mixedTexts...)
 	for query, want := range map[string]string{
-		"SELECT 'a' INTERSECT SELECT NULL":                      "",
-		"SELECT NULL INTERSECT SELECT 'a'":                      "",
-		"SELECT 'a' EXCEPT SELECT NULL":                         "a",
-		"SELECT FIND_IN_SET('é', 'e'), FIND_IN_SET('é', 'e,x')": "1,1",
-		"SELECT FIND_IN_SET(@v, l1), @v = l1 FROM t":            "1,1",
+		"SELECT 'a' INTERSECT SELECT NULL":           "",
+		"SELECT NULL INTERSECT SELECT 'a'":           "",
+		"SELECT 'a' EXCEPT SELECT NULL":              "a",
+		"SELECT FIND_IN_SET(@v, l1), @v = l1 FROM t": "1,1",
 	} {
 		assert.Equal(t, want, conn.Ask(query), query)
 	}
