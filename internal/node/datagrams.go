@@ -9,10 +9,10 @@ import (
 
 // listenForDatagrams takes any port if peer_port is in use. The node can then still get datagrams, but send none.
 func listenForDatagrams(a config.Address, logger *slog.Logger) *datagram.Endpoint {
-	endpoint, err := datagram.Listen(a.Local(a.PeerPort))
+	endpoint, err := datagram.Listen(a.Local(a.PeerPort), datagram.Near)
 	if err != nil {
 		logger.Warn("cannot listen for UDP on peer_port, so this node will send by TCP alone", "error", err)
-		endpoint, _ = datagram.Listen(a.Local(0)) // without one it also receives by TCP
+		endpoint, _ = datagram.Listen(a.Local(0), datagram.Near) // without one it also receives by TCP
 	}
 	return endpoint
 }
