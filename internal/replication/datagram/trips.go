@@ -45,10 +45,18 @@ func (t *trips) addIdle(trip time.Duration) {
 	t.idle = trip
 }
 
-// addWait takes how long the sender has waited to hear of a packet that was not lost.
-func (t *trips) addWait(now, waited time.Duration) {
+// rest forgets the queue that the path itself had made.
+func (t *trips) rest() {
+	if t.idle != 0 {
+		t.recent.earlier = min(t.recent.earlier, t.idle)
+	}
+}
+
+// addWait takes how long the sender has waited to hear of a packet that was not lost. A queue that is still
+// growing explains a round trip of trip.
+func (t *trips) addWait(now, waited, trip time.Duration) {
 	kept := max(0, 1-float64(now-t.lateAt)/float64(lateMemory))
-	stall := min(waited-t.trip()-t.jitter-ackDelay-grain, lateMemory)
+	stall := min(waited-trip-t.jitter-ackDelay-grain, lateMemory)
 	t.late, t.lateAt = max(time.Duration(kept*float64(t.late)), stall), now
 }
 
