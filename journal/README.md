@@ -134,6 +134,10 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [taking-turns](taking-turns.md): three designs against queries that starve replication
 - [one-user-cannot-take-a-node](one-user-cannot-take-a-node.md): limits for a user, a connection for an admin, and what an operator sees
 - [passwords-without-tls](passwords-without-tls.md): letting GDAL log in
+- [planned-work](planned-work.md): when a stop waits for a balancer, why a leader hands over, and where a mirror's own bound lives
+- [what-a-monitor-sees](what-a-monitor-sees.md): a role without data, and how Prometheus finds nodes
+- [archives](archives.md): getting any past state back
+- [backups-in-a-bucket](backups-in-a-bucket.md): why the command uploads and not the node, and files named by their hashes
 
 ## Measuring and checking
 
@@ -166,3 +170,4 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-from-the-last-checks](leads-from-the-last-checks.md): leads from the last checks
 - [leads-statements](leads-statements.md): leads about SQL statements
 - [what-safety-and-strain-cost](what-safety-and-strain-cost.md): reads, writes and lag before and after fencing, turns and couriers
+- [a-benchmark-of-real-edits](a-benchmark-of-real-edits.md): changesets that are shaped like OpenStreetMap's, and how their answers are judged

@@ -765,7 +765,9 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 1 | fixed | [A log collector that ends takes the nodes with it](closed-log-kills-leader.md) |
 | 1 | fixed | [A log collector that stalls hangs the cluster](stalled-log-stops-primaries.md) |
+| 2 | fixed | [One overwritten object spoils every later backup](backup-shares-a-damaged-object.md) |
 | 2 | fixed | [A proxy's monitor takes a stale replica for a sound one](k11-stale-behind-proxy.md) |
+| 2 | fixed | [`undo --by` is silent about a bad branch that was merged](undo-by-misses-merges.md) |
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
@@ -796,6 +798,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The engine's suite runs under another `sql_mode`, and the simulator's seeds do not replay](q57-weakened-checks.md) |
 | 3 | fixed | [A simulation in a fixed order does not always replay](replay-depends-on-addresses.md) |
 | 3 | fixed | [Relays that list only each other are not reported as a `cycle`](ring-is-not-reported.md) |
+| 3 | fixed | [Rival `voter lead` commands pass the lead to and fro](rival-handovers.md) |
 | 3 | fixed | [With `discover = false`, replicas still dial other replicas](siblings-ignore-discover.md) |
 | 3 | fixed | [The primary group's tests miss their deadlines when all packages are tested at once](starved-tests-miss-deadlines.md) |
 | 3 | fixed | [A rolling restart loses connections](stop-gives-balancer-no-notice.md) |
