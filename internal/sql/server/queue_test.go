@@ -232,3 +232,49 @@ func TestAnOvertakenMergeEndsAsOneThatBeganLater(t *testing.T) {
 	}
 	require.Greater(t, min(merged, refused), 20)
 }
+
+// Each takes the turn of its source, and then needs the other's.
+func TestBusyBranchesThatMergeEachOtherLoseNoRow(t *testing.T) {
+	const rounds = 40
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	c.must("CALL dolt_branch('side')")
+	var clients sync.WaitGroup
+	for i, pair := range [][2]string{{"main", "side"}, {"side", "main"}} {
+		writer, merger := server.connect("db/"+pair[0]), server.connect("db/"+pair[0])
+		clients.Go(func() {
+			for round := range rounds {
+				assert.Empty(t, writer.ask(fmt.Sprintf("INSERT INTO t VALUES (%d, 0)", 10+2*round+i)))
+			}
+		})
+		clients.Go(func() {
+			for range rounds / 4 {
+				assert.NotRegexp(t, "^error", merger.ask("CALL dolt_merge(?)", pair[1]))
+			}
+		})
+	}
+	clients.Wait()
+	c.must("CALL dolt_merge('side')")
+	c.expect("SELECT COUNT(*) FROM t", fmt.Sprint(2+2*rounds))
+}
+
+func TestAMergeWhoseSourceHasMovedStillBuildsOnACommitUnderWay(t *testing.T) {
+	node := newNode(t)
+	watcher := &queueWatcher{Sequencer: node.Sequencer()}
+	scripted := scriptedNode{sequencedNode{node, watcher}, make(chan func() error, 2)}
+	server := serve(t, Options{Node: scripted})
+	c, neighbour, rival := server.withTable(), server.connect("db"), serve(t, Options{Node: node}).connect("db")
+	c.must("CALL dolt_branch('side')", "UPDATE `db/side`.t SET v = 11 WHERE id = 1", "UPDATE t SET v = 21 WHERE id = 2")
+	scripted.steps <- func() error {
+		assert.Empty(t, rival.ask("UPDATE `db/side`.t SET v = 12 WHERE id = 1"))
+		return nil
+	}
+	waits := make(chan func(), 1)
+	scripted.steps <- func() error {
+		waits <- keepUnderWay(node, neighbour, "INSERT INTO t VALUES (3, 30)", &watcher.chained, nil)
+		return nil
+	}
+	c.must("CALL dolt_merge('side')")
+	(<-waits)()
+	c.expect("SELECT * FROM t", "1,12; 2,21; 3,30")
+}

@@ -43,7 +43,7 @@ func (w Winners) Merge(ctx *sql.Context, store Store, branches Branches) (Merged
 	}
 	m.winners, m.replayable = w, m.changesOnlyRows()
 	root, err := m.run(ctx)
-	return Merged{root, m.replayable}, err
+	return Merged{root, m.replayable, m.editBytes}, err
 }
 
 // settle takes a change of theirs that clashes, and returns our row and the winner's.

@@ -82,6 +82,7 @@ func (m *merger) run(ctx *sql.Context) (chunk.Addr, error) {
 	if len(m.clashes) > 0 {
 		return chunk.Addr{}, &ClashError{Clashes: m.clashes}
 	}
+	m.editBytes = m.root.PendingBytes()
 	return m.root.Flush(ctx)
 }
 
@@ -96,6 +97,7 @@ type merger struct {
 	winners            Winners
 	// replayable is as in Merged, for what has been merged so far.
 	replayable bool
+	editBytes  int
 	// preview, if set, is given the rows that clash, and no rows are merged.
 	preview func(Conflict) bool
 }

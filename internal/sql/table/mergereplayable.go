@@ -13,6 +13,8 @@ type Merged struct {
 	// that theirs did. So if ours moves on by routine commits, a replay of that step clashes, or gives what a new merge
 	// would.
 	Replayable bool
+	// EditBytes is what the last edits to ours took in memory: see Root.PendingBytes.
+	EditBytes int
 }
 
 // changesOnlyRows reports whether theirs has left alone all that belongs to no one table.

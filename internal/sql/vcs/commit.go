@@ -75,7 +75,9 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 		return Outcome{}, ErrNotBranch
 	}
 	d := t.draft(c, root)
-	d.unbuilt = unbuilt
+	if unbuilt != nil {
+		d.unbuilt, d.editBytes = unbuilt, t.stage.size()+int64(c.Root.PendingBytes())
+	}
 	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
 	if d.amend {
 		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))

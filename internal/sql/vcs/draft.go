@@ -50,6 +50,8 @@ type draft struct {
 	chunks chunk.Getter
 	// unbuilt, unless it is nil, has the edits in place of Root. The first replay builds their trees.
 	unbuilt *table.RowEdits
+	// editBytes is about how much is new in it, without the old rows in the same chunks. It is zero if that is unknown.
+	editBytes int64
 	// rows may list the edits, to shorten a replay.
 	rows table.RowChanges
 }

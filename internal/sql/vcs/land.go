@@ -17,15 +17,24 @@ import (
 const (
 	// maxQueuedBytes is the most chunks that a transaction may have written and still be replayed while others wait.
 	maxQueuedBytes = 1 << 20
+	// Scattered edits write many chunks, which travel as short deltas. Up to maxQueuedEdits may write maxScatteredBytes.
+	maxQueuedEdits    = 4 << 20
+	maxScatteredBytes = 16 << 20
 	// A bigger one catches up until a round takes less than quickRound, or for maxRounds.
 	quickRound = 10 * time.Millisecond
 	maxRounds  = 8
 )
 
+// fitsQueue reports whether the writers behind a draft may wait while its chunks are packed and sent.
+func (d *draft) fitsQueue() bool {
+	size := d.stage.size()
+	return size <= maxQueuedBytes || d.editBytes > 0 && d.editBytes <= maxQueuedEdits && size <= maxScatteredBytes
+}
+
 // land makes the commit of a draft.
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !d.amend && len(t.turns) == 0 && t.stage.written.Load() <= maxQueuedBytes &&
+	queued := !d.amend && len(t.turns) == 0 && d.fitsQueue() &&
 		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
 	if t.place != nil {
 		if landed, err := t.landInPlace(ctx, d, queued); !errors.Is(err, errOvertaken) {
@@ -40,6 +49,7 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 		if !errors.Is(err, errOvertaken) {
 			return landed, err
 		}
+		queued = t.stage.size() <= maxQueuedBytes // a bigger one is slow enough to lose again
 	}
 	if len(t.turns) == 0 {
 		if err := t.catchUp(ctx, &d); err != nil {

@@ -2,6 +2,7 @@ package vcs
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -20,6 +21,7 @@ type MergeOptions struct {
 
 // Merge brings a revision into the branch at. It fails with ErrMergeRefused if rows or schemas clash.
 func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions) (outcome Outcome, err error) {
+	tries := 0
 	err = t.apply(ctx, at.Database, func(c *change) error {
 		ours, err := c.currentBranch(ctx, at)
 		if err != nil {
@@ -32,13 +34,14 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 		if options.Message == "" {
 			options.Message = fmt.Sprintf("Merge branch '%s' into %s", spec, ours.Branch)
 		}
-		var replayable *commit.Commit
+		var replayable *table.Merged
 		outcome, replayable, err = c.merge(ctx, ours.Commit, theirs.Commit, options)
 		c.set(ours.Source, outcome.Head, false)
 		c.mayQueueNextTime = outcome.FastForward
-		if replayable != nil && len(t.turns) == 0 && len(t.protected()) == 0 {
+		holdsBranch := slices.ContainsFunc(t.turns, func(turn heldTurn) bool { return turn.ref == ours.Source.Ref })
+		if tries++; replayable != nil && tries <= maxQueuedMerges && !holdsBranch && len(t.protected()) == 0 {
 			c.queue = func() (err error) {
-				outcome.Head, err = c.landMerge(ctx, ours, theirs, replayable)
+				outcome.Head, err = c.landMerge(ctx, ours, theirs, *replayable, options.Meta)
 				return err
 			}
 		}
@@ -47,10 +50,10 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 	return outcome, err
 }
 
-// merge also returns the commit that it made, if that can be replayed on a later head.
+// merge also returns the merged tables, if they can be replayed on a later head.
 func (c *change) merge(
 	ctx *sql.Context, ours, theirs *commit.Commit, options MergeOptions,
-) (_ Outcome, replayable *commit.Commit, _ error) {
+) (_ Outcome, replayable *table.Merged, _ error) {
 	base, err := commit.MergeBase(ctx, c.History(), ours, theirs)
 	switch {
 	case err != nil:
@@ -71,7 +74,7 @@ func (c *change) merge(
 	case !options.Squash:
 		made, err = c.merging().commit(ctx, merged.Root, options.Meta, ours, theirs)
 		if merged.Replayable {
-			replayable = made
+			replayable = &merged
 		}
 	case merged.Root == ours.Root:
 		return Outcome{Head: ours.Addr}, nil, nil

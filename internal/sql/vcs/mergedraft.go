@@ -3,6 +3,8 @@ package vcs
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -10,10 +12,19 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
 // Most merges only bring rows that our side has left alone: see table.Merged. Such a merge lands as a transaction does,
 // and so keeps no other writer waiting. Whenever its replay could differ from a new merge, it is made anew.
+
+const (
+	// maxQueuedMerges lets a merge lose once as a fast-forward, and once to a writer of its source.
+	maxQueuedMerges = 3
+	// sourcePatience is how long a merge that is landing keeps the turn of its source. It has taken that one first, whatever
+	// the order of the two, so another transaction may be waiting for it with the branch's own.
+	sourcePatience = time.Second
+)
 
 // mergeDraft is the part of a draft that makes its commit a merge.
 type mergeDraft struct {
@@ -23,16 +34,23 @@ type mergeDraft struct {
 	Source reflog.LiveRef
 }
 
-// landMerge lands the change that made, a merge of two revisions, brings to the first. It fails with a
+// landMerge lands the change that a merge of two revisions brings to the first. It fails with a
 // *reflog.ConflictError if the merge must be made anew.
-func (c *change) landMerge(ctx *sql.Context, ours, theirs Revision, made *commit.Commit) (chunk.Addr, error) {
+func (c *change) landMerge(
+	ctx *sql.Context, ours, theirs Revision, merged table.Merged, meta commit.Meta,
+) (chunk.Addr, error) {
 	into, err := c.openRevision(ctx, ours)
 	if err != nil {
 		return chunk.Addr{}, err
 	}
-	d := c.draft(into, made.Root)
-	d.Meta = commit.Meta{Author: made.Author, Committer: made.Committer, Message: made.Message}
+	d := c.draft(into, merged.Root)
+	d.Meta, d.editBytes = meta, int64(merged.EditBytes)
 	d.Merge = &mergeDraft{Ours: ours.Commit.Addr, Theirs: theirs.Commit.Addr, Source: theirs.Source}
+	held := c.turns
+	c.turns = nil
+	releaseSource := sync.OnceFunc(func() { release(held) })
+	defer releaseSource()
+	defer time.AfterFunc(sourcePatience, releaseSource).Stop()
 	landed, err := c.landForOwner(ctx, into, &d)
 	if isRowClash(err) {
 		err = d.overtaken()

@@ -33,7 +33,8 @@ type place struct {
 // Requeue is Reopen for the second run of a statement that only writes rows. Vouch must follow that run and its Commit.
 func (t *Tx) Requeue(ctx context.Context) error {
 	ref := t.clashed.Ref
-	if len(t.checkouts) != 1 || len(t.turns) > 0 || t.stage.written.Load() > maxQueuedBytes/2 {
+	if len(t.checkouts) != 1 || len(t.turns) > 0 ||
+		t.stage.size()+int64(t.checkouts[0].Root.PendingBytes()) > maxQueuedBytes/2 {
 		return t.Reopen(ctx)
 	}
 	// This read waits for a majority, so that none need do so in the turn.

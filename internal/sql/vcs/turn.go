@@ -63,10 +63,14 @@ func (t *Tx) takeTurns(ctx context.Context, refs []reflog.Ref) error {
 }
 
 func (t *Tx) releaseTurns() {
-	for _, turn := range t.turns {
+	release(t.turns)
+	t.turns = nil
+}
+
+func release(turns []heldTurn) {
+	for _, turn := range turns {
 		turn.release()
 	}
-	t.turns = nil
 }
 
 // occupy takes the turn in a queue that the caller has joined, for work that may take long.

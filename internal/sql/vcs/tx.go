@@ -385,6 +385,8 @@ type meteredStage struct {
 	written atomic.Int64
 }
 
+func (s *meteredStage) size() int64 { return s.written.Load() }
+
 func (s *meteredStage) Put(ctx context.Context, data []byte) (chunk.Addr, error) {
 	return chunk.HashAndPut(ctx, serial.Format{}, s, data)
 }
