@@ -82,11 +82,23 @@ func (c *Core) Written() {
 	c.drain()
 }
 
+// deliverAll leaves out each acknowledgement that the last one implies. The leader would otherwise commit the entries
+// of one write one by one, and tell every follower of each step.
 func (c *Core) deliverAll(messages []*pb.Message) {
+	var last *pb.Message
 	for _, m := range messages {
-		c.deliver(m)
+		if isAck(m) {
+			last = m
+		}
+	}
+	for _, m := range messages {
+		if implied := m != last && isAck(m) && m.GetTerm() == last.GetTerm() && m.GetIndex() <= last.GetIndex(); !implied {
+			c.deliver(m)
+		}
 	}
 }
+
+func isAck(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
 
 // machineQueue gives the state machine one job at a time.
 type machineQueue struct {
