@@ -130,7 +130,7 @@ func (ps *preparedWrites) share(id consensus.ID, fresh *preparedWrite) (release 
 		return nil
 	case p == nil:
 		p, ps.byID[id] = fresh, fresh
-		if p.Chained {
+		if p.Chained && p.ahead == nil {
 			select {
 			case ps.toUnpack <- p:
 			default:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -293,9 +294,7 @@ func (c *Core) drain() {
 		if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 			c.state.Term, c.state.Vote, c.state.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 		}
-		for _, m := range ready.Messages {
-			c.route(m)
-		}
+		c.routeAll(ready.Messages)
 		if ready.SoftState != nil || c.state.Term != before {
 			c.noteLeader()
 		}
@@ -304,6 +303,23 @@ func (c *Core) drain() {
 		c.dispatch()
 		for _, s := range ready.ReadStates {
 			c.noteRead(c.answerRead(s.RequestCtx, s.Index))
+		}
+	}
+}
+
+// routeAll has a leader start its own write before it sends the entries. The host's scheduler runs first what it was given last,
+// so the other order keeps the entries waiting behind the sync until another thread has woken.
+func (c *Core) routeAll(messages []*pb.Message) {
+	own := slices.IndexFunc(messages, func(m *pb.Message) bool {
+		return c.reign != nil && m.GetType() == pb.MsgStorageAppend && len(m.Entries) > 0 && c.reign.term == c.state.Term
+	})
+	if own >= 0 {
+		c.route(messages[own])
+		c.flush()
+	}
+	for i, m := range messages {
+		if i != own {
+			c.route(m)
 		}
 	}
 }
