@@ -30,11 +30,12 @@ type request struct {
 // response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself,
 // which also gives it the reason.
 type response struct {
-	Landed  *landing          `cbor:",omitempty"`
-	Clash   *table.ClashError `cbor:",omitempty"`
-	Unknown bool              `cbor:",omitempty"`
-	HeldAt  *reflog.Position  `cbor:",omitempty"`
-	Drawn   *uint64           `cbor:",omitempty"`
+	Landed       *landing          `cbor:",omitempty"`
+	Clash        *table.ClashError `cbor:",omitempty"`
+	Unknown      bool              `cbor:",omitempty"`
+	FalsePremise bool              `cbor:",omitempty"`
+	HeldAt       *reflog.Position  `cbor:",omitempty"`
+	Drawn        *uint64           `cbor:",omitempty"`
 }
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
@@ -69,6 +70,8 @@ func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
 		return r.findOutcome(ctx, d, &repo.UnansweredError{Cause: errors.New("it could not tell")})
 	case said.Landed != nil:
 		return *said.Landed, nil
+	case said.FalsePremise:
+		return landing{}, reflog.ErrFalsePremise
 	case said.Clash != nil:
 		return landing{}, d.changedSince(said.Clash)
 	}
@@ -195,6 +198,9 @@ func (r *Repo) drawForwarded(ctx context.Context, want drawRequest) response {
 var replaySessions = sync.Pool{New: func() any { return sql.NewBaseSession() }}
 
 func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) response {
+	if d.Fencing.Premise.NeedsQuiet() && !r.isQuietSince(ctx, d) {
+		return response{FalsePremise: true}
+	}
 	session := replaySessions.Get().(*sql.BaseSession)
 	defer replaySessions.Put(session)
 	defer session.ClearWarnings()
@@ -207,8 +213,22 @@ func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) res
 		}
 		if !errors.Is(err, errOvertaken) {
 			clash, _ := errors.AsType[*table.ClashError](err)
-			return response{Clash: clash, Unknown: errors.Is(err, repo.ErrUnknownOutcome)}
+			return response{
+				Clash: clash, Unknown: errors.Is(err, repo.ErrUnknownOutcome), FalsePremise: errors.Is(err, reflog.ErrFalsePremise),
+			}
 		}
 	}
 	return response{}
+}
+
+// isQuietSince keeps a draft that would be refused out of the queue, where others would build on it.
+func (r *Repo) isQuietSince(ctx context.Context, d draft) bool {
+	view, err := r.sequencer.Applied(ctx, 0)
+	if err != nil {
+		return false
+	}
+	defer view.Release()
+	q := r.queues.join(d.Ref)
+	defer r.queues.leave(q)
+	return view.Head().Position == d.Position && q.members.Load() == 1
 }

@@ -77,9 +77,6 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 	if err := ctx.Err(); err != nil {
 		return landing{}, err
 	}
-	if d.Fencing.Premise.NeedsQuiet() && r.sequencer.Contested(d.Ref) {
-		return landing{}, reflog.ErrFalsePremise
-	}
 	if r.sequencer.Contested(d.Ref) && !r.sequencer.Leading() {
 		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
 			return landed, err
