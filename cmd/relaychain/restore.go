@@ -9,7 +9,7 @@ import (
 )
 
 type restoreCmd struct {
-	URL string `arg:"" name:"url" help:"s3://BUCKET/PATH for the backup that was made there last, or the URL of one that seed has printed."`
+	URL string `arg:"" name:"url" help:"s3://BUCKET/PATH for the backup there with the highest position, or the URL of one that seed has printed."`
 	Dir string `type:"local" arg:"" help:"An absent or empty directory on this machine."`
 	output
 }

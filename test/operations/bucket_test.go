@@ -129,6 +129,7 @@ func (s objectStore) restoresAPastMoment(t *testing.T) {
 	friday, saturday := a.fridayAndSaturday()
 	then := s.seed(t, a.archive, "--at", friday.time(), "s3://vault/past")
 	assert.Equal(t, saturday.position, s.seed(t, a.archive, "s3://vault/past").Position)
+	s.seed(t, a.archive, "--at", friday.time(), "s3://vault/past") // which the bare path must not come to mean
 	for _, n := range a.Nodes() {
 		require.NoError(t, n.Wipe())
 	}

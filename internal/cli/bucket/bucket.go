@@ -2,7 +2,7 @@
 //
 //	files/SHA256            the content of one file of a data directory, for all backups that have it
 //	backups/TIME-POSITION   the list of one backup's files, as JSON
-//	latest                  a copy of the list that was written last, with the tags of all files
+//	latest                  a copy of the list with the highest position, with the tags of all files
 //
 // A list is written only once all its files are there, and an object appears whole or not at all. So an upload that is
 // interrupted leaves no backup, and the next one goes on with what it did leave. Nothing is ever removed.

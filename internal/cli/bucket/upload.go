@@ -61,7 +61,12 @@ func Upload(
 	if err := p.putList(ctx, name, list{Format: listFormat, Export: export}); err != nil {
 		return done, err
 	}
-	if err := p.putList(ctx, latestName, list{Format: listFormat, Export: export, Tags: tags}); err != nil {
+	// A backup of a past moment, or of a node that lags, must not take a plain restore back.
+	furthest := export
+	if last.Position > export.Position {
+		furthest = last.Export
+	}
+	if err := p.putList(ctx, latestName, list{Format: listFormat, Export: furthest, Tags: tags}); err != nil {
 		return done, err
 	}
 	done.Seeded = export.Seeded
