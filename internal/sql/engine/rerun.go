@@ -13,13 +13,10 @@ import (
 // with writers that take none, such as a push, or if the turn was lost in an election.
 const maxRuns = 64
 
-// reopen readies the transaction for another run of its statement, after so many.
-func (s executor) reopen(ctx *sql.Context, runs int) error {
-	switch s.current.meant.AST.(type) {
-	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
-		if runs == 1 && s.locks == nil {
-			return s.tx.Requeue(ctx)
-		}
+// reopen readies the transaction for another run of its statement, after a clash.
+func (s executor) reopen(ctx *sql.Context) error {
+	if isRowWrite(s.current.meant.AST) && s.locks == nil {
+		return s.tx.Requeue(ctx)
 	}
 	return s.tx.Reopen(ctx)
 }

@@ -14,8 +14,8 @@ import (
 
 // A statement that is a whole transaction runs again after a clash. A small write of rows does so in its turn in the
 // queue, on the commit before it, which need not have landed. So the writers of one row do not each take a round of the
-// group. The client learns nothing of that run unless the commit before it lands. Any other statement, and any third
-// run, holds the turn from a head that has landed until its own has.
+// group. The client learns nothing of that run unless the commit before it lands. Any other statement, and one that
+// clashes again, holds the turn from a head that has landed until its own has.
 
 // errBaseless ends a run that cannot count.
 var errBaseless = &table.ClashError{Clashes: []string{"the branch changed while the statement ran again"}}
@@ -30,13 +30,14 @@ type place struct {
 	strayed bool
 }
 
-// Requeue is Reopen for the second run of a statement that only writes rows. Vouch must follow that run and its Commit.
+// Requeue is Reopen for a statement that only writes rows. Vouch must follow the next run and its Commit.
 func (t *Tx) Requeue(ctx context.Context) error {
 	ref := t.clashed.Ref
-	if len(t.checkouts) != 1 || len(t.turns) > 0 ||
+	if t.requeued || len(t.checkouts) != 1 || len(t.turns) > 0 ||
 		t.stage.size()+int64(t.checkouts[0].Root.PendingBytes()) > maxQueuedBytes/2 {
 		return t.Reopen(ctx)
 	}
+	t.requeued = true
 	// This read waits for a majority, so that none need do so in the turn.
 	t.forget()
 	if err := t.start(ctx); err != nil {

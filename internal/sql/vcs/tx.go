@@ -114,8 +114,9 @@ type Tx struct {
 	earlier []repo.View
 	// turns are the branches that this transaction keeps other writers off.
 	turns []heldTurn
-	// place is nil unless its statement is running again in a queue.
-	place *place
+	// place is nil unless its statement is running again in a queue. requeued says that it has had one.
+	place    *place
+	requeued bool
 	// clashed is the branch on which Commit met a clash.
 	clashed  reflog.LiveRef
 	finished bool
