@@ -236,7 +236,9 @@ func (ls *links) carry(ctx context.Context, l *link, f frame) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := time.AfterFunc(linkPatience, func() { cancel(context.DeadlineExceeded) })
-	conn, err := ls.dial(ctx, l.name, linkService)
+	service := linkService
+	service.CallerSends = l.bulky // heartbeats keep to TCP, so that blocked datagrams cause no election
+	conn, err := ls.dial(ctx, l.name, service)
 	timeout.Stop()
 	if err != nil {
 		return err

@@ -41,6 +41,7 @@ type socket interface {
 	receive(take func(t train, from net.Addr, arrival time.Time)) error
 	// send loses what the kernel refuses.
 	send(to net.Addr, trains ...train)
+	LocalAddr() net.Addr
 	Close() error
 }
 
