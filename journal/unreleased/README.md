@@ -14,7 +14,6 @@ they name are not in the history.
 - [A slow leader, and a link that is cut](a-slow-leader.md)
 - [Clogged links between voters](clogged-links.md)
 - [One row, and commits a second](commits-a-second.md)
-- [Datagrams under the connections](datagrams-under-the-connections.md)
 - [Decisions in the log](decisions-in-the-log.md)
 - [Faults on real machines, with datagrams](faults-on-real-machines-with-datagrams.md)
 - [The fourth release beside `9cc68fa`](figures-of-the-fourth-release.md)

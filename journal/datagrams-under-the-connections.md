@@ -1,6 +1,7 @@
 # Datagrams under the connections
 
-*This describes [work that was never released](README.md), and not the product.*
+This has the choice of the transport, with the figures of its first form, which `404559b3` brought to the product. Its gauge, its manners beside
+other flows and its way back to TCP were then replaced: see [a stall is not a slow link](a-stall-is-not-a-slow-link.md).
 
 ## The problem
 
@@ -43,7 +44,7 @@ With four runs on those cores, the chosen one gave 128.3 at the median for 1 MB,
 So the whole stream won. What I took from the other shape is that **the TCP connection stays**. The first trial (`journal/datagrams.patch` in `aba3ea1`) ran TLS over its own
 stream, and so needed a handshake, a defence against floods, a goodbye and a fallback, none of which it had. Here TLS brings a key, a stranger's datagram
 fails one check, the connection's end is TCP's, and the fallback is to write the same bytes, with their offset, to the connection.
-Only the server's direction uses datagrams. The other carries little that a change waits for, and that halves the states.
+Only one direction of a connection uses datagrams. The other carries little that a change waits for, and that halves the states.
 
 ## What each part gains
 
@@ -66,7 +67,7 @@ saves one for a few. So bulk that goes as datagrams is coded again for that link
 For 1,000 new roads with text shapes, the median from `COMMIT` to the replica went from 92.7 to 82.1 ms. For 1 MB of random bytes it went from 154.6 to 152.4,
 and at 1 Gbit/s it stayed at 68.6. These are single runs of 30 to 40 commits, side by side.
 
-## The rate
+## The first gauge
 
 The follower stamps each ack with when the packet arrived. A sample of 20 ms then gives two bounds: the link carries at least what arrived over the
 longer of the two spans, and at most what arrived over the span of arrival less the jitter. A short sample bounds loosely by itself, so there is no
@@ -118,7 +119,5 @@ The table is from before that floor, when a clean link needed only 0.2%.
 
 ## What is left
 
-- Both ends together spend 18 ms of CPU on a megabyte, 42% of it in system calls. The first trial took 55. UDP segmentation offload would cut that, but it fails
-  on some devices, and no run was bound by it.
 - An outage of 50 ms that takes a whole message still costs a round trip. Only a second path hides it, and only small entries have one.
 - With `datagrams = false`, under Reno, 150 changes of the mix had a p99 of 647 ms against 972 at `9cc68fa`, and 100 kB on one link 578 against 523.
