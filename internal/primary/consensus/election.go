@@ -100,6 +100,8 @@ type reign struct {
 	sessions    map[uint64]*session
 	parked      []parked
 	dated       datedEntries
+	// unprobedHeir was to be handed the lead while the end of its log was not known, as after resetProgress.
+	unprobedHeir string
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
 	// handovers has, by member, the changes that wait for data.
@@ -124,6 +126,9 @@ func (c *Core) tickReign() {
 	}
 	if c.outpaced() || c.diskStalled() {
 		c.Abdicate()
+	}
+	if c.reign != nil && c.reign.unprobedHeir != "" {
+		c.handOver(c.reign.unprobedHeir)
 	}
 	c.advanceMembership()
 	if c.reign != nil {
@@ -170,8 +175,13 @@ func (c *Core) resetProgress(name string) {
 		return
 	}
 	const standIn = 1 // idOf gives no such ID
+	isHeir := c.node.BasicStatus().LeadTransferee == idOf(name)
 	c.node.ApplyConfChange(confChange(pb.ConfChangeAddNode, standIn))
 	c.node.ApplyConfChange(confChange(pb.ConfChangeRemoveNode, idOf(name)))
 	c.node.ApplyConfChange(member.addition())
 	c.node.ApplyConfChange(confChange(pb.ConfChangeRemoveNode, standIn))
+	// The removal has ended a hand-over. The heir may be standing already, and would lose if the leader took another entry.
+	if isHeir && c.mayInherit(name) {
+		c.node.TransferLeader(idOf(name))
+	}
 }

@@ -145,7 +145,9 @@ func (c *Core) HandOver(heir string) error {
 // handOver passes over an heir that is far behind, since no write is taken while it catches up.
 func (c *Core) handOver(heir string) {
 	match := c.matches()[idOf(heir)]
-	if c.mayInherit(heir) && match >= c.log.base.Index &&
+	if c.reign.unprobedHeir = ""; match == 0 && c.mayInherit(heir) {
+		c.reign.unprobedHeir = heir
+	} else if c.mayInherit(heir) && match >= c.log.base.Index &&
 		c.log.bytesAfter(match) <= c.log.bytesAfter(c.state.Commit)+maxMessageBytes {
 		c.node.TransferLeader(idOf(heir))
 		c.drain()
