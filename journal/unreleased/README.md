@@ -13,7 +13,6 @@ they name are not in the history.
 - [A relay that refills](a-relay-that-refills.md)
 - [A slow leader, and a link that is cut](a-slow-leader.md)
 - [Clogged links between voters](clogged-links.md)
-- [One row, and commits a second](commits-a-second.md)
 - [Decisions in the log](decisions-in-the-log.md)
 - [Faults on real machines, with datagrams](faults-on-real-machines-with-datagrams.md)
 - [The fourth release beside `9cc68fa`](figures-of-the-fourth-release.md)

@@ -1,6 +1,6 @@
 # One row, and commits a second
 
-*This describes [work that was never released](README.md), and not the product.*
+*The first try was [never released](unreleased/README.md). [The second](#the-second-try) says what the product has.*
 
 **Problem.** With three voters, a relay and a replica, 32 writers made a third of the commits that PostgreSQL does with a quorum of
 standbys and a cascade. The targets were twice the rate of `9cc68fa`, and PostgreSQL's median for one row. **Both were missed.**
@@ -66,3 +66,26 @@ The generator was a throwaway. It checked every timed read, and each writer's la
 - The turn. Writing the commit could overlap the next replay, which would take a quarter off it.
 - On a shared branch a transaction builds its own tree only to list its rows again. Its pending edits could be replayed as they are.
 - The rest is the format: every commit is a whole Dolt commit, which five nodes each rebuild, hash and index.
+
+## The second try
+
+These figures are from five cores of a busy machine, and rough. There the rate is bound by CPU: 1.7 ms a commit over the five nodes, against PostgreSQL's 0.4.
+The limit for hashing 20 kB on five nodes is about 0.15 ms. Half of the CPU is the leader's, and of that Raft, its disk and applying are 15%. The rest builds,
+packs and checks trees.
+
+| Change | Its own gain | |
+|---|---|---|
+| A busy leader [proposes on a premise](proposing-on-a-premise.md), and has no barrier | Not measured apart. With the quick path for keyed statements, 1,820 to 2,560 a second, and one row 3.3 to 2.7 ms | kept |
+| One acknowledgement for the entries of a sync | 1,957, 2,244 and 2,252 a second to 2,386, 2,494 and 2,220: about 6%, and hardly beyond the noise | kept |
+| The leader's entries leave before its own sync begins. They had waited for another thread to wake | The first send ends after 40 µs and not 85 to 110, and the leader's sync begins 40 µs later. Too little to see in the whole | kept |
+| `O_DIRECT` and `O_DSYNC` for the Raft log | In a loop by itself, 340 to 500 µs against 320 to 420 | not taken |
+| The leader gathers writes into one message | The first try found less than the noise | not redone |
+
+One row at the leader, in µs, from one execution trace:
+
+| Statement, with the barrier | Build, pack and check | To the first acknowledgement | Of that, a sync | Apply and answer |
+|--:|--:|--:|--:|--:|
+| 390 | 560 | 790 | 570 | 230 |
+
+Of the [suspects for the lost 22%](what-safety-and-strain-cost.md), the two `stat` calls take 15 µs for each sync and the milestone 5 µs for each batch, so they stay.
+The origin's check of its own bundle is 6% of its CPU. It stays too, since it is what keeps a damaged write from being confirmed.
