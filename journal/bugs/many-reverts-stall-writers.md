@@ -16,9 +16,10 @@ from the same commit, so the work grew with the square of their number.
 gained little: 11 s. It now takes the longest.
 
 A pointer in each commit to its nearest ancestor with traces was weighed. It would change Dolt's format, and Dolt's own commits would lack it.
+It was [built later](../landmarks.md), in bytes that Dolt does not read.
 
 **Test.** `TestTheWalksOfManyRevertsReadEachCommitAboutOnce` in `internal/sql/vcs/traces_test.go` counts reads, for three orders of the
 commits. It was seen to fail without the fix.
 
 **Cost.** Memory for up to 32,768 commits that have traces, in each of eight walks, while the transaction lasts. Each revert still copies the traces that it
-was given, so tens of thousands in one call stay slow. One merge reads every commit since its base, as before.
+was given, so tens of thousands in one call stay slow.
