@@ -13,48 +13,80 @@ func Merge[T any](compare func(a, b *T) int, sequences ...iter.Seq2[T, error]) i
 	}
 	return func(yield func(T, error) bool) {
 		var cursors []*cursor[T]
-		for _, sequence := range sequences {
+		for place, sequence := range sequences {
 			next, stop := iter.Pull2(sequence)
 			defer stop()
-			cursors = append(cursors, &cursor[T]{next: next, taken: true})
-		}
-		for {
-			var least *cursor[T]
-			for _, c := range cursors {
-				if err := c.advance(); err != nil {
-					yield(c.item, err)
-					return
-				}
-				if c.done {
-					continue
-				}
-				if least == nil {
-					least = c
-				} else if order := compare(&c.item, &least.item); order <= 0 {
-					least.taken, least = order == 0, c
-				}
+			if item, err, more := next(); err != nil {
+				yield(item, err)
+				return
+			} else if more {
+				cursors = append(cursors, &cursor[T]{next: next, item: item, place: place})
 			}
-			if least == nil || !yield(least.item, nil) {
+		}
+		h := heap[T]{compare: compare, cursors: cursors}
+		for i := len(cursors)/2 - 1; i >= 0; i-- {
+			h.sink(i)
+		}
+		var least T
+		for len(h.cursors) > 0 {
+			if least = h.cursors[0].item; !yield(least, nil) {
 				return
 			}
-			least.taken = true
+			if err := h.skip(&least); err != nil {
+				yield(least, err)
+				return
+			}
 		}
 	}
 }
 
+// cursor is the next item of a sequence, and that sequence's place among the others.
 type cursor[T any] struct {
-	next        func() (T, error, bool)
-	item        T
-	taken, done bool
+	next  func() (T, error, bool)
+	item  T
+	place int
 }
 
-func (c *cursor[T]) advance() (err error) {
-	if c.taken {
-		var more bool
-		c.item, err, more = c.next()
-		c.taken, c.done = false, !more
+// heap has the cursor with the least item first, and of equal items the latest. It is not a container/heap, to spare
+// each item several calls through an interface.
+type heap[T any] struct {
+	compare func(a, b *T) int
+	cursors []*cursor[T]
+}
+
+// skip advances every cursor that is at least, which is a copy of the first one's item.
+func (h *heap[T]) skip(least *T) (err error) {
+	for {
+		first, more := h.cursors[0], false
+		if first.item, err, more = first.next(); err != nil {
+			return err
+		}
+		if last := len(h.cursors) - 1; !more {
+			h.cursors[0], h.cursors = h.cursors[last], h.cursors[:last]
+		}
+		h.sink(0)
+		if len(h.cursors) == 0 || h.cursors[0] == first || h.compare(&h.cursors[0].item, least) != 0 {
+			return nil
+		}
 	}
-	return err
+}
+
+func (h *heap[T]) sink(i int) {
+	for child := 2*i + 1; child < len(h.cursors); i, child = child, 2*child+1 {
+		if child+1 < len(h.cursors) && h.precedes(child+1, child) {
+			child++
+		}
+		if !h.precedes(child, i) {
+			return
+		}
+		h.cursors[i], h.cursors[child] = h.cursors[child], h.cursors[i]
+	}
+}
+
+func (h *heap[T]) precedes(i, j int) bool {
+	a, b := h.cursors[i], h.cursors[j]
+	order := h.compare(&a.item, &b.item)
+	return order < 0 || order == 0 && a.place > b.place
 }
 
 // Filter yields the errors of a sequence, and the items that keep accepts.
