@@ -38,10 +38,11 @@ func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry,
 	return entry, found, err
 }
 
+// stride is how many look-ups are prefetched together. Their memory must still be in the cache when they run.
+const stride = 128
+
 // Unfound is a Quick Find of many addresses. It cuts addrs down, in place, to those that it does not find.
 func Unfound(runs []*Run, sweep *Marks, addrs []chunk.Addr) ([]chunk.Addr, error) {
-	// stride is how many look-ups are prefetched together. Their memory must still be in the cache when they run.
-	const stride = 128
 	var done, i, kept int
 	err := despiteFaults(runs, func() error {
 		// The oldest runs are the biggest, and leave the least to look for in the others.
@@ -68,26 +69,49 @@ const diskRead = 50 * time.Microsecond
 
 // prefetch touches the memory that look-ups of addrs will read. No load here waits for another, so the misses overlap.
 func (r *Run) prefetch(addrs []chunk.Addr) {
-	content := r.File.Mapped()
-	var touched byte
-	// Page faults do not overlap, however. So the loads go in growing steps, and once a step has had to wait for the
-	// disk, all remaining pages are requested together.
-	for done, step := 0, 2; done < len(addrs); step *= 4 {
-		began := time.Now()
-		for end := min(done+step, len(addrs)); done < end; done++ {
-			touched += content[offsetOf(homeOf(&addrs[done], r.Homes))]
+	var offsets [stride]int64
+	var tags [stride]byte
+	for some := range slices.Chunk(addrs, stride) {
+		if r.FilterBlocks > 0 {
+			for i := range some {
+				offsets[i] = r.blockOffset(homeOf(&some[i], r.FilterBlocks))
+			}
+			r.touch(offsets[:len(some)])
 		}
-		if time.Since(began) >= diskRead {
-			for ; done < len(addrs); done++ {
-				r.File.StartReading(offsetOf(homeOf(&addrs[done], r.Homes)))
+		passed := 0
+		for i := range some {
+			if r.mayHave(&some[i], Quick) {
+				offsets[passed], tags[passed] = offsetOf(homeOf(&some[i], r.Homes)), some[i][chunk.AddrSize-1]
+				passed++
 			}
 		}
+		r.touch(offsets[:passed])
+		var touched byte
+		for i, offset := range offsets[:passed] {
+			bucket := r.File.Mapped()[offset:]
+			// If no tag matches, slot is -1 and this touches the header again, which is harmless.
+			slot := bytes.IndexByte(bucket[tagsAt:tagsAt+bucketSlots], tags[i])
+			touched += bucket[entriesAt+slot*EntrySize]
+		}
+		runtime.KeepAlive(touched)
 	}
-	for i := range addrs {
-		bucket := content[offsetOf(homeOf(&addrs[i], r.Homes)):]
-		// If no tag matches, slot is -1 and this touches the header again, which is harmless.
-		slot := bytes.IndexByte(bucket[tagsAt:tagsAt+bucketSlots], addrs[i][chunk.AddrSize-1])
-		touched += bucket[entriesAt+slot*EntrySize]
+}
+
+// touch loads a byte at each offset of the run's file. Page faults do not overlap as misses do. So the loads go in
+// growing steps, and once a step has had to wait for the disk, all remaining pages are requested together.
+func (r *Run) touch(offsets []int64) {
+	content := r.File.Mapped()
+	var touched byte
+	for done, step := 0, 2; done < len(offsets); step *= 4 {
+		began := time.Now()
+		for end := min(done+step, len(offsets)); done < end; done++ {
+			touched += content[offsets[done]]
+		}
+		if time.Since(began) >= diskRead {
+			for ; done < len(offsets); done++ {
+				r.File.StartReading(offsets[done])
+			}
+		}
 	}
 	runtime.KeepAlive(touched)
 }

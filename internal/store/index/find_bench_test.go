@@ -1,6 +1,7 @@
 package index
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,31 +11,19 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 // BenchmarkUnfound looks up as many chunks as a large change names, in the index of 2 GB. "cold" needs a real disk
 // under TMPDIR.
 func BenchmarkUnfound(b *testing.B) {
 	const stored, asked = 1 << 20, 128
-	dir, err := files.Lock(disk.System, b.TempDir())
-	require.NoError(b, err)
-	defer dir.Close()
-	random, entries := rand.NewChaCha8([32]byte{}), make([]Entry, stored)
-	for i := range entries {
-		_, _ = random.Read(entries[i].Addr[:])
-	}
-	run, err := WriteUnsorted(b.Context(), dir, slices.Clone(entries))
-	require.NoError(b, err)
-	defer run.File.Release()
-	require.NoError(b, run.File.Sync())
-
+	_, runs, entries := randomRuns(b, disk.System, stored)
 	addrs := make([]chunk.Addr, asked)
 	lookUp := func(b *testing.B) {
 		for i := range addrs {
-			addrs[i] = entries[random.Uint64()%stored].Addr
+			addrs[i] = entries[rand.IntN(stored)].Addr
 		}
-		if unfound, err := Unfound([]*Run{run}, nil, addrs); err != nil || len(unfound) > 0 {
+		if unfound, err := Unfound(runs, nil, addrs); err != nil || len(unfound) > 0 {
 			b.Fatal(len(unfound), err)
 		}
 	}
@@ -46,9 +35,43 @@ func BenchmarkUnfound(b *testing.B) {
 	b.Run("cold", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
-			require.NoError(b, unix.Madvise(run.File.Mapped(), unix.MADV_PAGEOUT))
+			require.NoError(b, unix.Madvise(runs[0].File.Mapped(), unix.MADV_PAGEOUT))
 			b.StartTimer()
 			lookUp(b)
+		}
+	})
+}
+
+func BenchmarkMerge(b *testing.B) {
+	const stored = 1 << 20
+	for _, ways := range []int{4, 16, 64} {
+		b.Run(fmt.Sprint(ways), func(b *testing.B) {
+			dir, runs, _ := randomRuns(b, disk.System, slices.Repeat([]int{stored / ways}, ways)...)
+			for b.Loop() {
+				merged, err := Merge(b.Context(), dir, runs)
+				require.NoError(b, err)
+				merged.File.Release()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/stored, "ns/entry")
+		})
+	}
+}
+
+// BenchmarkFind has runs as merges leave them.
+func BenchmarkFind(b *testing.B) {
+	_, runs, entries := randomRuns(b, disk.System, 4<<20, 1<<20, 1<<19, 1<<17, 1<<17, 1<<15, 1<<15, 1<<15)
+	b.Run("present", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			requireFound(b, runs, Quick, entries[i%len(entries)])
+		}
+	})
+	b.Run("absent", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			addr := entries[i%len(entries)].Addr
+			slices.Reverse(addr[:])
+			if _, found, err := Find(runs, nil, addr, Checked); found || err != nil {
+				b.Fatal(found, err)
+			}
 		}
 	})
 }

@@ -40,6 +40,8 @@ const (
 type Run struct {
 	File                  *files.File
 	Count, Homes, Buckets uint64
+	// FilterBlocks is 0 if the run has no filter, because it is tiny or an earlier release wrote it.
+	FilterBlocks uint64 `json:",omitempty"`
 	// The chunks were stored while the head of the log was from After to Until.
 	After, Until reflog.Position
 
@@ -47,7 +49,7 @@ type Run struct {
 }
 
 // Size is the length of the run's file.
-func (r *Run) Size() int64 { return offsetOf(r.Buckets-1) + (1+stripes)*bucketSize }
+func (r *Run) Size() int64 { return r.blockOffset(r.FilterBlocks) }
 
 // Degraded reports that a bucket had to be worked out from parity, so the run should be written afresh.
 func (r *Run) Degraded() bool { return r.degraded.Load() }
@@ -63,6 +65,9 @@ func homeOf(addr *chunk.Addr, homes uint64) uint64 {
 
 // find returns the encoded entry of addr, or nil, and its slot in the run. It must be called under despiteFaults.
 func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err error) {
+	if !r.mayHave(addr, trust) {
+		return nil, 0, nil
+	}
 	for n := homeOf(addr, r.Homes); n < r.Buckets; n++ {
 		bucket := r.File.Mapped()[offsetOf(n):][:bucketSize]
 		if trust == Checked && !isRuledOut(addr, n, bucket) {
@@ -104,6 +109,7 @@ func isRuledOut(addr *chunk.Addr, n uint64, bucket []byte) bool {
 		binary.LittleEndian.Uint32(bucket[tagSumAt:]) == files.Checksum(uint32(n), bucket[countAt:tagSumAt])
 }
 
+// isWhole checks a bucket, or a block of the filter.
 func isWhole(n uint64, bucket []byte) bool {
 	return binary.LittleEndian.Uint32(bucket) == files.Checksum(uint32(n), bucket[countAt:])
 }

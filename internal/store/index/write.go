@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"encoding/binary"
@@ -88,19 +89,8 @@ type runWriter struct {
 
 func (w *runWriter) write(ctx context.Context, entries iter.Seq2[Entry, error]) error {
 	w.out.Append(w.bucket[files.HeaderSize:])
-	for entry, err := range entries {
-		if err != nil {
-			return err
-		}
-		w.add(entry)
-		if w.run.Count%(groupBuckets*meanLoad) == 0 {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			if err := w.out.Err(); err != nil {
-				return err
-			}
-		}
+	if err := w.each(ctx, entries, w.add); err != nil {
+		return err
 	}
 	w.endBucket()
 	for w.run.Buckets < w.run.Homes {
@@ -112,7 +102,25 @@ func (w *runWriter) write(ctx context.Context, entries iter.Seq2[Entry, error]) 
 	if err := w.out.Flush(); err != nil {
 		return err
 	}
+	if err := w.appendFilter(ctx); err != nil {
+		return err
+	}
 	return w.out.Map(w.run.Size())
+}
+
+// each gives the entries to add, and stops soon after ctx ends or a write fails.
+func (w *runWriter) each(ctx context.Context, entries iter.Seq2[Entry, error], add func(Entry)) error {
+	added := 0
+	for entry, err := range entries {
+		if added++; added%(groupBuckets*meanLoad) == 0 {
+			err = cmp.Or(err, ctx.Err(), w.out.Err())
+		}
+		if err != nil {
+			return err
+		}
+		add(entry)
+	}
+	return nil
 }
 
 func (w *runWriter) add(entry Entry) {
