@@ -154,7 +154,7 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	c.lastPass = stamp
 	if opts.Full {
 		c.lastFull.Store(new(time.Now()))
-		err = s.merger.mergeAllRefs(ctx, pacer)
+		err = s.merger.mergeAllRefs(ctx, opts.Hurry)
 	}
 	return result, err
 }

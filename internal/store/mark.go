@@ -75,8 +75,8 @@ func (p *pass) begin(ctx context.Context) error {
 	s.barrier.shade(leased...)
 	s.mu.Unlock()
 
-	s.merger.mu.Lock()
-	defer s.merger.mu.Unlock()
+	s.merger.pause()
+	defer s.merger.resume()
 	var err error
 	switch {
 	case p.result.DryRun:
@@ -95,7 +95,7 @@ func (p *pass) begin(ctx context.Context) error {
 	p.view = s.View()
 	p.runs = p.view.state.saved.Index
 	if len(p.runs) > 0 {
-		s.merger.lastInPass = p.runs[len(p.runs)-1]
+		s.merger.leaveToPass(p.runs[len(p.runs)-1])
 	}
 	if !p.result.Full {
 		p.first = p.view.state.saved.Old
@@ -120,9 +120,7 @@ func (p *pass) end() {
 	s.barrier.marking, s.barrier.shaded = false, nil
 	s.setSweep(nil)
 	s.mu.Unlock()
-	s.merger.mu.Lock()
-	s.merger.lastInPass = nil
-	s.merger.mu.Unlock()
+	s.merger.leaveToPass(nil)
 	if p.view != nil {
 		p.view.Release()
 	}

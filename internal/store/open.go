@@ -35,6 +35,7 @@ func open(opts Options, limits limits) (*Store, error) {
 	s.flusher = flusher{store: s, turn: semaphore.NewWeighted(1), eagerness: 0.4 + 0.6*rand.Float64()}
 	s.collector = collector{store: s, turn: semaphore.NewWeighted(1)}
 	s.merger, s.repairer = merger{store: s}, repairer{store: s}
+	s.merger.ended.L = &s.merger.planning
 	s.barrier = writeBarrier{mu: &s.mu, leases: map[*Lease]struct{}{}}
 	s.space = space{store: s, wanted: make(chan struct{}, 1)}
 	s.gaps = gaps{opened: make(chan struct{}, 1)}
@@ -180,8 +181,8 @@ func (s *Store) Close() error {
 	ctx := context.Background()
 	_ = s.collector.turn.Acquire(ctx, 1)
 	defer s.collector.turn.Release(1)
-	s.merger.mu.Lock()
-	defer s.merger.mu.Unlock()
+	s.merger.pause()
+	defer s.merger.resume()
 	err := s.flusher.checkpoint(ctx)
 	_ = s.flusher.turn.Acquire(ctx, 1)
 	defer s.flusher.turn.Release(1)

@@ -23,6 +23,8 @@ type repacker struct {
 	open  *files.Writer
 	// room is the bytes that it may still copy without filling the disk.
 	room int64
+	// promised is its share of space.promised.
+	promised int64
 	// fresh are the new packs, without their live bytes.
 	fresh []packFile
 	// gain is the change in each pack's live bytes. It is no total, since flushes and admissions may add to a pack
@@ -32,21 +34,30 @@ type repacker struct {
 	joined map[uint32]pack.Location
 }
 
-// newRepacker returns a repacker that leaves enough disk free to rewrite runs. The caller must release made.
+// newRepacker returns a repacker that leaves enough disk free to rewrite runs. The caller must release it.
 func (s *Store) newRepacker(runs []*index.Run, pacer *pace.Pacer) *repacker {
-	free, _ := s.space.onDisk()
-	return &repacker{
-		store: s, pacer: pacer, room: free*3/4 - indexBytes(runs),
+	r := &repacker{
+		store: s, pacer: pacer, room: s.space.forCopies() - indexBytes(runs), promised: indexBytes(runs),
 		gain: map[uint32]int64{}, joined: map[uint32]pack.Location{},
 	}
+	s.space.promised.Add(r.promised)
+	return r
 }
 
-// takeRoom deducts bytes from the room for copies, and returns false if they do not fit.
+func (r *repacker) release() {
+	r.made.release()
+	r.store.space.promised.Add(-r.promised)
+}
+
+// takeRoom deducts bytes from the room for copies. It returns false if they do not fit in that, or beside what other
+// repackers are about to write.
 func (r *repacker) takeRoom(bytes int64) bool {
-	if bytes > r.room {
+	space := &r.store.space
+	if withOthers := space.promised.Add(bytes) - r.promised; withOthers > min(r.room, space.forCopies()) {
+		space.promised.Add(-bytes)
 		return false
 	}
-	r.room -= bytes
+	r.room, r.promised = r.room-bytes, r.promised+bytes
 	return true
 }
 

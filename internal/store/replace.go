@@ -47,8 +47,8 @@ func (s *Store) Replace(
 			return err
 		}
 		defer s.collector.turn.Release(1)
-		s.merger.mu.Lock()
-		defer s.merger.mu.Unlock()
+		s.merger.pause()
+		defer s.merger.resume()
 	}
 	s.logStart.Lock()
 	defer s.logStart.Unlock()

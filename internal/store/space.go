@@ -21,6 +21,8 @@ type space struct {
 	allowance atomic.Int64
 	// spooled is the sum of the loose bytes of all spools.
 	spooled atomic.Int64
+	// promised is what the merges and the pass that are under way have set out to write.
+	promised atomic.Int64
 	// refused is when a write last found the disk full, or nil. wanted is signalled each time.
 	refused atomic.Pointer[time.Time]
 	wanted  chan struct{}
@@ -33,6 +35,12 @@ func (sp *space) onDisk() (free, total int64) {
 		return math.MaxInt64 / 4, math.MaxInt64 / 4
 	}
 	return int64(available), int64(size)
+}
+
+// forCopies is how much of the free disk merges and passes may fill between them.
+func (sp *space) forCopies() int64 {
+	free, _ := sp.onDisk()
+	return free * 3 / 4
 }
 
 func indexBytes(runs []*index.Run) (bytes int64) {

@@ -19,7 +19,7 @@ func (p *pass) sweep(ctx context.Context) error {
 		return err
 	}
 	out := &survivors{repacker: p.store.newRepacker(p.runs, p.pacer), pass: p, usage: usage, shrunk: shrinking{pass: p}}
-	defer out.made.release()
+	defer out.release()
 	// Choosing deltas takes several times as long as marking, so only a full pass in a hurry does it.
 	if p.result.Full && p.pacer == nil {
 		if err := out.shrunk.choose(ctx); err != nil {

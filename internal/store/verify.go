@@ -58,9 +58,7 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	if err := ctx.Err(); err != nil {
 		return v.result, err
 	}
-	s.merger.mu.Lock()
-	v.report(s.merger.mergeWhileDue(ctx))
-	s.merger.mu.Unlock()
+	v.report(s.merger.settle(ctx))
 	v.result.Repaired = s.repairer.count.Load() - repairs
 	if v.result.Repaired > 0 {
 		v.report(s.Sync(ctx))

@@ -24,6 +24,15 @@ type Pacer struct {
 	steps    uint
 	resumed  time.Time
 	workTime time.Duration
+	urgent   func() bool
+}
+
+// Unless makes p skip its pauses while urgent returns true, and returns p.
+func (p *Pacer) Unless(urgent func() bool) *Pacer {
+	if p != nil {
+		p.urgent = urgent
+	}
+	return p
 }
 
 // Step may pause. Call it after every few microseconds of work, holding no lock that a request needs.
@@ -32,7 +41,7 @@ func (p *Pacer) Step() {
 		return
 	}
 	p.steps++
-	if p.steps%stepsPerLook != 0 || time.Since(p.resumed) < p.workTime {
+	if p.steps%stepsPerLook != 0 || p.urgent != nil && p.urgent() || time.Since(p.resumed) < p.workTime {
 		return
 	}
 	paused := time.Now()

@@ -33,5 +33,9 @@ func TestWorkComesInMomentsAndTakesAFifthOfTheTime(t *testing.T) {
 
 		total, _ = work(nil, 20_000)
 		require.Equal(t, 100*time.Millisecond, total)
+
+		calm := time.Now().Add(50 * time.Millisecond)
+		total, _ = work(new(pace.Pacer).Unless(func() bool { return time.Now().Before(calm) }), 20_000)
+		require.InEpsilon(t, 300*time.Millisecond, total, 0.2)
 	})
 }
