@@ -55,12 +55,14 @@ type heap[T any] struct {
 }
 
 // skip advances every cursor that is at least, which is a copy of the first one's item.
-func (h *heap[T]) skip(least *T) (err error) {
+func (h *heap[T]) skip(least *T) error {
 	for {
-		first, more := h.cursors[0], false
-		if first.item, err, more = first.next(); err != nil {
+		first := h.cursors[0]
+		item, err, more := first.next()
+		if err != nil {
 			return err
 		}
+		first.item = item
 		if last := len(h.cursors) - 1; !more {
 			h.cursors[0], h.cursors = h.cursors[last], h.cursors[:last]
 		}
