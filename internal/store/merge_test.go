@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -35,9 +36,28 @@ type stalledMerges struct {
 	fault func() error
 }
 
+// cloneableFS lets whoever holds mu call CrashClone. MemFS takes its read lock twice in Link and in Lock, so a clone in
+// the middle of either would deadlock.
+type cloneableFS struct {
+	vfs.FS
+	mu *sync.Mutex
+}
+
+func (fs cloneableFS) Link(from, to string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.FS.Link(from, to)
+}
+
+func (fs cloneableFS) Lock(name string) (io.Closer, error) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.FS.Lock(name)
+}
+
 func newStalledMerges(t *testing.T) *stalledMerges {
 	m := &stalledMerges{disk: vfs.NewCrashableMem(), stalled: make(chan struct{}), goOn: make(chan struct{})}
-	opts := testOptions(errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.intercept)))
+	opts := testOptions(errorfs.Wrap(cloneableFS{m.disk, &m.mu}, errorfs.InjectorFunc(m.intercept)))
 	opts.SyncInterval = time.Hour
 	m.fixture = newFixture(t, opts, roomyLimits())
 	return m
