@@ -83,6 +83,9 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 	if mayAsk {
 		c.passedUp.Add(1)
 		defer c.passedUp.Add(-1)
+		if c.urgency == urgent {
+			c.awaitNearby(ctx, addrs[0]) // a caller that keeps only a part has not waited itself
+		}
 		return l.run(ctx)
 	}
 	err := l.takeNearby()

@@ -188,3 +188,55 @@ func TestASmallChangeOvertakesAShipmentAndReadsDoNotFetchThatAgain(t *testing.T)
 		}
 	})
 }
+
+func TestEntriesThatBuildOnAShipmentShowWithIt(t *testing.T) {
+	script(t, []Placement{relay("a", "voter0"), replica("a-replica", "a")}, func(w *world) {
+		w.warmUp()
+		w.countRecords()
+		w.create("main", several)
+		const later = 20
+		for i := 0; i < later || !w.last().isCurrent(); i++ {
+			if i < later {
+				w.primary.set("main", w.graph.Tree(smallCommit))
+			}
+			w.runFor(5 * time.Millisecond)
+			for _, n := range w.nodes {
+				if n.process.store.HasGap() || i > 4*later {
+					w.fail("%s lacks chunks after %d steps: %+v", n.Name, i, n.process.follower.Status())
+				}
+			}
+		}
+		w.runFor(time.Second)
+		w.requireRecords(map[string]int{"a<voter0": 1 + later, "a-replica<a": 1 + later})
+	})
+}
+
+func TestAnEntryIsNotHeldLongForAShipmentThatCrawls(t *testing.T) {
+	script(t, []Placement{replica("replica", "voter0")}, func(w *world) {
+		w.settle(tenMilliseconds)
+		n := w.last()
+		n.wires[0].rate = 200e3
+		w.create("import", several)
+		if w.runFor(time.Second); !n.showsAll() || !n.process.store.HasGap() {
+			w.fail("the entry has not overtaken its shipment: %+v", n.process.follower.Status())
+		}
+	})
+}
+
+func TestARelayDoesNotChaseAShipmentForAReplicaThatKeepsNothing(t *testing.T) {
+	script(t, []Placement{relay("a", "voter0"), caching(replica("a-reader", "a"))}, func(w *world) {
+		w.warmUp()
+		w.nodes[0].wires[0].rate = 2 << 20
+		w.create("import", several)
+		w.delete("main")
+		for !w.last().showsAll() {
+			w.runFor(time.Millisecond)
+		}
+		w.requireReads(w.last().process.begin())
+		for _, s := range w.nodes[0].process.sockets {
+			if s.serves("read") && s.wire.to == "voter0" && s.leftAt > 0 {
+				w.fail("the relay asked for a chunk that was on its way")
+			}
+		}
+	})
+}
