@@ -87,6 +87,15 @@ func (s *shares) add(ref reflog.Ref, size int) (share int) {
 	return s.byRef[ref]
 }
 
+// restart begins a subscription. What an earlier one sent beyond the follower's position is still on the link, and counts.
+func (w *window) restart(now time.Duration, after reflog.Position, isSibling bool) {
+	had := Receipt{Received: after, Stored: after}
+	w.long.take(now, had)
+	w.small.take(now, had)
+	w.open, w.since, w.from = w.open || isSibling, now, after
+	w.entriesFirst = w.entriesFirst && w.long.owed+w.small.owed > 0
+}
+
 // review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
 func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling bool) {
 	switch {
