@@ -191,7 +191,7 @@ func (s *sender) sendRecords() (cursor protocol.Cursor, more bool, err error) {
 	var sent []store.Record
 	for _, record := range records {
 		last = record.Entry.Position
-		if wants == protocol.SmallEntries && !s.races(record) || cursor.Skips(recordSize(record)) {
+		if wants == protocol.SmallEntries && !s.races(record, cursor) || cursor.Skips(recordSize(record)) {
 			s.unsent = record.Entry.Position
 		} else {
 			sent = append(sent, record)
@@ -223,11 +223,11 @@ func (s *sender) queue(record store.Record, signed bool) error {
 	return transfer.QueueRecord(s.conn, kindRecord, record)
 }
 
-// races reports whether a record should go to a follower that also gets it from its parent. A record with a shipment
-// should not. Its chunks come down the tree, and if the entry overtook them, reads would have to fetch them one by one.
-func (s *sender) races(record store.Record) bool {
+// races reports whether a record should go to a follower that also gets it from another. A record with a shipment should
+// only from the parent, which has the chunks. It would otherwise get far ahead of them.
+func (s *sender) races(record store.Record, cursor protocol.Cursor) bool {
 	size, now := recordSize(record), time.Now()
-	if size > protocol.MaxSmallRecord || !bundle.IsInline(record.Bundle) {
+	if size > protocol.MaxSmallRecord || !cursor.ShippedToo && !bundle.IsInline(record.Bundle) {
 		return false
 	}
 	if !s.budget.AllowN(now, size) {

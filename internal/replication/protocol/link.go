@@ -23,7 +23,9 @@ type Up struct {
 	Subscription uint64           `cbor:",omitempty"`
 	Subscribe    *reflog.Position `cbor:",omitempty"`
 	SmallOnly    bool             `cbor:",omitempty"`
-	Sharing      *Sharing         `cbor:",omitempty"`
+	// ShippedToo adds to those the entries whose chunks are in shipments. This upstream can be asked for them.
+	ShippedToo bool     `cbor:",omitempty"`
+	Sharing    *Sharing `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
