@@ -1,6 +1,6 @@
 # Updating one row without the planner
 
-This path was [later removed](one-queue-for-a-branch.md#the-direct-update).
+This path was [later removed](one-queue-for-a-branch.md#the-direct-update). [Recipes](recipes-for-writes.md) now do its job.
 
 **Problem.** A change's commit is the one serial part of its lag: about 2.5 ms of 4 to 6. By `perf`, a one-row `UPDATE` took 1.16 ms of the leader's
 CPU, all of it cold: 0.14 to parse, 0.44 to bind, plan and run, 0.12 to write the tree and 0.37 to submit.

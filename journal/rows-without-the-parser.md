@@ -1,6 +1,7 @@
 # Rows without the parser
 
-*This describes [work that was never released](README.md), and not the product.*
+*This describes [work that was never released](unreleased/README.md). Its scanner lives on in
+[recipes for writes](recipes-for-writes.md). Its encoder on all cores, its tests and its scenarios do not.*
 
 **Problem.** The p99 change of the mix is one `INSERT` of 1,600 rows with 400 kB. It took 16 ms in the SQL layers, with 78,000
 allocations, against a budget of about 20 ms for all machines. 300 MB by `INSERT` took 20 s, on one core. And the
