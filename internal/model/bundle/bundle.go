@@ -2,7 +2,7 @@
 // commit's origin, and every hop forwards them unchanged.
 //
 // A new chunk is mostly an edit of one that the ref's old target reaches, and which a node that is up to date therefore
-// has. It is sent as a delta against that base.
+// has. Such chunks are sent together as a patch.
 //
 // A commit's chunks are one stream of items. A short stream travels in its entry's record. A long one is cut into
 // parts, which go ahead of the entry as a shipment, and the record then carries only a Reference to it.
@@ -13,22 +13,18 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-const (
-	// MaxSize bounds the uncompressed chunks of one bundle. It leaves room for the largest chunk at the end of a part.
-	MaxSize = chunk.MaxSize + recordSize
-	// itemOverhead is the least size that an item counts for, which bounds the number of items in a bundle.
-	itemOverhead = 64
-	// maxBases bounds the bytes of the bases of one bundle, which a receiver holds all at once.
-	maxBases = 32 << 20
-)
+// MaxSize bounds the uncompressed chunks of one bundle. It leaves room for the largest chunk at the end of a part.
+const MaxSize = patch.MaxSize
 
 // A bundle without items is empty. Otherwise it is version(1) and then any number of:
 //
+//	patched(1) length bytes        bytes is a patch; a bundle has one at most
 //	whole(1) length bytes          bytes is a chunk.Packed
-//	delta(1) base(20) length bytes bytes is a chunk.Delta
+//	delta(1) base(20) length bytes bytes is a chunk.Delta; only the logs of earlier releases have these
 //	record(1) length bytes         bytes is a chunk.Packed and its checksum, as a pack has them
 //	reference(1) id(8) after       a Reference
 const (
@@ -38,6 +34,7 @@ const (
 	delta     = 1
 	reference = 2
 	record    = 3
+	patched   = 4
 )
 
 // Reference names a shipment that went ahead of an entry.
@@ -64,8 +61,8 @@ func begun(bundle []byte) []byte {
 	return bundle
 }
 
-// Contents are the items of a bundle. Chunks[i] came either whole, as Packed[i], or as the delta Edits[i]. The other of
-// the two is zero.
+// Contents are the items of a bundle. Packed[i] is set if Chunks[i] came whole, and Edits[i] if it was made from an
+// older chunk.
 type Contents struct {
 	Chunks    []chunk.Chunk
 	Packed    []chunk.Packed
@@ -80,7 +77,7 @@ func IsInline(bundle []byte) bool {
 	r := codec.NewReader(bundle[min(len(bundle), 1):]) // without the version
 	for r.More() {
 		switch r.Byte() {
-		case whole:
+		case whole, patched:
 		case delta:
 			var base chunk.Addr
 			r.Fill(base[:])

@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -63,7 +64,6 @@ func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 	rest, err := bundle.Unpack(t.Context(), format, chunktest.NewGraph(2),
 		bundle.Refer(packed, bundle.Reference{ID: 7, After: 3}))
 	require.True(t, chunk.IsMissing(err), "got %v", err)
-	require.NotEmpty(t, rest.Chunks)
 	require.Subset(t, contents.Chunks, rest.Chunks)
 	require.Equal(t, []bundle.Reference{{ID: 7, After: 3}}, rest.Shipments)
 }
@@ -109,11 +109,8 @@ func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
 }
 
 func TestABundleCannotSwellPastItsLimit(t *testing.T) {
-	zeros := chunktest.New(make([]byte, 1<<20))
-	graph := chunktest.NewGraph(1)
-	one := pack(t, graph, chunk.Addr{}, chunktest.Commit{Root: zeros.Addr, Chunks: []chunk.Chunk{zeros}})
-	_, err := bundle.Unpack(t.Context(), format, graph,
-		append(one[:1:1], bytes.Repeat(one[1:], bundle.MaxSize>>20+1)...))
+	whole := codec.AppendBytes([]byte{0}, chunk.Pack(make([]byte, 1<<20)))
+	_, err := bundle.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat(whole, bundle.MaxSize>>20+1)...))
 	require.ErrorContains(t, err, "over the limit")
 }
 

@@ -43,8 +43,8 @@ type Piece struct {
 	Body []byte
 }
 
-// smallCommit is the most chunks that a commit may have and still travel in one bundle.
-const smallCommit = 1024
+// A commit travels in one bundle if it has at most smallCommit chunks, of smallSize together.
+const smallCommit, smallSize = 1024, MaxSize - chunk.MaxSize
 
 // commits marks and yields the root chunk of each unmarked commit that heads reach, with its first parent as the base.
 // Parents come before their children.
@@ -126,10 +126,10 @@ func (h History) walk(ctx context.Context, visit func(it item, isRoot bool) erro
 // Replacements calls visit with each chunk that is probably an edit of an earlier one, oldest first.
 func (h History) Replacements(ctx context.Context, visit func(Replacement) error) error {
 	return h.walk(ctx, func(it item, _ bool) error {
-		if it.base.Addr.IsZero() {
+		if len(it.Sources) == 0 {
 			return nil
 		}
-		return visit(Replacement{Old: it.base.Addr, New: it.Addr})
+		return visit(replacement(it))
 	})
 }
 
@@ -181,7 +181,7 @@ type batch struct {
 	big     []item
 }
 
-// divide cuts the walk into batches. A commit counts as small until it passes smallCommit chunks or recordSize bytes.
+// divide cuts the walk into batches. A commit counts as small until it passes smallCommit chunks or smallSize bytes.
 func (h History) divide(ctx context.Context, start func(batch)) error {
 	var next batch
 	var current []item
@@ -208,7 +208,7 @@ func (h History) divide(ctx context.Context, start func(batch)) error {
 			isBig = false
 		}
 		current, size = append(current, it), size+len(it.Data)
-		if !isBig && (len(current) > smallCommit || size > recordSize) {
+		if !isBig && (len(current) > smallCommit || size > smallSize) {
 			isBig, next.bigRoot = true, current[0].Addr
 		}
 		if isBig && (len(current) >= itemsPerShipmentTask || size >= partSize) {
@@ -225,13 +225,13 @@ func (h History) divide(ctx context.Context, start func(batch)) error {
 }
 
 func (b batch) pack(ctx context.Context, c Commit) (pieces []Piece, err error) {
-	addChunks := func(p *packer) error {
-		pieces = append(pieces, Piece{Chunks, slices.Clone(p.bundle)})
+	addChunks := func(bundle []byte) error {
+		pieces = append(pieces, Piece{Chunks, slices.Clone(bundle)})
 		return nil
 	}
 	for _, items := range b.small {
 		first := len(pieces)
-		if err := c.packItems(ctx, items, recordBytes, recordSize, addChunks); err != nil {
+		if err := c.packItems(ctx, items, recordBytes, smallSize, addChunks); err != nil {
 			return nil, err
 		}
 		if len(pieces) > first+1 {

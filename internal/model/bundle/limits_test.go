@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
+	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -33,9 +34,8 @@ func TestSmallDeltasCannotClaimManyLargeBases(t *testing.T) {
 		})
 	}
 
-	one, _, err := bundletest.Commit(graph, p.Updates, chunks[:1]).Pack(t.Context())
-	require.NoError(t, err)
-	_, err = bundle.Unpack(t.Context(), format, graph, append(one[:1:1], bytes.Repeat(one[1:], 20)...))
+	delta := codec.AppendBytes(append([]byte{1}, base.Addr[:]...), chunk.Diff(base.Data, chunks[0].Data))
+	_, err := bundle.Unpack(t.Context(), format, graph, append([]byte{1}, bytes.Repeat(delta, 20)...))
 	require.ErrorContains(t, err, "over the limit")
 
 	all, _, err := bundletest.Commit(graph, p.Updates, chunks).Pack(t.Context())

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 )
 
 // childPairs lines up the children of a chunk with those of the chunks that it replaces.
@@ -12,14 +13,22 @@ type childPairs struct {
 	before, after []chunk.Addr
 	// keysBefore[i] is the key of before[i]. Both lists of keys may end early.
 	keysBefore, keysAfter [][]byte
-	// unpaired is scratch space.
-	unpaired []chunk.Addr
+	// parents are the chunks whose children are in before.
+	parents []oldParent
+}
+
+type oldParent struct {
+	addr chunk.Addr
+	// first is the place in before of its first child.
+	first int
 }
 
 // list reads the rest of what is lined up, once after has the children of data.
-func (p *childPairs) list(format chunk.Format, replaced []chunk.Chunk, data []byte) (err error) {
+func (p *childPairs) list(format chunk.Format, replaced []patch.Source, data []byte) (err error) {
 	p.before, p.keysBefore, p.keysAfter = p.before[:0], p.keysBefore[:0], p.keysAfter[:0]
+	p.parents = p.parents[:0]
 	for _, old := range replaced {
+		p.parents = append(p.parents, oldParent{old.Addr, len(p.before)})
 		p.keysBefore = append(p.keysBefore, make([][]byte, len(p.before)-len(p.keysBefore))...)
 		if p.before, err = format.Children(p.before, old.Data); err != nil {
 			return err
@@ -48,28 +57,30 @@ func (p *childPairs) differInOnePlace() bool {
 // that have the same key in both. What lies between two anchors in one list replaces what lies there in the other.
 func (p *childPairs) appendNew(items []item) []item {
 	var places childPlaces
-	next, unpaired := 0, p.unpaired[:0]
+	next, unpaired := 0, 0
 	for i, addr := range p.after {
-		if len(unpaired) == 0 && next < len(p.before) && p.before[next].Equal(&addr) {
-			next++
+		if unpaired == i && next < len(p.before) && p.before[next].Equal(&addr) {
+			next, unpaired = next+1, i+1
 			continue
 		}
 		place, found := p.find(i, next, &places)
 		switch {
-		case found && p.before[place] == addr && place < next:
-		case found && p.before[place] == addr:
-			items = p.appendStretch(items, p.before[next:place], unpaired, false)
-			next, unpaired = place+1, unpaired[:0]
-		case found && place >= next:
-			items = p.appendStretch(items, p.before[next:place+1], append(unpaired, addr), true)
-			next, unpaired = place+1, unpaired[:0]
+		case !found || place < next:
+			continue
+		case p.before[place] == addr:
+			items = p.appendStretch(items, span{next, place}, span{unpaired, i}, &places)
 		default:
-			unpaired = append(unpaired, addr)
+			items = p.appendStretch(items, span{next, place + 1}, span{unpaired, i + 1}, &places)
 		}
+		next, unpaired = place+1, i+1
 	}
-	p.unpaired = unpaired
-	return p.appendStretch(items, p.before[next:], unpaired, false)
+	return p.appendStretch(items, span{next, len(p.before)}, span{unpaired, len(p.after)}, &places)
 }
+
+// span is the places from first up to end.
+type span struct{ first, end int }
+
+func (s span) len() int { return s.end - s.first }
 
 // childPlaces finds an old child by its address or its key. It is filled when it is first needed.
 type childPlaces struct {
@@ -110,24 +121,19 @@ func keyAt(keys [][]byte, i int) []byte {
 	return nil
 }
 
-// appendStretch pairs the new children between two anchors with the ones that are gone, in order. If the last of each
-// have the same key, the later half is paired from there. One extra child may share a base, as when a node was split.
-func (p *childPairs) appendStretch(items []item, gone, added []chunk.Addr, endsAlike bool) []item {
-	var near []chunk.Addr
-	if len(gone) > 1 && len(added) > 0 && len(p.keysAfter) > 0 {
-		near = slices.Clone(gone)
-	}
-	for i, addr := range added {
-		place := i
-		if endsAlike && i >= len(added)/2 {
-			place += len(gone) - len(added)
+// appendStretch appends the new children between two anchors, with sources among the ones that are gone. A child that
+// has only moved is left out.
+func (p *childPairs) appendStretch(items []item, gone, added span, places *childPlaces) []item {
+	for i := added.first; i < added.end; i++ {
+		if _, moved := places.byAddr[p.after[i]]; moved {
+			continue
 		}
-		it := item{Chunk: chunk.Chunk{Addr: addr}}
-		if len(gone) > 0 && -1 <= place && place <= len(gone) {
-			place = min(max(place, 0), len(gone)-1)
-			it.base.Addr = gone[place]
-			if near != nil {
-				it.near = near[max(place-1, 0):min(place+2, len(near))]
+		it := item{Chunk: chunk.Chunk{Addr: p.after[i]}}
+		near := p.near(i, gone, added)
+		for place := near.first; place < near.end; place++ {
+			// What is left of a range that was deleted comes from its two ends.
+			if place < near.first+patch.MaxSources/2 || place >= near.end-patch.MaxSources/2 {
+				it.Sources = append(it.Sources, p.source(place))
 			}
 		}
 		items = append(items, it)
@@ -135,14 +141,50 @@ func (p *childPairs) appendStretch(items []item, gone, added []chunk.Addr, endsA
 	return items
 }
 
+// near returns the old children that after[i] may have its content from. Where the nodes of a tree were split or joined,
+// those lie around the places that are as far from the stretch's start, and from its end. A child without a key has one
+// source at most.
+func (p *childPairs) near(i int, gone, added span) span {
+	fromStart, fromEnd := gone.first+i-added.first, gone.end+i-added.end
+	if keyAt(p.keysAfter, i) == nil {
+		if fromStart > gone.end || gone.len() == 0 {
+			return span{}
+		}
+		return span{min(fromStart, gone.end-1), min(fromStart+1, gone.end)}
+	}
+	// A parent that was itself split has left to its neighbours what lies before its first anchor, and after its last.
+	if isFirst, isLast := added.first == 0, added.end == len(p.after); isFirst && !isLast && gone.len() > patch.MaxSources {
+		fromStart = fromEnd
+	} else if isLast && !isFirst && gone.len() > patch.MaxSources {
+		fromEnd = fromStart
+	}
+	const reach = 2
+	return span{max(min(fromStart, fromEnd)-reach, gone.first), min(max(fromStart, fromEnd)+reach+1, gone.end)}
+}
+
+func (p *childPairs) source(place int) patch.Source {
+	source := patch.Source{Chunk: chunk.Chunk{Addr: p.before[place]}}
+	for _, parent := range p.parents {
+		if parent.first <= place {
+			source.Parent, source.Place = parent.addr, int32(place-parent.first)
+		}
+	}
+	return source
+}
+
 // Replacement is a chunk, and the one that probably took its place.
 type Replacement struct{ Old, New chunk.Addr }
+
+// replacement is for an item that has sources.
+func replacement(it item) Replacement {
+	return Replacement{Old: it.Sources[(len(it.Sources)-1)/2].Addr, New: it.Addr}
+}
 
 // Replacements lines up the children of two versions of a chunk by their places alone.
 func Replacements(before, after []chunk.Addr) (replaced []Replacement) {
 	for _, it := range (&childPairs{before: before, after: after}).appendNew(nil) {
-		if !it.base.Addr.IsZero() {
-			replaced = append(replaced, Replacement{Old: it.base.Addr, New: it.Addr})
+		if len(it.Sources) > 0 {
+			replaced = append(replaced, replacement(it))
 		}
 	}
 	return replaced

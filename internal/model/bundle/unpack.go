@@ -3,7 +3,7 @@ package bundle
 import (
 	"context"
 	"fmt"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
@@ -11,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -18,7 +19,7 @@ import (
 const unpackedTogether = 48
 
 // Unpack decodes and hashes the chunks of a bundle. If they are many it uses idle cores, so old must be safe for
-// concurrent use. It leaves out the deltas whose bases old lacks, and then returns the rest together with a
+// concurrent use. It leaves out the chunks that need one that old lacks, and then returns the rest together with a
 // *chunk.MissingError.
 func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, bundle []byte) (Contents, error) {
 	if len(bundle) == 0 {
@@ -30,6 +31,9 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, bundle [
 		err = parallel.EachInBulk((len(u.Chunks)+unpackedTogether-1)/unpackedTogether, func(i int) error {
 			return u.decode(ctx, i*unpackedTogether, min((i+1)*unpackedTogether, len(u.Chunks)))
 		})
+	}
+	if err == nil && u.patch != nil {
+		err = u.applyPatch(ctx)
 	}
 	if err != nil {
 		return Contents{}, fmt.Errorf("unpack bundle: %w", err)
@@ -43,11 +47,10 @@ func Unpack(ctx context.Context, format chunk.Format, old chunk.Getter, bundle [
 
 type unpacker struct {
 	Contents
-	format chunk.Format
-	old    chunk.Getter
-	// size counts the bytes of the chunks, and bases those of the bases.
-	size    int
-	bases   atomic.Int64
+	format  chunk.Format
+	old     chunk.Getter
+	patch   []byte
+	budget  patch.Budget
 	missing atomic.Pointer[error]
 }
 
@@ -57,10 +60,6 @@ func (u *unpacker) read(bundle []byte) error {
 	if got := r.Byte(); got != version {
 		return fmt.Errorf("format version %d, and this release reads %d", got, version)
 	}
-	const usualItemBytes, mostExpected = 96, 4096
-	expected := min(len(bundle)/usualItemBytes+4, mostExpected)
-	u.Packed, u.Edits = make([]chunk.Packed, 0, expected), make([]chunk.Edit, 0, expected)
-	u.RecordAt = make([]int, 0, expected)
 	for r.More() {
 		if err := u.readItem(r, len(bundle)); err != nil {
 			return err
@@ -74,7 +73,12 @@ func (u *unpacker) readItem(r *codec.Reader, bundleSize int) error {
 	switch r.Byte() {
 	case reference:
 		u.Shipments = append(u.Shipments, Reference{ID: r.Uint64(), After: reflog.Position(r.Uvarint())})
-		return u.charge(0)
+		return u.budget.Make(0)
+	case patched:
+		if u.patch == nil {
+			u.patch = r.Bytes()
+			return nil
+		}
 	case whole:
 		packed := r.Bytes()
 		u.add(packed, chunk.Edit{}, 0)
@@ -105,26 +109,29 @@ func (u *unpacker) chargeBlock(block []byte) error {
 	if err != nil {
 		return codec.ErrMalformed
 	}
-	return u.charge(size)
+	return u.budget.Make(size)
 }
 
-func (u *unpacker) charge(size int) error {
-	u.size += max(size, itemOverhead)
-	if u.size > MaxSize {
-		return fmt.Errorf("over the limit of %d bytes", MaxSize)
+// applyPatch puts the chunks of the patch before the others.
+func (u *unpacker) applyPatch(ctx context.Context) error {
+	made, err := patch.Apply(ctx, u.format, u.old, u.patch, &u.budget)
+	u.Packed = slices.Concat(make([]chunk.Packed, len(made.Chunks)), u.Packed)
+	u.RecordAt = slices.Concat(make([]int, len(made.Chunks)), u.RecordAt)
+	u.Chunks, u.Edits = append(made.Chunks, u.Chunks...), append(made.Edits, u.Edits...)
+	if chunk.IsMissing(err) {
+		u.missing.Store(&err)
+		return nil
 	}
-	return nil
+	return err
 }
 
 // decode fills in the chunks from first up to end. One whose base is missing gets no Data.
 func (u *unpacker) decode(ctx context.Context, first, end int) (err error) {
-	buf := baseBuffers.Get().(*baseBuffer)
-	defer baseBuffers.Put(buf)
 	for i := first; i < end; i++ {
 		if u.Packed[i] != nil {
 			u.Chunks[i].Data, err = u.Packed[i].Unpack(nil)
 		} else {
-			u.Chunks[i].Data, err = u.decodeDelta(ctx, &u.Edits[i], buf[:0])
+			u.Chunks[i].Data, err = u.decodeDelta(ctx, &u.Edits[i])
 		}
 		if chunk.IsMissing(err) {
 			u.missing.Store(new(err))
@@ -136,18 +143,13 @@ func (u *unpacker) decode(ctx context.Context, first, end int) (err error) {
 	return nil
 }
 
-// baseBuffer holds a base of ordinary size, for the moment in which it is needed.
-type baseBuffer [32 << 10]byte
-
-var baseBuffers = sync.Pool{New: func() any { return new(baseBuffer) }}
-
-func (u *unpacker) decodeDelta(ctx context.Context, edit *chunk.Edit, buf []byte) ([]byte, error) {
-	base, err := chunk.GetInto(ctx, u.old, edit.Base, buf)
+func (u *unpacker) decodeDelta(ctx context.Context, edit *chunk.Edit) ([]byte, error) {
+	base, err := u.old.Get(ctx, edit.Base)
 	if err != nil {
 		return nil, err
 	}
-	if u.bases.Add(int64(len(base))) > maxBases {
-		return nil, fmt.Errorf("its bases are over the limit of %d bytes", maxBases)
+	if err := u.budget.Read(len(base)); err != nil {
+		return nil, err
 	}
 	data, err := edit.Delta.Unpack(nil, base)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -30,23 +31,22 @@ type Commit struct {
 	asRecords bool
 }
 
-// item is a new chunk, and the old one that it probably replaces. Each has its Data only if the walk has read it.
-type item struct {
-	chunk.Chunk
-	base chunk.Chunk
-	// near, unless it is empty, has the old chunks that the item may share its content with, where a tree's nodes were
-	// split or joined. The base is one of them.
-	near []chunk.Addr
-}
+// item has its Data only if the walk has read it.
+type item = patch.Item
 
-func newItem(addr, base chunk.Addr) item {
-	return item{Chunk: chunk.Chunk{Addr: addr}, base: chunk.Chunk{Addr: base}}
+// newItem returns a chunk that replaces one other, unless that is zero.
+func newItem(addr, replaced chunk.Addr) item {
+	it := item{Chunk: chunk.Chunk{Addr: addr}}
+	if !replaced.IsZero() {
+		it.Sources = []patch.Source{{Chunk: chunk.Chunk{Addr: replaced}}}
+	}
+	return it
 }
 
 // walk yields each new chunk that the targets reach. A chunk comes before its children, so a node that applies the
-// entry early soon has the top of the tree. walk finds each chunk's base from the lists of children: a new target
-// replaces the old one, and a new child the one that had its key or its place. So the old target reaches every base. A
-// wrong guess costs only bytes.
+// entry early soon has the top of the tree. walk finds each chunk's sources from the lists of children: a new target
+// replaces the old one, and a new child the one that had its key or its place. So the old target reaches every source.
+// A wrong guess costs only bytes.
 func (c Commit) walk(ctx context.Context) iter.Seq2[item, error] {
 	var todo []item
 	for _, u := range slices.Backward(c.Updates) {
@@ -83,11 +83,10 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	if err != nil || len(children.after) == 0 {
 		return todo, err
 	}
-	replaced, err := c.readReplaced(ctx, parent)
-	if err != nil {
+	if err := c.readSources(ctx, parent); err != nil {
 		return nil, err
 	}
-	if err := children.list(c.Format, replaced, parent.Data); err != nil {
+	if err := children.list(c.Format, parent.Sources, parent.Data); err != nil {
 		return nil, err
 	}
 	waiting := len(todo)
@@ -96,47 +95,16 @@ func (c Commit) descend(ctx context.Context, todo []item, parent *item, children
 	return todo, nil
 }
 
-// readBase reads an item's base, unless that was done.
-func (c Commit) readBase(ctx context.Context, it *item) (err error) {
-	if it.base.Data == nil {
-		_, err = c.readReplaced(ctx, it)
-	}
-	return err
-}
-
-// readReplaced reads the old chunks near an item, or else its base, and makes the most similar one its base. It passes
-// over any that are gone. The ref has then moved on, so the proposal will be refused anyway.
-func (c Commit) readReplaced(ctx context.Context, it *item) (replaced []chunk.Chunk, err error) {
-	addrs := it.near
-	if len(addrs) == 0 && !it.base.Addr.IsZero() {
-		addrs = []chunk.Addr{it.base.Addr}
-	}
-	for _, addr := range addrs {
-		if data, err := c.Old.Get(ctx, addr); err == nil {
-			replaced = append(replaced, chunk.Chunk{Addr: addr, Data: data})
+// readSources drops any that are gone. The ref has then moved on, so the proposal will be refused anyway.
+func (c Commit) readSources(ctx context.Context, it *item) (err error) {
+	found := it.Sources[:0]
+	for _, source := range it.Sources {
+		if source.Data, err = c.Old.Get(ctx, source.Addr); err == nil {
+			found = append(found, source)
 		} else if !chunk.IsMissing(err) {
-			return nil, err
+			return err
 		}
 	}
-	if len(replaced) > 1 && it.Data == nil {
-		if it.Data, err = c.Fresh.Get(ctx, it.Addr); err != nil {
-			return nil, err
-		}
-	}
-	it.base, it.near = mostLike(it.Data, replaced), nil
-	return replaced, nil
-}
-
-// mostLike returns the zero Chunk if there are no candidates.
-func mostLike(data []byte, candidates []chunk.Chunk) (best chunk.Chunk) {
-	if len(candidates) == 1 {
-		return candidates[0]
-	}
-	most := -1
-	for _, candidate := range candidates {
-		if likeness := chunk.Likeness(candidate.Data, data); likeness > most {
-			best, most = candidate, likeness
-		}
-	}
-	return best
+	it.Sources = found
+	return nil
 }

@@ -69,6 +69,11 @@ type Format interface {
 	// Keys appends what the first children are listed under, in the order of Children, with nil for a child that has no
 	// key. A child's next version mostly has the same key. Like Parents, it only guides the choice of deltas.
 	Keys(dst [][]byte, data []byte) [][]byte
+	// OpenNode reports whether data is a sound node of a tree, and if so makes n point into it. It reuses n.Weights.
+	OpenNode(n *Node, data []byte) bool
+	// EncodeNode is the reverse, for a node in the usual layout. It uses the capacity of buf if that is ample.
+	// Stored patches depend on these two and on the order of Children, so none of them may ever change its answer.
+	EncodeNode(buf []byte, n *Node) []byte
 }
 
 // Getter reads chunks. Callers must not change the bytes. An absent chunk is a *MissingError.

@@ -3,6 +3,7 @@ package chunk
 import (
 	"bytes"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -13,7 +14,8 @@ type Delta []byte
 
 // Edit says how a chunk was made from another. The zero Edit says nothing, and only NewEdit makes any other.
 type Edit struct {
-	Base  Addr
+	Base Addr
+	// Delta may be nil.
 	Delta Delta
 	// Unshared has the chunk's children, less most of those that its base has. A node that has the base has those.
 	Unshared []Addr
@@ -43,7 +45,7 @@ func NewEdit(format Format, base Chunk, data []byte, delta Delta) (_ Edit, err e
 
 // Diff returns data as a delta, or nil if base is too short to be one.
 func Diff(base, data []byte) Delta {
-	if delta := patch(base, data); delta != nil {
+	if delta := quickDiff(base, data); delta != nil {
 		return delta
 	}
 	dictionary := s2.MakeDict(base, nil)
@@ -51,6 +53,28 @@ func Diff(base, data []byte) Delta {
 		return nil
 	}
 	return dictionary.Encode(nil, data)
+}
+
+// quickDiff writes S2's format without S2's encoder, which spends most of its time on indexing the base. It returns nil
+// if much of data is new, since S2 would also compress that.
+func quickDiff(base, data []byte) Delta {
+	if len(base) < s2.MinDictSize || len(base)+len(data) > math.MaxUint16 {
+		return nil
+	}
+	matcher := Matcher{Base: base, Data: data}
+	var buf [512]byte
+	w := newRunWriter(buf[:], data)
+	const alwaysWorthIt = 400
+	for limit := max(len(data)/8, alwaysWorthIt); ; {
+		end := min(len(data), w.done+limit-len(w.out)+word)
+		match, found := matcher.Next(w.done, end)
+		if !found && end < len(data) {
+			return nil
+		} else if !found {
+			return w.finish()
+		}
+		w.add(run{match.At, match.Length, len(base) - match.Shift})
+	}
 }
 
 // Likeness counts how many of a few samples of data are somewhere in base. It costs less than a Diff.

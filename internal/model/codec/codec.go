@@ -45,8 +45,14 @@ func (r *Reader) Count(itemSize int) int {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte {
-	n := r.Count(1)
+func (r *Reader) Bytes() []byte { return r.Take(r.Uvarint()) }
+
+// Take reads exactly n bytes.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
 	field := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return field

@@ -90,6 +90,7 @@ func (w *walker) walk(root object) {
 	case KindTable:
 		w.single(root, 0, 5, 6)
 		w.embedded(root, 1, KindTupleMap)
+		w.markEnd()
 		w.embedded(root, 2, KindAddressMap)
 		w.single(w.object(root, 4, conflictsSlots), 0, 1, 2, 3)
 	case KindStoreRoot, KindStashList:
@@ -154,6 +155,16 @@ func (w *walker) keyedList(o object, slot int) {
 		if start <= end && end <= len(keys) {
 			w.keys[i] = keys[start:end]
 		}
+	}
+}
+
+var endKey = []byte("\x00end")
+
+// markEnd gives the last child so far a key that does not change. So the rows of a table that grows at its end are not
+// confused with its indexes, which follow.
+func (w *walker) markEnd() {
+	if len(w.keys) > 0 {
+		w.keys[len(w.keys)-1] = endKey
 	}
 }
 

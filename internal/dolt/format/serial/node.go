@@ -62,8 +62,7 @@ func DecodeNode(data []byte) (Node, error) {
 
 // Encode writes the message, leaving out the fields that its kind and level do not have.
 func (n *Node) Encode() []byte {
-	b := newBuilder(128 + len(n.Keys) + len(n.KeyOffsets) + len(n.Values) + len(n.ValueOffsets) + len(n.ValueAddrs) +
-		len(n.Counts))
+	b := newBuilder(n.mostBytes())
 	if n.Kind == KindTupleMap {
 		return n.encodeTupleMap(b)
 	}
@@ -93,6 +92,10 @@ func (n *Node) Encode() []byte {
 	b.PrependUint64Slot(slots-2, n.Total, 0)
 	b.PrependUint8Slot(slots-1, n.Level, 0)
 	return b.finish(n.Kind)
+}
+
+func (n *Node) mostBytes() int {
+	return 128 + len(n.Keys) + len(n.KeyOffsets) + len(n.Values) + len(n.ValueOffsets) + len(n.ValueAddrs) + len(n.Counts)
 }
 
 func (n *Node) encodeTupleMap(b builder) []byte {

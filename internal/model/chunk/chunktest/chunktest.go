@@ -33,6 +33,12 @@ func HashEach(f chunk.Format, chunks []chunk.Chunk) {
 // Keys implements chunk.Format. No child has one.
 func (Format) Keys(dst [][]byte, _ []byte) [][]byte { return dst }
 
+// OpenNode implements chunk.Format. No chunk has entries.
+func (Format) OpenNode(*chunk.Node, []byte) bool { return false }
+
+// EncodeNode implements chunk.Format. Every node is the empty leaf.
+func (Format) EncodeNode([]byte, *chunk.Node) []byte { return New(nil).Data }
+
 // Children implements chunk.Format.
 func (Format) Children(dst []chunk.Addr, data []byte) ([]chunk.Addr, error) {
 	count, start := binary.Uvarint(data)

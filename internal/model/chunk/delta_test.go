@@ -122,8 +122,8 @@ func TestRunsOfEveryLengthAreWrittenRight(t *testing.T) {
 func TestAPatchCostsLittleMoreThanItsNews(t *testing.T) {
 	base := noise(1, 4000, 256)
 	data := slices.Concat(base[:500], noise(2, 10, 256), base[500:2000], base[2030:3000], noise(3, 10, 256), base[3000:])
-	require.Equal(t, patch(base, data), requireRoundTrip(t, base, data))
-	require.Less(t, len(patch(base, data)), 60)
+	require.Equal(t, quickDiff(base, data), requireRoundTrip(t, base, data))
+	require.Less(t, len(quickDiff(base, data)), 60)
 }
 
 func FuzzDiff(f *testing.F) {
@@ -157,7 +157,7 @@ func BenchmarkDiff(b *testing.B) {
 	data := slices.Concat(base[:900], noise(2, 20, 64), base[900:3000], base[3016:])
 	b.Run("patch", func(b *testing.B) {
 		for b.Loop() {
-			patch(base, data)
+			quickDiff(base, data)
 		}
 	})
 	b.Run("s2", func(b *testing.B) {

@@ -1,0 +1,135 @@
+// Package patch says how the new chunks of a commit are made from the old ones: which entries leave each node of a tree,
+// and which bytes enter it. It names no address that the receiver can work out. An old chunk is named by its place in
+// its parent, and a new one by its place in the patch, since the receiver hashes it before it makes its parent. So the
+// address of the commit proves every byte under it.
+//
+// A patch is a length and a body. Numbers are uvarints, and those marked ± are varints.
+//
+//	patch   0 body | length-of-body zstd-frames
+//	body    length-of-steps item... bytes      bytes has, in order, all that the items take from it
+//	item    count source... count ±link... length-of-script length-of-its-bytes script
+//	source  0                                  an address, taken from bytes
+//	        1+±parent ±place                   a child of an earlier source
+//
+// The sources of all items are numbered together. A parent counts from the parent named before it, and a place from the
+// last place in that parent. A link is a later item whose address the script needs, and counts from the link before it,
+// or from its own item. script.go has the scripts.
+//
+// Patches are stored in logs, so what one means must never change.
+package patch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+)
+
+const (
+	// MaxSources bounds the sources of one item.
+	MaxSources = 8
+	// MaxSize bounds the chunks that are made within one Budget, and MaxRead the old ones that are read for them.
+	MaxSize = chunk.MaxSize + 4<<20
+	MaxRead = 32 << 20
+	// LeastSize is the least that a chunk counts for, which bounds their number.
+	LeastSize = 64
+	// maxBody has room for MaxSize of new bytes, and as much again to say where they go.
+	maxBody = 2 * MaxSize
+)
+
+// Budget bounds the memory and the work that a few bytes from another node can cause.
+type Budget struct{ made, read atomic.Int64 }
+
+// Make counts a new chunk.
+func (b *Budget) Make(size int) error {
+	if size > chunk.MaxSize || b.made.Add(int64(max(size, LeastSize))) > MaxSize {
+		return fmt.Errorf("its chunks are over the limit of %d bytes", MaxSize)
+	}
+	return nil
+}
+
+// Read counts an old chunk.
+func (b *Budget) Read(size int) error {
+	if b.read.Add(int64(max(size, LeastSize))) > MaxRead {
+		return fmt.Errorf("its bases are over the limit of %d bytes", MaxRead)
+	}
+	return nil
+}
+
+const (
+	// A body under worthCompressing fits in one packet with its entry, as that of a one-row change does.
+	worthCompressing = 640
+	// Steps of worthAFrame are compressed apart from the bytes, which have other statistics.
+	worthAFrame = 256
+)
+
+// The options are constant and valid, so neither constructor fails.
+var (
+	compressors = sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<19))
+		return encoder
+	}}
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxBody))
+)
+
+// seal makes a patch of its two halves.
+func seal(steps, bytes []byte) []byte {
+	plain := append(codec.AppendBytes(make([]byte, 1, 8+len(steps)+len(bytes)), steps), bytes...)
+	body := plain[1:]
+	if len(body) < worthCompressing {
+		return plain
+	}
+	compressed := binary.AppendUvarint(make([]byte, 0, len(body)/2), uint64(len(body)))
+	if len(steps) >= worthAFrame {
+		compressed, body = appendFrame(compressed, body[:len(body)-len(bytes)]), bytes
+	}
+	return appendFrame(compressed, body)
+}
+
+// appendFrame does without EncodeAll, whose channel would tie a pooled encoder to one simulation.
+func appendFrame(dst, data []byte) []byte {
+	encoder, out := compressors.Get().(*zstd.Encoder), bytes.NewBuffer(dst)
+	defer compressors.Put(encoder)
+	encoder.ResetContentSize(out, int64(len(data)))
+	_, _ = encoder.Write(data) // a buffer never fails
+	_ = encoder.Close()
+	return out.Bytes()
+}
+
+func unseal(patch []byte) (steps, bytes []byte, err error) {
+	r := codec.NewReader(patch)
+	size, body := r.Uvarint(), r.Take(uint64(r.Len()))
+	if size > maxBody {
+		return nil, nil, fmt.Errorf("its body is over the limit of %d bytes", maxBody)
+	} else if size > 0 {
+		if body, err = decompressor.DecodeAll(body, make([]byte, 0, size)); err != nil {
+			return nil, nil, err
+		}
+	}
+	r = codec.NewReader(body)
+	return r.Bytes(), r.Take(uint64(r.Len())), r.Close()
+}
+
+// together is how many chunks a core takes at a time. It hashes them while they are in its cache.
+const together = 48
+
+// inGroups shares the numbers below count among idle cores, each of which has a workshop.
+func inGroups(format chunk.Format, count int, do func(w *workshop, first, end int) error) error {
+	return parallel.EachInBulk((count+together-1)/together, func(group int) error {
+		w := workshops.Get().(*workshop)
+		defer workshops.Put(w)
+		w.format = format
+		return do(w, group*together, min((group+1)*together, count))
+	})
+}
+
+func zigzag(n int) uint64   { return uint64(n<<1 ^ n>>63) }
+func unzigzag(n uint64) int { return int(n>>1) ^ -int(n&1) }

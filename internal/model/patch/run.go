@@ -1,0 +1,116 @@
+package patch
+
+import (
+	"math"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/codec"
+)
+
+// runner follows a script, which may be any bytes.
+type runner struct {
+	steps, bytes codec.Reader
+	links        []int32
+	// chunks has the addresses of the links.
+	chunks []chunk.Chunk
+}
+
+// run makes a chunk from the workshop's sources, in buf if it fits there. The links must be places in chunks.
+func (w *workshop) run(buf []byte, s script, chunks []chunk.Chunk) (data []byte, ok bool) {
+	r := runner{*codec.NewReader(s.steps), *codec.NewReader(s.bytes), s.links, chunks}
+	switch kind, n := r.step(); {
+	case kind == asBytes:
+		var model []byte
+		if n < len(w.sources) {
+			model = w.sources[n]
+		}
+		data, ok = r.text(w.spare, model)
+		data = append(slices.Grow(buf[:0], max(len(data), 1)), data...)
+	case kind == asNode && n <= math.MaxUint8:
+		w.built.Reset(uint8(n))
+		if ok = r.node(&w.built, w.lineUp(uint8(n))); ok {
+			data = w.format.EncodeNode(buf, &w.built)
+		}
+	}
+	return data, ok && len(r.links) == 0 && r.steps.Close() == nil && r.bytes.Close() == nil
+}
+
+func (r *runner) step() (kind, n int) {
+	step := r.steps.Uvarint()
+	return int(step & 3), int(min(step>>2, math.MaxInt32))
+}
+
+func (r *runner) node(built *chunk.Node, old *row) bool {
+	for cursor := 0; r.steps.More(); {
+		kind, n := r.step()
+		from, place := old.at(cursor)
+		ok := true
+		switch {
+		case kind == skip:
+			cursor += n
+		case kind == insert:
+			model := entryAt(built, built.Len()-1)
+			built.Keys.Bytes, ok = r.text(built.Keys.Bytes, model.key)
+			ok = ok && r.value(built, model, n)
+		case from == nil || kind == keep && n > from.Len()-place:
+			return false
+		case kind == keep:
+			if n == 0 {
+				n = from.Len() - place
+			}
+			built.AddRun(from, place, place+n)
+			cursor += n
+		default:
+			model := entryAt(from, place)
+			built.Keys.Bytes = append(built.Keys.Bytes, model.key...)
+			ok = r.value(built, model, n)
+			cursor++
+		}
+		if !ok || built.IsOverfull() {
+			return false
+		}
+	}
+	return true
+}
+
+// value finishes the entry whose key has been appended.
+func (r *runner) value(built *chunk.Node, model entry, addrs int) (ok bool) {
+	start := len(built.Values.Bytes)
+	if built.Values.Bytes, ok = r.text(built.Values.Bytes, model.value); !ok || addrs > r.steps.Len() {
+		return false
+	}
+	built.Keys.End()
+	built.Values.End()
+	for range addrs {
+		built.Addrs.Add(start + int(r.steps.Uvarint()))
+	}
+	if built.Level > 0 {
+		built.Weights = append(built.Weights, model.weight+uint64(unzigzag(r.steps.Uvarint())))
+	}
+	return true
+}
+
+// text appends to out. A reader that has failed gives an end.
+func (r *runner) text(out, model []byte) (_ []byte, ok bool) {
+	for start, shift := len(out), 0; len(out) <= chunk.MaxSize; {
+		switch kind, n := r.step(); {
+		case kind == literal:
+			out = append(out, r.bytes.Take(uint64(n))...)
+		case kind == link && len(r.links) > 0:
+			out, r.links = append(out, r.chunks[r.links[0]].Addr[:]...), r.links[1:]
+		case kind == link || n > len(model):
+			return out, false
+		case kind == end:
+			return append(out, model[len(model)-n:]...), true
+		default:
+			shift += unzigzag(r.steps.Uvarint())
+			from := len(out) - start + shift
+			if from < 0 || from > len(model)-n {
+				return out, false
+			}
+			out = append(out, model[from:from+n]...)
+		}
+	}
+	return out, false
+}
