@@ -2,9 +2,7 @@ package primary
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +20,7 @@ import (
 // and a voter needs no more than those to acknowledge it.
 //
 // So a voter may be unable to unpack a chained write until it applies it, when it is too late to refuse. Instead the
-// write's own voter unpacks it first, and each other checks that it has the same bytes.
+// write's own voter proves the bundle as it packs it, and each other checks that it has the same bytes.
 
 // maxExternal keeps the list short. A write that would need a longer one is not chained.
 const maxExternal = 4096
@@ -119,14 +117,8 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Wr
 	old := chunk.Either(earlier, l.stage)
 	commit := bundle.Commit{Format: wr.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
 	w := &command.Write{Proposal: l.proposal, Chained: true}
-	if w.Bundle, fits, err = commit.Pack(ctx); !fits {
+	if w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx); w.Unpacked == nil {
 		return nil, false, err
-	}
-	if w.Unpacked, err = checkBundle(ctx, wr.opts.Format, old, w.Bundle, walk.carried); err != nil {
-		if !chunk.IsMissing(err) { // as when the link before has failed
-			wr.seat.complain("packing a write again", err)
-		}
-		return nil, false, nil
 	}
 	if earlier != nil {
 		<-earlier.placed
@@ -138,26 +130,8 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Wr
 	return w, len(w.External) <= maxExternal, nil
 }
 
-// checkBundle unpacks a bundle, and fails unless that gives exactly the chunks that it was to carry.
-func checkBundle(
-	ctx context.Context, format chunk.Format, old chunk.Getter, packed []byte, carried map[chunk.Addr]bool,
-) (*bundle.Contents, error) {
-	contents, err := bundle.Unpack(ctx, format, old, packed)
-	if err != nil {
-		return nil, err
-	}
-	missing := maps.Clone(carried)
-	for _, c := range contents.Chunks {
-		delete(missing, c.Addr)
-	}
-	if len(missing) > 0 || len(contents.Chunks) != len(carried) {
-		return nil, errors.New("its bundle unpacks to other chunks than it was made of")
-	}
-	return &contents, nil
-}
-
 // externalWalk notes what a bundle's walk meets. The walk passes over only those children that a chunk shares with its
-// base, which the old target reaches.
+// sources, which the old target reaches.
 type externalWalk struct {
 	bundle.Fresh
 	carried map[chunk.Addr]bool

@@ -174,26 +174,6 @@ func (n *node) link(b *branch, commit chunktest.Commit) *command.Write {
 	return w
 }
 
-func TestAWrongBitInABundleIsFoundBeforeItIsSent(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 1, nil)
-	n := r.nodes[0]
-	main := n.create("main", small)
-	w, carried := n.link(main, r.graph.Edit(main.state.Target)), map[chunk.Addr]bool{}
-	for _, c := range w.Unpacked.Chunks {
-		carried[c.Addr] = true
-	}
-	view := n.store.View()
-	defer view.Release()
-	for i := range w.Bundle {
-		damaged := slices.Clone(w.Bundle)
-		damaged[i] ^= 1
-		if contents, err := checkBundle(t.Context(), chunktest.Format{}, view, damaged, carried); err == nil {
-			require.Equal(t, w.Unpacked.Chunks, contents.Chunks, "byte %d", i)
-		}
-	}
-}
-
 func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3, nil)
@@ -204,7 +184,7 @@ func TestAChainedWriteThatOnlyItsOriginCanReadIsNotConfirmed(t *testing.T) {
 		w := n.link(main, r.graph.Edit(main.state.Target))
 		w.Fencing.Ticket = n.tickets.next()
 		data := w.Encode()
-		prepared, err := n.prepared.prepare(t.Context(), slices.Clone(data))
+		prepared, err := n.prepared.prepare(t.Context(), slices.Clone(data), nil)
 		require.NoError(t, err)
 		data[len(data)-len(w.Bundle)/2] ^= 1
 

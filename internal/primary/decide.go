@@ -32,7 +32,7 @@ func (wr *writer) decide(ctx context.Context, author reflog.Author, edit decisio
 	if w.Edit, err = command.EncodeReadable(edit); err != nil {
 		return err
 	}
-	if w.Bundle, err = staged.bundleFor(ctx, w.Proposal); err != nil {
+	if err = staged.pack(ctx, w); err != nil {
 		return err
 	}
 	if _, err = wr.submitWrite(ctx, w, func() {}); errors.Is(err, reflog.ErrNoChange) {

@@ -49,14 +49,21 @@ type preparedWrites struct {
 const leaseBatch = 4096
 
 // prepare decodes a write and leases what it needs. It fails with a *chunk.MissingError if any of that is absent.
-func (ps *preparedWrites) prepare(ctx context.Context, data []byte) (p *preparedWrite, err error) {
+// Only the voter that packed the write knows its contents.
+func (ps *preparedWrites) prepare(
+	ctx context.Context, data []byte, known *bundle.Contents,
+) (p *preparedWrite, err error) {
 	p = &preparedWrite{}
 	if p.Write, err = command.DecodeWrite(data); err != nil {
 		return nil, err
 	}
 	needs := p.External
-	if !p.Chained {
-		if p.contents, err = ps.unpack(ctx, p.Write); err != nil {
+	if p.Chained && known != nil {
+		p.unpacking.Do(func() { p.ahead = known })
+	} else if !p.Chained {
+		if known != nil {
+			p.contents = *known
+		} else if p.contents, err = ps.unpack(ctx, p.Write); err != nil {
 			return nil, err
 		}
 		if needs, err = p.needs(ps.format); err != nil {
@@ -112,7 +119,7 @@ func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (rele
 	if release := ps.share(c.ID, nil); release != nil {
 		return release, true
 	}
-	p, err := ps.prepare(ctx, c.Data)
+	p, err := ps.prepare(ctx, c.Data, nil)
 	if err != nil {
 		return nil, false
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -44,8 +45,7 @@ func (st *stage) Close() {
 
 // SendAhead implements repo.Stage.
 func (st *stage) SendAhead(ctx context.Context, p *reflog.Proposal) error {
-	_, err := st.bundleFor(ctx, p)
-	return err
+	return st.pack(ctx, &command.Write{Proposal: p})
 }
 
 // Spread implements repo.Stage. A failure of other voters is no error, since each checks again before it acknowledges
@@ -61,17 +61,18 @@ func (st *stage) Spread(ctx context.Context, roots []chunk.Addr) error {
 	return ctx.Err()
 }
 
-// bundleFor returns what the record of p must carry, after shipping the chunks that are too many for it.
-func (st *stage) bundleFor(ctx context.Context, p *reflog.Proposal) ([]byte, error) {
+// pack gives a write what its record must carry, after shipping the chunks that are too many for it.
+func (st *stage) pack(ctx context.Context, w *command.Write) (err error) {
 	view := st.writer.store.View()
 	defer view.Release()
-	commit, release := st.unsent(view, p)
-	packed, fits, err := commit.Pack(ctx)
+	commit, release := st.unsent(view, w.Proposal)
+	w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx)
 	release()
-	if err == nil && !fits {
-		err = st.ship(ctx, view, p)
+	if err == nil && w.Unpacked == nil {
+		err = st.ship(ctx, view, w.Proposal)
 	}
-	return bundle.Refer(packed, st.shipped...), err
+	w.Bundle, w.ShippedBytes = bundle.Refer(w.Bundle, st.shipped...), st.shippedBytes
+	return err
 }
 
 // unsent describes the chunks of p that have not gone ahead, for one walk.

@@ -98,13 +98,12 @@ func (wr *writer) checkAhead(ctx context.Context, p *reflog.Proposal) (*reflog.P
 func (wr *writer) submit(ctx context.Context, p *reflog.Proposal, staged *stage) (_ reflog.Position, err error) {
 	w := &command.Write{Proposal: p}
 	if staged != nil {
-		if w.Bundle, err = staged.bundleFor(ctx, p); isDiskFull(err) {
+		if err = staged.pack(ctx, w); isDiskFull(err) {
 			return 0, fmt.Errorf("%w: there is no room for this write on the disk of %s: %w",
 				repo.ErrUnavailable, wr.name, err)
 		} else if err != nil {
 			return 0, err
 		}
-		w.ShippedBytes = staged.shippedBytes
 	}
 	return wr.submitWrite(ctx, w, func() {})
 }
@@ -148,16 +147,13 @@ func (wr *writer) submitTicketed(ctx context.Context, w *command.Write, placed f
 			reflog.ErrInvalid, len(data), reflog.MaxEntrySize)
 	}
 	if !makesRoom(w) && w.Edit == nil { // a decision may be the way to free room
-		if err := wr.claimRoom(ctx, int64(len(data))); err != nil {
+		if err := wr.claimRoom(ctx, int64(len(data)+w.Unpacked.StoredBytes())); err != nil {
 			return 0, err
 		}
 	}
-	prepared, err := wr.prepared.prepare(ctx, data)
+	prepared, err := wr.prepared.prepare(ctx, data, w.Unpacked)
 	if err != nil {
 		return 0, err
-	}
-	if w.Unpacked != nil {
-		prepared.unpacking.Do(func() { prepared.ahead = w.Unpacked })
 	}
 	release := prepared.releaseLeases
 	defer func() { release() }()

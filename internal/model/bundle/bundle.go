@@ -72,6 +72,20 @@ type Contents struct {
 	RecordAt []int
 }
 
+// StoredBytes is about what the chunks take on a disk, which may be far more than their bundle. c may be nil.
+func (c *Contents) StoredBytes() (bytes int) {
+	// A chunk has entries in an index and a log. A stored delta has earlier edits too, and at times a new base is due.
+	const overhead, renewedPart = 100, 8
+	for i := 0; c != nil && i < len(c.Chunks); i++ {
+		size := len(c.Chunks[i].Data)
+		if delta := c.Edits[i].Delta; delta != nil {
+			size = len(delta) + size/renewedPart
+		}
+		bytes += overhead + size
+	}
+	return bytes
+}
+
 // IsInline reports whether a bundle carries all its chunks itself, and refers to no shipment. It unpacks nothing.
 func IsInline(bundle []byte) bool {
 	r := codec.NewReader(bundle[min(len(bundle), 1):]) // without the version

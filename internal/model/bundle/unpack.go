@@ -112,12 +112,17 @@ func (u *unpacker) chargeBlock(block []byte) error {
 	return u.budget.Make(size)
 }
 
-// applyPatch puts the chunks of the patch before the others.
+// after returns the chunks of a patch, and then those of c.
+func (c Contents) after(made patch.Result) Contents {
+	c.Packed = slices.Concat(make([]chunk.Packed, len(made.Chunks)), c.Packed)
+	c.RecordAt = slices.Concat(make([]int, len(made.Chunks)), c.RecordAt)
+	c.Chunks, c.Edits = append(made.Chunks, c.Chunks...), append(made.Edits, c.Edits...)
+	return c
+}
+
 func (u *unpacker) applyPatch(ctx context.Context) error {
 	made, err := patch.Apply(ctx, u.format, u.old, u.patch, &u.budget)
-	u.Packed = slices.Concat(make([]chunk.Packed, len(made.Chunks)), u.Packed)
-	u.RecordAt = slices.Concat(make([]int, len(made.Chunks)), u.RecordAt)
-	u.Chunks, u.Edits = append(made.Chunks, u.Chunks...), append(made.Edits, u.Edits...)
+	u.Contents = u.after(made)
 	if chunk.IsMissing(err) {
 		u.missing.Store(&err)
 		return nil

@@ -60,14 +60,8 @@ func (a *applier) inRounds(
 
 // load finds the address of a source, and reads it. It returns nil if that or a chunk on the way to it is missing.
 func (a *applier) load(s *source, read func(chunk.Addr) ([]byte, error)) ([]byte, error) {
-	if s.depth > 0 {
-		parent := a.sources[s.parent].opened
-		if parent == nil {
-			return nil, nil
-		} else if s.place < 0 || int(s.place) >= len(parent.children) {
-			return nil, codec.ErrMalformed
-		}
-		s.addr = parent.children[s.place]
+	if found, err := a.find(s); !found {
+		return nil, err
 	}
 	data, err := read(s.addr)
 	if chunk.IsMissing(err) {
@@ -82,8 +76,7 @@ func (a *applier) openParents(ctx context.Context, _ *workshop, parents []int32)
 		s := &a.sources[number]
 		data, err := a.load(s, func(addr chunk.Addr) ([]byte, error) { return a.old.Get(ctx, addr) })
 		if err == nil && data != nil {
-			s.opened = &parent{data: data}
-			s.opened.children, err = a.format.Children(nil, data)
+			err = s.open(a.format, data)
 		}
 		if err != nil {
 			return err
@@ -136,18 +129,19 @@ func (a *applier) makeChunk(ctx context.Context, w *workshop, i int32) (_ []byte
 	if err := a.budget.Make(len(data)); err != nil || len(sources) == 0 {
 		return data, err
 	}
-	best := mostLike(data, w.sources)
-	a.Edits[i], err = editOf(a.format, chunk.Chunk{Addr: sources[best].addr, Data: w.sources[best]}, data, it.script)
+	a.Edits[i], err = w.edit(sources[w.chief()].addr, data, it.script)
 	return data, err
 }
 
-// editOf has no delta if half of the chunk is new, since no store would keep that.
-func editOf(format chunk.Format, base chunk.Chunk, data []byte, s script) (chunk.Edit, error) {
+// edit describes the chunk that a script has just made as an edit of its chief source. It has no delta if half of the
+// chunk is new, since no store would keep that.
+func (w *workshop) edit(chief chunk.Addr, data []byte, s script) (chunk.Edit, error) {
+	base := chunk.Chunk{Addr: chief, Data: w.sources[w.chief()]}
 	var delta chunk.Delta
 	if 2*len(s.bytes) < len(data) {
 		delta = chunk.Diff(base.Data, data)
 	}
-	return chunk.NewEdit(format, base, data, delta)
+	return chunk.NewEdit(w.format, base, data, delta)
 }
 
 func (a *applier) made() (made Result) {

@@ -1,7 +1,10 @@
 package patch
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -25,17 +28,43 @@ type Source struct {
 // before their children. It does without the sources that old lacks. If the items are many it uses idle cores, so old
 // must be safe for concurrent use.
 func Make(ctx context.Context, format chunk.Format, old chunk.Getter, items []Item) ([]byte, error) {
-	chunks, places := make([]chunk.Chunk, len(items)), make(map[chunk.Addr]int32, len(items))
-	for i, it := range items {
-		chunks[i], places[it.Addr] = it.Chunk, int32(i)
+	m := maker{format: format, items: items}
+	return m.make(ctx, old)
+}
+
+// MakeAndCheck is Make that also returns what Apply would give, and has made sure of that. It costs far less than Apply,
+// since it neither reads the sources again nor hashes.
+func MakeAndCheck(ctx context.Context, format chunk.Format, old chunk.Getter, items []Item) ([]byte, Result, error) {
+	m := maker{format: format, items: items, Result: Result{Edits: make([]chunk.Edit, len(items))}}
+	patch, err := m.make(ctx, old)
+	if err == nil {
+		err = m.check(patch)
 	}
-	scripts, sources := make([]script, len(items)), make([][]Source, len(items))
-	var budget Budget
-	err := inGroups(format, len(items), func(w *workshop, first, end int) (err error) {
+	return patch, m.Result, err
+}
+
+type maker struct {
+	format chunk.Format
+	items  []Item
+	// Result has Edits only if they are wanted.
+	Result
+	// Item i is made by scripts[i] from sources[i].
+	scripts []script
+	sources [][]Source
+	places  map[chunk.Addr]int32
+	budget  Budget
+}
+
+func (m *maker) make(ctx context.Context, old chunk.Getter) ([]byte, error) {
+	count := len(m.items)
+	m.Chunks, m.places = make([]chunk.Chunk, count), make(map[chunk.Addr]int32, count)
+	for i, it := range m.items {
+		m.Chunks[i], m.places[it.Addr] = it.Chunk, int32(i)
+	}
+	m.scripts, m.sources = make([]script, count), make([][]Source, count)
+	err := inGroups(m.format, count, func(w *workshop, first, end int) (err error) {
 		for i := first; i < end && err == nil; i++ {
-			if sources[i], err = w.gather(ctx, old, items[i].Sources, &budget); err == nil {
-				scripts[i], err = (&writer{workshop: w, chunks: chunks, places: places, own: int32(i)}).write()
-			}
+			err = m.makeItem(ctx, old, w, i)
 		}
 		return err
 	})
@@ -43,12 +72,56 @@ func Make(ctx context.Context, format chunk.Format, old chunk.Getter, items []It
 		return nil, err
 	}
 	const usualBytes = 24
-	all := lister{numbers: map[chunk.Addr]int{}}
-	all.steps, all.bytes = make([]byte, 0, usualBytes*len(items)), make([]byte, 0, usualBytes*len(items))
-	for i, s := range scripts {
-		all.add(int32(i), sources[i], s)
+	all := lister{numbers: map[chunk.Addr]int{}, lastPlaces: make([]int32, 0, count)}
+	all.steps, all.bytes = make([]byte, 0, usualBytes*count), make([]byte, 0, usualBytes*count)
+	for i, s := range m.scripts {
+		all.add(int32(i), m.sources[i], s)
 	}
 	return seal(all.steps, all.bytes), nil
+}
+
+func (m *maker) makeItem(ctx context.Context, old chunk.Getter, w *workshop, i int) (err error) {
+	data := m.items[i].Data
+	if err := m.budget.Make(len(data)); err != nil {
+		return err
+	}
+	if m.sources[i], err = w.gather(ctx, old, m.items[i].Sources, &m.budget); err != nil {
+		return err
+	}
+	author := writer{workshop: w, chunks: m.Chunks, places: m.places, own: int32(i)}
+	if m.scripts[i], err = author.write(); err == nil && slices.Contains(w.uses[:len(w.sources)], 0) {
+		m.sources[i] = w.dropUnused(m.sources[i])
+		m.scripts[i], err = author.write()
+	}
+	if err == nil && m.Edits != nil && len(m.sources[i]) > 0 {
+		m.Edits[i], err = w.edit(m.sources[i][w.chief()].Addr, data, m.scripts[i])
+	}
+	return err
+}
+
+// check reads the patch back. Each script has been run already, so what is left to see is that it will be run as it was
+// written, and on the same sources.
+func (m *maker) check(patch []byte) error {
+	var read plan
+	if err := read.parse(patch); err != nil {
+		return err
+	}
+	meant := slices.Concat(m.sources...)
+	same := len(read.items) == len(m.items) && len(read.sources) == len(meant)
+	for i := 0; same && i < len(read.items); i++ {
+		got, want := &read.items[i], &m.scripts[i]
+		same = int(got.endSource-got.firstSource) == len(m.sources[i]) && bytes.Equal(got.steps, want.steps) &&
+			bytes.Equal(got.bytes, want.bytes) && slices.Equal(got.links, want.links)
+	}
+	for i := 0; same && i < len(meant); i++ {
+		s := &read.sources[i]
+		found, _ := read.find(s)
+		same = found && s.addr == meant[i].Addr && (!s.isParent || s.open(m.format, meant[i].Data) == nil)
+	}
+	if !same {
+		return errors.New("internal error: a patch does not read as it was written")
+	}
+	return nil
 }
 
 // gather reads sources into the workshop, and returns those that are there and within the budget.
@@ -76,11 +149,23 @@ func (w *workshop) gather(
 	return found, nil
 }
 
+// dropUnused keeps the sources from which the last script took something. So a node need not read, or have, the others.
+func (w *workshop) dropUnused(sources []Source) (used []Source) {
+	for i, source := range sources {
+		if w.uses[i] > 0 {
+			w.sources[len(used)] = w.sources[i]
+			used = append(used, source)
+		}
+	}
+	w.sources = w.sources[:len(used)]
+	return used
+}
+
 // lister writes the items of a body.
 type lister struct {
 	script
-	// numbers finds the sources so far, lastPlaces has the last place that was named in each, and lastParent is the
-	// last in which one was.
+	// numbers finds the sources so far that came with their Data, as parents do. lastPlaces has the last place that was
+	// named in each source, and lastParent is the last in which one was.
 	numbers    map[chunk.Addr]int
 	lastPlaces []int32
 	lastParent int
@@ -99,7 +184,10 @@ func (l *lister) add(own int32, sources []Source, s script) {
 		}
 	}
 	for _, source := range sources {
-		l.numbers[source.Addr], l.lastPlaces = len(l.lastPlaces), append(l.lastPlaces, 0)
+		if source.Data != nil {
+			l.numbers[source.Addr] = len(l.lastPlaces)
+		}
+		l.lastPlaces = append(l.lastPlaces, 0)
 	}
 	l.number(uint64(len(s.links)))
 	last := own

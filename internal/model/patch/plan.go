@@ -37,6 +37,27 @@ type parent struct {
 	children []chunk.Addr
 }
 
+func (s *source) open(format chunk.Format, data []byte) (err error) {
+	s.opened = &parent{data: data}
+	s.opened.children, err = format.Children(nil, data)
+	return err
+}
+
+// find sets the address of a source, unless its parent has not been opened.
+func (p *plan) find(s *source) (found bool, _ error) {
+	if s.depth == 0 {
+		return true, nil
+	}
+	above := p.sources[s.parent].opened
+	if above == nil {
+		return false, nil
+	} else if s.place < 0 || int(s.place) >= len(above.children) {
+		return false, codec.ErrMalformed
+	}
+	s.addr = above.children[s.place]
+	return true, nil
+}
+
 func (p *plan) parse(patch []byte) error {
 	stepsHalf, bytesHalf, err := unseal(patch)
 	if err != nil {

@@ -19,17 +19,15 @@ type runner struct {
 // run makes a chunk from the workshop's sources, in buf if it fits there. The links must be places in chunks.
 func (w *workshop) run(buf []byte, s script, chunks []chunk.Chunk) (data []byte, ok bool) {
 	r := runner{*codec.NewReader(s.steps), *codec.NewReader(s.bytes), s.links, chunks}
+	clear(w.uses[:])
 	switch kind, n := r.step(); {
+	case kind == asBytes && n >= len(w.sources):
+		data, ok = r.chunk(buf, w.spare, nil)
 	case kind == asBytes:
-		var model []byte
-		if n < len(w.sources) {
-			model = w.sources[n]
-		}
-		data, ok = r.text(w.spare, model)
-		data = append(slices.Grow(buf[:0], max(len(data), 1)), data...)
+		data, ok = r.chunk(buf, w.spare, w.sources[n])
+		w.uses[n] = (len(data) - len(s.bytes) - len(s.links)*chunk.AddrSize) / 8
 	case kind == asNode && n <= math.MaxUint8:
-		w.built.Reset(uint8(n))
-		if ok = r.node(&w.built, w.lineUp(uint8(n))); ok {
+		if ok = r.node(w, uint8(n)); ok {
 			data = w.format.EncodeNode(buf, &w.built)
 		}
 	}
@@ -41,7 +39,15 @@ func (r *runner) step() (kind, n int) {
 	return int(step & 3), int(min(step>>2, math.MaxInt32))
 }
 
-func (r *runner) node(built *chunk.Node, old *row) bool {
+// chunk makes a text in spare, since its length is not known, and then moves it to buf. The result is never nil.
+func (r *runner) chunk(buf, spare, model []byte) ([]byte, bool) {
+	text, ok := r.text(spare, model)
+	return append(slices.Grow(buf[:0], max(len(text), 1)), text...), ok
+}
+
+func (r *runner) node(w *workshop, level uint8) bool {
+	built, old := &w.built, w.lineUp(level)
+	built.Reset(level)
 	for cursor := 0; r.steps.More(); {
 		kind, n := r.step()
 		from, place := old.at(cursor)
@@ -60,11 +66,13 @@ func (r *runner) node(built *chunk.Node, old *row) bool {
 				n = from.Len() - place
 			}
 			built.AddRun(from, place, place+n)
+			w.use(from, n)
 			cursor += n
 		default:
 			model := entryAt(from, place)
 			built.Keys.Bytes = append(built.Keys.Bytes, model.key...)
 			ok = r.value(built, model, n)
+			w.use(from, 1)
 			cursor++
 		}
 		if !ok || built.IsOverfull() {

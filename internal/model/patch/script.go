@@ -3,6 +3,7 @@ package patch
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -48,6 +49,8 @@ type workshop struct {
 	sources [][]byte
 	buffers [MaxSources][]byte
 	row     row
+	// uses[i] counts the entries that the last script to be run took from sources[i], or else the words.
+	uses [MaxSources]int
 	// built is the node that a script makes, and wanted the one for which a script is written.
 	built, wanted chunk.Node
 	keys          keyIndex
@@ -74,14 +77,17 @@ type row struct {
 	nodes []chunk.Node
 	count int
 	room  [MaxSources]chunk.Node
+	// sourceOf[i] is the source of nodes[i].
+	sourceOf [MaxSources]int
 }
 
 // lineUp makes the row of the sources that are nodes of a level.
 func (w *workshop) lineUp(level uint8) *row {
 	r := &w.row
 	r.nodes, r.count = r.room[:0], 0
-	for _, source := range w.sources {
+	for i, source := range w.sources {
 		if n := &r.room[len(r.nodes)]; w.format.OpenNode(n, source) && n.Level == level {
+			r.sourceOf[len(r.nodes)] = i
 			r.nodes, r.count = r.room[:len(r.nodes)+1], r.count+n.Len()
 		}
 	}
@@ -98,6 +104,18 @@ func (r *row) at(place int) (*chunk.Node, int) {
 	}
 	return nil, 0
 }
+
+// use counts entries that are taken from a node of the row.
+func (w *workshop) use(from *chunk.Node, count int) {
+	for i := range w.row.nodes {
+		if from == &w.row.nodes[i] {
+			w.uses[w.row.sourceOf[i]] += count
+		}
+	}
+}
+
+// chief returns the source that was used most.
+func (w *workshop) chief() int { return slices.Index(w.uses[:], slices.Max(w.uses[:])) }
 
 // entry is the model for a new one. The zero entry stands for none.
 type entry struct {

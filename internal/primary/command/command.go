@@ -83,7 +83,7 @@ type Write struct {
 	// A chained write needs only the external chunks, besides its bundle and what its old target reaches.
 	Chained  bool
 	External []chunk.Addr
-	// Unpacked is the bundle of a chained write, on the voter that packed it.
+	// Unpacked has the chunks of the bundle, on the voter that packed it.
 	Unpacked *bundle.Contents
 	// term, if not zero, is the only one in which a chained write of an earlier release makes an entry.
 	Term uint64
