@@ -183,7 +183,10 @@ func (s *Store) Close() error {
 	defer s.collector.turn.Release(1)
 	s.merger.pause()
 	defer s.merger.resume()
-	err := s.flusher.checkpoint(ctx)
+	var err error
+	if !s.opts.ReadOnly { // which leaves what it replayed in the log
+		err = s.flusher.checkpoint(ctx)
+	}
 	_ = s.flusher.turn.Acquire(ctx, 1)
 	defer s.flusher.turn.Release(1)
 	return errors.Join(err, s.release())

@@ -300,3 +300,19 @@ func TestViewOutlivesClose(t *testing.T) {
 	f.reopen()
 	f.requireSound()
 }
+
+func TestAReadOnlyStoreClosesWithoutSavingWhatItReplayed(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	f := newFixture(t, testOptions(memory), defaultLimits())
+	for _, name := range []string{"a", "b"} {
+		f.push(name, f.origin.Tree(smallTree))
+		require.NoError(t, f.Sync(t.Context()))
+	}
+	opts := testOptions(memory.CrashClone(vfs.CrashCloneCfg{}))
+	opts.ReadOnly = true
+	s, err := Open(opts)
+	require.NoError(t, err)
+	require.Equal(t, f.Head(), s.Head())
+	require.False(t, s.state.Load().isCheckpointed())
+	require.NoError(t, s.Close())
+}
