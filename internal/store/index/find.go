@@ -24,7 +24,7 @@ const (
 func Find(runs []*Run, sweep *Marks, addr chunk.Addr, trust Trust) (entry Entry, found bool, err error) {
 	err = despiteFaults(runs, func() error {
 		for _, run := range slices.Backward(runs) {
-			encoded, slot, err := run.find(&addr, trust)
+			encoded, slot, err := run.findAlone(&addr, trust)
 			if err != nil {
 				return err
 			}

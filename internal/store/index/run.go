@@ -46,6 +46,8 @@ type Run struct {
 	After, Until reflog.Position
 
 	degraded atomic.Bool
+	// cold is positive while look-ups have lately waited for the disk. See cold.go.
+	cold atomic.Int32
 }
 
 // Size is the length of the run's file.
@@ -68,6 +70,11 @@ func (r *Run) find(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err 
 	if !r.mayHave(addr, trust) {
 		return nil, 0, nil
 	}
+	return r.search(addr, trust)
+}
+
+// search is find without the filter.
+func (r *Run) search(addr *chunk.Addr, trust Trust) (entry []byte, slot uint, err error) {
 	for n := homeOf(addr, r.Homes); n < r.Buckets; n++ {
 		bucket := r.File.Mapped()[offsetOf(n):][:bucketSize]
 		if trust == Checked && !isRuledOut(addr, n, bucket) {
