@@ -89,6 +89,24 @@ loss of a small message, and heartbeats that keep to TCP cannot be silenced by a
 
 With three voters 80 ms apart and 1% loss, a write of 100 kB was confirmed in 410 ms at the median and 1,114 at worst, of 50. It now takes 97 and 101.
 
+## The whole product on one link
+
+One primary and one replica are 80 ms and 100 Mbit/s apart, with 1% loss. Cells are p99 in ms, of 60 to 4,000 changes. Statements and delivery changed between the
+columns too. The three runs shared their cores with a whole test suite.
+
+| | Limit | `404559b3` | `4fafd5c2`, three runs | One more, later |
+|---|--:|--:|---|--:|
+| One row | 42 | 46.9 | 51.4, 49.0, 52.0 | 50.5 |
+| 100 kB | 50 | 75 | 70, 77, 79 | 63 |
+| 1 MB, from `COMMIT` | 122 | 281 | 170, 167, 162 | 158 |
+| Map edits, with the loss in outages of 50 ms | 74 to 93 | 171 | 143, 133, 136 | |
+| 50 MB, in s | 4.1 | 4.8 | 4.9, 4.9, 4.9 | |
+| Map edits at 200 a second, over their limit | | 836 / 193 | | 609 / 337 |
+| The same at 350 a second | | | | 11,929 / 413 |
+
+One row's median is 44 throughout, and `c2b8f5a2` had a p99 of 45.5. **The last row is still a cliff.** In a trace of it the link was nearly full, nothing was sent
+twice, and the path fell idle within a second of the last write. So the seconds go by after the bytes have arrived. Where was not found.
+
 ## What stays
 
 Bulk's four lanes, its governor and the request for BBR do nothing while datagrams flow. They stay for links where UDP is blocked or a proxy is in the way.
