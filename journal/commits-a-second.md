@@ -81,6 +81,9 @@ packs and checks trees.
 | `O_DIRECT` and `O_DSYNC` for the Raft log | In a loop by itself, 340 to 500 µs against 320 to 420 | not taken |
 | The leader gathers writes into one message | The first try found less than the noise | not redone |
 
+With all changes of that day, two runs beside PostgreSQL 18 gave 2,790 commits a second against 1,880 for `db34dfc`: a cost of 2.9 times PostgreSQL's and not 4.5.
+One row cost 1.3 and 1.5 times, and `db34dfc` 1.7 and 1.05, which is noise. **Both targets, 2.0 and 1.0, were missed again.**
+
 One row at the leader, in µs, from one execution trace:
 
 | Statement, with the barrier | Build, pack and check | To the first acknowledgement | Of that, a sync | Apply and answer |
@@ -88,4 +91,4 @@ One row at the leader, in µs, from one execution trace:
 | 390 | 560 | 790 | 570 | 230 |
 
 Of the [suspects for the lost 22%](what-safety-and-strain-cost.md), the two `stat` calls take 15 µs for each sync and the milestone 5 µs for each batch, so they stay.
-The origin's check of its own bundle is 6% of its CPU. It stays too, since it is what keeps a damaged write from being confirmed.
+The origin's check of its own bundle is 6% of its CPU. It stays too, since it is what keeps a damaged write from being confirmed. That scenario was not run again.

@@ -34,6 +34,10 @@ Medians of 7 in ms, on a busy machine, and rough. Real packets crossed links of 
 | `BEGIN`, `UPDATE`, `COMMIT` there | 165 | 83 | the same, from `BEGIN` on |
 | A write at another voter | 328 | 164 | 80 by the pair, 80 by its premise |
 | 20 a second there | 464 | 245 | the pair and the overlap. The premise is seldom tried |
+| 400 kB at the leader; at another voter | 551; 828 | 114; 222 | 451 and 560 by all the above, the rest by longer records |
+
+A shipment costs four round trips before its proposal: two handshakes, the notice and the request. So between voters 20 ms apart a record may have 1 MiB, not 256 KiB.
+A small write can then wait 80 ms behind one at 100 Mbit/s, and followers get it in the log and not as a shipment. That cost was not measured.
 
 ## The price
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -34,10 +35,10 @@ type rounds struct {
 	waiting []*round
 	// proven is when the latest confirmed round began.
 	proven time.Time
-	// slow counts the rounds of a term that took farRound or longer.
+	// quickest is the shortest of the rounds of a term, of which so many were timed.
 	term     uint64
-	slow     int
-	anyQuick bool
+	timed    int
+	quickest time.Duration
 	// overlapped is when a round last began without waiting for the one before it.
 	overlapped time.Time
 }
@@ -51,19 +52,26 @@ const (
 // overlapInterval bounds the rounds that a busy voter begins.
 const overlapInterval = 2 * time.Millisecond
 
-func (rs *rounds) areFar() bool {
+// distance is the time to hear from a majority, or zero if that is not known yet.
+func (rs *rounds) distance() time.Duration {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	return rs.far()
+	if rs.timed < farRounds {
+		return 0
+	}
+	return rs.quickest
 }
 
-func (rs *rounds) far() bool { return !rs.anyQuick && rs.slow >= farRounds }
+func (rs *rounds) areFar() bool { return rs.distance() >= farRound }
 
 // mayOverlap spares a caller the wait for a round that is under way between distant voters.
 func (rs *rounds) mayOverlap() bool {
+	if !rs.areFar() {
+		return false
+	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if !rs.far() || time.Since(rs.overlapped) < overlapInterval {
+	if time.Since(rs.overlapped) < overlapInterval {
 		return false
 	}
 	rs.overlapped = time.Now()
@@ -91,13 +99,9 @@ func (rs *rounds) confirm(number, term uint64, position reflog.Position, unsaved
 		r := rs.waiting[0]
 		r.position, r.unsaved, r.term = position, unsaved, term
 		if term != rs.term {
-			rs.term, rs.slow, rs.anyQuick = term, 0, false
+			rs.term, rs.timed, rs.quickest = term, 0, math.MaxInt64
 		}
-		if time.Since(r.began) < farRound {
-			rs.anyQuick = true
-		} else {
-			rs.slow++
-		}
+		rs.timed, rs.quickest = rs.timed+1, min(rs.quickest, time.Since(r.began))
 		rs.proven, rs.waiting = r.began, rs.waiting[1:]
 		close(r.done)
 	}

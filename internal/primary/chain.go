@@ -115,7 +115,7 @@ func (l *chainLink) pack(ctx context.Context, earlier *chainLink) (_ *command.Wr
 	walk := &externalWalk{Fresh: marker, carried: make(map[chunk.Addr]bool)}
 	// The store is read only after the chain, so that a chunk which lands meanwhile is not missed.
 	old := chunk.Either(earlier, l.stage)
-	commit := bundle.Commit{Format: wr.opts.Format, Updates: l.proposal.Updates, Fresh: walk, Old: old}
+	commit := wr.describe(l.proposal.Updates, walk, old)
 	w := &command.Write{Proposal: l.proposal, Chained: true}
 	if w.Bundle, w.Unpacked, err = commit.PackAndKeep(ctx); w.Unpacked == nil {
 		return nil, false, err

@@ -75,10 +75,19 @@ func (st *stage) pack(ctx context.Context, w *command.Write) (err error) {
 	return err
 }
 
+// From longRecordDistance on, the round trips of a shipment take longer than a long record holds up the entries behind it.
+const longRecordDistance = 20 * time.Millisecond
+
+// describe readies the chunks of some updates for packing.
+func (wr *writer) describe(updates []reflog.Update, fresh bundle.Fresh, old chunk.Getter) bundle.Commit {
+	long := wr.seat.rounds.distance() >= longRecordDistance
+	return bundle.Commit{Format: wr.opts.Format, Updates: updates, Fresh: fresh, Old: old, LongRecord: long}
+}
+
 // unsent describes the chunks of p that have not gone ahead, for one walk.
 func (st *stage) unsent(view *store.View, p *reflog.Proposal) (_ bundle.Commit, release func()) {
 	marker := st.NewMarker()
-	commit := bundle.Commit{Format: st.writer.opts.Format, Updates: p.Updates, Fresh: marker, Old: view}
+	commit := st.writer.describe(p.Updates, marker, view)
 	if len(st.shipped) > 0 {
 		commit.Fresh = absentOnly{marker, view}
 	}

@@ -1,10 +1,12 @@
 package primary
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
@@ -75,4 +77,33 @@ func TestABigCommitIsRefusedWithoutALongWaitIfNoMajorityIsLeft(t *testing.T) {
 	err := leader.set(&branch{name: "import"}, r.graph.Tree(big))
 	require.ErrorIs(t, err, repo.ErrUnavailable)
 	require.ErrorContains(t, err, "no majority of the voters could copy the commit")
+}
+
+func TestDistantVotersCarryAMiddlingCommitInTheRaftLog(t *testing.T) {
+	t.Parallel()
+	middling := chunktest.Shape{Depth: 1, Fanout: 150, LeafSize: 8192}
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	proxy, err := faultnet.Listen(leader.voter.Address)
+	require.NoError(t, err)
+	defer proxy.Close()
+	proxy.Set(faultnet.Conditions{Delay: longRecordDistance})
+	r.configure = func(opts *Options) { opts.Peers[slices.Index(opts.Peers, leader.voter)].Address = proxy.Addr() }
+	others[0].stop()
+	others[0].start()
+	r.awaitReady(r.nodes...)
+	r.await("the voter to find itself distant", func() bool {
+		return leader.HandOver(t.Context(), leader.name) == nil && others[0].seat.rounds.areFar()
+	})
+	b := others[0].create("middling", middling)
+	records, err := others[0].store.Records(b.state.Incarnation-1, 1)
+	require.NoError(t, err)
+	require.Greater(t, len(records[0].Bundle), 512<<10)
+	for _, n := range r.nodes {
+		n.stop()
+	}
+	for _, n := range r.nodes {
+		n.start()
+	}
+	r.agree(b)
 }

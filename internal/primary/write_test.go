@@ -136,15 +136,17 @@ func TestAVoterFetchesWhatItPruned(t *testing.T) {
 			require.NoError(t, origin.set(doomed, chunktest.Commit{}))
 			r.agree(main)
 			others[1].stop()
-			_, err := pruned.store.Collect(t.Context(), store.CollectOptions{
-				Floor: pruned.store.Head().Position, Full: true,
+			r.await("the orphan to be collected", func() bool { // a pass spares what is leased or used while it runs
+				floor := pruned.store.Head().Position
+				collected, err := pruned.store.Collect(t.Context(), store.CollectOptions{Floor: floor, Full: true})
+				require.NoError(t, err)
+				require.Equal(t, floor, collected.Floor)
+				view := pruned.store.View()
+				defer view.Release()
+				has, err := view.Has(orphan)
+				require.NoError(t, err)
+				return !has
 			})
-			require.NoError(t, err)
-			view := pruned.store.View()
-			has, err := view.Has(orphan)
-			view.Release()
-			require.NoError(t, err)
-			require.False(t, has)
 
 			revived := &branch{name: "doomed"}
 			require.NoError(t, origin.set(revived, chunktest.Commit{Root: orphan}))

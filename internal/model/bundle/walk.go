@@ -26,6 +26,8 @@ type Commit struct {
 	Fresh   Fresh
 	// Old has what the old targets of Updates reach.
 	Old chunk.Getter
+	// LongRecord lets more fit in a record, for voters that are far from each other.
+	LongRecord bool
 
 	// asRecords gives whole chunks their checksums, so that a receiver can store them as they come.
 	asRecords bool
