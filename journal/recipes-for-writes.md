@@ -32,6 +32,7 @@ as a plan does, inside the same `Session.Query`. So conversions, foreign keys, r
 `TestRecipesWriteAsPlansDo` compares both ways on generated tables and statements, with changes of modes, schemas and
 locks in between: results, errors, warnings, `LAST_INSERT_ID()` and the hash of all that is stored. It found one fault of
 mine. I had thought that no correction touches a spatial call's arguments, but `POINT(NOW(), 1)` takes the date's digits.
+After that, 2,000 seeds with 44,736 statements showed no difference.
 
 ## What each change gained
 
@@ -53,6 +54,21 @@ duplicate, mostly its two stack traces. And two costs were quadratic (8df66533):
 |---|--:|--:|---|
 | `SELECT ... WHERE id IN (...) ORDER BY id`, with JSON and `ST_AsText` | 45 | 7.2 | To drop the sort, the engine compared each range with every other |
 | `SET geom = CASE id WHEN ...` | 237 | 19 | Each row tried the branches in turn |
+
+## In a cluster
+
+`relaychain-check bench --scenario changesets`, with five nodes on those three cores, one run each. These are ms before
+`COMMIT`, median and p99. The newer build has other changes too, and the last line rests on five changesets.
+
+| Rows | db34dfc | b6cd309b |
+|---|---|---|
+| up to 100 | 4.3, 10 | 3.6, 14 |
+| up to 1,000 | 11, 40 | 7.2, 11 |
+| up to 10,000 | 60, 302 | 25, 123 |
+
+Over a connection, 1,000 one-row updates of a million rows took about 170 ms before `COMMIT`, and PostgreSQL 18's took
+186. **That misses the target of 0.7,** and the `COMMIT` then took 254 ms against 5. Most of the 170 is probably the
+round trips. Polling the socket inside a transaction was not tried, and imports of 300 MB were not measured.
 
 ## The distance left
 
