@@ -18,7 +18,6 @@ they name are not in the history.
 - [The fourth release beside `9cc68fa`](figures-of-the-fourth-release.md)
 - [Merging rows that changed shape](merging-rows-that-changed-shape.md)
 - [Rare operations in the storm](rare-operations-in-the-storm.md)
-- [A thousand scattered rows](scattered-rows.md)
 - [Short cuts for every size](short-cuts-for-every-size.md)
 - [Short shipments ride in the Raft log](short-shipments.md)
 - [Siblings in a fixed tree](siblings-in-a-fixed-tree.md)

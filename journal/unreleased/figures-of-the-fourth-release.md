@@ -84,5 +84,5 @@ Three voters, a relay and a replica on 8 cores, in three alternating runs. The f
 | Point reads a second, for each core | | 28,900; 23,700; 29,000 | 25,400; 24,000; 25,300 | 1.14 |
 | Reads by an index, the same | | 11,200; 12,600; 11,300 | 13,900; 12,400; 14,700 | 0.81 |
 
-Every target is missed here, and most ratios are worse than those that the entries on [changesets](scattered-rows.md), [imports](../rows-without-the-parser.md) and [copies](a-copy-is-the-packs.md) found on other machines.
+Every target is missed here, and most ratios are worse than those that the entries on [changesets](../scattered-rows.md), [imports](../rows-without-the-parser.md) and [copies](a-copy-is-the-packs.md) found on other machines.
 Reads by an index were slower in two runs of three. That was not traced.

@@ -1,6 +1,9 @@
 # A thousand scattered rows
 
-*This describes [work that was never released](README.md), and not the product.*
+*The figures are from [the unreleased work](unreleased/README.md), whose commits are not in the history. 4e2ee779 took from it the
+lanes, the pairing by keys, the quicker deltas and their composing, the editor's changes, and stages that borrow memory. It left out
+the reading ahead for merges and updates, the packer's use of the cache, and stages that keep deltas.
+[A patch of the tree](a-patch-of-the-tree.md) has since replaced deltas on the wire, and has the newer figures.*
 
 **Problem.** An update of 1,000 scattered rows, in a table of a million with an index on a changed column, took eight times
 as long as on PostgreSQL to be readable on a replica. It rewrites 1,000 leaves of rows, 2,000 of the index's 5,000, and
@@ -84,7 +87,7 @@ At 3e48071, in ms of CPU on all five nodes for one round: the two updates and th
 | All else | 525 | checking children, links, Raft and the merge |
 
 No function has a twentieth of it, so the statements were the one part that a design could remove: [an update by
-key](../direct-updates.md) needs no plan if its values are constants. This scenario has the server compute its values, so
+key](direct-updates.md) needs no plan if its values are constants. This scenario has the server compute its values, so
 **its figures are as above**. To reach 0.3 in one statement, nodes would have to keep the bases in memory, or share no cores.
 
 ## On a replica's disk
