@@ -82,9 +82,9 @@ func (t *Tx) onPremise(ctx context.Context, fencing *reflog.Fencing, write func(
 }
 
 // confirmUnlessMoved passes on the end of a commit. One that is refused or changes nothing tells of the data, and so needs a
-// confirmed view. A clash only asks for another try.
+// confirmed view. So does a clash, since the next try is held to the branch's incarnation in this view.
 func (t *Tx) confirmUnlessMoved(ctx context.Context, moved bool, err error) error {
-	if moved || isRowClash(err) || errors.Is(err, repo.ErrUnknownOutcome) {
+	if moved || errors.Is(err, repo.ErrUnknownOutcome) {
 		return err
 	}
 	return cmp.Or(t.ConfirmEarly(ctx), err)
