@@ -75,9 +75,8 @@ type Follower struct {
 	currentUntil atomic.Int64
 	// turn is held by the link that applies an entry.
 	turn chan struct{}
-	// held is the record that waits for its shipments, or nil. The turn guards it, and quickUntil.
-	held       *heldRecord
-	quickUntil time.Duration
+	// held is the record that waits for its shipments, or nil. The turn guards it.
+	held *heldRecord
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins int
 	decisions decision.Records

@@ -9,7 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
-	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
 // An entry often arrives before the end of its shipment. To show it then would only make every read of its refs wait, so
@@ -19,8 +18,6 @@ const (
 	// No entry is held for over longestHold, or for over one part in holdsPerStaleness of max_staleness.
 	longestHold       = 750 * time.Millisecond
 	holdsPerStaleness = 16
-	// quickFor is how long a link counts as quick after a hold has ended in time.
-	quickFor = 5 * time.Second
 )
 
 var errHeld = errors.New("the entry is held back")
@@ -45,10 +42,6 @@ func (f *Follower) hold(next arrival, shipments []bundle.Reference) bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	// Detached bundles come over a full link. They are worth waiting for only if that has just proved to be quick.
-	if slices.ContainsFunc(shipments, transfer.IsDetached) && next.at >= f.quickUntil {
-		return false
-	}
 	left := next.at + min(longestHold, f.opts.MaxStaleness/holdsPerStaleness) - f.opts.Clock()
 	if left <= 0 || f.running == nil || !f.queueBehind(next.Entry, next.Entry.Position) {
 		return false
@@ -59,15 +52,12 @@ func (f *Follower) hold(next arrival, shipments []bundle.Reference) bool {
 	f.held = held
 	f.spawn(func(ctx context.Context) {
 		defer endWait()
-		err := f.transfer.Await(waiting, shipments)
+		_ = f.transfer.Await(waiting, shipments) // the entry is shown either way
 		if f.takeTurn(ctx) != nil {
 			return
 		}
 		defer f.endTurn()
 		if f.held == held {
-			if f.quickUntil = 0; err == nil {
-				f.quickUntil = f.opts.Clock() + quickFor
-			}
 			_ = f.release(ctx) // the next offer shows that the entry is missing, and it is asked for again
 		}
 	})

@@ -56,6 +56,8 @@ type depot struct {
 	// watchers are told of each new shipment, under mu.
 	watchers []*shipper
 	sweeping bool
+	// wasPrompt says that the latest shipment was in soon after its entry.
+	wasPrompt bool
 	// firstCopy is the latest first copy, or nil.
 	firstCopy *Shipment
 }

@@ -46,7 +46,8 @@ func (x *Exchange) awaitNearby(ctx context.Context, addr chunk.Addr) chunk.Packe
 	}
 }
 
-// AreImminent reports whether some of the shipments are still arriving, and all are likely to be in soon.
+// AreImminent reports whether some of the shipments are still arriving, and all are likely to be in soon. Detached
+// bundles come over a full link, which must first have proved to be quick.
 func (x *Exchange) AreImminent(shipments []bundle.Reference) (arriving bool) {
 	if x.store.HasGap() && x.imminentFor() <= 0 {
 		return false // they may have to wait for its filling
@@ -55,7 +56,7 @@ func (x *Exchange) AreImminent(shipments []bundle.Reference) (arriving bool) {
 	defer x.depot.mu.Unlock()
 	for _, reference := range shipments {
 		if s := x.depot.shipments[reference.ID]; s != nil && s.unloading != nil && !parallel.IsClosed(s.unloading.done) {
-			if arriving = true; s.Size > maxShort {
+			if arriving = true; s.Size > maxShort || IsDetached(reference) && !x.depot.wasPrompt {
 				return false
 			}
 		}
@@ -65,3 +66,10 @@ func (x *Exchange) AreImminent(shipments []bundle.Reference) (arriving bool) {
 
 // ShortBytes counts the bytes of short shipments that have come. While it rises, the source may be holding entries back.
 func (x *Exchange) ShortBytes() uint64 { return x.shortBytes.Load() }
+
+// notePromptness is called when a shipment has been unloaded.
+func (s *Shipment) notePromptness(failure error) {
+	s.x.depot.mu.Lock()
+	defer s.x.depot.mu.Unlock()
+	s.x.depot.wasPrompt = failure == nil && (s.position == 0 || time.Since(s.landedAt) < imminence)
+}

@@ -83,6 +83,7 @@ func (s *Shipment) startUnloading() *unloading {
 			hide()
 			stage.Close()
 		}
+		s.notePromptness(u.err)
 		close(u.done)
 		s.Release()
 		<-u.life.Done()
