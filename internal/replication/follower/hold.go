@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // An entry often arrives before the end of its shipment. To show it then would only make every read of its refs wait, so
@@ -92,6 +93,17 @@ func (f *Follower) joinsHold(next arrival) bool {
 		defer f.core.Took(len(next.Bundle))
 	}
 	return f.queueBehind(held, f.core.Received())
+}
+
+// expectEarly requests the shipments of a record that waits in a hold, or else each would take a round trip in its turn.
+func (f *Follower) expectEarly(ctx context.Context, record store.Record) {
+	if bundle.IsInline(record.Bundle) || record.Entry.Position <= f.held.Entry.Position {
+		return
+	}
+	bases := f.store.NewScratchReader()
+	defer bases.Release()
+	contents, _ := f.transfer.Unpack(ctx, bases, record.Bundle) // apply meets the same failure
+	f.expect(record.Entry, contents.Shipments)
 }
 
 // release applies the held record, with or without its chunks. The caller has the turn.

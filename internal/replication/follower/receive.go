@@ -51,6 +51,7 @@ func (f *Follower) receive(ctx context.Context, next arrival) error {
 	defer f.endTurn()
 	for f.held != nil {
 		if f.joinsHold(next) {
+			f.expectEarly(ctx, next.Record)
 			return nil
 		}
 		if err := f.release(ctx); err != nil {

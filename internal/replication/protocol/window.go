@@ -43,6 +43,8 @@ type Receipt struct {
 type window struct {
 	// open says that the follower sends receipts, and entriesFirst that the window applies.
 	open, entriesFirst bool
+	// shut says that no long bundle goes with its entry. Siblings that catch up would each fill a window on one link.
+	shut bool
 	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
 	since       time.Duration
 	from        reflog.Position
@@ -55,16 +57,17 @@ type flow struct {
 	// attached and detached are those that have no receipt yet, and owed is the sum of their sizes.
 	attached, detached []sentBundle
 	owed               int
-	// delivered has the attached ones whose receipts came in the last windowTime. Their sizes have lately had a peak at peakAt.
+	// delivered has those whose receipts came in the last windowTime, apart from detached ones that were slow.
+	// Their sizes have lately had a peak at peakAt.
 	delivered []sentBundle
 	peak      int
 	peakAt    time.Duration
 }
 
 type sentBundle struct {
-	position    reflog.Position
-	size        int
-	deliveredAt time.Duration
+	position            reflog.Position
+	size                int
+	sentAt, deliveredAt time.Duration
 }
 
 // shares has the bytes that each ref has had of about the last window.
@@ -98,6 +101,7 @@ func (w *window) restart(now time.Duration, after reflog.Position, isSibling boo
 
 // review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
 func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling bool) {
+	w.shut = isSibling && head > sent+levelWithin
 	switch {
 	case sent >= head:
 		w.entriesFirst, w.since, w.from = true, now, sent
@@ -126,7 +130,12 @@ func (f *flow) take(now time.Duration, r Receipt) {
 		f.attached, f.delivered, f.owed = f.attached[1:], append(f.delivered, sent), f.owed-sent.size
 	}
 	for len(f.detached) > 0 && f.detached[0].position <= r.Stored {
-		f.detached, f.owed = f.detached[1:], f.owed-f.detached[0].size
+		sent := f.detached[0]
+		f.detached, f.owed = f.detached[1:], f.owed-sent.size
+		// Otherwise a link that is free again would go on detaching, since those bundles are owed for longer.
+		if sent.deliveredAt = now; now-sent.sentAt < busyFor {
+			f.delivered = append(f.delivered, sent)
+		}
 	}
 }
 
@@ -165,9 +174,9 @@ func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) 
 	if size <= MaxSmallRecord {
 		kind, mayDetach = &w.small, w.lately.add(entry.Changes[0].Ref, size) >= floodBytes
 	}
-	full := kind.isFull(now)
+	full := kind.isFull(now) || w.shut && size > MaxSmallRecord
 	if !full || mayDetach {
-		kind.count(sentBundle{position: entry.Position, size: size}, full)
+		kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
 	}
 	return full && mayDetach
 }
