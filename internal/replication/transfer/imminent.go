@@ -71,5 +71,8 @@ func (x *Exchange) ShortBytes() uint64 { return x.shortBytes.Load() }
 func (s *Shipment) notePromptness(failure error) {
 	s.x.depot.mu.Lock()
 	defer s.x.depot.mu.Unlock()
-	s.x.depot.wasPrompt = failure == nil && (s.position == 0 || time.Since(s.landedAt) < imminence)
+	prompt := failure == nil && (s.position == 0 || time.Since(s.landedAt) < imminence)
+	if !prompt || !IsDetached(s.Reference) { // a few detached bundles are prompt on a narrow link too
+		s.x.depot.wasPrompt = prompt
+	}
 }
