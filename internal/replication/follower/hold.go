@@ -103,7 +103,9 @@ func (f *Follower) expectEarly(ctx context.Context, record store.Record) {
 	bases := f.store.NewScratchReader()
 	defer bases.Release()
 	contents, _ := f.transfer.Unpack(ctx, bases, record.Bundle) // apply meets the same failure
-	f.expect(record.Entry, contents.Shipments)
+	if !f.transfer.Postpones(record, contents.Shipments) {
+		f.expect(record.Entry, contents.Shipments)
+	}
 }
 
 // release applies the held record, with or without its chunks. The caller has the turn.
