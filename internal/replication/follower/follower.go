@@ -81,9 +81,6 @@ type Follower struct {
 	lateJoins int
 	decisions decision.Records
 	landings  repo.Landings
-	// arriving is the latest long record that began as the next one. pieceCame is raised as it grows.
-	arriving  atomic.Pointer[assembly]
-	pieceCame parallel.Signal
 
 	mu   sync.Mutex
 	core *protocol.Follower

@@ -44,8 +44,6 @@ type link struct {
 	framed atomic.Uint64
 	// measuring is set while the link's lateness is being measured.
 	measuring atomic.Bool
-	// assembly is the record that is arriving in pieces, or nil. Only the reader of conn uses it.
-	assembly *assembly
 }
 
 type outgoing struct {
@@ -254,12 +252,12 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		l.framed.Store(0)
 		l.f.core.Connected(now, l.address, conn.Peer.Name)
 	})
-	for l.assembly = nil; ; {
+	for {
 		kind, body, err := conn.Receive()
 		if err != nil {
 			return err
 		}
-		l.framed.Store(conn.Received() - uint64(len(l.assembly.soFar())))
+		l.framed.Store(conn.Received())
 		l.f.received.Add(uint64(len(body)))
 		if err := l.handle(ctx, conn, kind, body); err != nil {
 			return err
@@ -310,10 +308,6 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		}
 		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
 		return f.receive(ctx, arrival{Record: record, address: l.address})
-	case kindBegin:
-		return l.begin(body)
-	case kindPiece:
-		return l.takePiece(ctx, body)
 	case kindOffer:
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {

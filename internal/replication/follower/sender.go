@@ -45,8 +45,6 @@ type sender struct {
 	overBudgetAt time.Time
 	// flooded says that small bundles have just been detached.
 	flooded bool
-	// begun is what has been sent of a record that goes in pieces.
-	begun store.Record
 
 	mu         sync.Mutex
 	downstream *protocol.Downstream
@@ -120,11 +118,7 @@ func (s *sender) send(ctx context.Context) error {
 	var offered protocol.Offer
 	for offerDue := true; ; {
 		changed := s.store.Changed()
-		arriving, pieceCame := s.arriving()
 		cursor, more, err := s.sendRecords()
-		if err == nil {
-			err = s.passOn(arriving)
-		}
 		if err != nil {
 			return err
 		}
@@ -153,8 +147,6 @@ func (s *sender) send(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
-			offerDue = false
-		case <-pieceCame:
 			offerDue = false
 		case <-spacing:
 			offerDue, spacing = true, nil
@@ -228,7 +220,7 @@ func (s *sender) queue(record store.Record, signed bool) error {
 	if signed {
 		return s.conn.Queue(kindSignedRecord, signRecord(s.secret, record))
 	}
-	return s.queueUnsigned(record)
+	return transfer.QueueRecord(s.conn, kindRecord, record)
 }
 
 // races reports whether a record should go to a follower that also gets it from another. A record with a shipment should

@@ -11,7 +11,7 @@ import (
 
 const (
 	// leastCouriers is how many near replicas an upstream serves itself before any is referred.
-	leastCouriers = 1 << 20
+	leastCouriers = 6
 	// levelWithin is the entries by which a courier may be behind the head when a sibling is referred to it.
 	levelWithin = 16
 )
