@@ -1,5 +1,7 @@
 # Siblings in a chain
 
+A [fixed tree](siblings-in-a-fixed-tree.md) has since replaced this.
+
 ## The problem
 
 A relay sent each replica its own copy of a shipment. With 40 replicas, and every node capped at 100 Mbit/s, a commit of 1 MB was whole

@@ -21,6 +21,8 @@ service showed something else: every replica took its own copy, minutes after th
 | A refused courier went on taking its copy, and refusals outlived it | part of the same | The courier with the most takers has precedence. A refusal for delay ends with the courier's term |
 | A node that caught up took its bundles with its entries, so on a full link it never reached the courier, or the head | stale | Entries go first there too |
 
+Each sibling that caught up was at first still sent one window of bundles, by each upstream that it tried. It now gets none.
+
 Two smaller leaks have no test of their own. Between two couriers every sibling took itself for one, and asked for up to 32 MB. And a shipment that
 the courier had dropped was fetched from afar, where its chunks were next door.
 

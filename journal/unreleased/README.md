@@ -20,7 +20,6 @@ they name are not in the history.
 - [Rare operations in the storm](rare-operations-in-the-storm.md)
 - [Short cuts for every size](short-cuts-for-every-size.md)
 - [Short shipments ride in the Raft log](short-shipments.md)
-- [Siblings in a fixed tree](siblings-in-a-fixed-tree.md)
 - [Starved voters](starved-voters.md)
 - [Reading the past by time](the-past-by-time.md)
 - [What a command costs the state machine](what-a-command-costs.md)

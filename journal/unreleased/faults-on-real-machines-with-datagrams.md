@@ -2,7 +2,7 @@
 
 *This describes [work that was never released](README.md), and not the product.*
 
-Replicas on different hosts share shipments as [siblings](siblings-in-a-fixed-tree.md), which no storm on one machine
+Replicas on different hosts share shipments as [siblings](../siblings-in-a-fixed-tree.md), which no storm on one machine
 exercises, and long links now carry datagrams. So `relaychain-check` ran once against `d1c0fcc` on 24 virtual machines.
 **It found no violation.** The program's version was `d1c0fcc-dirty`.
 

@@ -1,9 +1,8 @@
 # Siblings in a fixed tree
 
-*This describes [work that was never released](README.md), and not the product.*
-
-This replaces the [chain that judged its members](../siblings-in-a-chain.md). The runs are in the
-[fifth series on real machines](../real-machines.md).
+This replaces the [chain that judged its members](siblings-in-a-chain.md). It was first built, and run on real machines, in [unreleased work](unreleased/README.md).
+The figures and the commits below are from there, where every commit over 14 KiB was a shipment. In the product that begins at 256 KiB, and
+[shorter ones go by couriers](one-link-for-every-size.md). A replica now reports its round trip itself, and one on its relay's host still shares shipments of over 8 MiB.
 
 ## The problem
 
