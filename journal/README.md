@@ -33,6 +33,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-region-under-strain](a-region-under-strain.md): why a lagging relay brought its region down, couriers, and seven more loops
 - [entries-go-first](entries-go-first.md): detaching bundles from a full link, and the brake on writers
 - [one-protocol-version](one-protocol-version.md): why nodes of two versions refuse each other, and what that saved
+- [datagrams-under-the-connections](datagrams-under-the-connections.md): why far links carry a whole stream as datagrams with repair packets
+- [a-stall-is-not-a-slow-link](a-stall-is-not-a-slow-link.md): the gauge of a link's capacity, fairness to TCP, and the cost of a packet
+- [a-patch-of-the-tree](a-patch-of-the-tree.md): sending only the entries that leave and enter each node
 
 ## The primary group
 
@@ -57,6 +60,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [dating-by-the-middle-clock](dating-by-the-middle-clock.md): who dates an entry, and old logs whose times are out of order
 - [fencing-tokens](fencing-tokens.md): refusing a write once its writer has been given up, wherever it waits
 - [a-milestone-in-memory](a-milestone-in-memory.md): telling a restart of processes from a restore of machines
+- [the-parts-of-a-voter](the-parts-of-a-voter.md): how one large type was split, and one service for missing roots
+- [proposing-on-a-premise](proposing-on-a-premise.md): writes without a read barrier
+- [commits-a-second](commits-a-second.md): two tries at the cost of a small commit
 
 ## Storage
 
@@ -69,6 +75,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [memory-and-history](memory-and-history.md): a hard memory cap, the default memory, and ten times the history
 - [store-cache-misses](store-cache-misses.md): what bounds applying and copying
 - [files-that-lose-their-names](files-that-lose-their-names.md): how a node notices that its open files are gone, and why it does not exit
+- [scattered-rows](scattered-rows.md): hashing in lanes, and pairing nodes by their keys
+- [an-index-that-keeps-up](an-index-that-keeps-up.md): merges side by side, filters, and reads that wait for the disk
 
 ## SQL and Dolt
 
@@ -122,6 +130,10 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [other-globes](other-globes.md): where to swap the axes, and an ellipsoid for each system
 - [one-position-for-a-dump](one-position-for-a-dump.md): four ways to keep a parallel dump whole
 - [altering-a-busy-table](altering-a-busy-table.md): running an `ALTER` again on only the rows that changed
+- [rows-without-the-parser](rows-without-the-parser.md): a first scanner for listed rows
+- [recipes-for-writes](recipes-for-writes.md): planning a write from its first row, once for each shape
+- [landmarks](landmarks.md): how a merge leaps over the commits that it need not read
+- [more-work-in-the-queue](more-work-in-the-queue.md): merges, second runs and changesets in a branch's queue
 
 ## Running it
 

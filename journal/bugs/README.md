@@ -644,6 +644,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`AS OF` a pruned time gives another branch's rows once a deleted name is used again](as-of-forgets-pruned-delete.md) |
 | 2 | fixed | [`AS OF` and `undo` include a write that reads at that time did not show](as-of-shows-unlanded-write.md) |
 | 2 | fixed | [A write that waits out a fault is dated seconds before it lands: AS OF a past time changes its answer, and undo to that time keeps the write](as-of-time-changes-later.md) |
+| 2 | fixed | [A write is refused for a delete that was confirmed before it began](clash-on-a-stale-view-refuses-a-write.md) |
 | 2 | fixed | [SET GLOBAL character_set_results garbles ENUM and SET values in that node's row feed](feed-follows-global-charset.md) |
 | 2 | fixed | [One infinite or NaN number stops the row feed for good, on every node](feed-stops-at-infinity.md) |
 | 2 | fixed | [A node that is filling in its log refuses the feed, denies old commits and takes the present for the last second](filling-node-denies-the-past.md) |
@@ -740,6 +741,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A big commit is refused after two voters have had a mishap each](big-commit-refused-after-two-mishaps.md) |
 | 3 | fixed | [When large packets are dropped at the leader, a write stalls for 12.6 s](black-hole-at-leader-stalls-writes.md) |
 | 3 | fixed | [On a full link, the copies that enter a region grow with its replicas](full-link-multiplies-the-copies.md) |
+| 3 | fixed | [A hand-over of the lead is lost when the leader probes its heir afresh](hand-over-lost-to-a-probe.md) |
 | 3 | fixed | [The status names no relay whose reads hang](hung-reads-have-no-finding.md) |
 | 3 | fixed | [A leader whose links are 400 ms late slows every write for good](l1-late-leader.md) |
 | 3 | fixed | [A `latest` read on a replica gives up after 5 s of asking the leader](latest-read-gives-up-early.md) |
