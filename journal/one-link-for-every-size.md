@@ -68,7 +68,8 @@ of the last row, together with the shipments above 256 KiB.
 
 ## What is left
 
-- The mix at 200 a second is 2.3 to 4 times its limit, and at 350 a second it still took seconds, before the last of the steps above. That was not traced.
-  The link carries 1.35 times the rows' bytes, so by calculation it is then full.
+- The mix at 200 a second is 2.3 to 4.2 times its limit, and a relay's link carries 1.35 times the rows' bytes. At 350 a second on one link it gave 143/2,024, with a limit of 373.
+  That was not traced.
+- 1 MB from `COMMIT` on one link gave 160/175, with a limit of 122.
 - Each shipment costs the voters a connection and a flush, and its branch's writers wait for that.
 - A relay does not pass on what it holds, so holds can add up over hops.
