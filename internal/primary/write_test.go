@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -125,7 +126,7 @@ func TestAVoterFetchesWhatItPruned(t *testing.T) {
 	for _, pruner := range []string{"leader", "follower"} {
 		t.Run(pruner, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 3, nil)
+			r := newRig(t, 3, func(o *Options) { o.Hold, o.MinHistory = time.Millisecond, time.Millisecond })
 			leader, others := r.roles()
 			origin, pruned := leader, others[0]
 			if pruner == "leader" {
@@ -135,18 +136,17 @@ func TestAVoterFetchesWhatItPruned(t *testing.T) {
 			orphan := doomed.state.Target
 			require.NoError(t, origin.set(doomed, chunktest.Commit{}))
 			r.agree(main)
+			// Above the group's floor, the backfill would bring back the log, and with it the orphan.
+			floor := pruned.store.Head().Position
+			r.await("the floor to reach the delete", func() bool { return pruned.seat.roster().Rules.Floor == floor })
 			others[1].stop()
-			r.await("the orphan to be collected", func() bool { // a pass spares what is leased or used while it runs
-				floor := pruned.store.Head().Position
-				collected, err := pruned.store.Collect(t.Context(), store.CollectOptions{Floor: floor, Full: true})
-				require.NoError(t, err)
-				require.Equal(t, floor, collected.Floor)
-				view := pruned.store.View()
-				defer view.Release()
-				has, err := view.Has(orphan)
-				require.NoError(t, err)
-				return !has
-			})
+			_, err := pruned.store.Collect(t.Context(), store.CollectOptions{Floor: floor, Full: true})
+			require.NoError(t, err)
+			view := pruned.store.View()
+			has, err := view.Has(orphan)
+			view.Release()
+			require.NoError(t, err)
+			require.False(t, has)
 
 			revived := &branch{name: "doomed"}
 			require.NoError(t, origin.set(revived, chunktest.Commit{Root: orphan}))

@@ -89,7 +89,7 @@ func TestATCPFlowKeepsItsShareBehindAShortQueue(t *testing.T) {
 				for ; time.Since(began) < time.Minute; time.Sleep(500 * ms) {
 					sent, sending = sent+size, sending+s.send(size)
 				}
-				require.Greater(t, float64(rival.bytes()-before)/time.Since(began).Seconds(), 0.45*float64(before)/alone.Seconds())
+				require.Greater(t, float64(rival.bytes()-before)/time.Since(began).Seconds(), 0.5*float64(before)/alone.Seconds())
 				require.Greater(t, float64(sent)/sending.Seconds(), 0.3*c.rate)
 			})
 		})
