@@ -615,3 +615,39 @@ A model that had not written the change read each of these, except where the las
 | A waiver is not heeded before its grant; the expected failure of a kana mark is an assertion | the cures | Stricter |
 | Two more groups of letters in `textorder` | kana marks and Chinese words | Wider, with somewhat fewer draws for each old group |
 | `workload/transaction_test.go`, `primary/promotedecisions_test.go`, and the fixtures of floats, mirrors, decisions and HTTP | moved code, and new kinds | Every assertion stays, and some were added |
+
+## Since ed8b7efd
+
+A model that had not written the changes read these, up to `cf903c85`. The checker did not change.
+
+### One collection that spared an orphan
+
+`TestAVoterFetchesWhatItPruned` failed once under load at `83d70652`: the voter still had the orphan after a full pass. **The test was
+at fault.** It pruned to the head while the group's floor was 0, which a node does not do. The voter's backfill looks every 100 ms for log
+that is missing above the floor. If it copied the entries back between the pruning and the marking, they rightly kept the orphan.
+
+The first guess, of the author and of the reader, was a lease. But neither the create nor the delete leases the orphan, and leases that ended 150 ms
+late failed none of 8 runs. With 24 groups at once on two cores, the old setup failed 8 of 1,300 times. Each time the pass had pruned three
+entries and met no leased root, and afterwards the log began at 0 again.
+
+Collecting until the orphan was gone was weaker: it allowed a pass that spares garbage, and the backfill could still bring the orphan back
+before the write that is meant to fetch it. Now the test keeps almost no history, waits for the group's floor, and collects once.
+
+`TestAVoterBehindTheFloorTakesASnapshot` and a case in `counters_test.go` also prune above the floor, in a loop. By the code, a backfill could
+there spare the laggard its snapshot, and they would pass all the same. They are unchanged.
+
+### The rest
+
+| Changed | Why | Second reading |
+|---|---|---|
+| A TCP flow had to keep 45% of what it has alone, not 50% | the simulation had once measured 51% | **Restored** to 50%. It keeps 54% beside bursts, and 62 to 64% beside a long transfer |
+| A link that begins to lose packets: "no cut is left", not "never cut" | one loss at a shared queue now cuts, until the link proves noisy | **Weaker, by design:** such a cut is made and undone in this test. The time limit stays. That chance never counts as an overflow is asserted again |
+| The huge `INSERT` that must be refused has rows `(1,+1)` | plain rows build no syntax tree | As strict for the parser. The old statement now gets as far as its duplicate key (tried apart). This test no longer covers plain rows |
+| The wrong bit in a bundle is now sought in a patch | `PackAndKeep` checks the patch, also for writes that are not chained | Every bit, not one in each byte. **Narrower** by the few bytes of the bundle's frame, which are added after the check |
+| `TestAnEditLeansOnWhatItReplaces` wants no chunks when all old ones are absent | one patch for a commit | Follows the design. A new test leaves out each old chunk in turn, and wants some partial result |
+| Two tests of a bundle's limits build their items by hand | one patch in a bundle | Same sizes and errors |
+| `transfer/chain_test.go` went | a tree replaced the chain | `fanout_test.go` covers a lone replica, hops that cost more and a silent sibling. "The upstream outruns a chain" has no successor, since the shape no longer depends on a rate |
+| The siblings' rig, fuzz seeds, the store's fixtures, one planted edit, the couriers' faults | new frames and names | As strict |
+| Nine tests of `primary` moved to `room`, `machine` and `promotion` | with their code | Every assertion stays |
+| The simulator of consensus, and `TestLossyStorm` | premises and datagrams | Stricter: more faults and checks, and no limit changed |
+| `FIND_IN_SET('é', 'e')` left the cases in which MySQL contradicts itself | it is now 0, as in MySQL | `letters_test.go` asserts both answers |
