@@ -36,6 +36,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [datagrams-under-the-connections](datagrams-under-the-connections.md): why far links carry a whole stream as datagrams with repair packets
 - [a-stall-is-not-a-slow-link](a-stall-is-not-a-slow-link.md): the gauge of a link's capacity, fairness to TCP, and the cost of a packet
 - [a-patch-of-the-tree](a-patch-of-the-tree.md): sending only the entries that leave and enter each node
+- [one-link-for-every-size](one-link-for-every-size.md): shipments against one stream, and the third design that won
+- [siblings-in-a-fixed-tree](siblings-in-a-fixed-tree.md): the shapes in which replicas share a shipment
 
 ## The primary group
 
