@@ -651,3 +651,15 @@ there spare the laggard its snapshot, and they would pass all the same. They are
 | Nine tests of `primary` moved to `room`, `machine` and `promotion` | with their code | Every assertion stays |
 | The simulator of consensus, and `TestLossyStorm` | premises and datagrams | Stricter: more faults and checks, and no limit changed |
 | `FIND_IN_SET('é', 'e')` left the cases in which MySQL contradicts itself | it is now 0, as in MySQL | `letters_test.go` asserts both answers |
+
+## Planted bugs that new guards hid
+
+Two planted faults were caught only now and then, once other guards bore part of their weight.
+
+| Test | Change |
+|---|---|
+| `TestShipmentsThatFollowALostOneCrossTheLinkOnce` | Stricter: the edits fill four fifths of the link and not two thirds, and the link is four times as long. The planted fault failed it in 2 of 3 runs before, and in 3 of 3 after |
+| The replica that leaves a near relay, alone and without couriers | The tests are unchanged. The planted faults now name those that caught them in 3 of 3 runs. A burst alone no longer brings a region down with only the first |
+
+`TestAnEntryIsNotHeldLongForAShipmentThatCrawls` failed once, and is unchanged. The entry takes up to 380 ms on that link, so a hold of 750 ms
+could pass the test's second. The longest hold is now 600 ms.

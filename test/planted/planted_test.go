@@ -103,9 +103,9 @@ var bugs = []struct {
 	{"ignore a protection", []edit{
 		{"model/access/policy.go", checkProtection, checkProtection + " return nil;"},
 	}, "", "TestStorm$"},
-	{"leave a near relay that makes progress", []edit{leavesHome}, "TestARegionIsBackSoonAfterABurst$", ""},
+	{"leave a near relay that makes progress", []edit{leavesHome}, "TestReplicasGoBackToARelay|TestReplicasWaitFor", ""},
 	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
-	{"do both, so that a burst brings a region down", []edit{leavesHome, noCouriers}, "TestARegionIsBackSoon", ""},
+	{"do both, so that a burst brings a region down", []edit{leavesHome, noCouriers}, "TestARegionIsBackSoon|TestAFullLink", ""},
 	{"keep every bundle with its entry", []edit{attached}, "TestABurstDelaysNoOtherBranch", ""},
 	{"unpack a shipment while its bases are fetched", []edit{
 		{"replication/transfer/backlog.go", "if waits {", "if false && waits {"},

@@ -17,7 +17,7 @@ import (
 
 const (
 	// No entry is held for over longestHold, or for over one part in holdsPerStaleness of max_staleness.
-	longestHold       = 750 * time.Millisecond
+	longestHold       = 600 * time.Millisecond
 	holdsPerStaleness = 16
 )
 

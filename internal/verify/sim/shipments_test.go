@@ -96,9 +96,9 @@ func TestAFollowerThatTakesNothingKeepsNoShipmentUpstream(t *testing.T) {
 
 func TestShipmentsThatFollowALostOneCrossTheLinkOnce(t *testing.T) {
 	script(t, []Placement{relay("relay", "voter0")}, func(w *world) {
-		const rate, gap = 500_000, 50 * time.Millisecond // the edits take about two thirds of the link
+		const rate, gap = 500_000, 42 * time.Millisecond // the edits take about four fifths of the link
 		n := w.last()
-		n.wires[0].rate, n.wires[0].latency = rate, 10*time.Millisecond
+		n.wires[0].rate, n.wires[0].latency = rate, 40*time.Millisecond
 		w.create("other", shape)
 		w.awaitCurrent(n)
 		tip := w.createUnshipped("main", chunktest.Shape{Depth: 2, Fanout: 10, LeafSize: 28 << 10})
