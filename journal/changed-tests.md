@@ -663,3 +663,6 @@ Two planted faults were caught only now and then, once other guards bore part of
 
 `TestAnEntryIsNotHeldLongForAShipmentThatCrawls` failed once, and is unchanged. The entry takes up to 380 ms on that link, so a hold of 750 ms
 could pass the test's second. The longest hold is now 600 ms.
+
+A second, model-run reading found one thing weaker: no planted fault now fails `TestARegionIsBackSoonAfterABurst` every time. That needs a harder burst.
+It also sent a plain `INSERT` of 50 MB to a node with 200 MB, which the memory test no longer does. That was refused, at a peak of 239 MB.

@@ -105,7 +105,7 @@ var bugs = []struct {
 	}, "", "TestStorm$"},
 	{"leave a near relay that makes progress", []edit{leavesHome}, "TestReplicasGoBackToARelay|TestReplicasWaitFor", ""},
 	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
-	{"do both, so that a burst brings a region down", []edit{leavesHome, noCouriers}, "TestARegionIsBackSoon|TestAFullLink", ""},
+	{"do both, so that the copies on a full link multiply", []edit{leavesHome, noCouriers}, "TestAFullLink", ""},
 	{"keep every bundle with its entry", []edit{attached}, "TestABurstDelaysNoOtherBranch", ""},
 	{"unpack a shipment while its bases are fetched", []edit{
 		{"replication/transfer/backlog.go", "if waits {", "if false && waits {"},
