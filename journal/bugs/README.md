@@ -758,6 +758,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Signed reports double a relay's uplink, and on a narrow one its followers go stale](signed-reports-choke-uplink.md) |
 | 3 | fixed | [On a stale replica, a cold read by hash waits 20 s for a source, and not 10](stale-cold-read-waits-twice.md) |
 | 3 | fixed | [A voter that reaches only the leader of five cannot make a big commit](star-fails-big-commits.md) |
+| 3 | fixed | [A replica with a fresh proof refuses a read while it joins again](superseded-node-refuses-a-read.md) |
 | 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
 | 3 | fixed | [A cut-off replica that does not keep main refuses a connection to the plain database](use-needs-main.md) |
 

@@ -15,7 +15,7 @@ const TransientSilence = 10 * time.Second
 type lapse struct {
 	// contactAt is when the node last had an answer to an ask, or was still joining.
 	contactAt time.Duration
-	// rejoining says that the node gave up its start number for this reason. Its earlier proof still holds.
+	// rejoining says that the node gave up its start number for this reason, or was superseded. Its earlier proof still holds.
 	rejoining bool
 }
 

@@ -53,3 +53,25 @@ func TestAJoinedReplicaThatMayHaveLeftJoinsBeforeItsNextProof(t *testing.T) {
 		require.Equal(t, status.Ready, f.State(c.away))
 	}
 }
+
+func TestASupersededNodeAnswersOnItsProofUntilItsJoinIsRefused(t *testing.T) {
+	host := &provableHost{}
+	host.head.Mark = reflog.Mark{Position: 20, Hash: reflog.Hash{1}}
+	f := NewFollower(0, Config{
+		Self:     status.Self{Name: "replica", Role: status.Replica},
+		Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+	}, host)
+	offer := Offer{Sequence: 1, Head: host.head.Mark, Route: Route{Path: []string{"p", "relay"}}}
+	f.Connected(0, "relay", "relay")
+	f.Offered(0, "relay", offer)
+	f.Finished(0, host.jobs[0], 1, nil)
+	f.Proved(0, "relay", Proof{Ask: f.freshness.last, Head: host.head.Mark})
+
+	offer.Sequence, offer.Route.NameConflicts.Superseded = 2, []Process{{Name: "replica", Start: 1}}
+	f.Offered(0, "relay", offer)
+	require.Equal(t, status.Ready, f.State(0))
+	require.Equal(t, status.Joining, f.State(2*time.Minute))
+	require.Len(t, host.jobs, 2)
+	f.Finished(0, host.jobs[1], 0, ErrDuplicate)
+	require.Equal(t, status.Stopped, f.State(0))
+}
