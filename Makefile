@@ -49,12 +49,14 @@ lint:
 demo: build
 	bin/relaychain demo
 
-# The archive has the licences of Go and of every module that is linked in.
+# The archive has the licences of Go and of every module that is linked in. It leaves out the journal, so links to
+# that become plain text.
 release: DEPENDENCY := {{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}
 release:
 	rm -rf dist/$(RELEASE)
 	GOOS=linux GOARCH=$(GOARCH) go build $(TAGS) -trimpath -ldflags '-s -w -X main.version=$(VERSION)' -o dist/$(RELEASE)/relaychain ./cmd/relaychain
-	cp -R LICENSE README.md CHANGELOG.md docs journal deploy dist/$(RELEASE)/
+	cp -R LICENSE README.md CHANGELOG.md docs deploy dist/$(RELEASE)/
+	find dist/$(RELEASE) -name '*.md' -exec sed -Ezi 's,\[([^]]*)\]\((\.\./)*(journal/[^)]*)\),\1 (`\3` in the source),g' {} +
 	install -D -m 644 "$$(go env GOROOT)/LICENSE" dist/$(RELEASE)/licences/go/LICENSE
 	GOOS=linux GOARCH=$(GOARCH) go list $(TAGS) -deps -f '$(DEPENDENCY)' ./cmd/relaychain | sort -u | grep . | while read -r module dir; do \
 		texts=$$(find "$$dir" -type f | grep -iE '/(licen[cs]e|copying|notice|patents)[^/]*$$' | grep -v '\.go$$') || \

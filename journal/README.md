@@ -38,6 +38,14 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [a-patch-of-the-tree](a-patch-of-the-tree.md): sending only the entries that leave and enter each node
 - [one-link-for-every-size](one-link-for-every-size.md): shipments against one stream, and the third design that won
 - [siblings-in-a-fixed-tree](siblings-in-a-fixed-tree.md): the shapes in which replicas share a shipment
+- [the-edge-of-a-history](the-edge-of-a-history.md): a catch-up asks where the commits end, and walks no others.
+- [no-entry-waits-for-its-shipment](no-entry-waits-for-its-shipment.md): why the hold went, and where the seconds go on a full link.
+- [the-wires-share-of-the-tail](the-wires-share-of-the-tail.md): the slow samples traced, the gauge's ceiling, and floods over many branches.
+- [a-copy-in-volumes](a-copy-in-volumes.md): sharing and resuming a copy of any size.
+- [the-slow-record-was-not-the-wire](the-slow-record-was-not-the-wire.md): the event that headed the tail of real edits, traced
+- [what-fits-in-a-record](what-fits-in-a-record.md): which commits travel with their entry, and the sizes that lost
+- [the-stages-of-a-copy](the-stages-of-a-copy.md): what bounds a first copy, in seven variants
+- [behind-a-full-line](behind-a-full-line.md): eight more loops behind a full line, and the targets under strain
 
 ## The primary group
 
@@ -65,6 +73,11 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [the-parts-of-a-voter](the-parts-of-a-voter.md): how one large type was split, and one service for missing roots
 - [proposing-on-a-premise](proposing-on-a-premise.md): writes without a read barrier
 - [commits-a-second](commits-a-second.md): two tries at the cost of a small commit
+- [writing-at-a-follower](writing-at-a-follower.md): why a follower sends a draft, has its own fencing token and forwards the password.
+- [a-deputy-at-the-leader](a-deputy-at-the-leader.md): the leader runs another voter's clashing `UPDATE` again.
+- [small-commits-on-idle-cores](small-commits-on-idle-cores.md): where one row's time goes, and the three limits of the rate.
+- [a-transaction-at-a-distant-voter](a-transaction-at-a-distant-voter.md): why three round trips stay
+- [what-holds-small-commits-back](what-holds-small-commits-back.md): the fourth try at small commits, and where their time goes
 
 ## Storage
 
@@ -79,6 +92,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [files-that-lose-their-names](files-that-lose-their-names.md): how a node notices that its open files are gone, and why it does not exit
 - [scattered-rows](scattered-rows.md): hashing in lanes, and pairing nodes by their keys
 - [an-index-that-keeps-up](an-index-that-keeps-up.md): merges side by side, filters, and reads that wait for the disk
+- [show-first](show-first.md): entries show before their chunks are made; eager against on demand.
+- [upkeep-of-many-chunks](upkeep-of-many-chunks.md): a start, `verify` and collection, up to 30 million chunks.
+- [a-notebook-of-checks](a-notebook-of-checks.md): checks of collated trees are kept across starts
 
 ## SQL and Dolt
 
@@ -136,6 +152,22 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [recipes-for-writes](recipes-for-writes.md): planning a write from its first row, once for each shape
 - [landmarks](landmarks.md): how a merge leaps over the commits that it need not read
 - [more-work-in-the-queue](more-work-in-the-queue.md): merges, second runs and changesets in a branch's queue
+- [publications](publications.md): a commit with a state and none of its history, and what else could lead out of it.
+- [layer-ids](layer-ids.md): which unique column becomes the primary key, and why not by InnoDB's rule.
+- [merging-rows-that-changed-shape](merging-rows-that-changed-shape.md): how merges pair rows without a key, and cross migrations.
+- [searches-by-place](searches-by-place.md): areas as keys of lookups, the search for the nearest rows, and the boxes that Dolt's index lacks.
+- [sealed-tables](sealed-tables.md): a mark that spares the check of trees under a Unicode collation.
+- [sketches-on-idle-cores](sketches-on-idle-cores.md): the rows of a long write are worked out ahead, and what imports cost.
+- [small-statements](small-statements.md): polling gained nothing; `BEGIN` without a plan, and long lists of keys.
+- [census](census.md): a first generated key among 400,000 branches.
+- [long-histories](long-histories.md): the log by hash and by date, and why blame is still linear.
+- [trees-and-patches-at-the-origin](trees-and-patches-at-the-origin.md): the roofline of the editor and the packer, and what each change gained.
+- [merging-by-trees](merging-by-trees.md): merges that take whole subtrees, and patches from both parents.
+- [edits-first](edits-first.md): what committing the edits before the trees could gain, and why it is left out.
+- [one-table-of-comparisons](one-table-of-comparisons.md): one table of rules decides how two operands compare.
+- [a-crew-for-bursts](a-crew-for-bursts.md): how short bursts of work are shared among cores
+- [one-pass-of-types](one-pass-of-types.md): one pass gives every expression its type; what stays outside, and which answers changed
+- [the-serial-path-at-the-origin](the-serial-path-at-the-origin.md): what is left of a big changeset at its origin
 
 ## Running it
 
@@ -186,3 +218,8 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [what-safety-and-strain-cost](what-safety-and-strain-cost.md): reads, writes and lag before and after fencing, turns and couriers
 - [a-benchmark-of-real-edits](a-benchmark-of-real-edits.md): changesets that are shaped like OpenStreetMap's, and how their answers are judged
 - [figures-after-datagrams-and-patches](figures-after-datagrams-and-patches.md): real edits by stage, high rates, and the cost beside PostgreSQL
+- [a-thousand-replicas](a-thousand-replicas.md): twelve simulated regions, a million branches, and three costs that grew with the square.
+- [figures-after-showing-first](figures-after-showing-first.md): real edits, the cost beside PostgreSQL, and 240 replicas.
+- [figures-of-the-fifth-release](figures-of-the-fifth-release.md): all its runs beside older programs and PostgreSQL, and each target as met or missed
+- [real-machines-and-small-packets](real-machines-and-small-packets.md): 240 and 1,000 replicas on separate machines, with datagrams and power losses
+- [checked-from-outside-at-a1f7ef02](checked-from-outside-at-a1f7ef02.md): eleven storms from outside, and what they did not show

@@ -67,7 +67,7 @@ reads and no hashing (37686d38). That gain was not measured by itself.
 
 ## What is left
 
-3.1 times the content misses the target of 3, and 84 ms that of 54. None of these was tried:
+3.1 times the content misses the target of 3, and 84 ms that of 54. The first three of these have [since been built](show-first.md):
 
 - **Write the stored delta from the script.** The comparison is a quarter of unpacking.
 - **Keep the old inner nodes decoded,** and let the packer find its sources in the cache of nodes.

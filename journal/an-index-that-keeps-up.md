@@ -55,7 +55,11 @@ median warm read in µs, on the way to that size.
 At 60,000 a second, with all three: 5 runs and 3.4 µs up to 360,000 chunks, 12 and 4.8 up to 3.6 million, 16 and 7.8 up to 36 million,
 with 7, 10 and 14 MB. So runs are logarithmic, but a read still takes 1.6 times as long for ten times the data, and its p90 at the
 largest size is 20 µs. The likely causes are cache misses and the first touch of each page of a freshly merged run. That was not
-profiled, and 200 million chunks were not run.
+profiled.
+
+A later run went to 200 million at 180,000 a second, on a tmpfs, beside compilers and tests on the same three cores. At 2, 20 and 200 million it had at most
+18, 25 and 35 runs, reads of 8.2, 17.0 and 11.6 µs, and 17, 20 and 24 MB. Two more runs to 20 million gave 4.5 and 5.9 µs, and 10.2 and 19.1. So the noise is as large as the
+growth: a hundred times the data cost 1.4 times as much, but one step of ten cost 2.1.
 
 | Benchmarks of `store/index` | Before | Heap | Heap and filters |
 |---|---|---|---|
@@ -84,6 +88,22 @@ The guess was that faults were the whole cause. They were the smaller part: a bl
 runtime's monitor notices. But a read with `RWF_NOWAIT` that misses has already set the disk to work, so yielding lets the others
 start theirs, with no thread handed over. A yield may happen under the store's lock; its effect on the lag of a saturated node was
 not measured. The aim of 5 ms is not met, and 64 clients without pauses miss it in memory too. The disk's own limit was not measured.
+
+### The hot row, again
+
+Single runs on a machine with 32 cores, four side by side, with 64 clients.
+
+| | Cold reads a second | Pages each | The hot row's p50 and p99, ms |
+|---|--:|--:|--:|
+| As it is, `cpus = 2` | 12,100 | 3.0 | 4.4; 12.3 |
+| A miss waits in the queue of [turns](taking-turns.md), so the network is polled first | 11,500 | 3.1 | 0.8; 8.6 |
+| A lookup that took over 150 µs waits there before it answers | 7,800 | 3.0 | 1.5; 11.2 |
+| As it is, `cpus = 8` | 27,400 | 2.8 | 1.9; 8.2 |
+| As it is, `cpus = 2`, with all data in memory | 28,300 | 0 | 2.4; 13.5 |
+
+**The aim of 5 ms is missed, and the disk is not the cause.** Two processors at 12,100 reads a second spend 165 µs on each, so one round of 64 clients takes 5.3 ms. The hot row's own 0.5 ms
+and most of a round make its median, and 0.5 and 2.2 rounds its p99. Only an order among fast lookups would end that. The second row shows what one could give. It was not kept, since it
+misses the aim too, and a miss under the store's lock would wait behind the turns of scans.
 
 ## Tests
 

@@ -83,14 +83,29 @@ no later entry, so an archive that has outlived them can still do it.
 
 ## Undo from an archive
 
-The voter reads the old entries with the service that backfills use, 4,096 at a time, and stores none. Their hashes must lead to the start of its own log
+The voter reads the old entries as a stream, and stores none. Their hashes must lead to the start of its own log
 before it makes a plan, so a relay cannot invent a past. The search for a time's position is not checked in that way, so the plan shows the position.
 The chunks go into the undo's stage, and travel like those of any write. In the first version a plan over 10,152 pruned entries took 0.13 s, and bringing back
 10,000 commits that no voter had took 2.9 s.
 
-No hash spans a resync: its changes are only the archive's word. So an undo does not cross one. `seed --at` does, since there the operator chooses whom to trust.
+### Across a resync
+
+No hash spans a resync, so at first an undo did not cross one. But an archive that is away once then loses its whole past for an undo.
+
+| Option | Against |
+|---|---|
+| Take the archive's word | a faulty relay could put any commit on any ref |
+| **Check the entry before the resync by its MAC, and the resync by the digests on either side** | a log that begins with a resync is of use only after it |
+
+Only voters can make a MAC, and the hashes lead to that entry. The digest is a sum, so it finds faults, and may not stop a relay that searches for a collision.
+Backfills know no resyncs and run backwards, so a service that reads forwards took their place here, and the windows of 4,096 entries went.
+
+A resync jumps to the head, and the log is then filled in back to the floor: by default a week. Taken as stored, the jump would hide that week's users from `--by`.
+So the undo shortens it to the part that is really lacking. A ref that changed there is named, and is not taken back beyond it.
 
 ## Serving a backup
 
 A node with its links switched off would be one mistake away from dialling. `serve --backup` instead assembles only the store and the servers, and the store
 gets a filesystem that refuses every change. The first version had only SQL, by which a branch comes back without its commits. So it can now be a Dolt remote too.
+
+It takes a shared lock, which needs no write. So it refuses a running node's directory, whose files would vanish under it.

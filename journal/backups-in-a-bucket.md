@@ -32,3 +32,8 @@ known to be right, so a stream that breaks leaves no object under a good name.
 minio-go adds 1.7 MB to a stripped program of 86 MB, and allocates 0.4 MB at the start. An idle replica had 12 to 13 MB of its own memory with it, and 12 to 15 without
 (rough; eight of each). Its sources of keys are listed one by one, so leaving out the metadata service takes no switch. Amazon's SDK was not tried.
 The test runs against SeaweedFS.
+
+## A damaged `latest`
+
+It used to fail every later backup, and the advice was to delete it. But `latest` is also what keeps another cluster out of the path, and a backup of a past
+moment from becoming the one that a plain restore takes. So `seed` now finds it again among the lists. A failed read, or a later format, still fails the backup.

@@ -666,3 +666,92 @@ could pass the test's second. The longest hold is now 600 ms.
 
 A second, model-run reading found one thing weaker: no planted fault now fails `TestARegionIsBackSoonAfterABurst` every time. That needs a harder burst.
 It also sent a plain `INSERT` of 50 MB to a node with 200 MB, which the memory test no longer does. That was refused, at a peak of 239 MB.
+
+## Writes at followers, migrations and layers' ids
+
+These were judged by reading each change. The storm still caught both of its planted faults, in one run of each.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `merges.txt`, `previews.txt` | Pairs of schemas that now merge gave way to true clashes | As strict. Each refusal is still asserted, as are the rows of the new merges and a transaction's clash |
+| `keyless.txt` | `UNIQUE (fid)`, so that the table still has no primary key | As strict |
+| `TestMigrationsMergeWithoutAPrimaryKey` | None, but the new rule for ids gave its first table a primary key | It had stopped testing pairing by a unique key. Restored, and it passes. A search found no other such table |
+| `TestAnIndexOnATurkishTextsCaseChangesNoAnswer` | Its index is no longer unique | It follows the cure, and a new test asserts the refusal. No test now reads such a *unique* index with rows that it misjudged |
+| `isolation.txt` | One query comes after the other snapshots | As strict for what it asserts. The old order is now refused, which `TestAReadLockTakesNoNamesakeOfItsProgramBack` asserts |
+| The storms | Half of the writes go through a third of the followers | No limit, fault or check changed, and each write still passes a voter's queue. But a voter's own sessions write half as much, and on those followers a `BEGIN` no longer tests a stale read |
+
+## Sketches, grafts and sealed tables
+
+A second, model-run reading of each change. The merge by trees and the deputy changed no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRecipesWriteAsPlansDo` | More lists of 40 to 90 items, repeated keys, casts and functions; parameters by position | Stricter. It still draws every length that it did |
+| `TestScatteredEditsThatWereReadBackStillTakeTheQueue` | One more case | Stricter |
+| `TestEditsThatGoOntoAHeadGiveWhatAReplayDoes` | Wider rows, so that trees have levels, and the grafted result is compared too | Stricter |
+| `landing_test.go` | An argument has a new type | No assertion changed |
+| `TestAnIndexIsComparedOnlyWhereItHasChanged`, `TestOnlyATreeUnderAUnicodeCollationIsReadWholeAndOnlyOnce` and two benchmarks | They strip the seal | As strict. With a seal they would not reach the check. No limit changed |
+
+## Showing first, volumes, and the end of the hold
+
+A second, model-run reading of each change. The work on trees and on the patches of merges changed no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt` | It halts in a short entry, since a long one no longer holds the turn | As strict |
+| The follower's `requireCurrent`; the tests of `sha512x8` | It waits for openings too; they run each width | Stricter |
+| `TestABundleCannotSwellPastItsLimit`, `TestAPatchCannotSwellPastItsBudget`, `FuzzUnpack` | They follow the limits, now 49 and 80 MiB | As strict for the new limits. Those had [a cost](bugs/big-records-pile-up-in-a-backlog.md) |
+| The store's model; two planted faults in `whole.go` | A new mode; a new name | The old mode and the faults are the same |
+| `TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral` | It limits volumes, and so makes only one request | Weaker: a request with just one of the tips passed the whole package. `TestALostCopyGoesOnFromBothSidesOfAMerge` now fails for that |
+| `TestEveryPrefixOfAHistoryIsWhole`, `FuzzCopies`, the siblings' fixture | Places, edges, volumes and disks that can crash | As strict or stricter |
+| `requireWholeWithin`, `TestEntriesThatBuildOnAShipmentAreWholeWithIt` | An entry may show before its chunks | They rightly follow [the removal of the hold](no-entry-waits-for-its-shipment.md). The chunks are due in the same time |
+| `TestAnEntryDoesNotWaitForAShipmentThatCrawls` | 400 ms, and not a second | Stricter |
+
+## The simulator's machinery, the outside checker, and what is gone since db34dfc
+
+A second, model-run reading. Nothing was run for it.
+
+| Changed | Verdict |
+|---|---|
+| The simulator's frames, sockets and network | As strict or stricter. A link outside regions keeps its draws and its timing. Sockets now fill, and couriers' frames are garbled and counted. A frame of one packet waits at most 100 ms on a region's line, which is kind, but only new scenarios have such lines |
+| Its voter; `test/links/compare.sh` | They follow new interfaces, and the benchmark's move. No load or limit changed |
+| `TestAScratchReaderGivesEachChunkItsOwnBytes` | The reader went. The same assertion now holds the store |
+| `TestEntriesStillGoFirstWhenARelayBehindAFullLinkSubscribesAgain` went with `826f1151` | It rightly went with its code, and has since come back |
+| `3d614e3a`, which forgives upstreams | It has no test of its own. The simulation that found the bug failed in only 7 of 96 runs |
+
+The outside checker, which is not in this repository, had five mends for false alarms.
+
+| Now excused | Verdict |
+|---|---|
+| Error 1213 beside a merged branch's migration | Sound: only for a `COMMIT` that names the schema, while that merge ran |
+| A follower that has not shown a write which it confirmed after 2 s | It follows the manual. Slightly **wider** than it need be: the whole request is left out as a witness, as is one beside an interrupted statement on that node |
+| A named lock at a follower while the first primary is struck | It follows the promise |
+| A seed that a follower refuses while it fills in | Sound, but it takes the node's word for that. Voters are not excused |
+| `USE` at a follower that does not know a new branch yet | Sound. It is still held to the session's writes, to what the node has shown, and to `max_staleness` |
+
+Of db34dfc's test functions, 36 were gone at `ab8ff654`. Each was traced to the commit that removed it. That was by names: the successors were not compared with them line by line.
+
+| Gone | Accounted for |
+|---|---|
+| Nine on levels, signatures and older releases (`3502e08d`); seven on dating and fences (`5fcb0225`); three on a mirror's losses (`ddf628e2`); two on the chain (`5e63f383`); one on rolled-back machines (`9cba2811`); the scratch reader's | Above |
+| `TestTwoVotersOfThreeGoOnAfterOneOfThemCrashes`, `TestAWipedVoterCatchesUpOverALinkThatTheWritesFill`, `TestTheLaterOfTwoUnrelatedPromotionsWinsWhateverTheClocks` (`b663bc92`) | They were expected failures. Each has a successor that asserts the present behaviour |
+| `TestARecreationThatTheSourceKeepsNoRecordOfIsANewIncarnation`, `TestADeleteBeforeTheRevokeOfItsGrantIsFollowed`, `TestADeleteThatDoltFailedToPushArrivesWithTheNextPush`, `TestARowThatComesFromDoltKeepsItsTablesChecks` (`981de50b`) | The same |
+| `TestAColumnThatACommitOfDoltsAddsAgainGetsNoEditOfTheOldOne` (`bef4cd60`), `TestAVariableIsAssignedInAQuery` (`128d2188`), `TestAStoredDocumentKeepsTheTypesOfItsValues` (`8a7f2640`) | The same |
+| `TestALoopThroughDoltBringsNoPulledBranchBack` | `TestTheNodesDecideWhetherAPulledBranchReturnsByALoop`, and four more |
+| `TestAClientWithoutTLSCanGiveItsPasswordOnLoopback` | `TestAPasswordMayBeAllowedWithoutTLS` |
+| `TestAnOpenBugFailsItsTestOnlyOnceItIsGone` | Renamed, and it also names the symptom |
+
+## From fba1b24c to a1f7ef02
+
+A second, model-run reading of each test that existed at fba1b24c and has lost or changed a line. No planted bug changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestReplicasDoNotGoBackToARelayThatIsFarBehindThem` | The relay's lines are slow | It rightly follows a cure. The old form failed 4 times of 4, each time for a relay that was 0 s behind, so its premise had gone |
+| `TestShipmentsThatFollowALostOneCrossTheLinkOnce` | 40 commits come first | As strict as it was meant to be. With one, the node now takes a copy, and the test would try nothing |
+| `TestTheLeaderRunsAWriteAgainOnlyIfThatGivesWhatItsSessionWould` | Three cases expect a deputy, or a run without the turn; more cases | They follow the design. Rows and counts are asserted as before |
+| `TestScaleUpkeep`, which is opt-in | Under 80% of the chunks must be left, and not 70% | **Weaker**, with a reason: a third dies, but changes now add chunks meanwhile. It also skips unless `-store` names a grown store |
+| `TestMergeLeavesNoOrphan` | It wants "merge successful", and not merely no error | Stricter |
+| `TestFramesOfAnySizeArriveWholeAndInOrder`, `TestATCPFlowKeepsItsShareBehindAShortQueue`, `TestTheBenchmarksExamplesParse` | More sizes, links and pages | Stricter |
+| `FuzzServersFrames`; fixtures of the store, copies, the uplink, the queue and the simulator | They follow new interfaces, or are shared | No load or limit changed |
+| The test of `knownbug` | Removed with its package | Rightly: no expected failure is left |

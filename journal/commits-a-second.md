@@ -1,6 +1,6 @@
 # One row, and commits a second
 
-*The first try was [never released](unreleased/README.md). [The second](#the-second-try) says what the product has.*
+*The first try was [never released](unreleased/README.md). [The second](#the-second-try) was, and there is [a third](small-commits-on-idle-cores.md).*
 
 **Problem.** With three voters, a relay and a replica, 32 writers made a third of the commits that PostgreSQL does with a quorum of
 standbys and a cascade. The targets were twice the rate of `9cc68fa`, and PostgreSQL's median for one row. **Both were missed.**

@@ -75,7 +75,7 @@ The first version was not whole 22 s later: with its entries on time the relay n
 ## What is left
 
 - A flood of commits under 14 KiB that is spread over more than about eight branches still delays other changes: by 3 to 7 s with the brake, and by its
-  whole backlog if only a minority of the relays is behind.
+  whole backlog if only a minority of the relays is behind. That was [cured later](the-wires-share-of-the-tail.md#under-strain).
 - The first three seconds of a burst are not braked.
 - Refs take turns, so a bot that writes each commit to a new branch takes most turns. That delays the data of other commits over 14 KiB, and no entry.
 - A cluster whose only relay trickles has its big writes slowed to one a second for each connection.

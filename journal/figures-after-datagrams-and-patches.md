@@ -5,7 +5,7 @@ build's six runs (12 to 25 s of waiting) than from any of the old one's (under 2
 
 ## Real edits
 
-[Performance](../docs/performance.md#real-edits) has the totals. The target is a p99 of 90 ms, and it is missed three times over. These are the stages of the
+[Performance](../docs/performance.md) has the totals. The target is a p99 of 90 ms, and it is missed three times over. These are the stages of the
 second run, at `7eb66545`, as median / worst or p99 in ms:
 
 | Rows | Samples | Before `COMMIT` | Then until confirmed | From `COMMIT` until readable |

@@ -20,10 +20,10 @@ The last was built first, and [proved unsound](#a-wrong-guess). The second has r
 | | Why not |
 |---|---|
 | Find out which order a tree has, and use that one | It needs the exact weights, has no answer for an upgraded tree, and a diff across the two orders pairs the wrong rows |
-| **Check each tree whole before its first use** | Taken, although a node that reads through must download the index, and every index under `utf8mb4_0900_ai_ci`, MySQL's default, pays after each start |
+| **Check each tree whole before its first use** | Taken, although a node that reads through must download the index, and every index under `utf8mb4_0900_ai_ci`, MySQL's default, pays after each start. [Seals](sealed-tables.md) now spare those that we wrote |
 | Search both ways at each key on which the orders disagree | Cursors, the editor, splices and the differ would each need it, and a range would have to gather strays from its neighbours |
 | Sort at a push or in the mirror | It changes hashes, and misses what is stored already |
-| Mark the tables that we have checked | A mirror's tables can never be marked, and ours would no longer have Dolt's bytes |
+| Mark the tables that we have checked | A mirror's tables can never be marked, and ours would no longer have Dolt's bytes. Added later, beside the check |
 | Check each push and mirrored commit, and mark a database that fails in the log | It would spare the readers of sound databases. But it needs new replicated state, and a pass over every stored commit, backups included, before any tree could be trusted |
 | Read warily, and check only on meeting an odd key | It misses ordinary keys in an upgraded tree. Commit ed8b7efd has it |
 
@@ -37,8 +37,7 @@ A tree that fails gives way to a sorted copy in memory (`sortedcopy.go`). The co
 The first write that needs the copy stores it, after which the tree is ours.
 
 Sorting cannot undo what Dolt did after it missed a key. A primary key that it stored twice is refused when the copy comes out shorter. An entry that it left
-behind, or lost, shows in the index's count, which is compared with the table's whenever the index is opened. That costs nothing, since both roots have their counts.
-A table without a key is exempt. The stores that Dolt 2.3.0 wrote for our tests have leftovers there from `INSERT IGNORE`, and its reads pass over those already.
+behind, or lost, shows when [the index is compared with the rows](#entries-against-rows).
 
 ## What it costs
 
@@ -70,13 +69,49 @@ and left it, and a unique key took a second one. Trees that only a newer Dolt ha
 
 Such a tree is in no release's order, and the nodes that a search reads are those of a sound tree, so only a reader of every leaf can know.
 
+## Entries against rows
+
+At first only the counts were compared, which is free. But a lost entry and a leftover cancel. I had guessed that Dolt loses an entry only by missing the row's
+primary key. Its `prolly_index_writer.go` says otherwise: it edits every index by the row as it was read, and skips an index whose columns the statement leaves alone.
+So an `UPDATE` that meets a leftover in a covering index stores that stale row again, and another index has no entry for it. That one may be on integers alone.
+
+So the rule (`Layout.MayDisagree`) is by table: if any of its trees is in doubt, each secondary index is compared with the rows before its first use.
+
+| Option | Verdict |
+|---|---|
+| Compare only if a tree is out of order | Unsound. Dolt may have deleted the strays since, and our first write stores a sorted copy, which removes the sign and leaves the damage |
+| Compare only under a primary key in doubt | Its rows are read whole anyway, but it misses the case above |
+| Look up each row's entry | A random search for each row, and the next version needs an earlier one to diff with |
+| **Add up a hash of each entry, and of each entry that a row calls for** | Taken. Two scans in any order, and the sums of subtrees are kept by address |
+
+`Tree.Sum` adds, and `agreement` (`internal/sql/table/agreement.go`) compares. The hash has 64 bits and a seed of the process's own. A version that this node has written
+inherits the verdict, since no index is edited before it has passed. One that the write did not touch still awaits its comparison. An `ALTER TABLE` that drops the last
+tree in doubt compares the other indexes first, as nothing would afterwards.
+
+A virtual field is left out where Dolt may compute it otherwise, and no search goes by such a value. A table without a key is exempt. Dolt finds its rows by their hash,
+so by my reading it can only leave entries. The stores that Dolt 2.3.0 wrote for our tests have such leftovers from `INSERT IGNORE`, and reads pass over them.
+Foreign keys did not: a merge took a leftover for a parent, and in a unique index one hid the child behind it from a `DELETE` of the parent. `end.search` now skips them.
+
+Rough figures from a busy machine, for a search of an index on 500,000 names under an integer key (`BenchmarkAnIndexThatIsComparedWithItsRows`):
+
+| First search | By count | By sums |
+|---|--:|--:|
+| after a start | 23 ms | 104 ms |
+| of a version that this node wrote | 198 µs | 236 µs |
+| of a version that another wrote | 185 µs | 426 µs |
+
+A later search of a version pays an atomic load, and a table with no tree in doubt a test for nil. To look for false refusals, I turned the comparison on for every
+table with a key and every version, and ran `sql/table`, `sql/enginetest`, `sql/fastpath`, `sql/vcs` and `test/dolt`. None showed.
+
 ## What is left
 
 - Our writes keep our order. A clone in a newer Dolt can miss odd keys, as it can in any tree of an older one.
 - Under the collations that pad, our order gives a character without weight the weight of a space. A primary key with both `'a b'` and `'a\u200cb'` cannot be sorted, so searches and
   writes that need the copy are refused.
 - So are those of a tree that takes more than half of `cache_size`, or 128 MiB if that is more. A copy in a temporary file would lift this.
-- An index is compared with its table only by count. Dolt loses an entry only by missing the row's primary key, so under such a key a lost entry and a leftover could cancel.
+- If Dolt damages an index on other columns through one in doubt, and Dolt or an earlier release of ours then drops the table's last tree in doubt, nothing marks the table.
+  It is trusted like any other that is pushed, and a search by the damaged index is wrong, as it is in Dolt. Only a comparison of every table would find it.
+  This is known by reading only.
 
 ## The rest of Dolt 2.9.1
 

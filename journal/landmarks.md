@@ -25,7 +25,7 @@ Only the last was built.
 | A chunk beside the commit | Nothing would reach it, so clones and collections would lose it |
 | **Bytes after the commit's last field** | |
 
-No offset leads to those 32 bytes. Dolt 2.3.0 cloned such commits, passed `fsck` before and after `gc --full`, merged them and pushed the
+No offset leads to those 32 bytes ([now 40](long-histories.md)). Dolt 2.3.0 cloned such commits, passed `fsck` before and after `gc --full`, merged them and pushed the
 result back, all with the same hashes. What is given up is that Dolt would make the very same commit from the same tables, texts and times.
 
 ## The design

@@ -49,7 +49,7 @@ A voter that does not lead has neither the leader's commits under way, nor the l
 The first row includes the gain of landmarks. The distant figures of the middle column are from just before that commit, when a first run still waited to
 hear that its clash was real.
 
-The last row misses its goals of 50 and 100 ms, which need one of the first two options. It was 10 for a while: the queue was tried only after a
+The last row misses its goals of 50 and 100 ms, which [a deputy](a-deputy-at-the-leader.md) met later. It was 10 for a while: the queue was tried only after a
 statement's *first* run, and a write that is proposed at once may have run twice before it clashes.
 
 ## Building trees once

@@ -39,6 +39,8 @@ The earlier trial timed its short cut, to set the longest shipment that is worth
 
 ## The cliff at 200 a second
 
+The holds were [later removed](no-entry-waits-for-its-shipment.md).
+
 | Step | The mix at 200 a second |
 |---|---|
 | Short cuts; reads wait for a shipment that is about to come; only the last entry is held, for 80 ms | 1,939/7,516, and 449/3,309 |

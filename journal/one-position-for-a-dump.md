@@ -47,6 +47,11 @@ The C clients, PyMySQL and Go's driver send their process id when they log in. A
 between connections. Another process of the same user may be a script's worker or a stranger, so under an overtaken
 global lock it is refused, where either guess could be wrong.
 
+Behind a balancer all clients have one host, and in containers most have the process id 1. No attribute tells such
+namesakes apart, so the rule was made harmless to them. The node remembers the newest position at which a name had a
+query answered, and refuses that name a snapshot before it. A dump's connections query only inside their snapshots.
+Writes do not count, since only their own session is promised to read them.
+
 ## The result
 
 mydumper 0.10 on six tables, under a writer that changes all six in each transaction. Ten dumps each with the default,

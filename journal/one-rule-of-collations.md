@@ -25,7 +25,7 @@ The first three were ruled out by reasoning, and not built.
 
 Package `compat/derive` walks a plan once. It knows of each expression its type, collation and coercibility, and keeps those of
 computed columns by their ids. An operand that has the winning collation stays bare, a literal gets another type, and anything
-else a wrapper. It is meant to grow into the pass that gives every expression its type.
+else a wrapper. It has since grown into [the pass that gives every expression its type](one-pass-of-types.md).
 
 It replaced three corrections of 535 lines, and the cases in index ranges, in the folding of `COLLATE`, in subqueries and in set
 operations. It is larger than they were, about 1,450 lines where 600 had been guessed. The rule is 40 of them; the rest says what
@@ -71,7 +71,7 @@ other changes included, and an `IN` of 1,000 texts whose collation is not the co
   the old and the new program, showed. Labels now go only where a parent cares.
 - **That a document's text could simply have `utf8mb4_bin`.** That collation ignores trailing spaces, and an index on the member does
   not. Giving it the default collation would have kept the index and a wrong answer. Instead an equality is joined by the range of
-  keys that holds its matches (`typing/expressionindexes.go`). The same serves an index on `MD5`. At first only equalities got a range, so
+  keys that holds its matches (`planning/expressionindexes.go`). The same serves an index on `MD5`. At first only equalities got a range, so
   `<`, `BETWEEN` and `LIKE 'a%'` read the whole table for any client whose collation was not the default. They have one too now.
 - **That the pass runs once.** The engine runs it again on each derived table, when subqueries have become calls that no longer tell
   their coercibility. Pinned operands survive that, but a union chose anew, and differently. One that has been cast now keeps its

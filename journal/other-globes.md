@@ -26,7 +26,7 @@ use. So a shape now carries its globe, which is parsed from the system's definit
 systems have 31 flattenings; three are spheres, six count in grads and eight put the longitude first.
 
 The generator of shapes was run on seven of them against MySQL 9.6, with 1,500 seeds, and found no difference beyond the
-tolerances that 4326 has. A search in grads scans the table, as the box is in degrees and the index is not.
+tolerances that 4326 has.
 
 ## What stays wrong
 

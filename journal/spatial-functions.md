@@ -30,6 +30,7 @@ with its own margin. A shape that crosses the date line has longitudes of both s
 The table picks the index in `LookupForExpressions`, since the engine's planner merges boxes as if they were ranges. That path ignores aliases,
 which caused two faults: a derived table lost its columns, and a subquery searched its own index for a condition on the outer table's column of
 the same name. The generator found neither. The engine's suite found the first, and a case written on suspicion found the second.
+[Searches by place](searches-by-place.md) has joins, subqueries and distances.
 
 ## Speed
 

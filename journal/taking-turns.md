@@ -71,7 +71,7 @@ about 1.5%, with the histogram of their times.
 
 - Fast lookups take no turns, so 500 clients that send them without a pause still make a change wait for a round of them: 17 to 20 ms, as before.
 - Parsing comes before a statement's first turn, and one step of planning, one function call or the encoding of a page of the feed cannot be split.
-- Clones, pushes and `verify` take no turns.
+- Clones, pushes and `verify` took no turns at first. They now have a lane of their own, whose effect was not measured.
 - A thousand feeds with rows are more than two cores can serve at 200 changes a second. They fall behind by up to 4 s, and the node does not.
 - Nothing was measured on more than four cores.
 

@@ -50,3 +50,20 @@ A branch that another user has made of one of the commits is listed too. So is [
 It does not watch the refs outside its plan, since every write of another user would defeat it. It lists what the user changed meanwhile instead.
 
 The search for the culprit begins at blame, which shows the committer, and `--author` used to set that too. Now it sets only the author.
+
+## Whose a commit is
+
+The search for merges took a commit for the user's if its committer said so. A pushed commit can say anything, and cannot be rewritten without changing its hash:
+a bot could hide, and another's commit could pass for the bot's. Now a commit belongs to the login whose entry first made a ref reach it. One pass over the log
+finds that, and hands each commit's share on to its children. It reads every commit since the position, where it used to read only the user's. A plan over 10,000 took 0.12 s (rough).
+
+## Squashes and cherry-picks
+
+| Option | For | Against |
+|---|---|---|
+| Compare authors and messages | no new data | a guess: `-m` and `--author` defeat it, and most messages are "Transaction commit" |
+| Compare the changed rows | finds what Dolt made too | a diff of every commit of everyone, and all the user's rows in memory. Not built |
+| A line in the message | simple | users see it, and programs compare messages |
+| **The source's range in bytes that Dolt does not read**, as for a landmark | exact; 44 bytes, in those commits only | Dolt and earlier releases do not write it |
+
+An amendment records its source too, or renaming a squash would wipe the trace. A pick of a good commit that merely follows a bad one is not listed.

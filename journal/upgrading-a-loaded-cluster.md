@@ -32,3 +32,17 @@ created again, 30 tags, a second user, a mirror, a seed, and a replica that was 
 No write failed, and reads were refused only on a replica that was restarting. New followers stayed current under old relays and under old primaries. Afterwards every node had the
 rows, refs, log and feed that the old release had shown, and passed `verify` after `gc --full`. The scripts in each release's README and docs that run beside `relaychain up`
 worked with the new program, on a directory that the old one had made. Those for several machines were not run.
+
+## From db34dfc, across versions of the protocol
+
+A cluster of 3 primaries, 2 relays in a chain and 4 replicas went to `fba1b24c` by the changelog's five steps, on two busy cores. It had 200,000 rows, 300 branches
+of which a third were deleted and some created again, tags, users, a protection, a token and a mirror. One replica was stopped beforehand, and one forgotten.
+Three writers ran on each primary throughout, and a reader on each running node. The followers were left on the old program for 35 s, which is more than the default `max_staleness`.
+
+Of 11,225 confirmed writes, every node had each once; 14 more had an unknown outcome. 20,034 reads were answered, and none went backwards. No request failed except on a node that
+was restarting, and the primaries took 5.7 s for that. Every node had the old rows, refs and log, and passed `verify` after `gc --full`.
+
+One step was wrong. `wait --whole` cannot pass while any follower is stopped, and the changelog did not say what to do then. The stopped replica caught up when it was started last.
+
+A second run added a replica that had joined with a token, and gave another `keep = ["atlas/main"]`. It had the same outcome, with 18,497 confirmed writes and 27,434 reads.
+There the primaries took 10.5 s from SIGTERM until all were ready.

@@ -53,6 +53,7 @@ type runCommand struct {
 	Queries      int           `help:"Plain lookups a second beside the reads, over all replicas."`
 	Consumers    int           `default:"4" help:"Feed consumers that move between nodes."`
 	Releases     time.Duration `help:"Also import, merge and tag tables, this far apart. It needs an admin."`
+	Accepting    []string      `help:"Followers with accept_writes, which then get half of the writes."`
 	Tellers      int           `help:"Clients that write to one branch at once, with locks and keys."`
 	LargestMiB   int           `name:"largest-mib" help:"Also make commits of every size up to this many MiB."`
 	Users        bool          `help:"Also add and remove users and protections. It needs --ca, and an admin."`
@@ -83,7 +84,8 @@ func (c *runCommand) Run() error {
 		Nodes: manifest.Nodes, Login: httpapi.Login{User: c.User, Password: c.Password, Authority: c.CA},
 		Record: c.Record, MaxStaleness: c.MaxStaleness, Branches: c.Branches,
 		WritesPerSecond: c.Writes, ReadsPerSecond: c.Reads, Consumers: c.Consumers, Releases: releases, Seed: c.Seed,
-		Tellers: c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true, QueriesPerSecond: c.Queries,
+		Accepting: c.Accepting,
+		Tellers:   c.Tellers, LargestCommit: c.LargestMiB << 20, OwnBounds: true, QueriesPerSecond: c.Queries,
 		Authority: authority, Undone: c.Undone,
 	})
 	if err != nil {

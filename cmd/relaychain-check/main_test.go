@@ -12,9 +12,13 @@ import (
 )
 
 func TestTheBenchmarksExamplesParse(t *testing.T) {
-	page, err := os.ReadFile("../../docs/performance.md")
-	require.NoError(t, err)
-	text := strings.ReplaceAll(string(page)+new(benchCommand).Help(), "\\\n", " ")
+	text := new(benchCommand).Help()
+	for _, name := range []string{"../../docs/performance.md", "../../docs/reference/benchmark.md"} {
+		page, err := os.ReadFile(name)
+		require.NoError(t, err)
+		text += "\n" + string(page)
+	}
+	text = strings.ReplaceAll(text, "\\\n", " ")
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.Mkdir("test", 0o750))
 	for _, named := range []string{"cluster.json", "test/in-cgroup"} { // the parser looks for them

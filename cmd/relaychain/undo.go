@@ -82,7 +82,8 @@ func printUndo(w io.Writer, plan undo.Plan, by string) {
 	fmt.Fprintf(w, "Back to position %d in %s: restore %d, replace %d, move %d, delete %d.\n",
 		plan.To, plan.Database, counts["restore"], counts["replace"], counts["move"], counts["delete"])
 	if len(plan.Left) > 0 {
-		fmt.Fprintf(w, "Refs that keep a change by %s: %d. dolt_revert takes single commits back.\n", by, len(plan.Left))
+		fmt.Fprintf(w, "Refs that may keep a change by %s: %d. dolt_revert takes single commits back.\n",
+			by, len(plan.Left))
 	}
 	switch {
 	case len(plan.Steps) == 0 && by != "":

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -20,6 +21,7 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/sql/server"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/store/files"
 )
 
 // Backup says what ServeBackup serves, and where.
@@ -38,6 +40,13 @@ func ServeBackup(ctx context.Context, opts Options, b Backup) error {
 	if err != nil {
 		return err
 	}
+	lock, err := disk.LockShared(filepath.Join(b.Dir, files.LockName))
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("%s is no backup: a node is using it; make one with `relaychain seed`", b.Dir)
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
 	st, err := openExisting(store.Options{Dir: b.Dir, ReadOnly: true, Format: serial.Format{}, Logger: n.logger})
 	if err != nil {
 		return err

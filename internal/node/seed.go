@@ -78,6 +78,9 @@ func (i *instance) seedAt(ctx context.Context, dir string, at httpapi.Moment) (_
 	if at.Position == 0 {
 		if at.Position, err = repo.PositionAt(ctx, view, at.Time); err != nil {
 			return reflog.Head{}, err
+		} else if at.Position == 0 {
+			return reflog.Head{}, fmt.Errorf("there is nothing to back up: %s is before the cluster's first change",
+				at.Time.Format(time.RFC3339))
 		}
 	}
 	return view.SeedAt(ctx, dir, at.Position)

@@ -33,7 +33,7 @@ func isTooOld(err error) bool {
 	return pruned || errors.Is(err, repo.ErrBeyondLog)
 }
 
-// undoWithArchives tries each archive, and first the one that goes back furthest.
+// undoWithArchives tries each archive, and first the one that goes back furthest without a resync.
 func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, failure error) (undo.Plan, error) {
 	cluster, err := i.Cluster(ctx)
 	if err != nil {
@@ -42,7 +42,11 @@ func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, f
 	archives := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(m status.Member) bool { return m.Archive == nil })
 	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(a.Oldest, b.Oldest) })
 	for _, m := range archives {
-		archive := i.exchange.Load().Archive(m.Peer, m.Oldest)
+		archive, err := i.exchange.Load().Archive(ctx, m.Peer)
+		if err != nil {
+			failure = fmt.Errorf("%w\n%s: %w: %w", failure, m.Name, undo.ErrArchive, err)
+			continue
+		}
 		plan, err := undo.RunWith(ctx, i.group, archive, httpapi.RightsOf(ctx).Author, request)
 		if !isTooOld(err) && !errors.Is(err, undo.ErrArchive) {
 			return plan, err

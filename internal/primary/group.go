@@ -203,7 +203,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	around.settings.Store(&opts.Settings)
 	g := &Group{surroundings: around, machine: m, rooms: room.NewWatch(name), calls: &leaderCalls{}}
 	g.prepared = &preparedWrites{
-		store: opts.Store, format: opts.Format, byID: map[consensus.ID]*preparedWrite{},
+		tasks: around.tasks, store: opts.Store, format: opts.Format, byID: map[consensus.ID]*preparedWrite{},
 		toUnpack: make(chan *preparedWrite, unpackQueue),
 	}
 	g.seat = &seat{
@@ -231,7 +231,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	}
 	g.asking = &asking{surroundings: around, seat: g.seat, links: g.links, writer: g.writer}
 	g.leadership = &leadership{
-		surroundings: around, seat: g.seat, links: g.links, routing: g.routing, writer: g.writer,
+		surroundings: around, seat: g.seat, links: g.links, routing: g.routing, writer: g.writer, joins: newJoinQueue(g.seat),
 		ownStatus: g.Status, opened: time.Now(), reports: make(chan []protocol.Report, reportQueue),
 	}
 	g.hearing = &hearing{
@@ -251,6 +251,7 @@ func (g *Group) Run(ctx context.Context) error {
 		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun,
 		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
 		handleEach(g.leadership.reports, g.leadership.observe),
+		handleEach(g.leadership.joins.waiting, g.leadership.joins.order),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),
 	} {
 		g.spawn(task)

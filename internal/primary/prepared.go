@@ -24,6 +24,8 @@ type preparedWrite struct {
 	// ahead may have the contents of a chained write, once unpacking is done.
 	unpacking sync.Once
 	ahead     *bundle.Contents
+	// rehearsal is set before the write is queued to be unpacked.
+	rehearsal func() bundle.Rehearsal
 }
 
 func (p *preparedWrite) releaseLeases() {
@@ -35,6 +37,7 @@ func (p *preparedWrite) releaseLeases() {
 // preparedWrites shares one prepared write among the writer, the link and the core, so a bundle is unpacked once,
 // outside the core's lock.
 type preparedWrites struct {
+	tasks    *tasks
 	store    *store.Store
 	format   chunk.Format
 	toUnpack chan *preparedWrite
@@ -137,11 +140,8 @@ func (ps *preparedWrites) share(id consensus.ID, fresh *preparedWrite) (release 
 		return nil
 	case p == nil:
 		p, ps.byID[id] = fresh, fresh
-		if p.Chained && p.ahead == nil {
-			select {
-			case ps.toUnpack <- p:
-			default:
-			}
+		if p.Chained && p.ahead == nil && !bundle.IsWorthOpening(p.Bundle) {
+			ps.queueToUnpack(p)
 		}
 	case fresh != nil:
 		fresh.releaseLeases()
@@ -163,9 +163,11 @@ func (ps *preparedWrites) find(id consensus.ID) *preparedWrite {
 	return ps.byID[id]
 }
 
-// isEmpty reports whether the voter knows of no write that is under way.
-func (ps *preparedWrites) isEmpty() bool {
+// count is that of the writes which the voter knows to be under way.
+func (ps *preparedWrites) count() int {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return len(ps.byID) == 0
+	return len(ps.byID)
 }
+
+func (ps *preparedWrites) isEmpty() bool { return ps.count() == 0 }

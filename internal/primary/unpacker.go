@@ -2,9 +2,11 @@ package primary
 
 import (
 	"context"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/machine"
 )
 
@@ -21,11 +23,38 @@ func (ps *preparedWrites) unpackAhead(ctx context.Context, p *preparedWrite) {
 	p.unpacking.Do(func() {
 		view := ps.store.View()
 		defer view.Release()
-		if contents, err := bundle.Unpack(ctx, ps.format, chunk.Either(&ps.recent, view), p.Bundle); err == nil {
-			p.ahead = &contents
-			ps.recent.add(contents.Chunks)
+		old := chunk.Either(&ps.recent, view)
+		contents, ok := p.rehearsal().Finish(ctx, old)
+		if !ok {
+			var err error
+			if contents, err = bundle.Unpack(ctx, ps.format, old, p.Bundle); err != nil {
+				return
+			}
 		}
+		p.ahead = &contents
+		ps.recent.add(contents.Chunks)
 	})
+}
+
+// queueToUnpack also has another core rehearse a write that must wait for others.
+func (ps *preparedWrites) queueToUnpack(p *preparedWrite) {
+	waits := len(ps.toUnpack) > 0 && len(ps.toUnpack) < cap(ps.toUnpack)
+	p.rehearsal = sync.OnceValue(func() bundle.Rehearsal {
+		if !waits {
+			return bundle.Rehearsal{}
+		}
+		view, move := ps.store.View(), p.Updates[0]
+		defer view.Release()
+		ref := reflog.Ref{Database: p.Database, Name: move.Name}
+		return bundle.Rehearse(ps.tasks.life, ps.format, view, p.Bundle, ref, move.Expect.Target)
+	})
+	select {
+	case ps.toUnpack <- p:
+	default:
+	}
+	if waits {
+		ps.tasks.spawn(func(context.Context) { p.rehearsal() })
+	}
 }
 
 // forMachine waits for an unpacking that has begun. p may be nil.

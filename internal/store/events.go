@@ -17,7 +17,7 @@ func (v *View) OldestEvent() reflog.Position { return v.state.saved.oldestEvent(
 // Events implements repo.View. A position that a resync skipped counts as pruned, until Prepend fills it in.
 func (v *View) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	return func(yield func(reflog.Event, error) bool) {
-		for item, err := range whileOpen(v, v.state.history(after)) {
+		for item, err := range v.History(after) {
 			var event reflog.Event
 			if err == nil {
 				event = item.Event()
@@ -37,6 +37,11 @@ func (v *View) Jumps() (jumps []repo.Jump) {
 		}
 	}
 	return jumps
+}
+
+// History is Events with the entries as they are stored.
+func (v *View) History(after reflog.Position) iter.Seq2[segment.Item, error] {
+	return whileOpen(v, v.state.history(after))
 }
 
 // history is like entries, but it also reaches back across resyncs, and yields each of those as one item.

@@ -80,6 +80,15 @@ func (s *Store) GapOpened() <-chan struct{} { return s.gaps.opened }
 // WholeAt is the latest position at which the store had all that it keeps. It is zero during a first copy.
 func (s *Store) WholeAt() reflog.Position { return s.state.Load().wholeAt() }
 
+// ProvenWholeAt is WholeAt without the entries whose chunks are still being made, and which may yet open a gap.
+func (s *Store) ProvenWholeAt() reflog.Position {
+	now := s.state.Load()
+	if len(now.openings) > 0 {
+		return min(now.wholeAt(), now.openings[0].step.Entry.After())
+	}
+	return now.wholeAt()
+}
+
 // HasAll reports whether the view has the target of every ref.
 func (v *View) HasAll() bool { return !v.state.hasGap() && v.state.notes[noteKeep] == nil }
 

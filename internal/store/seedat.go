@@ -149,7 +149,7 @@ func (v *View) headAt(position reflog.Position, live iter.Seq2[reflog.LiveRef, e
 
 // entryAfter returns nil if a resync follows the position, or nothing that can be read.
 func (v *View) entryAfter(position reflog.Position) *reflog.Entry {
-	for item, err := range whileOpen(v, v.state.history(position)) {
+	for item, err := range v.History(position) {
 		if err == nil {
 			return item.Entry
 		}

@@ -61,7 +61,18 @@ func (sp *space) spare() (spare, reserve int64) {
 	}
 	free, total := sp.onDisk()
 	reserve = min(total/8, 2*int64(limits.waitingBytes)+2*indexBytes(saved.Index)+2*min(packed, limits.packBytes))
-	return free - reserve - int64(now.waitingBytes), reserve
+	return free - reserve - now.unwrittenBytes(), reserve
+}
+
+// unwrittenBytes includes the chunks that openings have yet to make, since their entries count as applied.
+func (st *state) unwrittenBytes() int64 {
+	bytes := st.waitingBytes
+	for _, o := range st.openings {
+		if !o.mayLack { // the others claim their room, or do without
+			bytes += o.size
+		}
+	}
+	return int64(bytes)
 }
 
 // Room describes the disk, in bytes.
@@ -86,7 +97,7 @@ func (s *Store) Room() Room {
 	if idle {
 		s.collector.turn.Release(1)
 	}
-	waiting := int64(s.state.Load().waitingBytes)
+	waiting := s.state.Load().unwrittenBytes()
 	return Room{
 		Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Free: spare + reserve,
 		Capacity: spare + waiting + s.dir.Bytes(), Collecting: !idle,

@@ -26,6 +26,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A distant voter falls behind without end while commits of 400 kB are made](far-voter-falls-behind-imports.md) |
 | 2 | fixed | [Around an election, a voter that has a majority answers a connection with its own bound from an earlier position](voter-with-majority-reads-behind.md) |
 | 2 | fixed | [`wait --whole` passes for a follower that was just emptied](wait-whole-counts-wiped.md) |
+| 3 | fixed | [A voter rests for a minute after its disk has room again](a-voter-rests-though-it-has-room.md) |
 | 3 | fixed | [An unreadable sector in a log is not taken for damage](bad-sector-in-log.md) |
 | 3 | fixed | [A relay does not mend an unreadable sector of a pack for a replica's read](bad-sector-in-pack.md) |
 | 3 | fixed | [A load by hash that its asker has called off goes on at the source](cancelled-load-goes-on.md) |
@@ -45,6 +46,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [One flipped bit in the version digit of `MANIFEST` keeps a follower down](manifest-digit-keeps-node-down.md) |
 | 3 | fixed | [`voter replace` refuses to replace an only primary](only-primary-cannot-be-replaced.md) |
 | 3 | fixed | [An only primary never repairs a chunk, though its relays have it](only-primary-cannot-repair.md) |
+| 3 | fixed | [A voter's count of its room leaves out chunks that are yet to be made](openings-take-no-room.md) |
 | 3 | fixed | [A promoted relay never repairs a chunk from the other voters](promoted-voter-cannot-repair.md) |
 | 3 | fixed | [A power loss while a group grows can leave it stopped](q21-power-loss-while-growing.md) |
 | 3 | fixed | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
@@ -316,6 +318,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After the first primary crashes, the last holder's write lands under the next holder of a named lock](lock-holders-write-outlives-restart.md) |
 | 2 | fixed | [A commit that protected an unchanged row of a busy branch starves, and holds up its own branch](lock-on-busy-branch-starves-commit.md) |
 | 2 | fixed | [After a lost connection a `latest` read misses the write, which then lands](look-after-lost-connection.md) |
+| 2 | fixed | [With a bound of its own, a transaction at a follower misses confirmed rows](own-bound-makes-followers-transaction-stale.md) |
 | 2 | fixed | [With autocommit off, PREPARE or USE forgets a savepoint that opened the transaction](prepare-drops-savepoint.md) |
 | 2 | fixed | [A prepared GET_LOCK does not show the last holder's work, so the lock guards nothing](prepared-lock-reads-old.md) |
 | 2 | fixed | [A lock on a guard row does not stop a rival that updates that row](q11-guard-row-updated.md) |
@@ -326,10 +329,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [SET @x = (SELECT ...) skips READ COMMITTED, the minimum position and table locks](set-subquery-reads-old.md) |
 | 2 | fixed | [An upsert through a unique key commits although another has since added a row with its primary key](upsert-ignores-absent-key.md) |
 | 2 | fixed | [After a change of voters a named lock has two holders, and the old one can commit](void-lock-commits-at-late-voter.md) |
+| 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
 | 3 | fixed | [dolt_add and dolt_commit make no commit of another connection's writes](add-then-commit-makes-no-commit.md) |
 | 3 | fixed | [A statement that is killed while it waits for its position gets error 1297, "safe to try again"](killed-query-says-try-again.md) |
 | 3 | not repeated | [Writers of one branch stalled twice on an overloaded machine](q37-writers-stalled.md) |
 | 3 | fixed | [The snapshot outlasts ROLLBACK TO an early savepoint, and an undone insert makes plain reads clash](q49-savepoint-and-undone-insert.md) |
+| 3 | fixed | [A transaction under READ COMMITTED reads through a view that it has released](read-committed-reads-through-a-released-view.md) |
 | 3 | fixed | [A row that was written and then undone by ROLLBACK TO is not protected, so the commit succeeds after a rival changed it](undone-write-is-not-protected.md) |
 | 3 | fixed | [A write that takes the first rows of a table clashes with any insert at its far end](unread-rows-clash-with-write.md) |
 
@@ -403,6 +408,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A long `IN` list on an index that ignores case takes the square of its length](long-in-list-on-collated-index.md) |
 | 2 | fixed | [A query of a `UNION` is converted in steps, so 8080 beside a decimal and a text becomes `8080.00`](long-union-changes-values.md) |
 | 2 | fixed | [A join that runs as loops tests a condition on `(SELECT * FROM t)` before that table is read](loop-join-misplaces-condition.md) |
+| 2 | fixed | [A lost entry and a leftover cancel in an index's count](lost-entry-and-leftover-cancel.md) |
 | 2 | fixed | [An `ENUM` from a window function or a subquery is sorted by its number](member-from-window-sorts-by-number.md) |
 | 2 | fixed | [`MIN` or `MAX` of a primary key's first column is wrong under a list or a `<>` on its second](min-of-interleaved-ranges.md) |
 | 2 | fixed | [A column that no table has is read as the system variable of that name](missing-column-reads-system-variable.md) |
@@ -441,6 +447,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Three tables that are joined by a tenant's number and a key multiply their rows](tenant-key-join-multiplies-rows.md) |
 | 2 | fixed | [A `TIME` column is always later than `NOW()`](time-is-always-after-now.md) |
 | 2 | fixed | [With one table on two branches and no aliases, sums, groups and upserts read the wrong branch](two-branches-one-table-name.md) |
+| 2 | fixed | [An expression's type depended on the statement around it](types-differ-by-statement.md) |
 | 2 | fixed | [A UNION of two like ENUM columns is sorted by the members' numbers, where MySQL sorts it as a text](union-of-enums-sorts-by-number.md) |
 | 2 | fixed | [If both sides of a UNION have a WITH of the same name, the second side's join matches every row](union-of-same-named-withs-drops-join.md) |
 | 2 | fixed | [ORDER BY a position does not sort a UNION whose first SELECT has a constant there](union-order-by-position.md) |
@@ -460,6 +467,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A definition heeded the trailing spaces of a document's text](definition-heeds-spaces-of-a-document.md) |
 | 3 | fixed | [Dropping a column of a renamed table makes merges of its successor clash](drop-in-archive-blocks-merge.md) |
 | 3 | fixed | [Common statements get a bare syntax error, or a false reason](everyday-spellings-are-syntax-errors.md) |
+| 3 | fixed | [A fraction matched a member in CASE and NULLIF](fraction-matches-a-member.md) |
 | 3 | fixed | [`GROUP BY` of an expression heeds the case of its columns](group-by-expression-heeds-case.md) |
 | 3 | fixed | [`HAVING` on a column that is a result under another name is refused in a join](having-misses-renamed-column.md) |
 | 3 | fixed | [A grouped query with HAVING is refused if it is ordered by the alias of an expression over an aggregate](having-refuses-order-by-alias.md) |
@@ -474,8 +482,10 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Long generated runs still differ from MySQL](q51-generated-runs-differ.md) |
 | 3 | fixed | [Edits of a column still clash after its drop and its new add were reverted](reverted-readd-still-clashes.md) |
 | 3 | fixed | [`ROUND(?) + unsigned_column` is refused for a negative sum](rounded-parameter-loses-sign.md) |
+| 3 | fixed | [A join on a spatial relation ignores the index](spatial-join-ignores-index.md) |
 | 3 | fixed | [CONCAT of a view's column and a subquery gives error 1815 if it has no alias](text-function-of-subquery-panics.md) |
 | 3 | fixed | [Texts beside dates, times and bytes were compared otherwise than in MySQL](texts-beside-other-kinds-differ.md) |
+| 3 | fixed | [A unique index on a whole TEXT or an expression took equal values](unique-text-takes-equal-values.md) |
 | 3 | fixed | [A view written `AS(SELECT ...)` makes the database's dump unloadable](view-after-bare-as-dumps-broken.md) |
 | 3 | fixed | [A view that groups by an alias with a capital, and names it in `HAVING`, cannot be read](view-having-capital-alias-unreadable.md) |
 | 3 | fixed | [A view cannot be read on a connection that has chosen no database](view-needs-current-database.md) |
@@ -525,6 +535,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [COALESCE(NULL, col), as in `SET col = COALESCE(?, col)` with a NULL parameter, clamps a BIT to 2^31-1, adds a time to a DATE, and fails on TIME and binary columns](coalesce-null-first-changes-value.md) |
 | 2 | fixed | [CREATE TABLE IF NOT EXISTS ... SELECT inserts its rows into a table that exists](create-if-not-exists-select-inserts.md) |
 | 2 | fixed | [CREATE TABLE ... SELECT does not test its rows against its CHECK, and CHANGE ... with a bare KEY makes no key](create-select-skips-check.md) |
+| 2 | fixed | [A `DELETE` counts rows that its own cascade has deleted first](delete-counts-cascaded-rows.md) |
 | 2 | fixed | [4.81 in a DOUBLE(8,2) is read back as 4.8100000000000005 (regression of the mend of number-attributes-ignored)](double-with-places-reads-other-digits.md) |
 | 2 | fixed | [A dump leaves out a view's list of column names, so the restored view gives other columns under those names; and it cuts WITH CHECK OPTION to `with`](dump-loses-view-column-names.md) |
 | 2 | fixed | [A dump cannot be loaded if a view was written with a comment, and later views are left as stand-ins that give NULL](dump-of-commented-view.md) |
@@ -660,14 +671,17 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A merge stores a row whose formula or check divides by zero, which `INSERT` refuses](merge-divides-by-zero.md) |
 | 2 | fixed | [A merge gives a branch's new rows the number 0, the place (0, 0) or the date 0000-00-00 in a column that main requires](merge-invents-values.md) |
 | 2 | fixed | [A merge shifts a `TIMESTAMP` default in a repeated hour](merge-shifts-timestamp-default.md) |
+| 2 | fixed | [A merge takes any table that is renamed into place for a copy](merge-takes-any-table-for-a-copy.md) |
 | 2 | fixed | [A new replica is ready, and tells a consumer of the feed that a current position "was pruned"](new-replica-says-pruned.md) |
 | 2 | fixed | [A primary that has caught up by a snapshot tells a consumer of the feed that a current position "was pruned"](refilling-voter-says-pruned.md) |
 | 2 | fixed | [After a resync, the feed and the log call a forward move `force`](resync-calls-forward-move-force.md) |
 | 2 | fixed | [On a node with a slow clock, AS OF a time within a resync gives the state after it](resync-dated-by-a-slow-clock.md) |
 | 2 | fixed | [A resync whose sender knows no time is dated by the receiver's clock](resync-without-a-time.md) |
 | 2 | fixed | [After a resync, `relaychain_log ... DESC` drops changes with no mark, and a hash from the node's own feed is "not found"](resynced-node-hides-its-log.md) |
+| 2 | fixed | [After a squash, edits follow a table that only looks renamed](squash-passes-new-table-off-as-renamed.md) |
 | 2 | fixed | [After a squash that added a column again, the next merge of that branch gives wrong rows](squashed-column-merges-against-default.md) |
 | 2 | fixed | [A merge or a rename leaves a table and a view of one name, and the table can no longer be written](table-and-view-share-name.md) |
+| 3 | fixed | [A write that changes nothing makes a commit](a-seal-alone-makes-a-commit.md) |
 | 3 | fixed | [After main adds a column with DEFAULT CURRENT_TIMESTAMP, every row that a branch deleted clashes](added-timestamp-makes-deletes-clash.md) |
 | 3 | fixed | [A fast lookup `AS OF` a recent time on a follower gives error 1815](as-of-retry-panics.md) |
 | 3 | fixed | [`CREATE TABLE ... SELECT` from `dolt_diff()` is refused if a row was added or removed](diff-function-cannot-be-saved.md) |
@@ -676,12 +690,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A dropped database cannot be undone once its name was used in another letter case](l8-undo-other-case.md) |
 | 3 | fixed | [`AS OF` a recent time gives error 1297 on a replica that lags by a moment](lone-as-of-does-not-wait.md) |
 | 3 | fixed | [A revert of many commits holds up the other writers of its branch](many-reverts-stall-writers.md) |
+| 3 | fixed | [A merge is refused for two unnamed keys, or for a text that became JSON](merge-refuses-unnamed-keys-and-documents.md) |
 | 3 | fixed | [A new node refuses `AS OF` a time that the others answer, and now and then `AS OF NOW()`](new-node-cannot-date-its-log.md) |
 | 3 | fixed | [A table that is rebuilt and swapped in has every row removed and added in its diff](rebuilt-table-diffs-as-all-new.md) |
 | 3 | fixed | [`AS OF` a time of the last minute hangs 20 s and fails on a replica while the primaries are away](recent-as-of-needs-leader.md) |
 | 3 | fixed | [With `serve_without_proof`, `/v1/ref` gives a deleted branch, and does not say that it has no proof](ref-answer-hides-no-proof.md) |
+| 3 | fixed | [A branch that has run the same migration as main cannot be merged](same-migration-refuses-merge.md) |
 | 3 | fixed | [An undo deletes a branch that has just become the default](undo-deletes-default-branch.md) |
 | 3 | fixed | [After an undone DROP DATABASE, a promotion gives AUTO_INCREMENT values again](undone-drop-loses-counter-ceiling.md) |
+| 3 | fixed | [After main widens a column, a branch that edited the table can never be merged](wider-column-strands-branches.md) |
 
 ## 9. One client ends a node
 
@@ -738,8 +755,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A voter refuses everything while a big commit crosses its narrow link to the leader](straggler-waits-on-narrow-link.md) |
 | 2 | fixed | [One voter's stuck disk stops all writes to a branch, on every voter](stuck-disk-keeps-turn.md) |
 | 3 | fixed | [`AS OF` a recent time fails on a replica whose relay was just paused](as-of-waits-on-paused-relay.md) |
+| 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
 | 3 | fixed | [A big commit is refused after two voters have had a mishap each](big-commit-refused-after-two-mishaps.md) |
+| 3 | fixed | [Big records pile up in a backlog](big-records-pile-up-in-a-backlog.md) |
 | 3 | fixed | [When large packets are dropped at the leader, a write stalls for 12.6 s](black-hole-at-leader-stalls-writes.md) |
+| 3 | fixed | [A branch at a hash is refused while a follower fills in its log](branch-at-a-hash-is-refused-while-the-log-fills.md) |
+| 3 | fixed | [A damaged node waits ten seconds before it copies afresh](damaged-node-drains-for-ten-seconds.md) |
+| 3 | fixed | [A shipment hangs half way after a change of parent](download-ends-another-upstreams-detour.md) |
+| 3 | fixed | [A follower's write is refused for one voter's trouble](followers-write-is-refused-for-one-voters-trouble.md) |
 | 3 | fixed | [On a full link, the copies that enter a region grow with its replicas](full-link-multiplies-the-copies.md) |
 | 3 | fixed | [A hand-over of the lead is lost when the leader probes its heir afresh](hand-over-lost-to-a-probe.md) |
 | 3 | fixed | [The status names no relay whose reads hang](hung-reads-have-no-finding.md) |
@@ -749,10 +772,12 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Commits are refused past 1,024 shipments, where the manual promises loads by hash](m3-past-the-limit-of-shipments.md) |
 | 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
+| 3 | fixed | [A near replica gets its bundles detached for ever](near-replica-gets-its-bundles-detached.md) |
 | 3 | fixed | [Couriers that hang in turn make their siblings stale](paused-couriers-make-siblings-stale.md) |
 | 3 | no fault | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
+| 3 | fixed | [A relay that has caught up shuns its own upstream for a minute](relay-shuns-a-blameless-upstream.md) |
 | 3 | fixed | [Replicas go back to a relay that is far behind them](replicas-go-back-to-a-relay-far-behind.md) |
 | 3 | fixed | [Scans on a replica delay every change](scans-delay-changes.md) |
 | 3 | fixed | [Signed reports double a relay's uplink, and on a narrow one its followers go stale](signed-reports-choke-uplink.md) |
@@ -760,6 +785,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A voter that reaches only the leader of five cannot make a big commit](star-fails-big-commits.md) |
 | 3 | fixed | [A replica with a fresh proof refuses a read while it joins again](superseded-node-refuses-a-read.md) |
 | 3 | not repeated | [At 100 mixed changes a second the lag was reported as 16 to 18 s](t4-lag-under-mixed-changes.md) |
+| 3 | fixed | [A follower's write that names an unknown commit waits for every voter](unknown-commit-waits-for-every-voter.md) |
 | 3 | fixed | [A cut-off replica that does not keep main refuses a connection to the plain database](use-needs-main.md) |
 
 ## 11. Operating, and the tests themselves
@@ -774,6 +800,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`up` never finishes resuming a cluster in which a node was forgotten](up-hangs-on-forgotten-node.md) |
 | 2 | fixed | [`wait` at a deposed leader exits 0 for an old position](wait-asks-deposed-leader.md) |
 | 2 | fixed | [After a new term, `wait` passes while a cut-off joined replica still serves a deleted branch](wait-forgets-patient-replica.md) |
+| 3 | fixed | [Asking for one table's columns reads every schema](catalog-lookup-reads-every-table.md) |
 | 3 | fixed | [A test of collection puts the chunk back that it then looks for](collection-test-refills-the-cache.md) |
 | 3 | fixed | [A no-break space in a setting is reported as U+00C2](config-error-names-wrong-character.md) |
 | 3 | fixed | [Small faults of the dashboard](dashboard-small-faults.md) |

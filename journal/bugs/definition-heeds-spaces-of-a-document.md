@@ -23,9 +23,7 @@ engine checks a literal's clause against the connection. A comparison that one c
 A new unique index on a text of a
 bounded length gets a `VARCHAR`.
 
-**Left.** A definition or an index that Dolt or an earlier release stored keeps its meaning until it is made again. A unique index on
-a whole `TEXT`, which MySQL refuses, still tells `'a'` from `'a '`. So does one on an expression that the engine takes for a `TEXT`, if
-`tabledef/uniquekeys.go` cannot see its length.
+Old definitions, and unique indexes on long texts, were [mended later](unique-text-takes-equal-values.md).
 
 **Tests.** `TestANewDefinitionIgnoresADocumentsTrailingSpaces` and `TestAUniqueIndexOnAShortTextIgnoresTrailingSpaces` in
 `internal/sql/compat`.

@@ -10,7 +10,7 @@
 
 **Cause.** A column's description gave the alias as `org_table`.
 
-**Fix.** `engine/origins.go` reads the real names from the query's `FROM`. A column of a derived table, a common table
+**Fix.** `engine/realnames.go` reads the real names from the query's `FROM`. A column of a derived table, a common table
 expression or a `UNION` names no table, so a driver refuses to update it.
 
 **Test.** `TestAColumnIsDescribedWithItsRealTable` in `internal/sql/server/descriptions_test.go`. It was seen to fail on

@@ -21,3 +21,5 @@ transaction `WITH CONSISTENT SNAPSHOT`, or a read lock of its own, and the row w
 mydumper 0.10 do not. A new connection of the dump's user could still go back, until
 [only the lock's own process shared it](../one-position-for-a-dump.md#from-a-user-to-a-program)
 (`TestAReadLockTakesNoOtherProgramBack`).
+Containers that pass for one process still could, until a program's queries counted too
+(`TestAReadLockTakesNoNamesakeOfItsProgramBack`).

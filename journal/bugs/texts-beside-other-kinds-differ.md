@@ -8,8 +8,8 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `s IN (day, '2024-01-03')` missed `'2024-1-3'`, and `BETWEEN` and `CASE` differed too | We took a list pair by pair. MySQL chooses one kind for all of it | `typing/textamongmoments.go` makes that choice before a list is taken apart |
-| `tm <> ''` found no row | A text that is no time was cast to NULL | `typing/notatime.go` compares the two as texts |
+| `s IN (day, '2024-01-03')` missed `'2024-1-3'`, and `BETWEEN` and `CASE` differed too | We took a list pair by pair. MySQL chooses one kind for all of it | `comparison/textamongmoments.go` makes that choice before a list is taken apart |
+| `tm <> ''` found no row | A text that is no time was cast to NULL | `comparison/notatime.go` compares the two as texts |
 | `SELECT ci UNION SELECT CHAR(65)` was of bytes, and heeded case | The rule chose the text's collation, but the common type did not ask it | Bytes that have yielded are read as a text, also in `VALUES` and beside a `COLLATE` |
 | `b'1011000'` was 88 in a `UNION` | Only a plain `SELECT` showed it as bytes | The queries of a set operation do too |
 | A formula `ci = UNHEX(...)` was stored as `BINARY(ci) = ...` | The planner rewrote it before the check of new definitions saw it | It is refused while it is built, with what to write |

@@ -10,7 +10,7 @@
 
 **Cause.** A tree's order was checked only once a search had met a key with an invisible character. But such a key sends others astray, and need not lie on their path afterwards.
 
-**Fix.** Every tree under a Unicode collation is [checked whole before it is searched](../keys-in-two-orders.md). An index whose count differs from its table's is refused by name.
+**Fix.** Every tree under a Unicode collation is [checked whole before it is searched](../keys-in-two-orders.md). An index that [disagrees with its table](lost-entry-and-leftover-cancel.md) is refused by name.
 
 **Test.** `TestKeysThatAnUpgradedDoltMisplacedAreFound`, `TestAStrayIsFoundInATreeWithoutAnOddKey` and `TestWhatDoltWroteAfterMissingAKeyGivesNoWrongAnswer` in
 `internal/sql/table/otherorders_test.go`. All three were seen to fail without the fix. No newer Dolt was run.

@@ -16,7 +16,6 @@ they name are not in the history.
 - [Decisions in the log](decisions-in-the-log.md)
 - [Faults on real machines, with datagrams](faults-on-real-machines-with-datagrams.md)
 - [The fourth release beside `9cc68fa`](figures-of-the-fourth-release.md)
-- [Merging rows that changed shape](merging-rows-that-changed-shape.md)
 - [Rare operations in the storm](rare-operations-in-the-storm.md)
 - [Short cuts for every size](short-cuts-for-every-size.md)
 - [Short shipments ride in the Raft log](short-shipments.md)

@@ -135,6 +135,8 @@ func TestAClusterRestoredFromItsArchiveShowsWhatItsReplicasDid(t *testing.T) {
 	assert.Contains(t, exits(t, 0, "log", "--node", a.archive.HTTP, "--after", "0", "--rows", "--json"), "place 9")
 	a.refusesSeed(a.first, friday.time(), "does not go back")
 	a.refusesSeed(a.replica, fmt.Sprint(friday.position), "pruned")
+	a.refusesSeed(a.archive, "2001-01-01T00:00:00Z", "before the cluster's first change")
+	assert.Contains(t, exits(t, 1, "serve", "--backup", a.archive.Data, "--config", a.archive.Config), "a node is using it")
 	a.refusesSeed(a.archive, "9999", "no position")
 	a.refusesSeed(a.archive, "2099-01-01T00:00:00Z", "future")
 	_, position := a.seedAt(saturday.time())
@@ -231,6 +233,38 @@ func TestAnArchiveKeepsWhatCameBeforeAResync(t *testing.T) {
 		assert.GreaterOrEqual(c, statusOf(c, a.archive).Oldest, since.position)
 	})
 	assert.ErrorContains(t, a.replica.Set(config.Overrides{"history": "1h"}), "only a relay")
+}
+
+func TestAnUndoCrossesAResyncOfItsArchive(t *testing.T) {
+	a := upWithArchive(t, 1, "1s")
+	good := a.after("CALL dolt_branch('draft')", "INSERT INTO `atlas/draft`.places VALUES (9, 'place 9')")
+	edge := a.after("CALL dolt_branch('-D', 'draft')", "INSERT INTO places VALUES (4, 'place 4')")
+	var missed moment
+	for _, statement := range []string{"CALL dolt_branch('unseen')", "CALL dolt_reset('--hard', 'main~3')"} {
+		require.NoError(t, a.archive.Stop())
+		missed = a.after("CALL dolt_branch('brief')", "CALL dolt_branch('-D', 'brief')", statement)
+		a.pruneAll()
+		start(t, a.Cluster, a.archive)
+		a.after()
+	}
+	a.after("INSERT INTO places VALUES (7, 'place 7')", "CALL dolt_branch('new')")
+	a.pruneAll()
+	awaitHealthy(t, a.first)
+
+	command := []string{"undo", "--node", a.first.HTTP, "atlas", "--yes", "--to"}
+	assert.Contains(t, exits(t, 1, append(command, fmt.Sprint(missed.position-1))...), "unbroken after")
+	const unknown = "who changed it is unknown, as a resync of the archive skipped from position %d to %d"
+	assert.Equal(t, []undo.Left{
+		{Ref: "refs/heads/main", Reason: fmt.Sprintf(unknown, edge.position+3, missed.position)},
+		{Ref: "refs/heads/unseen", Reason: fmt.Sprintf(unknown, edge.position, edge.position+3)},
+	}, asJSON[undo.Plan](t, 0, append(command, good.time(), "--by", "root")...).Left)
+	assert.Equal(t, "draft,main,unseen", valueOf(t, a.db, "SELECT GROUP_CONCAT(name) FROM dolt_branches"))
+	assert.Equal(t, "1", valueOf(t, a.db, allPlaces))
+	exits(t, 0, append(command, fmt.Sprint(edge.position))...)
+	assert.Equal(t, edge.shown, a.after().shown)
+	exits(t, 0, append(command, good.time())...)
+	assert.Equal(t, good.shown, a.after().shown)
+	exits(t, 0, "verify", "--node", a.first.HTTP)
 }
 
 func TestAnArchiveReachesBackAcrossAPromotion(t *testing.T) {

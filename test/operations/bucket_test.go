@@ -205,6 +205,15 @@ func (s objectStore) restoresOnlyWhatIsWhole(t *testing.T) {
 	addPlaces(t, other, 1, 1)
 	assert.Contains(t, s.exits(t, 1, "seed", "--node", other.HTTP, place), "choose another path")
 
+	furthest := s.seed(t, primary, place)
+	for _, damage := range []string{`{"format": 1, "fil`, "{}"} {
+		require.NoError(t, s.write(t, "shaky/latest", damage))
+		refused(place, "latest is damaged")
+		assert.Contains(t, s.exits(t, 1, "seed", "--node", other.HTTP, place), "choose another path")
+		s.seed(t, primary, "--at", fmt.Sprint(resumed.Position), place)
+		assert.Contains(t, s.exits(t, 0, "restore", place, t.TempDir()), fmt.Sprintf("position %d.", furthest.Position))
+	}
+
 	for object := range s.ListObjectsIter(t.Context(), "vault", minio.ListObjectsOptions{Prefix: "shaky/files/"}) {
 		require.NoError(t, s.write(t, object.Key, strings.Repeat("x", int(object.Size))))
 	}

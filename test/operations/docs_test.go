@@ -17,7 +17,7 @@ import (
 // The blocks marked "sh" in these pages are run in order, beside `relaychain up --dir cluster`.
 // Those marked "shell" need other machines or never end; cmd/relaychain checks that they parse.
 var pages = []string{
-	"README.md", "docs/guides/try-it.md", "docs/guides/runbook.md",
+	"README.md", "docs/guides/try-it.md", "docs/guides/editing.md", "docs/guides/runbook.md",
 	"docs/reference/commands.md", "docs/reference/history.md", "docs/reference/security.md",
 	"docs/reference/settings.md",
 }

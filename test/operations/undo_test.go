@@ -193,3 +193,28 @@ func TestAnUndoOfOneUserListsWhatOthersMergedOrTagged(t *testing.T) {
 		assert.Equal(t, want, done.Left)
 	}
 }
+
+func TestAnUndoOfOneUserListsWhatOthersSquashedOrPicked(t *testing.T) {
+	t.Parallel()
+	_, primary, _, root := governed(t)
+	govern(t, primary, "user grant bot atlas --role read-write")
+	for _, branch := range []string{"import", "picked", "twice", "clean", "amended"} {
+		execAll(t, root, "CALL dolt_branch('"+branch+"')")
+	}
+	position := valueOf(t, root, "SELECT relaychain_position()")
+	execAll(t, connectAs(t, "bot", primary, "atlas"), "INSERT INTO `atlas/import`.places VALUES (666, 'bad')")
+	execAll(t, root, "INSERT INTO `atlas/import`.places VALUES (4, 'good')", "INSERT INTO places VALUES (5, 'good')",
+		"CALL dolt_merge('--squash', '-m', 'weekly', 'import')", "INSERT INTO places VALUES (6, 'good')",
+		"CALL dolt_branch('later')", "CALL `atlas/picked`.dolt_cherry_pick('import~1')",
+		"CALL `atlas/twice`.dolt_cherry_pick('main~1')", "CALL `atlas/amended`.dolt_merge('--squash', 'import')",
+		"CALL `atlas/amended`.dolt_commit('--amend', '-m', 'renamed')", "CALL `atlas/clean`.dolt_cherry_pick('import')",
+		"CALL `atlas/clean`.dolt_cherry_pick('main')", "CALL dolt_branch('-D', 'import')")
+
+	var want []undo.Left
+	for _, branch := range []string{"amended", "later", "main", "picked", "twice"} {
+		want = append(want, undo.Left{
+			Ref: "refs/heads/" + branch, Reason: "it has root's squash, cherry-pick or amendment of a commit of bot",
+		})
+	}
+	assert.Equal(t, want, asJSON[undo.Plan](t, 0, "undo", "--node", primary.HTTP, "atlas", "--by", "bot", "--to", position).Left)
+}

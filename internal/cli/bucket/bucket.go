@@ -125,9 +125,24 @@ func (p place) putList(ctx context.Context, name string, l list) error {
 	return err
 }
 
-func (p place) getList(ctx context.Context, name string) (l list, err error) {
-	err = p.get(ctx, name, func(r io.Reader) error { return json.NewDecoder(io.LimitReader(r, maxListBytes)).Decode(&l) })
-	return l, err
+// errDamagedList says that an object arrived whole, and is no list of any release.
+var errDamagedList = errors.New("is damaged")
+
+func (p place) getList(ctx context.Context, name string) (l list, _ error) {
+	var text []byte
+	err := p.get(ctx, name, func(r io.Reader) (err error) {
+		text, err = io.ReadAll(io.LimitReader(r, maxListBytes))
+		return err
+	})
+	if err != nil {
+		return list{}, err
+	}
+	if err = json.Unmarshal(text, &l); l.Format > listFormat {
+		return list{}, fmt.Errorf("%s is no backup that this release can read: it has format %d", p.url(name), l.Format)
+	} else if err = cmp.Or(err, l.check()); err != nil {
+		return list{}, fmt.Errorf("%s %w: %w", p.url(name), errDamagedList, err)
+	}
+	return l, nil
 }
 
 func isAbsent(err error) bool {

@@ -47,8 +47,6 @@ func Restore(ctx context.Context, url, dir string, progress func(httpapi.Progres
 		return httpapi.Seeded{}, fmt.Errorf("there is no finished backup at %s", url)
 	} else if err != nil {
 		return httpapi.Seeded{}, err
-	} else if err := l.check(); err != nil {
-		return httpapi.Seeded{}, fmt.Errorf("%s is no backup that this release can read: %w", p.url(name), err)
 	}
 	locked, err := files.Lock(disk.System, dir)
 	if err != nil {

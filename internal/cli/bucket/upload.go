@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -30,8 +31,8 @@ func Upload(
 	if err != nil {
 		return done, err
 	}
-	last, err := p.getList(ctx, latestName)
-	if err != nil && !isAbsent(err) {
+	last, err := p.latest(ctx)
+	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
 	sizes, tags, err := p.soundFiles(ctx, last.Tags)
@@ -72,6 +73,26 @@ func Upload(
 	done.Seeded = export.Seeded
 	done.Dir = p.url(name)
 	return done, nil
+}
+
+// latest returns the list with the highest position, or none. If its copy is damaged or gone, it reads them all.
+func (p place) latest(ctx context.Context) (list, error) {
+	furthest, err := p.getList(ctx, latestName)
+	if !isAbsent(err) && !errors.Is(err, errDamagedList) {
+		return furthest, err
+	}
+	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(backupsDir) + "/"}) {
+		if object.Err != nil {
+			return list{}, fmt.Errorf("list %s: %w", p.url(backupsDir), object.Err)
+		}
+		l, err := p.getList(ctx, path.Join(backupsDir, path.Base(object.Key)))
+		if err != nil && !isAbsent(err) && !errors.Is(err, errDamagedList) {
+			return list{}, err
+		} else if l.Position > furthest.Position {
+			furthest = l
+		}
+	}
+	return furthest, ctx.Err()
 }
 
 // soundFiles is by hash. It reads only the files without a known tag: those that were overwritten, or that an

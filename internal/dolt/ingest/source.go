@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
@@ -25,7 +26,7 @@ type Local func(context.Context, chunk.Addr) (tablefile.Record, error)
 func (read Local) Fetch(ctx context.Context, addrs []chunk.Addr, visit func(tablefile.Record) error) error {
 	return parallel.EachInBulk(len(addrs), func(i int) error {
 		record, err := read(ctx, addrs[i])
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err = cmp.Or(err, turns.Step(ctx)); err != nil {
 			return err
 		}
 		return visit(record)

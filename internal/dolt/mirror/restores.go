@@ -41,7 +41,7 @@ const (
 	hasRoot
 	// unknown means that the evidence may be gone, as after a collection that the mirror has watched.
 	unknown
-	// unwatched means that the source has collected while the mirror was not connected, perhaps after a restore.
+	// unwatched means that the source has collected while the mirror was not connected to that store, as after a restore.
 	unwatched
 	// broken means that the source has lost the cursor's state, and not by a collection.
 	broken
@@ -86,13 +86,13 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (l
 	if !isServer {
 		return broken, nil
 	}
-	switch collected, err := server.hasCollected(ctx); {
-	case !collected || err != nil:
+	if collected, err := server.hasCollected(ctx); !collected || err != nil {
 		return broken, err
-	case server.continuity.unbroken():
-		return unknown, nil
 	}
-	return unwatched, nil
+	if watched, err := server.hasWatched(); !watched || err != nil {
+		return unwatched, err
+	}
+	return unknown, nil
 }
 
 func (c *copier) lacks(ctx context.Context, addr chunk.Addr) (bool, error) {
@@ -136,7 +136,7 @@ func (c *copier) checkRestored(
 	}
 	why := "nothing shows that it went on from what it last gave"
 	if e.lineage == unwatched {
-		why = "it has collected while the mirror was not connected, so " + why
+		why = "it has collected while the mirror was not connected to its present store, so " + why
 	}
 	return fmt.Errorf("%w: %s, and following it would %s", ErrRestored, why, listSome(describe(undone, e.past), ", "))
 }

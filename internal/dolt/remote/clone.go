@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
@@ -155,7 +156,7 @@ func (l *listing) fill(ctx context.Context, session *session, rootStore *rootSto
 		prefetch(session.view, batch)
 		err = parallel.EachInBulk(len(batch), func(i int) error {
 			data, err := readListed(ctx, session.view, rootStore, batch[i])
-			if err = cmp.Or(err, ctx.Err()); err != nil {
+			if err = cmp.Or(err, turns.Step(ctx)); err != nil {
 				return err
 			}
 			children, err := serial.Format{}.Children(nil, data)

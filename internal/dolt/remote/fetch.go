@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/tablefile"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -57,6 +58,9 @@ func (s *Server) newFinder(database string, root chunk.Addr) (f *finder, done fu
 }
 
 func (f *finder) find(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+	if err := turns.Step(ctx); err != nil {
+		return nil, err
+	}
 	if f.session != nil {
 		if present, _ := f.session.view.Has(addr); present {
 			return f.session.view.GetPacked(ctx, addr)

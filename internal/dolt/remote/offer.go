@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -150,7 +151,7 @@ func checkWhole(ctx context.Context, has func(chunk.Addr) (bool, error), file *u
 	return parallel.EachInBulk((file.Count()+share-1)/share, func(part int) error {
 		var children []chunk.Addr
 		for item, err := range file.Items(part*share, min((part+1)*share, file.Count())) {
-			if err = cmp.Or(err, ctx.Err()); err != nil {
+			if err = cmp.Or(err, turns.Step(ctx)); err != nil {
 				return err
 			}
 			record, err := item.Load()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -154,7 +155,7 @@ func (s *Server) search(ctx context.Context, c *caller, f *finder, r *reach, add
 			return fmt.Errorf("%w: no branch or tag of %s that user '%s' may read reaches chunk %s",
 				access.ErrDenied, f.database, c.user, addr)
 		}
-		if err := errors.Join(ctx.Err(), r.open(ctx, f, r.queue[0])); err != nil {
+		if err := errors.Join(turns.Step(ctx), r.open(ctx, f, r.queue[0])); err != nil {
 			return err
 		}
 	}

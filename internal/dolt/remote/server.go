@@ -6,6 +6,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -34,6 +36,8 @@ const tidyInterval = 10 * time.Second
 type Options struct {
 	Node  repo.Node
 	Users access.Authenticator
+	// Usage counts each client among its user's connections. It may be nil.
+	Usage *access.Usage
 	// Cluster is the cluster's ID, by which a mirror knows its own data.
 	Cluster string
 	// Dir is the server's own directory. It is made when a client first calls.
@@ -49,7 +53,7 @@ type Server struct {
 	remotesapi.UnimplementedChunkStoreServiceServer
 	opts Options
 	rpc  *grpc.Server
-	// refusing answers the calls of those whose login has failed.
+	// refusing answers the calls of those whose login has failed, or who are over their limit.
 	refusing *grpc.Server
 	data     *http.ServeMux
 
@@ -72,6 +76,7 @@ type Server struct {
 
 // NewServer returns a server that does no work until a client calls.
 func NewServer(opts Options) *Server {
+	opts.Usage = cmp.Or(opts.Usage, new(access.Usage))
 	s := &Server{
 		opts: opts, data: http.NewServeMux(), signer: newSigner(), rootStore: newRootStore(opts.Dir),
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
@@ -119,15 +124,26 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	c := s.identify(r)
 	r = r.WithContext(context.WithValue(ctx, callerKey{}, c))
-	if c.rights == nil {
+	var leave func()
+	if c.refusal == nil {
+		r, leave, c.refusal = s.admit(r, c.rights(), c.address)
+	}
+	if c.refusal != nil {
 		_ = r.Body.Close()
 		r.Body = http.NoBody
 		s.refusing.ServeHTTP(w, r)
 		return
 	}
+	defer leave()
 	r, release := paced(w, r)
 	defer release()
 	s.rpc.ServeHTTP(w, r)
+}
+
+// admit counts a request's client against its user's limit until leave, and has the request take turns with other work.
+func (s *Server) admit(r *http.Request, rights *access.Rights, client string) (_ *http.Request, leave func(), err error) {
+	leave, err = s.opts.Usage.ServeDolt(rights, client)
+	return r.WithContext(turns.With(r.Context(), &turns.Task{User: rights.Name, Kind: turns.Bulk})), leave, err
 }
 
 // call runs the work of one request, and turns its error into a gRPC status.

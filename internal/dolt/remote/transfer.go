@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/relaychain/relaychain/internal/base/turns"
 )
 
 // stallTimeout is how long a transfer may stand still.
@@ -27,6 +29,12 @@ func (s *Server) signed(serve func(*transfer, *http.Request) error) http.Handler
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
+		r, release, err := s.admit(r, rights, r.URL.Query().Get("client"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer release()
 		t := &transfer{ResponseWriter: w, ctx: r.Context(), body: r.Body, control: http.NewResponseController(w)}
 		defer t.interruptOn(s.closing)()
 		w.Header().Set("Content-Type", "application/octet-stream")
@@ -76,7 +84,7 @@ func (t *transfer) Write(p []byte) (int, error) {
 
 func (t *transfer) move(setDeadline func(time.Time) error, move func([]byte) (int, error), p []byte) (int, error) {
 	_ = setDeadline(time.Now().Add(stallTimeout)) // a connection that takes no deadline fails below
-	if err := t.ctx.Err(); err != nil {
+	if err := turns.Step(t.ctx); err != nil {
 		return 0, err
 	}
 	n, err := move(p)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -178,7 +179,7 @@ func (l *look) visit(ctx context.Context, queue []chunk.Addr, addr chunk.Addr) (
 	}
 	l.seen[addr] = true
 	data, err := l.finder.read(ctx, addr)
-	if err = errors.Join(err, ctx.Err()); data == nil || err != nil {
+	if err = errors.Join(err, turns.Step(ctx)); data == nil || err != nil {
 		return queue, err
 	}
 	_, rank := ranksOf(data)

@@ -14,11 +14,12 @@ import (
 
 // Archive is another node, which has entries and chunks that the voters have pruned.
 type Archive interface {
-	// Oldest is the position after which it has every entry.
-	Oldest() reflog.Position
-	// Entries yields those from after a position up to the start of the voter's own log. They are known to be the
+	// OldestEvent and Jumps are those of a repo.View.
+	OldestEvent() reflog.Position
+	Jumps() []repo.Jump
+	// Events yields those from after a position until they reach the voter's own log. They are known to be the
 	// cluster's only if the sequence ends without an error.
-	Entries(ctx context.Context, after reflog.Position) iter.Seq2[*reflog.Entry, error]
+	Events(ctx context.Context, after reflog.Position) iter.Seq2[reflog.Event, error]
 	chunk.Getter
 	Supplier() chunk.Supplier
 }
@@ -30,17 +31,17 @@ var ErrArchive = errors.New("the archive failed")
 type extendedView struct {
 	repo.View
 	archive Archive
-	entries func(after reflog.Position) iter.Seq2[*reflog.Entry, error]
+	events  func(after reflog.Position) iter.Seq2[reflog.Event, error]
 }
 
 func extend(ctx context.Context, view repo.View, archive Archive) repo.View {
-	entries := func(after reflog.Position) iter.Seq2[*reflog.Entry, error] { return archive.Entries(ctx, after) }
-	return extendedView{view, archive, entries}
+	events := func(after reflog.Position) iter.Seq2[reflog.Event, error] { return archive.Events(ctx, after) }
+	return extendedView{view, archive, events}
 }
 
-func (v extendedView) OldestEvent() reflog.Position { return v.archive.Oldest() }
+func (v extendedView) OldestEvent() reflog.Position { return v.archive.OldestEvent() }
 func (v extendedView) PrunedUntil() time.Time       { return time.Time{} }
-func (v extendedView) Jumps() []repo.Jump           { return nil }
+func (v extendedView) Jumps() []repo.Jump           { return v.archive.Jumps() }
 
 func (v extendedView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) {
 	return chunk.Either(v.View, v.archive).Get(ctx, addr)
@@ -49,14 +50,14 @@ func (v extendedView) Get(ctx context.Context, addr chunk.Addr) ([]byte, error) 
 func (v extendedView) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	return func(yield func(reflog.Event, error) bool) {
 		reached := after
-		for entry, err := range v.entries(after) {
+		for event, err := range v.events(after) {
 			if err != nil {
 				yield(reflog.Event{}, fmt.Errorf("%w: %w", ErrArchive, err))
 				return
-			} else if !yield(entry.Event(), nil) {
+			} else if !yield(event, nil) {
 				return
 			}
-			reached = entry.Position
+			reached = event.Position
 		}
 		v.View.Events(reached)(yield)
 	}

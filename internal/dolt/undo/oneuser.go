@@ -44,13 +44,17 @@ func (u *undoing) leaveOut(ctx context.Context, view repo.View, spans map[string
 			left = append(left, Left{displayName(name), fmt.Sprintf("%s has built on a change of %s", s.editor, u.By)})
 		}
 	}
-	givers, err := u.spread.givers(ctx, view, u.By)
+	for name, jump := range u.unattributed {
+		left = append(left, Left{displayName(name), fmt.Sprintf(
+			"who changed it is unknown, as a resync of the archive skipped from position %d to %d", jump.After, jump.Last)})
+	}
+	shares, err := u.arrivals.trace(ctx, view, u.database, u.By)
 	if err != nil {
 		return nil, err
 	}
-	for name, giver := range givers {
-		if u.spans[name].editor == "" {
-			left = append(left, Left{name, fmt.Sprintf("%s has given it a commit of %s", giver, u.By)})
+	for name, change := range u.spread.others {
+		if gift := change.gift(shares[change.target]); gift != "" && u.spans[name].editor == "" {
+			left = append(left, Left{name, gift + " of " + u.By})
 		}
 	}
 	const choice = string(property.DefaultBranch)

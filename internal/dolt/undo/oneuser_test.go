@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -77,4 +79,37 @@ func TestAnUndoOfOneUserNamesWhatThatUserChangedMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, plan.Steps, 1)
 	require.Equal(t, []Left{{"refs/heads/more", "bot changed it during the undo; run that again"}}, plan.Left)
+}
+
+// push adds two commits to a branch in one entry, under any name. The first also has the merged ones as parents.
+func (l login) push(t *testing.T, branch, claimed string, merged ...*commit.Commit) (first *commit.Commit) {
+	refs, _ := remotetest.Refs(t, l, "atlas")
+	remotetest.Set(t, l, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+		base, err := commit.Load(t.Context(), stage, refs["refs/heads/main"])
+		require.NoError(t, err)
+		meta := commit.Meta{Author: serial.Signer{Name: claimed}, Message: branch}
+		first, err = commit.Write(t.Context(), stage, nil, base.Root, meta, append(merged, base)...)
+		require.NoError(t, err)
+		second, err := commit.Write(t.Context(), stage, nil, base.Root, meta, first)
+		require.NoError(t, err)
+		return map[string]chunk.Addr{"refs/heads/" + branch: second.Addr}
+	})
+	return first
+}
+
+func TestAPushedCommitIsThePushersWhateverItClaims(t *testing.T) {
+	node := newNode(t)
+	bot, ada := login{node, "bot"}, login{node, "ada"}
+	old := ada.push(t, "main", "bot")
+	_, position := remotetest.Refs(t, node, "atlas")
+	bad, good := bot.push(t, "import", "ada"), ada.push(t, "hers", "bot")
+	remotetest.Point(t, bot, "atlas", "refs/heads/import", good.Addr)
+	remotetest.Point(t, bot, "atlas", "refs/heads/import", old.Addr)
+	ada.push(t, "spoilt", "ada", bad)
+	ada.push(t, "clean", "ada", good)
+
+	plan, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: "atlas", Position: position, By: "bot"})
+	require.NoError(t, err)
+	require.Equal(t, []Step{{Ref: "refs/heads/import", Action: "delete", From: old.Addr}}, plan.Steps)
+	require.Equal(t, []Left{{"refs/heads/spoilt", "ada has given it a commit of bot"}}, plan.Left)
 }

@@ -45,19 +45,16 @@ func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 	if err := view.Head().CheckKept(u.Position); err != nil {
 		return err
 	}
-	for event, err := range view.Events(max(u.read, u.Position)) {
+	for event, err := range withShortJumps(view, max(u.read, u.Position)) {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("an undo can go back as far as min_history or an archive keeps the log: %w", err)
 		}
-		if u.By != "" && event.Resync {
+		if u.By != "" && event.Resync && u.archive == nil {
 			return fmt.Errorf("%w: this node was resynced from position %d to %d, and cannot tell who made those "+
 				"changes; ask another primary", repo.ErrBeyondLog, event.After, event.Position)
 		}
 		for _, c := range event.Changes {
-			u.noteCeiling(c)
-			if u.selects(c.Ref) {
-				u.note(c, event.User)
-			}
+			u.note(c, event)
 		}
 	}
 	u.read = view.Head().Position
@@ -85,8 +82,33 @@ func (u *undoing) noteCeiling(c reflog.Change) {
 	}
 }
 
-func (u *undoing) note(c reflog.Change, user string) {
+func (u *undoing) note(c reflog.Change, event reflog.Event) {
+	u.noteCeiling(c)
+	if u.By != "" && strings.EqualFold(c.Ref.Database, u.database) {
+		u.arrivals.note(c, event.User)
+	}
+	if !u.selects(c.Ref) {
+		return
+	}
 	u.firstSpelling = cmp.Or(u.firstSpelling, c.Ref.Database)
+	if u.By != "" && event.Resync {
+		u.noteUnattributed(c, event)
+	} else {
+		u.extendSpan(c, event.User)
+	}
+}
+
+// noteUnattributed keeps a ref from going back beyond a change that may be anyone's.
+func (u *undoing) noteUnattributed(c reflog.Change, jump reflog.Event) {
+	u.unattributed[c.Ref.Name] = repo.Jump{After: jump.After, Last: jump.Position}
+	delete(u.spread.others, c.Ref.Name)
+	if s, seen := u.spans[c.Ref.Name]; seen {
+		s.then, s.now = c.After(), c.After()
+		u.spans[c.Ref.Name] = s
+	}
+}
+
+func (u *undoing) extendSpan(c reflog.Change, user string) {
 	s, seen := u.spans[c.Ref.Name]
 	byOther := u.By != "" && user != u.By
 	user = cmp.Or(user, "the cluster")

@@ -88,6 +88,7 @@ func RunWith(ctx context.Context, node repo.Node, archive Archive, author reflog
 	u := &undoing{
 		Request: request, node: node, archive: archive, stage: stage, author: author, database: database,
 		whole: refs == "*", spans: map[string]span{}, ceilings: map[string]chunk.Addr{},
+		unattributed: map[string]repo.Jump{}, arrivals: arrivals{start: map[string]chunk.Addr{}},
 	}
 	for range maxTries {
 		plan, err := u.try(ctx)
@@ -111,9 +112,12 @@ type undoing struct {
 	// firstSpelling is the name in the first change that is undone.
 	firstSpelling string
 	// spans has the selected refs that changed after Position, up to the position read.
-	spans  map[string]span
-	read   reflog.Position
-	spread spread
+	spans    map[string]span
+	read     reflog.Position
+	spread   spread
+	arrivals arrivals
+	// unattributed has the selected refs that changed in a resync, which records no user.
+	unattributed map[string]repo.Jump
 	// ceilings has those of the database's AUTO_INCREMENT values that were deleted meanwhile, as they last were.
 	ceilings map[string]chunk.Addr
 }

@@ -21,8 +21,10 @@ var (
 
 // Usage counts what each user has on one node. The zero value is ready, and it is safe for concurrent use.
 type Usage struct {
-	mu         sync.Mutex
-	sql, feeds tally
+	mu               sync.Mutex
+	sql, feeds, dolt tally
+	// doltClients counts the requests that each has under way.
+	doltClients map[doltClient]int
 	// running has a channel for each user with that limit, whose size is the limit. A new limit starts a new count.
 	running map[string]chan struct{}
 }
@@ -88,8 +90,34 @@ func (u *Usage) OpenFeed(r *Rights) (release func(), _ error) {
 	return u.count(&u.feeds, r)
 }
 
+type doltClient struct{ user, address string }
+
+// ServeDolt counts the Dolt client at an address until release. It is one connection however many requests it has under way.
+func (u *Usage) ServeDolt(r *Rights, address string) (release func(), _ error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	client := doltClient{r.Name, address}
+	if u.doltClients[client] == 0 {
+		if _, err := u.count(&u.dolt, r); err != nil {
+			return nil, err
+		}
+	}
+	if u.doltClients == nil {
+		u.doltClients = map[doltClient]int{}
+	}
+	u.doltClients[client]++
+	return func() {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if u.doltClients[client]--; u.doltClients[client] == 0 {
+			delete(u.doltClients, client)
+			u.dolt.add(r.Name, -1)
+		}
+	}, nil
+}
+
 func (u *Usage) count(in *tally, r *Rights) (release func(), _ error) {
-	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Name]+u.feeds.byUser[r.Name] >= most {
+	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Name]+u.feeds.byUser[r.Name]+u.dolt.byUser[r.Name] >= most {
 		return nil, fmt.Errorf("user '%s' %w: %d connections on each node", r.Name, ErrLimit, most)
 	}
 	in.add(r.Name, 1)

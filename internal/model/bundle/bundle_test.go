@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/codec"
+	"github.com/relaychain/relaychain/internal/model/patch"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -108,9 +109,22 @@ func TestALongStreamComesInPartsAndKeepsItsDeltas(t *testing.T) {
 	require.GreaterOrEqual(t, deltas, 60, "each inner node is an edit")
 }
 
+func TestADensePatchMayBeLongerThanOtherRecords(t *testing.T) {
+	for leafSize, isDense := range map[int]bool{40: false, 400: true} {
+		graph := chunktest.NewGraph(1)
+		tree := graph.Tree(chunktest.Shape{Depth: 3, Fanout: 23, LeafSize: leafSize})
+		edit := graph.Scatter(graph.Scatter(graph.Scatter(tree.Root).Root).Root)
+		updates := []reflog.Update{{Expect: reflog.State{Incarnation: 1, Target: tree.Root}, Target: edit.Root}}
+		packed, fits, err := bundletest.Commit(graph, updates, edit.Chunks).Pack(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isDense, fits)
+		require.Equal(t, isDense, len(packed) > 300<<10, "%d bytes", len(packed))
+	}
+}
+
 func TestABundleCannotSwellPastItsLimit(t *testing.T) {
 	whole := codec.AppendBytes([]byte{0}, chunk.Pack(make([]byte, 1<<20)))
-	_, err := bundle.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat(whole, bundle.MaxSize>>20+1)...))
+	_, err := bundle.Unpack(t.Context(), format, nil, append([]byte{1}, bytes.Repeat(whole, patch.MaxSize>>20+1)...))
 	require.ErrorContains(t, err, "over the limit")
 }
 
@@ -126,7 +140,7 @@ func FuzzUnpack(f *testing.F) {
 			require.Equal(t, format.Hash(c.Data), c.Addr)
 			size += len(c.Data)
 		}
-		require.LessOrEqual(t, size, bundle.MaxSize)
+		require.LessOrEqual(t, size, patch.MaxSize)
 	})
 }
 

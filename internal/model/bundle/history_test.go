@@ -3,6 +3,7 @@ package bundle_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,15 @@ func (r *receiver) unpack(packed []byte) {
 	}
 }
 
+func (r *receiver) had(commits []chunk.Addr) (had []chunk.Addr, _ error) {
+	for _, commit := range commits {
+		if r.chunks[commit] != nil {
+			had = append(had, commit)
+		}
+	}
+	return had, nil
+}
+
 func (r *receiver) requireWhole() {
 	for _, addr := range r.pending {
 		require.NotNil(r, r.chunks[addr])
@@ -49,6 +59,9 @@ func (r *receiver) take(piece bundle.Piece) error {
 	r.kinds[piece.Kind]++
 	if piece.Kind == bundle.Chunks {
 		r.unpack(piece.Body)
+		return nil
+	}
+	if piece.Kind == bundle.Place {
 		return nil
 	}
 	r.requireWhole()
@@ -94,11 +107,40 @@ func TestEveryPrefixOfAHistoryIsWhole(t *testing.T) {
 		require.NoError(t, err)
 		stored := bundletest.Commit(nil, nil, all).Fresh
 		history := bundle.History{Format: chunktest.Format{}, Wants: wants, Haves: haves, Stored: stored}
+		if seed%2 == 1 {
+			history.Edge, err = history.FindEdge(t.Context(), r.had)
+			require.NoError(t, err)
+			history.Haves, history.Stored = nil, bundletest.Commit(nil, nil, all).Fresh
+		}
 		require.NoError(t, history.Pack(t.Context(), r.take))
 		r.requireWhole()
 		needed, err := chunktest.Walk(t.Context(), r, append(wants, haves...)...)
 		require.NoError(t, err)
 		require.Len(t, r.chunks, len(needed), "nothing else was sent")
 	}
-	require.Len(t, kinds, 3)
+	require.Len(t, kinds, 4)
+}
+
+func TestAHistoryGoesOnFromEachOfItsPlaces(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 4, Fanout: 7, LeafSize: 30})
+	edit := graph.Edit(tree.Root)
+	all := slices.Concat(tree.Chunks, edit.Chunks)
+	stream := func(from []chunk.Addr) (pieces []bundle.Piece) {
+		stored := bundletest.Commit(nil, nil, all).Fresh
+		history := bundle.History{Format: chunktest.Format{}, Wants: []chunk.Addr{edit.Root}, From: from, Stored: stored}
+		require.NoError(t, history.Pack(t.Context(), func(piece bundle.Piece) error {
+			pieces = append(pieces, piece)
+			return nil
+		}))
+		return pieces
+	}
+	whole, places := stream(nil), 0
+	for i, piece := range whole {
+		if piece.Kind == bundle.Root || piece.Kind == bundle.Place {
+			require.Equal(t, whole[i:], stream(chunk.AppendAddrs(nil, piece.Body)))
+			places++
+		}
+	}
+	require.Greater(t, places, 10)
 }

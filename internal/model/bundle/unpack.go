@@ -79,6 +79,9 @@ func (u *unpacker) readItem(r *codec.Reader, bundleSize int) error {
 			u.patch = r.Bytes()
 			return nil
 		}
+	case signposts:
+		r.Bytes()
+		return nil
 	case whole:
 		packed := r.Bytes()
 		u.add(packed, chunk.Edit{}, 0)

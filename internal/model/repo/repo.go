@@ -45,6 +45,8 @@ type Need struct {
 	Kept reflog.Position
 	// Latest asks for every change that the leader had taken before the read began, and that lands.
 	Latest bool
+	// ForWriting asks a follower for the latest view, as a voter gives it. MaxStaleness then counts only if there is none.
+	ForWriting bool
 	// TakenBy, with Latest or MaxStaleness, also asks for the writes that the leader had taken by a past time. That is
 	// by the primaries' clocks.
 	TakenBy time.Time
@@ -125,6 +127,12 @@ type Stage interface {
 	// writer calls it for those that it builds on and that no ref is known to reach. Other writes would else wait.
 	Spread(ctx context.Context, roots []chunk.Addr) error
 	Close()
+}
+
+// Consulting is a Stage that reads old chunks again, to send the new ones as edits of them.
+type Consulting interface {
+	// Consult names a cache that is likely to have those. It must be called before the stage is used.
+	Consult(cache chunk.Getter)
 }
 
 // MaxSpread bounds one call of Stage.Spread.

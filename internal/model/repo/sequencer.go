@@ -98,7 +98,9 @@ type Answerer func(ctx context.Context, q Question, stage Stage) (body []byte, r
 // reach, or the chunks are too many.
 var ErrNotAsked = errors.New("the leader was not asked")
 
-// UnansweredError means that the leader may have acted on a question, or may yet do so.
+// UnansweredError means that a voter may have acted on a question or an errand, or may yet do so.
 type UnansweredError struct{ Cause error }
 
-func (e *UnansweredError) Error() string { return "the leader did not answer: " + e.Cause.Error() }
+func (e *UnansweredError) Error() string {
+	return "the primary that was asked did not answer: " + e.Cause.Error()
+}

@@ -43,7 +43,15 @@ type Outcome struct {
 	Position reflog.Position
 	Start    uint64
 	Counter  repo.Counter
-	Err      error
+	// Joins answers those of an order, in turn.
+	Joins []Joined
+	Err   error
+}
+
+// Joined is a follower's start number, or why it got none.
+type Joined struct {
+	Start uint64
+	Err   error
 }
 
 // Load takes up the state in a store's notes.
@@ -106,7 +114,8 @@ type step struct {
 	groupChanged, countersChanged bool
 }
 
-// Prepared is what the caller has already made of a write's bytes. Either field may be nil.
+// Prepared is what the caller has already made of a write's bytes. Either field may be nil. With a Write, the
+// caller has leased all that it takes from beyond its old targets.
 type Prepared struct {
 	*command.Write
 	Contents *bundle.Contents
@@ -177,7 +186,7 @@ func (m *Machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 }
 
 func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepared) (err error) {
-	contents := p.Contents
+	contents, isSecured := p.Contents, p.Write != nil
 	if p.Write == nil {
 		if p.Write, err = command.DecodeWrite(data); err != nil {
 			return err
@@ -201,15 +210,17 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 	} else if err != nil {
 		return err
 	}
-	if contents == nil {
+	record := store.Record{Entry: entry, Bundle: p.Bundle}
+	showFirst := isSecured && m.store.CanShowFirst(record)
+	if contents == nil && showFirst {
+		contents = new(bundle.Contents)
+	} else if contents == nil {
 		contents = new(bundle.Contents)
 		if *contents, err = bundle.Unpack(ctx, m.format, view, p.Bundle); m.mayLack && m.isLost(err) {
 			*contents, err = bundle.Contents{}, nil
 		}
 	}
-	s.batch = store.Batch{
-		Record: store.Record{Entry: entry, Bundle: p.Bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
-	}
+	s.batch = store.Batch{Record: record, Chunks: contents.Chunks, Edits: contents.Edits, ShowFirst: showFirst}
 	s.outcome.Position, s.dating = entry.Position, dated
 	s.logBytes += int64(len(entry.Bytes())+len(p.Bundle)) + p.ShippedBytes
 	return err
@@ -289,6 +300,8 @@ func (m *Machine) planOrder(s *step, data []byte) error {
 		s.Halted, s.groupChanged = o.Halt, true
 	case old:
 		s.outcome.Err = s.applyOldEdit(edit)
+	case o.FenceOrigin != nil:
+		s.Fences.Origins, s.groupChanged = s.Fences.Origins.after(*o.FenceOrigin)
 	case o.Fence != nil:
 		s.Fences, s.groupChanged, s.outcome.Err = s.Fences.after(*o.Fence, s.checkpoint.Applied.Index)
 	case o.Reserve != nil:
@@ -298,6 +311,12 @@ func (m *Machine) planOrder(s *step, data []byte) error {
 	case o.Join != nil:
 		s.Roster = s.Roster.Clone()
 		s.outcome.Start, s.outcome.Err = s.Roster.Join(o.Join.Join, o.Join.AtLeast)
+	case len(o.Joins) > 0:
+		s.Roster = s.Roster.Clone()
+		for _, join := range o.Joins {
+			start, err := s.Roster.Join(join.Join, join.AtLeast)
+			s.outcome.Joins = append(s.outcome.Joins, Joined{start, err})
+		}
 	case o.Progress != nil:
 		s.Roster = s.Roster.Clone()
 		// The leader may have heard a follower that has since become a voter.

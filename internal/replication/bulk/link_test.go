@@ -16,6 +16,11 @@ import (
 )
 
 func TestFramesOfAnySizeArriveWholeAndInOrder(t *testing.T) {
+	t.Run("new link", func(t *testing.T) { requireEchoes(t, func(*bulk.Server) {}) })
+	t.Run("quick link", func(t *testing.T) { requireEchoes(t, (*bulk.Server).CountAsQuick) })
+}
+
+func requireEchoes(t *testing.T, beforeEach func(*bulk.Server)) {
 	service := peer.Service{Name: "echo.1", Servers: peer.Distributors, Callers: peer.Everyone}
 	cluster := peertest.NewCluster(t)
 	server := peer.NewServer(cluster.Node(t, "relay", status.Relay), slog.New(slog.DiscardHandler))
@@ -23,6 +28,7 @@ func TestFramesOfAnySizeArriveWholeAndInOrder(t *testing.T) {
 		for {
 			kind, body, err := link.ReceiveInto(nil)
 			if err == nil {
+				beforeEach(link)
 				err = link.Send(kind, body[:len(body)/3], nil, body[len(body)/3:])
 			}
 			if err != nil {
@@ -36,7 +42,7 @@ func TestFramesOfAnySizeArriveWholeAndInOrder(t *testing.T) {
 	defer link.Close()
 
 	random, buffer := rand.NewChaCha8([32]byte{}), []byte{}
-	for i, size := range []int{0, 1, 2047, 2048, 3073, 65_536, 0, 98_305, 3 << 20, 5} {
+	for i, size := range []int{0, 1, 2047, 2048, 3073, 65_536, 0, 98_305, 3 << 20, 5, 1 << 20, 70_000, 9} {
 		sent := make([]byte, size)
 		_, _ = random.Read(sent)
 		require.NoError(t, link.Send(peer.Kind(1+i), sent))

@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -176,7 +177,7 @@ func (l *link) followReferral() {
 }
 
 // pickUp takes records from a courier until that fails. They count as the upstream's own.
-func (l *link) pickUp(ctx context.Context, p protocol.Pickup) error {
+func (l *link) pickUp(ctx context.Context, p protocol.Pickup) (err error) {
 	f := l.f
 	conn, err := f.opts.Credentials.Dial(ctx, p.Address, courierService)
 	if err != nil {
@@ -188,11 +189,15 @@ func (l *link) pickUp(ctx context.Context, p protocol.Pickup) error {
 	if err := peer.SendValue(conn, kindUp, pickupRequest{Upstream: p.Upstream, After: p.After}); err != nil {
 		return err
 	}
+	r := newRush(f, conn.Close)
+	defer func() { err = cmp.Or(r.drain(), err) }()
 	for {
+		began := time.Now()
 		_, body, err := conn.Receive()
 		if err != nil {
 			return err
 		}
+		r.waited = time.Since(began)
 		f.received.Add(uint64(len(body)))
 		record, err := signedRecord(body).decode()
 		switch {
@@ -202,7 +207,7 @@ func (l *link) pickUp(ctx context.Context, p protocol.Pickup) error {
 		case !signedRecord(body).isSignedBy(p.Key):
 			err = fmt.Errorf("%s sent a record that %s has not signed", conn.Peer.Name, p.Upstream)
 		default:
-			err = f.receive(l.life, arrival{Record: record, address: l.address})
+			err = r.receive(l.life, arrival{Record: record, address: l.address})
 		}
 		if err != nil {
 			return err

@@ -73,10 +73,9 @@ type Follower struct {
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which the latest proof satisfies max_staleness, so that reads need no lock.
 	currentUntil atomic.Int64
-	// turn is held by the link that applies an entry.
-	turn chan struct{}
-	// held is the record that waits for its shipments, or nil. The turn guards it.
-	held *heldRecord
+	// turn is held by the link that applies an entry, and guards appliedAt, the time of the last.
+	turn      chan struct{}
+	appliedAt time.Duration
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins int
 	decisions decision.Records
@@ -196,7 +195,6 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := f.opts.Clock()
-	f.core.Shipped(now, f.transfer.ShortBytes())
 	event(now)
 	f.dialUpstreams()
 	f.steerTransfers()

@@ -105,6 +105,7 @@ func (emptyHost) Durable() reflog.Head                         { return reflog.H
 func (emptyHost) Oldest() reflog.Position                      { return 0 }
 func (emptyHost) HashAt(p reflog.Position) (reflog.Hash, bool) { return reflog.Hash{}, p == 0 }
 func (emptyHost) Send(string, protocol.Up)                     {}
+func (emptyHost) IsShipping(string) bool                       { return false }
 func (emptyHost) Unread(string) uint64                         { return 0 }
 func (emptyHost) HangUp(string)                                {}
 func (emptyHost) Start(protocol.Job)                           {}

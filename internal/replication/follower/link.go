@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -252,14 +253,22 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		l.framed.Store(0)
 		l.f.core.Connected(now, l.address, conn.Peer.Name)
 	})
+	r := newRush(l.f, hangUp)
+	err := l.listen(ctx, conn, r)
+	return cmp.Or(r.drain(), err)
+}
+
+func (l *link) listen(ctx context.Context, conn *peer.Conn, r *rush) error {
 	for {
+		began := time.Now()
 		kind, body, err := conn.Receive()
 		if err != nil {
 			return err
 		}
+		r.waited = time.Since(began)
 		l.framed.Store(conn.Received())
 		l.f.received.Add(uint64(len(body)))
-		if err := l.handle(ctx, conn, kind, body); err != nil {
+		if err := l.handle(ctx, conn, r, kind, body); err != nil {
 			return err
 		}
 	}
@@ -292,22 +301,27 @@ func (l *link) send(ctx context.Context, conn *peer.Conn) {
 	}
 }
 
-func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
+func (l *link) handle(ctx context.Context, conn *peer.Conn, r *rush, kind peer.Kind, body []byte) error {
 	f := l.f
+	if kind != kindRecord && kind != kindSignedRecord {
+		if err := r.drain(); err != nil {
+			return err
+		}
+	}
 	switch kind {
 	case kindRecord:
 		record, err := transfer.DecodeRecord(body)
 		if err != nil {
 			return err
 		}
-		return f.receive(ctx, arrival{Record: record, address: l.address})
+		return r.receive(ctx, arrival{Record: record, address: l.address})
 	case kindSignedRecord:
 		record, err := signedRecord(body).decode()
 		if err != nil {
 			return err
 		}
 		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
-		return f.receive(ctx, arrival{Record: record, address: l.address})
+		return r.receive(ctx, arrival{Record: record, address: l.address})
 	case kindOffer:
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {

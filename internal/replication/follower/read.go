@@ -14,8 +14,12 @@ import (
 
 // This file opens views for reads, within the bounds on staleness that they ask for.
 
-// maxReadWait bounds the wait for a minimum position or for a new proof.
-const maxReadWait = 10 * time.Second
+const (
+	// maxReadWait bounds the wait for a minimum position or for a new proof.
+	maxReadWait = 10 * time.Second
+	// catchUpWait bounds it for a read that can do without. A voter tries for as long.
+	catchUpWait = 5 * time.Second
+)
 
 // Read opens a view if the node can prove that it meets need.
 func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) {
@@ -30,6 +34,7 @@ func (f *Follower) Read(ctx context.Context, need repo.Need) (repo.View, error) 
 }
 
 func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) {
+	need.Latest = need.Latest || need.ForWriting && need.MaxStaleness == 0
 	if need.Latest || need.MinPosition > 0 && need.MinPosition > f.store.Head().Position {
 		if err := f.await(ctx, need); err != nil {
 			return nil, err
@@ -54,7 +59,7 @@ func (f *Follower) read(ctx context.Context, need repo.Need) (repo.View, error) 
 // readWithin opens a view if the node meets the bound of one read. The node asks for proofs only as often as its
 // max_staleness needs, so to meet a tighter bound it may ask for one more.
 func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, error) {
-	if need.Latest || f.ProvenWithin(need.MaxStaleness) {
+	if need.Latest || need.ForWriting && f.catchesUp(ctx) || f.ProvenWithin(need.MaxStaleness) {
 		return f.view(), nil
 	}
 	if f.opts.Clock() <= time.Duration(f.currentUntil.Load()) {
@@ -66,6 +71,13 @@ func (f *Follower) readWithin(ctx context.Context, need repo.Need) (repo.View, e
 		return f.view(), nil
 	}
 	return nil, refusal(f.Status(), fmt.Sprintf("this read's bound of %s", need.MaxStaleness))
+}
+
+// catchesUp tries for the latest position, unless the node is past its own max_staleness.
+func (f *Follower) catchesUp(ctx context.Context) bool {
+	ctx, cancel := drain.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	return f.opts.Clock() <= time.Duration(f.currentUntil.Load()) && f.awaitLatest(ctx) == nil
 }
 
 // ProvenWithin reports whether the node was provably current within bound. It is false until the first proof.

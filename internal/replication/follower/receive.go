@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
@@ -15,9 +15,8 @@ import (
 type arrival struct {
 	store.Record
 	address string
-	at      time.Duration
-	// wasHeld says that it has waited for its shipments already.
-	wasHeld bool
+	// rehearsal may be zero.
+	rehearsal bundle.Rehearsal
 }
 
 // earlyRecords are those that arrived ahead of their turn, each at its predecessor's position modulo the length.
@@ -31,34 +30,25 @@ func (e *earlyRecords) after(position reflog.Position) arrival {
 	return arrival{}
 }
 
-// keep reports whether the record is new.
-func (e *earlyRecords) keep(a arrival) bool {
-	if had := e.after(a.Entry.After()).Entry; had != nil && had.Hash == a.Entry.Hash {
-		return false
-	}
-	e[a.Entry.After()%protocol.MaxEarly] = a
-	return true
-}
+func (e *earlyRecords) keep(a arrival) { e[a.Entry.After()%protocol.MaxEarly] = a }
 
 // receive applies a record from a link, and then any that had arrived ahead of it. Every entry takes this path, so it
 // runs on the goroutine that read the record and waits for no disk write. The links take turns, so that two copies of
 // an entry that arrive together are not both unpacked.
 func (f *Follower) receive(ctx context.Context, next arrival) error {
-	next.at = f.opts.Clock()
 	if err := f.takeTurn(ctx); err != nil {
 		return err
 	}
 	defer f.endTurn()
-	for f.held != nil {
-		if f.joinsHold(next) {
-			f.expectEarly(ctx, next.Record)
-			return nil
+	for f.admit(next) {
+		if !f.applyRehearsed(ctx, next) {
+			if err := f.apply(ctx, next.Record); err != nil {
+				return f.notApplied(ctx, next.Entry.Position, err)
+			}
 		}
-		if err := f.release(ctx); err != nil {
-			return err
-		}
+		next = f.applied(next.Record)
 	}
-	return f.applyFrom(ctx, next)
+	return nil
 }
 
 func (f *Follower) takeTurn(ctx context.Context) error {
@@ -71,17 +61,6 @@ func (f *Follower) takeTurn(ctx context.Context) error {
 }
 
 func (f *Follower) endTurn() { <-f.turn }
-
-// applyFrom is receive for a caller that has the turn.
-func (f *Follower) applyFrom(ctx context.Context, next arrival) error {
-	for f.admit(next) {
-		if err := f.apply(ctx, next); err != nil {
-			return f.notApplied(ctx, next.Entry.Position, err)
-		}
-		next = f.applied(next.Record)
-	}
-	return nil
-}
 
 // admit reports whether a record is to be applied now. It saves a small record that has overtaken its predecessors.
 // Otherwise a feed would be useless after the first big entry, which only the parent sends.
@@ -104,7 +83,7 @@ func (f *Follower) applied(record store.Record) (next arrival) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.core.Took(len(record.Bundle))
-	if f.core.Applied(f.opts.Clock()) {
+	if f.appliedAt = f.opts.Clock(); f.core.Applied(f.appliedAt) {
 		f.publishFreshness()
 	}
 	next, f.early[position%protocol.MaxEarly] = f.early.after(position), arrival{}
@@ -114,8 +93,6 @@ func (f *Follower) applied(record store.Record) (next arrival) {
 // notApplied returns the error with which the link should end, if any.
 func (f *Follower) notApplied(ctx context.Context, position reflog.Position, err error) error {
 	switch {
-	case errors.Is(err, errHeld):
-		return nil
 	case errors.Is(err, reflog.ErrNotNext):
 		return nil // a snapshot was quicker
 	case errors.Is(err, reflog.ErrMismatch):

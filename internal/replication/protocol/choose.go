@@ -23,15 +23,19 @@ const (
 type parent struct {
 	*upstream
 	since time.Duration
-	// relievedAt is when it last had a reason to send no entry: a short cut, a courier or a shipment was to come first.
+	// relievedAt is when it last had a reason to send no entry: a short cut or a courier was to come first.
 	relievedAt time.Duration
 	// from is the node's position when it took this parent, or last kept up with it.
 	from reflog.Position
 	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.
 	busyUntil time.Duration
+	// strainedAt is when it last had a backlog, or had lately been unsound.
+	strainedAt time.Duration
 	// unread is what the host last had of an unfinished record.
 	unread    uint64
 	failedJob bool
+	// shipping is parentIsShipping, as of the latest decision.
+	shipping bool
 }
 
 // use ranks what an upstream is good for.
@@ -142,6 +146,10 @@ func (f *Follower) follow(u *upstream) {
 	if (f.parentHasBacklog() || f.parent.unread > longMessage) && f.parent.fork == "" {
 		f.host.HangUp(f.parent.address) // its sockets may hold megabytes that the new parent will send too
 	}
+	if p := f.parent.upstream; p != nil && !f.isSound(p) && f.host.IsShipping(p.address) {
+		f.shippersLeft++
+	}
+	f.changes++
 	// It cannot have sent anything yet. A node that took that for idleness would ask one upstream after another for the
 	// same backlog.
 	f.parent = parent{upstream: u, since: f.now, from: f.position(), busyUntil: f.now + busyFor}

@@ -26,10 +26,14 @@ type Up struct {
 	// ShippedToo adds to those the entries whose chunks are in shipments. This upstream can be asked for them.
 	ShippedToo bool     `cbor:",omitempty"`
 	Sharing    *Sharing `cbor:",omitempty"`
+	// Narrow says that the follower's line is known to be full, so that entries should go first from the start.
+	Narrow bool `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`
 	Receipt *Receipt `cbor:",omitempty"`
+	// Obeys has the Epoch and Version of the follower's rules. It answers an offer that lists forgotten names.
+	Obeys *Rules `cbor:",omitempty"`
 	// Probe is a reading of the follower's clock. The upstream echoes it in an Offer, which measures the round trip.
 	Probe time.Duration `cbor:",omitempty"`
 	// Far goes with a Probe, and says that the link leads into another region. Offers then come only as heartbeats.

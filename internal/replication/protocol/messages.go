@@ -7,6 +7,7 @@ package protocol
 import (
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -76,6 +77,22 @@ func (c NameConflicts) Equal(other NameConflicts) bool {
 	return slices.Equal(c.Superseded, other.Superseded) && slices.Equal(c.Rivals, other.Rivals)
 }
 
+// about returns the conflicts over one name.
+func (c NameConflicts) about(name string) NameConflicts {
+	return NameConflicts{
+		Superseded: named(c.Superseded, name, func(p Process) string { return p.Name }),
+		Rivals:     named(c.Rivals, name, func(r Rival) string { return r.Name }),
+	}
+}
+
+func named[T any](sorted []T, name string, nameOf func(T) string) (found []T) {
+	i := sort.Search(len(sorted), func(i int) bool { return nameOf(sorted[i]) >= name })
+	for ; i < len(sorted) && nameOf(sorted[i]) == name; i++ {
+		found = append(found, sorted[i])
+	}
+	return found
+}
+
 // Rival is a process that has asked for a name which another has.
 type Rival struct {
 	Name     string
@@ -94,6 +111,9 @@ type Rules struct {
 func (r Rules) Newer(old Rules) bool {
 	return r.Epoch > old.Epoch || r.Epoch == old.Epoch && r.Version > old.Version
 }
+
+// number keeps only what Newer compares.
+func (r Rules) number() Rules { return Rules{Epoch: r.Epoch, Version: r.Version} }
 
 // Forgets reports whether name is shut out.
 func (r Rules) Forgets(name string) bool { return r.Forgotten.Has(name) }

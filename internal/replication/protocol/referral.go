@@ -41,8 +41,6 @@ type pickup struct {
 type courierRecord struct {
 	unreached int
 	alone     backoff.Backoff
-	// direct keeps the node from sharing with near siblings.
-	direct backoff.Backoff
 	// left counts those that were left for any delay, and slow those of them that did bring something.
 	left, slow uint
 	leftAt     time.Duration
@@ -113,9 +111,11 @@ func (f *Follower) howShared(u *upstream) shared {
 	return unshared
 }
 
-func (f *Follower) sharesFar(u *upstream) bool {
-	return f.config.Settings.Discover && f.isFar(u) && f.now >= f.couriers.alone.Until()
+func (f *Follower) mayShare() bool {
+	return f.config.Settings.Discover && f.now >= f.couriers.alone.Until()
 }
+
+func (f *Follower) sharesFar(u *upstream) bool { return f.mayShare() && f.isFar(u) }
 
 // sharing describes the node to an upstream, for a shared subscription.
 func (f *Follower) sharing(u *upstream) *Sharing {
@@ -154,17 +154,22 @@ func (f *Follower) watchCourier() {
 	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
 		return
 	}
-	if u.subscription.shared == sharedNear {
-		f.watchNearCourier(u)
+	waited := min(u.waited(f.now, f.position()), f.now-u.pickup.since)
+	maxStaleness, isNear := f.config.Settings.MaxStaleness, u.subscription.shared == sharedNear
+	stalledAfter := min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
+	slowAfter := maxStaleness / 3 << record.slow
+	if isNear { // another one is only a moment away
+		stalledAfter = min(stalledAfter, overdueAfter<<record.left, longestNearDelay)
+		slowAfter = min(maxStaleness/3, busyFor<<record.slow, longestNearDelay)
+		if waited > 0 {
+			f.parent.relievedAt = f.now
+		}
+	}
+	stalled := min(waited, f.now-f.advancedAt) >= stalledAfter
+	if !stalled && waited < slowAfter {
 		return
 	}
-	waited := min(u.waited(f.now, f.Received()), f.now-u.pickup.since)
-	maxStaleness := f.config.Settings.MaxStaleness
-	stalled := min(waited, f.now-f.advancedAt) >= min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
-	if !stalled && waited < maxStaleness/3<<record.slow {
-		return
-	}
-	if u.pickup.reached {
+	if u.pickup.reached || isNear {
 		record.left, record.leftAt = min(record.left+1, maxCourierDoublings), f.now
 		if !stalled {
 			record.slow = min(record.slow+1, maxCourierDoublings)
@@ -174,9 +179,7 @@ func (f *Follower) watchCourier() {
 }
 
 func (f *Follower) refuseCourier(u *upstream, forDelay bool) {
-	if u.subscription.shared == sharedNear {
-		f.couriers.direct.Begin(f.now, pausesUpTo(surveyInterval))
-	} else if !u.pickup.reached {
+	if !u.pickup.reached {
 		if f.couriers.unreached++; f.couriers.unreached >= maxUnreached {
 			f.couriers.alone.Begin(f.now, pausesUpTo(surveyInterval))
 		}

@@ -48,7 +48,7 @@ func (f *Follower) chooseShortCut() {
 	if state.upstream = nil; parent == nil || !f.isRelay() || !f.config.Settings.Discover {
 		return
 	}
-	waited := parent.waited(f.now, f.Received())
+	waited := parent.waited(f.now, f.position())
 	if present != nil {
 		f.parent.relievedAt = f.now
 		idle := min(waited, f.now-state.broughtAt)

@@ -15,15 +15,17 @@ const (
 	leastWindow = 256 << 10
 	windowTime  = 150 * time.Millisecond
 	peakLasts   = 10 * time.Second
-	// A ref floods a link if it has had floodBytes of the small bundles lately.
-	floodBytes = leastWindow / 8
+	// A ref floods a link if it has had floodBytes of the small bundles lately. If most of them are for refs that have had
+	// less, the flood is of many refs, and crowdBytes are enough. That spares changes of one row, until they fill a window by
+	// themselves.
+	floodBytes, crowdBytes = leastWindow / 8, 2 << 10
 	// FloodPause is how long a link rests after it has detached small bundles, so that many make one shipment.
 	FloodPause = 100 * time.Millisecond
 	// maxDetached bounds the detached bundles that are counted one by one.
 	maxDetached = 1024
 	// receiptAfter is how many bytes of bundles a follower takes before it sends a Receipt.
 	receiptAfter = leastWindow / 4
-	// A replica with a round trip under localTrip sends no receipts. If it falls behind the cause is hardly its link, and
+	// A replica with a round trip under localTrip has no window. If it falls behind the cause is hardly its link, and
 	// shipments would give it more work.
 	localTrip = 5 * time.Millisecond
 	// A node that catches up gets its bundles with their entries, which costs the least. But if after slowCatchUp it needs
@@ -37,19 +39,33 @@ type Receipt struct {
 	Received reflog.Position
 	// Stored is the position up to which no bundle is awaited.
 	Stored reflog.Position
+	// Local closes the window that earlier receipts have opened: the link has turned out to be shorter than localTrip.
+	Local bool `cbor:",omitempty"`
+	// Near says that the link is that short, whether or not it has a window.
+	Near bool `cbor:",omitempty"`
 }
 
 // window is the upstream's account of one link.
 type window struct {
+	// rate may be nil.
+	rate func() float64
+	// near is that of the latest receipt.
+	near bool
 	// open says that the follower sends receipts, and entriesFirst that the window applies.
 	open, entriesFirst bool
-	// shut says that no long bundle goes with its entry. Siblings that catch up would each fill a window on one link.
-	shut bool
+	// narrow says that the link is known to be full, or is shared by siblings, whose courier may have the bundles already.
+	// shut says that no long bundle goes with its entry, which holds while the follower catches up on such a link.
+	narrow, shut bool
+	// freeAt is when the link last had no backlog, or zero if only receipts tell of one.
+	freeAt time.Duration
+	// waiting is a head that has yet to be sent, and since when. Its head is zero if all are sent.
+	waiting sighting
 	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
-	since       time.Duration
-	from        reflog.Position
-	long, small flow
-	lately      shares
+	since time.Duration
+	from  reflog.Position
+	// tiny has the small bundles that are under crowdBytes during a flood of many refs.
+	long, small, tiny flow
+	lately            shares
 }
 
 // flow counts the bundles of one kind.
@@ -74,40 +90,48 @@ type sentBundle struct {
 type shares struct {
 	byRef map[reflog.Ref]int
 	added int
+	// crowded says that most of the last window went to refs that had under floodBytes.
+	crowded bool
 }
 
-func (s *shares) add(ref reflog.Ref, size int) (share int) {
+// add reports whether the ref takes part in a flood.
+func (s *shares) add(ref reflog.Ref, size int) (floods bool) {
 	if s.added += size; s.byRef == nil || s.added > leastWindow {
-		halved := map[reflog.Ref]int{}
+		halved, thin := map[reflog.Ref]int{}, 0
 		for ref, share := range s.byRef {
 			if share >= floodBytes {
 				halved[ref] = share / 2
+			} else {
+				thin += share
 			}
 		}
-		s.byRef, s.added = halved, 0
+		*s = shares{byRef: halved, crowded: thin > leastWindow/2}
 	}
 	s.byRef[ref] += size
-	return s.byRef[ref]
+	return s.byRef[ref] >= floodBytes || s.crowded && s.byRef[ref] >= crowdBytes
 }
 
 // restart begins a subscription. What an earlier one sent beyond the follower's position is still on the link, and counts.
-func (w *window) restart(now time.Duration, after reflog.Position, isSibling bool) {
-	had := Receipt{Received: after, Stored: after}
-	w.long.take(now, had)
-	w.small.take(now, had)
-	w.open, w.since, w.from = w.open || isSibling, now, after
-	w.entriesFirst = w.entriesFirst && w.long.owed+w.small.owed > 0
+func (w *window) restart(now time.Duration, after reflog.Position, narrow bool) {
+	w.settle(now, Receipt{Received: after, Stored: after})
+	w.open, w.narrow, w.since, w.from = w.open || narrow, narrow, now, after
+	w.entriesFirst = w.entriesFirst && w.long.owed+w.small.owed+w.tiny.owed > 0
 }
 
-// review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
+// review decides whether entries go first. They do at once on a narrow link.
 func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling bool) {
-	w.shut = isSibling && head > sent+levelWithin
+	if sent >= head {
+		w.waiting = sighting{}
+	} else if sent >= w.waiting.head {
+		w.waiting = sighting{head, now}
+	}
+	w.shut = w.narrow && head > sent+levelWithin
 	switch {
 	case sent >= head:
-		w.entriesFirst, w.since, w.from = true, now, sent
+		w.entriesFirst, w.narrow, w.since, w.from = true, isSibling, now, sent
 	case head-sent > maxHurried:
 		w.entriesFirst = false
-	case isSibling, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
+	case w.narrow, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
 		w.entriesFirst = true
 	}
 }
@@ -118,9 +142,14 @@ func (w *window) pace(now time.Duration, sent reflog.Position) float64 {
 }
 
 func (w *window) take(now time.Duration, r Receipt) {
-	w.open = true
+	w.open, w.near = !r.Local, r.Near
+	w.settle(now, r)
+}
+
+func (w *window) settle(now time.Duration, r Receipt) {
 	w.long.take(now, r)
 	w.small.take(now, r)
+	w.tiny.take(now, r)
 }
 
 func (f *flow) take(now time.Duration, r Receipt) {
@@ -137,6 +166,17 @@ func (f *flow) take(now time.Duration, r Receipt) {
 			f.delivered = append(f.delivered, sent)
 		}
 	}
+}
+
+// isFull also goes by the log on a link that buffers little, since that holds too few bytes to fill the window.
+func (w *window) isFull(now time.Duration, kind *flow) bool {
+	full := kind.isFull(now)
+	if w.freeAt == 0 {
+		return full
+	}
+	// A link that has begun to detach keeps up only because it does.
+	keepsUp := now-w.freeAt < windowTime && len(w.long.detached)+len(w.small.detached)+len(w.tiny.detached) == 0
+	return full && !keepsUp || w.waiting.head != 0 && now-w.waiting.at >= crowdedAfter
 }
 
 func (f *flow) isFull(now time.Duration) bool {
@@ -163,8 +203,12 @@ func (f *flow) count(sent sentBundle, detached bool) {
 	}
 }
 
+// NoteFree says that no backlog waits for the link. A receipt that is late, or a burst that is longer than any before, then
+// detaches nothing. Only a link that buffers little can tell.
+func (d *Downstream) NoteFree(now time.Duration) { d.window.freeAt = now }
+
 // Detaches must be called for each record that is sent with size bytes of chunks inline. It reports whether they are to
-// follow as a shipment. Small ones do only if their ref floods the link.
+// follow as a shipment. Small ones do only if they are part of a flood.
 func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) bool {
 	w := &d.window
 	if !w.open || !w.entriesFirst || d.wants != AllEntries {
@@ -172,9 +216,12 @@ func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) 
 	}
 	kind, mayDetach := &w.long, true
 	if size <= MaxSmallRecord {
-		kind, mayDetach = &w.small, w.lately.add(entry.Changes[0].Ref, size) >= floodBytes
+		kind, mayDetach = &w.small, w.lately.add(entry.Changes[0].Ref, size)
 	}
-	full := kind.isFull(now) || w.shut && size > MaxSmallRecord
+	if !mayDetach && w.lately.crowded {
+		kind, mayDetach = &w.tiny, true
+	}
+	full := w.isFull(now, kind) || w.isTooLong(size) || w.shut && size > MaxSmallRecord
 	if !full || mayDetach {
 		kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
 	}
@@ -197,7 +244,14 @@ func (f *Follower) Took(size int) {
 
 func (f *Follower) sendReceipt() {
 	f.unreceipted, f.receiptAt = 0, f.now
-	if u := f.supplier(); u != nil && (f.isRelay() || u.shortestTrip >= localTrip) && !u.hasCourier() {
-		f.host.Send(u.address, Up{Receipt: &Receipt{Received: f.Received(), Stored: f.host.Stored()}})
+	u := f.supplier()
+	if u == nil {
+		return
+	}
+	local := !f.isRelay() && u.shortestTrip < localTrip
+	if local && u.receipted || !local && !u.hasCourier() {
+		u.receipted = true
+		receipt := Receipt{Received: f.position(), Stored: f.host.Stored(), Local: local, Near: u.shortestTrip < localTrip}
+		f.host.Send(u.address, Up{Receipt: &receipt})
 	}
 }

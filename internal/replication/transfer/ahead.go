@@ -1,11 +1,13 @@
 package transfer
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -76,11 +78,15 @@ func (x *Exchange) Prefetch(addrs []chunk.Addr) {
 	}
 }
 
-// Warm is Prefetch for chunks that no query has asked for yet.
+// Warm is Prefetch for chunks that no query has asked for yet. They enter a region only by its entrance.
 func (x *Exchange) Warm(addrs []chunk.Addr) { x.prefetch(addrs, false) }
 
 func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
+	ways := x.sources.Load()
 	sources := x.stalls.putLast(x.querySources(), bulkService)
+	if !forQuery && ways.Entrance != "" {
+		sources = []string{ways.Entrance}
+	}
 	if len(sources) == 0 {
 		return
 	}
@@ -118,15 +124,29 @@ func (x *Exchange) prefetch(addrs []chunk.Addr, forQuery bool) {
 			remote = forQuery
 			isTaken := func(i int) bool { return l.taken[i] }
 			own = slices.DeleteFunc(own, isTaken)
-			_ = l.fetchFrom(x.life, first.source, own)
+			// A source that the node has left may be far, and may have been asked for more than its link carries in a minute.
+			ctx, cancel := ways.untilRedirected(x.life)
+			defer cancel()
+			_ = l.fetchFrom(ctx, first.source, own)
 			unregister()
-			if len(slices.DeleteFunc(own, isTaken)) > 0 {
-				_ = l.run(x.life)
+			if len(slices.DeleteFunc(own, isTaken)) > 0 && (ctx.Err() != nil || l.run(ctx) != nil) &&
+				parallel.IsClosed(ways.redirected) {
+				x.prefetch(batch, forQuery)
 			}
 		}) {
 			finish()
 		}
 	}
+}
+
+// untilRedirected returns a context that ends once another node is the best source, or the courier.
+func (s *sources) untilRedirected(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		_ = parallel.Await(ctx, s.redirected) // either ends it
+		cancel()
+	}()
+	return ctx, cancel
 }
 
 // begin runs a task unless the Exchange is closed.

@@ -2,86 +2,89 @@ package transfer
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 )
-
-// archiveWindow is how many entries are asked of an archive at a time.
-const archiveWindow = 4096
 
 // Archive reads what this node has pruned from another that still has it. Nothing is stored.
 type Archive struct {
 	x       *Exchange
 	address string
-	oldest  reflog.Position
+	extent  historyExtent
 }
 
-// Archive returns the node at address, which has every entry after the position oldest.
-func (x *Exchange) Archive(address string, oldest reflog.Position) Archive {
-	return Archive{x, address, oldest}
-}
-
-// Oldest is the position after which it has every entry.
-func (a Archive) Oldest() reflog.Position { return a.oldest }
-
-// Entries yields the log from after a position up to the start of this node's own. Only a sequence that ends without an
-// error is verified, by the chain of hashes that leads there.
-func (a Archive) Entries(ctx context.Context, after reflog.Position) iter.Seq2[*reflog.Entry, error] {
-	return func(yield func(*reflog.Entry, error) bool) {
-		var known bool
-		end := reflog.Mark{Position: a.x.store.Oldest()}
-		if end.Hash, known = a.x.store.HashAt(end.Position); !known {
-			yield(nil, errors.New("this node's log was pruned just now; try again"))
-			return
-		}
-		holes := a.x.store.Head().Holes()
-		var previous *reflog.Entry
-		for position := after; position < end.Position; position = previous.Position {
-			left := holes.Count(position, end.Position)
-			entries, err := a.window(ctx, position, holes.Back(end.Position, left-min(left, archiveWindow)))
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, e := range entries {
-				if previous != nil && e.Prev != previous.Hash || e.Position >= end.Position && e.Hash != end.Hash {
-					yield(nil, fmt.Errorf("%w: entry %d does not lead to this node's log", reflog.ErrFork, e.Position))
-					return
-				}
-				if !yield(e, nil) {
-					return
-				}
-				previous = e
-			}
-		}
+// Archive asks the node at address how far its log goes back. Only a voter can.
+func (x *Exchange) Archive(ctx context.Context, address string) (Archive, error) {
+	a := Archive{x: x, address: address}
+	conn, extent, err := a.ask(ctx, historyRequest{})
+	if err == nil {
+		conn.Close()
+		a.extent = extent
 	}
+	return a, err
 }
 
-// window returns the entries in (after, last], of which there is at least one.
-func (a Archive) window(ctx context.Context, after, last reflog.Position) (entries []*reflog.Entry, _ error) {
-	_, err := a.x.readBackwards(ctx, a.address, backfillRequest{Floor: after, Last: last}, func(r store.Record) error {
-		if entries = append(entries, r.Entry); len(entries) > archiveWindow {
-			return fmt.Errorf("%s sent more entries than were asked for", a.address)
-		}
-		return nil
-	})
+func (a Archive) ask(ctx context.Context, request historyRequest) (*peer.Conn, historyExtent, error) {
+	conn, err := dialAndAsk(ctx, a.x.opts.Credentials, a.address, historyService, request)
 	if err != nil {
-		return nil, err
+		return nil, historyExtent{}, err
 	}
-	slices.Reverse(entries)
-	if len(entries) == 0 {
-		return nil, &reflog.PrunedError{After: after, Oldest: last}
-	} else if first := entries[0].After(); first != after {
-		return nil, &reflog.PrunedError{After: after, Oldest: first}
+	extent, err := peer.ReceiveValue[historyExtent](conn, kindHeader)
+	if err != nil {
+		conn.Close()
 	}
-	return entries, nil
+	return conn, extent, err
+}
+
+// OldestEvent is the position after which its log begins.
+func (a Archive) OldestEvent() reflog.Position { return a.extent.OldestEvent }
+
+// Jumps returns its resyncs that begin before this node's own log.
+func (a Archive) Jumps() []repo.Jump {
+	return slices.DeleteFunc(slices.Clone(a.extent.Jumps), func(j repo.Jump) bool { return j.After >= a.x.store.Oldest() })
+}
+
+// Events yields the log from after a position until it reaches this node's own. Only a sequence that ends without an
+// error is verified.
+func (a Archive) Events(ctx context.Context, after reflog.Position) iter.Seq2[reflog.Event, error] {
+	return func(yield func(reflog.Event, error) bool) {
+		request := historyRequest{After: after, Last: a.x.store.Oldest()}
+		if request.After >= request.Last {
+			return
+		} else if err := a.read(ctx, request, yield); err != nil {
+			yield(reflog.Event{}, err)
+		}
+	}
+}
+
+func (a Archive) read(ctx context.Context, request historyRequest, yield func(reflog.Event, error) bool) error {
+	conn, _, err := a.ask(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	t := trail{signer: reflog.NewSigner(a.x.opts.Credentials.GroupSecret)}
+	for t.position < request.Last {
+		item, err := receiveItem(conn, request)
+		if err != nil {
+			return err
+		}
+		event := item.Event()
+		if t.last == nil && event.After > request.After {
+			return &reflog.PrunedError{After: request.After, Oldest: event.After}
+		} else if err := t.extend(item); err != nil {
+			return err
+		} else if event.Position > request.After && !yield(event, nil) {
+			return nil
+		}
+	}
+	return t.leadsTo(a.x.store)
 }
 
 // Supplier gives a stage the chunks that the archive has itself.

@@ -21,7 +21,9 @@ func TestAnArchiveGivesOnlyThePastThatLeadsToThisLog(t *testing.T) {
 	}
 	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
 	read := func(address string, reached reflog.Position) (reflog.Position, error) {
-		for entry, err := range p.client.Archive(address, 0).Entries(t.Context(), reached) {
+		archive, err := p.client.Archive(t.Context(), address)
+		require.NoError(t, err)
+		for entry, err := range archive.Events(t.Context(), reached) {
 			if err != nil {
 				return reached, err
 			}

@@ -168,7 +168,7 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 		if err := x.Await(ctx, d.shipments); err != nil {
 			return err
 		}
-		if _, err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
+		if err := x.applyBundle(ctx, d.bundle); err != nil && ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if len(x.lacking(d.targets)) > 0 {
@@ -178,19 +178,20 @@ func (x *Exchange) Replay(ctx context.Context, until reflog.Position) error {
 	return x.depot.awaitUnloaded(ctx, func(s *Shipment) bool { return s.position != 0 && s.position <= until })
 }
 
-// applyBundle stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas. It
-// returns the address of the first chunk.
-func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.Addr, err error) {
-	bases := x.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := x.Unpack(ctx, bases, packed)
+func (x *Exchange) applyBundle(ctx context.Context, packed []byte) error {
+	contents, err := x.Unpack(ctx, x.store, packed)
 	if err != nil || len(contents.Chunks) == 0 {
-		return root, err
+		return err
 	}
+	return x.storeContents(ctx, contents)
+}
+
+// storeContents stores the chunks of a small commit as if they had come with their entry, so that deltas stay deltas.
+func (x *Exchange) storeContents(ctx context.Context, contents bundle.Contents) error {
 	if err := x.store.ClaimRoom(contents.Chunks); err != nil {
-		return root, err
+		return err
 	}
-	return contents.Chunks[0].Addr, x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
+	return x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
 }
 
 // Supersede drops the shipments for a ref that was deleted, or forced to a commit that is present, and reports whether

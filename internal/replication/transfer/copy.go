@@ -3,49 +3,55 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"errors"
-	"maps"
-	"math/rand/v2"
-	"os"
 	"slices"
-	"syscall"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/model/codec"
-	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
-// A copy is a shipment of many commits, which a node makes when a follower that is empty or far behind asks for it. All
-// empty nodes get the same one, the first copy, so it passes through empty relays and from sibling to sibling as a big
-// commit does.
+// A copy is a stream of many commits, which a node makes when a follower that is empty or far behind asks for it. It is
+// cut into volumes, each of which is a shipment. All empty nodes get the same copy, so it passes through empty relays and
+// from sibling to sibling as a big commit does.
+//
+// This file decides which copy a node gets. copymaker.go makes one, copyfetcher.go fetches one, series.go keeps the
+// volumes meanwhile, and copier.go stores the commits.
 
 // copyRequest asks for the commits that Wants reach and Haves do not. Both are addresses end to end. Without Wants it
-// asks for the first copy, which has all refs.
-type copyRequest struct{ Wants, Haves []byte }
+// asks for a shared copy, which has all refs.
+type copyRequest struct {
+	Wants, Haves []byte
+	// After is where an earlier copy broke off.
+	After bookmark
+	// Except names copies of which the caller has other volumes, and so cannot take these.
+	Except []uint64
+}
 
-const (
-	// maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
-	maxListed = 1 << 20
-	// maxPacking bounds the copies that a node makes at once.
-	maxPacking = 4
-	// shortGap is the number of missing entries up to which a node takes no copy. A copy begins with a look at all
-	// refs, at both ends, which costs too much for so few.
-	shortGap = 256
-	// A store with fewer chunks than nearlyEmpty takes a first copy.
-	nearlyEmpty = 1024
-	// noteCopied names the store's note with the latest commit of an unfinished copy, which may not be whole yet, and
-	// then the copier's tips. After an interruption the node goes on from there.
-	noteCopied = "transfer.copied"
-)
+// maxListed bounds the addresses in each list of a request. Further wants are left to the next copy.
+const maxListed = 1 << 20
 
-// maxCopyBytes bounds the spool of one copy. A longer history takes several. Only tests change it.
-var maxCopyBytes int64 = 4 << 30
+// bookmark is a point up to which a node has stored a copy.
+type bookmark struct {
+	// Copy is zero unless that was shared. The node has all parts before Offset in Volume.
+	Copy, Volume uint64
+	Offset       int64
+	// Place is the body of the part there, if that begins or continues a big commit. A saved stage has the chunks of
+	// that commit so far.
+	Place []byte
+}
+
+// covers reports whether a node at b has all that one at other has.
+func (b bookmark) covers(other bookmark) bool {
+	return b.Copy == other.Copy && cmp.Or(cmp.Compare(b.Volume, other.Volume), cmp.Compare(b.Offset, other.Offset)) >= 0
+}
+
+// seat is a taker's start in a copy.
+type seat struct {
+	*series
+	volume *Shipment
+}
 
 func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	conn.Limit = 2*maxListed*chunk.AddrSize + frameSize
@@ -53,313 +59,103 @@ func (x *Exchange) serveCopy(ctx context.Context, conn *peer.Conn) error {
 	if err != nil {
 		return err
 	}
-	var s *Shipment
+	var at seat
 	if len(request.Wants) > 0 {
-		s, err = x.makeCopy(x.store.View(), addrsIn(request.Wants), addrsIn(request.Haves))
+		at, err = x.makeOwnCopy(ctx, conn, request)
 	} else {
-		s, err = x.firstCopy(ctx, x.provideFirstCopy)
+		at, err = x.shareCopy(ctx, conn.Peer.Name, request, func(ctx context.Context) (seat, error) {
+			return x.provideSharedCopy(ctx, conn.Peer.Name, request)
+		})
 	}
 	if err != nil {
 		return err
 	}
-	defer s.Release()
-	return peer.SendValue(conn, kindHeader, s.Notice)
+	return peer.SendValue(conn, kindHeader, at.volume.Notice)
 }
 
-// firstCopy returns the first copy on this node, if that is in use or still current. Otherwise it gets a new one from
-// begin. The caller must release the result.
-func (x *Exchange) firstCopy(ctx context.Context, begin func(context.Context) (*Shipment, error)) (*Shipment, error) {
+// shareCopy seats a taker in a copy on this node that meets its request. If there is none, it calls begin.
+func (x *Exchange) shareCopy(
+	ctx context.Context, taker string, request copyRequest, begin func(context.Context) (seat, error),
+) (seat, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallPatience)
 	defer cancel()
 	if err := x.depot.beginning.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return seat{}, err
 	}
 	defer x.depot.beginning.Release(1)
-	x.depot.mu.Lock()
-	s := x.depot.firstCopy
-	joinable := s != nil && s.life.Err() == nil && s.spool.extent().failure == nil &&
-		(s.holds > 0 || time.Since(s.idleAt) < time.Second || s.After >= x.store.Head().Position)
-	if joinable {
-		s.holds++
+	if at, found := x.depot.join(taker, request); found {
+		return at, nil
 	}
-	x.depot.mu.Unlock()
-	if joinable {
-		return s, nil
+	at, err := begin(ctx)
+	if err == nil {
+		x.depot.mu.Lock()
+		defer x.depot.mu.Unlock()
+		at.after = new(request.After)
 	}
-	s, err := begin(ctx)
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	x.depot.firstCopy = s
-	return s, err
+	return at, err
 }
 
-// provideFirstCopy makes a first copy. A relay that lacks most of the data requests one from its own source instead.
-func (x *Exchange) provideFirstCopy(ctx context.Context) (*Shipment, error) {
+// join prefers the copy that the taker was in.
+func (d *depot) join(taker string, request copyRequest) (_ seat, found bool) {
+	after := request.After
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c := d.copies[after.Copy]; c != nil && !slices.Contains(request.Except, after.Copy) {
+		if c.isWorthRejoining(taker, after.Volume) {
+			return seat{c, c.take(taker, after.Volume)}, true
+		}
+		c.takers.leave(taker, time.Now())
+		c.moved.Raise()
+	}
+	for id, c := range d.copies {
+		if c.goesOnAfter(after) && !slices.Contains(request.Except, id) {
+			return seat{c, c.take(taker, 0)}, true
+		}
+	}
+	return seat{}, false
+}
+
+// isWorthRejoining weighs that another node must fetch the volume from its start again. That pays only in a long copy
+// which has other takers.
+func (c *series) isWorthRejoining(taker string, volume uint64) bool {
+	isLong := c.volumes[len(c.volumes)-1].Volume > 1
+	return c.after != nil && !c.failed && c.volume(volume) != nil &&
+		(taker == thisNode || isLong && c.takers.includeOtherThan(taker, time.Now()))
+}
+
+// goesOnAfter reports whether a node at a bookmark can take the copy from its start. It must be in use or still current.
+func (c *series) goesOnAfter(b bookmark) bool {
+	return c.after != nil && b.covers(*c.after) && b.Copy != c.first.ID && !c.failed && c.volume(0) != nil &&
+		(c.takers.idleFor(time.Now()) < 2*aliveInterval || c.first.After >= c.x.store.Head().Position)
+}
+
+// provideSharedCopy makes a copy of all refs. A relay that lacks most of the data requests one from its own source
+// instead.
+func (x *Exchange) provideSharedCopy(ctx context.Context, taker string, request copyRequest) (seat, error) {
 	view := x.store.View()
 	present, err := view.Landmarks()
 	sources := x.sources.Load().addresses
-	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs
+	lacksMost := (x.store.WholeAt() == 0 || x.store.Keeps().Partial) && uint64(2*len(present)) < x.store.Stats().Refs ||
+		x.hasOnlyReplayed()
 	if err == nil && (x.role() != status.Relay || len(sources) == 0 || !lacksMost) {
-		return x.makeCopy(view, present, nil)
+		history := bundle.History{Wants: present, Haves: addrsIn(request.Haves), From: addrsIn(request.After.Place)}
+		return x.makeCopy(taker, view, history)
 	}
 	view.Release()
 	if err != nil {
-		return nil, err
+		return seat{}, err
 	}
-	return x.requestCopy(ctx, sources[0], copyRequest{})
+	return x.requestCopy(ctx, taker, sources[0], request)
 }
 
 // lacking returns those of addrs that are not present in the store.
-func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr {
+func (x *Exchange) lacking(addrs []chunk.Addr) []chunk.Addr { return x.sift(addrs, false) }
+
+func (x *Exchange) sift(addrs []chunk.Addr, keepPresent bool) []chunk.Addr {
 	view := x.store.View()
 	defer view.Release()
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
 		present, _ := view.Has(addr)
-		return present
+		return present != keepPresent
 	})
-}
-
-var errCopyIsFull = errors.New("the copy has reached its limit")
-
-// makeCopy starts making a copy from view, which it releases when it is done. The caller must release the result.
-func (x *Exchange) makeCopy(view *store.View, wants, haves []chunk.Addr) (*Shipment, error) {
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	if x.life.Err() != nil || len(x.depot.shipments) >= maxShipments {
-		view.Release()
-		return nil, errors.New("it has no room for another shipment")
-	}
-	reference := bundle.Reference{ID: rand.Uint64() | 1<<63, After: view.Head().Position}
-	s, _ := x.open(bundle.Notice{Reference: reference, IsCopy: true})
-	x.spawn(func() {
-		defer view.Release()
-		_ = s.produce(func(emit func(kind byte, body []byte) error) error { // the spool has the failure
-			if err := x.depot.packing.Acquire(s.life, 1); err != nil {
-				return err
-			}
-			defer x.depot.packing.Release(1)
-			history := bundle.History{Format: x.opts.Format, Wants: wants, Haves: haves, Stored: view.NewMarker(s.life)}
-			err := history.Pack(s.life, func(piece bundle.Piece) error {
-				if s.spool.extent().size > maxCopyBytes || x.store.SpoolsAreCrowded() {
-					return errCopyIsFull
-				}
-				return emit(byte(piece.Kind), piece.Body)
-			})
-			if errors.Is(err, errCopyIsFull) {
-				return emit(partCut, nil)
-			}
-			return err
-		})
-	})
-	return s, nil
-}
-
-// requestCopy starts fetching a copy from the node at address. The caller must release the result.
-func (x *Exchange) requestCopy(ctx context.Context, address string, request copyRequest) (*Shipment, error) {
-	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, copyService, request)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	notice, err := peer.ReceiveValue[bundle.Notice](conn, kindHeader)
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		x.stalls.note(sessionKey{address, bulkService.Name})
-	}
-	if err != nil {
-		return nil, err
-	}
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	if s := x.fetchShipment(notice, address); s != nil {
-		return s, nil
-	}
-	return nil, errGone
-}
-
-// copier makes some roots, and all that they reach, present. It takes copies for as long as they help, and loads the
-// rest by hash.
-type copier struct {
-	fetcher
-	// taken keeps what the copies have brought, since no ref may reach it yet.
-	taken *store.Lease
-	// tips has the copied commits that are no other copied commit's parent. They are the haves of the next request. The
-	// last commit alone would not cover the other side of a merge, and copies could then alternate between the two
-	// sides for ever.
-	tips map[chunk.Addr]bool
-	// commits counts the commits that the latest copy brought.
-	commits int
-	// failures counts the copies that brought nothing because their source failed.
-	failures int
-}
-
-func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
-	c := &copier{fetcher: f, taken: f.store.NewLease(), tips: map[chunk.Addr]bool{}}
-	defer c.taken.Release()
-	copied := addrsIn(c.store.Note(noteCopied))
-	for _, commit := range copied {
-		c.taken.Add(commit)
-		c.tips[commit] = true
-	}
-	unfinished := c.lacking(copied)
-	for _, commit := range unfinished {
-		delete(c.tips, commit)
-	}
-	if len(unfinished) > 0 && c.store.HasSavedStage() {
-		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
-			return nil, err
-		}
-	}
-	wholeAt := c.store.WholeAt()
-	isFar := c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap
-	for more := isFar && !c.store.HasSavedStage(); more; {
-		var err error
-		if more, err = c.takeCopy(ctx, roots); err != nil {
-			return nil, err
-		}
-	}
-	lease, err := c.resume(ctx, roots, nil)
-	if err == nil && c.store.Note(noteCopied) != nil {
-		err = c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: nil}})
-	}
-	if err != nil {
-		lease.Release()
-		return nil, err
-	}
-	return lease, nil
-}
-
-// notedTips bounds the tips in a note, which is written for each big commit.
-const notedTips = 256
-
-func (c *copier) note(ctx context.Context, commit chunk.Addr) error {
-	note := commit[:]
-	for tip := range c.tips {
-		if len(note) > notedTips*chunk.AddrSize {
-			break
-		}
-		note = append(note, tip[:]...)
-	}
-	return c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: note}})
-}
-
-func (c *copier) entriesAfter(position reflog.Position) uint64 {
-	head := c.store.Head()
-	return head.Holes().Count(position, head.Position)
-}
-
-// takeCopy requests and stores one copy, and reports whether another would help. It is no error if a source gives
-// none, but it is one to have no source.
-func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
-	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
-	// A copy cannot be checked against what was asked for, so a courier gives none.
-	if len(wants) == 0 || len(from) > 0 && from[0] == c.couriering().Address {
-		return false, nil
-	}
-	if len(from) == 0 {
-		return false, errOutage // a load by hash that began now would go on once there is a source, in place of the copy
-	}
-	var s *Shipment
-	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
-	if isFirst {
-		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
-		s, _ = c.firstCopy(ctx, begin)
-	} else {
-		view := c.store.View()
-		haves, err := view.Landmarks()
-		view.Release()
-		if err != nil {
-			return false, err
-		}
-		list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
-		haves = append(slices.Collect(maps.Keys(c.tips)), haves...)
-		s, _ = c.requestCopy(ctx, from[0], copyRequest{Wants: list(wants), Haves: list(haves)})
-	}
-	if s == nil {
-		return c.mayRetry(ctx), ctx.Err()
-	}
-	defer s.Release()
-	if !isFirst {
-		defer s.drop() // nobody else takes it
-	}
-	c.commits = 0
-	parts := &partReader{spool: s.spool}
-	// A big commit that was saved half way must be finished first, which the next call does.
-	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.store.HasSavedStage() {
-		return false, err
-	}
-	if c.commits == 0 {
-		return parts.err != nil && c.mayRetry(ctx), ctx.Err()
-	}
-	// The first copy may have been made long ago for another node, and it lacks the old commits that a relay keeps.
-	fallsShort := isFirst && (s.After+shortGap < head || len(c.lacking(wants)) > shortGap)
-	return parts.nextKind(ctx) != partEnd || fallsShort || len(wants) > maxListed, ctx.Err()
-}
-
-// mayRetry pauses and returns true for the first few failures, since loading everything by hash would cost much more
-// than the wait.
-func (c *copier) mayRetry(ctx context.Context) bool {
-	c.failures++
-	return c.failures < 3 && parallel.Sleep(ctx, aliveInterval)
-}
-
-// takeCommits stores the commits of a copy until that ends or breaks off.
-func (c *copier) takeCommits(ctx context.Context, parts *partReader) (err error) {
-	for err == nil {
-		switch parts.nextKind(ctx) {
-		case partKey:
-			parts.take()
-		case partCommits:
-			err = c.takeSmallCommits(ctx, codec.NewReader(parts.take()))
-		case partRoots:
-			var root chunk.Addr
-			copy(root[:], parts.take())
-			err = c.takeBigCommit(ctx, root, parts)
-		default:
-			return nil
-		}
-	}
-	return err
-}
-
-func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (err error) {
-	var last chunk.Addr
-	for commits.More() && err == nil {
-		var root chunk.Addr
-		packed := commits.Bytes()
-		if root, err = c.applyBundle(ctx, packed); err == nil {
-			c.addCommit(ctx, root)
-			c.progress.add(uint64(len(packed)))
-			last = root
-		}
-	}
-	if last.IsZero() {
-		return err
-	}
-	return cmp.Or(c.note(ctx, last), err)
-}
-
-// takeBigCommit stores one big commit from parts, which may be nil, and loads by hash whatever they do not bring.
-func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
-	if err := c.note(ctx, root); err != nil {
-		return err
-	}
-	lease, err := c.resume(ctx, []chunk.Addr{root}, parts)
-	if err == nil {
-		c.addCommit(ctx, root)
-	}
-	lease.Release()
-	return err
-}
-
-// addCommit records a commit that has just been stored.
-func (c *copier) addCommit(ctx context.Context, root chunk.Addr) {
-	c.taken.Add(root)
-	c.tips[root] = true
-	c.commits++
-	view := c.store.View()
-	defer view.Release()
-	data, _ := view.Get(ctx, root) // a parent that stays among the tips does no harm
-	for _, parent := range c.opts.Format.Parents(data) {
-		delete(c.tips, parent)
-	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
-	transfer.LimitCopies(t, 100<<10)
+	transfer.LimitVolumes(t, 100<<10)
 	p := newPair(t)
 	var history chunktest.Commit
 	commit := func(parents ...chunk.Addr) chunk.Addr {

@@ -45,7 +45,7 @@ type depot struct {
 	// arriving and arrived have a token for each shipment that is being unpacked. See maxUnloading.
 	arriving, arrived chan struct{}
 	packing           *semaphore.Weighted
-	// beginning is held while a first copy is looked up or begun, so that only one is made.
+	// beginning is held while a shared copy is looked up or begun, so that only one is made.
 	beginning *semaphore.Weighted
 
 	// mu also guards the fields of each Shipment that say so.
@@ -56,10 +56,8 @@ type depot struct {
 	// watchers are told of each new shipment, under mu.
 	watchers []*shipper
 	sweeping bool
-	// wasPrompt says that the latest shipment was in soon after its entry.
-	wasPrompt bool
-	// firstCopy is the latest first copy, or nil.
-	firstCopy *Shipment
+	// copies are found by the ID of their first volume.
+	copies map[uint64]*series
 }
 
 // Shipment is the stream of one commit's chunks, as far as it has reached this node.
@@ -72,8 +70,9 @@ type Shipment struct {
 	drop context.CancelFunc
 	// fillsGap says that the store has a gap which this shipment fills, so its bytes count as progress.
 	fillsGap atomic.Bool
-	// upstreamHas is the size of the upstream's spool, as a detour last heard.
-	upstreamHas atomic.Int64
+	// upstreamHas is the size of the upstream's spool, as a detour last heard. nextHas is that of the source after
+	// the one in use, until the detour has looked at it.
+	upstreamHas, nextHas atomic.Int64
 	// ownSource, if set, says where it comes from, in place of the node's sources.
 	ownSource ownSource
 
@@ -110,6 +109,9 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 // add creates a shipment with one hold on it. The caller holds the depot's lock.
 func (x *Exchange) add(notice bundle.Notice) *Shipment {
 	d := &x.depot
+	if isMixed(notice.Reference) {
+		notice.Refs = nil // the entry that tells of it names only its own
+	}
 	s := &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), fanOuts: map[bool]*fanOut{}, holds: 1}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)
@@ -225,6 +227,11 @@ func (x *Exchange) sweep(diskIsFull bool) {
 	d, room := &x.depot, min(keptBytes, x.store.Room().Spare/keptShare)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, c := range d.copies {
+		if now := time.Now(); c.takers.count(now) == 0 && (diskIsFull || c.takers.idleFor(now) >= shipmentGrace) {
+			c.close()
+		}
+	}
 	wholeAt, oldest := x.store.WholeAt(), x.store.Oldest()
 	var loose int
 	var size int64

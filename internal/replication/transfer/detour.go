@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,13 @@ const siblingQueue = 25 * time.Millisecond
 // looksPerPatience is how often a detour reports to the upstream, and looks for a better source.
 const looksPerPatience = 4
 
+// A sibling has blamelessPatiences while the source above it has no more to give. The cause is then further up, and the
+// replica just below that will pass over it. If all below did so at once, a cascade would part into two.
+const blamelessPatiences = 3
+
+// volumesPerTrial spaces the trials in a copy. During each the upstream sends twice, and it may last half a volume.
+const volumesPerTrial = 64
+
 var errFellShort = errors.New("the sibling gave too little")
 
 // detour takes a shipment from siblings, on the referral of the upstream that would otherwise send it. It uses the
@@ -29,10 +37,13 @@ type detour struct {
 	upstream *session
 	stop     context.CancelFunc
 	done     chan struct{}
-	// sessions are those with the sources.
-	sessions [maxSources]*session
-	// A sibling that was always slow never falls short of the usual rate. So a replica that lags passes over its best
-	// source once, until trialEnds. If the next is much quicker, the replica gets ahead, and the first then falls short.
+	// sessions are those with the sources. Each time that the detour has left one, that has answered that the shipment is
+	// gone, and timesLeft counts the answers that may still be on their way.
+	sessions  [maxSources]*session
+	timesLeft [maxSources]int
+	// A sibling that was always slow never falls short of the usual rate. So a replica that lags its second source passes
+	// over the first once, until trialEnds. If the second is much quicker, the replica gets ahead, and the first then falls
+	// short.
 	trialEnds time.Time
 }
 
@@ -68,19 +79,24 @@ func (s *session) takeReferral(ctx context.Context, body []byte) error {
 	return nil
 }
 
-// endDetour stops following the referral of an upstream that the download has left.
-func (s *Shipment) endDetour() {
+// endDetour stops following the referral of an upstream that the download has left. That of another goes on, since that one
+// would send nothing when it was asked.
+func (s *Shipment) endDetour(left *session) {
 	s.x.depot.mu.Lock()
 	d := s.detour
 	s.x.depot.mu.Unlock()
-	if d != nil {
+	if d != nil && d.upstream == left {
 		d.stop()
 		_ = parallel.Await(s.x.life, d.done) // a closed exchange may never have started it
 	}
 }
 
 func (s *session) takeSize(body *codec.Reader) {
-	if shipment := s.x.depot.find(body.Uint64()); shipment != nil && !s.toSibling {
+	switch shipment := s.x.depot.find(body.Uint64()); {
+	case shipment == nil:
+	case s.toSibling:
+		shipment.nextHas.Store(int64(body.Uint64()))
+	default:
 		shipment.upstreamHas.Store(int64(body.Uint64()))
 	}
 }
@@ -150,20 +166,27 @@ func (d *detour) takeFromSibling(ctx context.Context, place int) (err error) {
 		}
 		if now := d.spool.extent(); !now.ended || now.failure != nil {
 			sibling.post(kindDrop, appendNumbers(nil, d.ID))
+			d.timesLeft[place]++
 		}
 	}()
 	if err := d.ask(ctx, sibling); err != nil {
 		return err
 	}
 	paid := d.headway(sibling)
-	timed := paid
+	timed, last := paid, paid
 	for looks := time.Tick(d.Patience / looksPerPatience); ; {
 		select {
 		case <-looks:
 		case <-d.spool.ended:
 			return nil
 		case <-c.frames:
-			return errGone
+			if d.timesLeft[place] == 0 {
+				return errGone
+			}
+			d.timesLeft[place]--
+			if err := d.ask(ctx, sibling); err != nil {
+				return err
+			}
 		case <-sibling.life.Done():
 			return sibling.failure()
 		case <-ctx.Done():
@@ -172,17 +195,21 @@ func (d *detour) takeFromSibling(ctx context.Context, place int) (err error) {
 		now := d.headway(sibling)
 		if now.at.Sub(timed.at) >= d.Patience {
 			d.x.siblings.gave(now.news-timed.news, now.at.Sub(timed.at))
-			if now.size < timed.upstreamHas && d.trialEnds.IsZero() {
+			if now.size < timed.nextHas && d.trialEnds.IsZero() && d.Volume%volumesPerTrial == 0 {
 				d.trialEnds = now.at.Add(d.Patience)
 			}
 			timed = now
 		}
 		// Within its patience, the sibling must give its due, or else all that the upstream had at the start.
+		owedFor, isToBlame := now.at.Sub(paid.at), now.size < last.nextHas
 		if now.news-paid.news >= d.x.siblings.due(patience) || now.size >= paid.upstreamHas {
 			paid = now
-		} else if now.at.Sub(paid.at) >= patience {
+		} else if owedFor >= patience && isToBlame || owedFor >= blamelessPatiences*patience {
 			d.x.siblings.fellShort()
 			return errFellShort
+		}
+		if last = now; place+1 < maxSources && d.sessions[place+1] != nil {
+			d.sessions[place+1].post(kindReached, appendNumbers(nil, d.ID, uint64(now.size)))
 		}
 		if err := d.report(ctx); err != nil || d.best() != place {
 			return err
@@ -195,10 +222,16 @@ type headway struct {
 	at time.Time
 	// news is that of the sibling's session, since one shipment may wait behind another on a sound link.
 	news, size, upstreamHas int64
+	// nextHas is what the next source has, or else the upstream if that has not answered.
+	nextHas int64
 }
 
 func (d *detour) headway(sibling *session) headway {
-	return headway{time.Now(), sibling.news.Load(), d.spool.extent().size, d.upstreamHas.Load()}
+	upstreamHas := d.upstreamHas.Load()
+	return headway{
+		at: time.Now(), news: sibling.news.Load(), size: d.spool.extent().size,
+		upstreamHas: upstreamHas, nextHas: cmp.Or(d.nextHas.Swap(0), upstreamHas),
+	}
 }
 
 func (d *detour) report(ctx context.Context) error {

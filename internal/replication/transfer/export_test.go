@@ -2,9 +2,9 @@ package transfer
 
 import "testing"
 
-// LimitCopies cuts each copy at so many bytes. The test must not run beside others.
-func LimitCopies(t *testing.T, bytes int64) {
-	usual := maxCopyBytes
-	maxCopyBytes = bytes
-	t.Cleanup(func() { maxCopyBytes = usual })
+// LimitVolumes ends each volume of a copy at so many bytes. The test must not run beside others.
+func LimitVolumes(t *testing.T, bytes int64) {
+	usual := volumeBytes
+	volumeBytes = bytes
+	t.Cleanup(func() { volumeBytes = usual })
 }

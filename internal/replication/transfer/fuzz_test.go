@@ -105,7 +105,9 @@ func FuzzServersFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		onARelay(t, func(t *testing.T, x *Exchange) {
 			source := x.session("source", urgentService)
-			go func() { source.end(source.read(source.life, recorded{codec.NewReader(input)})) }()
+			parts := newPartQueue(source.takePart)
+			go func() { source.end(parts.run(source.life)) }()
+			go func() { source.end(source.read(source.life, recorded{codec.NewReader(input)}, parts)) }()
 			if data, _, err := x.Read(t.Context(), c.Addr); err == nil {
 				require.Equal(t, c.Data, data)
 			}
@@ -151,15 +153,23 @@ func FuzzCopies(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, peer.Kind(partRoots), tree.Root[:]), peer.Kind(partChunks), packed))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		onARelay(t, func(t *testing.T, x *Exchange) {
-			sp, secret := newSpool(x.store.NewSpool()), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-			defer sp.close()
-			for parts := codec.NewReader(input); parts.More() && !parallel.IsClosed(sp.ended); {
-				require.NoError(t, sp.add(secret, parts.Byte(), parts.Bytes()))
-			}
-			sp.end(nil)
+			secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+			notice := bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}, IsCopy: true}
+			at, err := x.openSeries(thisNode, notice, func(c *series) error {
+				v, err := c.nextVolume()
+				for parts := codec.NewReader(input); parts.More() && err == nil; {
+					if err = v.spool.add(secret, parts.Byte(), parts.Bytes()); v.spool.extent().isCut {
+						v, err = c.nextVolume()
+					}
+				}
+				return err
+			})
+			require.NoError(t, err)
+			parts := newCopyReader(at, false, bookmark{})
+			defer parts.close()
 			c := &copier{fetcher: fetcher{Exchange: x}, taken: x.store.NewLease(), tips: map[chunk.Addr]bool{}}
 			defer c.taken.Release()
-			_ = c.takeCommits(t.Context(), &partReader{spool: sp})
+			_ = c.takeCommits(t.Context(), parts)
 			verified, err := x.store.Verify(t.Context(), nil)
 			require.NoError(t, err)
 			require.Empty(t, verified.Problems)

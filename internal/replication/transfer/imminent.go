@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
@@ -43,36 +41,5 @@ func (x *Exchange) awaitNearby(ctx context.Context, addr chunk.Addr) chunk.Packe
 		case <-ctx.Done():
 			return nil
 		}
-	}
-}
-
-// AreImminent reports whether some of the shipments are still arriving, and all are likely to be in soon. Detached
-// bundles come over a full link, which must first have proved to be quick.
-func (x *Exchange) AreImminent(shipments []bundle.Reference) (arriving bool) {
-	if x.store.HasGap() && x.imminentFor() <= 0 {
-		return false // they may have to wait for its filling
-	}
-	x.depot.mu.Lock()
-	defer x.depot.mu.Unlock()
-	for _, reference := range shipments {
-		if s := x.depot.shipments[reference.ID]; s != nil && s.unloading != nil && !parallel.IsClosed(s.unloading.done) {
-			if arriving = true; s.Size > maxShort || IsDetached(reference) && !x.depot.wasPrompt {
-				return false
-			}
-		}
-	}
-	return arriving
-}
-
-// ShortBytes counts the bytes of short shipments that have come. While it rises, the source may be holding entries back.
-func (x *Exchange) ShortBytes() uint64 { return x.shortBytes.Load() }
-
-// notePromptness is called when a shipment has been unloaded.
-func (s *Shipment) notePromptness(failure error) {
-	s.x.depot.mu.Lock()
-	defer s.x.depot.mu.Unlock()
-	prompt := failure == nil && (s.position == 0 || time.Since(s.landedAt) < imminence)
-	if !prompt || !IsDetached(s.Reference) { // a few detached bundles are prompt on a narrow link too
-		s.x.depot.wasPrompt = prompt
 	}
 }

@@ -96,16 +96,16 @@ func (f fetcher) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Ch
 	return p.finish(ctx, roots, nil)
 }
 
-// resume is a pull that saves what it has if it fails, and goes on from what was saved. It begins with the chunks that
-// are next in parts, which may be nil.
-func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+// resume is a pull that saves what it has if it fails, and goes on from what was saved. Before it loads anything it calls
+// unpack, unless that is nil, to put chunks in the stage.
+func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, unpack func(*pull) error) (*store.Lease, error) {
 	stage, err := f.store.ResumeStage(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer stage.Close()
 	p := &pull{fetcher: f, stage: stage, resumable: true}
-	lease, err := p.finish(ctx, roots, parts)
+	lease, err := p.finish(ctx, roots, unpack)
 	switch {
 	case err == nil:
 	case IsOwnFault(err):
@@ -120,11 +120,11 @@ func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, parts *partRead
 	return lease, err
 }
 
-func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+func (p *pull) finish(ctx context.Context, roots []chunk.Addr, unpack func(*pull) error) (*store.Lease, error) {
 	p.began = time.Now()
 	defer p.nearby.add(p.stage)()
-	if parts != nil {
-		if err := p.unpackChunks(ctx, parts, p.stage, p.took); err != nil {
+	if unpack != nil {
+		if err := unpack(p); err != nil {
 			return nil, err
 		}
 	}
@@ -144,11 +144,16 @@ func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader
 	return nil, ctx.Err()
 }
 
-// took counts bytes that have reached the stage, and saves the stage if that is due.
-func (p *pull) took(ctx context.Context, bytes int) error {
+// count is told of bytes that have reached the stage.
+func (p *pull) count(bytes int) {
 	p.progress.note(p.pulled.Add(uint64(bytes)), false)
-	last, now := p.saved.Load(), int64(time.Since(p.began))
-	p.worked.Store(now)
+	p.worked.Store(int64(time.Since(p.began)))
+}
+
+// took is count, and also saves the stage if that is due.
+func (p *pull) took(ctx context.Context, bytes int) error {
+	p.count(bytes)
+	last, now := p.saved.Load(), p.worked.Load()
 	if !p.resumable || time.Duration(now-last) < saveInterval || !p.saved.CompareAndSwap(last, now) {
 		return nil
 	}

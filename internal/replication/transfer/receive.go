@@ -179,7 +179,7 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 	source.answered(leave)
 	now := s.spool.extent()
 	if now.failure != nil || !now.ended {
-		s.endDetour()
+		s.endDetour(source)
 		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
 	}
 	if now.ended {
@@ -189,12 +189,13 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 }
 
 // hasStalled reports whether a follower should leave a source that has given nothing for so long. Until its entry has
-// come, a commit may still be in the making. A copy may wait for its turn to be made.
+// come, a commit may still be in the making. A copy may wait for its turn to be made, and a later volume for
+// slower takers.
 func (s *Shipment) hasStalled(source *session, idle time.Duration) bool {
 	switch {
 	case idle < stallPatience || s.x.role() == status.Primary || !s.IsCopy && s.landedPosition() == 0:
 		return false
-	case idle < longestStall && s.IsCopy:
+	case idle < longestStall && s.IsCopy, idle < longestStall+longestWait && s.Volume > 0 && !s.spool.begun.Load():
 		return false
 	}
 	return s.x.stalls.haveOther(s.x.sources.Load().addresses, source.sessionKey) || idle >= longestStall && !s.IsCopy
@@ -205,7 +206,11 @@ func (s *Shipment) ask(ctx context.Context, source *session) error {
 }
 
 func (s *Shipment) rest() want {
-	return want{Notice: s.Notice, Position: s.landedPosition(), Offset: s.spool.extent().size}
+	position := s.landedPosition()
+	if position == 0 && IsDetached(s.Reference) {
+		position = s.After + 1 // it was pushed, and a courier that has the commit must not fetch it again
+	}
+	return want{Notice: s.Notice, Position: position, Offset: s.spool.extent().size}
 }
 
 // takePart gives a part to its spool. It ignores those of a shipment that is not wanted here.
@@ -229,9 +234,6 @@ func (s *session) takePart(body []byte) error {
 	}
 	if offset == shipment.spool.extent().size {
 		s.news.Add(int64(len(body)))
-	}
-	if isShort(shipment.Notice) {
-		s.x.shortBytes.Add(uint64(len(body)))
 	}
 	return shipment.spool.take(offset, body[header:])
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -150,7 +151,9 @@ func (s *session) run(service peer.Service) error {
 	}
 	defer conn.Close()
 	conversation.Go(func() error { return s.write(ctx, conn) })
-	conversation.Go(func() error { return s.read(ctx, conn) })
+	parts := newPartQueue(s.takePart)
+	conversation.Go(func() error { return parts.run(ctx) })
+	conversation.Go(func() error { return s.read(ctx, conn, parts) })
 	conversation.Go(func() error { return s.closeWhenUnused(ctx) })
 	return conversation.Wait()
 }
@@ -190,10 +193,13 @@ func (s *session) write(ctx context.Context, conn carrier) error {
 	}
 }
 
-func (s *session) read(ctx context.Context, conn carrier) error {
+func (s *session) read(ctx context.Context, conn carrier, parts *partQueue) error {
 	var buffer []byte
 	for {
 		kind, body, err := conn.ReceiveInto(buffer)
+		if kind != kindPart {
+			err = cmp.Or(err, parts.settle(ctx))
+		}
 		if err != nil {
 			return err
 		}
@@ -206,7 +212,7 @@ func (s *session) read(ctx context.Context, conn carrier) error {
 		case kindNotice:
 			err = s.takeNotice(ctx, body)
 		case kindPart:
-			err = s.takePart(body)
+			buffer, err = parts.add(ctx, body)
 		case kindRefer:
 			err = s.takeReferral(ctx, body)
 		case kindHas:
@@ -231,7 +237,11 @@ func (s *session) takeNotice(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	shipment := s.x.Receive(notice, "")
+	var shipment *Shipment
+	// A relay that catches up pushes old bundles. A replica that has them would ask for them afar once it had left that relay.
+	if !IsDetached(notice.Reference) || s.x.store == nil || s.x.store.WholeAt() <= notice.After {
+		shipment = s.x.Receive(notice, "")
+	}
 	// A relay may have no use for it, and yet have asked for it on behalf of a follower.
 	if shipment == nil && s.x.depot.find(notice.ID) == nil {
 		return s.send(ctx, kindDrop, appendNumbers(nil, notice.ID))

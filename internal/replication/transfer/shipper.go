@@ -115,7 +115,14 @@ func (sh *shipper) take(kind peer.Kind, body []byte) error {
 		return nil
 	case kindReached:
 		r := codec.NewReader(body)
+		if sh.role() == status.Replica {
+			return sh.tellSize(r.Uint64())
+		}
 		return sh.detour(r.Uint64(), int64(r.Uint64()))
+	case kindTaking:
+		r := codec.NewReader(body)
+		sh.depot.hearTaker(sh.peer.Name, r.Uint64(), r.Uint64())
+		return nil
 	case kindWant:
 		request, err := peer.Decode[want](body)
 		if err != nil || request.Offset < 0 {
@@ -175,6 +182,15 @@ func (sh *shipper) detour(id uint64, reached int64) error {
 		d.touch()
 	}
 	return sh.conn.Send(kindHas, appendNumbers(nil, id, uint64(size)))
+}
+
+// tellSize lets a sibling see whether it would gain by taking a shipment from here.
+func (sh *shipper) tellSize(id uint64) error {
+	s := sh.depot.find(id)
+	if s == nil {
+		return nil
+	}
+	return sh.conn.Send(kindHas, appendNumbers(nil, id, uint64(s.spool.extent().size)))
 }
 
 // awaitNotice lets a replica hear of a shipment that its sibling has heard of a moment sooner.

@@ -36,6 +36,8 @@ type spool struct {
 	// ended is closed when no more will come, and failure then says why, unless the shipment is complete.
 	ended   chan struct{}
 	failure error
+	// isCut says that it is a complete volume of a copy, and not the last.
+	isCut bool
 	// readers are woken whenever there is more to read, or the spool has ended.
 	readers []chan<- struct{}
 }
@@ -55,6 +57,13 @@ func (sp *spool) add(secret ed25519.PrivateKey, kind byte, body []byte) error {
 	return sp.write(p, false)
 }
 
+// addSigned is add for a part that is signed for its offset. A failure ends the spool.
+func (sp *spool) addSigned(p part) {
+	sp.appending.Lock()
+	defer sp.appending.Unlock()
+	_ = sp.write(p, false)
+}
+
 // take adds a part that came from another node, if it is the next one. A failure of this node's disk ends the spool.
 func (sp *spool) take(offset int64, p part) error {
 	if err := checkPart(p, offset); err != nil {
@@ -66,7 +75,7 @@ func (sp *spool) take(offset int64, p part) error {
 		return nil
 	}
 	sp.commitBytes += len(p)
-	if p.kind() != partChunks {
+	if p.kind() != partChunks && p.kind() != partPlace {
 		sp.commitBytes = 0
 	}
 	_ = sp.write(p, sp.commitBytes > ownPacksAfter)
@@ -90,7 +99,7 @@ func (sp *spool) write(p part, hasRecords bool) error {
 		sp.key = slices.Clone(p.body())
 	}
 	sp.size += int64(len(p))
-	if p.kind() == partEnd {
+	if sp.isCut = p.kind() == partCut; sp.isCut || p.kind() == partEnd {
 		sp.endLocked(nil)
 	}
 	sp.wakeReaders()
@@ -144,6 +153,7 @@ type extent struct {
 	size    int64
 	ended   bool
 	failure error
+	isCut   bool
 }
 
 func (sp *spool) extent() extent {
@@ -152,7 +162,7 @@ func (sp *spool) extent() extent {
 	}
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	return extent{sp.size, parallel.IsClosed(sp.ended), sp.failure}
+	return extent{sp.size, parallel.IsClosed(sp.ended), sp.failure, sp.isCut}
 }
 
 // await returns once there is a part at offset, or the spool has ended.

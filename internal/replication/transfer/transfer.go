@@ -47,6 +47,8 @@ type Options struct {
 type Exchange struct {
 	opts  Options
 	store *store.Store
+	// beganEmpty says that the store had no entry when this process started.
+	beganEmpty bool
 	// life ends at Close, which then waits for tasks.
 	life  context.Context
 	end   context.CancelFunc
@@ -65,8 +67,8 @@ type Exchange struct {
 	progress progress
 	siblings siblings
 	// brought is raised when a shipment or the backlog has yielded chunks.
-	brought              parallel.Signal
-	received, shortBytes atomic.Uint64
+	brought  parallel.Signal
+	received atomic.Uint64
 	// logWanted is set once a reader has waited for a backfill.
 	logWanted atomic.Bool
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
@@ -77,10 +79,11 @@ type Exchange struct {
 // New returns an Exchange without sources, which must be closed before its store.
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
+	x.beganEmpty = x.store != nil && x.store.Head().Position == 0
 	x.life, x.end = context.WithCancel(context.Background())
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)
-	x.depot.shipments = map[uint64]*Shipment{}
+	x.depot.shipments, x.depot.copies = map[uint64]*Shipment{}, map[uint64]*series{}
 	x.siblings.began, x.siblings.shunned = time.Now(), map[string]backoff.Backoff{}
 	x.sources.Store(newSources(nil, Ways{}))
 	if x.role() != status.Primary {
@@ -121,6 +124,7 @@ func (x *Exchange) Serve(peers *peer.Server) {
 	peers.Handle(snapshotService, x.serveSnapshot)
 	peers.Handle(copyService, x.serveCopy)
 	peers.Handle(backfillService, x.serveBackfill)
+	peers.Handle(historyService, x.serveHistory)
 }
 
 func (x *Exchange) serveChunks(peers *peer.Server) {

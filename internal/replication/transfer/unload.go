@@ -83,7 +83,6 @@ func (s *Shipment) startUnloading() *unloading {
 			hide()
 			stage.Close()
 		}
-		s.notePromptness(u.err)
 		close(u.done)
 		s.Release()
 		<-u.life.Done()
@@ -173,7 +172,7 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 	for parts.nextKind(ctx) == partRoots {
 		roots = append(roots, addrsIn(parts.take())...)
 	}
-	if parts.nextKind(ctx) == partCommits {
+	for parts.nextKind(ctx) == partCommits {
 		// Each may build on the one before.
 		for commits := codec.NewReader(parts.take()); commits.More(); {
 			if err := s.x.unpackPart(ctx, stage, commits.Bytes(), nil, 0); err != nil {
@@ -181,7 +180,8 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 			}
 		}
 	}
-	if err := s.x.unpackChunks(ctx, parts, stage, func(context.Context, int) error { return nil }); err != nil {
+	more := func(ctx context.Context) bool { return parts.nextKind(ctx) == partChunks }
+	if err := s.x.unpackChunks(ctx, parts, more, stage, func(int) {}); err != nil {
 		return nil, err
 	}
 	return roots, parts.err
@@ -220,18 +220,19 @@ func (r *partReader) take() []byte {
 	return p.body()
 }
 
-// unpackChunks unpacks into stage the parts of kind partChunks that come next, and tells took the size of each. It
+// unpackChunks unpacks into stage parts for as long as more finds one of kind partChunks, and tells took their sizes. It
 // leaves one processor free for the log and for queries.
 func (x *Exchange) unpackChunks(
-	ctx context.Context, parts *partReader, stage *store.Stage, took func(context.Context, int) error,
+	ctx context.Context, parts *partReader, more func(context.Context) bool, stage *store.Stage, took func(int),
 ) error {
 	unpackers, ctx := errgroup.WithContext(ctx)
 	unpackers.SetLimit(max(1, min(runtime.GOMAXPROCS(0)-1, maxUnpackers)))
-	for ctx.Err() == nil && parts.nextKind(ctx) == partChunks {
-		at := parts.offset + partHeader
+	for ctx.Err() == nil && more(ctx) {
+		from, at := parts.spool.disk, parts.offset+partHeader
 		body := parts.take()
 		unpackers.Go(func() error {
-			return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at), took(ctx, len(body)))
+			defer took(len(body))
+			return x.unpackPart(ctx, stage, body, from, at)
 		})
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
@@ -240,9 +241,7 @@ func (x *Exchange) unpackChunks(
 // unpackPart puts the chunks of one part in stage. It skips a delta whose base is not here, and that chunk is later
 // loaded by hash.
 func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64) error {
-	bases := x.store.NewScratchReader()
-	defer bases.Release()
-	contents, err := x.Unpack(ctx, bases, part)
+	contents, err := x.Unpack(ctx, x.store, part)
 	if err != nil && !chunk.IsMissing(err) {
 		return err
 	}

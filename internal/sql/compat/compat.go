@@ -8,19 +8,19 @@
 // A correction lives in the package of the stage that it is mostly about, and may use the hooks of others too. Each
 // package imports only those before it here:
 //
-//	lex        tokens, and patterns of them
-//	hook       what a correction is, and how it is applied
-//	syntax     the parser, and what it lacks or misreads
-//	plantree   walks over plans, and the nodes that several stages make
-//	scalar     single values: their types, and how they are cast, ordered and hashed
-//	naming     which column, table or variable a name means
-//	functions  functions and operators
-//	derive     the collation of every text, and the types of computed columns
-//	typing     how operands of different types compare, and the types of set operations
-//	execution  grouping, sorting, windows and the rows of writes
-//	planning   joins, searches of indexes and subqueries
-//	tabledef   CREATE TABLE and ALTER TABLE
-//	show       SHOW, and the texts of views
+//	lex         tokens, and patterns of them
+//	hook        what a correction is, and how it is applied
+//	syntax      the parser, and what it lacks or misreads
+//	plantree    walks over plans, and the nodes that several stages make
+//	scalar      single values: their types, and how they are cast, ordered and hashed
+//	naming      which column, table or variable a name means
+//	functions   functions and operators
+//	comparison  how two operands compare
+//	derive      the type of every expression, with its collation, its places and whether it may be NULL
+//	execution   grouping, sorting, windows and the rows of writes
+//	planning    joins, searches of indexes and subqueries
+//	tabledef    CREATE TABLE and ALTER TABLE
+//	show        SHOW, and the texts of views
 package compat
 
 import (

@@ -245,3 +245,43 @@ func TestADefinitionThatAQueryWouldComputeOtherwiseIsRefused(t *testing.T) {
 			"SELECT same FROM t", "2"),
 	)
 }
+
+// The optimizer evaluates constants, and SET its values, before any node is about to run.
+func TestOperandsAreConvertedBeforeAnyIsEvaluated(t *testing.T) {
+	compattest.Run(t, oneRoad,
+		asked("SELECT kind FROM roads WHERE TIME '10:00:00' AND opens", "street"),
+		asked("SELECT kind FROM roads WHERE IF(TIME '00:00:00', 0, 1)", "street"),
+		afterWrite("SET @a = NOT (SELECT opens FROM roads), @b = (SELECT opens FROM roads) LIKE '07%', "+
+			"@c = (SELECT kind FROM roads) LIKE 's%', @d = NOT CAST('0' AS JSON)", "SELECT @a, @b, @c, @d", "0,1,1,1"),
+	)
+}
+
+func TestReturningIsDerived(t *testing.T) {
+	conn := compattest.Ours(t).Fresh(t)
+	conn.Must(t, oneRoad...)
+	assert.Equal(t, "0,1", conn.Ask("INSERT INTO roads (kind, opens) VALUES ('path', '08:00') RETURNING NOT opens, kind LIKE 'p%'"))
+}
+
+func TestTheClockHasItsDigitsWhereverItIsRead(t *testing.T) {
+	compattest.Run(t, nil,
+		asked("SELECT LENGTH(moment) FROM (SELECT NOW(2) AS moment) q", "22"),
+		afterWrite("SET @a = NOW(3), @b = CURRENT_TIMESTAMP", "SELECT LENGTH(@a), LENGTH(@b)", "23,19"),
+		afterWrite("CREATE TABLE c AS SELECT NOW(3) AS moment",
+			"SELECT column_type, is_nullable FROM information_schema.columns WHERE table_name = 'c'", "datetime(3),NO"),
+	)
+}
+
+func TestARecursionReadsItsOwnColumnsWithTheirTypes(t *testing.T) {
+	compattest.Run(t, slices.Concat(pricedRows, []string{
+		"CREATE TABLE names (name VARCHAR(9) COLLATE utf8mb4_general_ci)", "INSERT INTO names VALUES ('a')",
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci",
+	}),
+		asked("WITH RECURSIVE r AS (SELECT 1 AS n, price FROM t WHERE id = 1 UNION ALL "+
+			"SELECT n + 1, p.price FROM r p JOIN t ON id = n WHERE p.price = 19.99) SELECT MAX(n) FROM r", "3"),
+		asked("WITH RECURSIVE r AS (SELECT 1 AS n, 'A' AS v UNION ALL "+
+			"SELECT n + 1, v FROM r JOIN names ON v = name WHERE n < 2) SELECT MAX(n) FROM r", "2"),
+		asked("WITH RECURSIVE r AS (SELECT 1 AS n, DATE '2024-01-03' AS v "+
+			"UNION ALL SELECT n + 1, v FROM r a WHERE n < 2 AND LENGTH(v) = 10 "+
+			"UNION ALL SELECT n + 2, v FROM r b WHERE n < 2 AND (SELECT LENGTH(b.v)) = 10) SELECT SUM(n) FROM r", "6"),
+	)
+}

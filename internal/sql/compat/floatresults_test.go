@@ -1,6 +1,8 @@
 package compat_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -96,5 +98,55 @@ func TestAFloatsPlacesRefuseNoRowOfAnIndexOrACopy(t *testing.T) {
 		asked("SELECT shown FROM t WHERE shown = '1.5'", ""),
 		afterWrite("UPDATE t SET p = 2.5 WHERE shown = '1.50'", "SELECT shown FROM t ORDER BY shown", "2.50"),
 		afterWrite("CREATE TABLE c AS SELECT MAX(wide) AS m FROM t", "SELECT m > 1e29 FROM c", "1"),
+	)
+}
+
+func TestAFloatsPlacesHoldInEveryStatement(t *testing.T) {
+	const first = "(SELECT price FROM t WHERE id = 1)"
+	compattest.Run(t, slices.Concat(pricedRows, []string{"CREATE TABLE notes (note TEXT, same INT)"}),
+		afterWrite("SET @a = CONCAT("+first+" * 3), @b = "+first+" = 19.99", "SELECT @a, @b", "59.97,1"),
+		afterWrite("INSERT INTO notes VALUES (CONCAT("+first+" * 3), "+first+" = 19.99)", "SELECT * FROM notes", "59.97,1"),
+		asked("WITH RECURSIVE c AS (SELECT 1 AS n, price FROM t WHERE id = 1 UNION ALL "+
+			"SELECT n + 1, NULLIF(price, 19.99) FROM c AS earlier WHERE n < 2) SELECT price IS NULL FROM c", "0; 1"),
+		asked("SELECT CONCAT(ANY_VALUE(price)) FROM t GROUP BY id ORDER BY id", "19.99; 0.10"),
+		asked("WITH c AS (SELECT id, price, RAND() AS r FROM t) SELECT CONCAT(a.price) FROM c a JOIN c b USING (id) ORDER BY id",
+			"19.99; 0.10"),
+	)
+}
+
+func TestListsAndRangesOfFloatsAreExactWhereverTheyStand(t *testing.T) {
+	var cases []compattest.Case
+	for _, condition := range []string{"price IN (exact, d + 1)", "price BETWEEN exact AND 20", "price BETWEEN 19.99 AND 20"} {
+		for _, query := range []string{
+			"SELECT id FROM t WHERE %s", "SELECT id FROM (SELECT id FROM t WHERE %s LIMIT 9) q",
+			"SELECT id FROM (SELECT * FROM t UNION ALL SELECT * FROM t) q WHERE %s",
+			"SELECT id FROM t WHERE %s UNION SELECT id FROM t WHERE id = 0",
+		} {
+			cases = append(cases, asked(fmt.Sprintf(query, condition), ""))
+		}
+	}
+	compattest.Run(t, pricedRows, cases...)
+}
+
+func TestAFloatWithPlacesYieldsToAnyCollation(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (price FLOAT(8,2), unit VARCHAR(9) COLLATE utf8mb4_general_ci)", "INSERT INTO t VALUES (1.5, 'eur')",
+		"SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci",
+	},
+		asked("SELECT CONCAT(price, unit) = '1.50EUR', CONCAT(price, 'x') = '1.50X' FROM t", "1,1"),
+		asked("SELECT COUNT(*) FROM (SELECT CONCAT(price, unit) AS tag FROM t) q WHERE tag LIKE '%EUR'", "1"),
+		asked("SELECT COLLATION(COALESCE(price, unit)) FROM t", "utf8mb4_general_ci"),
+	)
+}
+
+func TestAFloatWithPlacesKeepsItsKindInChoicesAndRecursions(t *testing.T) {
+	const recursion = "WITH RECURSIVE r (n, v) AS (SELECT 1, %s FROM t UNION ALL SELECT 2, 59.97 FROM r WHERE n < 2) SELECT CONCAT(v) FROM r"
+	compattest.Run(t, []string{"CREATE TABLE t (price FLOAT(7,2), lat FLOAT(10,6), opens TIME)", "INSERT INTO t VALUES (2, 19.99, '10:00')"},
+		asked(fmt.Sprintf(recursion, "lat"), "19.990000; 59.970001"),
+		asked(fmt.Sprintf(recursion, "(SELECT lat FROM t)"), "19.990000; 59.970001"),
+		afterWrite("SET @a = CONCAT(CASE WHEN 1 THEN 3.3 ELSE (SELECT price FROM t) END)", "SELECT @a", "3.3"),
+		asked("SELECT CONCAT(IF(lat, 0, price)), CONCAT(IF(lat, price, lat)), CONCAT(COALESCE(3.3, price)) FROM t", "0,2.00,3.30"),
+		asked("SELECT GROUP_CONCAT(IF(lat, 0, price)) FROM t", "0.00"),
+		asked("SELECT opens = COALESCE('A', price), opens < COALESCE('A', price) FROM t", "0,1"),
 	)
 }

@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -9,7 +11,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/show"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // passes lists all corrections. A statement passes the hooks in the order of the fields of hook.Correction, and at each
@@ -34,26 +35,21 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		naming.HavingColumns(),
 		naming.Positions(),
 
-		// Types and collations are carried through the plan, and literals get their types.
-		typing.FloatPlaces(),
-		typing.Derivation(),
-		typing.MemberTexts(),
-		typing.ProcedureVariables(),
+		// Every expression gets its type, and then comparisons get their conversions.
+		derive.Derivation(),
 		syntax.AlterView(),
-		typing.PlannedKinds(),
 		syntax.DoStatement(),
 		syntax.ExistsOperand(),
 		syntax.IndexHints(),
 		syntax.Synonyms(),
 		syntax.AddedList(),
-		typing.BitLiterals(),
+		functions.BitLiterals(),
 		functions.DateArithmetic(),
 		functions.DateCasts(),
-		typing.DateComparison(),
-		typing.ExpressionIndexes(),
-		typing.FittedConstants(),
-		typing.FloatResults(),
-		typing.HexNumbers(),
+		comparison.BeforeIndexes(),
+		planning.ExpressionIndexes(),
+		comparison.PlannedTexts(),
+		comparison.HexNumbers(),
 		functions.JSONFunctions(),
 		syntax.TableSyntax(),
 		syntax.WriteSyntax(),
@@ -64,7 +60,6 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		functions.AggregateTypes(),
 		tabledef.TangledClauses(),
 		syntax.AnyValue(),
-		typing.BinaryOperands(),
 		functions.CountNull(),
 		tabledef.CreateSelectOrder(),
 		functions.DateFormats(),
@@ -77,10 +72,10 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		extension("fulltext"),
 		functions.Greatest(),
 		tabledef.HiddenChecks(),
+		syntax.IDKey(),
 		planning.IndexOrder(),
 		planning.JoinRows(),
 		execution.JSONTable(),
-		typing.JSONType(),
 		planning.LargeLimits(),
 		functions.LastInsertID(),
 		syntax.Locking(),
@@ -88,10 +83,8 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		syntax.Members(),
 		tabledef.NameCase(),
 		functions.Neighbours(),
-		typing.NullIf(),
 		tabledef.NumberAttributes(),
 		functions.NumberFunctions(),
-		typing.OuterJoinNulls(),
 		naming.ParentDatabase(),
 		planning.Planner(),
 		syntax.QuerySyntax(),
@@ -122,29 +115,22 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		syntax.TransactionSyntax(),
 		syntax.TwoPrimaryKeys(),
 		functions.Unchecked(),
-		typing.ValuesTable(),
 		functions.Variance(),
 		show.ViewStatus(),
 		show.ViewText(),
 		extension("virtual"),
-		typing.WholeConditions(),
 		tabledef.WholeTime(),
 		syntax.WindowArguments(),
 		naming.WithNames(),
 		execution.Writes(),
 
-		// How two operands compare: lists, then kinds, digits, collations and the order of texts. Each relies on those
-		// before it.
-		typing.DocumentRows(),
-		typing.InList(),
+		// The comparisons that are about to run. Their rules, and the order of those, are in comparison/rules.go.
 		functions.TurkishCases(),
-		typing.Kinds(),
-		typing.DecimalDigits(),
+		comparison.BeforeRunning(),
 		tabledef.Definitions(),
-		typing.WeighedRows(),
 		tabledef.StoredCollations(),
 		functions.Parameters(),
-		typing.TextOrder(),
+		comparison.TextOrder(),
 
 		// Operators and casts become calls, late, so that the others have seen them as they were written.
 		functions.AlikeCalls(),
@@ -152,7 +138,6 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		functions.Casts(),
 		functions.Choices(),
 		execution.GroupConcat(),
-		typing.OperandKinds(),
 		functions.Regexps(),
 		functions.TextFunctions(),
 
@@ -165,13 +150,12 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		execution.Distinct(),
 		execution.GroupBy(),
 		functions.Like(),
-		typing.MemberNames(),
+		functions.MemberNames(),
 		execution.StoppableSort(),
 		execution.Window(),
 
 		// Subqueries are cut off once the types of the outer query have been carried into them.
 		planning.Subquery(),
-		typing.UserVariables(),
 
 		// The search of a write follows all corrections of its conditions, as the engine's rules do.
 		planning.WriteSearch(),

@@ -24,6 +24,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/variables"
 	"github.com/sirupsen/logrus"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat"
@@ -57,6 +58,8 @@ type Config struct {
 	MaxValueBytes int64
 	// CacheBytes bounds the decoded nodes and tables that are kept; zero means the default.
 	CacheBytes int64
+	// Notebook may be nil.
+	Notebook *tree.Notebook
 	// TempDir takes the edits that are sorted outside memory.
 	TempDir string
 	Logger  *slog.Logger
@@ -71,12 +74,15 @@ type Engine struct {
 	config Config
 	gms    *gms.Engine
 	repo   *vcs.Repo
+	// uplink is nil unless the node is a follower.
+	uplink repo.Uplink
 	shapes fastpath.Shapes
 	memory limits.Memory
 	locks  namedlock.Table
 
 	mu       sync.Mutex
 	sessions map[uint32]*Session
+	programs programs
 }
 
 // New returns an engine without sessions.
@@ -95,13 +101,22 @@ func New(config Config) *Engine {
 	a.Catalog.InfoSchema = informationSchema{a.Catalog.InfoSchema}
 	a.Catalog.StatsProvider = noStatistics{a.Catalog.StatsProvider}
 	a.ExecBuilder.PriorityBuilder = gatekeeper{}
-	return &Engine{
+	var uplink repo.Uplink
+	if follower, ok := config.Node.(repo.Uplinked); ok {
+		uplink = follower.Uplink()
+	}
+	e := &Engine{
+		uplink: uplink,
 		config: config,
 		gms:    gms.New(a, nil),
 		repo: vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes),
 			config.TempDir),
 		sessions: make(map[uint32]*Session),
+		programs: make(programs),
 	}
+	e.repo.Consult(config.Notebook)
+	e.repo.UseDeputy(e.deputize)
+	return e
 }
 
 // Library gives go-mysql-server's engine, for its own test suite. Statements must still go through a Session.

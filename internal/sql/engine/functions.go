@@ -34,11 +34,11 @@ var ownFunctions = map[string]function{
 	"relaychain_position": {kind: types.Uint64, eval: position},
 	"relaychain_epoch":    {kind: types.Uint64, eval: epoch},
 	"load_file":           {arity: 1, kind: types.LongBlob, eval: loadFile},
-	"get_lock":            {arity: 2, kind: types.Int8, eval: onLocks((*namedLocks).getLock), onLocks: true},
-	"release_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).releaseLock), onLocks: true},
-	"is_free_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).isFreeLock), onLocks: true},
-	"is_used_lock":        {arity: 1, kind: types.Uint32, eval: onLocks((*namedLocks).isUsedLock), onLocks: true},
-	"release_all_locks":   {kind: types.Int64, eval: onLocks((*namedLocks).releaseAll), onLocks: true},
+	"get_lock":            {arity: 2, kind: types.Int8, eval: getLock.eval, onLocks: true},
+	"release_lock":        {arity: 1, kind: types.Int8, eval: releaseLock.eval, onLocks: true},
+	"is_free_lock":        {arity: 1, kind: types.Int8, eval: isFreeLock.eval, onLocks: true},
+	"is_used_lock":        {arity: 1, kind: types.Uint32, eval: isUsedLock.eval, onLocks: true},
+	"release_all_locks":   {kind: types.Int64, eval: releaseAllLocks.eval, onLocks: true},
 }
 
 func (provider) Function(_ *sql.Context, _, name string) (sql.Function, bool) {

@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
+	"github.com/relaychain/relaychain/internal/sql/literals"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -222,7 +223,7 @@ func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	s := l.s
 	ctx = s.Context(ctx.Context)
 	warnings := len(s.Warnings())
-	bindings, err := bind(s.current.params)
+	bindings, err := literals.Bindings(s.current.params)
 	if err != nil {
 		return nil, fastpath.ErrDeclined
 	}

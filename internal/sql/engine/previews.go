@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/sql/table"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -84,19 +85,25 @@ func (c *call) conflicts() (*computedTable, error) {
 // conflictShape has a table's columns on each side of a merge.
 type conflictShape struct{ base, ours, theirs table.Columns }
 
-// findConflictShape also returns the table's name as stored. A side that lacks the table takes another's columns.
+// findConflictShape also returns the table's name in the base. A side that lacks the table takes another's columns.
 func findConflictShape(ctx *sql.Context, p *vcs.Preview, name string) (string, conflictShape, error) {
 	sides, err := table.FindDiff(ctx, p.Store, p.Ours.Root, p.Theirs.Root, name)
 	if err != nil {
 		return "", conflictShape{}, err
 	}
-	name = sides.Name()
-	origin, err := table.DiffTable(ctx, p.Store, p.Base.Root, p.Base.Root, name, name)
+	names, err := p.Names(ctx, sides.Name())
 	if err != nil {
 		return "", conflictShape{}, err
 	}
-	columns := func(side table.DiffSide) table.Columns { return cmp.Or(side, sides.From, sides.To).Columns(ctx) }
-	return name, conflictShape{columns(origin.From), columns(sides.From), columns(sides.To)}, nil
+	var columns [3]table.Columns
+	for i, at := range []*commit.Commit{p.Base, p.Ours, p.Theirs} {
+		own, err := table.DiffTable(ctx, p.Store, at.Root, at.Root, names[i], names[i])
+		if err != nil {
+			return "", conflictShape{}, err
+		}
+		columns[i] = cmp.Or(own.From, sides.From, sides.To).Columns(ctx)
+	}
+	return names[0], conflictShape{columns[0], columns[1], columns[2]}, nil
 }
 
 func (s conflictShape) schema() sql.Schema {

@@ -9,10 +9,10 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // block has what one run of a BEGIN ... END has declared, by names in lower case.
@@ -63,7 +63,7 @@ func (b *block) typeOf(name string) (sql.Type, coerce.Bounds) {
 func (b *block) assign(ctx *sql.Context, names []string, schema sql.Schema, row sql.Row) (err error) {
 	for i, name := range names {
 		if users, isUsers := strings.CutPrefix(name, "@"); isUsers {
-			err = typing.SetUserVariable(ctx, users, row[i], schema[i].Type)
+			err = derive.SetUserVariable(ctx, users, row[i], schema[i].Type)
 		} else if v := b.variable(name); v != nil {
 			err = v.set(ctx, row[i], scalar.SourceTypeOf(schema[i]))
 		} else {

@@ -11,8 +11,8 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 func isWritten(parameter sqlparser.ProcedureParam) bool {
@@ -95,7 +95,7 @@ func (r *procedureRun) giveParameters(
 			schema = append(schema, &sql.Column{Name: v.name, Type: v.typ, Nullable: true, Source: node.Name})
 			row = append(row, v.value)
 		default:
-			if err := typing.SetUserVariable(r.ctx, name, v.value, v.typ); err != nil {
+			if err := derive.SetUserVariable(r.ctx, name, v.value, v.typ); err != nil {
 				return err
 			}
 		}

@@ -11,6 +11,9 @@ import (
 // CountPlaceholders gives the number of a statement's parameters. It counts tokens, since a walk of the syntax tree
 // misses some clauses.
 func (s *Session) CountPlaceholders(statement Statement) (count int, err error) {
+	if statement.unbound != nil {
+		return statement.unbound.Placeholders(), nil
+	}
 	for kind, text := range s.settings.mode.tokens(statement) {
 		if kind != sqlparser.VALUE_ARG {
 			continue

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +21,7 @@ import (
 
 // readLock is a position that a session keeps for the snapshots of its program.
 type readLock struct {
-	holder program
+	holder *program
 	view   *vcs.SharedView
 	// tables is nil for FLUSH TABLES WITH READ LOCK, which covers all.
 	tables []lockedTable
@@ -31,14 +30,6 @@ type readLock struct {
 }
 
 func (l readLock) isGlobal() bool { return l.tables == nil }
-
-// program is a client's process, which may have many sessions.
-type program struct{ host, process string }
-
-func (c Client) program() program {
-	host, _, _ := net.SplitHostPort(c.Address)
-	return program{host, cmp.Or(c.Process, fmt.Sprint("only connection ", c.ID))}
-}
 
 // offeredLock is a session's read lock, as other sessions may take it.
 type offeredLock struct {
@@ -93,7 +84,7 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 	if err != nil {
 		return err
 	}
-	lock := &readLock{holder: s.client.program(), view: view, tables: slices.Clone(tables), current: time.Now()}
+	lock := &readLock{holder: s.program, view: view, tables: slices.Clone(tables), current: time.Now()}
 	if node, described := s.engine.config.Node.(repo.Described); described {
 		lock.current = lock.current.Add(-max(node.Status().Staleness, 0))
 	}
@@ -148,7 +139,7 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 		switch {
 		case max(s.lastRead, s.lastWrite) > lock.view.Position() || s.doubt != 0:
 			// A session that has read or written past a lock is no part of its dump, and must not go back.
-		case lock.holder == s.client.program():
+		case lock.holder == s.program:
 			heeded = append(heeded, lock)
 		case lock.isGlobal():
 			others = append(others, lock)
@@ -177,13 +168,19 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 	return refusedSnapshot{"the user has several, at different positions"}
 }
 
-// noteShown follows each statement, so that no read lock takes the session back behind what it has seen.
+// noteShown follows each statement, so that no read lock takes a session or its program back behind what it has seen.
 func (s *Session) noteShown() {
-	if at := s.tx.Position(); at > s.lastRead && !s.current.previews && readsData(s.current.meant.AST) {
-		if _, flushes := s.current.meant.AST.(*sqlparser.Flush); !flushes {
-			s.lastRead = at
-		}
+	at, ast := s.tx.Position(), s.current.meant.AST
+	if at <= min(s.lastRead, s.program.lastQuery()) || s.current.previews || !readsData(ast) {
+		return
 	}
+	switch ast.(type) {
+	case *sqlparser.Flush:
+		return
+	case sqlparser.SelectStatement, nil:
+		s.program.noteQuery(at)
+	}
+	s.lastRead = max(s.lastRead, at)
 }
 
 // firstOvertaken returns a lock whose holder reads something else than the transaction would, or nil.
@@ -217,6 +214,9 @@ func (s boundaries) mayReadAt(lock *readLock) error {
 		bound = node.MaxStaleness()
 	}
 	switch {
+	case s.program.lastQuery() > lock.view.Position():
+		// That may have been a namesake of the holder, which knows of no lock, and so may this session.
+		return refusedSnapshot{"its program has read something newer"}
 	case s.settings.latest:
 		return refusedSnapshot{"that is not the latest"}
 	case s.settings.minPosition > lock.view.Position():

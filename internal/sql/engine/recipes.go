@@ -22,6 +22,10 @@ const (
 	shapeOverhead = 512
 )
 
+// worthPreparingSample is the length of a list, in bytes, from which a prepared write keeps only its sample's syntax tree.
+// It is then parsed at each execution that follows no recipe.
+const worthPreparingSample = 64
+
 // writeShapes are those that a session has run since it last set a system variable. The zero value has none.
 type writeShapes struct {
 	known map[string]writeShape
@@ -50,8 +54,11 @@ func (w *writeShapes) keep(write *literals.Write, shape writeShape) {
 func (s *Session) parseSample(text string, multi bool) (_ Statement, rest string, ok bool) {
 	mode := s.settings.mode
 	text = sql.RemoveSpaceAndDelimiter(text, ';')
-	write := literals.Scan(text, mode.parser.AnsiQuotes, nil)
+	write := literals.ScanUnbound(text, mode.parser.AnsiQuotes)
 	if write == nil || write.Length < len(text) && !multi || s.plansEveryWrite {
+		return Statement{}, "", false
+	}
+	if write.Placeholders() > 0 && write.Length-write.SampleSize() < worthPreparingSample {
 		return Statement{}, "", false
 	}
 	statement := Statement{
@@ -68,7 +75,11 @@ func (s *Session) parseSample(text string, multi bool) (_ Statement, rest string
 			statement = sample
 		}
 	}
-	statement.scanned = write
+	if write.Placeholders() > 0 {
+		statement.unbound, statement.astOf = write, earlierSample
+	} else {
+		statement.scanned = write
+	}
 	return statement, strings.TrimPrefix(text[write.Length:], ";"), true
 }
 
@@ -83,12 +94,26 @@ func (s *Session) withWholeAST(statement Statement) (whole Statement, err error)
 	return whole, err
 }
 
-// withBound looks for the constants of a prepared write, which are known only with its parameters.
-func (st Statement) withBound(bindings Bindings) Statement {
-	if len(bindings) > 0 {
-		st.scanned = literals.Scan(st.Text, st.mode.parser.AnsiQuotes, bindings)
+// withBound looks for the constants of a prepared write, which are known only with its parameters. If it finds them,
+// the statement has the parameters, and run makes bindings of them should it need a plan.
+func (st Statement) withBound(params Params) (Statement, Bindings, error) {
+	if len(params) > 0 {
+		if st.scanned = literals.Scan(st.Text, st.mode.parser.AnsiQuotes, params); st.scanned != nil {
+			return st, nil, nil
+		}
 	}
-	return st
+	bindings, err := literals.Bindings(params)
+	return st, bindings, err
+}
+
+func (st Statement) hasParams() bool { return st.scanned != nil && len(st.scanned.Params()) > 0 }
+
+// toDescribe gives the statement with a whole syntax tree, or else a sample in which the planner would find the same.
+func (s *Session) toDescribe(statement Statement) (Statement, error) {
+	if statement.unbound != nil {
+		statement.Text, _ = statement.unbound.Sample()
+	}
+	return s.withWholeAST(statement)
 }
 
 // followRecipe begins to run a write. It returns neither rows nor an error if the statement needs a plan of its own,
@@ -96,7 +121,7 @@ func (st Statement) withBound(bindings Bindings) Statement {
 func (s executor) followRecipe(ctx *sql.Context, statement Statement) (sql.RowIter, error) {
 	name, isWrite := writtenTable(statement.AST)
 	write := statement.scanned
-	if write == nil || !isWrite || statement.mode != s.settings.mode || s.plansEveryWrite {
+	if write == nil || !isWrite || !write.IsReadable(ctx) || statement.mode != s.settings.mode || s.plansEveryWrite {
 		return nil, nil
 	}
 	t, err := s.storedTable(ctx, name)
@@ -137,7 +162,11 @@ func (s executor) storedTable(ctx *sql.Context, name sqlparser.TableName) (*tabl
 
 // planSample gives a shape without a recipe if each of its statements needs a plan.
 func (s executor) planSample(ctx *sql.Context, statement Statement, t *table.Table) (shape writeShape, err error) {
-	text, bindings := statement.scanned.Sample()
+	text, params := statement.scanned.Sample()
+	bindings, err := literals.Bindings(params)
+	if err != nil {
+		return shape, err
+	}
 	sample := Statement{Text: text, AST: statement.AST}
 	if statement.astOf == earlierSample || len(bindings) > 0 {
 		if sample, _, err = s.parseWhole(text, false, statement.mode); err != nil {

@@ -112,6 +112,8 @@ var columnKinds = [][]string{
 	{"BINARY(3)", "'a'", "x'01'"},
 	{"BLOB", "'b'", "_binary'\xc3'"},
 	{"JSON", `'{"b": 1.50, "a": [1, "é"]}'`, `'"\\n"'`, "'1e2'", "'null'", "'18446744073709551615'"},
+	{"JSON", `CAST('{"b": 1.50, "a": [1.0, 1e2, "é<", -0]}' AS JSON)`, `cast('"it''s"' as json)`, "CAST('null' AS JSON)"},
+	{"VARCHAR(30)", `CAST('{"b": 1.0, "a": 1}' AS JSON)`, `CAST('"7"' AS JSON)`, "CAST('2.5' AS JSON)", "CAST('true' AS JSON)"},
 	{"DATE", "'2024-02-29'", "20240301", "'2024-03-01 23:59:59.9'"},
 	{"DATETIME", "'2024-02-29 10:00:00'", "'2024-1-1T1:2:3.6'"},
 	{"TIMESTAMP(3)", "'2024-10-27 02:30:00.1239'", "'2001-01-01'"},
@@ -146,6 +148,7 @@ var oddValues = []string{
 	"1.0000000000000000000000001", "POINT(0x31, 2)", "POINT(NOW(), 1)", "POINT(NULL, 1)", "POINT(1)", "ST_SRID(1, 2)",
 	"ST_GeomFromText(1.5)", "ST_GeomFromText(_binary'POINT(1 2)', '4326')", "ST_GeomFromGeoJSON(x'31')", "''",
 	"POINT(POINT(1, 2), 3)", "ST_GeomFromWKB(POINT(1, 2))", "ST_GeomFromGeoJSON(1e20)", "ST_GeomFromGeoJSON(TRUE)",
+	"CAST('{' AS JSON)", "CAST(NULL AS JSON)", "CAST(1 AS JSON)", "ST_GeomFromGeoJSON(CAST('{}' AS JSON))",
 	"ST_GeomFromGeoJSON(1)", "ST_GeomFromText('POINT(1 2)', 0x10E6)", "0.00000000000000000000000000000000012",
 }
 
@@ -185,8 +188,11 @@ type writeMaker struct {
 }
 
 func (m *writeMaker) bound(literal string) string {
+	if inner, isCast := strings.CutPrefix(literal, "CAST("); isCast {
+		return "CAST(" + m.bound(strings.TrimSuffix(inner, " AS JSON)")) + " AS JSON)"
+	}
 	if value, isPlain := boundValue(literal); m.params != nil && isPlain {
-		m.params[fmt.Sprint("v", len(m.params)+1)] = sqltypes.ValueBindVariable(value)
+		m.params = append(m.params, value)
 		return "?"
 	}
 	return literal
@@ -226,6 +232,8 @@ var (
 		"id = id + 1", "c0 = COALESCE(c0, '1')", "version = RAND(3) * 100", "c0 = JSON_SET(c0, '$.a', version)",
 		"version = c0 < CURRENT_TIMESTAMP", "version = LAST_INSERT_ID(version + 1)", "version = 1 / 0",
 		"version = 1 + 'x'", "version = (SELECT MAX(id) FROM parents)", "nothing = 1",
+		"c0 = POINT(ST_Y(c0) + 1, ST_X(c0))", "c0 = JSON_OBJECT('a', JSON_ARRAY(id, JSON_EXTRACT(c0, '$.b')))",
+		"c0 = CASE id WHEN 2 THEN NULL ELSE UPPER(c0) END", "version = (id / 7 + c0) DIV 1", "version = c0 LIKE 'a%'",
 	}
 )
 
@@ -241,7 +249,8 @@ func (m *writeMaker) insert() string {
 	tail := oneOf(m.shapes, "", ";", " ON DUPLICATE KEY UPDATE c0 = VALUES(c0)",
 		" AS new ON DUPLICATE KEY UPDATE parent = new.parent /*b*/",
 		" ON DUPLICATE KEY UPDATE parent = 1, "+oneOf(m.shapes, computed...))
-	rows, first := make([]string, oneOf(m.values, 1, 1, 2, 3, 8, 8, 8, 300)), 1+m.values.IntN(20)
+	rows, first := make([]string, oneOf(m.values, 1, 1, 2, 3, 8, 8, 40, 70, 300)), 1+m.values.IntN(20)
+	distinct := oneOf(m.values, len(rows), len(rows), 25)
 	odds := len(rows) * oneOf(m.values, 2, 8, 1000)
 	for i := range rows {
 		var values []string
@@ -249,7 +258,7 @@ func (m *writeMaker) insert() string {
 			values = append(values, m.value(choice, odds))
 		}
 		if len(values) < len(names) {
-			values = append(values, m.id(first+i, odds))
+			values = append(values, m.id(first+i%distinct, odds))
 		}
 		rows[i] = "(" + strings.Join(values, oneOf(m.values, ",", " ,\n")) + ")"
 	}
@@ -277,7 +286,7 @@ func (m *writeMaker) where() string {
 	if m.shapes.IntN(2) == 0 {
 		return clause + "id = " + m.id(1+m.values.IntN(20), 6) + end
 	}
-	ids := make([]string, oneOf(m.values, 1, 2, 5, 5, 250))
+	ids := make([]string, oneOf(m.values, 1, 2, 5, 90, 250))
 	for i := range ids {
 		ids[i] = m.id(1+m.values.IntN(20+len(ids)), 6*len(ids))
 	}
@@ -362,9 +371,24 @@ func TestRecipesWriteAsPlansDo(t *testing.T) {
 }
 
 func (im *importer) hasRecipe(query string, params Params) bool {
-	bindings, _ := bind(params)
-	write := literals.Scan(query, im.settings.mode.parser.AnsiQuotes, bindings)
+	write := literals.Scan(query, im.settings.mode.parser.AnsiQuotes, params)
 	return write != nil && im.writeShapes.known[write.Shape].recipe != nil
+}
+
+func TestADocumentIsCastAsPlannedIntoAnyColumn(t *testing.T) {
+	ours, planned := newImporter(t), newImporter(t)
+	planned.plansEveryWrite = true
+	both := func(query string) { assert.Equal(t, planned.ask(query, nil), ours.ask(query, nil), query) }
+	for _, names := range []string{"utf8mb4", "latin1", "binary"} {
+		both("SET NAMES " + names)
+		for i, kind := range columnKinds {
+			both(fmt.Sprintf("CREATE TABLE IF NOT EXISTS t%d (id INT, c %s)", i, kind[0]))
+			for _, document := range []string{"null", "1", "2.0", "true", `"a"`, `"2024-02-03"`, `{"é": [1e2, 0.10]}`} {
+				both(fmt.Sprintf("INSERT INTO t%d VALUES (1, CAST('%s' AS JSON))", i, document))
+			}
+			require.Equal(t, planned.root(), ours.root(), "%s in %s", kind[0], names)
+		}
+	}
 }
 
 func TestOrdinaryEditsGetRecipes(t *testing.T) {

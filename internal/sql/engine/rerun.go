@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -13,8 +15,14 @@ import (
 // with writers that take none, such as a push, or if the turn was lost in an election.
 const maxRuns = 64
 
+// maxDeputedRuns bounds the runs before those, which take no turn since each brings a deputy.
+const maxDeputedRuns = 5
+
 // reopen readies the transaction for another run of its statement, after a clash.
-func (s executor) reopen(ctx *sql.Context) error {
+func (s executor) reopen(ctx *sql.Context, clash error, runs int) error {
+	if errors.Is(clash, vcs.ErrOtherResult) && runs < maxDeputedRuns {
+		return s.tx.Renew(ctx)
+	}
 	if isRowWrite(s.current.meant.AST) && s.locks == nil {
 		return s.tx.Requeue(ctx)
 	}
@@ -23,21 +31,28 @@ func (s executor) reopen(ctx *sql.Context) error {
 
 // traces are what a run of a statement leaves in its session besides its edits, and what the next run could read.
 type traces struct {
-	rowCount, foundRows, insertID int64
-	insertUUID                    any
+	RowCount, FoundRows, InsertID int64
+	InsertUUID                    any
 }
 
 func tracesOf(info *sql.LastQueryInfo) traces {
 	return traces{info.RowCount.Load(), info.FoundRows.Load(), info.LastInsertId.Load(), info.LastInsertUUID.Load()}
 }
 
+func (t traces) restore(info *sql.LastQueryInfo) {
+	info.RowCount.Store(t.RowCount)
+	info.FoundRows.Store(t.FoundRows)
+	info.LastInsertId.Store(t.InsertID)
+	info.LastInsertUUID.Store(t.InsertUUID)
+}
+
+func (t traces) hasSameKeys(other traces) bool {
+	return t.InsertID == other.InsertID && reflect.DeepEqual(t.InsertUUID, other.InsertUUID)
+}
+
 // forgetRun puts the session back as the statement found it, so that it can be run again.
 func (s executor) forgetRun() {
-	info, before := s.GetLastQueryInfo(), s.current.before
-	info.RowCount.Store(before.rowCount)
-	info.FoundRows.Store(before.foundRows)
-	info.LastInsertId.Store(before.insertID)
-	info.LastInsertUUID.Store(before.insertUUID)
+	s.current.before.restore(s.GetLastQueryInfo())
 	s.current.failure, s.current.views, s.current.viewCycles = nil, 0, nil
 	s.ClearWarnings()
 }

@@ -2,11 +2,9 @@ package engine
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -32,13 +30,13 @@ const (
 var errRowTooLarge = errors.New("a row of the result is larger than 1 GiB")
 
 // Params are Bindings as the wire protocol gives them.
-type Params = map[string]*querypb.BindVariable
+type Params = []sqltypes.Value
 
 // Run is Query for the wire protocol. It passes full batches to send and returns the last, which may be empty.
 func (s *Session) Run(
 	ctx context.Context, statement Statement, params Params, send func(*sqltypes.Result) error,
 ) (*sqltypes.Result, error) {
-	bindings, err := bind(params)
+	statement, bindings, err := statement.withBound(params)
 	if err != nil {
 		return nil, err
 	}
@@ -46,33 +44,14 @@ func (s *Session) Run(
 	if explain, ok := statement.AST.(*sqlparser.Explain); ok && explain.ExplainFormat == "" {
 		explain.Plan = true
 	}
-	statement = statement.withBound(bindings)
+	s.sent = sentStatement{statement.Text, params}
+	defer func() { s.sent = sentStatement{} }()
 	var last *sqltypes.Result
 	err = s.Query(ctx, statement, bindings, func(ctx *sql.Context, schema sql.Schema, rows sql.RowIter) (err error) {
 		last, err = s.current.encode(ctx, schema, rows, send)
 		return err
 	})
 	return last, err
-}
-
-func bind(params Params) (Bindings, error) {
-	if len(params) == 0 {
-		return nil, nil
-	}
-	bindings := make(Bindings, len(params))
-	for name, param := range params {
-		value, err := sqltypes.BindVariableToValue(param)
-		if err != nil {
-			return nil, err
-		}
-		// Bytes that are not text stay bytes, whatever type the driver gave them.
-		if value.IsQuoted() && !utf8.Valid(value.Raw()) {
-			bindings[name] = sqlparser.NewHexVal(hex.AppendEncode(nil, value.Raw()))
-		} else if bindings[name], err = sqlparser.ExprFromValue(value); err != nil {
-			return nil, err
-		}
-	}
-	return bindings, nil
 }
 
 // encode makes a single batch if send is nil.
@@ -175,11 +154,11 @@ func withBounds(schema sql.Schema, bounds []coerce.Bounds) sql.Schema {
 
 // fields describes columns as the protocol does.
 func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
-	fields, origins := make([]*querypb.Field, len(schema)), st.origins()
+	fields, realNames := make([]*querypb.Field, len(schema)), st.realNames()
 	for i, column := range schema {
 		field := &querypb.Field{
 			Name: column.Name, OrgName: column.Name,
-			Table: column.Source, OrgTable: origins.of(column.Source),
+			Table: column.Source, OrgTable: realNames.of(column.Source),
 			Database:     st.shownSpelling(column.DatabaseSource),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),

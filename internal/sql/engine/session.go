@@ -15,8 +15,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
-	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
@@ -24,6 +24,8 @@ import (
 type Client struct {
 	ID            uint32
 	User, Address string
+	// Password is kept only on a follower, whose voter checks it again.
+	Password string
 	// Process tells the client from others on its host, unless it is empty.
 	Process string
 	// Rights is asked at each statement.
@@ -41,21 +43,27 @@ type Client struct {
 // Session is the state of one connection. Its methods are for one goroutine at a time.
 type Session struct {
 	*sql.BaseSession
-	engine   *Engine
-	client   Client
+	engine *Engine
+	client Client
+	// visit is nil on a voter.
+	visit    repo.Visit
 	activity activity
 	readLock offeredLock
 	// ended is closed after the last statement.
 	ended chan struct{}
+	sent  sentStatement
 	// times follows @@time_zone.
 	times calendar.View
 
 	// mu is held during a statement, and by the timer that ends an old transaction. It guards all below.
 	mu       sync.Mutex
 	settings settings
+	// assigned has the system variables that the client has set.
+	assigned map[string]any
 	// branches has the branch that dolt_checkout chose, by the lower-case name of its database.
 	branches  map[string]string
 	lastWrite reflog.Position
+	program   *program
 	// lastRead is the newest position of which the session was shown rows or refs.
 	lastRead  reflog.Position
 	ownWrites vcs.OwnWrites
@@ -78,9 +86,11 @@ type Session struct {
 	// usedDatabase is the one that USE chose, while a prepared statement runs in another. Otherwise it is nil.
 	usedDatabase *string
 	// variables has the sizes of the user variables.
-	variables   holdings
-	lookups     lookups
-	writeShapes writeShapes
+	variables holdings
+	// onlyVariables is nil except in a deputy, which may read those user variables, and set none.
+	onlyVariables map[string]bool
+	lookups       lookups
+	writeShapes   writeShapes
 	// plansEveryWrite is for the tests that compare recipes with plans.
 	plansEveryWrite bool
 }
@@ -103,14 +113,18 @@ var _ sql.TransactionSession = (*Session)(nil)
 // NewSession starts a session, which must be closed.
 func (e *Engine) NewSession(client Client) *Session {
 	s := &Session{engine: e, client: client, ended: make(chan struct{})}
-	s.namedLocks = namedLocks{node: e.config.Node, table: &e.locks, all: e.locks.Of(0)}
-	s.namedLocks.holder = namedlock.Holder{Connection: client.ID}
+	if s.client.Password = ""; e.uplink == nil {
+		s.namedLocks.locker = e.newKeptLocks(client.ID)
+	} else {
+		s.visit = e.uplink.NewVisit(client.User, client.Password)
+		s.namedLocks.locker = &distantLocks{session: s}
+	}
 	s.lookups.task.User = client.User
 	s.start()
 	s.activity.since = time.Now()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.sessions[client.ID] = s
+	e.sessions[client.ID], s.program = s, e.programs.enter(client.programName())
 	return s
 }
 
@@ -120,6 +134,7 @@ func (s *Session) start() {
 		identity.Capabilities = mysql.CapabilityClientFoundRows
 	}
 	s.BaseSession = sql.NewBaseSessionWithClientServer("", identity, s.client.ID)
+	s.assigned = map[string]any{}
 	ctx := s.Context(context.Background())
 	for name, value := range s.engine.config.Variables {
 		// This fails only for a value that the variable cannot hold, and then the default is shown.
@@ -144,6 +159,7 @@ func hostOf(address string) string {
 func (s *Session) Close() {
 	s.engine.mu.Lock()
 	delete(s.engine.sessions, s.client.ID)
+	s.engine.programs.leave(s.client.programName())
 	s.engine.mu.Unlock()
 	close(s.ended)
 	s.mu.Lock()

@@ -28,6 +28,8 @@ type settings struct {
 	mode         sqlMode
 	// ordinary means that nothing is set which would make the engine's answer differ from the fast path's.
 	ordinary bool
+	// digest is zero until variablesDigest is called.
+	digest uint64
 }
 
 // Autocommit reports @@autocommit.
@@ -46,6 +48,7 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 		s.settings.minPosition = reflog.Position(position.(int64))
 		return nil
 	}
+	s.assigned[strings.ToLower(name)], _ = s.BaseSession.GetSessionVariable(ctx, name)
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) { // which some drivers set for each transaction
 		s.writeShapes = writeShapes{}
 	}

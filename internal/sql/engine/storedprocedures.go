@@ -11,7 +11,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -81,7 +80,7 @@ func (s executor) parseProcedure(ctx *sql.Context, node *plan.Call) (*sqlparser.
 		return nil, cmp.Or[error](err, sql.ErrStoredProcedureDoesNotExist.New(node.Name))
 	}
 	options := sql.NewSqlModeFromString(stored.SqlMode).ParserOptions()
-	parsed, text, _, err := typing.NewProcedureParser(limits.NewParser()).
+	parsed, text, _, err := naming.NewProcedureParser(limits.NewParser()).
 		ParseWithOptions(ctx.Context, stored.CreateStatement, ';', false, options)
 	if create, ok := parsed.(*sqlparser.DDL); ok && create.ProcedureSpec != nil {
 		naming.NameResults(create.ProcedureSpec.Body, text)

@@ -35,6 +35,7 @@ type scan struct {
 	reverse   bool
 	// columns are those that are wanted, or nil for all. A row may end after the last of them.
 	columns []string
+	where   conditions
 }
 
 func isSystemTable(name string) bool { return findSystemTable(name) != nil }
@@ -176,7 +177,7 @@ func reversed[T any](source iter.Seq2[T, error]) iter.Seq2[T, error] {
 }
 
 func (s scan) commits() rows {
-	log := commit.Log(s.ctx, s.view, s.checkout.Commit)
+	log := logFor(s.ctx, s.where, []*commit.Commit{s.checkout.Commit}, nil)
 	return rowFor(log, func(c *commit.Commit) (sql.Row, error) { return logRow(c), nil })
 }
 

@@ -65,9 +65,10 @@ type rules struct{ s *Session }
 
 func (r rules) Need() repo.Need {
 	settings := &r.s.settings
+	writes, mayWriteLater := r.s.writesFromHere()
 	need := repo.Need{
-		MinPosition: max(settings.minPosition, r.s.lastWrite), Kept: settings.minPosition, Latest: settings.latest,
-		MaxStaleness: settings.maxStaleness,
+		MinPosition: max(settings.minPosition, r.s.lastWrite), Kept: settings.minPosition,
+		Latest: settings.latest || writes, ForWriting: mayWriteLater, MaxStaleness: settings.maxStaleness,
 	}
 	if r.s.mayReadOutdated() {
 		need.MaxOutdated = repo.AnyAge
@@ -108,6 +109,8 @@ func (r rules) Wrote(position reflog.Position) {
 }
 
 func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }
+
+func (r rules) Visit() repo.Visit { return r.s.visit }
 
 // InTransaction reports whether the next statement continues a transaction.
 func (s *Session) InTransaction() bool {

@@ -8,7 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -36,7 +36,10 @@ func (s *Session) Fail(err error) { s.current.failLater(err) }
 
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
-	if text, ok := value.(typing.AssignedText); ok {
+	if s.onlyVariables != nil {
+		return errNotAsFirstRun
+	}
+	if text, ok := value.(derive.AssignedText); ok {
 		value, t = text.Value, text.Type
 	}
 	size, err := limits.Admit(ctx, value)
@@ -56,6 +59,9 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sq
 
 // GetUserVariable implements sql.Session.
 func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any, error) {
+	if s.onlyVariables != nil && !s.onlyVariables[strings.ToLower(name)] {
+		return nil, nil, errNotAsFirstRun
+	}
 	if err := s.current.share.Claim(s.variables.sizes[strings.ToLower(name)]); err != nil {
 		return nil, nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -64,7 +63,7 @@ func (s *Session) collationOfNewView(ctx *sql.Context, query string) sql.Collati
 		return ctx.GetCollation()
 	}
 	node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(parsed, query, nil)
-	if err != nil || typing.GoesByLiterals(ctx, node) {
+	if err != nil || derive.GoesByLiterals(ctx, node) {
 		return ctx.GetCollation()
 	}
 	return sql.Collation_Unspecified

@@ -64,7 +64,7 @@ type Statement struct {
 }
 
 // Match recognises the first statement of text.
-func (c *Shapes) Match(s *Scanner, text string, params map[string]*querypb.BindVariable) (Statement, bool) {
+func (c *Shapes) Match(s *Scanner, text string, params []sqltypes.Value) (Statement, bool) {
 	if !s.scan(text, params) {
 		return Statement{}, false
 	}
@@ -148,7 +148,7 @@ func (s Statement) runSelect(
 	if r.plan, err = s.planFor(ctx, session, r.inputs[:len(s.sources)]); err != nil {
 		return nil, 0, err
 	}
-	if !r.loadOperands() {
+	if !r.loadOperands() || !r.loadFormats() {
 		return nil, 0, ErrDeclined
 	}
 	if r.constants, err = s.constants(ctx, session, r.plan); err != nil {

@@ -2,12 +2,10 @@ package fastpath
 
 import (
 	"bytes"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/dolthub/vitess/go/sqltypes"
-	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 )
 
 const (
@@ -35,7 +33,7 @@ type Scanner struct {
 
 // scan replaces each number, string and parameter with ?, and one qualified name with anyRevision. It knows only the
 // plainest tokens and gives up at any other, so that a shape parses the way that its statement does.
-func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) bool {
+func (s *Scanner) scan(text string, params []sqltypes.Value) bool {
 	text = strings.TrimLeft(text, " \t\r\n")
 	if len(text) < 3 || len(text) > maxText || !strings.EqualFold(text[:2], "se") {
 		return false
@@ -58,8 +56,10 @@ func (s *Scanner) scan(text string, params map[string]*querypb.BindVariable) boo
 		case i > 0 && (isWord(text[i-1]) || text[i-1] == '.'):
 			return false
 		case c == '?':
-			used++
-			n = s.parameter(params["v"+strconv.Itoa(used)])
+			if used++; used > len(params) {
+				return false
+			}
+			n = s.parameter(params[used-1])
 		case c == '\'':
 			n = s.quotedText(text[i:])
 		default:
@@ -116,14 +116,14 @@ func (s *Scanner) number(text string) int {
 	return n
 }
 
-func (s *Scanner) parameter(param *querypb.BindVariable) int {
-	number := sqltypes.IsIntegral(param.GetType())
+func (s *Scanner) parameter(param sqltypes.Value) int {
+	number := sqltypes.IsIntegral(param.Type())
 	// A float that looks like an integer must not be taken for one, since it compares with less precision.
-	number = number || sqltypes.IsFloat(param.GetType()) && bytes.ContainsRune(param.Value, '.')
-	if !number && !sqltypes.IsQuoted(param.GetType()) {
+	number = number || sqltypes.IsFloat(param.Type()) && bytes.ContainsRune(param.Raw(), '.')
+	if !number && !sqltypes.IsQuoted(param.Type()) {
 		return 0
 	}
-	s.add(literal{text: string(param.Value), number: number, written: "?"})
+	s.add(literal{text: string(param.Raw()), number: number, written: "?"})
 	return 1
 }
 

@@ -1,11 +1,11 @@
 package literals
 
 import (
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/vitess/go/sqltypes"
-	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
 // kind says what a token stands for.
@@ -26,6 +26,8 @@ const (
 	text
 	binaryText
 	hexadecimal
+	// document is a text in CAST(... AS JSON).
+	document
 	// call is a function's name with its opening parenthesis.
 	call
 )
@@ -51,10 +53,16 @@ type lexer struct {
 	text       string
 	at         int
 	ansiQuotes bool
-	// bindings are the values of the placeholders, of which so many have been passed.
-	bindings     map[string]sqlparser.Expr
+	// unbound is set while the statement is only prepared, so that a placeholder may stand for anything.
+	unbound      bool
+	hasDocuments bool
+	// params are the values of the placeholders, of which so many have been passed.
+	params       []sqltypes.Value
 	placeholders int
 }
+
+// rest is the list of so many items that begins here.
+func (l *lexer) rest(count int) List { return List{count, l.at, l.placeholders} }
 
 // peek gives 0 at the end of the text.
 func (l *lexer) peek() byte {
@@ -108,6 +116,9 @@ func (l *lexer) next() token {
 	case strings.EqualFold(word, "now") && strings.HasPrefix(l.text[l.at:], "()"):
 		l.at += len("()")
 		return token{kind: clock, text: word}
+	case l.peek() == '(' && strings.EqualFold(word, "cast"):
+		l.at++
+		return l.document()
 	case l.peek() == '(':
 		l.at++
 		return token{kind: call, text: word}
@@ -132,29 +143,20 @@ func (l *lexer) next() token {
 	return token{}
 }
 
-var boundKinds = map[sqlparser.ValType]kind{
-	sqlparser.IntVal: integer, sqlparser.FloatVal: fraction, sqlparser.StrVal: text, sqlparser.HexVal: hexadecimal,
-}
-
-func (l *lexer) placeholder() token {
-	l.at++
-	l.placeholders++
-	switch bound := l.bindings[placeholderName(l.placeholders)].(type) {
-	case *sqlparser.NullVal:
-		return token{kind: null}
-	case *sqlparser.SQLVal:
-		t := token{kind: boundKinds[bound.Type], text: string(bound.Val)}
-		if t.kind == integer || t.kind == fraction {
-			if alone := (lexer{text: t.text}); alone.number().kind == unknown || alone.at < len(t.text) {
-				return token{}
-			}
-		}
-		return t
+// document reads the rest of a CAST, if that is to JSON and cannot fail.
+func (l *lexer) document() (t token) {
+	if l.take(spaces); l.peek() == '\'' || l.peek() == '?' {
+		t = l.next()
 	}
-	return token{}
+	if !l.skipWord("as") || !l.skipWord("json") || !l.skip(')') {
+		return token{}
+	}
+	if isOpen := l.unbound && t.kind == integer; !isOpen && (t.kind != text || jsondoc.Compact(t.unescaped()) == nil) {
+		return token{}
+	}
+	t.kind, l.hasDocuments = document, true
+	return t
 }
-
-func placeholderName(number int) string { return "v" + strconv.Itoa(number) }
 
 func (l *lexer) number() token {
 	start, found := l.at, integer

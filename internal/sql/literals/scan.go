@@ -10,7 +10,7 @@ package literals
 import (
 	"strings"
 
-	"github.com/dolthub/vitess/go/vt/sqlparser"
+	"github.com/dolthub/vitess/go/sqltypes"
 )
 
 // Write is a statement whose constants have been found. It is immutable.
@@ -29,6 +29,8 @@ type Write struct {
 	Compared []List
 
 	source lexer
+	// parts has the start of each part of Rows but the first.
+	parts []List
 	// The sample lacks this part of the text. No placeholder follows it, unless it is empty.
 	cutStart, cutEnd int
 	cutPlaceholders  int
@@ -41,26 +43,51 @@ type List struct {
 	at, placeholders int
 }
 
-// Sample gives the statement with only the first of its rows or listed values, and the bindings that are left.
-func (w *Write) Sample() (string, map[string]sqlparser.Expr) {
-	bindings := make(map[string]sqlparser.Expr)
-	for i := range w.source.placeholders - w.cutPlaceholders {
-		bindings[placeholderName(i+1)] = w.source.bindings[placeholderName(i+1)]
+// PartSize is how many rows a part has, except for the last.
+const PartSize = 16
+
+// Part gives the part of Rows that begins with a row, whose number must be a multiple of PartSize.
+func (w *Write) Part(first int) List {
+	part := w.Rows
+	if first > 0 {
+		part = w.parts[first/PartSize-1]
 	}
-	return strings.Clone(w.source.text[:w.cutStart] + w.source.text[w.cutEnd:w.Length]), bindings
+	part.Count = min(w.Rows.Count-first, PartSize)
+	return part
 }
+
+// Sample gives the statement with only the first of its rows or listed values, and the parameters that are left.
+func (w *Write) Sample() (string, []sqltypes.Value) {
+	params := w.source.params[:max(len(w.source.params)-w.cutPlaceholders, 0)]
+	return strings.Clone(w.source.text[:w.cutStart] + w.source.text[w.cutEnd:w.Length]), params
+}
+
+// Placeholders counts those of the whole statement.
+func (w *Write) Placeholders() int { return w.source.placeholders }
+
+// Params are the values of the placeholders.
+func (w *Write) Params() []sqltypes.Value { return w.source.params }
 
 // SampleSize is the length of the sample's text.
 func (w *Write) SampleSize() int { return w.Length - (w.cutEnd - w.cutStart) }
 
 // Scan reads the first statement of a text, or returns nil. Only the parser can tell whether it is valid, by its sample.
-func Scan(text string, ansiQuotes bool, bindings map[string]sqlparser.Expr) *Write {
-	s := scanner{lexer: lexer{text: text, ansiQuotes: ansiQuotes, bindings: bindings}}
+func Scan(text string, ansiQuotes bool, params []sqltypes.Value) *Write {
+	return scan(lexer{text: text, ansiQuotes: ansiQuotes, params: params})
+}
+
+// ScanUnbound is Scan for a text that may have placeholders. If it does, its constants cannot be read.
+func ScanUnbound(text string, ansiQuotes bool) *Write {
+	return scan(lexer{text: text, ansiQuotes: ansiQuotes, unbound: true})
+}
+
+func scan(source lexer) *Write {
+	s := scanner{lexer: source}
 	s.write.Repeatable = true
 	if s.skipComments(); !s.statement() {
 		return nil
 	}
-	if !s.isAtEnd() || s.placeholders != len(bindings) || !s.write.Repeatable && s.write.cutEnd == 0 {
+	if !s.isAtEnd() || s.placeholders != len(s.params) && !s.unbound || !s.write.Repeatable && s.write.cutEnd == 0 {
 		return nil
 	}
 	if s.write.cutPlaceholders > 0 && s.placeholders != s.placeholdersThroughCut {
@@ -112,8 +139,12 @@ func (s *scanner) insert() bool {
 	if !s.columns() || !s.skipWord("values") && !s.skipWord("value") {
 		return false
 	}
-	width := -1
+	width, rows := -1, 0
 	s.write.Rows = s.list(func() bool {
+		if rows > 0 && rows%PartSize == 0 {
+			s.write.parts = append(s.write.parts, s.rest(0))
+		}
+		rows++
 		count := 0
 		for more := s.skip('('); more; more = s.skip(',') {
 			if count++; s.constant(0) == unknown {
@@ -225,7 +256,7 @@ func (s *scanner) takeOut(start lexer, count int) List {
 		s.shape = make([]byte, 0, usualShape)
 	}
 	s.shape, s.shaped = append(append(s.shape, s.text[s.shaped:start.at]...), '?'), s.at
-	return List{count, start.at, start.placeholders}
+	return start.rest(count)
 }
 
 // constant reads one, which may be a call with constants for its arguments.
@@ -246,7 +277,8 @@ func (s *scanner) constant(depth int) kind {
 	for more := true; more; more = s.skip(',') {
 		if count++; depth == maxDepth {
 			return unknown
-		} else if found := s.constant(depth + 1); found == unknown || found == byDefault || found == null || found == clock {
+		} else if found := s.constant(depth + 1); found == unknown || found == byDefault || found == null ||
+			found == clock || found == document {
 			return unknown
 		}
 	}

@@ -13,6 +13,7 @@ var samples = map[string]string{
 	"replace `a b` (c) value (POINT(1,2)),(NULL) /* , */":               "replace `a b` (c) value (POINT(1,2))/* , */",
 	"INSERT t VALUES (1), (2)AS n ON DUPLICATE KEY UPDATE a = n.a":      "INSERT t VALUES (1)AS n ON DUPLICATE KEY UPDATE a = n.a",
 	"UPDATE d.t SET a = a + 1, b = 'where' WHERE id IN (3,4) AND v = 2": "UPDATE d.t SET a = a + 1, b = 'where' WHERE id IN (3) AND v = 2",
+	"INSERT t VALUES (CAST('1' AS JSON)), (cast( '[]'as json ))":        "INSERT t VALUES (CAST('1' AS JSON))",
 	"DELETE FROM t WHERE id = 5":                                        "DELETE FROM t WHERE id = 5",
 }
 
@@ -31,6 +32,7 @@ func TestWhatIsUnusualIsDeclined(t *testing.T) {
 		"INSERT INTO t VALUES (1) /*!, (2) */", "INSERT INTO t VALUES (?)", "INSERT INTO t VALUES (POINT(NOW(), 1))",
 		"INSERT INTO t VALUES (1) RETURNING id", "UPDATE t SET a = (SELECT 1) WHERE id = 1",
 		"UPDATE t SET a = RAND(1) WHERE id = 1", "UPDATE t SET a = 5--3 WHERE id = 1",
+		"INSERT INTO t VALUES (CAST('{' AS JSON))", "INSERT INTO t VALUES (CAST('1' AS CHAR))",
 		"DELETE FROM t WHERE id = 1 OR id = 2", "DELETE FROM t WHERE a IN (1, 2) AND b IN (1, 2)",
 	} {
 		require.Nil(t, Scan(text, false, nil), text)

@@ -43,6 +43,15 @@ func Check(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool,
 	return nil
 }
 
+// CheckEdit is Check for a root value that is to follow another, in a commit that has yet to be made.
+func CheckEdit(ctx context.Context, chunks chunk.Getter, base, root chunk.Addr) error {
+	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}}
+	if _, err := commit.LoadRoot(ctx, p.source(), root); err != nil {
+		return err
+	}
+	return p.checkRows(ctx, []chunk.Addr{base}, root)
+}
+
 type push struct {
 	store table.Store
 	had   func(chunk.Addr) (bool, error)

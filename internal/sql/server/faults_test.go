@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -245,4 +246,14 @@ func TestLogShowsGaps(t *testing.T) {
 	c.expect("SELECT kind FROM relaychain_log WHERE position > 4 LIMIT 1", "resync")
 	c.expect("SELECT COUNT(*) FROM relaychain_log WHERE position > 2", "4")
 	c.refused("SELECT * FROM relaychain_log WHERE position > 1", 1105, "pruned")
+}
+
+func TestACommitThatIsCollectedBeforeItsBranchLandsIsNotFound(t *testing.T) {
+	node := newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	hash := c.ask("SELECT HASHOF('main')")
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error { return chunk.Missing(p.Targets()...) }})
+	c.refused("CALL dolt_branch('old', '"+hash+"')", 1049, "not found: "+hash)
+	c.refused("CALL dolt_tag('old', '"+hash+"~1')", 1049, "not found: "+hash)
+	c.refused("CALL dolt_branch('old', 'main')", 1105, "missing") // a ref keeps its commit, so that is damage
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"math"
-	"strconv"
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -210,17 +209,15 @@ func (c *client) execute(p *wire.Parser) error {
 }
 
 func (c *client) bind(statement *prepared, values []sqltypes.Value) (request, error) {
-	r := request{text: statement.Text, prepared: &statement.Statement, recoded: statement.recoded}
-	r.params = make(engine.Params, len(values))
+	r := request{text: statement.Text, prepared: &statement.Statement, recoded: statement.recoded, params: values}
 	size := len(r.text)
 	for i, value := range values {
 		size += value.Len()
 		if value.Type() == sqltypes.VarChar {
 			if text, recoded := c.session.Recoder().FromClient(value.ToString()); recoded {
-				value, r.recoded = sqltypes.NewVarChar(text), true
+				values[i], r.recoded = sqltypes.NewVarChar(text), true
 			}
 		}
-		r.params["v"+strconv.Itoa(i+1)] = sqltypes.ValueBindVariable(value)
 	}
 	if size > c.server.options.Limits.MaxPacket {
 		return request{}, c.tooLarge()

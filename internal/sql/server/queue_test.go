@@ -278,3 +278,31 @@ func TestAMergeWhoseSourceHasMovedStillBuildsOnACommitUnderWay(t *testing.T) {
 	(<-waits)()
 	c.expect("SELECT * FROM t", "1,12; 2,21; 3,30")
 }
+
+// The turn passes before a commit is written, so others may have built on one that then proves too large.
+func TestACommitThatCannotBeWrittenTakesNoOtherWithIt(t *testing.T) {
+	const writers = 6
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	c.must("CALL dolt_tag('start')")
+	var clients sync.WaitGroup
+	var rows atomic.Int64
+	var enough atomic.Bool
+	for range writers {
+		writer := server.connect("db")
+		clients.Go(func() {
+			for !enough.Load() {
+				assert.Empty(t, writer.ask(fmt.Sprintf("INSERT INTO t VALUES (%d, 0)", 10+rows.Add(1))))
+			}
+		})
+	}
+	for range 3 {
+		c.must("BEGIN", "UPDATE t SET v = 11 WHERE id = 1")
+		assert.Contains(t, c.ask("CALL dolt_commit('-m', REPEAT('x', 16777216))"), "a commit must be under 16 MiB")
+		c.must("ROLLBACK")
+	}
+	enough.Store(true)
+	clients.Wait()
+	c.expect("SELECT COUNT(*), SUM(v) FROM t", fmt.Sprint(2+rows.Load(), ",30"))
+	c.expect("SELECT COUNT(*) FROM dolt_log('start..main')", fmt.Sprint(rows.Load()))
+}

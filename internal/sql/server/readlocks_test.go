@@ -48,6 +48,25 @@ func TestAReadLockTakesNoOtherProgramBack(t *testing.T) {
 	}
 }
 
+// Containers behind one balancer can have the same host, user and process id, as all connections of this test do.
+func TestAReadLockTakesNoNamesakeOfItsProgramBack(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	writer, holder := server.withTable(), server.connect("db")
+	for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
+		for _, query := range []string{sumOfT, "SELECT v FROM t WHERE id = 1"} {
+			holder.must(lock)
+			writer.must("UPDATE t SET v = v + 1")
+			server.connect("db").must(snapshot)
+
+			namesake := server.connect("db")
+			namesake.ask(query)
+			writer.must("KILL " + namesake.ask("SELECT CONNECTION_ID()"))
+			server.connect("db").refused(snapshot, 1297, "has read something newer")
+			holder.must("UNLOCK TABLES")
+		}
+	}
+}
+
 func TestAReadLockEndsWithItsConnection(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	writer, holder, worker := server.withTable(), server.connect("db"), server.connect("db")

@@ -24,6 +24,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/latency"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/base/rawio"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/engine"
@@ -78,6 +79,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// SlowQuery gives the time beyond which a statement is logged, or zero. It may be nil.
 	SlowQuery func() time.Duration
+	// Notebook may be nil.
+	Notebook *tree.Notebook
 	// TempDir takes large cursors and sorted edits; empty means the system's directory for temporary files.
 	TempDir string
 	// Version is shown in @@version_comment.
@@ -150,6 +153,7 @@ func NewServer(options Options) (*Server, error) {
 		MaxTransactionAge:   limits.MaxTransactionAge,
 		MaxValueBytes:       int64(limits.MaxPacket),
 		CacheBytes:          options.CacheBytes,
+		Notebook:            options.Notebook,
 		TempDir:             options.TempDir,
 		Usage:               options.Usage,
 		Logger:              options.Logger,
@@ -274,3 +278,9 @@ func (s *Server) forget(socket *socket, how ending) {
 	s.status.noteEnd(&socket.counters, how)
 	s.open.Done()
 }
+
+// NewGuest stands in for a session of a follower, on a voter.
+func (s *Server) NewGuest() access.Guest { return s.engine.NewGuest() }
+
+// Reconfigured follows a change of the node's settings.
+func (s *Server) Reconfigured() { engine.PublishReadOnly(s.options.Node) }

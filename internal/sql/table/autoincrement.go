@@ -133,7 +133,7 @@ func (c Commit) NextAutoIncrement(ctx context.Context, name string, renamed *Ren
 		return 0, err
 	}
 	next, err := c.nextNamed(ctx, root.Tables, name)
-	if err != nil || renamed == nil || head.Root == renamed.root.base.addr {
+	if err != nil || renamed == nil || renamed.root == nil || head.Root == renamed.root.base.addr {
 		return next, err
 	}
 	elsewhere, err := renamed.nextIn(ctx, c.Cache, root)

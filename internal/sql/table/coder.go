@@ -29,6 +29,8 @@ type coder struct {
 	// rowNumber is for messages.
 	rowNumber int64
 	rules     *rules
+	// defaultTimes is for plainDefault, by column.
+	defaultTimes map[int]any
 	// dolts has the formulas that keyInDolt has needed so far, by column.
 	dolts []sql.Expression
 }
@@ -150,6 +152,8 @@ func (c *coder) Regenerate(ctx *sql.Context, values sql.Row, earlier ...sql.Row)
 		})
 		if same >= 0 {
 			values[i] = earlier[same][i]
+		} else if err := c.refuseOldMeaning(ctx, i, c.layout.Columns[i].Name, r.values[i], values); err != nil {
+			return err
 		} else if values[i], err = c.evaluate(ctx, i, r.values[i], values); err != nil {
 			return err
 		}
@@ -192,6 +196,11 @@ func (c *coder) Default(ctx *sql.Context, position int, values sql.Row) (any, er
 	r, err := c.loadRules(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if !column.Virtual { // see refuseOldVirtuals
+		if err := c.refuseOldMeaning(ctx, position, column.Name, r.values[position], values); err != nil {
+			return nil, err
+		}
 	}
 	return c.evaluate(ctx, position, r.values[position], values)
 }
@@ -244,6 +253,15 @@ func (c *coder) Revise(ctx *sql.Context, before, after sql.Row, assigned []int) 
 	return true, c.Regenerate(ctx, after, before)
 }
 
+// EncodeRevised is Encode for the new values of a stored row, which may be the zero Row. It keeps the blobs that stay.
+func (c *coder) EncodeRevised(ctx *sql.Context, stored layout.Row, before, after sql.Row, reuse layout.Row) (layout.Row, error) {
+	kept := layout.Kept{From: stored}
+	if stored.Exists() {
+		kept.Columns = sameLargeValues(c.layout, before, after)
+	}
+	return c.EncodeKeeping(ctx, after, kept, reuse)
+}
+
 // Check refuses a row that fails an enforced check, or has a NULL where none may be.
 func (c *coder) Check(ctx *sql.Context, values sql.Row) error {
 	if err := c.CheckNulls(values, layout.Kept{}); err != nil {
@@ -263,6 +281,9 @@ func (c *coder) testChecksFrom(ctx *sql.Context, first int, values sql.Row) erro
 		}
 		r, err := c.loadRules(ctx)
 		if err != nil {
+			return err
+		}
+		if err := c.refuseOldMeaning(ctx, len(r.values)+i, check.Name, r.checks[i], values); err != nil {
 			return err
 		}
 		result, err := sql.EvaluateCondition(ctx, r.checks[i], values)

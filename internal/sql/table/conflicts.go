@@ -115,8 +115,8 @@ type RowVersion struct {
 	Copies uint64
 }
 
-// Conflicts yields the rows that would clash in one table, whose name must be as stored. If the table clashes
-// as a whole, as when both sides changed its schema, the error is a *ClashError.
+// Conflicts yields the rows that would clash in one table, whose name must be as the base stores it. If the table
+// clashes as a whole, as when the sides' schemas do, the error is a *ClashError.
 // The store takes only large values that merged.
 func Conflicts(ctx *sql.Context, store Store, branches Branches, name string) iter.Seq2[Conflict, error] {
 	return func(yield func(Conflict, error) bool) {
@@ -168,11 +168,14 @@ func (r *rowMerger) listConflicts(ctx *sql.Context) error {
 }
 
 func (r *rowMerger) version(ctx *sql.Context, side *contents, row layout.Row) (v RowVersion, err error) {
-	coder := r.coders[side.layout]
-	if coder == nil {
-		coder = r.writer.coder
+	coder := r.coderOf(side)
+	if original := r.originals[side]; original != nil && original != side && row.Exists() {
+		coder = newCoder(original.layout, r.name, &r.root.storage)
+		if row, err = newTranslation(side.layout, coder).counterpart(ctx, r.root, original, row); err != nil {
+			return v, err
+		}
 	}
-	v.Values, v.Copies, err = decodeCopies(ctx, coder, side.layout, row)
+	v.Values, v.Copies, err = decodeCopies(ctx, coder, coder.layout, row)
 	return v, err
 }
 

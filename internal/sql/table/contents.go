@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -64,29 +63,6 @@ func (c *contents) pending() (size int) {
 	return size
 }
 
-// settle puts all pending edits into the trees.
-func (c *contents) settle(ctx context.Context, storage *edits.Storage) (*contents, error) {
-	const worthAGoroutine = 64 << 10
-	pending := c.pending()
-	if pending == 0 {
-		return c, nil
-	}
-	next := c.copy()
-	settle := func(i int) (err error) {
-		next.maps[i], err = c.maps[i].Settle(ctx, storage, c.index(i))
-		return err
-	}
-	if pending >= worthAGoroutine {
-		return next, parallel.EachInBulk(len(c.maps), settle)
-	}
-	for i := range c.maps {
-		if err := settle(i); err != nil {
-			return nil, err
-		}
-	}
-	return next, nil
-}
-
 // store writes the table, and returns it with its address.
 func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents, error) {
 	if !c.addr.IsZero() {
@@ -111,7 +87,11 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 		if roots[index.Name], err = c.maps[1+i].Store(ctx, storage, index); err != nil {
 			return nil, err
 		}
-		c.maps[1+i] = edits.FromAddr(roots[index.Name], rows.Count())
+		var audit edits.Audit
+		if c.maps[1+i].AwaitsAudit() { // or else it agreed with the rows, and our writes keep it so
+			audit = agreementOf(c.layout, index, rows.Root)
+		}
+		c.maps[1+i] = c.maps[1+i].StoredAt(roots[index.Name], audit)
 	}
 	indexes, err := storage.Source.Empty(tree.Addresses()).SetAddrs(ctx, storage.Out, roots)
 	if err != nil {
@@ -119,6 +99,7 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 	}
 	message := serial.Table{
 		Schema: c.layout.Addr, Rows: rows.Root.Bytes(), Indexes: indexes.Root.Bytes(), Artifacts: c.artifacts,
+		Seal: c.seal(),
 	}
 	if c.autoIncrement > 1 {
 		message.AutoIncrement = c.autoIncrement

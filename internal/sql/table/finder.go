@@ -27,7 +27,7 @@ type finder struct {
 	// parents is nil unless this finds children, under a key in which the parents may have twins.
 	parents *finder
 
-	snapshot edits.Map
+	snapshot end
 	// written has the keys of rows by the sort keys of their references. It is nil while there is no snapshot.
 	written     map[string][]tuple.Tuple
 	writtenSize int
@@ -75,7 +75,8 @@ func (f *finder) takeSnapshot(ctx *sql.Context) (err error) {
 		next.changed, next.protector = w.changed, w.protector
 		*w = *next
 	}
-	f.snapshot, f.written, f.writtenSize = table.maps[position], map[string][]tuple.Tuple{}, 0
+	f.snapshot, f.written, f.writtenSize = f.end, map[string][]tuple.Tuple{}, 0
+	f.snapshot.table = table
 	return nil
 }
 
@@ -93,7 +94,7 @@ func (f *finder) find(ctx *sql.Context, position int, key tuple.Tuple) (layout.R
 // candidates lists the keys of all rows that have a reference, and of some that no longer have it.
 func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[tuple.Tuple, error] {
 	return func(yield func(tuple.Tuple, error) bool) {
-		if f.end.isUniqueIn(f.end.index()) {
+		if f.end.isUniqueIn(f.end.index()) && !f.end.mayHaveLeftovers() {
 			switch entry, err := f.find(ctx, f.end.position, reference); {
 			case err != nil:
 				yield(nil, err)
@@ -112,7 +113,7 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 			}
 		}
 		written := f.written[string(f.end.order().AppendSortKey(nil, reference))]
-		for entry, err := range f.end.search(ctx, &f.table.root.storage, f.snapshot, reference) {
+		for entry, err := range f.snapshot.search(ctx, &f.table.root.storage, f.snapshot.table.maps[f.end.position], reference) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -153,6 +154,11 @@ func (f *finder) belongsToTwin(ctx *sql.Context, child layout.Row, sought tuple.
 	twin, err := f.parents.find(ctx, f.parents.end.position, spelt)
 	if err != nil || !twin.Exists() {
 		return false, err
+	}
+	if parents := &f.parents.end; parents.mayHaveLeftovers() {
+		if row, err := f.parents.find(ctx, 0, parents.rowKey(twin.Key)); !row.Exists() {
+			return false, cmp.Or(err, errDanglingEntry(parents.name, parents.index()))
+		}
 	}
 	isItself, err := f.parents.wasRespelt(ctx, twin, sought)
 	return !isItself, err

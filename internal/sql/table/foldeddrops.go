@@ -63,11 +63,30 @@ func (b Branches) replacedTables(ctx *sql.Context, store Store, merged chunk.Add
 		fate, err := result.successionOf(ctx, b.ByThem.names, name)
 		if err := cmp.Or(err, wasErr, isErr); err != nil {
 			return nil, err
-		} else if fate.passed && !was.IsZero() && !is.IsZero() {
+		} else if !fate.passed || was.IsZero() {
+			continue
+		}
+		seemsKept := !is.IsZero()
+		if !seemsKept { // its successor may have been renamed
+			folded, err := TracesOf(ctx, store, Step{From: b.Ours, To: merged})
+			if err != nil {
+				return nil, err
+			}
+			seemsKept = slices.ContainsFunc(folded.names,
+				func(e nameEvent) bool { return e.kind == moved && e.name == name && e.to != fate.movedTo })
+		}
+		if seemsKept {
 			tables = append(tables, ColumnName{Table: name})
 		}
 	}
 	return tables, nil
+}
+
+// saysReplaced reports whether a commit names a table as replaced, under any name from which renames lead to its last.
+func (t *Traces) saysReplaced(table string) bool {
+	names := formerNames(t.renames, table)
+	return slices.ContainsFunc(t.names,
+		func(e nameEvent) bool { return e.kind == gone && e.table == nil && names[strings.ToLower(e.name)] })
 }
 
 // NoteAddedAgain takes a commit's word for a column, if the step has kept a column of that name.

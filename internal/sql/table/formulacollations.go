@@ -3,7 +3,6 @@ package table
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -14,36 +13,13 @@ import (
 // checkCollations refuses a new check, default or formula that a query would compute otherwise. One that the old layout has
 // stays, so that its table can still be changed, unless a column that it reads turns Turkish. old is nil for a new table.
 func checkCollations(ctx *sql.Context, old, next *layout.Layout) error {
-	known := expressionsOf(old)
-	for _, text := range expressionsOf(next) {
-		err := tabledef.CheckCollations(ctx, plainColumns(next), text)
+	known := old.Expressions()
+	for _, text := range next.Expressions() {
+		err := tabledef.CheckCollations(ctx, next.PlainColumns(), text)
 		if err != nil && (!slices.Contains(known, text) || errors.Is(err, tabledef.ErrTurkishCases) &&
-			!errors.Is(tabledef.CheckCollations(ctx, plainColumns(old), text), tabledef.ErrTurkishCases)) {
+			!errors.Is(tabledef.CheckCollations(ctx, old.PlainColumns(), text), tabledef.ErrTurkishCases)) {
 			return err
 		}
 	}
 	return nil
-}
-
-func expressionsOf(l *layout.Layout) (texts []string) {
-	if l == nil {
-		return nil
-	}
-	for _, column := range l.Columns {
-		if column.Generated || strings.HasPrefix(column.Default, "(") {
-			texts = append(texts, column.Default)
-		}
-	}
-	for _, check := range l.Message.Checks {
-		texts = append(texts, check.Expression)
-	}
-	return texts
-}
-
-// plainColumns gives the names and types alone.
-func plainColumns(l *layout.Layout) (columns sql.Schema) {
-	for _, column := range l.Columns {
-		columns = append(columns, &sql.Column{Name: column.Name, Type: column.Codec.Type, Source: "t", Nullable: true})
-	}
-	return columns
 }

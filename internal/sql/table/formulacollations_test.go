@@ -13,10 +13,10 @@ import (
 )
 
 // Dolt and earlier releases make such tables. Their keys have the ordinary cases, and a query has the Turkish ones.
-func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
+func withTurkishIndex(t *testing.T, kind string) *session {
 	s := newFixture(t).open(chunk.Addr{})
 	s.must("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_general_ci, n INT)",
-		"CREATE UNIQUE INDEX small ON t ((LOWER(name)))")
+		"CREATE "+kind+" small ON t ((LOWER(name)))")
 	definition := s.table("t").currentLayout().Definition()
 	for _, position := range []int{1, 3} {
 		definition.SetType(position, types.MustCreateString(sqltypes.VarChar, 9, sql.Collation_utf8mb4_turkish_ci))
@@ -24,7 +24,17 @@ func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
 	turkish, err := definition.Build()
 	require.NoError(t, err)
 	require.NoError(t, s.redefine(s.ctx, "t", emptyContents(turkish)))
+	return s
+}
 
+func TestAUniqueIndexOnATurkishTextsCaseTakesNoOtherKeyThanAQueryComputes(t *testing.T) {
+	s := withTurkishIndex(t, "UNIQUE INDEX")
+	s.must("INSERT INTO t VALUES (1, 'ırmak', 0)")
+	assert.Contains(t, s.ask("INSERT INTO t VALUES (2, 'IRMAK', 0)"), "define it again")
+}
+
+func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
+	s := withTurkishIndex(t, "INDEX")
 	const lookup = "SELECT id FROM t WHERE LOWER(name) = 'ırmak'"
 	s.must("INSERT INTO t VALUES (1, 'IRMAK', 0), (2, 'İZ', 0)")
 	assert.Equal(t, "1", s.ask(lookup))

@@ -6,8 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
@@ -33,7 +33,7 @@ func (t *Table) newIndex(l *layout.Layout, described *layout.Index) *index {
 	for i, position := range described.Declared {
 		ix.names[i] = t.name + "." + l.Columns[position].Name
 		ix.columns[i] = sql.ColumnExpressionType{
-			Expression: ix.names[i], Type: typing.BoundType(l.Columns[position].Codec.Type),
+			Expression: ix.names[i], Type: comparison.BoundType(l.Columns[position].Codec.Type),
 		}
 	}
 	return ix

@@ -215,7 +215,19 @@ func (e *end) rowKey(entry tuple.Tuple) tuple.Tuple {
 	return e.index().AppendRowKey(nil, entry)
 }
 
+// mayHaveLeftovers reports whether Dolt may have left entries without a row, which no agreement has ruled out.
+func (e *end) mayHaveLeftovers() bool { return e.table.layout.Keyless }
+
+func (e *end) isLeftover(ctx context.Context, storage *edits.Storage, entry tuple.Tuple) (bool, error) {
+	if !e.mayHaveLeftovers() {
+		return false, nil
+	}
+	row, err := e.table.maps[0].Find(ctx, storage, e.table.layout.Primary, e.rowKey(entry))
+	return err == nil && !row.Exists(), err
+}
+
 // search lists the entries that start with a reference, in a settled version of the end's index.
+// It passes over leftovers.
 func (e *end) search(
 	ctx context.Context, storage *edits.Storage, entries edits.Map, reference tuple.Tuple,
 ) iter.Seq2[tuple.Tuple, error] {
@@ -235,7 +247,10 @@ func (e *end) search(
 			cursor, err = t.Seek(ctx, func(key []byte) (bool, error) { return place(key) >= 0, nil })
 			for ; err == nil && cursor.Valid() && place(cursor.Key()) == 0; err = cursor.Next(ctx) {
 				plain := edits.Plain(e.index(), len(fields), cursor.Key())
-				if e.order().Compare(plain, reference) == 0 && !yield(cursor.Key(), nil) {
+				if e.order().Compare(plain, reference) != 0 {
+					continue
+				}
+				if isLeftover, err := e.isLeftover(ctx, storage, cursor.Key()); !isLeftover && !yield(cursor.Key(), err) || err != nil {
 					return
 				}
 			}

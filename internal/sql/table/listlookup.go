@@ -9,8 +9,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -138,7 +138,7 @@ func nearestValue(ctx *sql.Context, typ sql.Type, e sql.Expression) (value any, 
 		return nil, false
 	}
 	value, given := literal.Value(), literal.Type(ctx)
-	if number := typing.DecimalIn(literal); number != nil && (types.IsDecimal(typ) || types.IsFloat(typ)) {
+	if number := comparison.DecimalIn(literal); number != nil && (types.IsDecimal(typ) || types.IsFloat(typ)) {
 		value, given = number, types.InternalDecimalType
 	}
 	exact := types.IsInteger(given) || types.IsDecimal(given)

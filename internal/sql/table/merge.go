@@ -42,7 +42,7 @@ func (e *ClashError) Error() string {
 
 // Merge applies to ours what theirs changed since base, and returns the new root value or a *ClashError.
 // To replay, pass the transaction as theirs. A table that one side left alone costs nothing. Any other costs in
-// proportion to the smaller of the two changes, unless a side changed its schema.
+// proportion to the smaller of the two changes, unless a side changed its schema: see mergeMigrated.
 // It does not look again for the changes that are listed, of which there may be none.
 func (listed RowChanges) Merge(
 	ctx *sql.Context, store Store, mode MergeMode, base, ours, theirs chunk.Addr,
@@ -82,7 +82,7 @@ func (m *merger) run(ctx *sql.Context) (chunk.Addr, error) {
 	if len(m.clashes) > 0 {
 		return chunk.Addr{}, &ClashError{Clashes: m.clashes}
 	}
-	m.editBytes = m.root.PendingBytes()
+	m.editBytes += m.root.PendingBytes()
 	return m.root.Flush(ctx)
 }
 
@@ -93,11 +93,16 @@ type merger struct {
 	base, ours, theirs *rootValue
 	branches           Branches
 	listed             RowChanges
+	joined             joinedTrees
 	clashes            []string
 	winners            Winners
 	// replayable is as in Merged, for what has been merged so far.
 	replayable bool
 	editBytes  int
+	// followed has the new names of the renamed tables that have been merged under their old ones.
+	followed set[string]
+	// copied has the tags of the columns that a copy has taken over from the base.
+	copied set[uint64]
 	// preview, if set, is given the rows that clash, and no rows are merged.
 	preview func(Conflict) bool
 }
@@ -124,17 +129,18 @@ func (m *merger) merge(ctx *sql.Context) error {
 	if !collationOK {
 		return m.clash("both sides changed the database's collation")
 	}
-	var added []string
-	var viewsChanged bool
+	var changed, added []string
 	for difference, err := range tree.Diff(ctx, m.root.tablesOf(m.base), m.root.tablesOf(m.theirs)) {
 		if err != nil {
 			return err
 		}
 		name := string(difference.Key())
-		viewsChanged = viewsChanged || name == fragmentTable
-		if difference.From.Key == nil {
+		if changed = append(changed, name); difference.From.Key == nil {
 			added = append(added, name)
 		}
+	}
+	m.joined = m.joinAhead(ctx, changed)
+	for _, name := range changed {
 		if err := m.mergeTable(ctx, name); err != nil {
 			return err
 		}
@@ -145,7 +151,7 @@ func (m *merger) merge(ctx *sql.Context) error {
 	if err := m.refuseNamesakes(ctx, added); err != nil || len(m.clashes) > 0 {
 		return err
 	}
-	if viewsChanged || len(added) > 0 {
+	if slices.Contains(changed, fragmentTable) || len(added) > 0 {
 		if err := m.refuseHiddenViews(ctx); err != nil || len(m.clashes) > 0 {
 			return err
 		}
@@ -204,16 +210,32 @@ func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
 	return err
 }
 
-func (m *merger) mergeTable(ctx *sql.Context, name string) error {
-	var sides [3]*contents
+// sidesOf gives a table on the base, ours and theirs.
+func (m *merger) sidesOf(ctx *sql.Context, name string) (sides [3]*contents, err error) {
 	for i, side := range []*rootValue{m.base, m.ours, m.theirs} {
-		var err error
 		if sides[i], err = m.root.getFrom(ctx, side, name); err != nil {
-			return err
+			break
 		}
 	}
+	return sides, err
+}
+
+func (m *merger) mergeTable(ctx *sql.Context, name string) error {
+	sides, err := m.sidesOf(ctx, name)
+	if err != nil {
+		return err
+	}
+	m.replayable = m.replayable && m.isPlain(name, sides[0], sides[1], sides[2])
+	if m.followed[name] {
+		return nil
+	}
+	return m.mergeVersions(ctx, name, sides, nil)
+}
+
+// mergeVersions takes a table on the base, ours and theirs, and its name in the result. renamed is nil if both sides
+// have that name.
+func (m *merger) mergeVersions(ctx *sql.Context, name string, sides [3]*contents, renamed *rename) error {
 	ours, theirs := sides[1], sides[2]
-	m.replayable = m.replayable && m.isPlain(name, sides[0], ours, theirs)
 	base, err := m.withoutOldValues(ctx, name, sides[0], ours, theirs)
 	if err != nil {
 		return err
@@ -233,7 +255,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		m.root.set(name, nil)
 		return nil
 	case ours == nil || theirs == nil:
-		return m.clash("table %s: one side dropped it and the other changed it", name)
+		return m.followRename(ctx, name, sides)
 	}
 	if base == nil && m.mode == MergeBranches {
 		if base, err = m.formerSelf(ctx, ours, theirs); err == nil {
@@ -257,6 +279,12 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 	if err := cmp.Or(ourErr, theirErr); err != nil {
 		return err
 	}
+	if renamed != nil {
+		byUs, byThem = renamed.successions()
+	}
+	if base, ours, theirs, err = m.followCopy(ctx, name, [3]*contents{base, ours, theirs}, byUs, byThem); err != nil {
+		return err
+	}
 	asideByUs, asideByThem, err := m.setAside(ctx, byUs.laterName, byThem.laterName)
 	if err != nil {
 		return err
@@ -277,7 +305,12 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 		if keptAs != "" {
 			return m.clash("table %s: one side changed its schema, and the other renamed it to %s and began a new one", name, keptAs)
 		}
-		return m.clash("table %s: both sides changed its schema", name)
+		const addedAgain = "table %s: one side changed its schema, and the other dropped %s and added it again"
+		if replacedByUs != nil {
+			return m.clash(addedAgain, name, ours.layout.Columns[replacedByUs[0]].Name)
+		} else if replacedByThem != nil {
+			return m.clash(addedAgain, name, theirs.layout.Columns[replacedByThem[0]].Name)
+		}
 	}
 	r := &rowMerger{
 		merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped, replacedByUs: replacedByUs,
@@ -308,7 +341,7 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 }
 
 func sameContents(a, b *contents) bool {
-	return a == b || a != nil && b != nil && a.addr == b.addr && !a.addr.IsZero()
+	return a == b || a != nil && b != nil && !a.addr.IsZero() && !b.addr.IsZero() && sameButForSeal(a, b)
 }
 
 // isRespelt reports whether a table differs from an earlier version only in how its schema is stored, as one of an

@@ -28,10 +28,10 @@ func isRequired(c *layout.Column) bool {
 	return c.Default == "" && !c.Nullable && !c.Generated && !types.IsEnum(c.Codec.Type)
 }
 
-// recallAdded takes a row of base, and that row and its values as convert gave them. It returns the row with our values
+// recallAdded takes a row of base, and that row and its values as complete gave them. It returns the row with our values
 // where a default varies, so that those do not look like an edit. values are then for their row: they also get ours of
 // the required columns, which the row of base must not, as that would hide an edit.
-func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, values sql.Row) (layout.Row, error) {
+func (r *rowMerger) recallAdded(ctx *sql.Context, base carried, converted layout.Row, values sql.Row) (layout.Row, error) {
 	to := r.ours.layout
 	var varying, required []int
 	for i := range to.Columns {
@@ -58,7 +58,7 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 	for _, i := range varying {
 		values[i] = known[i]
 	}
-	converted, _, err = r.convert(ctx, r.base.layout, base, values)
+	converted, _, err = base.complete(ctx, values)
 	for _, i := range required {
 		values[i] = known[i]
 	}

@@ -144,6 +144,10 @@ type succession struct {
 	passed bool
 	// laterName is the one that the first table has in the end, if an empty one has taken its place.
 	laterName string
+	// movedTo is the one that it has in the end in any case, if it gave up its first.
+	movedTo string
+	// swaps are those of the name, in their order.
+	swaps []swap
 }
 
 func (r *Root) successionOf(ctx *sql.Context, events []nameEvent, name string) (succession, error) {
@@ -162,8 +166,14 @@ func (r *Root) successionOf(ctx *sql.Context, events []nameEvent, name string) (
 	// The first table is called at, or nothing if it was dropped. It got that name at the height since, and moves only once in
 	// a commit. It was old when it last had the name in question.
 	at, since, isAnew := name, uint64(0), false
-	var old *contents
+	var old, last *contents
+	var swaps []swap
 	for _, e := range events {
+		if e.name == name && (e.kind == moved || e.kind == gone) {
+			last = e.table
+		} else if e.kind == moved && e.to == name && e.table != nil && last != nil {
+			swaps = append(swaps, swap{out: last, in: e.table})
+		}
 		switch {
 		case at != name && (e.kind == moved && e.to == name || e.kind == filled && e.name == name):
 			isBack, err := r.isCopy(ctx, e.table, old)
@@ -184,9 +194,9 @@ func (r *Root) successionOf(ctx *sql.Context, events []nameEvent, name string) (
 		}
 	}
 	if isAnew {
-		return succession{true, at}, nil
+		return succession{passed: true, laterName: at, movedTo: at}, nil
 	}
-	return succession{passed: at != name}, nil
+	return succession{passed: at != name, movedTo: at, swaps: swaps}, nil
 }
 
 // successionOn also heeds the commits that lead to the base and not to the side, as those before a cherry-pick do.

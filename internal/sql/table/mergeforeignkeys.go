@@ -20,10 +20,14 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 		if sides[i], err = m.root.loadForeignKeys(ctx, side.foreignKeys); err != nil {
 			return err
 		}
+		if sides[i], err = m.withLaterNames(ctx, sides[i]); err != nil {
+			return err
+		}
 	}
 	var links []*link
 	m.root.foreignKeys = m.ours.foreignKeys
-	err := m.root.editForeignKeys(ctx, func(keys []serial.ForeignKey) (_ []serial.ForeignKey, err error) {
+	err := m.root.editForeignKeys(ctx, func([]serial.ForeignKey) (keys []serial.ForeignKey, err error) {
+		keys = slices.Clone(sides[1])
 		keysChanged := m.theirs.foreignKeys != m.base.foreignKeys
 		if keysChanged {
 			if keys, err = m.mergeKeyLists(sides[0], keys, sides[2]); err != nil {
@@ -59,6 +63,7 @@ func hasForeignKey(keys []serial.ForeignKey, key serial.ForeignKey) bool {
 // mergeKeyLists applies to ours what theirs changed since base.
 func (m *merger) mergeKeyLists(base, ours, theirs []serial.ForeignKey) ([]serial.ForeignKey, error) {
 	var merged []serial.ForeignKey
+	theirs = unnamedForeignKeys.giveWay(base, ours, theirs)
 	for _, key := range slices.Concat(ours, theirs) {
 		inBoth := hasForeignKey(ours, key) && hasForeignKey(theirs, key)
 		if hasForeignKey(merged, key) || !inBoth && hasForeignKey(base, key) {

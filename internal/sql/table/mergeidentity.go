@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
+
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -24,39 +27,67 @@ func sameColumn(l *layout.Layout, position int, other *layout.Layout) int {
 	return -1
 }
 
-// convertible reports whether rows of one layout keep their identity and their values in another.
-func convertible(from, to *layout.Layout) bool {
+// inconvertible names the change after which the rows of one layout have no sure counterparts in another, or gives "".
+func inconvertible(from, to *layout.Layout) string {
 	if from.ID == to.ID {
-		return true
+		return ""
+	}
+	if !hasKeyOf(to, from) && !shareTag(from, to) {
+		return "its primary key, by giving its name to another table,"
+	} else if !hasKeyOf(to, from) {
+		return "its primary key"
 	}
 	for i, was := range from.Columns {
-		if (from.Keyless || was.Place.InKey) && to.ColumnByTag(was.Tag) < 0 {
-			return false
+		if from.Keyless && to.ColumnByTag(was.Tag) < 0 {
+			return "what tells its rows apart, by dropping " + was.Name + ","
 		}
 		position := sameColumn(from, i, to)
 		if position < 0 {
 			continue
 		}
-		is := to.Columns[position]
-		recomputed := is.Generated && (!was.Generated || was.Place.InKey && is.Default != was.Default)
-		if recomputed || was.Bounds != is.Bounds && is.Bounds != "" || !layout.Widens(was.Codec.Type, is.Codec.Type) {
-			return false
+		switch is := to.Columns[position]; {
+		case is.Generated && (!was.Generated || was.Place.InKey && is.Default != was.Default):
+			return "the formula of " + is.Name
+		case types.IsTimestampType(was.Codec.Type) != types.IsTimestampType(is.Codec.Type):
+			return is.Name + " to or from TIMESTAMP, in a time zone that is not known,"
+		case was.Place.InKey && collatesOtherwise(was.Codec.Type, is.Codec.Type):
+			return "the collation of its key " + is.Name
 		}
 	}
-	return slices.Equal(from.Definition().PrimaryKey, to.Definition().PrimaryKey)
+	return ""
+}
+
+func hasKeyOf(l, other *layout.Layout) bool {
+	return slices.Equal(tagsOf(l, l.Primary), tagsOf(other, other.Primary))
+}
+
+func convertible(from, to *layout.Layout) bool { return inconvertible(from, to) == "" }
+
+func collatesOtherwise(a, b sql.Type) bool {
+	one, isCollated := a.(sql.TypeWithCollation)
+	other, staysCollated := b.(sql.TypeWithCollation)
+	return isCollated && staysCollated && one.Collation() != other.Collation()
 }
 
 // extends reports whether the same bytes are the same row in both layouts, which a diff of their trees relies on.
 func extends(from, to *layout.Layout) bool {
+	if from.ID == to.ID {
+		return true
+	}
 	kept := 0
 	for _, column := range to.Columns {
-		if position := from.ColumnByTag(column.Tag); position >= 0 && from.Columns[position].Place == column.Place {
+		if position := from.ColumnByTag(column.Tag); position >= 0 && storesAlike(from.Columns[position], column) {
 			kept++
 		} else if position >= 0 || !column.Virtual && (column.Default != "" || !column.Nullable) {
 			return false
 		}
 	}
 	return kept == len(from.Columns)
+}
+
+func storesAlike(was, is layout.Column) bool {
+	return was.Place == is.Place && was.Encoding == is.Encoding && !isRetyped(was, is) &&
+		(!is.Generated || hasSameFormula(was, is))
 }
 
 func shareTag(a, b *layout.Layout) bool {

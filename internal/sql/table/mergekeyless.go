@@ -69,7 +69,7 @@ func (r *rowMerger) namesake(
 	}
 	at := r.standIn[side]
 	index := side.layout.Indexes[at]
-	key, err := cmp.Or(r.coders[side.layout], r.writer.coder).IndexKey(ctx, index, row, nil)
+	key, err := r.coderOf(side).IndexKey(ctx, index, row, nil)
 	if err != nil {
 		return found, false, err
 	}

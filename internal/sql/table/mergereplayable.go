@@ -13,7 +13,7 @@ type Merged struct {
 	// that theirs did. So if ours moves on by routine commits, a replay of that step clashes, or gives what a new merge
 	// would.
 	Replayable bool
-	// EditBytes is what the last edits to ours took in memory: see Root.PendingBytes.
+	// EditBytes is about how much is new in Root, without the old rows in the same chunks.
 	EditBytes int
 }
 

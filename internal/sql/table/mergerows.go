@@ -31,8 +31,10 @@ type rowMerger struct {
 	passedByUs, passedByThem bool
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
-	// coders has one for each layout of base and theirs that is not that of ours.
-	coders map[*layout.Layout]*coder
+	// translations has one for each layout of base and theirs that is not that of ours.
+	translations map[*layout.Layout]*translation
+	// originals leads from each side that was restated as a whole to the table that its commit has.
+	originals map[*contents]*contents
 	// standIn is nil in a replay, which pairs no rows.
 	standIn standIn
 	// loserOnlyRemoved is set once checkWinnable has found that the losing side added no row.
@@ -44,33 +46,49 @@ type rowClash string
 
 func (c rowClash) Error() string { return string(c) }
 
+const errDeletedAndChanged rowClash = "one side deleted it and the other changed it"
+
 func (r *rowMerger) mergeRows(ctx *sql.Context) error {
-	m, name, base, ours, theirs := r.merger, r.name, r.base, r.ours, r.theirs
-	for _, side := range []*contents{ours, theirs} {
+	m, name := r.merger, r.name
+	for _, side := range []*contents{r.ours, r.theirs} {
 		if reason, err := m.root.unmergeable(ctx, side); err != nil {
 			return err
 		} else if reason != "" {
 			return m.clash("table %s: both sides changed it, and it has %s", name, reason)
 		}
 	}
-	isInKey := func(position int) bool { return ours.layout.Columns[position].Place.InKey }
-	if !convertible(base.layout, ours.layout) || slices.ContainsFunc(r.replacedByUs, isInKey) {
-		return m.clash(
-			"table %s: one side changed its primary key or a column's type while the other changed the table", name)
+	if id := r.base.layout.ID; r.ours.layout.ID == id && r.theirs.layout.ID == id && r.replacedByUs == nil {
+		return r.editOurs(ctx)
 	}
-	if !extends(base.layout, theirs.layout) {
-		return m.clash("table %s: both sides rewrote it", name)
+	err := r.mergeMigrated(ctx)
+	if row, refused := errors.AsType[*refusedRowError](err); refused {
+		return m.clash("table %s, %v", name, row)
+	} else if _, refused := errors.AsType[schemaClash](err); refused || isRowClash(err) {
+		return m.clash("table %s: %v", name, err)
+	}
+	return err
+}
+
+// editOurs needs a base whose tree can be compared with theirs.
+func (r *rowMerger) editOurs(ctx *sql.Context) error {
+	if err := r.findFew(ctx); err != nil {
+		return err
+	}
+	if merged, err := r.mergeTrees(ctx); err != nil {
+		return err
+	} else if merged != nil {
+		return r.keep(ctx, merged)
 	}
 	if err := r.editLargerChange(ctx); err != nil {
 		return err
 	}
-	ours, theirs = r.ours, r.theirs
+	m, name, base, ours, theirs := r.merger, r.name, r.base, r.ours, r.theirs
 	r.writer = m.root.newWriter(name, ours)
 	defer r.writer.abandon()
-	r.coders = map[*layout.Layout]*coder{}
+	r.translations = map[*layout.Layout]*translation{}
 	for _, l := range []*layout.Layout{base.layout, theirs.layout} {
 		if l.ID != ours.layout.ID {
-			r.coders[l] = newCoder(l, name, &m.root.storage)
+			r.translations[l] = newTranslation(l, r.writer.coder)
 		}
 	}
 	if m.mode == MergeBranches {
@@ -86,42 +104,52 @@ func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 	if err != nil {
 		return err
 	}
-	merged.autoIncrement = max(merged.autoIncrement, theirs.autoIncrement)
-	m.root.set(name, merged)
-	return m.root.limitPending(ctx)
+	return r.keep(ctx, merged)
 }
 
-// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
-// both changes together, so it costs what the smaller does.
-func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
+func (r *rowMerger) keep(ctx *sql.Context, merged *contents) error {
+	merged.autoIncrement = max(merged.autoIncrement, r.theirs.autoIncrement)
+	r.root.set(r.name, merged)
+	return r.root.limitPending(ctx)
+}
+
+func (r *rowMerger) findFew(ctx *sql.Context) error {
 	if r.few = r.listed[versions{r.base.addr, r.theirs.addr}]; r.few != nil {
 		return nil
 	}
 	theirs, err := r.root.differ(ctx, r.base, r.theirs)
-	if err != nil {
-		return err
+	if err == nil {
+		r.few, err = listFew(ctx, theirs)
 	}
-	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
-		return err
-	}
+	return err
+}
+
+// editLargerChange makes theirs the side that changed fewer rows, if both have the schema of base. It steps through
+// both changes together, so it costs what the smaller does.
+func (r *rowMerger) editLargerChange(ctx *sql.Context) error {
 	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || r.replacedByUs != nil ||
-		r.keptAs != "" {
+		r.keptAs != "" || r.few != nil {
 		return nil
 	}
-	ours, err := r.root.differ(ctx, r.base, r.ours)
-	if err != nil {
+	ours, ourErr := r.root.differ(ctx, r.base, r.ours)
+	theirs, theirErr := r.root.differ(ctx, r.base, r.theirs)
+	if err := cmp.Or(ourErr, theirErr); err != nil {
 		return err
 	}
 	for {
 		if _, found, err := ours.Next(ctx); !found {
-			r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
-			r.passedByUs, r.passedByThem = r.passedByThem, r.passedByUs
+			r.swapSides()
 			return err
 		}
 		if _, found, err := theirs.Next(ctx); !found {
 			return err
 		}
 	}
+}
+
+func (r *rowMerger) swapSides() {
+	r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
+	r.passedByUs, r.passedByThem = r.passedByThem, r.passedByUs
 }
 
 // theirDifferences yields what theirs changed.
@@ -230,7 +258,7 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 func isRowClash(err error) bool {
 	return isConflict(err) || sql.ErrUniqueKeyViolation.Is(err) || sql.ErrCheckConstraintViolated.Is(err) ||
 		sql.ErrInsertIntoNonNullableProvidedNull.Is(err) || sql.ErrPrimaryKeyViolation.Is(err) ||
-		errors.Is(err, errUnpaired)
+		errors.Is(err, errUnpaired) || isMisfit(err)
 }
 
 func (r *rowMerger) describe(ctx *sql.Context, base, theirs layout.Row) string {
@@ -256,7 +284,7 @@ func sameRow(a, b layout.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.E
 
 // resolve takes one of their changes, and returns our row and what it is to become.
 func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, merged layout.Row, err error) {
-	converted := len(r.coders) > 0
+	converted := len(r.translations) > 0
 	if converted {
 		if base, theirs, err = r.convertChange(ctx, base, theirs); err != nil {
 			return ours, merged, err
@@ -308,7 +336,7 @@ func (r *rowMerger) join(ctx *sql.Context, base, ours, theirs layout.Row) (layou
 	case sameRow(ours, theirs):
 		return ours, nil
 	case !ours.Exists() || !theirs.Exists():
-		return layout.Row{}, rowClash("one side deleted it and the other changed it")
+		return layout.Row{}, errDeletedAndChanged
 	}
 	return r.mergeCells(ctx, base, ours, theirs)
 }
@@ -407,70 +435,4 @@ func (r *rowMerger) regenerate(ctx *sql.Context, values sql.Row, sides ...layout
 		}
 	}
 	return strictly(ctx, func() error { return r.writer.coder.Regenerate(ctx, values, versions...) })
-}
-
-// convertChange restates a change in the layout of ours.
-func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	if coder := r.coders[r.theirs.layout]; coder != nil && base.Exists() && theirs.Exists() {
-		for i, column := range r.theirs.layout.Columns {
-			if same, err := coder.Same(ctx, i, base, theirs); err != nil {
-				return base, theirs, err
-			} else if !same && !column.Generated && sameColumn(r.theirs.layout, i, r.ours.layout) < 0 {
-				return base, theirs, rowClash("one side changed " + column.Name + " and the other dropped that column")
-			}
-		}
-	}
-	return r.convertBoth(ctx, base, theirs)
-}
-
-func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	converted, added, err := r.convert(ctx, r.base.layout, base, nil)
-	if err == nil && added != nil {
-		converted, err = r.recallAdded(ctx, base, converted, added)
-	}
-	if err != nil {
-		return base, theirs, err
-	}
-	restated, values, err := r.convert(ctx, r.theirs.layout, theirs, added)
-	if err == nil && added == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
-		restated, _, err = r.convert(ctx, r.theirs.layout, theirs, values)
-	}
-	return converted, restated, err
-}
-
-// convert restates a row, and also returns its values. Columns that from lacks come from added if that is not nil,
-// so that a default such as UUID() does not look like a change.
-func (r *rowMerger) convert(
-	ctx *sql.Context, from *layout.Layout, row layout.Row, added sql.Row,
-) (layout.Row, sql.Row, error) {
-	if r.coders[from] == nil || !row.Exists() {
-		return row, nil, nil
-	}
-	old, err := r.coders[from].Decode(ctx, row)
-	if err != nil {
-		return row, nil, err
-	}
-	to, coder := r.ours.layout, r.writer.coder
-	values := make(sql.Row, len(to.Columns))
-	copy(values, added)
-	var missing []int
-	for i, column := range to.Columns {
-		position := sameColumn(to, i, from)
-		if position >= 0 && (!column.Generated || hasSameFormula(column, from.Columns[position])) {
-			values[i] = old[position]
-		} else if added == nil || column.Generated {
-			missing = append(missing, i)
-		}
-	}
-	if missing, err = coder.Outdated(ctx, missing, nil); err != nil {
-		return row, nil, err
-	}
-	if err := coder.Compute(ctx, values, missing); err != nil {
-		return row, nil, err
-	}
-	converted, err := coder.EncodeUnchecked(ctx, values, layout.Row{})
-	if err == nil && to.Keyless {
-		converted = withCopies(converted, tuple.Copies(row.Value))
-	}
-	return converted, values, err
 }

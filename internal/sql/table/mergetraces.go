@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -111,35 +112,15 @@ func (m *merger) withoutOldValues(ctx *sql.Context, name string, base, ours, the
 	if positions == nil {
 		return base, nil
 	}
-	rows, err := base.maps[0].Tree(ctx, &m.root.storage, base.layout.Primary)
-	if err != nil {
-		return nil, err
-	}
 	target, positions := m.withNewDefaults(base.layout, ours.layout, theirs.layout, positions)
-	w := m.root.newWriter(name, emptyContents(target))
-	defer w.abandon()
-	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
-		copies := uint64(1)
-		if base.layout.Keyless {
-			copies = copiesOf(row)
-		}
-		reset, err := withDefaults(ctx, w.coder, row, positions)
-		for ; copies > 0 && err == nil; copies-- {
-			err = w.insertEncoded(ctx, reset)
-		}
-		return err
+	coder := newCoder(target, name, &m.root.storage)
+	reset, err := restater{m.root, name}.mapRows(ctx, base, target, func(row layout.Row) (layout.Row, error) {
+		return withDefaults(ctx, coder, row, positions)
 	})
-	if isRowClash(err) {
+	if _, refused := errors.AsType[*refusedRowError](err); refused {
 		return nil, &ClashError{Clashes: []string{"table " + name + ": both sides rewrote it"}}
-	} else if err != nil {
-		return nil, err
 	}
-	reset, err := w.finish()
-	if err != nil {
-		return nil, err
-	}
-	reset.autoIncrement = base.autoIncrement
-	return reset.store(ctx, &m.root.storage)
+	return reset, err
 }
 
 // withNewDefaults gives the layout whose defaults the columns at some positions of base started from, and their
@@ -158,6 +139,23 @@ func (m *merger) withNewDefaults(base, ours, theirs *layout.Layout, positions []
 		return base, positions
 	}
 	return ours, moved
+}
+
+// refuseUnknownStart catches a column that both sides added again, and to which withoutOldValues could not give the
+// default that they chose.
+func (r *rowMerger) refuseUnknownStart() error {
+	for i, was := range r.base.layout.Columns {
+		if was.Generated || !r.branches.ByUs.lost(r.name, was.Tag) || !r.branches.ByThem.lost(r.name, was.Tag) {
+			continue
+		}
+		for _, side := range []*layout.Layout{r.ours.layout, r.theirs.layout} {
+			at := sameColumn(r.base.layout, i, side)
+			if at >= 0 && (side.Columns[at].Default != was.Default || side.Columns[at].Nullable != was.Nullable) {
+				return schemaClashf("both sides dropped %s, and added it again with another default", was.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.
@@ -202,6 +200,10 @@ func (m *merger) hadTwoCounters(ctx context.Context, l *layout.Layout) (bool, er
 	if l.AutoIncrement < 0 {
 		return false, nil
 	}
+	tag := l.Columns[l.AutoIncrement].Tag
+	if m.copied[tag] {
+		return true, nil
+	}
 	b := &m.branches
 	if b.InFull != nil {
 		full, err := b.InFull(ctx)
@@ -210,7 +212,6 @@ func (m *merger) hadTwoCounters(ctx context.Context, l *layout.Layout) (bool, er
 		}
 		b.ByUs.counters, b.ByThem.counters, b.InFull = full.ByUs.counters, full.ByThem.counters, nil
 	}
-	tag := l.Columns[l.AutoIncrement].Tag
 	for ours := range b.ByUs.counters {
 		for theirs := range b.ByThem.counters {
 			if ours.tag == tag && theirs.tag == tag && ours.table != theirs.table {

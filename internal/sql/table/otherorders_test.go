@@ -250,7 +250,7 @@ func TestOnlyATreeUnderAUnicodeCollationIsReadWholeAndOnlyOnce(t *testing.T) {
 	for collation, isChecked := range map[string]bool{"utf8mb4_0900_ai_ci": true, "utf8mb4_general_ci": false, "utf8mb4_0900_bin": false} {
 		f := newFixture(t)
 		names := persianNames(rand.New(rand.NewPCG(1, 1)), 40_000, 1<<30)
-		base := f.withNames("PRIMARY KEY (name), KEY (n)", collation, names)
+		base := f.unsealed(f.withNames("PRIMARY KEY (name), KEY (n)", collation, names))
 		counted := &countedChunks{ReadWriter: f.chunks}
 		f.store.Chunks, f.store.Writable = counted, func() (chunk.ReadWriter, error) { return counted, nil }
 		f.restart() // with a cache that is smaller than the trees
@@ -290,7 +290,7 @@ func BenchmarkKeysUnderAUnicodeCollation(b *testing.B) {
 			every = 2 * count
 		}
 		names := persianNames(rand.New(rand.NewPCG(1, 1)), count, every)
-		head := f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1])
+		head := f.unsealed(f.withNames("PRIMARY KEY (name)", "utf8mb4_0900_ai_ci", names[:count-1]))
 		if keys == "newer" {
 			head = f.reordered(head, func(int) bool { return false })
 		}

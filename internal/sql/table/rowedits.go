@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -15,6 +16,8 @@ type RowEdits struct {
 	root *Root
 	// bases has each changed table as it was.
 	bases map[string]*contents
+	// built has each with its edits in its own trees, after BuildTrees.
+	built map[string]*contents
 	count int
 }
 
@@ -65,6 +68,21 @@ func (e *RowEdits) Flush(ctx context.Context) (chunk.Addr, error) {
 	return (&Root{store: e.root.store, storage: e.root.storage, version: e.root.version}).Flush(ctx)
 }
 
+// BuildTrees shortens Onto, which can then take the nodes that only these edits have changed. It adds to the whole work.
+func (e *RowEdits) BuildTrees(ctx context.Context) (err error) {
+	if e.built != nil {
+		return nil
+	}
+	built := make(map[string]*contents, len(e.bases))
+	for name := range e.bases {
+		if built[name], err = e.root.changed[name].settle(ctx, &e.root.storage); err != nil {
+			return err
+		}
+	}
+	e.built = built
+	return nil
+}
+
 // Onto returns what a replay on head would. It returns zero if there may be a clash, which only a replay can tell.
 func (e *RowEdits) Onto(ctx *sql.Context, store Store, head chunk.Addr) (chunk.Addr, error) {
 	m, err := newMerger(ctx, store, Branches{Base: head, Ours: head, Theirs: head})
@@ -73,7 +91,7 @@ func (e *RowEdits) Onto(ctx *sql.Context, store Store, head chunk.Addr) (chunk.A
 	}
 	m.root.collation, m.replayable = m.ours.collation, true
 	for name, base := range e.bases {
-		moved, err := m.root.withEdits(ctx, name, base, e.root.changed[name])
+		moved, err := m.root.withEdits(ctx, name, base, e.root.changed[name], e.built[name])
 		if moved == nil {
 			return chunk.Addr{}, err
 		}
@@ -88,10 +106,11 @@ func (e *RowEdits) Onto(ctx *sql.Context, store Store, head chunk.Addr) (chunk.A
 }
 
 // withEdits gives a table with the edits that lead from base to edited, or nil if they may clash with its own changes.
-func (r *Root) withEdits(ctx *sql.Context, name string, base, edited *contents) (*contents, error) {
+// built may be nil.
+func (r *Root) withEdits(ctx *sql.Context, name string, base, edited, built *contents) (*contents, error) {
 	head, err := r.get(ctx, name)
 	if sameContents(head, base) {
-		return edited, nil
+		return cmp.Or(built, edited), nil
 	} else if head == nil || head.layout.Addr != base.layout.Addr || head.layout.Keyless {
 		return nil, err
 	}
@@ -106,10 +125,15 @@ func (r *Root) withEdits(ctx *sql.Context, name string, base, edited *contents) 
 		moved.maps[i] = own.Onto(head.maps[i])
 		// An entry of any other index belongs to one row, and so is as it was if that row is.
 		if index := head.index(i); (index.Primary || index.Unique) && own.Pending() > 0 {
-			if index.HasPrefix || index.HasLargeField || edits.MayHaveTwins(index) {
+			if !edits.FindsRivals(index) {
 				return nil, nil
 			}
 			if meets, err := own.Meets(ctx, &r.storage, index, head.maps[i]); meets || err != nil {
+				return nil, err
+			}
+		}
+		if built != nil && own.Pending() > 0 {
+			if moved.maps[i], err = own.GraftOnto(ctx, &r.storage, head.index(i), head.maps[i], built.maps[i]); err != nil {
 				return nil, err
 			}
 		}

@@ -10,9 +10,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -26,6 +26,8 @@ type rules struct {
 	keyed []sql.Expression
 	// inputs has the positions that each of values reads.
 	inputs [][]int
+	// inQuery has a query's meaning of the values and checks that have an old one. The checks count on from the columns.
+	inQuery map[int]sql.Expression
 }
 
 // resolve builds the expressions of a schema, with references to positions in a row.
@@ -98,12 +100,15 @@ func (c *coder) loadRules(ctx *sql.Context) (*rules, error) {
 				return nil, err
 			}
 		}
-		if all[i], err = typing.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
+		if all[i], err = derive.WithFloatPlaces(ctx, schema, value.Expr); err != nil {
 			return nil, err
 		}
 		if all[i], err = execution.AsItRuns(ctx, all[i]); err != nil {
 			return nil, err
 		}
+	}
+	if r.inQuery, err = c.queryMeanings(ctx, resolved); err != nil {
+		return nil, err
 	}
 	for column, position := range updates {
 		r.updates[column] = all[position]

@@ -21,8 +21,9 @@ type Traces struct {
 	// counters has those from which the commits may have generated keys.
 	counters set[counterOf]
 	names    []nameEvent
-	// namesBehind are set only by Across, and are those of the base.
-	namesBehind []nameEvent
+	// namesBehind and renamesBehind are set only by Across, and are those of the base.
+	namesBehind   []nameEvent
+	renamesBehind set[[2]string]
 }
 
 // Step is one commit, seen from one of its parents.
@@ -111,7 +112,7 @@ func Across(side, base Traces) (way Traces) {
 	})
 	way.names = slices.DeleteFunc(way.names, func(e nameEvent) bool { return e.kind == moved && e.isAmong(base.names) })
 	way.Add(Traces{counters: base.counters})
-	way.namesBehind = base.names
+	way.namesBehind, way.renamesBehind = base.names, base.renames
 	return way
 }
 
@@ -125,15 +126,7 @@ func (t *Traces) eventsOf(table string, tag uint64) (events []columnEvent) {
 	if !slices.ContainsFunc(t.events, func(e columnEvent) bool { return e.kind == dropped && e.tag == tag }) {
 		return nil
 	}
-	names := set[string]{strings.ToLower(table): true}
-	for known := 0; known < len(names); {
-		known = len(names)
-		for rename := range t.renames {
-			if names[rename[1]] {
-				names.add(rename[0])
-			}
-		}
-	}
+	names := formerNames(t.renames, table)
 	for _, e := range t.events {
 		if names[e.table] && (e.tag == tag || e.kind == reverted) {
 			events = append(events, e)
@@ -141,6 +134,20 @@ func (t *Traces) eventsOf(table string, tag uint64) (events []columnEvent) {
 	}
 	slices.SortStableFunc(events, func(a, b columnEvent) int { return cmp.Compare(a.step.Height, b.step.Height) })
 	return events
+}
+
+// formerNames has a name, and all from which renames lead to it.
+func formerNames(renames set[[2]string], table string) set[string] {
+	names := set[string]{strings.ToLower(table): true}
+	for known := 0; known < len(names); {
+		known = len(names)
+		for rename := range renames {
+			if names[rename[1]] {
+				names.add(rename[0])
+			}
+		}
+	}
+	return names
 }
 
 // lost reports whether a column that was there before the commits is not the one with its tag after them.

@@ -49,13 +49,18 @@ func (c *coder) IndexKey(
 
 // decodeForKeys is Decode by the formulas that the indexes go by.
 func (c *coder) decodeForKeys(ctx *sql.Context, row layout.Row) (sql.Row, error) {
+	return c.decodeSomeForKeys(ctx, row, allColumns(c.layout))
+}
+
+// decodeSomeForKeys computes only the virtual columns among the wanted ones, in that order.
+func (c *coder) decodeSomeForKeys(ctx *sql.Context, row layout.Row, wanted []int) (sql.Row, error) {
 	r, err := c.loadRules(ctx)
 	if err != nil {
 		return nil, err
 	}
 	values, err := c.DecodeStored(ctx, row)
-	for i := 0; i < len(values) && err == nil; i++ {
-		if c.layout.Columns[i].Virtual {
+	for _, i := range wanted {
+		if err == nil && c.layout.Columns[i].Virtual {
 			values[i], err = c.virtualBy(ctx, r.keyed[i], i, values)
 		}
 	}

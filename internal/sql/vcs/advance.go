@@ -91,7 +91,7 @@ func (t *Tx) carry(ctx *sql.Context, c *Checkout) (*Checkout, error) {
 	}
 	d := t.draft(c, root)
 	d.meetLocks(t.view)
-	if err := t.repo.replay(ctx, &d, next.Commit); err != nil {
+	if err := t.repo.replay(ctx, &d, next.Commit.Root); err != nil {
 		return nil, err
 	}
 	return next, next.Root.Adopt(ctx, d.Root)

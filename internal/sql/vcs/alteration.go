@@ -46,7 +46,7 @@ func (d *draft) mayOutlast(err error) bool {
 
 // replayOrAlter is replay, which for an ALTER TABLE goes on past a clash where it can.
 func (r *Repo) replayOrAlter(ctx *sql.Context, d *draft, head *commit.Commit) error {
-	clash := r.replay(ctx, d, head)
+	clash := r.replay(ctx, d, head.Root)
 	if !d.mayOutlast(clash) {
 		return clash
 	}

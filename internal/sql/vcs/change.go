@@ -22,6 +22,8 @@ type change struct {
 	queue func() error
 	// mayQueueNextTime says that after a conflict the change is likely to have such a way, and so needs no turn.
 	mayQueueNextTime bool
+	// byHash is a revision that no ref is known to keep, so that it may be collected before the proposal lands.
+	byHash string
 }
 
 // apply finishes a transaction without edits by submitting what decide asks for, and asks again if a ref has moved.
@@ -39,7 +41,10 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 			return err
 		}
 		c := &change{Tx: t, proposal: reflog.Proposal{Database: name}}
-		if err := decide(c); err != nil {
+		if err := decide(c); errors.Is(err, errBeforeLog) && tries == 1 { // the node has that log now
+			t.forget()
+			continue
+		} else if err != nil {
 			return err
 		}
 		if err := defaultbranch.Keep(ctx, t.view, t.stage, &c.proposal); err != nil {
@@ -56,6 +61,9 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
 			return fmt.Errorf("a branch named '%s' %w, and Dolt could not tell '%s' from it",
 				twin.Twin, ErrExists, twin.Name)
+		}
+		if c.byHash != "" && chunk.IsMissing(err) && !errors.Is(err, repo.ErrUnknownOutcome) && !errors.Is(err, repo.ErrUnavailable) {
+			return noSuchRevision(c.byHash)
 		}
 		conflict, moved := errors.AsType[*reflog.ConflictError](err)
 		if !moved || errors.Is(err, repo.ErrUnknownOutcome) {
@@ -95,6 +103,8 @@ func (c *change) resolve(ctx context.Context, name Name) (Revision, error) {
 	revision, err := c.Resolve(ctx, name)
 	if err == nil && revision.Source.Exists() && c.indexOf(revision.Source.Name) < 0 {
 		c.set(revision.Source, revision.Source.Target, false)
+	} else if err == nil && !revision.Source.Exists() {
+		c.byHash = name.Revision
 	}
 	return revision, err
 }

@@ -24,6 +24,8 @@ type CommitOptions struct {
 	Adopt Adopting
 	// Repeatable says that a clash only makes the statement run again, and so need not be certain.
 	Repeatable bool
+	// Describe may be nil. It gives the statement for a Deputy, or nil.
+	Describe func() []byte
 	// Alteration may be nil.
 	Alteration *Alteration
 }
@@ -53,6 +55,10 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 	t.clashed = c.Source
 	root := c.Commit.Root
 	unbuilt, err := c.Root.RowEdits(ctx)
+	var rowBytes int64
+	if unbuilt != nil {
+		rowBytes = t.stage.size() + int64(c.Root.PendingBytes())
+	}
 	// The holder of LOCK TABLES asks afterwards for the addresses of its own tables.
 	if err == nil && c.Root.Dirty() && (unbuilt == nil || options.Amend || c.Root.HoldsLocks()) {
 		unbuilt = nil
@@ -75,14 +81,19 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 		return Outcome{}, ErrNotBranch
 	}
 	d := t.draft(c, root)
-	if unbuilt != nil {
-		d.unbuilt, d.editBytes = unbuilt, t.stage.size()+int64(c.Root.PendingBytes())
+	d.unbuilt, d.onlyRows, d.editBytes = unbuilt, unbuilt != nil, rowBytes
+	if written := c.Root.WrittenBytes(); rowBytes == 0 && written <= maxQueuedBytes && options.Alteration == nil {
+		d.editBytes = written
 	}
 	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
+	d.describe = options.Describe
 	if d.amend {
 		d.Meta.Message = withAddedAgain(d.Meta.Message, addedAgainIn(c.Commit.Message))
+		if d.Meta.Origin.To = c.Commit.Addr; len(c.Commit.Parents) > 0 {
+			d.Meta.Origin.From = c.Commit.Parents[0]
+		}
 	}
-	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
+	d.Adoption, d.alteration = adopted, options.Alteration.of(c, t.counters(c.Database))
 	if err := t.buildAhead(ctx, &d); err != nil {
 		return Outcome{}, err
 	}
@@ -96,6 +107,9 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 
 // landForOwner is land, with what the session must know of it. After a clash the turns stay held, for another try.
 func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
+	if t.mandate != nil {
+		return t.mandate.land(ctx, t, c, *d)
+	}
 	var landed landing
 	err := t.onPremise(ctx, &d.Fencing, func() (err error) {
 		landed, err = t.land(ctx, c, *d)
@@ -120,14 +134,14 @@ func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, e
 	p.Author, p.Fencing.Tenure = rights.Author, t.owner.Tenure()
 	var position reflog.Position
 	err = t.onPremise(ctx, &p.Fencing, func() (err error) {
-		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
+		position, err = t.submitStaged(ctx, p)
 		return err
 	})
 	t.repo.doubts.note(err)
 	if err == nil {
 		t.owner.Wrote(position)
-	} else if applied, unknown := t.repo.sequencer.Applied(ctx, 0); unknown == nil {
-		t.refusedAt = applied.Head().Position
+	} else if applied, unknown := t.repo.applied(ctx, 0); unknown == nil {
+		t.refusedAt = max(t.refusedAt, applied.Head().Position)
 		applied.Release()
 	}
 	return position, err

@@ -47,6 +47,8 @@ type supplies struct {
 type supply struct {
 	mu  sync.Mutex
 	era uint64
+	// life takes the place of era on a follower.
+	life counterLife
 	// The values from next up to end are this node's to give. If next is the greater, all below it are taken.
 	next, end uint64
 	// skipped is above every value that is known to have come from elsewhere.
@@ -176,8 +178,9 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		seen = max(seen, counter.Seen)
 		s.next = max(s.next, counter.Next)
 	}
+	from := s.next
 	s.mu.Unlock()
-	stored, err := c.nextStored(ctx, want.Table, renamed, seen)
+	stored, err := c.nextStoredBeyond(ctx, want.Table, renamed, seen, max(want.AtLeast, from))
 	if err != nil {
 		return 0, err
 	}
@@ -194,6 +197,10 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 	}
 
 	s.mu.Lock()
+	if s.next < from && c.usesCensus(seen) { // the supply went back meanwhile, to values that were not looked for
+		s.mu.Unlock()
+		return c.draw(ctx, want, renamed)
+	}
 	s.addAliases(renamed.Names())
 	if isUsedUp(max(stored, s.next), want.Limit) || s.end <= s.next && isUsedUp(counter.Next, want.Limit) {
 		s.mu.Unlock()

@@ -43,6 +43,8 @@ type draft struct {
 
 	// A draft that amends its parent is landed by its own voter.
 	amend bool
+	// describe is as in CommitOptions.
+	describe func() []byte
 	// alteration is nil unless the transaction is one ALTER TABLE.
 	alteration *alteration
 	stage      *meteredStage
@@ -50,6 +52,8 @@ type draft struct {
 	chunks chunk.Getter
 	// unbuilt, unless it is nil, has the edits in place of Root. The first replay builds their trees.
 	unbuilt *table.RowEdits
+	// onlyRows says that they began that way.
+	onlyRows bool
 	// editBytes is about how much is new in it, without the old rows in the same chunks. It is zero if that is unknown.
 	editBytes int64
 	// rows may list the edits, to shorten a replay.
@@ -115,32 +119,32 @@ func (r *Repo) headIn(ctx context.Context, view repo.View, d *draft) (head branc
 	return head, err
 }
 
-// replay checks a draft's footprint against a later head, and moves its edits there.
-func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
-	if head.Root == d.Base {
+// replay checks a draft's footprint against the root value of a later head, and moves its edits there.
+func (r *Repo) replay(ctx *sql.Context, d *draft, head chunk.Addr) error {
+	if head == d.Base {
 		return d.build(ctx)
 	}
 	store := r.storeOf(d)
 	defer store.Files.Close()
-	if err := d.Footprint.Check(ctx, store, d.Base, head.Root); err != nil {
+	if err := d.Footprint.Check(ctx, store, d.Base, head); err != nil {
 		return d.changedSince(err)
 	}
 	if d.unbuilt != nil {
-		if root, err := d.unbuilt.Onto(ctx, store, head.Root); err != nil {
+		if root, err := d.unbuilt.Onto(ctx, store, head); err != nil {
 			return err
 		} else if !root.IsZero() {
-			d.Base, d.Root, d.unbuilt = head.Root, root, nil
+			d.Base, d.Root, d.unbuilt = head, root, nil
 			return nil
 		}
 	}
 	if err := d.build(ctx); err != nil {
 		return err
 	}
-	root, err := d.rows.Merge(ctx, store, table.Replay, d.Base, head.Root, d.Root)
+	root, err := d.rows.Merge(ctx, store, table.Replay, d.Base, head, d.Root)
 	if err != nil {
 		return d.changedSince(err)
 	}
-	d.Base, d.Root = head.Root, root
+	d.Base, d.Root = head, root
 	return nil
 }
 
@@ -164,6 +168,9 @@ func (r *Repo) storeOf(d *draft) table.Store {
 
 // write stores a commit of a draft's tables.
 func (r *Repo) write(ctx context.Context, d *draft, meta commit.Meta, parents ...*commit.Commit) (*commit.Commit, error) {
+	if d.onlyRows && len(parents) == 1 && parents[0].Root == d.Base && meta.Message == DefaultMessage { // so it has no traces
+		return commit.WriteRoutine(ctx, d.staged(), r.nodes, d.Root, meta, parents...)
+	}
 	return r.mergingOf(d).commit(ctx, d.Root, meta, parents...)
 }
 

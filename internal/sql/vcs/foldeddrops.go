@@ -84,5 +84,6 @@ func (m merging) fold(
 		return nil, err
 	}
 	meta.Message = withAddedAgain(meta.Message, columns)
+	meta.Origin.From, meta.Origin.To = base.Addr, theirs.Addr
 	return m.commit(ctx, root, meta, ours)
 }

@@ -25,6 +25,8 @@ type request struct {
 	Land *draft       `cbor:",omitempty"`
 	Hold *reflog.Ref  `cbor:",omitempty"`
 	Draw *drawRequest `cbor:",omitempty"`
+	// Statement may come with Land, for a Deputy. It is no part of a draft, since those may come from followers.
+	Statement []byte `cbor:",omitempty"`
 }
 
 // response has at most one of its fields set. With none the leader has done nothing, and the voter tries by itself,
@@ -36,12 +38,18 @@ type response struct {
 	FalsePremise bool              `cbor:",omitempty"`
 	HeldAt       *reflog.Position  `cbor:",omitempty"`
 	Drawn        *uint64           `cbor:",omitempty"`
+	Lacks        bool              `cbor:",omitempty"`
+	// OtherResult is the exception, and comes with Clash: see ErrOtherResult.
+	OtherResult bool `cbor:",omitempty"`
 }
+
+// maxRanges bounds each list of a draft that another node sends.
+const maxRanges = 1 << 21
 
 // These options are valid, so there is no error. Messages and the values of rows need not be UTF-8.
 var (
 	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: maxRanges}.DecMode()
 )
 
 // forward tries once to land a draft through the leader's queue. It may fail as enqueue does, or with repo.ErrNotAsked.
@@ -52,7 +60,11 @@ func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
 	if d.Fencing.Ticket, err = r.sequencer.NewTicket(ctx); err != nil {
 		return landing{}, err
 	}
-	body, err := encoding.Marshal(request{Land: &d})
+	asked := request{Land: &d}
+	if d.describe != nil && d.stage.size() <= maxQueuedBytes/2 {
+		asked.Statement = d.describe()
+	}
+	body, err := encoding.Marshal(asked)
 	if err != nil {
 		return landing{}, err
 	}
@@ -72,6 +84,8 @@ func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
 		return *said.Landed, nil
 	case said.FalsePremise:
 		return landing{}, reflog.ErrFalsePremise
+	case said.Clash != nil && said.OtherResult:
+		return landing{}, errors.Join(d.changedSince(said.Clash), ErrOtherResult)
 	case said.Clash != nil:
 		return landing{}, d.changedSince(said.Clash)
 	}
@@ -81,8 +95,14 @@ func (r *Repo) forward(ctx context.Context, d draft) (_ landing, err error) {
 // findOutcome looks for a draft's entry in the log. If there is none once its ticket is void, there never will be.
 func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.UnansweredError) (landing, error) {
 	r.sequencer.Abandon(d.Fencing.Ticket)
-	void := r.sequencer.Fence(ctx) == nil
-	switch landed, whole := r.searchLog(ctx, d); {
+	return r.lookFor(ctx, d.Request, d.Position, r.sequencer.Fence(ctx) == nil, unanswered)
+}
+
+// lookFor finds the entry of a request after a position. It fails with errOvertaken if there never will be one.
+func (r *Repo) lookFor(
+	ctx context.Context, request reflog.RequestID, after reflog.Position, void bool, unanswered *repo.UnansweredError,
+) (landing, error) {
+	switch landed, whole := r.searchLog(ctx, request, after); {
 	case landed.Position != 0:
 		return landed, nil
 	case void && whole:
@@ -91,18 +111,18 @@ func (r *Repo) findOutcome(ctx context.Context, d draft, unanswered *repo.Unansw
 	return landing{}, fmt.Errorf("%w: %w", repo.ErrUnknownOutcome, unanswered)
 }
 
-// searchLog reads the entries after the draft's position. whole is false if this voter lacks some of them.
-func (r *Repo) searchLog(ctx context.Context, d draft) (_ landing, whole bool) {
-	view, err := r.sequencer.Applied(ctx, 0)
+// searchLog reads the entries after a position. whole is false if this node lacks some of them.
+func (r *Repo) searchLog(ctx context.Context, request reflog.RequestID, after reflog.Position) (_ landing, whole bool) {
+	view, err := r.applied(ctx, 0)
 	if err != nil {
 		return landing{}, false
 	}
 	defer view.Release()
-	for event, err := range view.Events(d.Position) {
+	for event, err := range view.Events(after) {
 		if err != nil || event.Resync {
 			return landing{}, false
 		}
-		if event.Request == d.Request {
+		if event.Request == request {
 			move := event.Changes[0]
 			return landing{Before: move.Old, Head: move.New, Position: event.Position}, true
 		}
@@ -168,7 +188,7 @@ func (r *Repo) answer(ctx context.Context, q repo.Question, stage repo.Stage) (b
 	switch err := decoding.Unmarshal(q.Body, &asked); {
 	case err != nil:
 	case asked.Land != nil:
-		said = r.landForwarded(ctx, *asked.Land, stage)
+		said = r.landForwarded(ctx, *asked.Land, asked.Statement, stage)
 	case asked.Draw != nil:
 		said = r.drawForwarded(ctx, *asked.Draw)
 	case asked.Hold != nil:
@@ -194,27 +214,37 @@ func (r *Repo) drawForwarded(ctx context.Context, want drawRequest) response {
 	return response{Drawn: &first}
 }
 
-// replaySessions stand in for the sessions of other voters. They are slow to make.
+// replaySessions stand in for the sessions of other nodes. They are slow to make.
 var replaySessions = sync.Pool{New: func() any { return sql.NewBaseSession() }}
 
-func (r *Repo) landForwarded(ctx context.Context, d draft, stage repo.Stage) response {
+func replayContext(ctx context.Context) (_ *sql.Context, done func()) {
+	session := replaySessions.Get().(*sql.BaseSession)
+	return sql.NewContext(ctx, sql.WithSession(session)), func() {
+		session.ClearWarnings()
+		replaySessions.Put(session)
+	}
+}
+
+func (r *Repo) landForwarded(ctx context.Context, d draft, statement []byte, stage repo.Stage) response {
 	if d.Fencing.Premise.NeedsQuiet() && !r.isQuietSince(ctx, d) {
 		return response{FalsePremise: true}
 	}
-	session := replaySessions.Get().(*sql.BaseSession)
-	defer replaySessions.Put(session)
-	defer session.ClearWarnings()
 	d.stage, d.chunks = &meteredStage{Stage: stage, limit: r.maxBytes}, stage
-	replayCtx := sql.NewContext(ctx, sql.WithSession(session))
+	replayCtx, done := replayContext(ctx)
+	defer done()
 	for range maxQueuedTries {
 		landed, err := r.enqueue(replayCtx, d)
+		if isRowClash(err) {
+			landed, err = r.runAgain(ctx, &d, statement, err)
+		}
 		if err == nil {
 			return response{Landed: &landed}
 		}
 		if !errors.Is(err, errOvertaken) {
 			clash, _ := errors.AsType[*table.ClashError](err)
 			return response{
-				Clash: clash, Unknown: errors.Is(err, repo.ErrUnknownOutcome), FalsePremise: errors.Is(err, reflog.ErrFalsePremise),
+				Clash: clash, OtherResult: errors.Is(err, ErrOtherResult),
+				Unknown: errors.Is(err, repo.ErrUnknownOutcome), FalsePremise: errors.Is(err, reflog.ErrFalsePremise),
 			}
 		}
 	}

@@ -46,16 +46,24 @@ func (c *change) landMerge(
 	d := c.draft(into, merged.Root)
 	d.Meta, d.editBytes = meta, int64(merged.EditBytes)
 	d.Merge = &mergeDraft{Ours: ours.Commit.Addr, Theirs: theirs.Commit.Addr, Source: theirs.Source}
-	held := c.turns
-	c.turns = nil
-	releaseSource := sync.OnceFunc(func() { release(held) })
-	defer releaseSource()
-	defer time.AfterFunc(sourcePatience, releaseSource).Stop()
+	defer c.yieldSource()()
 	landed, err := c.landForOwner(ctx, into, &d)
 	if isRowClash(err) {
 		err = d.overtaken()
 	}
 	return landed.Head, err
+}
+
+// yieldSource takes the turns from a transaction that is about to land a merge. They end with done, or after sourcePatience.
+func (t *Tx) yieldSource() (done func()) {
+	held := t.turns
+	t.turns = nil
+	releaseSource := sync.OnceFunc(func() { release(held) })
+	timer := time.AfterFunc(sourcePatience, releaseSource)
+	return func() {
+		timer.Stop()
+		releaseSource()
+	}
 }
 
 func (d *draft) overtaken() error { return &reflog.ConflictError{Ref: d.Ref, Expected: d.Read} }

@@ -38,6 +38,7 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 		Cache: table.NewCache(previewCacheBytes), Chunks: room, Files: t.files,
 		Writable: func() (chunk.ReadWriter, error) { return room, nil },
 	}}
+	m.store.Cache.Nodes().Consult(t.repo.nodes.Notebook())
 	bases, err := commit.MergeBases(ctx, m.source(), into.Commit, from.Commit)
 	if err != nil {
 		return nil, err
@@ -56,6 +57,11 @@ func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Prev
 // Tables yields the names of the tables that may clash.
 func (p *Preview) Tables(ctx context.Context) iter.Seq2[string, error] {
 	return p.branches.Tables(ctx, p.Store)
+}
+
+// Names gives what a table is called on the base, ours and theirs.
+func (p *Preview) Names(ctx *sql.Context, name string) ([3]string, error) {
+	return p.branches.Names(ctx, p.Store, name)
 }
 
 // Conflicts yields the rows of a table that the merge could not settle.

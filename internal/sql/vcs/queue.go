@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -11,7 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -48,21 +49,6 @@ type queue struct {
 	last    *queuedCommit
 	lockers []*queuedCommit
 	loans   loans
-}
-
-// queuedCommit is on its way to the log.
-type queuedCommit struct {
-	*commit.Commit
-	// The branch moves from before to state.
-	before chunk.Addr
-	state  reflog.State
-	link   repo.Link
-	locks  table.LockMark
-	// broken is shared by the commits that build on each other, and is set when one of them fails.
-	broken *atomic.Bool
-	// position may be read once ended is closed.
-	position reflog.Position
-	ended    chan struct{}
 }
 
 func (qs *queues) join(ref reflog.Ref) *queue {
@@ -121,6 +107,11 @@ func (r *Repo) enqueue(ctx *sql.Context, d draft) (landing, error) {
 		// If this fails, the replay does too, and says why.
 		d.rows, _ = table.ListRowChanges(ctx, table.Store{Cache: r.tables, Chunks: d.chunks}, d.Base, d.Root)
 	}
+	if d.unbuilt != nil && len(q.turn) > 0 { // it would only wait meanwhile
+		if err := d.unbuilt.BuildTrees(ctx); err != nil {
+			return landing{}, err
+		}
+	}
 	if err := q.take(ctx); err != nil {
 		return landing{}, err
 	}
@@ -136,7 +127,7 @@ type turn struct {
 }
 
 // useTurn is the rest of enqueue.
-func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landing, error) {
+func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landed landing, err error) {
 	earlier := own.earlier
 	made, err := r.extend(ctx, own, d)
 	if d.Repeatable && isRowClash(err) {
@@ -144,9 +135,15 @@ func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landing, error) {
 	} else if err != nil {
 		return landing{}, earlier.confirm(ctx, d.Position, err)
 	}
-	defer close(made.ended)
-	if made.position, err = made.link.Submit(ctx); err == nil {
-		return landing{Before: made.before, Head: made.Addr, Position: made.position}, nil
+	defer func() { made.end(landed.Position) }()
+	written, err := made.written()
+	if err != nil {
+		made.broken.Store(true)
+		return landing{}, earlier.confirm(ctx, d.Position, err)
+	}
+	position, err := written.link.Submit(ctx)
+	if err == nil {
+		return landing{Before: written.before, Head: written.head.Addr, Position: position}, nil
 	}
 	first := !made.broken.Swap(true)
 	_, moved := errors.AsType[*reflog.ConflictError](err)
@@ -159,66 +156,70 @@ func (r *Repo) useTurn(ctx *sql.Context, own turn, d draft) (landing, error) {
 	return landing{}, errOvertaken
 }
 
-// confirm decides what to report of a draft that failed with err when it was replayed on c, which may be nil. The error
-// stands only if c lands, and not before the draft's position. Otherwise the draft must try again.
-func (c *queuedCommit) confirm(ctx context.Context, position reflog.Position, err error) error {
-	if c == nil {
-		return err
-	}
-	if err := parallel.Await(ctx, c.ended); err != nil {
-		return err
-	}
-	if c.broken.Load() || c.position < position {
-		return errOvertaken
-	}
-	return err
-}
-
-// extend uses the turn to make the next commit, and passes it on.
-func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (*queuedCommit, error) {
+// extend uses the turn to make the tables of the next commit, and passes it on. The caller must end the commit.
+func (r *Repo) extend(ctx *sql.Context, own turn, d draft) (queued *queuedCommit, _ error) {
 	defer own.pass()
-	q, earlier := own.queue, own.earlier
 	view, err := r.sequencer.Applied(ctx, d.Position)
 	if err != nil {
 		return nil, err
 	}
-	defer view.Release()
+	defer func() {
+		if queued == nil {
+			view.Release()
+		}
+	}()
 	d.chunks = chunk.Either(d.chunks, view)
-	made := &queuedCommit{ended: make(chan struct{})}
-	var head branchHead
-	var link repo.Link
-	if earlier != nil {
-		head, link, made.broken = branchHead{earlier.state, earlier.Commit}, earlier.link, earlier.broken
-		d.chunks = chunk.Either(link, d.chunks)
-		err = checkIncarnation(d.Ref, d.Read, head.state)
-	} else {
-		made.broken = new(atomic.Bool)
-		head, err = r.headIn(ctx, view, &d)
+	made, err := r.replayInTurn(ctx.WithContext(turns.Exempt(ctx.Context)), own, view, &d)
+	if err == nil && (d.Merge != nil || d.Adoption != nil) { // these are often refused by the history that they meet
+		_, err = made.written()
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := d.Merge.checkSource(view); err != nil {
-		return nil, err
-	}
-	q.meetLocks(view, &d)
-	if err := r.replayBriefly(ctx, &d, head.Commit); err != nil {
-		return nil, err
-	}
-	if made.Commit, err = r.commitOn(ctx, &d, head.Commit); err != nil {
-		return nil, err
-	}
-	made.before, made.state = head.Addr, reflog.State{Incarnation: head.state.Incarnation, Target: made.Addr}
-	made.link = r.sequencer.Chain(d.proposal(head.state, made.Addr), d.stage.Stage, link)
-	q.last = made
-	if made.locks = d.Locks; made.locks != 0 {
-		q.lockers = append(q.lockers, made)
-	}
+	own.queue.add(made)
 	return made, nil
 }
 
+// add is for whoever has the turn.
+func (q *queue) add(c *queuedCommit) {
+	if q.last = c; c.locks != 0 {
+		q.lockers = append(q.lockers, c)
+	}
+}
+
+func (r *Repo) replayInTurn(ctx *sql.Context, own turn, view repo.View, d *draft) (_ *queuedCommit, err error) {
+	earlier, landed := own.earlier, d.chunks
+	if earlier == nil {
+		earlier, err = r.beginChain(ctx, view, d)
+	} else if d.chunks = chunk.Either(earlier, d.chunks); earlier.incarnation != d.Read.Incarnation {
+		written, _ := earlier.written() // the error stands only if that lands
+		err = checkIncarnation(d.Ref, d.Read, written.head.state)
+	}
+	if err := cmp.Or(err, d.Merge.checkSource(view)); err != nil {
+		return nil, err
+	}
+	own.queue.meetLocks(view, d)
+	if err := r.replayBriefly(ctx, d, earlier.root); err != nil {
+		return nil, err
+	}
+	return &queuedCommit{
+		chain: earlier.chain, root: d.Root, incarnation: earlier.incarnation, locks: d.Locks,
+		view: view, stage: d.stage, ended: make(chan struct{}),
+		write: sync.OnceValues(func() (writtenCommit, error) {
+			before, err := earlier.write()
+			if err != nil {
+				return writtenCommit{}, errOvertaken
+			}
+			if before.link != nil { // earlier itself would need the chain's lock
+				d.chunks = chunk.Either(before.link, landed)
+			}
+			return r.writeAfter(ctx, before, d)
+		}),
+	}, nil
+}
+
 // replayBriefly gives up on a footprint that takes long to check, as it does after a big commit to one of its tables.
-func (r *Repo) replayBriefly(ctx *sql.Context, d *draft, head *commit.Commit) error {
+func (r *Repo) replayBriefly(ctx *sql.Context, d *draft, head chunk.Addr) error {
 	if len(d.Footprint) == 0 {
 		return r.replay(ctx, d, head)
 	}

@@ -32,8 +32,7 @@ type place struct {
 
 // Requeue is Reopen for a statement that only writes rows. Vouch must follow the next run and its Commit.
 func (t *Tx) Requeue(ctx context.Context) error {
-	ref := t.clashed.Ref
-	if t.requeued || len(t.checkouts) != 1 || len(t.turns) > 0 ||
+	if t.requeued || t.repo.uplink != nil || len(t.checkouts) != 1 || len(t.turns) > 0 ||
 		t.stage.size()+int64(t.checkouts[0].Root.PendingBytes()) > maxQueuedBytes/2 {
 		return t.Reopen(ctx)
 	}
@@ -44,7 +43,12 @@ func (t *Tx) Requeue(ctx context.Context) error {
 		return err
 	}
 	t.forget()
-	r := t.repo
+	return t.takePlace(ctx)
+}
+
+// takePlace starts the transaction in its turn on the branch that it clashed on.
+func (t *Tx) takePlace(ctx context.Context) error {
+	r, ref := t.repo, t.clashed.Ref
 	q := r.queues.join(ref)
 	position, giveBack, err := q.loans.borrow(ctx, func() (heldTurn, bool) { return r.holdAtLeader(ctx, ref) })
 	p := &place{turn: turn{queue: q}}
@@ -67,9 +71,13 @@ func (t *Tx) Requeue(ctx context.Context) error {
 		return err
 	}
 	if p.earlier != nil {
-		// The stage reads the node as it is now, where the chunks of the links go as they land.
-		chunks := chunk.Either(p.earlier.link, chunk.Either(t.stage, view))
-		view = viewAhead{view, reflog.LiveRef{Ref: ref, State: p.earlier.state}, chunks}
+		if written, err := p.earlier.written(); err != nil {
+			p.earlier = nil
+		} else {
+			// The stage reads the node as it is now, where the chunks of the links go as they land.
+			chunks := chunk.Either(written.link, chunk.Either(t.stage, view))
+			view = viewAhead{view, reflog.LiveRef{Ref: ref, State: written.head.state}, chunks}
+		}
 	}
 	if t.view, err = t.admit(t.need.Checked(view, nil)); err != nil {
 		return err
@@ -150,6 +158,12 @@ func (t *Tx) Reopen(ctx context.Context) error {
 	if _, err := t.holdTurn(ctx, t.clashed.Ref, read...); err != nil {
 		return err
 	}
+	return t.Renew(ctx)
+}
+
+// Renew is Reopen without a turn.
+func (t *Tx) Renew(ctx context.Context) error {
+	t.forget()
 	if err := t.start(ctx); err != nil {
 		return err
 	}

@@ -58,6 +58,8 @@ func TestEveryScenarioGivesItsFigure(t *testing.T) {
 		{"big-commit --hops 3 --link-rate 100Mbit --node-rate 1Gbit", "whole_over_one_link"},
 		{"editing --commits 20/s --hops 2 --round-trip 10ms --link-rate 1Gbit", "limit"},
 		{"scattered --rows 50", "kb_per_commit"},
+		{"inserts --rows 50", "whole"},
+		{"insert-mix", "all_commits_p99_ms"},
 		{"branch-lag", "readable"},
 		{"changesets --features 10000 --commits 30/s", "read_back_p99_ms"},
 		{"changesets --features 10000", "kb_per_commit"},

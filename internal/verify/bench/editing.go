@@ -8,6 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/verify/bench/drive"
 	"github.com/relaychain/relaychain/internal/verify/bench/workload"
+	"github.com/relaychain/relaychain/internal/verify/mapdata"
 )
 
 // editorCount is the number of branches that the editing scenario writes to.
@@ -18,9 +19,7 @@ func (t *trial) editing(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The dice do not depend on the run, so that two builds get the same sizes at the same times.
-	dice := rand.New(rand.NewPCG(t.Seed, 0))
-	return t.playBeside(ctx, workload.Editing(editors, t.commitCount(), t.Duration, t.Import.Bytes, dice))
+	return t.playBeside(ctx, workload.Editing(editors, t.commitCount(), t.Duration, t.Import.Bytes, t.dice()))
 }
 
 func (t *trial) scattered(ctx context.Context) error {
@@ -37,6 +36,31 @@ func (t *trial) scattered(ctx context.Context) error {
 	return err
 }
 
+// inserts keeps its transactions evenly apart, so that each finds the links idle if they are quick enough.
+func (t *trial) inserts(ctx context.Context) error {
+	editors, err := t.editors(ctx, t.Writers)
+	if err != nil {
+		return err
+	}
+	plan := make([]*workload.Transaction, t.commitCount())
+	for i := range plan {
+		at := t.Duration / time.Duration(len(plan)) * time.Duration(i)
+		plan[i] = editors[i%len(editors)].Insert(at, t.Rows*mapdata.Roads.RowBytes())
+	}
+	return t.playBeside(ctx, plan)
+}
+
+func (t *trial) insertMix(ctx context.Context) error {
+	editors, err := t.editors(ctx, t.Writers)
+	if err != nil {
+		return err
+	}
+	return t.playBeside(ctx, workload.InsertMix(editors, t.commitCount(), t.Duration, t.dice()))
+}
+
+// dice do not depend on the run, so that two builds get the same sizes at the same times.
+func (t *trial) dice() *rand.Rand { return rand.New(rand.NewPCG(t.Seed, 0)) }
+
 func (t *trial) branchLag(ctx context.Context) error {
 	editors, err := t.editors(ctx, 1)
 	if err != nil {
@@ -50,6 +74,11 @@ func (t *trial) playBeside(ctx context.Context, plan []*workload.Transaction) er
 		began := time.Now()
 		passages, err := x.Play(ctx, plan)
 		t.result.Figures["all_whole_seconds"] = time.Since(began).Seconds()
+		lags := make([]time.Duration, len(passages))
+		for i, p := range passages {
+			lags[i] = p.Writing + p.Readable
+		}
+		t.result.Figures["all_commits_p99_ms"] = drive.Summarize(lags).P99
 		return passages, err
 	})
 }

@@ -56,7 +56,7 @@ type Options struct {
 
 	Changes     Rate    `group:"Load" default:"3000/h" help:"Changes to branches, per s, m or h."`
 	Commits     Rate    `group:"Load" default:"5/s" help:"The scenario's own transactions, where it has such, per s, m or h."`
-	Rows        int64   `group:"Load" default:"300" help:"Rows in each transaction of the scattered and catch-up-big scenarios."`
+	Rows        int64   `group:"Load" default:"300" help:"Rows in each transaction of the scenarios scattered, inserts and catch-up-big."`
 	OnlyEdits   bool    `group:"Load" help:"Make every change a one-row commit."`
 	Backlog     int     `group:"Load" default:"216000" help:"Changes in the writes, branch-writes and catch-up scenarios."`
 	Writers     int     `group:"Load" default:"64" help:"Connections that make changes."`

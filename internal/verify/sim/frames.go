@@ -85,6 +85,9 @@ func (s *socket) pump() {
 // carry delivers a frame, whose last byte arrives took later than its first.
 func (s *socket) carry(frame []byte, arrival, took time.Duration) {
 	w, deliver := s.owner.w, func() { s.other.receive(frame) }
+	if w.network.tap != nil {
+		w.network.tap(s, frame)
+	}
 	s.wire.messages++
 	if s.entryIn(frame) != 0 {
 		s.wire.records++

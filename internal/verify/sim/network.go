@@ -12,7 +12,7 @@ import (
 
 const (
 	maxLatency = 40 * time.Millisecond
-	// With regions, the latency within one is nearLatency, and between two it is maxLatency.
+	// With regions, the latency within one is nearLatency, and between two it is maxLatency or the Distance.
 	nearLatency = 200 * time.Microsecond
 	packet      = 1500
 	// resendAfter is how soon a sender finds that a cut has been mended.
@@ -28,6 +28,8 @@ type network struct {
 	// regions has the region of each follower, and entrances the line into each region.
 	regions   map[string]int
 	entrances map[int]*line
+	// tap, unless nil, is shown every frame as its socket sends it.
+	tap func(s *socket, frame []byte)
 }
 
 func newNetwork() network {
@@ -106,6 +108,9 @@ func (w *world) wire(d dice, from, to string) *wire {
 	default:
 		l.rate, l.latency, l.grain = float64(w.RegionRate), maxLatency, 200*time.Millisecond
 		l.up.line, l.down.line = w.network.entrance(server), w.network.entrance(caller)
+		if w.Distance != nil {
+			l.latency = w.Distance(caller, server)
+		}
 	}
 	w.network.wires[key] = l
 	return l

@@ -36,6 +36,8 @@ type region struct {
 	// worstLag is the longest that a watched replica has lacked an entry.
 	worstLag  time.Duration
 	mayRefuse bool
+	// A bot writes to its branch and to so many others, in turn.
+	otherBranches uint64
 }
 
 // inRegion plays a case in which each replica lists its relay, and then the spares.
@@ -64,7 +66,8 @@ func inRegion(t *testing.T, spares []string, do func(r *region)) {
 func (r *region) write(commit chunktest.Shape, share float64, d time.Duration) (copies float64) {
 	before, written := r.link.bytes, 0
 	for end := r.now + d; r.now < end; {
-		r.primary.set("bot", r.graph.Tree(commit))
+		turn := uint64(r.primary.store.Head().Position) % (r.otherBranches + 1)
+		r.primary.set(fmt.Sprint("bot", turn), r.graph.Tree(commit))
 		records, err := r.primary.store.Records(r.primary.store.Head().Position-1, 0)
 		r.must(err, "the primary", "read its log")
 		size := len(records[0].Entry.Bytes()) + len(records[0].Bundle)
@@ -103,6 +106,15 @@ func (r *region) requireLagWithin(limit time.Duration) {
 		r.fail("a replica lagged by %s, and may lag by %s", r.worstLag, limit)
 	}
 	r.worstLag = 0
+}
+
+func (r *region) requireOnReplicas(root chunk.Addr) {
+	for _, n := range r.replicas {
+		view := n.process.store.View()
+		_, err := chunktest.Walk(ctx, view, root)
+		view.Release()
+		r.must(err, n.Name, "read a commit that came after the burst")
+	}
 }
 
 // requireWell demands that the replicas follow their relay, and get a commit and its data at once.
@@ -171,12 +183,7 @@ func TestABurstDelaysNoOtherBranch(t *testing.T) {
 				edit := r.graph.Tree(middlingCommit)
 				r.primary.set("main", edit)
 				r.runFor(2500 * time.Millisecond) // in its turn, and not after the bot's backlog
-				for _, n := range r.replicas {
-					view := n.process.store.View()
-					_, err := chunktest.Walk(ctx, view, edit.Root)
-					view.Release()
-					r.must(err, n.Name, "read a commit that came after the burst")
-				}
+				r.requireOnReplicas(edit.Root)
 				r.runFor(12500 * time.Millisecond) // that backlog needs 10 s
 				if i := slices.IndexFunc(r.replicas, func(n *node) bool { return !n.isCurrent() }); i >= 0 {
 					r.fail("%s is not whole", r.replicas[i].Name)
@@ -335,11 +342,7 @@ func TestReplicasGoBackToARelayThatTheyStarve(t *testing.T) {
 
 func TestReplicasLeaveARelayThatAdvancesTooLateForThem(t *testing.T) {
 	inRegion(t, nil, func(r *region) {
-		for _, l := range r.network.wires {
-			if l.from == r.relay.Name {
-				l.rate, l.up.line, l.down.line = regionRate/20, &line{}, &line{}
-			}
-		}
+		r.throttle(r.relay)
 		r.write(smallCommit, 0.2, time.Minute)
 	})
 }
@@ -370,6 +373,16 @@ func (r *region) readEverywhere() {
 	}
 }
 
+// keepNothing has the replicas read everything through.
+func (r *region) keepNothing() {
+	for _, n := range r.replicas {
+		n.crash(false)
+		n.Keeps, n.cacheSize = only(), 1<<30
+		n.start()
+	}
+	r.runFor(5 * time.Second)
+}
+
 func TestColdReadsEnterARegionOnce(t *testing.T) {
 	for name, fault := range map[string]func(*node){
 		"through a relay that lacks the data": func(n *node) { n.keep(only()) },
@@ -377,12 +390,7 @@ func TestColdReadsEnterARegionOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRegion(t, []string{"east"}, func(r *region) {
-				for _, n := range r.replicas {
-					n.crash(false)
-					n.Keeps, n.cacheSize = only(), 1<<30
-					n.start()
-				}
-				r.runFor(5 * time.Second)
+				r.keepNothing()
 				fault(r.relay)
 				r.write(smallCommit, 0.1, 3*time.Second)
 				r.createUnshipped("import", several)
@@ -439,7 +447,8 @@ func TestReplicasDoNotGoBackToARelayThatIsFarBehindThem(t *testing.T) {
 			courier.crash(false)
 		}
 		pauseCourier()
-		pauseCourier() // the next is borne for nearly 3 s
+		pauseCourier()              // the next is borne for nearly 3 s
+		defer r.throttle(r.relay)() // or its entries would go first, and it would not stay behind
 		r.relay.start()
 		r.write(smallCommit, 0.3, 11*time.Second)
 		r.worstLag = 0
@@ -492,5 +501,39 @@ func TestAFloodOfSmallCommitsDelaysNoOtherBranch(t *testing.T) {
 		r.requireLagWithin(time.Second)
 		r.write(smallCommit, 0.1, 16*time.Second) // the backlog needs 11 s, if it crosses once
 		r.requireWell(smallCommit)
+	})
+}
+
+func TestAFloodOverManyBranchesDelaysNoOtherBranch(t *testing.T) {
+	for _, branches := range []uint64{20, 1000} {
+		t.Run(fmt.Sprint(branches), func(t *testing.T) {
+			inRegion(t, nil, func(r *region) {
+				r.otherBranches = branches
+				r.write(smallCommit, 2, 5*time.Second)
+				r.worstLag = 0
+				r.write(smallCommit, 2, 4*time.Second)
+				edit := r.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 200})
+				r.primary.set("main", edit)
+				r.write(smallCommit, 2, time.Second)
+				r.requireLagWithin(time.Second)
+				r.requireOnReplicas(edit.Root)
+				r.write(smallCommit, 0.1, 16*time.Second) // the backlog needs 11 s, if it crosses once
+				r.requireWell(smallCommit)
+			})
+		})
+	}
+}
+
+func TestEntriesStillGoFirstWhenARelayBehindAFullLinkSubscribesAgain(t *testing.T) {
+	inRegion(t, nil, func(r *region) {
+		r.write(middlingCommit, 2, 4*time.Second)
+		r.worstLag = 0
+		for range 6 {
+			for _, l := range r.relay.wires {
+				l.reset()
+			}
+			r.write(middlingCommit, 2, 1900*time.Millisecond)
+		}
+		r.requireLagWithin(3 * time.Second) // each connection has a new window, for which the link needs a second
 	})
 }

@@ -99,7 +99,9 @@ func TestShipmentsThatFollowALostOneCrossTheLinkOnce(t *testing.T) {
 		const rate, gap = 500_000, 42 * time.Millisecond // the edits take about four fifths of the link
 		n := w.last()
 		n.wires[0].rate, n.wires[0].latency = rate, 40*time.Millisecond
-		w.create("other", shape)
+		for range 40 { // a node that is still new would take a copy, and load nothing by hash
+			w.create("other", shape)
+		}
 		w.awaitCurrent(n)
 		tip := w.createUnshipped("main", chunktest.Shape{Depth: 2, Fanout: 10, LeafSize: 28 << 10})
 		for range 40 * time.Second / gap {

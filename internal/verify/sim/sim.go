@@ -44,6 +44,8 @@ type Scenario struct {
 	Rate int
 	// RegionRate, if not zero, is that of the one link by which all bytes enter a region. See Placement.Region.
 	RegionRate int
+	// Distance, unless nil, gives the one-way delay between two of those regions.
+	Distance func(a, b int) time.Duration
 	// Shipping is the share of changes whose chunks go ahead of the entry, and Bare that of entries which bring none.
 	Shipping, Bare float64
 	// LosesVoters ends the faults with the loss of all voters, whatever is on its way from them.

@@ -49,3 +49,26 @@ func TestASiblingThatWasAlwaysSlowCostsTheOthersAMoment(t *testing.T) {
 		})
 	}
 }
+
+// If all passed over their siblings at once, the cascade would part into two, which then drift apart.
+func TestACascadeThatOnlyLagsItsUpstreamStaysWhole(t *testing.T) {
+	const replicas, rate = 8, 1 << 20
+	besideARelay(t, replicas, func(w *world) {
+		for _, l := range w.network.wires {
+			if l.down.bytes = 0; l.from != "relay" {
+				l.rate = rate
+			}
+		}
+		w.create("import", chunktest.Shape{Depth: 1, Fanout: 200, LeafSize: 32 << 10})
+		w.awaitCurrent(w.nodes...)
+		var used []string
+		for _, l := range w.network.wires {
+			if l.from != "relay" && l.to != "relay" && l.down.bytes > rate/10 {
+				used = append(used, l.from+"<"+l.to)
+			}
+		}
+		if len(used) != replicas-1 {
+			w.fail("the siblings used the links %v", used)
+		}
+	})
+}

@@ -21,6 +21,7 @@ type Commit struct {
 type Meta struct {
 	Author, Committer serial.Signer
 	Message           string
+	Origin            serial.Origin
 }
 
 func load[T any, Chunks chunk.Getter](
@@ -80,6 +81,7 @@ func write(
 	if meta.Committer == (serial.Signer{}) {
 		meta.Committer = meta.Author
 	}
+	begun.Origin = meta.Origin
 	c := &Commit{Commit: begun}
 	c.Height, c.Author, c.Committer, c.Message = 1, asStored(meta.Author), asStored(meta.Committer), meta.Message
 	for _, parent := range parents {

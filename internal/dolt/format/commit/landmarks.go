@@ -24,7 +24,11 @@ func WriteRoutine(
 	if err != nil {
 		return nil, err
 	}
-	return write(ctx, out, cache, serial.Commit{Root: root, Landmark: landmark}, meta, parents)
+	begun := serial.Commit{Root: root}
+	if landmark != (serial.Landmark{}) && meta.Origin == (serial.Origin{}) {
+		begun.Landmark, begun.Latest = landmark, latestOver(asStored(cmp.Or(meta.Committer, meta.Author)).Time, parents)
+	}
+	return write(ctx, out, cache, begun, meta, parents)
 }
 
 // landmarkOver returns the landmark that is or reaches all those under some commits, or zero.
@@ -67,7 +71,8 @@ func (c *Commit) nearestLandmark(ctx context.Context, source tree.Source) (*Comm
 
 // Landmarks is LogExcept without the routine commits, which cost nothing.
 func Landmarks(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
-	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c.nearestLandmark(ctx, source) })
+	leap := func(c *Commit) (*Commit, error) { return c.nearestLandmark(ctx, source) }
+	return walk(ctx, source, heads, excluded, leap, &parentLoader{source: source})
 }
 
 func byHeight(a, b *Commit) int { return cmp.Compare(a.Height, b.Height) }

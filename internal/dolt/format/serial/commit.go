@@ -25,7 +25,12 @@ type Commit struct {
 	Author, Committer Signer
 	Message           string
 	Signature         string
-	Landmark          Landmark
+	// A commit with an Origin is stored without its Landmark.
+	Landmark Landmark
+	// Latest is no earlier than the Committer's time, of this commit and of each ancestor that its Landmark neither is
+	// nor reaches. It is zero if that is not known, as in the commits of earlier releases.
+	Latest time.Time
+	Origin Origin
 }
 
 // DecodeCommit reads a DCMT message.
@@ -35,8 +40,9 @@ func DecodeCommit(data []byte) (Commit, error) {
 	c := Commit{
 		Root: r.addr(o, 0), Height: r.uint64(o, 1), Closure: r.addr(o, 3),
 		Author:  Signer{Name: r.string(o, 4), Email: r.string(o, 5), Time: r.time(o, 8)},
-		Message: r.string(o, 6), Signature: r.string(o, 9), Landmark: r.landmark(o, 0),
+		Message: r.string(o, 6), Signature: r.string(o, 9), Origin: r.origin(o, 0),
 	}
+	c.Landmark, c.Latest = r.landmark(o, 0)
 	c.Committer = Signer{
 		Name: cmp.Or(r.string(o, 10), c.Author.Name), Email: cmp.Or(r.string(o, 11), c.Author.Email),
 		Time: r.time(o, 7),
@@ -57,7 +63,11 @@ func DecodeCommitRoot(data []byte) (chunk.Addr, error) {
 // Encode writes a DCMT message.
 func (c *Commit) Encode() []byte {
 	b := newBuilder(512 + len(c.Message))
-	b.landmark(c.Landmark)
+	if c.Origin == (Origin{}) {
+		b.landmark(c.Landmark, c.Latest)
+	} else {
+		b.origin(c.Origin)
+	}
 	parentAddrs := make([]byte, 0, 2*chunk.AddrSize)
 	for _, parent := range c.Parents {
 		parentAddrs = append(parentAddrs, parent[:]...)

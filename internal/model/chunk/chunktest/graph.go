@@ -55,11 +55,40 @@ func (g *Graph) Tree(shape Shape) Commit {
 	return commit
 }
 
+// Over makes a commit with no parent over a tree that the graph has.
+func (g *Graph) Over(tree chunk.Addr) (commit Commit) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	commit.Root = g.add(&commit, commitPayloadSize, tree)
+	return commit
+}
+
 // Edit makes a child of parent, a root of this graph, in which one random leaf and the path to it are new.
 func (g *Graph) Edit(parent chunk.Addr) Commit { return g.edit(parent, parent) }
 
 // Amend is Edit without the link to parent, so the replaced chunks can become garbage.
 func (g *Graph) Amend(parent chunk.Addr) Commit { return g.edit(parent) }
+
+// Scatter is Amend with a small change to every leaf.
+func (g *Graph) Scatter(parent chunk.Addr) (commit Commit) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	commit.Root = g.add(&commit, commitPayloadSize, g.touch(&commit, g.children(parent)[0]))
+	return commit
+}
+
+func (g *Graph) touch(commit *Commit, old chunk.Addr) chunk.Addr {
+	children, payload := g.children(old), []byte(nil)
+	for i, child := range children {
+		children[i] = g.touch(commit, child)
+	}
+	if len(children) == 0 {
+		payload = append(binary.LittleEndian.AppendUint64(nil, g.random.Uint64()), g.chunks[old][1:]...)
+	}
+	c := New(payload, children...)
+	g.chunks[c.Addr], commit.Chunks = c.Data, append(commit.Chunks, c)
+	return c.Addr
+}
 
 const commitPayloadSize = 64
 

@@ -1,5 +1,6 @@
-// Package derive works out, in one pass from the leaves of a plan, what the engine only guesses of each expression: the
-// collation of every text and how strongly it holds to that, and the type of every column that a query computes.
+// Package derive gives every expression its type, in one pass from the leaves of a plan. That includes what the engine only
+// guesses or has no room for: the collation of a text and how strongly it holds to that, the places of a float, and whether a
+// column may be NULL.
 //
 // The pass leaves its results in the plan. Afterwards
 //
@@ -7,44 +8,71 @@
 //   - the texts that an operation compares or puts together all have the one collation that the rule gives them, so
 //     nothing that comes later has to choose;
 //   - an operand that had this collation already is still bare, so its index serves;
+//   - an operand has the type that its place asks for, as a condition, an argument or the value of a variable;
+//   - a float that has places is rounded to them where it is compared, spelt or kept in a table;
 //   - a reference has the type of its column, through any number of aliases, derived tables, views and set operations.
 //
-// A second run over the result changes no collation. The checks, defaults and formulas of a table are left alone, since
-// their stored values must stay those that Dolt computes.
+// A second run over the result changes none of this. The checks, defaults and formulas of a table take only what is in
+// definitions.go, since their stored values must stay as they are.
 //
-// collation.go has the rule, and operations.go says which operands each function applies it to. To derive more of an
-// expression, add it to facts, and set it in ofResult.
+// collation.go has the rule of collations, and operations.go says which operands each function applies it to. To derive more
+// of an expression, add it to facts, and set it in describe. To convert an operand, add a case to conversions.go.
 package derive
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
-// Unifier gives one type to each column that takes its values from several queries or rows.
-type Unifier interface {
-	// Unify is for a set operation, a recursion or VALUES. A column that becomes a text gets the collation in its place.
-	Unify(ctx *sql.Context, node sql.Node, collations []sql.CollationID) (sql.Node, transform.TreeIdentity, error)
-	// IsUnified reports whether Unify has cast the sides of a node already.
-	IsUnified(ctx *sql.Context, node sql.Node) bool
-	// Query gives a side of a set operation without the casts that the engine or Unify has put on it.
-	Query(ctx *sql.Context, side sql.Node) sql.Node
+// Derivation runs the pass on every plan. The engine sorts, groups and compares by types, which it guesses for all
+// that a statement computes.
+func Derivation() hook.Correction {
+	return hook.Correction{
+		Name: "derivation", Syntax: keepIntroducedCollate, Plan: derivePlan, PlansSimpleWrites: true,
+		Functions: []sql.Function{sql.Function2{Name: plantree.CollateTag, Fn: newIntroducedCollate}},
+		// The engine drops any projection whose columns have the names and types of its input.
+		Rules:    map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{"eraseProjection": plantree.SkippedFor(roundsColumns)},
+		Iterator: readValues,
+	}
 }
 
-// Plan runs the pass over a plan and its subqueries. It fails with MySQL's error for an illegal mix of collations.
-func Plan(ctx *sql.Context, root sql.Node, unifier Unifier) (sql.Node, transform.TreeIdentity, error) {
-	connection := ctx.GetCollation()
-	p := &pass{ctx: ctx, unifier: unifier, connection: connection, literals: connection}
+// placesFollowed is a flag of a statement, above the engine's own. The engine runs the pass again on each derived table, subquery
+// and side of a set operation. Lists and ranges may have become equalities by then, which must not be rounded as written ones are.
+const placesFollowed = 63
+
+// derivePlan runs the pass over a plan and its subqueries. It fails with MySQL's error for an illegal mix of collations.
+func derivePlan(
+	ctx *sql.Context, _ *analyzer.Analyzer, root sql.Node, _ *plan.Scope, _ analyzer.RuleSelector, flags *sql.QueryFlags,
+) (sql.Node, transform.TreeIdentity, error) {
+	p := newPass(ctx)
+	p.ignoresPlaces = flags.IsSet(placesFollowed)
 	derived, err := p.node(root)
+	if p.foundPlaces {
+		flags.Set(placesFollowed)
+	}
+	if session, ours := ctx.Session.(hook.Session); ours {
+		if bounds := session.TakeResultBounds(); bounds != nil {
+			*bounds = boundsOf(derived.results, true)
+		}
+	}
 	return derived.Node, transform.TreeIdentity(!derived.changed), err
+}
+
+// Copied runs the pass over a query whose results become the columns of a table. Their bounds are nil if none has any.
+func Copied(ctx *sql.Context, query sql.Node) (sql.Node, []coerce.Bounds, error) {
+	derived, err := newPass(ctx).node(query)
+	return derived.Node, boundsOf(derived.results, false), err
 }
 
 // Watcher is told of each collation that counts: with the operation that compares texts under it and those texts as they
@@ -53,8 +81,9 @@ type Watcher func(operation string, compared []sql.Expression, collation sql.Col
 
 // Expression runs the pass over an expression that is in no plan, and has no subquery. watch may be nil.
 func Expression(ctx *sql.Context, e sql.Expression, watch Watcher) (sql.Expression, error) {
-	p := &pass{ctx: ctx, connection: ctx.GetCollation(), literals: ctx.GetCollation(), watch: watch}
-	derived, err := p.each([]sql.Expression{e}, nil, false)
+	p := newPass(ctx)
+	p.watch = watch
+	derived, err := p.each([]sql.Expression{e}, site{}, false)
 	if err != nil {
 		return nil, err
 	}
@@ -62,23 +91,25 @@ func Expression(ctx *sql.Context, e sql.Expression, watch Watcher) (sql.Expressi
 }
 
 type pass struct {
-	ctx     *sql.Context
-	unifier Unifier
+	ctx *sql.Context
 	// connection is the session's collation, which the engine has given to all literals. literals is the one that they should
 	// have here: inside a view, its maker's. As in MySQL, a text that a function makes there has the reader's.
 	connection, literals sql.CollationID
 	inView               bool
+	// These are about the places of tables' columns. See placesFollowed.
+	ignoresPlaces, foundPlaces bool
 	// watch may be nil.
 	watch Watcher
-	// columns has each column that the nodes visited so far compute.
-	columns map[sql.ColumnId]column
-	// recursions has the first query's results for each recursion whose later queries are being visited.
-	recursions map[string][]facts
+	// columns has each column that the nodes visited so far compute, and each of a table that has places.
+	columns map[sql.ColumnId]facts
+	// nullable has the columns that may be NULL, whatever the engine's references to them say. It takes a NOT NULL column
+	// for one even on the optional side of an outer join, and thinks the same of GROUP_CONCAT and of a table function's.
+	nullable sql.ColSet
 }
 
-type column struct {
-	facts
-	nullable bool
+func newPass(ctx *sql.Context) *pass {
+	connection := ctx.GetCollation()
+	return &pass{ctx: ctx, connection: connection, literals: connection}
 }
 
 // relation is a node whose parts have been derived.
@@ -86,6 +117,8 @@ type relation struct {
 	sql.Node
 	// results is nil if the node's schema says all.
 	results []facts
+	// sides has the results of each query of a set operation, in the order of sidesOf.
+	sides   [][]facts
 	changed bool
 }
 
@@ -116,8 +149,6 @@ func (p *pass) node(node sql.Node) (relation, error) {
 		return p.setOp(n)
 	case *plan.RecursiveCte:
 		return p.recursion(n)
-	case *plan.RecursiveTable:
-		return p.noted(relation{Node: n, results: p.recursions[n.Name()]}), nil
 	case *plan.ValueDerivedTable:
 		return p.values(n)
 	case *plan.JSONTable:
@@ -129,13 +160,22 @@ func (p *pass) node(node sql.Node) (relation, error) {
 	if err != nil {
 		return r, err
 	}
-	switch node.(type) {
+	switch n := node.(type) {
 	case *plan.Project, *plan.GroupBy, *plan.Window:
 		return p.computing(r)
-	case *plan.Filter, *plan.Having, *plan.Sort, *plan.JoinNode, *plan.UpdateSource, *plan.Set:
+	case *plan.Filter, *plan.Having, *plan.Sort, *plan.UpdateSource, *plan.Set:
 		_, err = p.expressions(&r, true)
+	case *plan.JoinNode:
+		if _, err = p.expressions(&r, true); n.Op.IsLeftOuter() || n.Op == plan.JoinTypeLateralLeft {
+			p.nullable.UnionWith(plantree.ColumnsGivenBy(n.Right()))
+		}
+	case *plan.Into:
+		err = r.take(p.into(r.Node.(*plan.Into)))
+	case *plan.ResolvedTable:
+		p.noteTable(n)
 	case *plan.TableAlias:
-		return p.noted(r), nil
+		p.noted(r)
+		p.noteTable(n)
 	}
 	return r, err
 }
@@ -155,7 +195,7 @@ func (p *pass) children(node sql.Node, derive func(sql.Node) (relation, error)) 
 			children[i] = derived.Node
 		}
 		if len(children) == 1 {
-			r.results = derived.results
+			r.results, r.sides = derived.results, derived.sides
 		}
 	}
 	if r.changed {
@@ -167,23 +207,34 @@ func (p *pass) children(node sql.Node, derive func(sql.Node) (relation, error)) 
 // expressions derives those of a node, which reads rows with the results that it has so far. Values that are only stored
 // need no label.
 func (p *pass) expressions(r *relation, labelled bool) (operands []operand, err error) {
-	if operands, err = p.each(plantree.ExpressionsOf(r.Node), r.results, labelled); err != nil {
+	at := site{r.results, plantree.IsOfNodeType[*plan.Filter](r.Node) || plantree.IsOfNodeType[*plan.JoinNode](r.Node)}
+	if operands, err = p.each(plantree.ExpressionsOf(r.Node), at, labelled); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(operands, isChanged) {
-		r.Node, err = r.Node.(sql.Expressioner).WithExpressions(p.ctx, expressionsOf(operands)...)
-		r.changed = true
+	if len(operands) == 1 && operands[0].typ != nil && (at.inCondition || plantree.IsOfNodeType[*plan.Having](r.Node)) {
+		p.retype(&operands[0], operands[0].asCondition())
 	}
-	return operands, err
+	return operands, p.put(r, 0, operands)
 }
 
-func (p *pass) each(exprs []sql.Expression, input []facts, labelled bool) (operands []operand, err error) {
+// put gives a node the derived forms of its expressions, from some position on.
+func (p *pass) put(r *relation, first int, operands []operand) (err error) {
+	if slices.ContainsFunc(operands, isChanged) {
+		all := slices.Clone(plantree.ExpressionsOf(r.Node))
+		copy(all[first:], expressionsOf(operands))
+		r.Node, err = r.Node.(sql.Expressioner).WithExpressions(p.ctx, all...)
+		r.changed = true
+	}
+	return err
+}
+
+func (p *pass) each(exprs []sql.Expression, at site, labelled bool) (operands []operand, err error) {
 	operands = make([]operand, len(exprs))
 	for i, e := range exprs {
 		if operands[i].Expression = e; e == nil || !e.Resolved() {
 			continue
 		}
-		if operands[i], err = p.expression(e, input); err != nil {
+		if operands[i], err = p.expression(e, at); err != nil {
 			return nil, err
 		}
 		if labelled {
@@ -217,93 +268,75 @@ func (p *pass) computing(r relation) (relation, error) {
 	written := plantree.ExpressionsOf(r.Node)
 	operands := make([]operand, len(written))
 	for i := range written {
-		derived, err := p.each(written[i:i+1], r.results, true)
+		derived, err := p.each(written[i:i+1], site{input: r.results}, true)
 		if err != nil {
 			return r, err
 		}
 		if operands[i] = derived[0]; !plantree.IsOfType[*expression.GetField](written[i]) {
 			if id := plantree.ColumnID(written[i]); id != 0 && operands[i].typ != nil {
-				p.note(id, column{operands[i].facts, operands[i].IsNullable(p.ctx) || plantree.IsOfType[*aggregation.GroupConcat](written[i])})
+				p.note(id, operands[i].facts, operands[i].IsNullable(p.ctx) || plantree.IsOfType[*aggregation.GroupConcat](written[i]))
 			}
 		}
-	}
-	var err error
-	if slices.ContainsFunc(operands, isChanged) {
-		r.Node, err = r.Node.(sql.Expressioner).WithExpressions(p.ctx, expressionsOf(operands)...)
-		r.changed = true
 	}
 	r.results = make([]facts, len(r.Node.(sql.Projector).ProjectedExprs()))
 	for i := range r.results {
 		r.results[i] = operands[i].facts
 	}
+	err := p.put(&r, 0, operands)
 	return r, err
 }
 
-func (p *pass) note(id sql.ColumnId, known column) {
+func (p *pass) note(id sql.ColumnId, known facts, nullable bool) {
 	if p.columns == nil {
-		p.columns = make(map[sql.ColumnId]column)
+		p.columns = make(map[sql.ColumnId]facts)
 	}
-	p.columns[id] = known
+	if p.columns[id] = known; nullable {
+		p.nullable.Add(id)
+	}
+}
+
+// noteTable notes what the types of a table's columns do not say.
+func (p *pass) noteTable(table plan.TableIdNode) {
+	schema := table.Schema(p.ctx)
+	if slices.ContainsFunc(schema, func(column *sql.Column) bool { return coerce.BoundsOf(column) != "" }) {
+		for i, field := range plantree.FieldsOf(p.ctx, table) {
+			p.noteStored(plantree.ColumnID(field), schema[i])
+		}
+	}
+}
+
+func (p *pass) noteStored(id sql.ColumnId, column *sql.Column) {
+	if places := placesOfColumn(column); places.Known && !p.ignoresPlaces {
+		p.foundPlaces = true
+		p.note(id, p.ofColumn(column.Type, facts{places: places}), false)
+	}
+}
+
+// ofColumn is for a column of some type that takes certain values.
+func (p *pass) ofColumn(typ sql.Type, values facts) facts {
+	known := p.ofType(typ, implicit).under(values.claim)
+	if known.isFloat() {
+		known.places = values.places
+	}
+	return known
 }
 
 // noted notes the columns of a table that is computed.
 func (p *pass) noted(table relation) relation {
-	if table.results == nil {
+	if table.results == nil && !isTableFunction(table.Node) {
 		return table
 	}
 	schema, results := table.Schema(p.ctx), p.resultsOf(table)
 	for i, field := range plantree.FieldsOf(p.ctx, table.Node.(plan.TableIdNode)) {
 		if id := plantree.ColumnID(field); id != 0 {
-			p.note(id, column{p.ofType(schema[i].Type, implicit).under(results[i].claim), schema[i].Nullable})
+			p.note(id, p.ofColumn(schema[i].Type, results[i]), schema[i].Nullable)
 		}
 	}
 	return table
 }
 
-// insert leaves out the checks, which are among the expressions of an INSERT.
-func (p *pass) insert(insert *plan.InsertInto) (r relation, err error) {
-	source := relation{Node: insert.Source}
-	if values, ok := insert.Source.(*plan.Values); !ok {
-		source, err = p.node(insert.Source)
-	} else if computesAny(values) {
-		_, err = p.expressions(&source, false)
-	}
-	if r.Node = insert; err != nil {
-		return r, err
-	}
-	if source.changed {
-		insert = insert.WithSource(source.Node)
-		r.Node, r.changed = insert, true
-	}
-	if source.results != nil && len(insert.OnDupExprs.AllExpressions()) > 0 {
-		p.noteReadBy(insert.OnDupExprs.AllExpressions(), source)
-	}
-	updates, err := p.each(insert.OnDupExprs.AllExpressions(), nil, false)
-	if err != nil || !slices.ContainsFunc(updates, isChanged) {
-		return r, err
-	}
-	r.Node, err = insert.WithExpressions(p.ctx, append(expressionsOf(updates), insert.Expressions()[len(updates):]...)...)
-	r.changed = true
-	return r, err
-}
-
-// noteReadBy notes the results of an upsert's query under the new ids by which its assignments refer to them.
-func (p *pass) noteReadBy(assignments []sql.Expression, query relation) {
-	schema, results := query.Schema(p.ctx), p.resultsOf(query)
-	plantree.HasPart(p.ctx, expression.Tuple(assignments), func(e sql.Expression) bool {
-		if field, ok := e.(*expression.GetField); ok && scalar.IsText(p.ctx, field) {
-			if i := schema.IndexOf(field.Name(), field.Table()); i >= 0 && results[i].isText() && field.Id() != 0 {
-				p.note(field.Id(), column{results[i], true})
-			}
-		}
-		return false
-	})
-}
-
-func computesAny(values *plan.Values) bool {
-	return slices.ContainsFunc(values.ExpressionTuples, func(row []sql.Expression) bool {
-		return slices.ContainsFunc(row, func(e sql.Expression) bool {
-			return !plantree.IsOfType[*expression.Literal](e) && !plantree.IsOfType[*expression.Wrapper](e)
-		})
-	})
+// isTableFunction also takes a system table for one, which does no harm: in a plan, both are tables with such a name.
+func isTableFunction(node sql.Node) bool {
+	read, _ := plantree.TableUnder(node)
+	return plantree.IsOfNodeType[*plan.ResolvedTable](read) && strings.HasPrefix(plantree.NameOf(read), "dolt_")
 }

@@ -6,24 +6,34 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
-// expression derives an expression from its leaves. input has the columns of the rows that it is evaluated on.
-func (p *pass) expression(e sql.Expression, input []facts) (operand, error) {
+// site is where an expression stands.
+type site struct {
+	// input has the columns of the rows that it is evaluated on, or is nil.
+	input []facts
+	// inCondition is set within a WHERE or an ON.
+	inCondition bool
+}
+
+// expression derives an expression from its leaves.
+func (p *pass) expression(e sql.Expression, at site) (operand, error) {
 	switch e := e.(type) {
 	case *expression.Literal:
 		return operand{Expression: e, facts: p.ofLiteral(e)}, nil
 	case *expression.GetField:
 		return p.reference(e), nil
 	case naming.ColumnAt:
-		return p.place(e, input), nil
+		return p.place(e, at.input), nil
 	case *plan.Subquery:
 		return p.subquery(e)
 	case *functions.ConcatClauses: // which is no value
@@ -44,20 +54,21 @@ func (p *pass) expression(e sql.Expression, input []facts) (operand, error) {
 	operands := make([]operand, len(children))
 	for i, child := range children {
 		var err error
-		if operands[i], err = p.expression(child, input); err != nil {
+		if operands[i], err = p.expression(child, at); err != nil {
 			return operand{}, err
 		}
 		operands[i].written = child
 	}
-	return p.operation(e, operands)
+	return p.operation(e, operands, at)
 }
 
 // operation pins the operands of an expression, and derives its result.
-func (p *pass) operation(e sql.Expression, operands []operand) (result operand, err error) {
+func (p *pass) operation(e sql.Expression, operands []operand, at site) (result operand, err error) {
 	if plantree.IsOfType[*expression.EnumToString](e) && !types.IsEnum(operands[0].typ) {
 		operands[0].changed = true // since a set operation has made a text of it
 		return operands[0], nil
 	}
+	p.spellPlaces(e, operands)
 	p.prepare(e, operands)
 	op := operationOf(e, pointersTo(operands))
 	made, err := p.combine(e, op)
@@ -73,27 +84,54 @@ func (p *pass) operation(e sql.Expression, operands []operand) (result operand, 
 	for i := range operands {
 		p.finish(&operands[i], e)
 	}
-	result.Expression = e
-	if result.changed = slices.ContainsFunc(operands, isChanged); result.changed {
-		if result.Expression, err = plantree.Rebuilt(p.ctx, e, expressionsOf(operands)); err != nil {
+	p.convert(e, operands)
+	if result, err = p.rebuilt(e, operands, at); err != nil {
+		return result, err
+	}
+	for _, settle := range []transform.ExprFunc{functions.ConvertOperands, functions.ReplaceNow, functions.SettleChoices} {
+		if settled, same, err := settle(p.ctx, result.Expression); err != nil {
 			return result, err
+		} else if same == transform.NewTree {
+			result.replace(settled)
 		}
 	}
-	if settled := functions.SettledChoice(p.ctx, result.Expression); settled != nil {
-		result.replace(settled)
-	}
-	if _, isRow := e.(expression.Tuple); isRow {
-		result.row = operands
-		return result, nil
-	}
-	result.facts = p.ofResult(result.Expression, operands, made)
+	p.describe(&result, operands, made)
 	if plantree.IsOfType[*scalar.Cast](e) && scalar.IsBytes(result.typ) {
 		result.beforeCast = &operands[0]
+	}
+	if result.isPlaced() && branches(e) {
+		result.choices = operands
 	}
 	if p.inView && functions.IsCast(e) {
 		result.show(p.ctx) // since a later run sees the view's query alone
 	}
 	return result, nil
+}
+
+// rebuilt gives an expression its derived operands. A comparison rounds those that have places.
+func (p *pass) rebuilt(e sql.Expression, operands []operand, at site) (_ operand, err error) {
+	changed, same := slices.ContainsFunc(operands, isChanged), transform.SameTree
+	if changed {
+		e, err = plantree.Rebuilt(p.ctx, e, expressionsOf(operands))
+	}
+	if err == nil && slices.ContainsFunc(operands, hasPlacedFloat) {
+		e, same, err = comparison.ToPlaces(p.ctx, e, asCompared(operands), at.inCondition)
+	}
+	return operand{Expression: e, changed: changed || same == transform.NewTree}, err
+}
+
+// describe sets the facts of an operation's result. made is the claim of its sources, if it has some.
+func (p *pass) describe(result *operand, operands []operand, made *claim) {
+	if plantree.IsOfType[expression.Tuple](result.Expression) {
+		result.row = operands
+		return
+	}
+	switch result.facts = p.ofResult(result.Expression, operands, made); {
+	case result.isFloat():
+		result.places = placesOfFloat(result.Expression, pointersTo(operands))
+	case types.IsDecimal(result.typ):
+		result.places = placesOfDecimal(p.ctx, result.Expression)
+	}
 }
 
 // finish labels an operand if its parent cares. A needless label would hide an expression from its index.
@@ -201,7 +239,7 @@ func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
 	}
 }
 
-// ofResult derives the result of an operation. made is the claim of its sources, if it has some.
+// ofResult derives the type and the claim of an operation's result.
 func (p *pass) ofResult(e sql.Expression, operands []operand, made *claim) facts {
 	known := p.ofType(e.Type(p.ctx), implicit)
 	if passesOn(e) {
@@ -240,7 +278,7 @@ func (p *pass) ofResult(e sql.Expression, operands []operand, made *claim) facts
 func (p *pass) ofType(typ sql.Type, rank coercibility) facts {
 	switch {
 	case typ == nil || types.IsNullType(typ) || types.IsDeferredType(typ):
-		return facts{typ: typ, claim: claim{sql.Collation_binary, ignorable}}
+		return facts{typ: typ, claim: claim{sql.Collation_binary, ignorable}, places: placesOfType(typ)}
 	case scalar.HasCollation(typ):
 		return facts{typ: typ, claim: claim{scalar.TextCollation(typ), rank}}
 	case types.IsJSON(typ):
@@ -248,7 +286,7 @@ func (p *pass) ofType(typ sql.Type, rank coercibility) facts {
 	case types.IsText(typ), types.IsGeometry(typ):
 		return facts{typ: typ, claim: claim{sql.Collation_binary, rank}}
 	}
-	return facts{typ: typ, claim: claim{p.connection, numeric}}
+	return facts{typ: typ, claim: claim{p.connection, numeric}, places: placesOfType(typ)}
 }
 
 func (p *pass) ofLiteral(literal *expression.Literal) facts {
@@ -263,11 +301,12 @@ func (p *pass) ofLiteral(literal *expression.Literal) facts {
 func (p *pass) reference(field *expression.GetField) operand {
 	known, derived := p.columns[field.Id()]
 	if !derived {
-		return operand{Expression: field, facts: p.ofType(field.Type(p.ctx), implicit)}
+		known = p.ofType(field.Type(p.ctx), implicit)
 	}
-	result := operand{Expression: field, facts: known.facts}
-	if nullable := field.IsNullable(p.ctx); !known.typ.Equals(field.Type(p.ctx)) || known.nullable && !nullable {
-		result.replace(plantree.WithType(field, known.typ, known.nullable || nullable))
+	result := operand{Expression: field, facts: known}
+	nullable := field.IsNullable(p.ctx) || p.nullable.Contains(field.Id())
+	if derived && !known.typ.Equals(field.Type(p.ctx)) || nullable != field.IsNullable(p.ctx) {
+		result.replace(plantree.WithType(field, known.typ, nullable))
 	}
 	return result
 }
@@ -296,6 +335,9 @@ func (p *pass) subquery(subquery *plan.Subquery) (operand, error) {
 	}
 	if len(result.row) == 1 {
 		result.facts = result.row[0].facts
+		if result.places.Stored = false; types.IsDecimal(result.typ) {
+			result.places = placesOfDecimal(p.ctx, result.Expression)
+		}
 	}
 	return result, nil
 }

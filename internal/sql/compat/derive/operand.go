@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -21,6 +22,7 @@ type facts struct {
 	claim
 	// aggregated marks the result of an aggregate.
 	aggregated bool
+	places     comparison.Places
 }
 
 func (f facts) isText() bool { return f.typ != nil && types.IsTextOnly(f.typ) }
@@ -46,6 +48,8 @@ type operand struct {
 	beforeCast *operand
 	// row has the values of a row, or the results of a subquery.
 	row []operand
+	// choices are the operands of an IF or a CASE that gives a float with places. A table's definition has none.
+	choices []operand
 	// changed is set once the expression is another than the plan has.
 	changed bool
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation/window"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -74,8 +75,8 @@ func besideResults(operands []*operand) []*operand {
 	return operands
 }
 
-func signOf(comparison expression.Comparer) string {
-	switch comparison.(type) {
+func signOf(e expression.Comparer) string {
+	switch e.(type) {
 	case *expression.NullSafeEquals:
 		return "<=>"
 	case *expression.LessThan:
@@ -139,7 +140,8 @@ func operationOfFunction(name string, operands []*operand) operation {
 // passesOn picks the expressions that stand for their only operand, or convert it where the statement says nothing of that.
 func passesOn(e sql.Expression) bool {
 	switch e.(type) {
-	case *expression.Alias, *expression.DistinctExpression, plantree.Tagged, *scalar.Cast, *expression.EnumToString:
+	case *expression.Alias, *expression.DistinctExpression, plantree.Tagged, *scalar.Cast, *expression.EnumToString,
+		comparison.WithPlaces:
 		return true
 	}
 	return false

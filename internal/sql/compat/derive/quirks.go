@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -48,7 +49,7 @@ func (p *pass) undoAdoption(written []sql.Expression, operands []operand) {
 	for i, e := range written {
 		other := len(written) - 1 - i
 		if plantree.IsOfType[*expression.Literal](e) && plantree.IsOfType[*expression.GetField](written[other]) &&
-			operands[other].changed && scalar.IsText(p.ctx, e) && e.Type(p.ctx).Equals(written[other].Type(p.ctx)) {
+			scalar.IsText(p.ctx, e) && e.Type(p.ctx).Equals(written[other].Type(p.ctx)) && !e.Type(p.ctx).Equals(operands[other].typ) {
 			operands[i].facts = operands[i].under(claim{p.literals, coercible})
 		}
 	}
@@ -75,15 +76,11 @@ func (p *pass) undoCastsToBytes(op operation) {
 	}
 }
 
-// timeAsText is for a TIME that is compared with the text of a column. MySQL reads only a constant, or an item of a list,
-// as a time.
-func (p *pass) timeAsText(comparison sql.Expression, operands []operand) {
-	if plantree.IsOfType[*expression.InTuple](comparison) {
-		return
-	}
+// timeAsText gives a TIME that is compared as a text the collation of the other operand.
+func (p *pass) timeAsText(e sql.Expression, operands []operand) {
 	for i := range operands {
-		if o, other := &operands[i], operands[len(operands)-1-i]; o.typ != nil && coerce.IsTimespan(o.typ) && other.isText() &&
-			other.coercibility <= implicit && !plantree.ColumnsUsedBy(p.ctx, other.Expression).Empty() {
+		if o, other := &operands[i], operands[len(operands)-1-i]; other.isText() &&
+			comparison.SpellsTime(p.ctx, e, o.Expression, other.Expression) {
 			o.pin(p.ctx, other.claim, true)
 		}
 	}

@@ -37,7 +37,7 @@ func (p *pass) derivedTable(table *plan.SubqueryAlias) (relation, error) {
 	for id, inner := range mapping {
 		known, derived := p.columns[id]
 		if field, ok := inner.(*expression.GetField); ok && derived && !known.typ.Equals(field.Type(p.ctx)) {
-			mapping[id], changed = plantree.WithType(field, known.typ, known.nullable), true
+			mapping[id], changed = plantree.WithType(field, known.typ, p.nullable.Contains(id)), true
 		}
 	}
 	if changed {
@@ -48,7 +48,7 @@ func (p *pass) derivedTable(table *plan.SubqueryAlias) (relation, error) {
 
 // side derives one query of a set operation.
 func (p *pass) side(side sql.Node) (relation, error) {
-	if p.unifier.Query(p.ctx, side) == side {
+	if withoutCasts(p.ctx, side) == side {
 		r, err := p.node(side)
 		if err == nil {
 			r.results = p.resultsOf(r)
@@ -59,39 +59,34 @@ func (p *pass) side(side sql.Node) (relation, error) {
 }
 
 func (p *pass) setOp(op *plan.SetOp) (relation, error) {
-	var sides [][]facts
+	var children, sides [][]facts
 	r, err := p.children(op, func(side sql.Node) (relation, error) {
 		derived, err := p.side(side)
-		sides = append(sides, derived.results)
-		return derived, err
-	})
-	if err != nil {
-		return r, err
-	}
-	if err := p.unify(&r, sides); err != nil {
-		return r, err
-	}
-	_, err = p.expressions(&r, true)
-	return r, err
-}
-
-// recursion gives its columns the claims of its first query, as MySQL does.
-func (p *pass) recursion(cte *plan.RecursiveCte) (relation, error) {
-	var first []facts
-	r, err := p.children(cte, func(side sql.Node) (relation, error) {
-		derived, err := p.side(side)
-		if first == nil {
-			if first = derived.results; p.recursions == nil {
-				p.recursions = make(map[string][]facts)
-			}
-			p.recursions[cte.Name()] = first
+		if children = append(children, derived.results); partOfUnion(p.ctx, op, side) != nil {
+			sides = append(sides, derived.sides...)
+		} else {
+			sides = append(sides, derived.results)
 		}
 		return derived, err
 	})
 	if err != nil {
 		return r, err
 	}
-	return r, p.unify(&r, [][]facts{first})
+	if r.sides = sides; isUnified(p.ctx, r.Node.(*plan.SetOp)) { // by an earlier run, which knew more of its subqueries
+		children = [][]facts{p.resultsOf(relation{Node: r.Node})}
+	}
+	claims, err := p.commonClaims(children...)
+	if err == nil {
+		err = r.take(mendSetOp(p.ctx, r.Node.(*plan.SetOp), sides, claims))
+	}
+	if err != nil {
+		return r, err
+	}
+	for i, column := range r.Schema(p.ctx) {
+		r.results = append(r.results, p.ofColumn(column.Type, facts{claim: claims[i], places: commonPlaces(column.Type, sides, i)}))
+	}
+	_, err = p.expressions(&r, true)
+	return r, err
 }
 
 // values takes the rows of VALUES for the sides of a UNION.
@@ -109,43 +104,43 @@ func (p *pass) values(table *plan.ValueDerivedTable) (relation, error) {
 		}
 		rows = append(rows, known)
 	}
-	if err := p.unify(&r, rows); err != nil {
+	claims, err := p.commonClaims(rows...)
+	if err == nil {
+		err = r.take(mendValues(p.ctx, r.Node.(*plan.ValueDerivedTable), claims))
+	}
+	if err != nil {
 		return r, err
+	}
+	for i, column := range r.Schema(p.ctx) {
+		r.results = append(r.results, p.ofColumn(column.Type, facts{claim: claims[i]}))
 	}
 	return p.noted(r), nil
 }
 
-// unify gives each column of a node the collation of its sides together.
-func (p *pass) unify(r *relation, sides [][]facts) error {
-	if p.unifier.IsUnified(p.ctx, r.Node) { // by an earlier run, which knew more of its subqueries
-		sides = [][]facts{p.resultsOf(relation{Node: r.Node})}
-	}
-	claims, collations := make([]claim, len(sides[0])), make([]sql.CollationID, len(sides[0]))
+// commonClaims applies the rule to each column of some queries.
+func (p *pass) commonClaims(sides ...[]facts) (_ []claim, err error) {
+	claims := make([]claim, len(sides[0]))
 	if slices.ContainsFunc(sides, func(side []facts) bool { return len(side) != len(claims) }) {
-		return sql.ErrColumnCountMismatch.New()
+		return nil, sql.ErrColumnCountMismatch.New()
 	}
 	for i := range claims {
-		sources := make([]*operand, len(sides))
-		for n, side := range sides {
-			sources[n] = &operand{facts: side[i]}
+		if claims[i], err = p.settle(unionName, true, columnOf(sides, i)); err != nil {
+			return nil, err
 		}
-		common, err := p.settle(unionName, true, sources)
-		if err != nil {
-			return err
+		if claims[i].coercibility == numeric || claims[i].coercibility == ignorable {
+			claims[i] = claim{p.connection, coercible}
 		}
-		if common.coercibility == numeric || common.coercibility == ignorable {
-			common = claim{p.connection, coercible}
-		}
-		claims[i], collations[i] = common, common.collation
 	}
-	if err := r.take(p.unifier.Unify(p.ctx, r.Node, collations)); err != nil {
-		return err
+	return claims, nil
+}
+
+// columnOf has what each side gives in one position.
+func columnOf(sides [][]facts, position int) []*operand {
+	column := make([]*operand, len(sides))
+	for i, side := range sides {
+		column[i] = &operand{facts: side[position]}
 	}
-	r.results = make([]facts, len(claims))
-	for i, column := range r.Schema(p.ctx) {
-		r.results[i] = p.ofType(column.Type, implicit).under(claims[i])
-	}
-	return nil
+	return column
 }
 
 // jsonTable gives the collation of literals to the columns that name none.

@@ -32,9 +32,9 @@ func UnmarkView(marked string) (query string, madeUnder sql.CollationID, isView 
 
 // GoesByLiterals reports whether the collation of its literals decides a comparison in the query of a view, or is that of
 // a result.
-func GoesByLiterals(ctx *sql.Context, query sql.Node, unifier Unifier) bool {
+func GoesByLiterals(ctx *sql.Context, query sql.Node) bool {
 	trace := func(literals sql.CollationID) (counting []sql.CollationID, err error) {
-		p := &pass{ctx: ctx, unifier: unifier, connection: ctx.GetCollation(), literals: literals, inView: true}
+		p := &pass{ctx: ctx, connection: ctx.GetCollation(), literals: literals, inView: true}
 		p.watch = func(_ string, _ []sql.Expression, collation sql.CollationID) { counting = append(counting, collation) }
 		_, err = p.node(query)
 		return counting, err

@@ -6,8 +6,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // When a join searches an index for each row, the engine converts the key to the column's type and drops the equality.
@@ -67,7 +67,7 @@ func (k DoubtfulKey) fits(ctx *sql.Context, row sql.Row) (bool, error) {
 		return false, nil
 	}
 	sought, given := expression.NewLiteral(converted, k.column), expression.NewLiteral(value, k.Type(ctx))
-	equal, err := expression.NewEquals(typing.WithAllDigits(ctx, sought), typing.WithAllDigits(ctx, given)).
+	equal, err := expression.NewEquals(comparison.WithAllDigits(ctx, sought), comparison.WithAllDigits(ctx, given)).
 		Eval(ctx, nil)
 	return sql.IsTrue(equal), err
 }

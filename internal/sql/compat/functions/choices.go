@@ -231,22 +231,13 @@ func fitsFloat(typ sql.Type) bool {
 	}, typ.Equals)
 }
 
-// SettledChoice gives one type again to the dates of a COALESCE or an IFNULL, after a correction has changed that of one.
-// It is nil for any other expression.
-func SettledChoice(ctx *sql.Context, e sql.Expression) sql.Expression {
+// SettleChoices gives one type again to the dates of a COALESCE or an IFNULL, after a correction has changed that of one.
+func SettleChoices(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	call, ok := e.(sql.FunctionExpression)
 	if !ok || call.FunctionName() != "coalesce" && call.FunctionName() != "ifnull" || scalar.IsMoment(e.Type(ctx)) ||
 		slices.ContainsFunc(e.Children(), func(arg sql.Expression) bool { return !scalar.IsMoment(arg.Type(ctx)) }) {
-		return nil
+		return e, transform.SameTree, nil
 	}
-	settled, _ := e.WithChildren(ctx, OfOneType(ctx, e.Children()...)...) // which fails only for another count of them
-	return settled
-}
-
-// SettleChoices is SettledChoice as a hook.
-func SettleChoices(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	if settled := SettledChoice(ctx, e); settled != nil {
-		return settled, transform.NewTree, nil
-	}
-	return e, transform.SameTree, nil
+	settled, err := e.WithChildren(ctx, OfOneType(ctx, e.Children()...)...)
+	return settled, transform.NewTree, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -156,7 +157,7 @@ func ConvertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 			children[i] = convert.Of(ctx, child)
 		}
 	}
-	converted, err := e.WithChildren(ctx, children...)
+	converted, err := plantree.Rebuilt(ctx, e, children)
 	return converted, transform.NewTree, err
 }
 

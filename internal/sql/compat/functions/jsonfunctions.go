@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -38,7 +35,7 @@ func JSONFunctions() hook.Correction {
 		Evaluate: jsonMergePreserve,
 	}
 	return hook.Correction{
-		Name: "jsonfunctions", Syntax: restateArrows, Expression: convertAggregated,
+		Name: "jsonfunctions", Syntax: restateArrows, Expression: refuseLostTypes,
 		Functions: formulaFunctions(
 			jsonEditor("json_set", jsondoc.Path.Set),
 			jsonEditor("json_insert", jsondoc.Path.Insert),
@@ -129,41 +126,6 @@ func restateArrows(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		return syntax.Apply("json_unquote", syntax.Apply("json_extract", n.Left, n.Right)), nil
 	}
 	return node, nil
-}
-
-// convertAggregated converts what JSON_ARRAYAGG and JSON_OBJECTAGG collect, if it is no plain text or number. The
-// engine would also spell a key by its Go type, and so an ENUM as its number.
-func convertAggregated(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	switch e.(type) {
-	case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
-	default:
-		return e, transform.SameTree, nil
-	}
-	children, last, same := slices.Clone(e.Children()), 0, transform.SameTree
-	if _, hasKey := e.(*aggregation.JSONObjectAgg); hasKey {
-		if last = 1; !types.IsText(children[0].Type(ctx)) {
-			children[0], same = scalar.CastTo(children[0], types.LongText), transform.NewTree
-		}
-	}
-	if typ := children[last].Type(ctx); !types.IsJSON(typ) &&
-		(scalar.IsMoment(typ) || types.IsEnum(typ) || types.IsSet(typ) || types.IsBinaryType(typ) || typ == types.Float32) {
-		children[last], same = Formula{
-			Names:    "as_json",
-			Fewest:   1,
-			Most:     1,
-			Result:   AlwaysOf(types.JSON),
-			format:   laidOut("%s"),
-			Evaluate: func(c *Evaluation) (any, error) { return asDocument(jsonScalar(c.Ctx, c.Args[0])) },
-		}.Of(
-			ctx,
-			children[last],
-		), transform.NewTree
-	}
-	if same == transform.SameTree {
-		return e, same, nil
-	}
-	converted, err := e.WithChildren(ctx, children...)
-	return converted, transform.NewTree, err
 }
 
 func asDocument(value jsondoc.Value, err error) (any, error) {
@@ -552,4 +514,10 @@ func likePattern(like, escape string) (*regexp.Regexp, error) {
 		escaped = false
 	}
 	return regexp.Compile("(?s)^" + pattern.String() + "$")
+}
+
+// OperandAsDocument makes a document of a single value.
+var OperandAsDocument = Formula{
+	Names: "as_json", Fewest: 1, Most: 1, Result: AlwaysOf(types.JSON), format: laidOut("%s"),
+	Evaluate: func(c *Evaluation) (any, error) { return asDocument(jsonScalar(c.Ctx, c.Args[0])) },
 }

@@ -62,6 +62,7 @@ func (m *patternMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 			escape,
 			collation.CharacterSet().Encoder(),
 			textorder.Of(collation).CharacterWeights(),
+			collation.CharacterSet() == sql.CharacterSet_utf8mb4,
 		}
 		if !next.isValid() {
 			invalid := sql.ErrCharSetInvalidString.New(collation.CharacterSet().Name(), pattern)

@@ -17,10 +17,12 @@ type wildcards struct {
 	escape  rune
 	charset encodings.Encoder
 	weigh   sql.CollationSorter
+	// isUTF8 spares ASCII characters the call to charset.
+	isUTF8 bool
 }
 
 // isValid is false if the pattern has bytes that are no character.
-func (p wildcards) isValid() bool {
+func (p *wildcards) isValid() bool {
 	for at := 0; at < len(p.text); {
 		_, size, ok := p.characterAt(p.text, at)
 		if at += size; !ok {
@@ -30,15 +32,18 @@ func (p wildcards) isValid() bool {
 	return true
 }
 
-func (p wildcards) characterAt(text string, at int) (_ rune, size int, ok bool) {
+func (p *wildcards) characterAt(text string, at int) (_ rune, size int, ok bool) {
 	if at == len(text) {
 		return 0, 0, false
+	}
+	if p.isUTF8 && text[at] < utf8.RuneSelf {
+		return rune(text[at]), 1, true
 	}
 	character, size := p.charset.NextRune(text[at:])
 	return character, size, character != utf8.RuneError || size > 1
 }
 
-func (p wildcards) matches(ctx context.Context, text string) (bool, error) {
+func (p *wildcards) matches(ctx context.Context, text string) (bool, error) {
 	const stepsPerCheck = 1 << 12
 	// If the rest fails to match, only the last % needs to take another character. It has taken the text up to taken.
 	inPattern, inText, afterPercent, taken := 0, 0, -1, 0

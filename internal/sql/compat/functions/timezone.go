@@ -76,7 +76,9 @@ func zoneName(_ context.Context, value any) (string, error) {
 // ReplaceNow comes late, since the planner knows DEFAULT CURRENT_TIMESTAMP by the engine's own type.
 func ReplaceNow(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	if now, ok := e.(*function.Now); ok {
-		replaced, err := clockFunction("NOW", clockDigitsType).call(ctx, now.Children()...)
+		clock := clockFunction("NOW", clockDigitsType)
+		clock.neverNull = true
+		replaced, err := clock.call(ctx, now.Children()...)
 		return replaced, transform.NewTree, err
 	}
 	return e, transform.SameTree, nil

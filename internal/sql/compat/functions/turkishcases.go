@@ -6,6 +6,7 @@ import (
 	"unicode"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
@@ -71,10 +72,7 @@ func withOrdinaryCases(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if !ok || !plantree.HasPart(ctx, e, isTurkishText) {
 		return e
 	}
-	ordinary := lowerCase
-	if slices.Contains(strings.Fields(upperCase.Names), call.FunctionName()) {
-		ordinary = upperCase
-	}
+	ordinary := caseFormulaNamed(call.FunctionName())
 	ordinary.heedsLanguage = false
 	return ordinary.callOf(ctx, call.FunctionName(), e.Children())
 }
@@ -86,3 +84,19 @@ func ChangesTurkishCase(ctx *sql.Context, e sql.Expression) bool {
 }
 
 var caseFunctions = []string{"upper", "ucase", "lower", "lcase"}
+
+// WithCasesOfQueries undoes withOrdinaryCases.
+func WithCasesOfQueries(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if call, ok := e.(*FormulaCall); ok && slices.Contains(caseFunctions, call.FunctionName()) {
+		formula := caseFormulaNamed(call.FunctionName())
+		return formula.callOf(ctx, call.FunctionName(), e.Children()), transform.NewTree, nil
+	}
+	return e, transform.SameTree, nil
+}
+
+func caseFormulaNamed(name string) Formula {
+	if slices.Contains(strings.Fields(upperCase.Names), name) {
+		return upperCase
+	}
+	return lowerCase
+}

@@ -90,7 +90,11 @@ func planSimpleWrite(
 	case *plan.InsertInto, *plan.Update, *plan.DeleteFrom:
 		for i := range corrections {
 			if c := &corrections[i]; c.PlansSimpleWrites {
-				rewritten, same, err := c.Plan(ctx, a, node, scope, selector, flags)
+				correct := c.Plan
+				if c.SimpleWritePlan != nil {
+					correct = c.SimpleWritePlan
+				}
+				rewritten, same, err := correct(ctx, a, node, scope, selector, flags)
 				if err != nil {
 					return nil, same, err
 				}

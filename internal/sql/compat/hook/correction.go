@@ -18,7 +18,7 @@ import (
 // Correction mends one fault. All its hooks are optional, and a statement passes them in the order of the fields.
 // A hook sees every node of its kind, so it should begin with a switch on the node's type.
 type Correction struct {
-	// Name is that of the fault's file.
+	// Name is that of the fault's file, or of its stage.
 	Name string
 	// Globals changes global variables of the engine, once.
 	Globals func()
@@ -41,9 +41,11 @@ type Correction struct {
 	WrapFunction func(sql.Function) sql.Function
 
 	// Plan rewrites a whole plan before the optimizer, and sees each subquery again. The engine hurries a
-	// simple INSERT, UPDATE or DELETE of one table past it, unless PlansSimpleWrites is set.
+	// simple INSERT, UPDATE or DELETE of one table past it, unless PlansSimpleWrites is set. Such a write then gets
+	// SimpleWritePlan in its place, if there is one.
 	Plan              analyzer.RuleFunc
 	PlansSimpleWrites bool
+	SimpleWritePlan   analyzer.RuleFunc
 	// Rules wraps rules of the optimizer, by the names that their ids print as.
 	Rules map[string]func(analyzer.RuleFunc) analyzer.RuleFunc
 

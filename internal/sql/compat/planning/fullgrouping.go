@@ -11,11 +11,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // The engine's check of ONLY_FULL_GROUP_BY compares expressions by how they print. It refuses aliases, variables and
@@ -47,7 +48,7 @@ type aboveGrouping struct{ results, conditions, order []sql.Expression }
 func (a aboveGrouping) check(ctx *sql.Context, node sql.Node) error {
 	switch n := node.(type) {
 	case *plan.Project:
-		if a.results == nil && !typing.OnlyCasts(ctx, n) { // a lower one computes aliases, which the first has too
+		if a.results == nil && !derive.OnlyCasts(ctx, n) { // a lower one computes aliases, which the first has too
 			a.results = n.Projections
 		}
 	case *plan.Having:
@@ -186,12 +187,10 @@ func (d *dependencies) follow(ctx *sql.Context, node sql.Node) {
 	}
 	for _, condition := range plantree.ConditionsOf(ctx, node) {
 		if equals, ok := condition.(*expression.Equals); ok {
-			typing.EachPair(equals.Left(), equals.Right(),
-				func(a, b sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
-					d.followEquality(ctx, uncorrected(a), b, learns)
-					d.followEquality(ctx, uncorrected(b), a, learns)
-					return a, b, transform.SameTree
-				})
+			comparison.EachPair(equals.Left(), equals.Right(), func(a, b sql.Expression) {
+				d.followEquality(ctx, uncorrected(a), b, learns)
+				d.followEquality(ctx, uncorrected(b), a, learns)
+			})
 		}
 	}
 	for _, child := range node.Children() {
@@ -202,7 +201,7 @@ func (d *dependencies) follow(ctx *sql.Context, node sql.Node) {
 // uncorrected looks through the conversions that the corrections have put around an operand.
 func uncorrected(e sql.Expression) sql.Expression {
 	switch e.(type) {
-	case typing.Converted, *typing.Weights, *scalar.Cast, *expression.Binary:
+	case comparison.Converted, *comparison.Weights, *scalar.Cast, *expression.Binary:
 		return uncorrected(e.Children()[0])
 	}
 	return e

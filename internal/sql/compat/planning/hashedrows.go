@@ -9,9 +9,10 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
 
@@ -40,10 +41,10 @@ func newHashedRows(ctx *sql.Context, p *pairing) *hashedRows {
 	for _, way := range p.ways {
 		by := &rowsByKey{keys: &scalar.Keyer{}}
 		for _, e := range way {
-			if own, value, ok := typing.EqualityKeys(
+			if own, value, ok := comparison.EqualityKeys(
 				ctx,
-				typing.WithAllDigits(ctx, e.own),
-				typing.WithAllDigits(ctx, e.value),
+				comparison.WithAllDigits(ctx, e.own),
+				comparison.WithAllDigits(ctx, e.value),
 			); ok {
 				by.equalities = append(by.equalities, equality{own, value, e.nullSafe})
 				by.keys.Add(own.Type(ctx))
@@ -153,7 +154,7 @@ type keptTable struct {
 
 // keptBetweenRuns filters a planned node. If only the conditions change from run to run, the node runs just twice.
 func keptBetweenRuns(ctx *sql.Context, source sql.Node, conditions []sql.Expression) sql.Node {
-	varying, fixed := partition(conditions, func(e sql.Expression) bool { return varies(ctx, e) })
+	varying, fixed := syntax.Partition(conditions, func(e sql.Expression) bool { return varies(ctx, e) })
 	_, kept := source.(*keptTable)
 	if kept || !slices.ContainsFunc(varying, func(e sql.Expression) bool { return hasParameter(ctx, e) }) ||
 		!isSteady(ctx, source) {

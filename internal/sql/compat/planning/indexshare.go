@@ -6,9 +6,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // rangeShare is what one end of a range leaves of an index. It is hopeful: a join that begins at a range stays linear
@@ -49,7 +49,7 @@ func restrictionsIn(ctx *sql.Context, condition sql.Expression) (found []restric
 	if len(operands) != 1 {
 		return nil
 	}
-	for _, part := range typing.ColumnsOfRow(operands[0]) {
+	for _, part := range comparison.ColumnsOfRow(operands[0]) {
 		if like.column, _ = part.(*expression.GetField); like.column != nil {
 			found = append(found, like)
 		}

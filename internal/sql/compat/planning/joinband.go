@@ -11,8 +11,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // bandOn finds two conditions of numbers or dates, as BETWEEN gives: an expression of the table is at most the first
@@ -20,12 +20,12 @@ import (
 func bandOn(ctx *sql.Context, table sql.Node, conditions []sql.Expression) []equality {
 	columns := plantree.ColumnsGivenBy(table)
 	fits := func(own, value sql.Expression) bool {
-		kind := typing.KindOf(own.Type(ctx))
+		kind := comparison.KindOf(own.Type(ctx))
 		return plantree.IsOfType[*expression.GetField](own) && isOwn(ctx, own, columns) &&
 			!plantree.ColumnsUsedBy(ctx, value).
 				Intersects(columns) &&
 			!plantree.HasPart(ctx, value, plantree.IsVolatileExpression) &&
-			(kind == typing.NumberKind || kind == typing.DateKind) && kind == typing.KindOf(value.Type(ctx))
+			(kind == comparison.NumberKind || kind == comparison.DateKind) && kind == comparison.KindOf(value.Type(ctx))
 	}
 	band := make([]equality, 2)
 	for _, condition := range conditions {
@@ -67,8 +67,8 @@ type bandEntry struct {
 
 // placeOf is NaN for NULL, which lies in no band.
 func placeOf(ctx *sql.Context, e sql.Expression, row sql.Row) (float64, error) {
-	value, err := typing.WithAllDigits(ctx, e).Eval(ctx, row)
-	if _, text := value.(string); text && err == nil && typing.KindOf(e.Type(ctx)) == typing.DateKind {
+	value, err := comparison.WithAllDigits(ctx, e).Eval(ctx, row)
+	if _, text := value.(string); text && err == nil && comparison.KindOf(e.Type(ctx)) == comparison.DateKind {
 		value, _, err = e.Type(ctx).Convert(ctx, value)
 	}
 	if value == nil || err != nil {

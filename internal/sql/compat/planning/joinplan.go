@@ -9,7 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // A tree of inner and left joins runs as a chain, which adds one table at a time. Any order is right in which the
@@ -118,7 +118,7 @@ func (t *joinTree) gather(ctx *sql.Context, node sql.Node, conditions []sql.Expr
 	}
 	conditions = t.gather(ctx, join.Left(), conditions)
 	m := &joinMember{node: join.Right(), columns: right, optional: true}
-	m.own, m.on = partition(on, func(e sql.Expression) bool { return isOwn(ctx, e, right) })
+	m.own, m.on = syntax.Partition(on, func(e sql.Expression) bool { return isOwn(ctx, e, right) })
 	both := plantree.ColumnsGivenBy(join)
 	for _, condition := range m.on {
 		m.needs = m.needs.Union(neededBy(ctx, condition, both).Difference(right))
@@ -167,12 +167,12 @@ func (t *joinTree) distribute(ctx *sql.Context, p planner, conditions []sql.Expr
 	t.equal = equalColumnsIn(ctx, written, required)
 	for _, m := range t.members {
 		if !m.optional {
-			m.own, conditions = partition(conditions, func(e sql.Expression) bool {
+			m.own, conditions = syntax.Partition(conditions, func(e sql.Expression) bool {
 				return isOwn(ctx, e, m.columns) && !plantree.ColumnsUsedBy(ctx, e).Empty()
 			})
 			m.own = append(m.own, t.equal.constantsFor(ctx, m, written)...)
 		}
-		if m.size = sizeOf(ctx, m.node, m.own); hasChoice {
+		if m.size = sizeOf(ctx, m.node, m.own); hasChoice || mentionsShapes(ctx, m.on) {
 			m.size = p.measure(ctx, m.node, m.own, m.size)
 		}
 	}
@@ -220,7 +220,7 @@ func (p planner) add(ctx *sql.Context, left sql.Node, step joinStep) (_ sql.Node
 	var right sql.Node
 	var condition sql.Expression
 	if step.servesAll {
-		kind, condition = kind.AsLookup(), typing.AllOf(slices.Concat(step.on, m.own)...)
+		kind, condition = kind.AsLookup(), expression.JoinAnd(slices.Concat(step.on, m.own)...)
 		right, err = searchFor(ctx, m.node, step.index, step.keys)
 	} else if right, err = p.where(ctx, m.node, m.own); err == nil {
 		var pairs *pairing

@@ -14,9 +14,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/base/turns"
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // A join that searches no index keeps the rows of its right side in memory, by the values that its equalities compare.
@@ -80,7 +80,7 @@ func pairingFor(ctx *sql.Context, step joinStep, right sql.Node) (_ *pairing, er
 		p.state.reads = math.MaxInt
 	}
 	if len(conditions) > 0 {
-		p.condition = typing.AllOf(conditions...)
+		p.condition = expression.JoinAnd(conditions...)
 	}
 	return p, err
 }
@@ -93,7 +93,7 @@ func waysToPair(ctx *sql.Context, table sql.Node, conditions []sql.Expression) [
 	for _, condition := range conditions {
 		arms := expression.SplitDisjunction(condition)
 		if in, ok := condition.(*expression.InTuple); ok && plantree.IsOfType[expression.Tuple](in.Right()) {
-			arms = typing.Equalities(in.Left(), in.Right().Children())
+			arms = comparison.Equalities(in.Left(), in.Right().Children())
 		}
 		var ways [][]equality
 		for _, arm := range arms[:min(len(arms), maxWays)] {
@@ -110,7 +110,7 @@ func waysToPair(ctx *sql.Context, table sql.Node, conditions []sql.Expression) [
 
 func hashableOn(ctx *sql.Context, table sql.Node, conditions []sql.Expression) []equality {
 	return slices.DeleteFunc(equalitiesOn(ctx, table, conditions), func(e equality) bool {
-		_, _, ok := typing.EqualityKeys(ctx, e.own, e.value)
+		_, _, ok := comparison.EqualityKeys(ctx, e.own, e.value)
 		return !ok
 	})
 }

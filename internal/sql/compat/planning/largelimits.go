@@ -5,7 +5,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -15,23 +14,11 @@ import (
 // overflow. Where either is large, all rows are sorted instead.
 func LargeLimits() hook.Correction {
 	return hook.Correction{Name: "largelimits", Rules: map[string]func(analyzer.RuleFunc) analyzer.RuleFunc{
-		"insertTopNNodes": unlessLimitIsLarge,
+		"insertTopNNodes": plantree.SkippedFor(hasLargeLimit),
 	}}
 }
 
 const largeLimit = 1 << 16
-
-func unlessLimitIsLarge(keepTop analyzer.RuleFunc) analyzer.RuleFunc {
-	return func(
-		ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
-		flags *sql.QueryFlags,
-	) (sql.Node, transform.TreeIdentity, error) {
-		if plantree.HasNode(root, hasLargeLimit) {
-			return root, transform.SameTree, nil
-		}
-		return keepTop(ctx, a, root, scope, selector, flags)
-	}
-}
 
 func hasLargeLimit(node sql.Node) bool {
 	var bound sql.Expression

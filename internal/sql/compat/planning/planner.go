@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // The engine's optimizer moves conditions and reorders joins by rules that lose some conditions and invent others, and
@@ -41,6 +42,8 @@ type planner struct {
 	chooseIndex func(*sql.Context, sql.Node) (sql.Node, error)
 	// keepsColumns is set for an UPDATE, which finds the columns of a join by their written places.
 	keepsColumns bool
+	// writes is set for an UPDATE or a DELETE, whose rows may pass only through the engine's own nodes.
+	writes bool
 }
 
 func withOurPlanner(optimize analyzer.RuleFunc) analyzer.RuleFunc {
@@ -53,6 +56,7 @@ func withOurPlanner(optimize analyzer.RuleFunc) analyzer.RuleFunc {
 		}
 		var p planner
 		_, p.keepsColumns = root.(*plan.Update)
+		p.writes = p.keepsColumns || plantree.IsOfNodeType[*plan.DeleteFrom](root)
 		p.chooseIndex = func(ctx *sql.Context, filter sql.Node) (sql.Node, error) {
 			searched, _, err := optimize(ctx, a, filter, scope, selector, flags)
 			return searched, err
@@ -83,6 +87,14 @@ func (p planner) where(ctx *sql.Context, node sql.Node, conditions []sql.Express
 		if node, conditions, err = moveIntoDerived(ctx, n, conditions); err != nil {
 			return nil, err
 		}
+	case *plan.Limit:
+		if nearest, err := p.withNearestRows(ctx, n); err != nil {
+			return nil, err
+		} else if nearest != nil {
+			node = nearest
+		}
+	case *nearestRows:
+		return plantree.FilteredBy(ctx, n, conditions), nil
 	case *loopJoin:
 		passed, conditions = onlyUsing(ctx, plantree.ColumnsGivenBy(n.left), conditions)
 	case *plan.Sort, *plan.Having:
@@ -110,7 +122,7 @@ func (p planner) where(ctx *sql.Context, node sql.Node, conditions []sql.Express
 
 // onlyUsing picks the conditions that give the same answer wherever these columns are at hand.
 func onlyUsing(ctx *sql.Context, columns sql.ColSet, conditions []sql.Expression) (those, others []sql.Expression) {
-	return partition(conditions, func(e sql.Expression) bool {
+	return syntax.Partition(conditions, func(e sql.Expression) bool {
 		used := plantree.ColumnsUsedBy(ctx, e)
 		return !used.Empty() && !used.Contains(0) && used.SubsetOf(columns) &&
 			!plantree.HasPart(ctx, e, plantree.IsVolatileExpression)
@@ -187,15 +199,4 @@ func substituting(columns map[sql.ColumnId]sql.Expression) plantree.Replacer {
 		}
 		return nil, nil
 	}
-}
-
-func partition(conditions []sql.Expression, is func(sql.Expression) bool) (those, others []sql.Expression) {
-	for _, condition := range conditions {
-		if is(condition) {
-			those = append(those, condition)
-		} else {
-			others = append(others, condition)
-		}
-	}
-	return those, others
 }

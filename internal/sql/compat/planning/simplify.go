@@ -9,7 +9,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // Where a condition is always false, the engine replaces whole tables by empty ones whose columns have no ids. So it
@@ -35,7 +34,7 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 					joins && isPlanned(join) {
 					return node, transform.SameTree, nil
 				}
-				condition, err := typing.WithEscapesSpeltOut(ctx, plantree.ExpressionsOf(node)[0])
+				condition, err := withEscapesSpeltOut(ctx, plantree.ExpressionsOf(node)[0])
 				if err != nil {
 					return nil, transform.SameTree, err
 				}
@@ -44,7 +43,7 @@ func conditionByCondition(simplify analyzer.RuleFunc) analyzer.RuleFunc {
 				switch alone := alone.(type) {
 				case nil:
 				case *plan.Filter:
-					condition, err = typing.WithLikeRanges(ctx, alone.Expression)
+					condition, err = withLikeRanges(ctx, alone.Expression)
 				case *plan.EmptyTable:
 					condition = expression.NewFalse()
 				default:

@@ -10,10 +10,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
@@ -104,7 +104,7 @@ func (in isolator) newAnyCall(
 		var leftKey, rightKey sql.Expression
 		equals, ok := holds.(*expression.Equals)
 		if ok {
-			leftKey, rightKey, ok = typing.EqualityKeys(ctx, equals.Left(), equals.Right())
+			leftKey, rightKey, ok = comparison.EqualityKeys(ctx, equals.Left(), equals.Right())
 		}
 		if holds, err = correctedExpression(ctx, holds); err != nil {
 			return nil, err

@@ -12,7 +12,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 func isLateral(join *plan.JoinNode) bool {
@@ -47,30 +46,15 @@ func refuseLateralUpdate(join *plan.JoinNode) error {
 		"an UPDATE cannot join a LATERAL table, or left join a JSON_TABLE; use a subquery in SET or WHERE")
 }
 
-// identifyWorkingColumns gives the references to a recursion's own table the ids and types of its columns. The
+// identifyWorkingColumns gives the references to a recursion's own table the ids of its columns. The
 // planner gives them others, and finds them by name, so a join would not know which side they come from.
 func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql.Node, error) {
-	ids, columns := make(map[string]sql.ColumnId), recursion.Schema(ctx)
-	typeOf := make(map[sql.ColumnId]sql.Type)
-	plantree.HasNode(recursion.Union().Right(), func(node sql.Node) bool {
-		working := node
-		if alias, ok := node.(*plan.TableAlias); ok {
-			working = alias.Child
-		}
-		if table, ok := working.(*plan.RecursiveTable); ok && table.Name() == recursion.Name() {
-			first, _ := table.Columns().Next(1)
-			for i, column := range table.Schema(ctx) {
-				ids[strings.ToLower(node.(sql.Nameable).Name()+"."+column.Name)] = first + sql.ColumnId(i)
-				typeOf[first+sql.ColumnId(i)] = columns[i].Type
-			}
-			return true
-		}
-		return false
-	})
+	working := plantree.WorkingColumns(ctx, recursion)
 	identify := plantree.Replacer(func(e sql.Expression) (sql.Expression, error) {
-		if field, ok := e.(*expression.GetField); ok && ids[strings.ToLower(field.String())] != 0 {
-			id := ids[strings.ToLower(field.String())]
-			return plantree.WithType(field, typeOf[id], true).(sql.IdExpression).WithId(id), nil
+		if field, ok := e.(*expression.GetField); ok {
+			if column, found := working[strings.ToLower(field.String())]; found {
+				return field.WithId(column.ID), nil
+			}
 		}
 		return nil, nil
 	})
@@ -93,7 +77,7 @@ func identifyWorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) (sql
 	if err != nil {
 		return nil, err
 	}
-	return typing.WithOwnWorkingTable(ctx, identified.(*plan.RecursiveCte))
+	return withOwnWorkingTable(ctx, identified.(*plan.RecursiveCte))
 }
 
 // loopJoin runs its right side for each row of its left side, with that row's values as parameters.
@@ -220,4 +204,27 @@ func (r *loopRows) closeRight(ctx *sql.Context) error {
 
 func (r *loopRows) Close(ctx *sql.Context) error {
 	return errors.Join(r.closeRight(ctx), r.lefts.Close(ctx))
+}
+
+// withOwnWorkingTable is needed since all readers of a recursive table share one, and may run at the same time. A
+// recursion that reads its table in a subquery, which MySQL refuses, is left as it is.
+func withOwnWorkingTable(ctx *sql.Context, cte *plan.RecursiveCte) (sql.Node, error) {
+	var readsInSubquery func(sql.Expression) bool
+	readsInSubquery = func(e sql.Expression) bool {
+		query := plantree.SubqueryPlan(e)
+		return query != nil &&
+			(plantree.ReadsWorkingTable(query) || plantree.HasExpression(ctx, query, readsInSubquery))
+	}
+	if plantree.HasExpression(ctx, cte, readsInSubquery) {
+		return cte, nil
+	}
+	own := *cte.Working
+	var replace func(*sql.Context, sql.Node) (sql.Node, error)
+	replace = func(ctx *sql.Context, node sql.Node) (sql.Node, error) {
+		if node == sql.Node(cte.Working) {
+			return &own, nil
+		}
+		return plantree.MapChildren(ctx, node, replace)
+	}
+	return plantree.MapChildren(ctx, cte.WithWorking(&own), replace)
 }

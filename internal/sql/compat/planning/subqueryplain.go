@@ -10,6 +10,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // isOneRow reports whether a filter fixes a unique key of its only table.
@@ -37,6 +38,15 @@ type plainSubquery struct {
 	local, ties []sql.Expression
 }
 
+// source joins the tables, without any condition.
+func (p plainSubquery) source(ctx *sql.Context) sql.Node {
+	source := p.tables[0]
+	for _, table := range p.tables[1:] {
+		source = plan.NewCrossJoin(ctx, source, table)
+	}
+	return source
+}
+
 func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquery, ok bool) {
 	query, test := plantree.SubqueryOf(condition)
 	if query == nil || test == nil {
@@ -62,7 +72,7 @@ func plainSubqueryOf(ctx *sql.Context, condition sql.Expression) (p plainSubquer
 		conditions = append(conditions, expression.NewEquals(in.Sought, result))
 	}
 	p.tables, p.columns = tables, plantree.ColumnsGivenBy(project.Child)
-	p.local, p.ties = partition(conditions, func(e sql.Expression) bool {
+	p.local, p.ties = syntax.Partition(conditions, func(e sql.Expression) bool {
 		return plantree.ColumnsUsedBy(ctx, e).SubsetOf(p.columns)
 	})
 	return p, len(p.ties) > 0

@@ -9,9 +9,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // The engine hurries an UPDATE or a DELETE of one table past the rules that turn BETWEEN, LIKE and NOT into ranges, and
@@ -69,11 +69,12 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	if !hurried {
 		return nil
 	}
-	var sorts, involved, lists bool
+	var sorts, involved, lists, places bool
 	transform.Inspect(statement, func(node sql.Node) bool {
 		sorts = sorts || takesFirstInOrder(node)
 		involved = involved || slices.ContainsFunc(plantree.ConditionsOf(ctx, node), isInvolved)
 		lists = lists || listsForCompositeIndex(ctx, node)
+		places = places || mentionsShapes(ctx, plantree.ConditionsOf(ctx, node))
 		return true
 	})
 	if !sorts && !involved {
@@ -81,11 +82,11 @@ func skippedRules(ctx *sql.Context, a *analyzer.Analyzer, statement sql.Node) []
 	}
 	// Simplifying evaluates constants, so their kinds must be mended first.
 	rules := []analyzer.RuleFunc{
-		hook.OverPlan(typing.PlanKinds),
+		hook.OverPlan(comparison.PlanKinds),
 		hook.RuleCalled(a, "simplifyFilters"),
 		hook.RuleCalled(a, "pushNotFilters"),
 	}
-	if sorts || lists {
+	if sorts || lists || places {
 		rules = append(
 			rules,
 			hook.RuleCalled(

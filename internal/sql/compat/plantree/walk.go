@@ -3,8 +3,10 @@ package plantree
 import (
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
@@ -105,6 +107,21 @@ func HasNode(node sql.Node, is func(sql.Node) bool) bool {
 		return false
 	}
 	return is(node) || slices.ContainsFunc(node.Children(), func(child sql.Node) bool { return HasNode(child, is) })
+}
+
+// SkippedFor keeps a rule of the optimizer from any plan that has such a node.
+func SkippedFor(is func(sql.Node) bool) func(analyzer.RuleFunc) analyzer.RuleFunc {
+	return func(rule analyzer.RuleFunc) analyzer.RuleFunc {
+		return func(
+			ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
+			flags *sql.QueryFlags,
+		) (sql.Node, transform.TreeIdentity, error) {
+			if HasNode(root, is) {
+				return root, transform.SameTree, nil
+			}
+			return rule(ctx, a, root, scope, selector, flags)
+		}
+	}
 }
 
 // HasExpression enters derived tables, and the subqueries that have not been isolated.
@@ -252,8 +269,50 @@ func IsWorkingTable(node sql.Node) bool {
 	return working
 }
 
+// WorkingColumn is one of a recursion's own table.
+type WorkingColumn struct {
+	ID       sql.ColumnId
+	Position int
+}
+
+// WorkingColumns has each under the names that the later queries may use for it, in lower case and with their table's.
+func WorkingColumns(ctx *sql.Context, recursion *plan.RecursiveCte) map[string]WorkingColumn {
+	columns := make(map[string]WorkingColumn)
+	HasNode(recursion.Union().Right(), func(node sql.Node) bool {
+		read, _ := TableUnder(node)
+		if table, ok := read.(*plan.RecursiveTable); ok && table.Name() == recursion.Name() {
+			first, _ := table.Columns().Next(1)
+			for i, column := range table.Schema(ctx) {
+				columns[strings.ToLower(NameOf(node)+"."+column.Name)] = WorkingColumn{first + sql.ColumnId(i), i}
+			}
+		}
+		return false
+	})
+	return columns
+}
+
 // ReadsWorkingTable is false for a recursion that lies wholly under the node.
 func ReadsWorkingTable(node sql.Node) bool {
 	_, recursion := node.(*plan.RecursiveCte)
 	return IsWorkingTable(node) || !recursion && slices.ContainsFunc(node.Children(), ReadsWorkingTable)
+}
+
+// KeepingIDs rewrites a node's expressions. The engine drops the ids of some results when their arguments change.
+func KeepingIDs(ctx *sql.Context, node sql.Node, rewrite transform.ExprFunc) (sql.Node, transform.TreeIdentity, error) {
+	before := node.(sql.Expressioner).Expressions()
+	after, same, err := transform.Exprs(ctx, before, rewrite)
+	if same == transform.SameTree || err != nil {
+		return node, same, err
+	}
+	for i, e := range before {
+		named, hadID := e.(sql.IdExpression)
+		if renamed, ok := after[i].(sql.IdExpression); ok && hadID {
+			after[i] = renamed.WithId(named.Id())
+		}
+		if alias, ok := e.(*expression.Alias); ok && alias.Unreferencable() {
+			after[i] = after[i].(*expression.Alias).AsUnreferencable()
+		}
+	}
+	node, err = node.(sql.Expressioner).WithExpressions(ctx, after...)
+	return node, same, err
 }

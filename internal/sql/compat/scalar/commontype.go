@@ -80,6 +80,11 @@ func CastTo(e sql.Expression, typ sql.Type) sql.Expression {
 	return &Cast{expression.UnaryExpressionStub{Child: e}, typ}
 }
 
+// NameOfMember makes a text of an ENUM or a SET, whose type is given.
+func NameOfMember(e sql.Expression, typ sql.Type) sql.Expression {
+	return CastTo(e, types.CreateLongText(TextCollation(typ)))
+}
+
 func (c *Cast) String() string { return c.Child.String() }
 
 func (c *Cast) Type(*sql.Context) sql.Type { return c.Typ }

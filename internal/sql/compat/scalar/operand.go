@@ -376,3 +376,11 @@ func ConstantOperand(ctx *sql.Context, e sql.Expression) (Operand, bool) {
 func TimeLike(ctx *sql.Context, args []sql.Expression) sql.Type {
 	return coerce.TimeOf(DatetimeLike(ctx, args).(sql.DatetimeType).Precision())
 }
+
+// LiteralText gives the value of a literal that is a text.
+func LiteralText(e sql.Expression) (text string, ok bool) {
+	if literal, isLiteral := e.(*expression.Literal); isLiteral {
+		text, ok = literal.Value().(string)
+	}
+	return text, ok
+}

@@ -20,7 +20,7 @@ func settleConversion(statement sqlparser.Statement, text string, options sqlpar
 	if !ok {
 		return nil
 	}
-	setting, _ := SplitClauses(alter.Statements, func(c *sqlparser.DDL) bool { return c.AlterCollationSpec != nil })
+	setting, _ := Partition(alter.Statements, func(c *sqlparser.DDL) bool { return c.AlterCollationSpec != nil })
 	if len(setting) == 0 {
 		return nil
 	}
@@ -99,16 +99,4 @@ func convertDefinition(typ *sqlparser.ColumnType, collation sql.CollationID) {
 	if typ.BinaryCollate {
 		typ.Collate = ""
 	}
-}
-
-// SplitClauses keeps the order within both parts.
-func SplitClauses(clauses []*sqlparser.DDL, picks func(*sqlparser.DDL) bool) (picked, others []*sqlparser.DDL) {
-	for _, clause := range clauses {
-		if picks(clause) {
-			picked = append(picked, clause)
-		} else {
-			others = append(others, clause)
-		}
-	}
-	return picked, others
 }

@@ -175,3 +175,15 @@ func mayHoldNode(t reflect.Type) bool {
 	}
 	return false
 }
+
+// Partition splits clauses or conditions in two, and keeps the order within both parts.
+func Partition[T any](all []T, picks func(T) bool) (picked, others []T) {
+	for _, item := range all {
+		if picks(item) {
+			picked = append(picked, item)
+		} else {
+			others = append(others, item)
+		}
+	}
+	return picked, others
+}

@@ -119,12 +119,12 @@ type phases struct {
 }
 
 func (a Altered) phases(table sqlparser.TableName, clauses []*sqlparser.DDL) (p phases) {
-	p.constraintDrops, clauses = syntax.SplitClauses(a.withPlainKeyDrops(clauses), dropsConstraint)
-	p.indexDrops, clauses = syntax.SplitClauses(clauses, dropsOtherIndex)
-	p.primaryDrops, clauses = syntax.SplitClauses(clauses, dropsPrimaryKey)
-	p.indexes, clauses = syntax.SplitClauses(clauses, addsIndex)
-	p.constraints, clauses = syntax.SplitClauses(clauses, addsConstraint)
-	p.renames, clauses = syntax.SplitClauses(clauses, renamesTable)
+	p.constraintDrops, clauses = syntax.Partition(a.withPlainKeyDrops(clauses), dropsConstraint)
+	p.indexDrops, clauses = syntax.Partition(clauses, dropsOtherIndex)
+	p.primaryDrops, clauses = syntax.Partition(clauses, dropsPrimaryKey)
+	p.indexes, clauses = syntax.Partition(clauses, addsIndex)
+	p.constraints, clauses = syntax.Partition(clauses, addsConstraint)
+	p.renames, clauses = syntax.Partition(clauses, renamesTable)
 	p.changes = a.withRespeltColumns(withCollationFirst(a.withFormulasDroppedFirst(clauses)))
 	// A unique key that loses all its columns goes first, so that what is left of it on the way is not tested.
 	for _, key := range a.Keys {
@@ -176,7 +176,7 @@ func (p phases) drops(key TableKey) bool {
 // refuseSecondPrimaryKey is for PRIMARY KEY in a column's definition, with which the engine would change the key that is
 // there. It may repeat what is so already.
 func (a Altered) refuseSecondPrimaryKey(p phases) error {
-	defining, _ := syntax.SplitClauses(p.changes, definesPrimaryKey)
+	defining, _ := syntax.Partition(p.changes, definesPrimaryKey)
 	isSecond := len(defining) > 1
 	for _, key := range a.Keys {
 		if key.Primary && !p.drops(key) && len(defining) == 1 {
@@ -208,7 +208,7 @@ func (a Altered) withFormulasDroppedFirst(clauses []*sqlparser.DDL) []*sqlparser
 	if first < 0 {
 		return clauses
 	}
-	formulas, others := syntax.SplitClauses(clauses[first:], func(c *sqlparser.DDL) bool {
+	formulas, others := syntax.Partition(clauses[first:], func(c *sqlparser.DDL) bool {
 		return dropsColumn(c) && a.column(c.Column.String()).Generated != nil
 	})
 	slices.SortStableFunc(formulas, func(c, d *sqlparser.DDL) int {

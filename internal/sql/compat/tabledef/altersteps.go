@@ -118,7 +118,7 @@ func needsNewPlan(earlier []*sqlparser.DDL, clause *sqlparser.DDL) bool {
 
 // withCollationFirst makes the table's new default hold for every column that the statement defines.
 func withCollationFirst(clauses []*sqlparser.DDL) []*sqlparser.DDL {
-	first, others := syntax.SplitClauses(clauses, func(c *sqlparser.DDL) bool { return c.AlterCollationSpec != nil })
+	first, others := syntax.Partition(clauses, func(c *sqlparser.DDL) bool { return c.AlterCollationSpec != nil })
 	return append(first, others...)
 }
 

@@ -5,22 +5,21 @@ import (
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/analyzer"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/lex"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // CREATE TABLE AS copies its columns from the query's first plan, before any correction has said which of them may be
 // NULL, and what the types of a union are.
 func CreateSelect() hook.Correction {
-	return hook.Correction{Name: "createselect", Plan: copyCorrectedColumns}
+	return hook.Correction{Name: "createselect", Plan: hook.OverPlan(copyCorrectedColumns)}
 }
 
 func CreateSelectOrder() hook.Correction {
@@ -68,10 +67,7 @@ func refuseMisplacedColumns(ctx *sql.Context, node sql.Node) (sql.Node, transfor
 	return node, transform.SameTree, nil
 }
 
-func copyCorrectedColumns(
-	ctx *sql.Context, a *analyzer.Analyzer, root sql.Node, scope *plan.Scope, selector analyzer.RuleSelector,
-	flags *sql.QueryFlags,
-) (_ sql.Node, _ transform.TreeIdentity, err error) {
+func copyCorrectedColumns(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	create, ok := root.(*plan.CreateTable)
 	if !ok || create.Select() == nil {
 		return root, transform.SameTree, nil
@@ -83,19 +79,14 @@ func copyCorrectedColumns(
 	if !copied {
 		return root, transform.SameTree, nil
 	}
-	for _, correct := range []analyzer.RuleFunc{hook.OverPlan(typing.Derive), typing.AllowJoinedNulls} {
-		if query, _, err = correct(ctx, a, query, scope, selector, flags); err != nil {
-			return nil, transform.SameTree, err
-		}
-	}
-	bounds, err := typing.BoundsOfResults(ctx, query, true)
+	query, bounds, err := derive.Copied(ctx, query)
 	if err != nil {
 		return nil, transform.SameTree, err
 	}
 	selected := plantree.SelectList(query)
 	for i, corrected := range query.Schema(ctx) {
 		columns[i].Type, columns[i].Nullable = corrected.Type, corrected.Nullable
-		if bounds[i] != "" {
+		if i < len(bounds) && bounds[i] != "" {
 			columns[i].Extra = string(bounds[i])
 		}
 		if i < len(selected) {

@@ -5,10 +5,10 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 const (
@@ -20,7 +20,7 @@ func Definitions() hook.Correction {
 	return hook.Correction{
 		Name: "definitions", Definition: mendDefinition,
 		Functions: []sql.Function{
-			sql.Function1{Name: operandFunction, Fn: typing.WithAllDigits},
+			sql.Function1{Name: operandFunction, Fn: comparison.WithAllDigits},
 			sql.Function1{Name: comparisonFunction, Fn: asDefinedComparison},
 		},
 	}
@@ -58,10 +58,7 @@ func asDefinedComparison(ctx *sql.Context, written sql.Expression) sql.Expressio
 		return written
 	}
 	corrected, allSame := written, transform.SameTree
-	for _, correct := range []transform.ExprFunc{
-		typing.CastOperandsToBytes, typing.PlanDatesOfExpression, underListedCollation, typing.FitConstants, typing.ExactIn,
-		functions.SettleChoices, inheritCollation, typing.WeighRows, typing.CompareInTextOrder,
-	} {
+	for _, correct := range comparison.InDefinitions(underListedCollation, functions.SettleChoices, inheritCollation) {
 		next, same, err := transform.Expr(ctx, corrected, correct)
 		if err != nil {
 			return written

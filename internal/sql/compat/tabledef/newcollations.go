@@ -9,12 +9,12 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // ErrTurkishCases refuses a definition that would store other letters than a query computes.
@@ -24,6 +24,9 @@ var ErrTurkishCases = hook.Unsupported("a table's definition cannot have UPPER o
 
 var errTextAmongMoments = hook.Unsupported("a table's definition would compare these texts with dates or times otherwise than a query; " +
 	"CAST them all to one type")
+
+var errRoundedToMember = hook.Unsupported("in a table's definition, CASE x WHEN y and NULLIF(x, y) would round a number to a " +
+	"member of an ENUM or a SET, and a query would not; write CASE WHEN x = y")
 
 // CheckCollations refuses an expression that has another value in a table's definition than in a query. text is how it is
 // stored, and columns are its table's.
@@ -43,8 +46,11 @@ func CheckCollations(ctx *sql.Context, columns sql.Schema, text string) (refusal
 	if err == nil && plantree.HasPart(ctx, asInQuery, func(e sql.Expression) bool { return functions.ChangesTurkishCase(ctx, e) }) {
 		return ErrTurkishCases
 	}
-	if _, same, err := transform.Expr(ctx, written, typing.ConvertTextsAndMoments); err == nil && same == transform.NewTree {
+	if _, same, err := transform.Expr(ctx, written, comparison.ConvertTextsAndMoments); err == nil && same == transform.NewTree {
 		return errTextAmongMoments
+	}
+	if _, same, err := transform.Expr(ctx, written, comparison.ConvertMembers); err == nil && same == transform.NewTree {
+		return errRoundedToMember
 	}
 	return cmp.Or(err, refusal)
 }

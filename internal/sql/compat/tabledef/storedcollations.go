@@ -8,24 +8,29 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/comparison"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
-	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // StoredCollations derives the texts of a check, a default or a formula, which do not pass package derive. They go by what
 // the engine reports of them, and by this file. That must not change, since stored values and keys were computed by it.
-// CheckCollations keeps out a new definition for which the two ways differ.
+// CheckCollations keeps out a new definition for which the two ways differ. Its operands are then converted as
+// a query's are.
 func StoredCollations() hook.Correction {
 	return hook.Correction{
 		Name: "storedcollations",
 		Expression: func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if _, defines := ctx.Session.(definingSession); defines {
-				return inheritCollation(ctx, e)
+			if _, defines := ctx.Session.(definingSession); !defines {
+				return e, transform.SameTree, nil
 			}
-			return e, transform.SameTree, nil
+			if inherited, same, err := inheritCollation(ctx, e); same == transform.NewTree || err != nil {
+				return inherited, same, err
+			}
+			return derive.ConvertOperands(ctx, e)
 		},
 	}
 }
@@ -85,11 +90,11 @@ func underListedCollation(ctx *sql.Context, e sql.Expression) (sql.Expression, t
 	}
 	operands := slices.Clone(e.Children())
 	own := operands[0].Type(ctx)
-	collation, coercibility := scalar.Resolve(ctx, slices.Concat(typing.ColumnsOfRow(operands[1]), operands[2:])...)
+	collation, coercibility := scalar.Resolve(ctx, slices.Concat(comparison.ColumnsOfRow(operands[1]), operands[2:])...)
 	if coercibility != scalar.OfClause || !scalar.HasCollation(own) || scalar.TextCollation(own) == collation {
 		return e, transform.SameTree, nil
 	}
-	operands[0] = typing.ConvertedTo(operands[0], types.CreateLongText(collation))
+	operands[0] = comparison.ConvertedTo(operands[0], types.CreateLongText(collation))
 	listed, err := e.WithChildren(ctx, operands...)
 	return listed, transform.NewTree, err
 }

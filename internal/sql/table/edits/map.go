@@ -6,6 +6,8 @@ package edits
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"unique"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -21,6 +23,8 @@ type Storage struct {
 	Out chunk.ReadWriter
 	// Files takes the edits that outgrow memory.
 	Files *Files
+	// Written counts the bytes of the edits and the blobs that have gone to Out. It is set together with that.
+	Written *atomic.Int64
 }
 
 // ReadBlob implements layout.Blobs.
@@ -30,6 +34,7 @@ func (s *Storage) ReadBlob(ctx context.Context, addr chunk.Addr) ([]byte, error)
 
 // WriteBlob implements layout.Blobs.
 func (s *Storage) WriteBlob(ctx context.Context, content []byte) (chunk.Addr, error) {
+	s.Written.Add(int64(len(content)))
 	return tree.WriteBlob(ctx, s.Out, content)
 }
 
@@ -39,8 +44,11 @@ type Map struct {
 	// The tree's root is known as a node, or as the address of a stored one, or both.
 	root *tree.Node
 	addr chunk.Addr
-	// rows is how many the table had that was stored with addr.
-	rows uint64
+	// audit is nil if the tree at addr needs none.
+	audit Audit
+	// sound says that the tree is known to agree with its table's rows, and to be sorted by an index of that DoubtedOrder.
+	sound    bool
+	sortedBy unique.Handle[string]
 	// Between statements, each of the runs in memory is at least twice the size of the next.
 	pending
 	// unplain marks the Plain of each other key in the pending edits of a unique index. Later versions add to it.
@@ -50,8 +58,31 @@ type Map struct {
 // FromRoot returns the map whose root was embedded in another message.
 func FromRoot(root *tree.Node) Map { return Map{root: root} }
 
-// FromAddr returns the map whose root is stored at addr, for an index of a table whose own tree has so many rows.
-func FromAddr(addr chunk.Addr, rows uint64) Map { return Map{addr: addr, rows: rows} }
+// Audit is a check that a stored tree must pass before it is read or edited. It is safe for concurrent use.
+type Audit interface {
+	Run(ctx context.Context, storage *Storage, stored tree.Tree) error
+	Passed() bool
+}
+
+// FromAddr returns the map whose root is stored at addr. The audit may be nil.
+func FromAddr(addr chunk.Addr, audit Audit) Map { return Map{addr: addr, audit: audit} }
+
+// StoredAt is FromAddr for the address that Store has given.
+func (m Map) StoredAt(addr chunk.Addr, audit Audit) Map {
+	return Map{addr: addr, audit: audit, sound: m.sound, sortedBy: m.sortedBy}
+}
+
+// AsSound returns the map of a tree that needs no check, of its order or by an audit.
+func (m Map) AsSound(index *layout.Index) Map {
+	m.audit, m.sound, m.sortedBy = nil, true, index.DoubtedOrder()
+	return m
+}
+
+// IsSound is true after AsSound, and of every tree that edits have made.
+func (m Map) IsSound(index *layout.Index) bool { return m.sound && m.sortedBy == index.DoubtedOrder() }
+
+// AwaitsAudit is false for a tree that needs none, has passed it, or was made by edits to such a tree.
+func (m Map) AwaitsAudit() bool { return m.audit != nil && !m.audit.Passed() }
 
 // StoredRoot gives the bytes of the root that the map was made from, or nil if it was made from an address.
 func (m Map) StoredRoot() []byte {
@@ -64,16 +95,23 @@ func (m Map) StoredRoot() []byte {
 // Pending is how many bytes of memory the map's edits take. It is zero only if the tree has them all.
 func (m Map) Pending() int { return m.memory() }
 
+// Edits counts the pending ones, with any that later ones override.
+func (m Map) Edits() int { return m.count() }
+
 // Tree opens the tree, which lacks any pending edits. Only a scan may use it as it is: see Sorted.
 func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (tree.Tree, error) {
-	if m.root != nil {
-		return tree.Tree{Source: storage.Source, Layout: index.TreeLayout(storage), Root: m.root}, nil
+	shape := index.TreeLayout(storage)
+	if m.IsSound(index) {
+		shape = shape.Doubting(nil)
 	}
-	t, err := storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
-	if err != nil {
+	if m.root != nil {
+		return tree.Tree{Source: storage.Source, Layout: shape, Root: m.root}, nil
+	}
+	t, err := storage.Source.Load(ctx, shape, m.addr)
+	if err != nil || !m.AwaitsAudit() {
 		return t, err
 	}
-	return t, index.CheckCount(t.Count(), m.rows)
+	return t, m.audit.Run(ctx, storage, t)
 }
 
 // Sorted is Tree for a search or an edit, since another release of Dolt may have ordered it otherwise.
@@ -94,7 +132,9 @@ func (m Map) Settle(ctx context.Context, storage *Storage, index *layout.Index) 
 	if err != nil {
 		return Map{}, err
 	}
-	return m.settleOn(ctx, storage, old)
+	storage.Written.Add(m.size())
+	settled, err := m.settleOn(ctx, storage, old)
+	return settled.AsSound(index), err
 }
 
 // mostCachedBytes is where edits count as an import, whose nodes would push those of all queries out of the cache.
@@ -102,12 +142,11 @@ const mostCachedBytes = 8 << 20
 
 // settleOn cuts many edits into parts, applies each to the old tree on a spare core, and splices the results.
 func (m Map) settleOn(ctx context.Context, storage *Storage, old tree.Tree) (Map, error) {
-	const worthAPart = 128
 	err := old.MakeEditable(ctx, storage.Out)
 	if err != nil {
 		return Map{}, err
 	}
-	bounds := m.cut(min(m.count()/worthAPart, parallel.BulkWays()))
+	bounds := m.cut(tree.PartsFor(m.count()))
 	parts, seams := make([]tree.Tree, len(bounds)-1), make([][]byte, len(bounds)-1)
 	err = parallel.EachInBulk(len(parts), func(i int) (err error) {
 		editor := old.Edit(storage.Out)

@@ -78,3 +78,22 @@ func (m Map) differsFrom(
 	}
 	return false, err
 }
+
+// GraftOnto is Onto for a map whose edits have also been settled, as built. It mostly takes whole subtrees from that, and
+// then leaves nothing pending.
+func (m Map) GraftOnto(ctx context.Context, storage *Storage, index *layout.Index, head, built Map) (_ Map, err error) {
+	var trees [3]tree.Tree
+	for i, side := range [...]Map{m, head, built} {
+		if trees[i], err = side.Tree(ctx, storage, index); err != nil {
+			return Map{}, err
+		}
+	}
+	root, err := tree.Graft(ctx, storage.Out, trees[0], trees[1], trees[2])
+	if root == nil {
+		return m.Onto(head), err
+	}
+	if m.IsSound(index) && head.IsSound(index) && built.IsSound(index) {
+		return FromRoot(root).AsSound(index), nil
+	}
+	return FromRoot(root), nil
+}

@@ -22,7 +22,7 @@ type Writer struct {
 	// way out of memory; otherwise leaving is nil.
 	base            Map
 	leaving, recent *hashedBatch
-	room            int
+	room, expected  int
 	moving          chan moved
 	// inherited are the spilled runs that other versions may read. The Writer closes its own once it has replaced them.
 	inherited []*spilledRun
@@ -35,10 +35,12 @@ type Writer struct {
 	// refusesTwins is set for a unique index that could get some. unplain is as in a Map.
 	refusesTwins bool
 	unplain      keyMarks
+	seen         valuesSeen
 
 	// found is the row that was last found in a tree, whose root is foundIn. One change asks for its row several times.
-	found   layout.Row
-	foundIn *tree.Node
+	found    layout.Row
+	foundIn  *tree.Node
+	foreseen Sighting
 
 	sortKey []byte
 }
@@ -58,13 +60,20 @@ func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writ
 	return &Writer{
 		storage: storage, index: index, limit: limit,
 		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
-		refusesTwins: index.Unique && !index.HasLargeField && MayHaveTwins(index), unplain: base.unplain,
+		refusesTwins: index.Unique && MayHaveTwins(index), unplain: base.unplain,
 	}
 }
 
 // Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
 func (w *Writer) Put(ctx context.Context, key, value tuple.Tuple) error {
-	if w.refusesTwins && !IsPlain(w.index, key) {
+	if w.seen.places != nil {
+		r, err := w.read(ctx, key)
+		if err != nil {
+			return err
+		}
+		w.seen.add(r)
+	}
+	if w.seeksTwins() && !IsPlain(w.index, key) {
 		w.unplain.add(w.plainSortKey(key))
 	}
 	return w.add(ctx, tree.Edit{Key: key, Value: value})
@@ -77,6 +86,9 @@ func (w *Writer) Delete(ctx context.Context, key tuple.Tuple) error {
 
 func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 	w.sortKey = w.index.Order.AppendSortKey(w.sortKey[:0], edit.Key)
+	if w.expected > 0 {
+		w.makeRoom(len(w.sortKey) + len(edit.Key) + len(edit.Value))
+	}
 	w.recent.add(w.sortKey, edit)
 	if w.highest != nil && bytes.Compare(w.sortKey, w.highest) > 0 {
 		w.highest = append(w.highest[:0], w.sortKey...)
@@ -98,6 +110,17 @@ func (w *Writer) add(ctx context.Context, edit tree.Edit) error {
 		done <- w.move(ctx, base)
 	}(w.base, w.leaving.batch, w.moving)
 	return nil
+}
+
+// Expect says about how many edits will come, if any does.
+func (w *Writer) Expect(edits int) { w.expected = edits }
+
+// makeRoom takes the size of the first expected edit for that of the others.
+func (w *Writer) makeRoom(size int) {
+	const mostBytes, slack = 1 << 20, 4
+	count := min(w.expected, mostBytes/size)
+	w.expected = 0
+	w.recent.data, w.recent.entries = withRoom(w.recent.data, count*(size+slack)), withRoom(w.recent.entries, count)
 }
 
 // move takes the edits out of memory. It reads only what never changes in the Writer.
@@ -149,6 +172,9 @@ func (w *Writer) Find(ctx context.Context, key tuple.Tuple) (layout.Row, error) 
 	if found {
 		return rowAfter(edit), nil
 	}
+	if w.foreseen.answers(&w.base, key) {
+		return w.foreseen.Row, nil
+	}
 	if edit, found, err := w.base.find(w.sortKey); found || err != nil {
 		return rowAfter(edit), err
 	}
@@ -178,11 +204,9 @@ func (w *Writer) findSettled(ctx context.Context, m *Map, key tuple.Tuple) (layo
 // position which is not below key's. It returns some such fields, among which is that one. They may be of entries that
 // have been deleted.
 func (w *Writer) Following(ctx context.Context, key tuple.Tuple, position int) (fields [][]byte, _ error) {
-	if err := cmp.Or(w.await(), w.readyToSearch(ctx)); err != nil {
+	if err := w.sortAll(ctx); err != nil {
 		return nil, err
 	}
-	w.room -= w.recent.size()
-	w.sortRecent()
 	cursors, err := w.base.seek(w.index.Order[:position+1].AppendSortKey(nil, key))
 	if err != nil {
 		return nil, err
@@ -200,11 +224,26 @@ func (w *Writer) Following(ctx context.Context, key tuple.Tuple, position int) (
 	for _, first := range firsts {
 		if order, err := w.index.CompareLeading(ctx, w.storage, position, first, key); err != nil {
 			return nil, err
-		} else if order == 0 {
-			fields = append(fields, first.Field(position))
+		} else if order != 0 {
+			continue
 		}
+		field, err := w.index.Fields[position].Inline(ctx, w.storage, first.Field(position))
+		if err != nil {
+			return nil, err
+		}
+		fields = append(fields, field)
 	}
 	return fields, nil
+}
+
+// sortAll leaves every edit in a run of the base.
+func (w *Writer) sortAll(ctx context.Context) error {
+	if err := cmp.Or(w.await(), w.readyToSearch(ctx)); err != nil {
+		return err
+	}
+	w.room -= w.recent.size()
+	w.sortRecent()
+	return nil
 }
 
 // sortRecent makes the recent edits a run of the base, which must not be moving.
@@ -258,6 +297,9 @@ func (w *Writer) findHighest(ctx context.Context) error {
 	w.highest = slices.Clone(slices.MaxFunc(candidates, bytes.Compare))
 	return nil
 }
+
+// Unsorted counts the edits that Finish will have to sort and merge.
+func (w *Writer) Unsorted() int { return len(w.recent.entries) }
 
 // Finish returns the new map, with less than the limit of its edits in memory.
 func (w *Writer) Finish() (Map, error) {

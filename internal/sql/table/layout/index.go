@@ -38,6 +38,8 @@ type Index struct {
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
 	HasLargeField bool
+	// ScattersEquals reports that the order of a unique index does not lead to the keys that SQL calls equal to a given one.
+	ScattersEquals bool
 	// AgreedFields is how many leading fields all releases of Dolt order alike. A search or an edit that goes by more must
 	// use tree.Tree.Sorted.
 	AgreedFields int
@@ -48,8 +50,6 @@ type Index struct {
 	valueAddrs    tree.ValueAddrs
 	tree          tree.Layout
 	doubt         *tree.Doubt
-	// isCounted says that CheckCount applies. A read of a table without a key passes over leftover entries instead.
-	isCounted bool
 }
 
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
@@ -64,11 +64,18 @@ type KeyField struct {
 	// Prefix, if not zero, is how many bytes of the column the field keeps.
 	Prefix int
 	Codec  Codec
+	// Compared is the type by which a query compares the values. Only for an expression may it differ from the Codec's.
+	Compared sql.Type
 }
 
 // IsWhole reports whether the field is its column's value, rather than something derived from it.
 func (f KeyField) IsWhole() bool {
 	return f.Column >= 0 && f.Prefix == 0 && f.Codec.Encoding != tuple.ZCell
+}
+
+// Inline gives a stored field as EncodeIndexKey does.
+func (f KeyField) Inline(ctx context.Context, blobs Blobs, stored []byte) ([]byte, error) {
+	return f.Codec.inline(ctx, blobs, stored)
 }
 
 func (l *Layout) newPrimary() (*Index, error) {
@@ -116,6 +123,9 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 		!slices.ContainsFunc(computed, l.mayDifferInDolt) && !index.descendsByText() &&
 		!slices.ContainsFunc(index.Directions, func(d serial.Direction) bool { return d.Descending != d.NullsLast })
 	index.HasJSONText = slices.ContainsFunc(computed, l.unquotesJSON)
+	if index.Unique {
+		l.describeEquality(index)
+	}
 	return index, nil
 }
 
@@ -165,7 +175,7 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 	if index.AgreedFields = slices.IndexFunc(index.Order, tuple.FieldOrder.MayBeOdd); index.AgreedFields < 0 {
 		index.AgreedFields = len(index.Order)
 	} else {
-		index.doubt, index.isCounted = l.doubtOf(index), !l.Keyless
+		index.doubt = l.doubtOf(index)
 	}
 	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
 		return index.Order.Compare(a, b), nil
@@ -179,7 +189,7 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 }
 
 func (l *Layout) doubtOf(index *Index) *tree.Doubt {
-	var order, columns []string
+	var order []string
 	for i, field := range index.Fields {
 		var collation sql.CollationID
 		f := index.Order[i]
@@ -187,18 +197,44 @@ func (l *Layout) doubtOf(index *Index) *tree.Doubt {
 			collation = field.Codec.Type.(sql.TypeWithCollation).Collation()
 		}
 		order = append(order, fmt.Sprint(field.Codec.Encoding, uint16(collation), f.Descending, f.NullsLast))
+	}
+	return &tree.Doubt{Order: unique.Make(strings.Join(order, ",")), Name: l.DescribeIndex(index)}
+}
+
+// DescribeIndex names an index and its columns, for an error.
+func (l *Layout) DescribeIndex(index *Index) string {
+	var columns []string
+	for _, field := range index.Fields {
 		if field.Column >= 0 {
 			columns = append(columns, l.Columns[field.Column].Name)
 		}
 	}
-	return &tree.Doubt{
-		Order: unique.Make(strings.Join(order, ",")),
-		Name:  fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", ")),
+	return fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", "))
+}
+
+// DoubtedOrder is the same for indexes that sort keys alike, and for all whose order is beyond doubt.
+func (ix *Index) DoubtedOrder() (order unique.Handle[string]) {
+	if ix.doubt != nil {
+		order = ix.doubt.Order
 	}
+	return order
+}
+
+// InDoubt reports whether a tree from elsewhere must be checked, for its order or against the rows.
+func (l *Layout) InDoubt(index *Index) bool {
+	return index.doubt != nil || !index.Primary && l.MayDisagree(index)
+}
+
+// MayDisagree reports whether a Dolt of another order may have lost entries of a secondary index, or left some behind.
+// Any tree of the table can be the cause, since Dolt edits all of them by the row that it read from one.
+// Without a primary key it finds each row by its hash, and so only leaves entries, which reads pass over.
+func (l *Layout) MayDisagree(index *Index) bool {
+	inDoubt := func(ix *Index) bool { return ix.doubt != nil && !ix.FullText }
+	return !l.Keyless && index.unwritable == "" && (inDoubt(l.Primary) || slices.ContainsFunc(l.Indexes, inDoubt))
 }
 
 func (l *Layout) keyField(index *Index, i, position int) KeyField {
-	field := KeyField{Column: position, Codec: l.Columns[position].Codec}
+	field := KeyField{Column: position, Codec: l.Columns[position].Codec, Compared: l.Columns[position].Codec.Type}
 	prefix := 0
 	if i < len(index.PrefixLengths) {
 		prefix = int(index.PrefixLengths[i])
@@ -235,15 +271,6 @@ func (ix *Index) TreeLayout(blobs Blobs) tree.Layout {
 	return tree.Tuples(func(ctx context.Context, a, b []byte) (int, error) {
 		return ix.CompareLeading(ctx, blobs, len(ix.Fields), a, b)
 	}, ix.valueAddrs).Doubting(ix.doubt)
-}
-
-// CheckCount refuses an index in which a Dolt of another order has missed a key, and so left or lost the entry of a row.
-func (ix *Index) CheckCount(entries, rows uint64) error {
-	if !ix.isCounted || entries == rows {
-		return nil
-	}
-	return fmt.Errorf("%w: %s has %d entries for %d rows, as Dolt 2.7.8 or later can leave an older index; "+
-		"drop it and make it again", serial.ErrUnsupported, ix.doubt.Name, entries, rows)
 }
 
 // CompareLeading orders two keys by their first n fields, and reads blobs where it has to.

@@ -46,6 +46,7 @@ type Layout struct {
 	HasVirtual       bool
 
 	valueEncodings []tuple.Encoding
+	old            *oldMeanings
 }
 
 // Column is one of the user's columns.
@@ -96,7 +97,7 @@ func Parse(data []byte) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Layout{Addr: serial.Format{}.Hash(data), Bytes: data, Message: message, AutoIncrement: -1}
+	l := &Layout{Addr: serial.Format{}.Hash(data), Bytes: data, Message: message, AutoIncrement: -1, old: &oldMeanings{}}
 	if l.ID = l.Addr; removeNotes(message) {
 		l.ID = serial.Format{}.Hash(message.Encode())
 	}

@@ -21,11 +21,7 @@ const (
 // Editing plans count transactions at random times, and some merges. Their sizes follow a power law from one row to
 // largest bytes. Every plan has the same sizes, so that no run misses the tail by chance.
 func Editing(editors []*Editor, count int, over time.Duration, largest int64, r *rand.Rand) (plan []*Transaction) {
-	times := make([]time.Duration, count)
-	for i := range times {
-		times[i] = time.Duration(r.Float64() * float64(over))
-	}
-	slices.Sort(times)
+	times := randomTimes(count, over, r)
 	mostRows := float64(max(1, largest/mapdata.Roads.RowBytes()))
 	for i, rank := range r.Perm(count) {
 		editor, at := editors[r.IntN(len(editors))], times[i]
@@ -40,4 +36,27 @@ func Editing(editors []*Editor, count int, over time.Duration, largest int64, r 
 		}
 	}
 	return plan
+}
+
+// InsertMix plans count inserts at random times, by the editors in turn. Their sizes are log-normal, with a mean of
+// about 100 rows, as OpenStreetMap's changesets have. Every plan has the same sizes.
+func InsertMix(editors []*Editor, count int, over time.Duration, r *rand.Rand) []*Transaction {
+	const medianRows, sigma, mostRows = 10, 2.2, 10_000
+	times, plan := randomTimes(count, over, r), make([]*Transaction, count)
+	for i, rank := range r.Perm(count) {
+		deviation := math.Sqrt2 * math.Erfinv(2*(float64(rank)+0.5)/float64(count)-1)
+		rows := min(mostRows, int64(math.Round(medianRows*math.Exp(sigma*deviation))))
+		plan[i] = editors[i%len(editors)].Insert(times[i], rows*mapdata.Roads.RowBytes())
+	}
+	return plan
+}
+
+// randomTimes returns count moments of a period, in order.
+func randomTimes(count int, over time.Duration, r *rand.Rand) []time.Duration {
+	times := make([]time.Duration, count)
+	for i := range times {
+		times[i] = time.Duration(r.Float64() * float64(over))
+	}
+	slices.Sort(times)
+	return times
 }

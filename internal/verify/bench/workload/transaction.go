@@ -155,11 +155,7 @@ func (t *Transaction) MergedInto(branch string, at time.Duration) *Transaction {
 // soon TCP repairs a loss depends on when the next packet follows.
 func (e *Editor) Bystanders(c Catalog, count int, over time.Duration) []*Transaction {
 	all, places := make([]*Transaction, count), c.Rows(mapdata.Places)
-	times := make([]time.Duration, count)
-	for i := range times {
-		times[i] = time.Duration(e.rand.Float64() * float64(over))
-	}
-	slices.Sort(times)
+	times := randomTimes(count, over, e.rand)
 	for i := range all {
 		key := mapdata.Scatter(int64(i), places)
 		e.revision++

@@ -72,21 +72,21 @@ func (g *governor) forbid(ctx context.Context, e access.Edit, writer *node, writ
 
 func (g *governor) protect(ctx context.Context, branch string) error {
 	create, remove := "CALL %s.dolt_branch('%s')", fmt.Sprintf("CALL %s.dolt_branch('-D', '%s')", g.database, branch)
-	_, _, err := g.run.pickVoter(g.random).send(ctx, callTimeout, statement(fmt.Sprintf(create, g.database, branch)))
+	_, _, err := g.run.pickWriter(g.random).send(ctx, callTimeout, statement(fmt.Sprintf(create, g.database, branch)))
 	if err != nil {
 		return err
 	}
 	e := access.Edit{Action: access.Protect, Pattern: access.Pattern(g.database + "/" + branch)}
-	if _, err := g.forbid(ctx, e, g.run.pickVoter(g.random), remove); err != nil {
+	if _, err := g.forbid(ctx, e, g.run.pickWriter(g.random), remove); err != nil {
 		return err
 	}
 	e.Action = access.Unprotect
 	if _, err := g.edit(ctx, e); err != nil {
 		return err
 	}
-	voter := g.run.pickVoter(g.random)
-	_, _, err = voter.send(ctx, callTimeout, statement(remove))
-	g.run.note(voter, inspection{name: "unprotect", promise: checker.Access, subject: branch},
+	writer := g.run.pickWriter(g.random)
+	_, _, err = writer.send(ctx, callTimeout, statement(remove))
+	g.run.note(writer, inspection{name: "unprotect", promise: checker.Access, subject: branch},
 		wrongUnless(errorCode(err) != codeDenied, "%v", err))
 	return err
 }
@@ -109,7 +109,7 @@ func (g *governor) admit(ctx context.Context, user string) error {
 		return err
 	}
 	defer reader.close()
-	writer, err := g.as(user, g.run.pickVoter(g.random))
+	writer, err := g.as(user, g.run.pickWriter(g.random))
 	if err != nil {
 		return err
 	}
