@@ -41,6 +41,25 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 	return nil
 }
 
+// isOnlyBoundary picks the statements of which crossBoundary does all. Nothing may fail one after that, or its client
+// would be wrong about whether a transaction is open.
+func isOnlyBoundary(ast sqlparser.Statement) bool {
+	switch ast := ast.(type) {
+	case *sqlparser.Begin, *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.UnlockTables:
+		return true
+	case *sqlparser.Flush:
+		return ast.Option.ReadLock
+	}
+	return false
+}
+
+// acknowledge gives the result of a statement that the engine does not run.
+func (s *Session) acknowledge(ctx *sql.Context, consume Consumer) error {
+	s.ClearWarnings()
+	s.GetLastQueryInfo().RowCount.Store(0)
+	return consume(ctx, nil, sql.RowsToRowIter())
+}
+
 func (s boundaries) rollBack() error {
 	s.restart()
 	s.current.concluded = true

@@ -27,8 +27,6 @@ type admission struct{ *Session }
 // What really guards the data is rules.MayWrite, which every stage passes.
 func (s admission) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 	switch ast := ast.(type) {
-	case *sqlparser.Commit, *sqlparser.Rollback, *sqlparser.Begin:
-		return nil
 	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load, *sqlparser.DBDDL:
 		if err := s.tx.StartWriting(); err != nil {
 			return err
@@ -45,8 +43,6 @@ func (s admission) admit(ctx *sql.Context, ast sqlparser.Statement) error {
 		*sqlparser.GrantPrivilege, *sqlparser.GrantRole, *sqlparser.RevokePrivilege, *sqlparser.RevokeRole:
 		// go-mysql-server would only miss its database "mysql".
 		return errUsers
-	case *sqlparser.Deallocate:
-		s.prepared.remove(ast.Name)
 	case *sqlparser.Set:
 		if !usesPosition(ast) {
 			return nil

@@ -55,7 +55,7 @@ func (s *Session) followsCommits() bool {
 // noteRead follows a statement after which the transaction goes on.
 func (s *Session) noteRead() {
 	if tx := s.tx; tx.unread && !s.current.previews && readsData(s.current.meant.AST) {
-		tx.unread = false
+		tx.unread, tx.behind = false, false
 	} else if !tx.Started() {
 		tx.behind = false
 	}
@@ -76,9 +76,9 @@ func usesPosition(ast sqlparser.Statement) bool {
 // readsData reports whether a statement may see rows, refs or the position. A fast lookup has no syntax tree, and does.
 func readsData(ast sqlparser.Statement) (reads bool) {
 	switch ast.(type) {
-	case *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate, *sqlparser.Show:
+	case *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate:
 		return false
-	case *sqlparser.Set, sqlparser.SelectStatement:
+	case *sqlparser.Set, *sqlparser.Show, sqlparser.SelectStatement:
 	default:
 		return usesPosition(ast)
 	}

@@ -17,20 +17,27 @@ func (s executor) readMode() table.ReadMode {
 	}
 	_, _, isEdit := editClauses(ast)
 	_, isInsert := ast.(*sqlparser.Insert)
-	writes := isRepeatable(ast)
+	_, isLoad := ast.(*sqlparser.Load)
+	writes := writesTables(ast)
 	selects := writes && s.current.meant.scanned == nil && selectsOrJoins(ast)
 	switch {
 	case isEdit && s.traits.isolation == serializable && s.spansStatements(),
 		(selects || !writes) && syntax.HasLockingRead(ast): // which spares a long INSERT a second walk
 		return table.LockingReads
-	case s.endsWithStatement() && (selects || isEdit || isInsert):
-		// It runs again after a clash, so the client never sees one.
+	case s.endsWithStatement() && (selects || isEdit || isInsert || isLoad):
+		// All but a load run again after a clash, so the client never sees one.
 		return table.WritersReads
 	case selects && !s.traits.isolation.followsCommits():
 		// A clash fails the transaction where MySQL would wait, so a mere scan for the rows to change is left out.
 		return table.WritersReads
 	}
 	return table.SnapshotReads
+}
+
+// writesTables picks the statements that may change rows or definitions.
+func writesTables(ast sqlparser.Statement) bool {
+	_, isLoad := ast.(*sqlparser.Load)
+	return isLoad || isRepeatable(ast)
 }
 
 // selectsOrJoins reports whether a write depends on other rows than those that it changes.

@@ -166,6 +166,7 @@ func (l lookupSource) Open(
 		return fastpath.ErrDeclined
 	}
 	l.s.tx.NoteQuery()
+	l.s.current.namesTable = true
 	if opened, err := l.openAtHead(ctx, reader, name, asOf, tableName); opened || err != nil {
 		return err
 	}

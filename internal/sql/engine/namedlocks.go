@@ -38,6 +38,8 @@ type namedLocks struct {
 	// all is the tenure in which the session holds its locks, or last looked for one.
 	all    *namedlock.Tenure
 	holder namedlock.Holder
+	// calls is nil between statements.
+	calls map[string]*lockCalls
 	// stopWatching is set from the session's first lock until it is reset.
 	stopWatching context.CancelFunc
 }
@@ -74,8 +76,22 @@ func onLocks(method func(*namedLocks, *sql.Context, []string) (any, error)) eval
 	}
 }
 
-func (l *namedLocks) releaseAll(*sql.Context, []string) (any, error) {
-	return l.all.ReleaseAll(&l.holder), nil
+func (l *namedLocks) releaseAll(ctx *sql.Context, _ []string) (any, error) {
+	var total int64
+	for _, name := range l.all.HeldBy(&l.holder) {
+		count := l.takes(name)
+		l.giveUp(sessionOf(ctx).Statement(), name, count)
+		total += count
+	}
+	return total, nil
+}
+
+// holderOf returns nil for a lock that is free, or that the statement has released.
+func (l *namedLocks) holderOf(name string) *namedlock.Holder {
+	if holder := l.all.Holder(name); holder != &l.holder || l.takes(name) > 0 {
+		return holder
+	}
+	return nil
 }
 
 // lockName checks that this node can speak for the cluster about a lock, and gives the name by which it is kept.
@@ -148,7 +164,11 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	timeout := time.NewTimer(time.Duration(seconds * float64(time.Second)))
 	defer timeout.Stop()
 	defer func() { l.all.StopWaiting(&l.holder) }()
+	s := sessionOf(ctx)
 	for {
+		if seconds > 0 && l.all.Holder(name) != &l.holder {
+			l.releaseForgotten()
+		}
 		freed, err := l.all.Take(&l.holder, name, seconds > 0)
 		if err != nil {
 			return nil, err
@@ -156,14 +176,17 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 		if freed == nil {
 			// What follows must see the work of the last holder, whose last write may still be on its way.
 			// One at an earlier process or in an earlier tenure has been fenced off since lockName's read.
-			s := sessionOf(ctx)
 			if err := s.engine.repo.Settle(ctx, vcs.AllDoubts); err != nil {
 				l.all.Release(name)
 				return nil, err
 			}
+			l.callsOn(name).taken++
 			l.watchUser(s.client)
 			s.tx.behind = s.tx.unread
 			return int8(1), nil
+		}
+		if seconds > 0 {
+			s.tx.GiveUpTurns() // the holder may have to write before it lets go
 		}
 		select {
 		case <-freed:
@@ -179,14 +202,14 @@ func (l *namedLocks) getLock(ctx *sql.Context, args []string) (any, error) {
 	}
 }
 
-func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {
+func (l *namedLocks) releaseLock(ctx *sql.Context, args []string) (any, error) {
 	name := strings.ToLower(args[0])
 	void := l.enterTenure() != nil
-	switch l.all.Holder(name) {
+	switch l.holderOf(name) {
 	case nil:
 		return nil, nil
 	case &l.holder:
-		if l.all.Release(name); !void {
+		if l.giveUp(sessionOf(ctx).Statement(), name, 1); !void {
 			return int8(1), nil
 		}
 	}
@@ -195,7 +218,7 @@ func (l *namedLocks) releaseLock(_ *sql.Context, args []string) (any, error) {
 
 func (l *namedLocks) isUsedLock(ctx *sql.Context, args []string) (any, error) {
 	name, err := l.lockName(ctx, args[0])
-	if holder := l.all.Holder(name); holder != nil && err == nil {
+	if holder := l.holderOf(name); holder != nil && err == nil {
 		return holder.Connection, nil
 	}
 	return nil, err

@@ -40,6 +40,7 @@ func (s executor) forgetRun() {
 	info.LastInsertUUID.Store(before.insertUUID)
 	s.current.failure, s.current.views, s.current.viewCycles = nil, 0, nil
 	s.ClearWarnings()
+	s.namedLocks.forgetCalls()
 }
 
 // alteration is nil unless the statement is an ALTER TABLE, which outside LOCK TABLES is all of its transaction.

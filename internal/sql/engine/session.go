@@ -83,6 +83,8 @@ type Session struct {
 	writeShapes writeShapes
 	// plansEveryWrite is for the tests that compare recipes with plans.
 	plansEveryWrite bool
+	// interpose is nil, but in the tests that interrupt a statement wherever it looks at its context.
+	interpose func(context.Context) context.Context
 }
 
 // maxWarnings bounds what one statement keeps, such as a load that skips a million duplicates.

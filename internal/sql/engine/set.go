@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIte
 		return nil, nil
 	}
 	s.current.setChecked = true
-	var assignments []sql.Expression
+	var ofUser, assignments []sql.Expression
 	next, commits := s.traits, false
 	for _, assignment := range set.Exprs {
 		field, _ := assignment.(*expression.SetField)
@@ -36,7 +37,7 @@ func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIte
 			if err != nil {
 				return nil, err
 			}
-			assignments = append(assignments, expression.NewSetField(field.LeftChild, literalOf(value)))
+			ofUser = append(ofUser, expression.NewSetField(field.LeftChild, literalOf(value)))
 			continue
 		}
 		name := strings.ToLower(variable.Name)
@@ -76,8 +77,13 @@ func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIte
 			return nil, err
 		}
 	}
-	s.traits = next
-	return s.engine.gms.Analyzer.ExecBuilder.Build(ctx, plan.NewSet(assignments), row)
+	// Only a user variable can still be refused, for its size. So those come first.
+	ctx = ctx.WithContext(context.WithoutCancel(ctx.Context))
+	rows, err := s.engine.gms.Analyzer.ExecBuilder.Build(ctx, plan.NewSet(append(ofUser, assignments...)), row)
+	if err == nil {
+		s.traits = next
+	}
+	return rows, err
 }
 
 func literalOf(value any) sql.Expression {

@@ -27,6 +27,8 @@ type transaction struct {
 	deadline time.Time
 	// explicit marks one begun by START TRANSACTION.
 	explicit bool
+	// usedTables marks one that has read or written a table. Unless it is explicit, no other uses up a SET TRANSACTION.
+	usedTables bool
 	// unread lasts until the first read of data, which is when MySQL would fix the position.
 	// behind makes the next statement take a new one.
 	unread, behind bool
@@ -132,7 +134,7 @@ func (s *Session) endTransaction() {
 	if s.tx.timer != nil {
 		s.tx.timer.Stop()
 	}
-	if s.tx.active() && !s.current.incidental {
+	if (s.tx.explicit || s.tx.usedTables && s.tx.Started()) && !s.current.incidental {
 		s.traits = s.settings.traits
 	}
 	// A client that repeats a write must be able to wait for the first try, which may be all that the second found.

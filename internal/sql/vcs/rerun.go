@@ -111,6 +111,14 @@ func (t *Tx) leavePlace() *place {
 	return p
 }
 
+// GiveUpTurns precedes a wait for a client, which must keep no writer waiting. The run goes on, and may clash again.
+func (t *Tx) GiveUpTurns() {
+	t.releaseTurns()
+	if p := t.leavePlace(); p != nil && p.earlier != nil {
+		t.place = &place{turn: p.turn, leave: func() {}, strayed: true}
+	}
+}
+
 // landInPlace uses the place for a draft, if that fits the queue. After errOvertaken the draft may land in any other way.
 func (t *Tx) landInPlace(ctx *sql.Context, d draft, fits bool) (landing, error) {
 	p := t.place

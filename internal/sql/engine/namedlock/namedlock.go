@@ -107,6 +107,28 @@ func (l *Tenure) Holder(name string) *Holder {
 	return nil
 }
 
+// Takes counts those by which h holds a lock.
+func (l *Tenure) Takes(h *Holder, name string) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if lock := l.held[name]; lock != nil && lock.holder == h {
+		return lock.count
+	}
+	return 0
+}
+
+// HeldBy lists the names of h's locks.
+func (l *Tenure) HeldBy(h *Holder) (names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, lock := range l.held {
+		if lock.holder == h {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // Release undoes one take by the lock's holder.
 func (l *Tenure) Release(name string) {
 	l.mu.Lock()
@@ -118,18 +140,16 @@ func (l *Tenure) Release(name string) {
 	}
 }
 
-// ReleaseAll undoes every take by a session, and counts them.
-func (l *Tenure) ReleaseAll(h *Holder) (count int64) {
+// ReleaseAll undoes every take by a session.
+func (l *Tenure) ReleaseAll(h *Holder) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.held, func(_ string, lock *heldLock) bool {
 		if lock.holder == h {
-			count += lock.count
 			lock.free()
 		}
 		return lock.holder == h
 	})
-	return count
 }
 
 func (l *heldLock) free() {
