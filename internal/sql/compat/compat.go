@@ -15,6 +15,7 @@
 //	scalar     single values: their types, and how they are cast, ordered and hashed
 //	naming     which column, table or variable a name means
 //	functions  functions and operators
+//	parameters the values of prepared statements, and the types that their places give them
 //	derive     the collation of every text, and the types of computed columns
 //	typing     how operands of different types compare, and the types of set operations
 //	execution  grouping, sorting, windows and the rows of writes

@@ -143,7 +143,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		tabledef.Definitions(),
 		typing.WeighedRows(),
 		tabledef.StoredCollations(),
-		functions.Parameters(),
+		functions.RoundedParameters(),
 		typing.TextOrder(),
 
 		// Operators and casts become calls, late, so that the others have seen them as they were written.

@@ -12,7 +12,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
-	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -77,13 +76,12 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 		case err != nil:
 			return restore, err
 		case then == nil:
-			return restore,
-				hook.Unsupported("under EXECUTE, the AS OF of a view or of a search cannot be a parameter")
+			return restore, sql.ErrUnboundPreparedStatementVariable.New(syntax.ParameterName(source.AsOf.Time))
 		}
 		originals[source] = *source
 		// The engine refuses a statement that does not use all its bindings.
 		syntax.Inspect(selectOf(source.AsOf.Time),
-			func(node sqlparser.SQLNode) { delete(bindings, parameterName(node)) })
+			func(node sqlparser.SQLNode) { delete(bindings, syntax.ParameterName(node)) })
 		syntax.Inspect(statement.AST, func(node sqlparser.SQLNode) {
 			if column, ok := node.(*sqlparser.ColName); ok && !column.Qualifier.DbQualifier.IsEmpty() &&
 				strings.EqualFold(column.Qualifier.DbQualifier.String(), head.name) &&
@@ -135,19 +133,11 @@ func selectOf(e sqlparser.Expr) *sqlparser.Select {
 	return &sqlparser.Select{SelectExprs: sqlparser.SelectExprs{&sqlparser.AliasedExpr{Expr: e}}}
 }
 
-// parameterName is empty for a node that is no parameter.
-func parameterName(node sqlparser.SQLNode) string {
-	if value, isValue := node.(*sqlparser.SQLVal); isValue && value.Type == sqlparser.ValArg {
-		return strings.TrimPrefix(string(value.Val), ":")
-	}
-	return ""
-}
-
 // openAsWritten evaluates an AS OF. It returns nil for a parameter whose value is not among the bindings.
 func (s *Session) openAsWritten(
 	ctx *sql.Context, d database, asOf sqlparser.Expr, bindings Bindings,
 ) (*vcs.Checkout, error) {
-	if name := parameterName(asOf); name != "" {
+	if name := syntax.ParameterName(asOf); name != "" {
 		if asOf = bindings[name]; asOf == nil {
 			return nil, nil
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
@@ -28,7 +29,7 @@ func (st *statementState) receiver(node *plan.Call, i int) (userVariable string,
 	if !ok {
 		return "", false
 	}
-	placeholder := parameterName(call.Params[i])
+	placeholder := syntax.ParameterName(call.Params[i])
 	for j, variable := range st.using {
 		if placeholder == "v"+strconv.Itoa(j+1) {
 			return strings.CutPrefix(variable, "@")

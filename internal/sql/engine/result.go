@@ -2,11 +2,9 @@ package engine
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -31,9 +29,6 @@ const (
 
 var errRowTooLarge = errors.New("a row of the result is larger than 1 GiB")
 
-// Params are Bindings as the wire protocol gives them.
-type Params = map[string]*querypb.BindVariable
-
 // Run is Query for the wire protocol. It passes full batches to send and returns the last, which may be empty.
 func (s *Session) Run(
 	ctx context.Context, statement Statement, params Params, send func(*sqltypes.Result) error,
@@ -53,26 +48,6 @@ func (s *Session) Run(
 		return err
 	})
 	return last, err
-}
-
-func bind(params Params) (Bindings, error) {
-	if len(params) == 0 {
-		return nil, nil
-	}
-	bindings := make(Bindings, len(params))
-	for name, param := range params {
-		value, err := sqltypes.BindVariableToValue(param)
-		if err != nil {
-			return nil, err
-		}
-		// Bytes that are not text stay bytes, whatever type the driver gave them.
-		if value.IsQuoted() && !utf8.Valid(value.Raw()) {
-			bindings[name] = sqlparser.NewHexVal(hex.AppendEncode(nil, value.Raw()))
-		} else if bindings[name], err = sqlparser.ExprFromValue(value); err != nil {
-			return nil, err
-		}
-	}
-	return bindings, nil
 }
 
 // encode makes a single batch if send is nil.

@@ -120,7 +120,8 @@ func (s *Scanner) parameter(param *querypb.BindVariable) int {
 	number := sqltypes.IsIntegral(param.GetType())
 	// A float that looks like an integer must not be taken for one, since it compares with less precision.
 	number = number || sqltypes.IsFloat(param.GetType()) && bytes.ContainsRune(param.Value, '.')
-	if !number && !sqltypes.IsQuoted(param.GetType()) {
+	// Bytes are only ever compared with a text here, which makes a text of them.
+	if !number && !sqltypes.IsText(param.GetType()) && !sqltypes.IsBinary(param.GetType()) {
 		return 0
 	}
 	s.add(literal{text: string(param.Value), number: number, written: "?"})

@@ -4,8 +4,12 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/parameters"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // kind says what a token stands for.
@@ -38,6 +42,8 @@ type token struct {
 	// quote is 0 if text has no escapes. doubled is set if the quote stands doubled in it.
 	quote   byte
 	doubled bool
+	// typed marks a parameter that has no text. Its kind says only where it may stand.
+	typed bool
 }
 
 // Numbers within these bounds are ones that the planner never refuses.
@@ -133,7 +139,7 @@ func (l *lexer) next() token {
 }
 
 var boundKinds = map[sqlparser.ValType]kind{
-	sqlparser.IntVal: integer, sqlparser.FloatVal: fraction, sqlparser.StrVal: text, sqlparser.HexVal: hexadecimal,
+	sqlparser.IntVal: integer, sqlparser.FloatVal: fraction, sqlparser.StrVal: text,
 }
 
 func (l *lexer) placeholder() token {
@@ -150,6 +156,15 @@ func (l *lexer) placeholder() token {
 			}
 		}
 		return t
+	case sqlparser.InjectedExpr:
+		switch typ := parameters.TypedOf(bound).Type; {
+		case scalar.IsBytes(typ):
+			return token{kind: hexadecimal, typed: true}
+		case scalar.IsMoment(typ):
+			return token{kind: clock, typed: true}
+		case types.IsDecimal(typ):
+			return token{kind: fraction, typed: true}
+		}
 	}
 	return token{}
 }

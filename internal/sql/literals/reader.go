@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/parameters"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
@@ -48,7 +49,14 @@ func (r *Reader) Seek(list List) { r.at, r.placeholders = list.at, list.placehol
 func (r *Reader) Next(ctx *sql.Context, column sql.Type) (_ Constant, err error) {
 	r.take(punctuation)
 	var e sql.Expression
-	switch t := r.next(); t.kind {
+	t := r.next()
+	if t.typed {
+		if e, err = parameters.TypedOf(r.bindings[placeholderName(r.placeholders)]).Planned(ctx); err != nil {
+			return Constant{}, err
+		}
+		return Evaluate(ctx, e, nil)
+	}
+	switch t.kind {
 	case byDefault:
 		return Constant{}, nil
 	case null:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
+	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 )
 
 // MySQL's codes for the types of parameters that are not plain text.
@@ -75,8 +76,8 @@ func (ps *Parameters) PieceBytes() int { return ps.longBytes }
 // DropPieces forgets them.
 func (ps *Parameters) DropPieces() { ps.long, ps.longBytes = nil, 0 }
 
-// Bind takes what follows the statement's number in COM_STMT_EXECUTE. Dates and times come out as text, which is
-// VarChar, and bytes that have no character set are VarBinary.
+// Bind takes what follows the statement's number in COM_STMT_EXECUTE. Texts come out as VarChar, and bytes that have no
+// character set as VarBinary.
 func (ps *Parameters) Bind(p *Parser) (values []sqltypes.Value, wantsCursor bool, err error) {
 	wantsCursor = p.Byte()&cursorFlag != 0
 	p.Uint32() // the number of iterations is always 1
@@ -161,9 +162,10 @@ func stringValue(code byte, text []byte) (sqltypes.Value, error) {
 func dateValue(p Parser, withTime bool) (sqltypes.Value, error) {
 	text := fmt.Appendf(nil, "%04d-%02d-%02d", p.Uint16(), p.Byte(), p.Byte())
 	if !withTime {
-		return sqltypes.MakeTrusted(sqltypes.VarChar, text), nil
+		return sqltypes.MakeTrusted(sqltypes.Date, text), nil
 	}
-	return withFraction(fmt.Appendf(text, " %02d:%02d:%02d", p.Byte(), p.Byte(), p.Byte()), p.Uint32())
+	text = fmt.Appendf(text, " %02d:%02d:%02d", p.Byte(), p.Byte(), p.Byte())
+	return withFraction(sqltypes.Datetime, text, p.Uint32())
 }
 
 func timeValue(p Parser) (sqltypes.Value, error) {
@@ -172,15 +174,15 @@ func timeValue(p Parser) (sqltypes.Value, error) {
 		text = append(text, '-')
 	}
 	hours := 24*p.fixed(4) + p.fixed(1)
-	return withFraction(fmt.Appendf(text, "%02d:%02d:%02d", hours, p.Byte(), p.Byte()), p.Uint32())
+	return withFraction(sqltypes.Time, fmt.Appendf(text, "%02d:%02d:%02d", hours, p.Byte(), p.Byte()), p.Uint32())
 }
 
-func withFraction(text []byte, microseconds uint32) (sqltypes.Value, error) {
+func withFraction(typ querypb.Type, text []byte, microseconds uint32) (sqltypes.Value, error) {
 	if microseconds >= 1e6 {
 		return sqltypes.NULL, wrongArguments(fmt.Sprintf("%s has %d microseconds", text, microseconds))
 	}
 	if microseconds > 0 {
 		text = fmt.Appendf(text, ".%06d", microseconds)
 	}
-	return sqltypes.MakeTrusted(sqltypes.VarChar, text), nil
+	return sqltypes.MakeTrusted(typ, text), nil
 }

@@ -154,6 +154,12 @@ func prefix(pattern *regexp.Regexp, text string) (number string, whole bool) {
 	return match[1], strings.TrimSpace(text[len(match[0]):]) == ""
 }
 
+// LeadingNumber reads as much of a text as is a number, and reports whether nothing but spaces is left.
+func LeadingNumber(text string) (_ *apd.Decimal, isWhole bool) {
+	number, isWhole := prefix(leadingNumber, text)
+	return Number{number}.Decimal(nil), isWhole
+}
+
 func warnedPrefix(ctx *sql.Context, pattern *regexp.Regexp, text string) string {
 	number, whole := prefix(pattern, text)
 	if !whole && text != "" && ctx != nil && ctx.Session != nil {

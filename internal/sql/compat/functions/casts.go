@@ -14,6 +14,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
@@ -82,6 +83,26 @@ func newBinary(ctx *sql.Context, e sql.Expression) sql.Expression {
 		}
 	}
 	return expression.NewBinary(e)
+}
+
+// Cast is what CAST makes of an expression, for a DATE, a DATETIME, a TIME, a DECIMAL or a DOUBLE.
+func Cast(ctx *sql.Context, e sql.Expression, to sql.Type) (sql.Expression, error) {
+	places, known := coerce.Places(to)
+	if !known {
+		places = calendar.MaxDigits
+	}
+	switch {
+	case types.IsDateType(to):
+		return castByName(ctx, e, "date", 0), nil
+	case types.IsTime(to):
+		return castByName(ctx, e, "datetime", int(places)), nil
+	case coerce.IsTimespan(to):
+		return castByName(ctx, e, "time", int(places)), nil
+	case types.IsDecimal(to):
+		exact := to.(sql.DecimalType)
+		return castTarget{name: "decimal", length: int(exact.Precision()), places: int(exact.Scale())}.of(ctx, e)
+	}
+	return castTarget{name: "double", length: -1, places: -1}.of(ctx, e)
 }
 
 // castTarget has -1 for a size that was not given.

@@ -63,7 +63,10 @@ func restateCast(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 func newCast(ctx *sql.Context, value, target, length sql.Expression) sql.Expression {
 	named, _ := scalar.ConstantOperand(ctx, target)
 	datetime := clockDigitsType(ctx, []sql.Expression{length})
-	name, digits := named.Text(ctx), datetime.(sql.DatetimeType).Precision()
+	return castByName(ctx, value, named.Text(ctx), datetime.(sql.DatetimeType).Precision())
+}
+
+func castByName(ctx *sql.Context, value sql.Expression, name string, digits int) sql.Expression {
 	f := Formula{Names: "convert", Fewest: 1, Most: 1}
 	switch name {
 	case "date":
@@ -75,7 +78,7 @@ func newCast(ctx *sql.Context, value, target, length sql.Expression) sql.Express
 	case "json":
 		f.Result, f.Evaluate = AlwaysOf(types.JSON), castToJSON
 	default:
-		name, f.Result, f.Evaluate = "datetime", AlwaysOf(datetime), castToDate
+		name, f.Result, f.Evaluate = "datetime", AlwaysOf(scalar.DatetimeType(digits)), castToDate
 	}
 	if digits > 0 {
 		name += fmt.Sprintf("(%d)", digits)

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"math/big"
 	"strconv"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -104,4 +105,12 @@ func AsBytes(value sqlparser.Expr) sqlparser.Expr {
 		}
 	}
 	return value
+}
+
+// ParameterName is empty for a node that is no parameter.
+func ParameterName(node sqlparser.SQLNode) string {
+	if value, isValue := node.(*sqlparser.SQLVal); isValue && value.Type == sqlparser.ValArg {
+		return strings.TrimPrefix(string(value.Val), ":")
+	}
+	return ""
 }

@@ -187,7 +187,7 @@ func datePair(ctx *sql.Context, strict bool, failure *error) pairChange {
 			*failure = syntax.ErrIncorrectValue(erWrongValue, typ.Type().String(), constant.Text(ctx))
 		case coerce.IsTimespan(typ):
 			*other = asTimeOf(calendar.MaxDigits).Of(ctx, *other)
-		case !scalar.IsConstant(ctx, *other):
+		case !scalar.IsConstant(ctx, *other) && !scalar.IsConstant(ctx, *moment):
 			return left, right, transform.SameTree // which is left to kinds.go
 		default:
 			*other = operandAsDate.Of(ctx, *other)
