@@ -177,8 +177,10 @@ func (e *enforcer) action(ctx *sql.Context, l *link) (action plan.ForeignKeyRefA
 	if err != nil {
 		return action, err
 	}
+	children := mapper.Updater.(*finder)
+	children.findsChildren = true
 	if index := l.parent.index(); l.parent.isUniqueIn(index) && edits.MayHaveTwins(index) {
-		mapper.Updater.(*finder).parents = &finder{enforcer: e, end: l.parent}
+		children.parents = &finder{enforcer: e, end: l.parent}
 	}
 	action = plan.ForeignKeyRefActionData{RowMapper: &mapper, Editor: &child.rules, ForeignKey: key}
 	action.ChildParentMapping, err = plan.GetChildParentMapping(e.table.Schema(ctx), child.table.Schema(ctx), key)

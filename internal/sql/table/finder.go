@@ -23,7 +23,9 @@ type finder struct {
 	end end
 	// readsRows is false if the engine only asks whether there is a row.
 	readsRows bool
-	coder     *coder
+	// findsChildren is false if it finds parents.
+	findsChildren bool
+	coder         *coder
 	// parents is nil unless this finds children, under a key in which the parents may have twins.
 	parents *finder
 
@@ -212,6 +214,9 @@ func (f *finder) rows(ctx *sql.Context, sought tuple.Tuple) iter.Seq2[sql.Row, e
 					return
 				}
 			}
+		}
+		if f.findsChildren { // The parent gives up its key because there are no others. A later one need not be an orphan.
+			keySearch{&f.end, reference}.addTo(&f.table.root.protection.rangeSet)
 		}
 	}
 }

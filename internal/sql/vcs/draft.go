@@ -115,8 +115,16 @@ func (r *Repo) headIn(ctx context.Context, view repo.View, d *draft) (head branc
 	return head, err
 }
 
-// replay checks a draft's footprint against a later head, and moves its edits there.
+// replay moves a draft's edits to a later head, unless something that they depend on has changed.
 func (r *Repo) replay(ctx *sql.Context, d *draft, head *commit.Commit) error {
+	if err := r.moveEdits(ctx, d, head); err != nil {
+		return err
+	}
+	return r.checkDefinitions(ctx, d, head)
+}
+
+// moveEdits is the part of a replay that looks at rows.
+func (r *Repo) moveEdits(ctx *sql.Context, d *draft, head *commit.Commit) error {
 	if head.Root == d.Base {
 		return d.build(ctx)
 	}
