@@ -21,11 +21,7 @@ func (s boundaries) crossBoundary(ctx *sql.Context, statement Statement) error {
 	case *sqlparser.Rollback:
 		return s.completeTransaction(statement, s.rollBack)
 	case *sqlparser.UnlockTables:
-		s.readLock.withdraw()
-		if s.locks == nil {
-			return nil
-		}
-		return s.unlockTables(ctx)
+		return s.unlockEverything(ctx)
 	case *sqlparser.LockTables:
 		return s.unlockTables(ctx)
 	}

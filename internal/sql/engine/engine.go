@@ -75,6 +75,8 @@ type Engine struct {
 	memory limits.Memory
 	locks  namedlock.Table
 
+	lockWatches lockWatches
+
 	mu       sync.Mutex
 	sessions map[uint32]*Session
 }

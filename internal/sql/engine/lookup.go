@@ -90,6 +90,7 @@ func (s *Session) sendBatch(batch *sqltypes.Result) error {
 	if err := (lookupSource{s}).GoesOn(); err != nil {
 		return err
 	}
+	s.tellLockWatches()
 	return s.lookups.send(batch)
 }
 

@@ -100,6 +100,9 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 	if !s.tx.joined.IsZero() {
 		lock.current = s.tx.joined
 	}
+	if s.lockWatch == nil {
+		s.setLockWatch(&lockWatch{user: s.client.User, holder: lock.holder, position: view.Position(), tables: lock.tables})
+	}
 	s.readLock.offer(lock, time.Until(s.tx.deadline))
 	return nil
 }
@@ -134,7 +137,9 @@ func (refusedSnapshot) Unwrap() error { return repo.ErrStale }
 func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 	// Taken before the view, these are no newer than it.
 	locks := s.engine.readLocksOf(s.client.User)
+	var heeded, others []*readLock
 	defer func() {
+		s.tx.sharesLocks = err == nil && len(heeded) > 0
 		for _, lock := range locks {
 			lock.view.Release()
 		}
@@ -143,7 +148,6 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 			s.tx.joined = time.Time{}
 		}
 	}()
-	var heeded, others []*readLock
 	for _, lock := range locks {
 		switch {
 		case max(s.lastRead, s.lastWrite) > lock.view.Position() || s.doubt != 0:
@@ -179,6 +183,7 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 
 // noteShown follows each statement, so that no read lock takes the session back behind what it has seen.
 func (s *Session) noteShown() {
+	s.tellLockWatches()
 	if at := s.tx.Position(); at > s.lastRead && !s.current.previews && readsData(s.current.meant.AST) {
 		if _, flushes := s.current.meant.AST.(*sqlparser.Flush); !flushes {
 			s.lastRead = at
@@ -199,15 +204,25 @@ func (s boundaries) firstOvertaken(ctx *sql.Context, locks []*readLock) (*readLo
 		if lock.isGlobal() {
 			return lock, nil
 		}
-		for _, locked := range lock.tables {
-			if version, err := s.versionOf(ctx, locked); err != nil && !vcs.IsNotFound(err) {
-				return nil, err
-			} else if version != locked.version {
-				return lock, nil
-			}
+		if changed, err := s.haveChanged(ctx, lock.tables); err != nil {
+			return nil, err
+		} else if changed {
+			return lock, nil
 		}
 	}
 	return nil, nil
+}
+
+// haveChanged reports whether the transaction reads another version of a table than was locked.
+func (s boundaries) haveChanged(ctx *sql.Context, tables []lockedTable) (bool, error) {
+	for _, locked := range tables {
+		if version, err := s.versionOf(ctx, locked); err != nil && !vcs.IsNotFound(err) {
+			return false, err
+		} else if version != locked.version {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // mayReadAt holds the position of a lock that has been overtaken to what the session demands of any other.

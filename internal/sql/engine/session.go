@@ -72,6 +72,8 @@ type Session struct {
 	// locks is nil unless LOCK TABLES is in force.
 	locks      *tableLocks
 	namedLocks namedLocks
+	// lockWatch is nil unless the session holds a read lock.
+	lockWatch *lockWatch
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
 	prepared preparedStatements
@@ -167,6 +169,7 @@ func (s *Session) Reset() {
 func (s *Session) release() {
 	s.locks = nil
 	s.readLock.withdraw()
+	s.setLockWatch(nil)
 	s.endTransaction()
 	s.namedLocks.close()
 }

@@ -170,4 +170,20 @@ func (s boundaries) unlockTables(ctx *sql.Context) error {
 func (s boundaries) dropLocks() {
 	s.locks = nil
 	s.readLock.withdrawTables()
+	if w := s.lockWatch; w != nil && w.tables != nil {
+		s.setLockWatch(nil)
+	}
+}
+
+// unlockEverything runs UNLOCK TABLES.
+func (s boundaries) unlockEverything(ctx *sql.Context) error {
+	watch := s.lockWatch
+	s.readLock.withdraw()
+	s.setLockWatch(nil)
+	if s.locks != nil {
+		if err := s.unlockTables(ctx); err != nil {
+			return err
+		}
+	}
+	return s.checkWorkers(ctx, watch)
 }

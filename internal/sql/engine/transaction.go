@@ -35,6 +35,8 @@ type transaction struct {
 	savepoints     []savepoint
 	// joined is zero unless the position is that of a read lock, and then says when that was current.
 	joined time.Time
+	// sharesLocks marks one that reads the locked tables as its program's read locks have them.
+	sharesLocks bool
 	// timer is set once the transaction outlives a statement.
 	timer *time.Timer
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
@@ -99,4 +102,55 @@ func TestTheWorkersOfADumpReadOneStateUnderWrites(t *testing.T) {
 			holder.must("UNLOCK TABLES")
 		}
 	}
+}
+
+func TestUnlockingFailsIfAWorkerHasReadPastTheLock(t *testing.T) {
+	const global, ofTable, ownProgram = "FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ", ""
+	server := serve(t, Options{Node: newNode(t)})
+	writer := server.withTable()
+	writer.must("CREATE TABLE quiet (id INT)")
+	for _, dump := range []struct {
+		holder, user, worker string
+		isTorn               bool
+	}{
+		{global, ownProgram, "BEGIN", true},
+		{global, ownProgram, sumOfT, true},
+		{global, ownProgram, "SELECT v FROM t WHERE id = 1; COMMIT RELEASE", true},
+		{global, ownProgram, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; " + snapshot, true},
+		{global + "; " + snapshot + "; " + sumOfT, ownProgram, "BEGIN", true},
+		{global, "other", snapshot, true},
+		{ofTable, ownProgram, "BEGIN", true},
+
+		{global, ownProgram, snapshot + "; " + sumOfT, false},
+		{global, ownProgram, "SELECT 1; USE db", false},
+		{global, ownProgram, "DELETE FROM t WHERE id = 2; " + sumOfT, false},
+		{global + "; " + snapshot, "other", sumOfT, false},
+		{global + "; " + sumOfT, "other", sumOfT, false},
+		{ofTable + "; " + sumOfT, ownProgram, sumOfT, false},
+		{ofTable, "other", sumOfT, false},
+		{"LOCK TABLES quiet READ", ownProgram, sumOfT, false},
+	} {
+		holder := server.connect("db")
+		holder.must(strings.Split(dump.holder, "; ")...)
+		writer.must("UPDATE t SET v = v + 1")
+		worker, err := server.dial(func(c *mysql.Config) { c.User, c.DBName = cmp.Or(dump.user, c.User), "db" })
+		require.NoError(t, err)
+		worker.must(strings.Split(dump.worker, "; ")...)
+		if answer := holder.ask("UNLOCK TABLES"); dump.isTorn {
+			assert.Regexp(t, "^error 1213: .*read past", answer, dump)
+		} else {
+			assert.Empty(t, answer, dump)
+		}
+		holder.must("UPDATE t SET v = v + 1", "UNLOCK TABLES")
+	}
+}
+
+func TestAWorkerOnAnotherNodeReadsThePositionOfTheLock(t *testing.T) {
+	node := newNode(t)
+	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
+	writer, holder, worker := here.withTable(), here.connect("db"), there.connect("db")
+	holder.must("FLUSH TABLES WITH READ LOCK")
+	writer.must("UPDATE t SET v = 0")
+	answers := worker.ask(snapshot) + worker.ask(sumOfT) + holder.ask("UNLOCK TABLES")
+	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
 }

@@ -1,0 +1,104 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// A worker of a parallel dump that does not share the position of the read lock may be shown a later one. Then UNLOCK
+// TABLES fails. Nothing says who is a worker. If the holder's program reads at the lock's position, they are its other
+// sessions. Otherwise a global lock was taken for somebody else, who may be any reader on the node.
+
+var errPassedLock = &table.ClashError{Clashes: []string{
+	"the lock is released, but it stops no writer, and another connection has read past it; " +
+		"the workers of a dump must be connections of the locking process, and START TRANSACTION WITH CONSISTENT SNAPSHOT",
+}}
+
+// lockWatch notes who reads during a read lock. It outlasts the lock's view, which expires.
+type lockWatch struct {
+	user     string
+	holder   program
+	position reflog.Position
+	// tables is as in readLock.
+	tables []lockedTable
+
+	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
+}
+
+// lockWatches are those of all sessions. Each statement reads the list, which is replaced and never changed.
+type lockWatches struct {
+	mu   sync.Mutex
+	list atomic.Pointer[[]*lockWatch]
+}
+
+func (ws *lockWatches) all() []*lockWatch {
+	if list := ws.list.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+// setLockWatch replaces the session's. w may be nil.
+func (s *Session) setLockWatch(w *lockWatch) {
+	if w == s.lockWatch {
+		return
+	}
+	ws := &s.engine.lockWatches
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	list := slices.DeleteFunc(append(slices.Clone(ws.all()), w),
+		func(listed *lockWatch) bool { return listed == nil || listed == s.lockWatch })
+	ws.list.Store(&list)
+	s.lockWatch = w
+}
+
+// tellLockWatches comes before the client learns anything of the statement's position.
+func (s *Session) tellLockWatches() {
+	watches, ast := s.engine.lockWatches.all(), s.current.meant.AST
+	if len(watches) == 0 || s.current.previews || s.current.incidental {
+		return
+	}
+	_, begins := ast.(*sqlparser.Begin)
+	_, locks := ast.(*sqlparser.LockTables)
+	if !begins && (!s.current.namesTable || locks || writesTables(ast)) {
+		return
+	}
+	for _, w := range watches {
+		switch isOwn := w.user == s.client.User && w.holder == s.client.program(); {
+		case s.lastWrite > w.position: // which in MySQL no worker could have done
+		case s.tx.Position() > w.position && isOwn && !s.tx.sharesLocks:
+			w.passedByProgram.Store(true)
+		case s.tx.Position() > w.position && !isOwn:
+			w.passedByOthers.Store(true)
+		case w == s.lockWatch:
+			w.usedByHolder.Store(true)
+		case isOwn:
+			w.usedByProgram.Store(true)
+		}
+	}
+}
+
+// checkWorkers follows the release of a read lock. w may be nil.
+func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) error {
+	switch {
+	case w == nil:
+	case w.tables == nil:
+		isForOthers := !w.usedByHolder.Load() && !w.usedByProgram.Load()
+		if w.passedByProgram.Load() || isForOthers && w.passedByOthers.Load() {
+			return errPassedLock
+		}
+	case w.passedByProgram.Load() && !w.usedByHolder.Load(): // or else it is an ordinary table lock
+		if changed, err := s.haveChanged(ctx, w.tables); changed || err != nil {
+			return cmp.Or[error](err, errPassedLock)
+		}
+	}
+	return nil
+}
