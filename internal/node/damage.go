@@ -26,19 +26,23 @@ const (
 	epochName = "EPOCH"
 )
 
-// mayCopyAfresh is false for a node that has stopped, and for a voter with no leader. Such a node may have the only copy
-// of its entries, and is of more use with what still works than empty. It must not wait until the node is current,
-// since the damage may be what keeps it behind.
-func (i *instance) mayCopyAfresh() bool {
-	return i.Status().State != status.Stopped && (i.group == nil || i.group.HasLeader())
+// endsForDamage is false for a node that has stopped. It may have the only copy of its entries, and is of more use with
+// what still works than empty. A voter among others ends by itself, once those have saved its data. An only one exits.
+func (i *instance) endsForDamage() bool {
+	return i.Status().State != status.Stopped && (i.group == nil || i.group.IsOnlyVoter())
 }
 
 // setDataAside leaves the node with no data, so that it copies afresh.
 func (n *Node) setDataAside(damage error) error {
 	cfg := n.Config()
-	if cfg.Role == status.Primary && n.isOnlyVoter() {
-		return fmt.Errorf("%w; this is the only primary, so promote a follower, or this node if only a chunk is "+
-			"damaged, or restore a backup (docs/guides/runbook.md)", damage)
+	switch voters, others := n.countVoters(); {
+	case cfg.Role != status.Primary:
+	case others == 0:
+		return fmt.Errorf("%w; this is the only primary, so promote a follower, or restore a backup "+
+			"(docs/guides/runbook.md)", damage)
+	case others <= voters/2:
+		return fmt.Errorf("%w; the other primary is no majority, so promote the most advanced node "+
+			"(docs/guides/runbook.md)", damage)
 	}
 	n.logger.Error("copying the data afresh from other nodes", "error", damage)
 	if err := os.RemoveAll(filepath.Join(cfg.Data, cacheName)); err != nil {
@@ -61,12 +65,16 @@ func (n *Node) dropData(reason error) error {
 	return os.RemoveAll(kept)
 }
 
-// isOnlyVoter goes by the group that the node was last in, and by its configuration only if it has not run yet.
-func (n *Node) isOnlyVoter() bool {
-	if members := n.members.Load(); members > 0 {
-		return members == 1
+// countVoters goes by the group that the node was last in. If it has no record of that, it knows only the others that its
+// configuration lists.
+func (n *Node) countVoters() (voters, others int) {
+	if last := n.lastGroup.Load(); last != nil && last.Voters > 0 {
+		return last.Voters, last.OtherVoters
 	}
-	return len(sourcesOf(n.Config())) == 0
+	if last, _ := n.milestones(n.milestonePlaces().inUse()).ReadFile(); last.Voters > 0 { // a damaged one is zero
+		return last.Voters, last.OtherVoters
+	}
+	return 0, len(sourcesOf(n.Config()))
 }
 
 // finishMove does nothing unless a move was begun.

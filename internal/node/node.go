@@ -19,6 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/primary"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -52,8 +53,8 @@ type Node struct {
 	shown atomic.Pointer[tls.Certificate]
 	// misread says why a changed file was not taken up. It is nil if the node runs with what its files say.
 	misread atomic.Pointer[status.Problem]
-	// members counts those of the last instance's group. It is zero if there was none.
-	members atomic.Int64
+	// lastGroup is the size of the last instance's group, or nil if there was none.
+	lastGroup atomic.Pointer[milestone.Size]
 	// exchange is that of the running instance, or nil.
 	exchange atomic.Pointer[transfer.Exchange]
 	// voter is the running instance's group, or nil.

@@ -35,7 +35,7 @@ type replicator interface {
 	ProvenWithin(bound time.Duration) bool
 }
 
-func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) error {
+func (i *instance) assembleReplicator(ctx context.Context, cfg config.Node, listeners listeners) error {
 	i.useDatagrams(listeners.datagrams, cfg)
 	self := status.Self{
 		Name: cfg.Name, Role: cfg.Role, Version: i.opts.Version, Peer: cfg.Peer(), SQL: cfg.SQL(), HTTP: cfg.HTTP(),
@@ -65,7 +65,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 	})
 	var err error
 	if cfg.Role == status.Primary {
-		err = i.assembleVoter(cfg, self, exchange)
+		err = i.assembleVoter(ctx, cfg, self, exchange)
 	} else {
 		err = i.assembleFollower(cfg, self, exchange, cache)
 	}
@@ -80,7 +80,7 @@ func (i *instance) assembleReplicator(cfg config.Node, listeners listeners) erro
 	return nil
 }
 
-func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *transfer.Exchange) error {
+func (i *instance) assembleVoter(ctx context.Context, cfg config.Node, self status.Self, exchange *transfer.Exchange) error {
 	milestone, err := i.milestonePlaces().choose(checkReplaceable)
 	if err != nil {
 		return err
@@ -91,7 +91,7 @@ func (i *instance) assembleVoter(cfg config.Node, self status.Self, exchange *tr
 		milestones.Memory.Close()
 		return nil
 	})
-	i.group, err = primary.Open(primary.Options{
+	i.group, err = primary.Open(ctx, primary.Options{
 		Settings: voterSettings(cfg), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
 		Format: serial.Format{}, Dir: cfg.Data, Logger: i.logger, Describe: i.describe, Filler: filler,
 		DefaultRetention: new(retentionOf(config.DefaultSettings().Live)), Milestones: milestones,

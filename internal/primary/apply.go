@@ -42,6 +42,7 @@ type applier struct {
 	// The core hands out one job at a time, so sending never blocks.
 	jobs          chan job
 	pulledToApply pullTotals
+	tail          unpreparedTail
 }
 
 // runJob is the only code that changes the store's refs and notes, and one task runs all jobs.
@@ -82,15 +83,29 @@ func (a *applier) applyAll(ctx context.Context, entries []consensus.Committed) {
 		a.routing.reroute()
 	}
 	donors := &donors{supply: a.supply}
+	var waitsForRoom int
+	var failing bool
 	for pace := (pullPace{before: a.pulledToApply}); len(outcomes) < len(entries); {
+		if !a.hasRoomFor(entries[len(outcomes)]) {
+			if waitsForRoom++; waitsForRoom%waitsPerSnapshot == 0 && a.skipWhatDoesNotFit(ctx) {
+				finish(a.restored)
+				return
+			}
+			if !parallel.Sleep(ctx, room.Interval) {
+				return
+			}
+			continue
+		}
 		if pace.isTooSlow(a.pulledToApply, len(entries)-len(outcomes)) && a.skipAhead(ctx) {
 			finish(a.restored)
 			return
 		}
 		o, resynced, err := a.applyEntry(ctx, entries[len(outcomes)], donors)
+		if failing || err != nil {
+			failing = a.seat.failed(troubleApply, status.Disk, err)
+		}
 		switch {
-		case err != nil:
-			a.seat.failed(troubleApply, status.Disk, err)
+		case failing:
 			if !parallel.Sleep(ctx, retryInterval) {
 				return
 			}
@@ -110,9 +125,10 @@ func (a *applier) applyEntry(
 	ctx context.Context, e consensus.Committed, donors *donors,
 ) (o machine.Outcome, resynced bool, err error) {
 	p := a.prepared.find(e.ID)
-	o, err = a.machine.Apply(ctx, e, p.forMachine())
+	o, err = a.machine.Apply(ctx, e, a.prepared.forMachine(p))
+	a.rooms.Allowance.Charge(o.ChunkBytes)
 	if p != nil && o.Position != 0 {
-		for _, shipment := range p.contents.Shipments {
+		for _, shipment := range p.shipments {
 			a.transfer.Landed(shipment.ID, o.Position)
 		}
 	}
@@ -164,7 +180,9 @@ func (a *applier) takeSnapshot(ctx context.Context, from string, atLeast reflog.
 		return fmt.Errorf("copy from %s: %w", from, err)
 	}
 	if err := a.machine.Reload(); err != nil || a.machine.Checkpoint().Group.IsZero() {
-		return errors.Join(fmt.Errorf("%w: %s was copied when it had no Raft state", store.ErrCorrupt, from), err)
+		err = errors.Join(fmt.Errorf("%w: %s was copied when it had no Raft state", store.ErrCorrupt, from), err)
+		a.end(err) // the voter's own data is gone already
+		return err
 	}
 	a.opts.Logger.Info("copied the state of another voter",
 		"from", from, "was_at", before, "position", a.store.Head().Position)

@@ -37,6 +37,18 @@ func TestAPromotionGivesUpAWriteThatBuildsOnADamagedChunk(t *testing.T) {
 	n.edit(main, 1)
 	other := n.create("other", small)
 	n.stop()
+	n.spoilPacks()
+
+	plan := n.plan()
+	require.Len(t, plan.Lost, 1)
+	require.Equal(t, whole, plan.Lost[0].BackTo)
+	n.promoteAndStart()
+	n.shows(other)
+}
+
+// spoilPacks damages every saved chunk of a node that is down.
+func (n *node) spoilPacks() {
+	t := n.rig
 	names, err := n.disk.List(n.dir)
 	require.NoError(t, err)
 	for _, name := range names {
@@ -50,10 +62,4 @@ func TestAPromotionGivesUpAWriteThatBuildsOnADamagedChunk(t *testing.T) {
 			require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 		}
 	}
-
-	plan := n.plan()
-	require.Len(t, plan.Lost, 1)
-	require.Equal(t, whole, plan.Lost[0].BackTo)
-	n.promoteAndStart()
-	n.shows(other)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,16 +33,30 @@ const (
 
 // watchRoom measures the disk, tells the other voters, and does as package room says.
 func (g *Group) watchRoom(ctx context.Context) {
+	var syncing atomic.Bool
 	for round := 0; ; round++ {
-		s, stats := g.seat.standing(), g.store.Stats()
+		s, stats, damage, charged := g.seat.standing(), g.store.Stats(), g.seat.damage(), g.rooms.Allowance.Charged()
+		displaced := g.seat.displaced() != nil
 		v := g.rooms.Observe(room.Facts{
-			Status: s.Status, Current: s.current, Whole: !g.history.lacksHistory() && stats.Damage == nil,
+			Status: s.Status, Current: s.current, Whole: !g.history.lacksHistory() && damage == nil,
 			Head: g.store.Head().Position, Durable: g.store.Durable().Position, Floor: g.seat.roster().Rules.Floor,
-			Disk: g.store.Room(), RaftLogBytes: g.raftLog.log.Bytes(), CannotWrite: stats.Failure != nil,
-			Displaced: g.seat.displaced() != nil, Remembers: g.milestones.remembers.Load(),
+			Disk: g.store.Room(), Charged: charged, RaftLogBytes: g.raftLog.log.Bytes(), CannotWrite: stats.Failure != nil,
+			Displaced: displaced, Remembers: g.milestones.remembers.Load(),
+			Damaged: damage != nil && !displaced && g.seat.refusal() == nil,
 		})
-		if v.Cramped {
+		switch {
+		case v.Cramped:
 			g.end(ErrCramped)
+		case v.Recopy:
+			g.end(damage)
+		case v.Nudge:
+			g.spawn(g.nudge)
+		case v.Sync && syncing.CompareAndSwap(false, true):
+			g.spawn(func(ctx context.Context) {
+				defer syncing.Store(false)
+				_ = g.store.Sync(ctx) // a failure shows in the store's own status
+				parallel.Sleep(ctx, pingInterval)
+			})
 		}
 		if v.Collect {
 			g.store.AskForRoom()
@@ -63,13 +78,19 @@ func (g *Group) watchRoom(ctx context.Context) {
 	}
 }
 
+// nudge has the group commit a command that changes nothing.
+func (g *Group) nudge(ctx context.Context) {
+	g.seat.order(ctx, g.tickets.fence(g.tickets.run)) // a voter that sits out learns no outcome
+}
+
 // makesRoom reports whether a write may use the margin. A forced move may only if it brings no chunks, since an amended
 // commit and each entry of a mirror force a ref too, and there is no end of those.
 func makesRoom(w *command.Write) bool {
 	frees := func(u reflog.Update) bool {
 		return u.Expect.Exists() && (u.Target.IsZero() || u.Force && len(w.Bundle) == 0)
 	}
-	return len(w.Bundle) <= maxFreeingBytes && (w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
+	return max(len(w.Bundle), w.Unpacked.StoredBytes()) <= maxFreeingBytes &&
+		(w.Scope == reflog.DropDatabase || slices.ContainsFunc(w.Updates, frees))
 }
 
 // claimRoom refuses a write of so many bytes if the voters have no room for it.

@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -15,14 +16,36 @@ import (
 func (h host) Fetch(from string, c consensus.Command) {
 	g := h.g
 	g.spawn(func(ctx context.Context) {
-		lease, err := g.supply.fetch(ctx, from, c, false)
-		defer lease.Release()
-		if err != nil {
-			g.seat.complain("cannot get the chunks of a write", err)
-			parallel.Sleep(ctx, retryInterval)
+		release, ok := g.prepared.secure(ctx, c)
+		if !ok {
+			release, ok = g.supply.fetchAndSecure(ctx, from, c)
 		}
-		g.seat.tell(func(core *consensus.Core) { core.Fetched(c.ID, err == nil) })
+		defer release()
+		g.seat.tell(func(core *consensus.Core) { core.Fetched(c.ID, ok) })
 	})
+}
+
+// fetchAndSecure ends its fetch if the chunks come in another way, as with an earlier entry.
+func (sp *supply) fetchAndSecure(ctx context.Context, from string, c consensus.Command) (release func(), ok bool) {
+	fetching, stop := context.WithCancel(ctx)
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		defer stop()
+		for !ok && parallel.Sleep(fetching, consensus.TickInterval) {
+			release, ok = sp.prepared.secure(fetching, c)
+		}
+	})
+	lease, err := sp.fetch(fetching, from, c, false)
+	defer lease.Release()
+	stop()
+	if looking.Wait(); !ok {
+		release, ok = sp.prepared.secure(ctx, c)
+	}
+	if !ok {
+		sp.seat.complain("cannot get the chunks of a write", err)
+		parallel.Sleep(ctx, retryInterval)
+	}
+	return release, ok
 }
 
 // fetch gets the chunks that a write needs from another voter, unless the disk was lately too small for such a fetch.

@@ -139,8 +139,8 @@ var (
 var errStopping = errors.New("the node is stopping")
 
 // Open reads the Raft log, leases what it needs, and adds the group's services to server. Call it before any
-// collection.
-func Open(opts Options, server *peer.Server) (*Group, error) {
+// collection. It gives up if ctx ends.
+func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error) {
 	if len(opts.Credentials.GroupSecret) == 0 {
 		return nil, machine.ErrNoSecret
 	}
@@ -166,19 +166,19 @@ func Open(opts Options, server *peer.Server) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	// What the rest of the log needs can be leased only once these entries have put their chunks back.
-	// An entry that was committed without this voter enters its log before its chunks come. Those are fetched later.
-	err = g.machine.Replay(g.life, machine.TailOf(record, g.machine.Checkpoint()))
-	if err != nil && !chunk.IsMissing(err) {
-		opts.Logger.Warn("cannot replay the Raft log yet", "error", err)
+	reached := g.milestones.checkDiskAge(record)
+	release, err := g.applier.resume(ctx, machine.TailOf(record, g.machine.Checkpoint()))
+	if err != nil {
+		return nil, errors.Join(err, g.raftLog.log.Close())
 	}
+	defer release() // by then the core has secured them
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	g.hearing.hasRun = record.Term > consensus.FirstTerm
 	g.seat.core = consensus.New(consensus.Config{
 		Name: g.name, Peers: namesOf(opts.Peers), Checkpoint: g.machine.Checkpoint(), Log: record,
-		Reached: g.milestones.checkDiskAge(record), Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
-		Date: g.date,
+		Reached: reached, Random: rand.New(rand.NewChaCha8(seed)), Logger: opts.Logger,
+		Date: g.date, Halted: g.seat.halted.Load() != nil,
 	}, host{g})
 	g.routing.reroute()
 	server.Handle(detourService, g.links.serveDetour)
@@ -208,7 +208,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	}
 	g.seat = &seat{
 		surroundings: around, machine: m, heard: make(chan struct{}), onHalt: func() { g.routing.reroute() },
-		troubles: troubles{byPart: map[trouble]status.Problem{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
+		troubles: troubles{byPart: map[trouble]failure{}, logging: rate.Sometimes{Interval: 10 * time.Second}},
 		waiters:  map[consensus.ID]chan<- machine.Outcome{},
 	}
 	g.links, g.tickets = newLinks(around, host{g}, &g.seat.changed), newTickets(g.seat)
@@ -248,7 +248,7 @@ func (g *Group) Run(ctx context.Context) error {
 	close(g.started)
 	for _, task := range []func(context.Context){
 		g.keepTime, g.keepCurrent, g.leadership.keepFloor, g.leadership.keepDecisions, g.raftLog.tidyLog, g.history.backfill, g.watchRoom,
-		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun,
+		g.milestones.keepMilestone, g.hearing.hearFollowers, g.tickets.beginRun, g.applier.releaseTail,
 		handleEach(g.raftLog.writes, g.raftLog.writeLog), handleEach(g.applier.jobs, g.applier.runJob),
 		handleEach(g.leadership.reports, g.leadership.observe),
 		handleEach(g.prepared.toUnpack, g.prepared.unpackAhead),

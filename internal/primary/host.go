@@ -23,10 +23,22 @@ func (h host) Send(to string, m consensus.Message) {
 	h.g.links.post(linkKey{name: to, bulky: m.Bulky()}, frame{kind: kindMessage, message: m})
 }
 
-func (h host) Write(r consensus.Record)                  { h.g.raftLog.writes <- r }
-func (h host) Apply(entries []consensus.Committed)       { h.g.applier.jobs <- job{entries: entries} }
-func (h host) Copy(from string)                          { h.g.applier.jobs <- job{copyFrom: from} }
-func (h host) Secure(c consensus.Command) (func(), bool) { return h.g.prepared.secure(h.g.life, c) }
+func (h host) Write(r consensus.Record)            { h.g.raftLog.writes <- r }
+func (h host) Apply(entries []consensus.Committed) { h.g.applier.jobs <- job{entries: entries} }
+func (h host) Copy(from string)                    { h.g.applier.jobs <- job{copyFrom: from} }
+
+// Secure only looks up what the writer, a link or Fetch has prepared.
+func (h host) Secure(c consensus.Command) (release func(), ok bool) {
+	p, ok := h.g.prepared.lookUp(c)
+	if p == nil {
+		return nil, ok
+	}
+	return func() {
+		if h.g.prepared.drop(c.ID) {
+			h.g.seat.afterwards = append(h.g.seat.afterwards, p.releaseLeases)
+		}
+	}, true
+}
 
 func (h host) Confirm(round, term uint64, unsaved consensus.Unsaved) {
 	h.g.seat.rounds.confirm(round, term, h.g.store.Head().Position, unsaved)
@@ -106,12 +118,8 @@ func (h host) receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 
 func (h host) receiveMessage(ctx context.Context, from string, m consensus.Message) error {
 	g := h.g
-	for _, command := range m.Uncommitted() {
-		release, ok := g.prepared.secure(ctx, command)
-		if !ok {
-			break
-		}
-		if release != nil {
+	for _, command := range m.For(g.name).Uncommitted() {
+		if release, ok := g.prepared.secure(ctx, command); ok {
 			defer release()
 		}
 	}

@@ -49,6 +49,8 @@ type term struct {
 	voters  map[string]voterStatus
 	// duplicates have been logged.
 	duplicates []string
+	// hasNewRelay says that a relay has reported an address which the roster lacks. A repair may need that after any crash.
+	hasNewRelay bool
 
 	// These are refreshed by each call of leading.
 	standing
@@ -234,6 +236,9 @@ func (l *leadership) observe(ctx context.Context, reports []protocol.Report) {
 			}
 			if _, voter := t.Find(report.Name); !voter {
 				t.tracker.Observe(t.roster, report, t.now)
+				if report.Status.Role == status.Relay && report.Status.Peer != "" && report.Status.Peer != t.roster.Traits[report.Name].Peer {
+					t.hasNewRelay = true
+				}
 			}
 		}
 	})
@@ -248,13 +253,13 @@ func (l *leadership) keepFloor(ctx context.Context) {
 		var due bool
 		_ = l.leading(func(t *term) {
 			voters := l.census(t)
-			if limits := l.limits(voters); t.now-last >= limits.Interval() && t.current {
+			if limits := l.limits(voters); (t.now-last >= limits.Interval() || t.hasNewRelay) && t.current {
 				for _, member := range t.Members {
 					t.tracker.Drop(member.Name)
 				}
 				progress, due = t.tracker.Progress(t.roster, limits, l.store.Head().Position, t.now)
 				progress.Limits = voters.untilComplete(limits)
-				last = t.now
+				last, t.hasNewRelay = t.now, false
 			}
 		})
 		if due {

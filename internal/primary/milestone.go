@@ -59,7 +59,9 @@ func (k *milestoneKeeper) remember(applied consensus.Checkpoint) {
 func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpoint, write func(milestone.Milestone) error) {
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
-	next := milestone.Milestone{Cluster: k.places.Cluster, Group: applied.Group, Applied: applied.Applied}
+	next := milestone.Milestone{
+		Cluster: k.places.Cluster, Group: applied.Group, Applied: applied.Applied, Size: milestone.SizeOf(applied.Membership, k.name),
+	}
 	if kept.Reaches(next) {
 		return
 	}
@@ -82,13 +84,16 @@ func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
 	if k.file.Milestone, err = k.places.ReadFile(); err != nil {
 		k.opts.Logger.Warn("cannot tell whether the data directory is an old copy", "error", err)
 	}
+	if saved := k.file.Group; saved.ID == own.ID && saved.Epoch != own.Epoch { // it is damaged, and has no checksum yet
+		k.file.Milestone = milestone.Milestone{}
+	}
 	k.memory.Milestone = k.places.Recall()
 	if k.places.Memory == nil || k.memory.Group == own || log.Sound && k.isFirstStart() {
 		k.remembers.Store(true)
 	} else {
 		k.seat.waiting.Store(new(whyWaiting(nil)))
 	}
-	switch furthest := k.places.Furthest(); {
+	switch furthest := k.file.OrLater(k.memory.Milestone); {
 	case own == furthest.Group:
 		return furthest.Applied
 	case own.Epoch < furthest.Group.Epoch:
@@ -125,6 +130,9 @@ func (g *Group) Epoch() (_ uint64, known bool) {
 	group := g.seat.standing().Group
 	return group.Epoch, !group.IsZero()
 }
+
+// Size counts the voters of the group.
+func (g *Group) Size() milestone.Size { return milestone.SizeOf(g.seat.standing().Membership, g.name) }
 
 func (k *milestoneKeeper) startedPath() string {
 	return filepath.Join(wal.DirIn(k.opts.Dir), startedName)

@@ -239,3 +239,37 @@ func TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock(t *testing.T) {
 	require.NoError(t, errors.Join(err, opts.Store.Close()))
 	require.Greater(t, head.Epoch.Number, ahead.Epoch)
 }
+
+func TestAVoterGoesOnIfItsMilestoneHasAnotherEpochForTheSameGroup(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	r.keepMilestones()
+	n := r.nodes[0]
+	main := n.create("main", small)
+	n.stop()
+	flipped := n.places.Furthest()
+	flipped.Group.Epoch ^= 1
+	withoutChecksum, err := json.Marshal(flipped)
+	require.NoError(t, errors.Join(err, os.WriteFile(n.places.File, withoutChecksum, 0o600)))
+	n.start()
+	n.shows(main)
+	n.stop()
+	require.Zero(t, n.places.Furthest().Group.Epoch)
+}
+
+func TestAVoterThatHasStoppedForItsOldDataDoesNotLead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	r.keepMilestones()
+	stopped, other := r.nodes[0], r.nodes[1]
+	main := other.create("main", small)
+	stopped.stop()
+	require.NoError(t, stopped.places.Save(milestone.Milestone{Cluster: stopped.places.Cluster, Group: consensus.Group{Epoch: 1, ID: 1}}))
+	stopped.start()
+	other.edit(main, 1)
+	r.await("it to follow", func() bool { return stopped.store.Head().Position == other.store.Head().Position })
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, other.HandOver(brief, stopped.name))
+	require.NotEqual(t, stopped.name, stopped.seat.standing().Leader)
+}

@@ -13,17 +13,19 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// preparedWrite is a write that this voter could apply: its bundle is unpacked, and all else that it needs is leased.
+// preparedWrite is a write that this voter could apply: its bundle unpacks, and all else that it needs is leased.
 // The bundle's chunks enter the store only when the write is applied, so nothing can come to rest on an entry that
 // Raft later takes back. A chained write is prepared before its bundle is unpacked.
 type preparedWrite struct {
 	*command.Write
-	contents bundle.Contents
-	leases   []*store.Lease
-	users    int
-	// ahead may have the contents of a chained write, once unpacking is done.
+	shipments []bundle.Reference
+	leases    []*store.Lease
+	// unpacking is done once nobody will unpack the write ahead any more.
 	unpacking sync.Once
-	ahead     *bundle.Contents
+
+	// preparedWrites.mu guards these, once the write is shared. contents is a cache, and may be nil.
+	users    int
+	contents *bundle.Contents
 }
 
 func (p *preparedWrite) releaseLeases() {
@@ -43,6 +45,8 @@ type preparedWrites struct {
 
 	mu   sync.Mutex
 	byID map[consensus.ID]*preparedWrite
+	// unpackedBytes is the size of all contents in byID.
+	unpackedBytes int
 }
 
 // leaseBatch is the most roots that the store leases without going to disk.
@@ -53,20 +57,20 @@ const leaseBatch = 4096
 func (ps *preparedWrites) prepare(
 	ctx context.Context, data []byte, known *bundle.Contents,
 ) (p *preparedWrite, err error) {
-	p = &preparedWrite{}
+	p = &preparedWrite{contents: known}
 	if p.Write, err = command.DecodeWrite(data); err != nil {
 		return nil, err
 	}
 	needs := p.External
-	if p.Chained && known != nil {
-		p.unpacking.Do(func() { p.ahead = known })
-	} else if !p.Chained {
-		if known != nil {
-			p.contents = *known
-		} else if p.contents, err = ps.unpack(ctx, p.Write); err != nil {
-			return nil, err
+	if !p.Chained {
+		if known == nil {
+			p.contents = new(bundle.Contents)
+			if *p.contents, err = ps.unpack(ctx, p.Write); err != nil {
+				return nil, err
+			}
 		}
-		if needs, err = p.needs(ps.format); err != nil {
+		p.shipments = p.contents.Shipments
+		if needs, err = needsOf(p.Write, p.contents, ps.format); err != nil {
 			return nil, err
 		}
 	}
@@ -83,14 +87,14 @@ func (ps *preparedWrites) prepare(
 	return p, nil
 }
 
-// needs lists the chunks that the write refers to and does not carry. Having a chunk means having all under it, so the
+// needsOf lists the chunks that the write refers to and does not carry. Having a chunk means having all under it, so the
 // base of a delta is listed in place of the children that the new chunk shares with it.
-func (p *preparedWrite) needs(format chunk.Format) (needs []chunk.Addr, err error) {
-	needs = p.Targets()
-	carried := make(map[chunk.Addr]bool, len(p.contents.Chunks))
-	for i, c := range p.contents.Chunks {
+func needsOf(w *command.Write, contents *bundle.Contents, format chunk.Format) (needs []chunk.Addr, err error) {
+	needs = w.Targets()
+	carried := make(map[chunk.Addr]bool, len(contents.Chunks))
+	for i, c := range contents.Chunks {
 		carried[c.Addr] = true
-		if edit := p.contents.Edits[i]; edit.Base.IsZero() {
+		if edit := contents.Edits[i]; edit.Base.IsZero() {
 			if needs, err = format.Children(needs, c.Data); err != nil {
 				return nil, fmt.Errorf("chunk %s: %w", c.Addr, err)
 			}
@@ -98,7 +102,7 @@ func (p *preparedWrite) needs(format chunk.Format) (needs []chunk.Addr, err erro
 			needs = append(append(needs, edit.Base), edit.Unshared...)
 		}
 	}
-	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), p.OldTargets()...), nil
+	return append(slices.DeleteFunc(needs, func(addr chunk.Addr) bool { return carried[addr] }), w.OldTargets()...), nil
 }
 
 func (ps *preparedWrites) unpack(ctx context.Context, w *command.Write) (bundle.Contents, error) {
@@ -107,8 +111,8 @@ func (ps *preparedWrites) unpack(ctx context.Context, w *command.Write) (bundle.
 	return bundle.Unpack(ctx, ps.format, view, w.Bundle)
 }
 
-// secure implements consensus.Host.Secure.
-func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (release func(), ok bool) {
+// lookUp reports whether a command is ready to be acknowledged, with no I/O. For a write it adds a user, who must drop it.
+func (ps *preparedWrites) lookUp(c consensus.Command) (_ *preparedWrite, ok bool) {
 	if !command.IsWrite(c.Data) {
 		_, err := command.DecodeOrder(c.Data)
 		return nil, err == nil
@@ -116,45 +120,76 @@ func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (rele
 	if !command.IsIntact(c.Data) { // the write that is prepared may have come as another copy
 		return nil, false
 	}
-	if release := ps.share(c.ID, nil); release != nil {
-		return release, true
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.byID[c.ID]
+	if p != nil {
+		p.users++
+	}
+	return p, p != nil
+}
+
+// secure prepares a command if this voter has all that it needs, and keeps it so until release is called.
+func (ps *preparedWrites) secure(ctx context.Context, c consensus.Command) (release func(), ok bool) {
+	if p, ok := ps.lookUp(c); p != nil {
+		return ps.releaseOf(c.ID, p), true
+	} else if ok || !command.IsWrite(c.Data) {
+		return func() {}, ok
 	}
 	p, err := ps.prepare(ctx, c.Data, nil)
 	if err != nil {
-		return nil, false
+		return func() {}, false
 	}
 	return ps.share(c.ID, p), true
 }
 
-// share keeps a command's prepared write until release is called. If the command has none yet, fresh becomes it; if
-// fresh is nil too, so is release.
+// share keeps a command's prepared write until release is called. If the command has none yet, fresh becomes it.
 func (ps *preparedWrites) share(id consensus.ID, fresh *preparedWrite) (release func()) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
-	p := ps.byID[id]
-	switch {
-	case p == nil && fresh == nil:
-		return nil
-	case p == nil:
-		p, ps.byID[id] = fresh, fresh
-		if p.Chained && p.ahead == nil {
-			select {
-			case ps.toUnpack <- p:
-			default:
-			}
-		}
-	case fresh != nil:
+	p := ps.add(id, fresh)
+	if p != fresh {
 		fresh.releaseLeases()
 	}
-	p.users++
+	return ps.releaseOf(id, p)
+}
+
+func (ps *preparedWrites) add(id consensus.ID, fresh *preparedWrite) *preparedWrite {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.byID[id]; p != nil {
+		p.users++
+		return p
+	}
+	ps.byID[id], fresh.users = fresh, 1
+	if fresh.contents != nil {
+		ps.cache(fresh, fresh.contents)
+		return fresh
+	}
+	select {
+	case ps.toUnpack <- fresh:
+	default:
+	}
+	return fresh
+}
+
+func (ps *preparedWrites) releaseOf(id consensus.ID, p *preparedWrite) func() {
 	return func() {
-		ps.mu.Lock()
-		defer ps.mu.Unlock()
-		if p.users--; p.users == 0 {
-			delete(ps.byID, id)
+		if ps.drop(id) {
 			p.releaseLeases()
 		}
 	}
+}
+
+// drop takes a user from a write. The last one must release its leases.
+func (ps *preparedWrites) drop(id consensus.ID) (wasLast bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.byID[id]
+	if p.users--; p.users == 0 {
+		delete(ps.byID, id)
+		ps.unpackedBytes -= sizeOf(p.contents)
+		p.contents = nil
+	}
+	return p.users == 0
 }
 
 func (ps *preparedWrites) find(id consensus.ID) *preparedWrite {

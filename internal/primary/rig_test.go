@@ -73,7 +73,9 @@ type node struct {
 	// stalled, unless it is nil, holds up each sync until it is closed.
 	stalled  atomic.Pointer[chan struct{}]
 	accepted atomic.Pointer[listener]
-	stopRun  func()
+	// repair is store.Options.Repair.
+	repair  func(context.Context, chunk.Addr) (chunk.Packed, error)
+	stopRun func()
 }
 
 func newRig(t testing.TB, voters int, configure func(*Options)) *rig {
@@ -198,7 +200,7 @@ func (n *node) logger() *slog.Logger {
 func (n *node) openStore() *store.Store {
 	st, err := store.Open(store.Options{
 		Dir: n.dir, FS: n.filesystem(), Cluster: n.credentials.Cluster, Format: chunktest.Format{},
-		KeepHistory: true, SyncInterval: time.Hour, Logger: n.logger(),
+		KeepHistory: true, SyncInterval: time.Hour, Logger: n.logger(), Repair: n.repair,
 	})
 	require.NoError(n.rig, err)
 	return st
@@ -221,7 +223,7 @@ func (n *node) start() {
 	}
 	server := peer.NewServer(n.credentials, slog.New(slog.DiscardHandler))
 	opts.Exchange = transfer.New(transfer.Options{Credentials: n.credentials, Store: st, Format: chunktest.Format{}})
-	g, err := Open(opts, server)
+	g, err := Open(context.Background(), opts, server)
 	require.NoError(r, err)
 	follower.Serve(server, st, opts.Exchange, g)
 	l := &listener{conns: make(chan net.Conn), closed: make(chan struct{})}

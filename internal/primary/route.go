@@ -8,6 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 )
@@ -123,4 +124,22 @@ func (r *routing) announce(notice bundle.Notice) (retract func()) {
 			}
 		})
 	})
+}
+
+// Relays has the addresses of the relays that report to the group, and then of the others that it has recorded. A voter that is
+// held up hears of none.
+func (g *Group) Relays() (addresses []string) {
+	route, _ := g.routing.current()
+	for _, distributor := range route.Distributors {
+		if distributor.Role == status.Relay {
+			addresses = append(addresses, distributor.Address)
+		}
+	}
+	recorded := g.seat.roster()
+	for _, m := range recorded.Members {
+		if address := recorded.Traits[m.Name].Peer; m.Role == status.Relay && address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }

@@ -36,12 +36,14 @@ type seat struct {
 	// has broken or mended.
 	applied, changed parallel.Signal
 
-	// mu guards the core, and what must change in step with it. It is never held across I/O, except for look-ups of
-	// chunks.
+	// mu guards the core, and what must change in step with it. Nothing under it waits for the store or the network,
+	// since a read of a chunk may become a repair, which needs the voter.
 	mu      sync.Mutex
 	core    *consensus.Core
 	waiters map[consensus.ID]chan<- machine.Outcome
 	place   place
+	// afterwards is what tell runs once it has let go of mu.
+	afterwards []func()
 }
 
 // place is the part of a standing that seldom changes.
@@ -62,7 +64,7 @@ func (p place) equal(q place) bool {
 // is of no use afterwards; that ends the group with an error.
 func (v *seat) tell(f func(*consensus.Core)) {
 	v.mu.Lock()
-	defer v.mu.Unlock()
+	defer v.unlock()
 	defer func() {
 		if reason := recover(); reason != nil {
 			v.end(fmt.Errorf("the voter's Raft state is inconsistent: %v", reason))
@@ -76,6 +78,15 @@ func (v *seat) tell(f func(*consensus.Core)) {
 	if now := (place{s.Term, s.Leader, s.Members, s.Cut, s.proven, v.core.HasLeft()}); !now.equal(v.place) {
 		v.place = now
 		v.changed.Raise()
+	}
+}
+
+func (v *seat) unlock() {
+	due := v.afterwards
+	v.afterwards = nil
+	v.mu.Unlock()
+	for _, work := range due {
+		work()
 	}
 }
 

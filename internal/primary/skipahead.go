@@ -2,9 +2,13 @@ package primary
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/room"
 )
 
 // A voter that has missed many shipments pulls their commits one by one, at some round trips each. From far away that is
@@ -42,7 +46,29 @@ func (p *pullPace) isTooSlow(now pullTotals, waiting int) bool {
 
 // skipAhead reports whether it took a snapshot. If not, the entries can still be applied.
 func (a *applier) skipAhead(ctx context.Context) bool {
-	sources := a.seat.standing().inDirectReach()
+	return a.skipTo(ctx, a.seat.standing().inDirectReach())
+}
+
+// waitsPerSnapshot leaves time for a collection between two snapshots of a voter that waits for room.
+const waitsPerSnapshot = int(2 * time.Second / room.Interval)
+
+// hasRoomFor reports whether a committed entry may be applied now. One that makes no chunks always may.
+func (a *applier) hasRoomFor(e consensus.Committed) bool {
+	if !a.rooms.Allowance.IsSpent() || !command.IsWrite(e.Data) {
+		return true
+	}
+	w, err := command.DecodeWrite(e.Data)
+	return err != nil || len(w.Bundle) == 0 || makesRoom(w)
+}
+
+// skipWhatDoesNotFit takes a snapshot from a voter whose data would fit, since the rest of a backlog may have been deleted.
+func (a *applier) skipWhatDoesNotFit(ctx context.Context) bool {
+	isTooBig := func(name string) bool { return !a.rooms.WouldFit(name) }
+	return a.skipTo(ctx, slices.DeleteFunc(a.seat.standing().inDirectReach(), isTooBig))
+}
+
+// skipTo takes a snapshot from the first of some voters, if there is any.
+func (a *applier) skipTo(ctx context.Context, sources []string) bool {
 	if len(sources) == 0 {
 		return false
 	}

@@ -43,8 +43,10 @@ func (v *seat) standingOf(status consensus.Status) standing {
 	return s
 }
 
-// HasLeader reports whether this voter hears a leader, or is one, however far behind it is.
-func (g *Group) HasLeader() bool { return g.seat.standing().Leader != "" }
+// IsOnlyVoter reports whether no other member has a vote.
+func (g *Group) IsOnlyVoter() bool { return g.seat.standing().isOnlyVoter() }
+
+func (s standing) isOnlyVoter() bool { return slices.Equal(s.Voters(), []string{s.name}) }
 
 // others lists the rest of the group, the leader first.
 func (s standing) others() (names []string) {

@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -30,8 +31,13 @@ const (
 // troubles has the parts that are failing now. No other lock is taken under its own.
 type troubles struct {
 	mu      sync.Mutex
-	byPart  map[trouble]status.Problem
+	byPart  map[trouble]failure
 	logging rate.Sometimes
+}
+
+type failure struct {
+	status.Problem
+	cause error
 }
 
 // set ends a trouble if err is nil.
@@ -41,7 +47,7 @@ func (ts *troubles) set(part trouble, kind status.ProblemKind, err error) {
 	if err == nil {
 		delete(ts.byPart, part)
 	} else {
-		ts.byPart[part] = status.Problem{Kind: kind, Detail: err.Error()}
+		ts.byPart[part] = failure{status.Problem{Kind: kind, Detail: err.Error()}, err}
 	}
 }
 
@@ -49,23 +55,38 @@ func (ts *troubles) of(part trouble) (_ status.Problem, found bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	problem, found := ts.byPart[part]
-	return problem, found
+	return problem.Problem, found
 }
 
 func (ts *troubles) list() (problems []status.Problem) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for _, part := range slices.Sorted(maps.Keys(ts.byPart)) {
-		problems = append(problems, ts.byPart[part])
+		problems = append(problems, ts.byPart[part].Problem)
 	}
 	return problems
 }
 
-// failed records how an attempt went, and reports whether it must be repeated. A damaged store ends the group, so
-// that the voter copies afresh. It goes on trying while it has no leader, since only it may have its data.
+// damage is that of the store as a whole, or that of a chunk which holds the voter up and which no repair has mended yet.
+func (v *seat) damage() error {
+	if damage := v.store.Stats().Damage; damage != nil {
+		return damage
+	}
+	v.troubles.mu.Lock()
+	defer v.troubles.mu.Unlock()
+	for _, failing := range v.troubles.byPart {
+		if errors.Is(failing.cause, store.ErrCorrupt) {
+			return failing.cause
+		}
+	}
+	return nil
+}
+
+// failed records how an attempt went, and reports whether it must be repeated. That goes for damage too, since each try is
+// another repair. Package room says when to give up and copy afresh.
 func (v *seat) failed(part trouble, kind status.ProblemKind, err error) bool {
-	if errors.Is(err, store.ErrCorrupt) && v.standing().Leader != "" {
-		v.end(err)
+	if errors.Is(err, store.ErrCorrupt) && v.standing().isOnlyVoter() {
+		err = fmt.Errorf("%w; start a relay that has the chunk, or else promote a follower or this node", err)
 	}
 	v.troubles.set(part, kind, err)
 	if err != nil {

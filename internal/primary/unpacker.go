@@ -13,7 +13,27 @@ const (
 	unpackQueue = 256
 	// recentBytes is the size of each of the two generations of a recentChunks.
 	recentBytes = 2 << 20
+	// maxUnpackedBytes bounds the contents that are kept for writes that wait. A patch of a few kB can make megabytes.
+	maxUnpackedBytes = 32 << 20
 )
+
+// sizeOf is about the memory that contents take beside their bundle. They may be nil.
+func sizeOf(contents *bundle.Contents) (bytes int) {
+	const perChunk = 200
+	for i := 0; contents != nil && i < len(contents.Chunks); i++ {
+		bytes += perChunk + len(contents.Chunks[i].Data) + len(contents.Edits[i].Delta)
+	}
+	return bytes
+}
+
+// cache keeps a write's contents if the budget allows. Otherwise the machine unpacks them again. The caller holds mu.
+func (ps *preparedWrites) cache(p *preparedWrite, contents *bundle.Contents) {
+	p.contents = nil
+	if size := sizeOf(contents); p.users > 0 && ps.unpackedBytes+size <= maxUnpackedBytes {
+		p.contents = contents
+		ps.unpackedBytes += size
+	}
+}
 
 // unpackAhead unpacks a chained write while it waits for the disk. That is half the work of applying it. One task calls
 // this for all writes, in the order in which they came.
@@ -22,22 +42,23 @@ func (ps *preparedWrites) unpackAhead(ctx context.Context, p *preparedWrite) {
 		view := ps.store.View()
 		defer view.Release()
 		if contents, err := bundle.Unpack(ctx, ps.format, chunk.Either(&ps.recent, view), p.Bundle); err == nil {
-			p.ahead = &contents
 			ps.recent.add(contents.Chunks)
+			ps.mu.Lock()
+			defer ps.mu.Unlock()
+			ps.cache(p, &contents)
 		}
 	})
 }
 
 // forMachine waits for an unpacking that has begun. p may be nil.
-func (p *preparedWrite) forMachine() machine.Prepared {
-	switch {
-	case p == nil:
+func (ps *preparedWrites) forMachine(p *preparedWrite) machine.Prepared {
+	if p == nil {
 		return machine.Prepared{}
-	case !p.Chained:
-		return machine.Prepared{Write: p.Write, Contents: &p.contents}
 	}
 	p.unpacking.Do(func() {})
-	return machine.Prepared{Write: p.Write, Contents: p.ahead}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return machine.Prepared{Write: p.Write, Contents: p.contents}
 }
 
 // recentChunks has the bases that the next writes of a chain need, and that the store does not have yet.

@@ -47,6 +47,29 @@ func TestFlippedBytesAreNeverServed(t *testing.T) {
 	}
 }
 
+func TestNoStatementKeepsADamagedNodeFromCopyingAfresh(t *testing.T) {
+	r := start(t, chain(config.Overrides{"drain_timeout": "1h"}))
+	n, random := r.Node("leaf"), rand.New(rand.NewPCG(*seed, 0))
+	db, ended := r.connect(n, ""), make(chan error, 1)
+	go func() {
+		_, err := db.ExecContext(r.ctx, "SELECT SLEEP(3600)")
+		ended <- err
+	}()
+	r.await("the statement runs", func(ctx context.Context) error {
+		const running = "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'SELECT SLEEP%'"
+		return db.QueryRowContext(ctx, running).Scan(new(int))
+	})
+	r.await("the node has found damage that it cannot repair", func(ctx context.Context) error {
+		r.damage(n, func(path string) bool { return filepath.Ext(path) == ".log" }, random)
+		verified, err := n.Client.Verify(ctx, nil)
+		return unless(err != nil || len(verified.Problems) > 0, "the flipped file is gone")
+	})
+	r.await("the statement is cut off", func(context.Context) error { return unless(len(ended) > 0, "it runs on") })
+	require.Error(t, <-ended)
+	require.NoError(t, r.revive(n))
+	r.finish()
+}
+
 // requireRepair reads a branch until the node gives all of it. The node may refuse for a while, but never be wrong.
 func (a *atlas) requireRepair(p places, n *localcluster.Node) {
 	a.t.Helper()

@@ -186,6 +186,7 @@ func (c *Core) receiveProposal(from string, proposal *Proposal) {
 		r.parked[i].Proposal, r.parked[i].until = proposal, p.until // the first copy may be damaged
 	} else if !c.propose(p) && len(r.parked) < maxParked {
 		r.parked = append(r.parked, p)
+		c.keep(p.Command)
 	}
 }
 

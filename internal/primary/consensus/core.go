@@ -38,10 +38,10 @@ type Host interface {
 	Send(to string, m Message)
 	// Write makes a record durable, and then calls Written. There is one at a time.
 	Write(r Record)
-	// Secure reports whether everything that the command needs, besides its own bytes, would be here after a power
-	// loss. If so, that stays true until release, which may be nil, is called.
+	// Secure reports whether everything that the command needs, besides its own bytes, is known to be here even after a
+	// power loss. If so, that stays true until release, which may be nil, is called.
 	Secure(c Command) (release func(), ok bool)
-	// Fetch tries to get from a voter what Secure lacked, and then calls Fetched.
+	// Fetch looks for what Secure lacked, here and then at a voter, and then calls Fetched.
 	Fetch(from string, c Command)
 	// Apply applies entries and then calls Applied; or it takes a snapshot beyond them and calls Restored.
 	Apply(entries []Committed)
@@ -62,6 +62,8 @@ type Config struct {
 	// Reached is an entry that this voter is known to have applied, on other evidence than its disk. It is committed,
 	// so the voter helps nobody to lead who lacks it, whatever the others answer.
 	Reached Point
+	// Halted says that the host will answer nobody, so the voter must not lead.
+	Halted bool
 	// Checkpoint describes the state machine, and is zero if that has none.
 	Checkpoint Checkpoint
 	// Log is all records on disk, merged.
@@ -112,6 +114,7 @@ type Core struct {
 	pending      pendingCommands
 	reads        reads
 	lacksHistory bool
+	halted       bool
 	// withheld has, by learner, the appends that wait for their commit.
 	withheld map[string][]*pb.Message
 	// reign is nil unless this voter leads.
@@ -125,9 +128,9 @@ func New(config Config, host Host) *Core {
 	c := &Core{
 		name: config.Name, id: idOf(config.Name), host: host, random: config.Random, logger: config.Logger,
 		run: config.Random.Uint64() | 1, names: map[uint64]string{}, state: config.Log.State,
-		date: config.Date, withheld: map[string][]*pb.Message{},
+		date: config.Date, halted: config.Halted, withheld: map[string][]*pb.Message{},
 		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
-		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}},
+		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}, kept: map[ID]func(){}},
 	}
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
@@ -144,6 +147,7 @@ func New(config Config, host Host) *Core {
 // Tick advances time by TickInterval.
 func (c *Core) Tick() {
 	c.now++
+	c.releaseKept()
 	if c.leave != nil {
 		c.sayFarewell()
 		return

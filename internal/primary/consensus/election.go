@@ -79,7 +79,7 @@ func (c *Core) mayCampaign() bool {
 
 // fit reports whether the voter has caught up since its start, and has a disk and a state machine that keep going.
 func (c *Core) fit() bool {
-	return c.node != nil && c.mayVoteFor(c.log.last()) && !c.machine.copying && !c.stalled()
+	return c.node != nil && c.mayVoteFor(c.log.last()) && !c.machine.copying && !c.stalled() && !c.halted
 }
 
 // reign is the state that a leader keeps for one term.

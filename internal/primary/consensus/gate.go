@@ -20,6 +20,9 @@ type gate struct {
 	// leases are kept by index until that is applied, even if another term's entry takes the place.
 	leases   map[uint64][]lease
 	fetching map[ID]bool
+	// kept has the releases of the commands that wait in held or on the leader, and were secured as they came. Without
+	// that, each would need a fetch of its own when its turn comes.
+	kept map[ID]func()
 }
 
 type lease struct {
@@ -84,7 +87,44 @@ func (c *Core) hold(m *pb.Message) {
 	if len(g.held) < maxHeld {
 		g.held = append(g.held, m)
 	}
-	c.openGate()
+	if c.openGate(); len(g.held) > 0 {
+		for _, command := range (Message{Raft: m}).Uncommitted() {
+			c.keep(command)
+		}
+	}
+}
+
+func (c *Core) keep(command Command) {
+	if len(command.Data) == 0 || c.gate.kept[command.ID] != nil {
+		return
+	}
+	if release, ok := c.host.Secure(command); ok && release != nil {
+		c.gate.kept[command.ID] = release
+	}
+}
+
+// releaseKept lets go of the commands that wait no more.
+func (c *Core) releaseKept() {
+	if len(c.gate.kept) == 0 {
+		return
+	}
+	waiting := map[ID]bool{}
+	for _, m := range c.gate.held {
+		for _, e := range m.Entries {
+			waiting[Decode(e).ID] = true
+		}
+	}
+	if c.reign != nil {
+		for _, p := range c.reign.parked {
+			waiting[p.ID] = true
+		}
+	}
+	for id, release := range c.gate.kept {
+		if !waiting[id] {
+			release()
+			delete(c.gate.kept, id)
+		}
+	}
 }
 
 func (c *Core) openGate() {

@@ -94,7 +94,17 @@ func (m Message) commandBytes() (size int64) {
 	return size
 }
 
-// Uncommitted returns the commands in m that the core is likely to secure. A host may prepare them beforehand.
+// For returns the message that m brings for a voter, which is m itself unless it has come by way of another.
+func (m Message) For(name string) Message {
+	if m.Forward != nil && m.Forward.To == name && m.Forward.Bulky {
+		if inner, err := ParseMessage(m.Forward.Message); err == nil {
+			return inner
+		}
+	}
+	return m
+}
+
+// Uncommitted returns the commands in m that the core is likely to secure. A host should prepare them beforehand.
 func (m Message) Uncommitted() (commands []Command) {
 	if m.Proposal != nil && len(m.Proposal.Data) > 0 {
 		commands = append(commands, m.Proposal.Command)

@@ -44,6 +44,8 @@ type Outcome struct {
 	Start    uint64
 	Counter  repo.Counter
 	Err      error
+	// ChunkBytes is the size of the chunks that a write gave the store, which may be far more than its own.
+	ChunkBytes int64
 }
 
 // Load takes up the state in a store's notes.
@@ -211,6 +213,9 @@ func (m *Machine) planWrite(ctx context.Context, s *step, data []byte, p Prepare
 		Record: store.Record{Entry: entry, Bundle: p.Bundle}, Chunks: contents.Chunks, Edits: contents.Edits,
 	}
 	s.outcome.Position, s.dating = entry.Position, dated
+	for _, c := range contents.Chunks {
+		s.outcome.ChunkBytes += int64(len(c.Data))
+	}
 	s.logBytes += int64(len(entry.Bytes())+len(p.Bundle)) + p.ShippedBytes
 	return err
 }

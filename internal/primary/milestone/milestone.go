@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 
@@ -23,6 +24,32 @@ type Milestone struct {
 	Cluster string
 	Group   consensus.Group
 	Applied consensus.Point
+	Size
+}
+
+// Size tells a voter that cannot open its data whether the others could do without it. It is zero in the memory, and in the
+// files of earlier releases.
+type Size struct{ Voters, OtherVoters int }
+
+// SizeOf counts the voters as the member of a name sees them.
+func SizeOf(members consensus.Membership, self string) (size Size) {
+	for _, name := range members.Voters() {
+		if size.Voters++; name != self {
+			size.OtherVoters++
+		}
+	}
+	return size
+}
+
+// file is what Places.File holds, as JSON.
+type file struct {
+	Milestone
+	// Checksum is nil in the files of earlier releases.
+	Checksum *uint64
+}
+
+func (m Milestone) checksum() uint64 {
+	return xxh3.Hash(fmt.Append(m.encode(), m.Voters, m.OtherVoters))
 }
 
 // Reaches reports whether recording another milestone would be no step forward.
@@ -40,16 +67,22 @@ type Places struct {
 	Cluster string
 }
 
-// ReadFile gives the zero milestone if there is none of this cluster.
-func (places Places) ReadFile() (m Milestone, err error) {
+// ReadFile gives the zero milestone if there is no sound one of this cluster.
+func (places Places) ReadFile() (Milestone, error) {
+	var saved file
 	data, err := os.ReadFile(places.File)
 	if err == nil {
-		err = json.Unmarshal(data, &m)
+		err = json.Unmarshal(data, &saved)
 	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && m.Cluster != places.Cluster {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return Milestone{}, nil
+	case err == nil && saved.Checksum != nil && *saved.Checksum != saved.checksum():
+		return Milestone{}, fmt.Errorf("%s fails its checksum", places.File)
+	case err != nil || saved.Cluster != places.Cluster:
+		return Milestone{}, err
 	}
-	return m, err
+	return saved.Milestone, nil
 }
 
 // Recall gives the zero milestone if the memory has none of this cluster. It is five numbers of 8 bytes.
@@ -71,26 +104,33 @@ func (places Places) Recall() Milestone {
 }
 
 // Remember records a milestone in the memory, which must not be nil.
-func (places Places) Remember(m Milestone) error {
+func (places Places) Remember(m Milestone) error { return places.Memory.Write(m.encode()) }
+
+func (m Milestone) encode() []byte {
 	record := binary.LittleEndian.AppendUint64(make([]byte, 0, 40), xxh3.HashString(m.Cluster))
 	for _, number := range [...]uint64{m.Group.Epoch, m.Group.ID, m.Applied.Term, m.Applied.Index} {
 		record = binary.LittleEndian.AppendUint64(record, number)
 	}
-	return places.Memory.Write(record)
+	return record
 }
 
 // Furthest is the later of the two.
 func (places Places) Furthest() Milestone {
 	saved, _ := places.ReadFile() // each is only a further bound
-	if recalled := places.Recall(); !saved.Reaches(recalled) {
-		return recalled
+	return saved.OrLater(places.Recall())
+}
+
+// OrLater returns other if that is a step forward.
+func (m Milestone) OrLater(other Milestone) Milestone {
+	if m.Reaches(other) {
+		return m
 	}
-	return saved
+	return other
 }
 
 // Save records a milestone in the file.
 func (places Places) Save(m Milestone) error {
-	data, err := json.Marshal(m)
+	data, err := json.Marshal(file{m, new(m.checksum())})
 	if err != nil {
 		return err
 	}

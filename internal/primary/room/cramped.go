@@ -24,7 +24,7 @@ func (l *savedLog) observe(f Facts) consensus.LogEnd {
 		l.saved = l.next
 		l.next, l.position = consensus.LogEnd{Group: f.Group, Last: f.Applied}, f.Head
 	}
-	if !f.Current || f.Blank || !f.Whole {
+	if !f.Current || f.Blank || !f.Whole || f.Damaged {
 		return consensus.LogEnd{}
 	}
 	return l.saved
@@ -55,7 +55,12 @@ func (r *Ledger) haveSaved(voters []string, except string, log consensus.LogEnd)
 		_, known := r.Of(name)
 		return !known && name != except
 	}
-	return !slices.ContainsFunc(voters, isSilent) && r.haveMajority(voters, except, func(other Report) bool {
-		return other.Saved == log || log.Yields(other.Saved)
+	return !slices.ContainsFunc(voters, isSilent) && r.mostHaveSaved(voters, except, log)
+}
+
+// mostHaveSaved is what lets a voter give up its data, for whatever reason.
+func (r *Ledger) mostHaveSaved(voters []string, except string, log consensus.LogEnd) bool {
+	return r.haveMajority(voters, except, func(other Report) bool {
+		return other.isSound() && (other.Saved == log || log.Yields(other.Saved))
 	})
 }

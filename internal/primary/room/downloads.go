@@ -26,13 +26,15 @@ type Downloads struct {
 	failure error
 	// hopeless says that the source's data would not have fitted. The rest then ends as soon as it would.
 	hopeless bool
+	// capacity is the voter's before the last try. The rest also ends once that has grown by a quarter.
+	capacity int64
 	// thoughFitting counts the tries in a row that filled the disk and were not hopeless.
 	thoughFitting int
 }
 
 // Run runs work, which copies from a voter. During a rest it fails at once, as the last try did.
 func (d *Downloads) Run(from string, work func() error) error {
-	began, hopeless := time.Now(), !d.ledger.WouldFit(from)
+	began, hopeless, capacity := time.Now(), !d.ledger.WouldFit(from), d.ownCapacity()
 	if failure := d.resting(!hopeless); failure != nil {
 		return failure
 	}
@@ -48,6 +50,7 @@ func (d *Downloads) Run(from string, work func() error) error {
 			lengths.Shortest, d.thoughFitting = hopelessRest, 0
 		}
 		d.until, d.hopeless = time.Now().Add(d.rest.AfterWaste(time.Since(began), lengths)), hopeless
+		d.capacity = capacity
 		d.failure = fmt.Errorf("the disk of %s is too small for what it must copy: %w", d.ledger.Self, syscall.ENOSPC)
 		return d.failure
 	}
@@ -62,10 +65,16 @@ func (d *Downloads) Run(from string, work func() error) error {
 func (d *Downloads) resting(fits bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if time.Now().Before(d.until) && (!d.hopeless || !fits) {
+	hasRoomNow := d.hopeless && fits || d.ownCapacity() > d.capacity+d.capacity/4
+	if time.Now().Before(d.until) && !hasRoomNow {
 		return d.failure
 	}
 	return nil
+}
+
+func (d *Downloads) ownCapacity() int64 {
+	own, _ := d.ledger.Of(d.ledger.Self)
+	return max(own.Capacity, 0)
 }
 
 // failedThoughFitting starts the count again if the voter has caught up in another way.

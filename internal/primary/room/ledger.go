@@ -48,9 +48,14 @@ type Report struct {
 	Floor reflog.Position
 	// Remembers says that the voter would know if the disk had gone back. See hearing.
 	Remembers bool
+	// Damaged says that the voter waits for the others to save what it has.
+	Damaged bool `cbor:",omitempty"`
 
 	at time.Time
 }
+
+// isSound reports whether the voter is current, and could be copied from.
+func (r Report) isSound() bool { return r.Saved != consensus.LogEnd{} }
 
 // Ledger has the latest report on every voter's disk, including this one's. No other lock is taken under its own.
 type Ledger struct {

@@ -23,7 +23,10 @@ type Facts struct {
 	// Head is read after the status, so it has all that the status calls applied.
 	Head, Durable, Floor reflog.Position
 	Disk                 store.Room
-	RaftLogBytes         int64
+	// Charged is that of the allowance, before the disk was measured.
+	Charged, RaftLogBytes int64
+	// Damaged says that the store has damage which no repair has mended, and that the voter may copy afresh.
+	Damaged bool
 	// CannotWrite may be set with blocks to spare, if the disk is out of inodes or over a quota.
 	CannotWrite bool
 	// Displaced says that files were moved or deleted under the voter.
@@ -39,6 +42,10 @@ type Verdict struct {
 	Problem error
 	// Cramped says that the others' data fits only in place of the voter's own, all of which a majority has.
 	Cramped bool
+	// Recopy says that the voter is damaged, and that a majority without it has saved all that it has.
+	Recopy bool
+	// Nudge asks for an entry, and Sync for a flush of the store, so that a damaged voter need not wait for those.
+	Nudge, Sync bool
 	// Collect asks the store for room.
 	Collect bool
 	// SitOut has the voter take no entries, and give up the lead.
@@ -57,11 +64,12 @@ type Watch struct {
 	// The kinds of download: a write's chunks, a snapshot that skips a write which cannot be applied, a snapshot that Raft
 	// asks for, and old log.
 	Fetching, Applying, Copying, Backfilling Downloads
+	Allowance                                Allowance
 
 	leeway leeway
 	saved  savedLog
-	// satOut counts the looks since the voter began to sit out.
-	satOut int
+	// These count the looks since the voter began to sit out for room, to sit out for damage, and to be needed.
+	satOut, withdrawn, needed int
 	// lowAt is when this voter last lacked ample room, and shortAt when any voter had next to none.
 	lowAt, shortAt time.Time
 }
@@ -91,13 +99,16 @@ func (w *Watch) Observe(f Facts) Verdict {
 	} else {
 		w.satOut = 0
 	}
+	w.Allowance.limit.Store(f.Charged + w.allowance(f, own, v.Dispensable))
+	v.Recopy, v.Nudge = w.withdraw(f)
+	v.Sync = f.Durable < f.Head && w.anyDamaged(f.Members)
 	v.Collect, v.Problem = w.satOut > 0 || lasting.Spare-own.Margin < own.nextToNothing(), w.problem(own, voters)
 
 	handsOver := v.Dispensable && f.Leader == w.Self && own.Spare < own.nextToNothing()
 	if f.Displaced { // it can open its directory afresh only once another leads
 		v.Problem, handsOver = nil, w.haveMajority(voters, w.Self, takesEntries)
 	}
-	v.SitOut = w.satOut > 0 || handsOver || w.Applying.resting(false) != nil
+	v.SitOut = w.satOut > 0 || w.withdrawn > 0 || handsOver || w.Applying.resting(false) != nil
 	v.TakeSnapshot = w.satOut%copyRounds == copyRounds-1 && w.isSnapshotDue(f.Leader)
 	return v
 }
@@ -108,7 +119,7 @@ func (w *Watch) report(f Facts) Report {
 	margin := marginOf(f.Disk)
 	own := Report{
 		Spare: f.Disk.Spare - margin, Used: f.Disk.Used, Capacity: f.Disk.Capacity + f.RaftLogBytes - margin, Margin: margin,
-		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor, Remembers: f.Remembers,
+		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor, Remembers: f.Remembers, Damaged: f.Damaged,
 	}
 	if f.CannotWrite {
 		own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)

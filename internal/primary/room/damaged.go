@@ -1,0 +1,34 @@
+package room
+
+import (
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+)
+
+const nudgeLooks = int(time.Second / Interval)
+
+// withdraw takes a damaged voter towards a fresh copy. While the group needs it, it goes on with what still works. Once a
+// majority without it is sound, it sits out, so that its log ends. It may go when that majority has saved more than that log.
+func (w *Watch) withdraw(f Facts) (recopy, nudge bool) {
+	voters, follows := f.Voters(), f.Leader != "" && f.Leader != w.Self
+	if f.Damaged && len(voters) == 0 { // its first copy has not ended, so it has nothing of its own
+		return follows, false
+	}
+	if w.withdrawn++; !f.Damaged || !w.haveMajority(voters, w.Self, Report.isSound) {
+		w.withdrawn = 0
+	}
+	if w.withdrawn < 2 { // the facts are from before it sat out
+		return false, false
+	}
+	recopy = follows && w.mostHaveSaved(voters, w.Self, f.toBeSavedByOthers())
+	return recopy, !recopy && w.withdrawn%nudgeLooks == 2
+}
+
+func (r *Ledger) anyDamaged(members []consensus.Member) bool {
+	return slices.ContainsFunc(members, func(m consensus.Member) bool {
+		found, known := r.Of(m.Name)
+		return known && found.Damaged && m.Name != r.Self
+	})
+}
