@@ -43,7 +43,7 @@ func (w Winners) Merge(ctx *sql.Context, store Store, branches Branches) (Merged
 	}
 	m.winners, m.replayable = w, m.changesOnlyRows()
 	root, err := m.run(ctx)
-	return Merged{root, m.replayable, m.editBytes}, err
+	return Merged{Root: root, Replayable: m.replayable, Retagged: m.retagged, EditBytes: m.editBytes}, err
 }
 
 // settle takes a change of theirs that clashes, and returns our row and the winner's.
@@ -52,6 +52,9 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row, winner Sid
 		return ours, won, err
 	}
 	ours, identified, err := r.findOurs(ctx, base, theirs)
+	if err == nil {
+		base, theirs, err = r.withoutOldValues(ctx, base, theirs)
+	}
 	if err != nil {
 		return ours, won, err
 	}

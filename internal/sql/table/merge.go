@@ -63,7 +63,10 @@ func newMerger(ctx *sql.Context, store Store, b Branches) (*merger, error) {
 	if err := root.makeWritable(); err != nil {
 		return nil, err
 	}
-	m := &merger{root: root, branches: b.withoutSharedFolds()}
+	if b.ToOurs == nil {
+		b.ToOurs, b.ToTheirs = oneStep(b.Base, b.Ours), oneStep(b.Base, b.Theirs)
+	}
+	m := &merger{root: root, branches: b}
 	var errs [3]error
 	m.base, errs[0] = store.Cache.root(ctx, root.storage.Source, b.Base)
 	m.ours, errs[1] = store.Cache.root(ctx, root.storage.Source, b.Ours)
@@ -95,9 +98,9 @@ type merger struct {
 	listed             RowChanges
 	clashes            []string
 	winners            Winners
-	// replayable is as in Merged, for what has been merged so far.
-	replayable bool
-	editBytes  int
+	// replayable and retagged are as in Merged, for what has been merged so far.
+	replayable, retagged bool
+	editBytes            int
 	// preview, if set, is given the rows that clash, and no rows are merged.
 	preview func(Conflict) bool
 }
@@ -212,78 +215,82 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 			return err
 		}
 	}
-	ours, theirs := sides[1], sides[2]
-	m.replayable = m.replayable && m.isPlain(name, sides[0], ours, theirs)
-	base, err := m.withoutOldValues(ctx, name, sides[0], ours, theirs)
-	if err != nil {
-		return err
+	t := trio{merger: m, name: name, base: sides[0], ours: sides[1], theirs: sides[2]}
+	m.replayable = m.replayable && m.isPlain(name, t.base, t.ours, t.theirs)
+	if m.mode == MergeBranches && t.ours != nil && t.theirs != nil && name != fragmentTable {
+		if err := t.identify(ctx); err != nil {
+			return err
+		}
 	}
-	replacedByUs, replacedByThem := m.replaced(name, base, ours, theirs)
-	switch {
-	case sameContents(theirs, base) && replacedByThem == nil:
+	switch base, ours, theirs := t.base, t.ours, t.theirs; {
+	case sameContents(theirs, base) && t.byThem.followsTags(base, theirs):
 		return nil
-	case sameContents(ours, base) && replacedByUs == nil:
+	case sameContents(ours, base) && t.byUs.followsTags(base, ours):
 		m.root.set(name, theirs)
 		return nil
 	case name == fragmentTable && (base == nil || ours == nil || theirs == nil):
 		return m.mergeFragments(ctx, base, ours, theirs)
 	case ours == nil && theirs == nil:
-		return m.checkGone(ctx, name, base)
+		return m.checkGone(ctx, name)
 	case (ours == nil || theirs == nil) && isRespelt(base, cmp.Or(ours, theirs)):
 		m.root.set(name, nil)
 		return nil
 	case ours == nil || theirs == nil:
 		return m.clash("table %s: one side dropped it and the other changed it", name)
 	}
-	if base == nil && m.mode == MergeBranches {
-		if base, err = m.formerSelf(ctx, ours, theirs); err == nil {
-			base, err = m.withoutOldValues(ctx, name, base, ours, theirs)
-		}
-		if err != nil {
-			return err
-		}
-		replacedByUs, replacedByThem = m.replaced(name, base, ours, theirs)
-	}
-	if m.mode == MergeBranches && sameContents(ours, theirs) {
-		if twice, err := m.addedTwice(ctx, name, base, ours); err != nil || !twice {
+	return m.mergeChanged(ctx, t)
+}
+
+// mergeChanged merges a table that both sides have changed.
+func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
+	r := &rowMerger{trio: stored, counterTags: counterTagsOf(stored)}
+	if m.mode == MergeBranches && sameContents(r.ours, r.theirs) {
+		if twice, err := r.addedTwice(ctx); err != nil || !twice {
 			return err
 		}
 	}
-	if base == nil {
-		return m.clash("table %s: both sides created it", name)
+	if r.base == nil {
+		return m.clash("table %s: both sides created it", r.name)
+	} else if r.byUs.isStranger(r.base, r.ours) || r.byThem.isStranger(r.base, r.theirs) {
+		return m.clash("table %s: %v", r.name, errInconvertible)
 	}
-	byUs, ourErr := m.successionOn(ctx, &m.branches.ByUs, name)
-	byThem, theirErr := m.successionOn(ctx, &m.branches.ByThem, name)
-	if err := cmp.Or(ourErr, theirErr); err != nil {
-		return err
-	}
-	asideByUs, asideByThem, err := m.setAside(ctx, byUs.laterName, byThem.laterName)
+	stale := r.joinReplacements()
+	isRetagged, err := r.retag()
 	if err != nil {
 		return err
 	}
-	// The side that changed the schema, or began the table anew, is the one to edit.
-	swapped := ours.layout.ID == base.layout.ID && theirs.layout.ID != base.layout.ID || replacedByThem != nil
-	keptAs := cmp.Or(asideByUs, asideByThem)
-	if keptAs != "" {
-		swapped = asideByThem != ""
+	retagged := r.trio
+	if err = r.chooseSide(ctx); err == nil {
+		err = r.mergeRows(ctx, stale)
 	}
-	if swapped {
-		ours, theirs, replacedByUs, replacedByThem = theirs, ours, replacedByThem, replacedByUs
-		byUs, byThem = byThem, byUs
+	if isConflict(err) {
+		return m.clash("table %s: %v", r.name, err)
+	} else if err != nil || !isRetagged {
+		return err
 	}
-	if m.mode == Replay && ours.layout.ID != base.layout.ID {
-		return m.clash("table %s: one side changed its schema while the other changed the table", name)
-	} else if theirs.layout.ID != base.layout.ID && theirs.layout.ID != ours.layout.ID || replacedByThem != nil {
-		if keptAs != "" {
-			return m.clash("table %s: one side changed its schema, and the other renamed it to %s and began a new one", name, keptAs)
-		}
-		return m.clash("table %s: both sides changed its schema", name)
+	return m.restoreTags(ctx, stored, retagged)
+}
+
+// chooseSide makes ours the side to edit: the one that changed the schema, or began the table anew.
+func (r *rowMerger) chooseSide(ctx *sql.Context) error {
+	asideByUs, asideByThem, err := r.setAside(ctx, r.byUs.laterName, r.byThem.laterName)
+	if err != nil {
+		return err
 	}
-	r := &rowMerger{
-		merger: m, name: name, base: base, ours: ours, theirs: theirs, swapped: swapped, replacedByUs: replacedByUs,
-		keptAs: keptAs, passedByUs: byUs.passed, passedByThem: byThem.passed,
+	old := r.base.layout.ID
+	r.keptAs = cmp.Or(asideByUs, asideByThem)
+	if asideByThem != "" || asideByUs == "" && (r.ours.layout.ID == old && r.theirs.layout.ID != old || len(r.byThem.replaced) > 0) {
+		r.swapSides()
 	}
-	return r.mergeRows(ctx)
+	switch {
+	case r.mode == Replay && r.ours.layout.ID != old:
+		return rowClash("one side changed its schema while the other changed the table")
+	case (r.theirs.layout.ID == old || r.theirs.layout.ID == r.ours.layout.ID) && len(r.byThem.replaced) == 0:
+		return nil
+	case r.keptAs != "":
+		return rowClash("one side changed its schema, and the other renamed it to " + r.keptAs + " and began a new one")
+	}
+	return rowClash("both sides changed its schema")
 }
 
 // mergeFragments merges the table of views, which is absent from a side where it has no rows.
@@ -296,8 +303,8 @@ func (m *merger) mergeFragments(ctx *sql.Context, base, ours, theirs *contents) 
 	if base.layout.ID != ours.layout.ID || base.layout.ID != theirs.layout.ID {
 		return m.clash("table %s: the sides have it in the forms of different releases of Dolt", fragmentTable)
 	}
-	r := &rowMerger{merger: m, name: fragmentTable, base: base, ours: ours, theirs: theirs}
-	if err := r.mergeRows(ctx); err != nil {
+	r := &rowMerger{trio: trio{merger: m, name: fragmentTable, base: base, ours: ours, theirs: theirs}}
+	if err := r.mergeRows(ctx, nil); err != nil {
 		return err
 	}
 	merged, err := m.root.get(ctx, fragmentTable)

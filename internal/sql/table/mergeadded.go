@@ -2,10 +2,12 @@ package table
 
 import (
 	"regexp"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -28,6 +30,48 @@ func isRequired(c *layout.Column) bool {
 	return c.Default == "" && !c.Nullable && !c.Generated && !types.IsEnum(c.Codec.Type)
 }
 
+// startLayout gives the columns that a side has added, or added again, the defaults that they had then. One that no longer
+// suits the table leaves the present default.
+func (r *rowMerger) startLayout(ctx *sql.Context, l *layout.Layout, k kinship) (*layout.Layout, error) {
+	for i, life := range k.columns {
+		isNew := life.born && (k.sources[i] < 0 || slices.Contains(k.replaced, i))
+		if c := &l.Columns[i]; !isNew || c.Generated || life.start == startOf(c) {
+			continue
+		}
+		earlier, err := withStart(l, i, life.start)
+		if err != nil {
+			return nil, err
+		}
+		coder := newCoder(earlier, r.name, &r.root.storage)
+		rules, unsuitable := coder.loadRules(ctx)
+		if unsuitable == nil && rules.inputs[i] == nil {
+			_, unsuitable = coder.Default(ctx, i, make(sql.Row, len(l.Columns)))
+		}
+		if unsuitable == nil {
+			l = earlier
+		}
+	}
+	return l, ctx.Err()
+}
+
+func withStart(l *layout.Layout, position int, start string) (*layout.Layout, error) {
+	return redefine(l, func(i int, c *serial.Column) {
+		if i == position && start == nullDefault {
+			c.Default, c.Nullable = "", true
+		} else if i == position {
+			c.Default, c.Nullable = start, start != ""
+		}
+	})
+}
+
+func (r *rowMerger) findStart(ctx *sql.Context) error {
+	l, err := r.startLayout(ctx, r.ours.layout, r.byUs)
+	if r.start = r.writer.coder; err == nil && l != r.ours.layout {
+		r.start = newCoder(l, r.name, &r.root.storage)
+	}
+	return err
+}
+
 // recallAdded takes a row of base, and that row and its values as convert gave them. It returns the row with our values
 // where a default varies, so that those do not look like an edit. values are then for their row: they also get ours of
 // the required columns, which the row of base must not, as that would hide an edit.
@@ -35,19 +79,22 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 	to := r.ours.layout
 	var varying, required []int
 	for i := range to.Columns {
-		switch c := &to.Columns[i]; {
+		switch c, start := &to.Columns[i], &r.start.layout.Columns[i]; {
 		case sameColumn(to, i, r.base.layout) >= 0:
-		case isRequired(c):
-			required = append(required, i)
-		case c.Default != "" && hasVaryingDefault(c):
+		case start.Default != "" && hasVaryingDefault(start):
 			varying = append(varying, i)
+		case isRequired(c) || startOf(start) != startOf(c) && !c.Nullable:
+			required = append(required, i)
 		}
 	}
 	if len(varying)+len(required) == 0 {
 		return converted, nil
 	}
 	ours, _, err := r.findOurs(ctx, converted, layout.Row{})
-	if err != nil || !ours.Exists() {
+	if err != nil {
+		return converted, err
+	} else if !ours.Exists() {
+		err = r.writer.coder.Compute(ctx, values, required)
 		r.dropInvented(r.base.layout, values)
 		return converted, err
 	}
@@ -58,7 +105,7 @@ func (r *rowMerger) recallAdded(ctx *sql.Context, base, converted layout.Row, va
 	for _, i := range varying {
 		values[i] = known[i]
 	}
-	converted, _, err = r.convert(ctx, r.base.layout, base, values)
+	converted, _, err = r.convert(ctx, r.base.layout, r.start, base, values)
 	for _, i := range required {
 		values[i] = known[i]
 	}

@@ -1,27 +1,142 @@
 package table
 
 import (
-	"context"
+	"cmp"
+	"maps"
 	"slices"
 
-	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// A merge must know which tables, and which columns, are the same on its three sides. A column's tag outlasts a rename
-// of the column and of its table.
+// A merge asks the two lineages which tables and columns are the same on its three sides. It then gives each column one
+// tag on all of them, so that the merging of rows can go by tags alone.
 
-// sameColumn gives the position in other of l's column at a position, or -1. It is the one with the same tag, or else
-// one that has replaced it, or that it has replaced, under the same name.
+// trio is a table that both sides of a merge have. base is nil if they have it from different origins.
+type trio struct {
+	*merger
+	name               string
+	base, ours, theirs *contents
+	byUs, byThem       kinship
+}
+
+func (t *trio) swap() { t.ours, t.theirs, t.byUs, t.byThem = t.theirs, t.ours, t.byThem, t.byUs }
+
+// identify takes the tables of one name. If both sides have given that to the same table, the base is that table.
+func (t *trio) identify(ctx *sql.Context) (err error) {
+	m, store, b := t.merger, t.root.store, &t.branches
+	ourName, ourErr := b.ToOurs.formerName(ctx, store, t.name)
+	theirName, theirErr := b.ToTheirs.formerName(ctx, store, t.name)
+	base := named{t.name, t.base}
+	switch err = cmp.Or(ourErr, theirErr); {
+	case err != nil || ourName != theirName:
+	case ourName != "" && ourName != t.name:
+		base.name = ourName
+		base.contents, err = m.root.getFrom(ctx, m.base, ourName)
+	case t.base == nil && t.ours.layout.ID == t.theirs.layout.ID:
+		t.base = emptyContents(t.ours.layout)
+	}
+	if err != nil || base.contents == nil {
+		return err
+	}
+	t.base = base.contents
+	t.byUs, ourErr = b.ToOurs.relate(ctx, store, base, named{t.name, t.ours})
+	t.byThem, theirErr = b.ToTheirs.relate(ctx, store, base, named{t.name, t.theirs})
+	if err := cmp.Or(ourErr, theirErr); err != nil {
+		return err
+	}
+	t.byUs.replaced, t.byThem.replaced = heededReplacements(t.ours, t.byUs, t.byThem), heededReplacements(t.theirs, t.byThem, t.byUs)
+	return nil
+}
+
+// heededReplacements leaves out generated columns, and a folded replacement if the other side has replaced that column too.
+// The two are then likely one, with whatever followed it, so their values are not those of two separate starts.
+func heededReplacements(side *contents, own, other kinship) (positions []int) {
+	for _, at := range own.replaced {
+		if !side.layout.Columns[at].Generated && (!own.columns[at].folded || !other.replaces(own.sources[at])) {
+			positions = append(positions, at)
+		}
+	}
+	return positions
+}
+
+// replaces takes a position in the base.
+func (k *kinship) replaces(source int) bool {
+	return slices.ContainsFunc(k.replaced, func(at int) bool { return k.sources[at] == source })
+}
+
+// retag gives each column its tag in the base, and each new one a tag that only its namesake on the other side has.
+// It reports whether that was needed.
+func (t *trio) retag() (changed bool, err error) {
+	if t.byUs.sources == nil {
+		return false, nil
+	}
+	taken, added := set[uint64]{}, map[string]uint64{}
+	for _, column := range t.base.layout.Columns {
+		taken[column.Tag] = true
+	}
+	tagsFor := func(side *contents, sources []int) (tags []uint64) {
+		for i, column := range side.layout.Columns {
+			tag, known := added[column.Name]
+			if sources[i] >= 0 {
+				tag = t.base.layout.Columns[sources[i]].Tag
+			} else if !known {
+				for tag = column.Tag; taken[tag]; {
+					tag++
+				}
+				taken[tag], added[column.Name] = true, tag
+			}
+			tags, changed = append(tags, tag), changed || tag != column.Tag
+		}
+		return tags
+	}
+	tags := [][]uint64{tagsFor(t.base, allColumns(t.base.layout)), tagsFor(t.ours, t.byUs.sources), tagsFor(t.theirs, t.byThem.sources)}
+	for i, side := range []**contents{&t.base, &t.ours, &t.theirs} {
+		if changed && err == nil {
+			*side, err = withTags(*side, tags[i])
+		}
+	}
+	return changed, err
+}
+
+// withTags shares the trees, which hold no tags.
+func withTags(table *contents, tags []uint64) (_ *contents, err error) {
+	retagged := table.copy()
+	retagged.layout, err = redefine(table.layout, func(i int, c *serial.Column) { c.Tag = tags[i] })
+	return retagged, err
+}
+
+// redefine changes columns in ways that leave them in their places.
+func redefine(l *layout.Layout, change func(position int, c *serial.Column)) (*layout.Layout, error) {
+	message := *l.Message
+	message.Columns = slices.Clone(message.Columns)
+	for i := range l.Columns {
+		change(i, &message.Columns[i])
+	}
+	return layout.FromMessage(message)
+}
+
+// restoreTags gives the merged table the stored schema of the side whose schema it has.
+func (m *merger) restoreTags(ctx *sql.Context, stored, retagged trio) error {
+	merged, err := m.root.get(ctx, stored.name)
+	if err != nil || sameContents(merged, stored.ours) {
+		return err
+	}
+	restored := merged.copy()
+	restored.layout, m.retagged = stored.ours.layout, true
+	if id := merged.layout.ID; id != retagged.ours.layout.ID ||
+		id == retagged.theirs.layout.ID && stored.ours.layout.ID == stored.base.layout.ID {
+		restored.layout = stored.theirs.layout
+	}
+	m.root.set(stored.name, restored)
+	return nil
+}
+
+// sameColumn gives the position in other of l's column at a position, or -1. Both must have been retagged alike.
 func sameColumn(l *layout.Layout, position int, other *layout.Layout) int {
-	column := &l.Columns[position]
-	if same := other.ColumnByTag(column.Tag); same >= 0 {
-		return same
-	}
-	if namesake := other.ColumnByName(column.Name); namesake >= 0 && l.ColumnByTag(other.Columns[namesake].Tag) < 0 {
-		return namesake
-	}
-	return -1
+	return other.ColumnByTag(l.Columns[position].Tag)
 }
 
 // convertible reports whether rows of one layout keep their identity and their values in another.
@@ -30,92 +145,65 @@ func convertible(from, to *layout.Layout) bool {
 		return true
 	}
 	for i, was := range from.Columns {
-		if (from.Keyless || was.Place.InKey) && to.ColumnByTag(was.Tag) < 0 {
-			return false
-		}
 		position := sameColumn(from, i, to)
 		if position < 0 {
 			continue
 		}
 		is := to.Columns[position]
 		recomputed := is.Generated && (!was.Generated || was.Place.InKey && is.Default != was.Default)
-		if recomputed || was.Bounds != is.Bounds && is.Bounds != "" || !layout.Widens(was.Codec.Type, is.Codec.Type) {
+		if recomputed || was.Bounds != is.Bounds && is.Bounds != "" || !layout.Holds(is.Codec.Type, was.Codec.Type) {
 			return false
 		}
 	}
-	return slices.Equal(from.Definition().PrimaryKey, to.Definition().PrimaryKey)
+	return hasKeyOf(to, from)
+}
+
+func hasKeyOf(l, other *layout.Layout) bool {
+	return slices.Equal(tagsOf(l, l.Primary), tagsOf(other, other.Primary))
+}
+
+// keepsColumns reports whether to has every column of from.
+func keepsColumns(from, to *layout.Layout) bool {
+	return !slices.ContainsFunc(from.Columns, func(c layout.Column) bool { return to.ColumnByTag(c.Tag) < 0 })
 }
 
 // extends reports whether the same bytes are the same row in both layouts, which a diff of their trees relies on.
 func extends(from, to *layout.Layout) bool {
-	kept := 0
-	for _, column := range to.Columns {
-		if position := from.ColumnByTag(column.Tag); position >= 0 && from.Columns[position].Place == column.Place {
-			kept++
-		} else if position >= 0 || !column.Virtual && (column.Default != "" || !column.Nullable) {
-			return false
-		}
-	}
-	return kept == len(from.Columns)
+	return from.ID == to.ID || keepsFields(from, to) && !slices.ContainsFunc(to.Columns, func(c layout.Column) bool {
+		return from.ColumnByTag(c.Tag) < 0 && !c.Virtual && (c.Default != "" || !c.Nullable)
+	})
 }
 
 func shareTag(a, b *layout.Layout) bool {
 	return slices.ContainsFunc(a.Columns, func(c layout.Column) bool { return b.ColumnByTag(c.Tag) >= 0 })
 }
 
-// kin lists the tables of one root value that another lacks, and that may be a given table under another name.
-func (m *merger) kin(ctx context.Context, of *contents, in, notIn *rootValue) (names []string, _ error) {
-	for difference, err := range tree.Diff(ctx, m.root.tablesOf(notIn), m.root.tablesOf(in)) {
-		if err != nil {
-			return nil, err
-		}
-		if difference.From.Key != nil {
-			continue
-		}
-		name := string(difference.Key())
-		table, err := m.root.getFrom(ctx, in, name)
-		if err != nil {
-			return nil, err
-		}
-		if shareTag(of.layout, table.layout) {
-			names = append(names, name)
-		}
-	}
-	return names, nil
-}
-
-// formerSelf finds what a table that both sides have added was before they renamed it. It is empty if both created it,
-// and nil if the sides do not agree on that.
-func (m *merger) formerSelf(ctx context.Context, ours, theirs *contents) (*contents, error) {
-	ourNames, err := m.kin(ctx, ours, m.base, m.ours)
-	if err != nil {
-		return nil, err
-	}
-	theirNames, err := m.kin(ctx, theirs, m.base, m.theirs)
-	switch {
-	case err != nil || len(ourNames) > 1 || !slices.Equal(ourNames, theirNames):
-		return nil, err
-	case len(ourNames) == 1:
-		return m.root.getFrom(ctx, m.base, ourNames[0])
-	case ours.layout.ID != theirs.layout.ID:
-		return nil, nil
-	}
-	return emptyContents(ours.layout), nil
-}
-
 // checkGone takes a table that neither side has any more. Unless both did the same with it, its rows would be in two
 // tables, or come back after a drop.
-func (m *merger) checkGone(ctx context.Context, name string, base *contents) error {
+func (m *merger) checkGone(ctx *sql.Context, name string) error {
 	if m.mode == Replay {
 		return m.clash("table %s: both sides dropped or renamed it", name)
 	}
-	ourNames, err := m.kin(ctx, base, m.ours, m.base)
-	if err != nil {
-		return err
-	}
-	theirNames, err := m.kin(ctx, base, m.theirs, m.base)
-	if err != nil || slices.Equal(ourNames, theirNames) {
+	ourNames, ourErr := m.laterNames(ctx, m.branches.ToOurs, m.ours, name)
+	theirNames, theirErr := m.laterNames(ctx, m.branches.ToTheirs, m.theirs, name)
+	if err := cmp.Or(ourErr, theirErr); err != nil || maps.Equal(ourNames, theirNames) {
 		return err
 	}
 	return m.clash("table %s: one side renamed it, and the other dropped it or gave it another name", name)
+}
+
+// laterNames gives those that a side has for a table of the base.
+func (m *merger) laterNames(ctx *sql.Context, lineage *Lineage, side *rootValue, name string) (names set[string], _ error) {
+	renames, err := lineage.renames(ctx, m.root.store)
+	for later, former := range renames {
+		if former != name {
+			continue
+		}
+		if addr, err := m.root.tablesOf(side).Addr(ctx, later); err != nil {
+			return nil, err
+		} else if !addr.IsZero() {
+			names.add(later)
+		}
+	}
+	return names, err
 }

@@ -124,12 +124,13 @@ func (r *rowMerger) checkWinnable(ctx *sql.Context, loser *contents, base, lost 
 // addedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,
 // or with keys from two counters, equal rows that each side has added may be two rows. With a winner, either side's rows
 // are the answer.
-func (m *merger) addedTwice(ctx *sql.Context, name string, base, both *contents) (bool, error) {
-	if m.winners.of(name) != 0 {
+func (r *rowMerger) addedTwice(ctx *sql.Context) (bool, error) {
+	base, both := r.base, r.ours
+	if r.winners.of(r.name) != 0 {
 		return false, nil
 	}
 	if !both.layout.Keyless {
-		if two, err := m.hadTwoCounters(ctx, both.layout); !two {
+		if two, err := r.hadTwoCounters(ctx); !two {
 			return false, err
 		}
 	}
@@ -137,7 +138,7 @@ func (m *merger) addedTwice(ctx *sql.Context, name string, base, both *contents)
 	case base == nil:
 		return true, nil
 	case base.layout.Keyless && extends(base.layout, both.layout):
-		return m.root.addsRows(ctx, base, both)
+		return r.root.addsRows(ctx, base, both)
 	case !both.layout.Keyless && extends(base.layout, both.layout) && convertible(base.layout, both.layout):
 		return true, nil
 	}

@@ -13,6 +13,8 @@ type Merged struct {
 	// that theirs did. So if ours moves on by routine commits, a replay of that step clashes, or gives what a new merge
 	// would.
 	Replayable bool
+	// Retagged says that the sides had different tags for a column. Later merges must then not pass over this one.
+	Retagged bool
 	// EditBytes is what the last edits to ours took in memory: see Root.PendingBytes.
 	EditBytes int
 }

@@ -17,18 +17,16 @@ import (
 
 // rowMerger applies the changes from base to theirs to ours, whose schema is that of the result.
 type rowMerger struct {
-	*merger
-	name               string
-	base, ours, theirs *contents
-	writer             *writer
+	trio
+	writer *writer
 	// swapped says that ours and theirs have changed places, so that in a replay ours is the transaction.
 	swapped bool
-	// replacedByUs has the positions of the columns that ours has dropped and added again.
-	replacedByUs []int
 	// keptAs is the name that ours has given to the table of base, if it has begun a new one in its place.
 	keptAs string
-	// passedByUs and passedByThem say that on a side the name has passed to another table.
-	passedByUs, passedByThem bool
+	// counterTags are the stored tags of the AUTO_INCREMENT column.
+	counterTags []uint64
+	// start gives the columns that ours has added the values that they began with.
+	start *coder
 	// few has their differences if those are not many, and is otherwise nil.
 	few []tree.Difference
 	// coders has one for each layout of base and theirs that is not that of ours.
@@ -44,7 +42,15 @@ type rowClash string
 
 func (c rowClash) Error() string { return string(c) }
 
-func (r *rowMerger) mergeRows(ctx *sql.Context) error {
+const errInconvertible rowClash = "one side changed its primary key or a column's type while the other changed the table"
+
+func (r *rowMerger) swapSides() {
+	r.swap()
+	r.swapped = !r.swapped
+}
+
+// mergeRows takes the result of joinReplacements. It returns a rowClash if the table clashes as a whole.
+func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	m, name, base, ours, theirs := r.merger, r.name, r.base, r.ours, r.theirs
 	for _, side := range []*contents{ours, theirs} {
 		if reason, err := m.root.unmergeable(ctx, side); err != nil {
@@ -54,17 +60,16 @@ func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 		}
 	}
 	isInKey := func(position int) bool { return ours.layout.Columns[position].Place.InKey }
-	if !convertible(base.layout, ours.layout) || slices.ContainsFunc(r.replacedByUs, isInKey) {
-		return m.clash(
-			"table %s: one side changed its primary key or a column's type while the other changed the table", name)
+	if !convertible(base.layout, ours.layout) || slices.ContainsFunc(r.byUs.replaced, isInKey) {
+		return errInconvertible
 	}
-	if !extends(base.layout, theirs.layout) {
-		return m.clash("table %s: both sides rewrote it", name)
+	if err := r.prepareBase(ctx, stale); err != nil {
+		return err
 	}
 	if err := r.editLargerChange(ctx); err != nil {
 		return err
 	}
-	ours, theirs = r.ours, r.theirs
+	base, ours, theirs = r.base, r.ours, r.theirs
 	r.writer = m.root.newWriter(name, ours)
 	defer r.writer.abandon()
 	r.coders = map[*layout.Layout]*coder{}
@@ -75,6 +80,12 @@ func (r *rowMerger) mergeRows(ctx *sql.Context) error {
 	}
 	if m.mode == MergeBranches {
 		r.standIn = findStandIn(base, ours, theirs)
+	}
+	if base.layout.Keyless && r.standIn == nil && !keepsColumns(base.layout, ours.layout) {
+		return errInconvertible
+	}
+	if err := r.findStart(ctx); err != nil {
+		return err
 	}
 	if m.preview != nil {
 		return r.listConflicts(ctx)
@@ -104,7 +115,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
 		return err
 	}
-	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || r.replacedByUs != nil ||
+	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || len(r.byUs.replaced) > 0 ||
 		r.keptAs != "" {
 		return nil
 	}
@@ -114,8 +125,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	}
 	for {
 		if _, found, err := ours.Next(ctx); !found {
-			r.ours, r.theirs, r.swapped = r.theirs, r.ours, !r.swapped
-			r.passedByUs, r.passedByThem = r.passedByThem, r.passedByUs
+			r.swapSides()
 			return err
 		}
 		if _, found, err := theirs.Next(ctx); !found {
@@ -269,6 +279,9 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 	if err := r.refuseOldValues(ctx, base, ours, theirs); err != nil {
 		return ours, merged, err
 	}
+	if base, theirs, err = r.withoutOldValues(ctx, base, theirs); err != nil {
+		return ours, merged, err
+	}
 	r.replayable = r.replayable && sameRow(ours, base)
 	replayed := theirs
 	if r.swapped {
@@ -298,7 +311,7 @@ func (r *rowMerger) resolve(ctx *sql.Context, base, theirs layout.Row) (ours, me
 // join gives what a row is to become that both sides have changed.
 func (r *rowMerger) join(ctx *sql.Context, base, ours, theirs layout.Row) (layout.Row, error) {
 	if !base.Exists() {
-		if two, err := r.hadTwoCounters(ctx, r.ours.layout); err != nil {
+		if two, err := r.hadTwoCounters(ctx); err != nil {
 			return layout.Row{}, err
 		} else if two {
 			return layout.Row{}, errKeyGeneratedTwice
@@ -407,70 +420,4 @@ func (r *rowMerger) regenerate(ctx *sql.Context, values sql.Row, sides ...layout
 		}
 	}
 	return strictly(ctx, func() error { return r.writer.coder.Regenerate(ctx, values, versions...) })
-}
-
-// convertChange restates a change in the layout of ours.
-func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	if coder := r.coders[r.theirs.layout]; coder != nil && base.Exists() && theirs.Exists() {
-		for i, column := range r.theirs.layout.Columns {
-			if same, err := coder.Same(ctx, i, base, theirs); err != nil {
-				return base, theirs, err
-			} else if !same && !column.Generated && sameColumn(r.theirs.layout, i, r.ours.layout) < 0 {
-				return base, theirs, rowClash("one side changed " + column.Name + " and the other dropped that column")
-			}
-		}
-	}
-	return r.convertBoth(ctx, base, theirs)
-}
-
-func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
-	converted, added, err := r.convert(ctx, r.base.layout, base, nil)
-	if err == nil && added != nil {
-		converted, err = r.recallAdded(ctx, base, converted, added)
-	}
-	if err != nil {
-		return base, theirs, err
-	}
-	restated, values, err := r.convert(ctx, r.theirs.layout, theirs, added)
-	if err == nil && added == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
-		restated, _, err = r.convert(ctx, r.theirs.layout, theirs, values)
-	}
-	return converted, restated, err
-}
-
-// convert restates a row, and also returns its values. Columns that from lacks come from added if that is not nil,
-// so that a default such as UUID() does not look like a change.
-func (r *rowMerger) convert(
-	ctx *sql.Context, from *layout.Layout, row layout.Row, added sql.Row,
-) (layout.Row, sql.Row, error) {
-	if r.coders[from] == nil || !row.Exists() {
-		return row, nil, nil
-	}
-	old, err := r.coders[from].Decode(ctx, row)
-	if err != nil {
-		return row, nil, err
-	}
-	to, coder := r.ours.layout, r.writer.coder
-	values := make(sql.Row, len(to.Columns))
-	copy(values, added)
-	var missing []int
-	for i, column := range to.Columns {
-		position := sameColumn(to, i, from)
-		if position >= 0 && (!column.Generated || hasSameFormula(column, from.Columns[position])) {
-			values[i] = old[position]
-		} else if added == nil || column.Generated {
-			missing = append(missing, i)
-		}
-	}
-	if missing, err = coder.Outdated(ctx, missing, nil); err != nil {
-		return row, nil, err
-	}
-	if err := coder.Compute(ctx, values, missing); err != nil {
-		return row, nil, err
-	}
-	converted, err := coder.EncodeUnchecked(ctx, values, layout.Row{})
-	if err == nil && to.Keyless {
-		converted = withCopies(converted, tuple.Copies(row.Value))
-	}
-	return converted, values, err
 }

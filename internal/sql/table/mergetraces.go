@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
-	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // A column that was dropped and added again looks like the old one, and a table that had another name for a while has
@@ -18,6 +18,8 @@ import (
 type Branches struct {
 	Base, Ours, Theirs chunk.Addr
 	ByUs, ByThem       Traces
+	// ToOurs and ToTheirs lead from the base. If they are nil, each side counts as one commit.
+	ToOurs, ToTheirs *Lineage
 	// InFull, unless it is nil, gives the same with the traces of routine commits, which these may lack. It is slow.
 	InFull func(context.Context) (Branches, error)
 }
@@ -37,11 +39,11 @@ func (b Branches) Tables(ctx context.Context, store Store) iter.Seq2[string, err
 	}
 }
 
-// seemingUnchanged yields the tables that ours has changed, and that theirs may have given a new column though it has
-// the same bytes as the base.
+// seemingUnchanged yields the tables that ours has changed, and that on their side may be another table, or have
+// other columns, though they have the same bytes as the base.
 func (b Branches) seemingUnchanged(ctx context.Context, store Store) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		if !b.ByThem.hasDrops() {
+		if !b.ByThem.Reshape() {
 			return
 		}
 		base, theirs, err := openBoth(ctx, store, b.Base, b.Theirs)
@@ -72,137 +74,21 @@ func (m *merger) mergeSeemingUnchanged(ctx *sql.Context) error {
 	return nil
 }
 
-// replacedColumns lists the positions in one side's table of the columns that only that side has dropped and added again.
-func replacedColumns(name string, base, side *contents, bySide, byOther Traces) (positions []int) {
-	for i, column := range base.layout.Columns {
-		if !bySide.lost(name, column.Tag) || byOther.lost(name, column.Tag) {
-			continue
-		}
-		at := sameColumn(base.layout, i, side.layout)
-		if at >= 0 && !side.layout.Columns[at].Generated && !bySide.succeeds(name, side.layout.Columns[at].Tag, column.Tag) {
-			positions = append(positions, at)
+func counterTagsOf(t trio) (tags []uint64) {
+	for _, side := range []*contents{t.base, t.ours, t.theirs} {
+		if side != nil && side.layout.AutoIncrement >= 0 {
+			tags = append(tags, side.layout.Columns[side.layout.AutoIncrement].Tag)
 		}
 	}
-	return positions
+	return tags
 }
 
-// replaced is replacedColumns for both sides. Nothing is in doubt unless all three have the table.
-func (m *merger) replaced(name string, base, ours, theirs *contents) (byUs, byThem []int) {
-	if base == nil || ours == nil || theirs == nil {
-		return nil, nil
-	}
-	us, them := m.branches.ByUs, m.branches.ByThem
-	return replacedColumns(name, base, ours, us, them), replacedColumns(name, base, theirs, them, us)
-}
-
-// withoutOldValues gives a base in which each column that both sides have dropped and added again has its default, as
-// it had when they began to fill it. A value that a side has written anew may otherwise look untouched.
-func (m *merger) withoutOldValues(ctx *sql.Context, name string, base, ours, theirs *contents) (*contents, error) {
-	if base == nil || ours == nil || theirs == nil || sameContents(ours, theirs) {
-		return base, nil
-	}
-	var positions []int
-	for i, column := range base.layout.Columns {
-		if m.branches.ByUs.lost(name, column.Tag) && m.branches.ByThem.lost(name, column.Tag) && !column.Generated &&
-			!column.Place.InKey && sameColumn(base.layout, i, ours.layout) >= 0 && sameColumn(base.layout, i, theirs.layout) >= 0 {
-			positions = append(positions, i)
-		}
-	}
-	if positions == nil {
-		return base, nil
-	}
-	rows, err := base.maps[0].Tree(ctx, &m.root.storage, base.layout.Primary)
-	if err != nil {
-		return nil, err
-	}
-	target, positions := m.withNewDefaults(base.layout, ours.layout, theirs.layout, positions)
-	w := m.root.newWriter(name, emptyContents(target))
-	defer w.abandon()
-	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
-		copies := uint64(1)
-		if base.layout.Keyless {
-			copies = copiesOf(row)
-		}
-		reset, err := withDefaults(ctx, w.coder, row, positions)
-		for ; copies > 0 && err == nil; copies-- {
-			err = w.insertEncoded(ctx, reset)
-		}
-		return err
-	})
-	if isRowClash(err) {
-		return nil, &ClashError{Clashes: []string{"table " + name + ": both sides rewrote it"}}
-	} else if err != nil {
-		return nil, err
-	}
-	reset, err := w.finish()
-	if err != nil {
-		return nil, err
-	}
-	reset.autoIncrement = base.autoIncrement
-	return reset.store(ctx, &m.root.storage)
-}
-
-// withNewDefaults gives the layout whose defaults the columns at some positions of base started from, and their
-// positions in it. That is the sides' own, if they agree on it and it reads the rows of base.
-func (m *merger) withNewDefaults(base, ours, theirs *layout.Layout, positions []int) (*layout.Layout, []int) {
-	if m.mode == Replay || ours.ID != theirs.ID || !convertible(base, ours) || !extends(base, ours) {
-		return base, positions
-	}
-	moved, differs := make([]int, len(positions)), false
-	for i, position := range positions {
-		moved[i] = sameColumn(base, position, ours)
-		was, is := base.Columns[position], ours.Columns[moved[i]]
-		differs = differs || was.Default != is.Default || was.Nullable != is.Nullable
-	}
-	if !differs {
-		return base, positions
-	}
-	return ours, moved
-}
-
-// refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.
-func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) (err error) {
-	if len(r.replacedByUs) == 0 || !theirs.Exists() || sameRow(ours, theirs) {
-		return nil
-	}
-	if !base.Exists() {
-		if base, err = withDefaults(ctx, r.writer.coder, theirs, r.replacedByUs); err != nil {
-			return err
-		}
-	}
-	for _, i := range r.replacedByUs {
-		kept, err := r.writer.coder.Same(ctx, i, base, theirs)
-		if err == nil && !kept && ours.Exists() {
-			kept, err = r.writer.coder.Same(ctx, i, ours, theirs)
-		}
-		if err != nil {
-			return err
-		} else if !kept {
-			return rowClash("one side set " + r.ours.layout.Columns[i].Name +
-				", and the other dropped that column and added one of the same name")
-		}
-	}
-	return nil
-}
-
-// withDefaults gives a row as it would be if the columns at some positions had been added to it.
-func withDefaults(ctx *sql.Context, coder *coder, row layout.Row, positions []int) (layout.Row, error) {
-	values, err := coder.Decode(ctx, row)
-	if err != nil {
-		return row, err
-	}
-	if err := coder.Compute(ctx, values, positions); err != nil {
-		return row, err
-	}
-	return coder.EncodeUnchecked(ctx, values, layout.Row{})
-}
-
-// hadTwoCounters reports whether the sides may have generated the same keys for a table.
-func (m *merger) hadTwoCounters(ctx context.Context, l *layout.Layout) (bool, error) {
-	if l.AutoIncrement < 0 {
+// hadTwoCounters reports whether the sides may have generated the same keys for the table.
+func (r *rowMerger) hadTwoCounters(ctx context.Context) (bool, error) {
+	if r.ours.layout.AutoIncrement < 0 {
 		return false, nil
 	}
-	b := &m.branches
+	b := &r.branches
 	if b.InFull != nil {
 		full, err := b.InFull(ctx)
 		if err != nil {
@@ -210,10 +96,9 @@ func (m *merger) hadTwoCounters(ctx context.Context, l *layout.Layout) (bool, er
 		}
 		b.ByUs.counters, b.ByThem.counters, b.InFull = full.ByUs.counters, full.ByThem.counters, nil
 	}
-	tag := l.Columns[l.AutoIncrement].Tag
 	for ours := range b.ByUs.counters {
 		for theirs := range b.ByThem.counters {
-			if ours.tag == tag && theirs.tag == tag && ours.table != theirs.table {
+			if slices.Contains(r.counterTags, ours.tag) && slices.Contains(r.counterTags, theirs.tag) && ours.table != theirs.table {
 				return true, nil
 			}
 		}

@@ -199,14 +199,7 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 		if values[i] = old[source]; from.SQLType == to.SQLType {
 			continue
 		}
-		typ := from.Codec.Type
-		if text, declared := from.Bounds.Text(values[i]); declared && types.IsText(to.Codec.Type) {
-			values[i], typ = text, types.LongText
-		}
-		if values[i], err = tabledef.Modified(ctx, values[i], typ, to.Name, to.Codec.Type); err != nil {
-			return err
-		}
-		if values[i], err = to.Bounds.Fit(values[i], to.Codec.Type); err != nil {
+		if values[i], err = modified(ctx, values[i], from, to); err != nil {
 			return err
 		}
 	}
@@ -227,6 +220,18 @@ func (r *rewriter) insert(ctx *sql.Context, old sql.Row) (err error) {
 		}
 	}
 	return r.writer.insert(ctx, values)
+}
+
+// modified is a value after its column has got another type.
+func modified(ctx *sql.Context, value any, from, to *layout.Column) (_ any, err error) {
+	typ := from.Codec.Type
+	if text, declared := from.Bounds.Text(value); declared && types.IsText(to.Codec.Type) {
+		value, typ = text, types.LongText
+	}
+	if value, err = tabledef.Modified(ctx, value, typ, to.Name, to.Codec.Type); err != nil {
+		return nil, err
+	}
+	return to.Bounds.Fit(value, to.Codec.Type)
 }
 
 // place counts from 1 in the order that the rows had before the statement.

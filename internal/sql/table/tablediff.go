@@ -102,7 +102,7 @@ func (d *Diff) Likeness() tree.Likeness {
 	case from.Keyless != to.Keyless,
 		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField),
 		!slices.EqualFunc(from.Primary.Declared, to.Primary.Declared,
-			func(was, is int) bool { return sameColumn(from, was, to) == is }):
+			func(was, is int) bool { return counterpart(to, from.Columns[was]) == is }):
 		return tree.Unrelated
 	case (keepsFields(from, to) || keepsFields(to, from)) && !computesAnew(from, to):
 		return tree.SameEntries

@@ -71,6 +71,9 @@ func (c *change) merge(
 	}
 	var made *commit.Commit
 	switch {
+	case !options.Squash && merged.Retagged:
+		m := c.merging()
+		made, err = commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), merged.Root, options.Meta, ours, theirs)
 	case !options.Squash:
 		made, err = c.merging().commit(ctx, merged.Root, options.Meta, ours, theirs)
 		if merged.Replayable {

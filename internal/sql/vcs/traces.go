@@ -22,14 +22,17 @@ func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit
 	if b.ByUs, err = m.tracesBetween(ctx, base, ours); err == nil {
 		b.ByThem, err = m.tracesBetween(ctx, base, theirs)
 	}
+	b.ToOurs, b.ToTheirs = m.lineage(base, ours, b.ByUs), m.lineage(base, theirs, b.ByThem)
 	return b, err
 }
 
 // tracesBetween looks both ways, since the base of a revert or a cherry-pick need not be an ancestor.
-func (m merging) tracesBetween(ctx context.Context, base, side *commit.Commit) (table.Traces, error) {
+func (m merging) tracesBetween(ctx context.Context, base, side *commit.Commit) (both table.Traces, _ error) {
 	ahead, aheadErr := m.tracesSince(ctx, base, side)
+	both.Add(ahead)
 	behind, behindErr := m.tracesSince(ctx, side, base)
-	return table.Across(ahead, behind), cmp.Or(aheadErr, behindErr)
+	both.Add(behind)
+	return both, cmp.Or(aheadErr, behindErr)
 }
 
 // historyStore also reads the commits that are only staged.
@@ -60,21 +63,11 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 }
 
 func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (own table.Traces, _ error) {
-	store := m.historyStore()
-	addedAgain, undone := foldedIn(c.Message)
+	origins, _ := foldedIn(c.Message)
 	for i, parent := range parents {
-		step := table.Step{
-			From: parent.Root, To: c.Root, Height: c.Height, IsRevert: strings.HasPrefix(c.Message, revertPrefix+`"`),
-		}
-		found, err := table.TracesOf(ctx, store, step)
+		found, err := table.TracesOf(ctx, m.historyStore(), stepOf(c, parent), origins...)
 		if err != nil {
 			return own, err
-		}
-		step.IsRevert = undone
-		for _, column := range addedAgain {
-			if err := cmp.Or(found.NoteAddedAgain(ctx, store, step, column), ctx.Err()); err != nil {
-				return own, err
-			}
 		}
 		if i > 0 {
 			found.KeepCommon(own)
@@ -84,4 +77,8 @@ func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*com
 		}
 	}
 	return own, nil
+}
+
+func stepOf(c serial.Commit, parent *commit.Commit) table.Step {
+	return table.Step{From: parent.Root, To: c.Root, IsRevert: strings.HasPrefix(c.Message, revertPrefix+`"`)}
 }

@@ -54,7 +54,7 @@ func TestTheWalksOfManyRevertsReadEachCommitAboutOnce(t *testing.T) {
 		for i := range commits {
 			meta := commit.Meta{Message: strconv.Itoa(i)}
 			if i == marked {
-				meta.Message = withAddedAgain(meta.Message, []table.ColumnName{{Table: "t"}})
+				meta.Message = withOrigins(meta.Message, []table.Origin{{Table: "t"}})
 			}
 			head, err = commit.Write(ctx, chunks, m.store.Cache.Nodes(), head.Root, meta, head)
 			require.NoError(t, err)
@@ -89,7 +89,7 @@ func TestAMergeReadsFewChunksHoweverOldItsBranchIs(t *testing.T) {
 	for i := range commits {
 		var meta commit.Meta
 		if i == commits/2 {
-			meta.Message = withAddedAgain("", []table.ColumnName{{Table: "t"}})
+			meta.Message = withOrigins("", []table.Origin{{Table: "t"}})
 		}
 		main, err = m.commit(ctx, main.Root, meta, main)
 		require.NoError(t, err)

@@ -38,7 +38,7 @@ func landmarkOver(ctx context.Context, source tree.Source, commits []*Commit) (s
 	}
 	var landmarks []*Commit
 	for _, c := range commits {
-		landmark, err := c.nearestLandmark(ctx, source)
+		landmark, err := c.NearestLandmark(ctx, source)
 		if err != nil {
 			return serial.Landmark{}, err
 		}
@@ -53,8 +53,8 @@ func landmarkOver(ctx context.Context, source tree.Source, commits []*Commit) (s
 	return serial.Landmark{Height: top.Height, Addr: top.Addr}, nil
 }
 
-// nearestLandmark may be c itself. A commit may come from anywhere, so what it names counts only if that is an ancestor.
-func (c *Commit) nearestLandmark(ctx context.Context, source tree.Source) (*Commit, error) {
+// NearestLandmark may be c itself. A commit may come from anywhere, so what it names counts only if that is an ancestor.
+func (c *Commit) NearestLandmark(ctx context.Context, source tree.Source) (*Commit, error) {
 	if c.Landmark == (serial.Landmark{}) {
 		return c, nil
 	}
@@ -67,7 +67,7 @@ func (c *Commit) nearestLandmark(ctx context.Context, source tree.Source) (*Comm
 
 // Landmarks is LogExcept without the routine commits, which cost nothing.
 func Landmarks(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
-	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c.nearestLandmark(ctx, source) })
+	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c.NearestLandmark(ctx, source) })
 }
 
 func byHeight(a, b *Commit) int { return cmp.Compare(a.Height, b.Height) }

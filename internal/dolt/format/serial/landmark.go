@@ -19,7 +19,8 @@ type Landmark struct {
 }
 
 const (
-	// landmarkTag must change if more kinds of commit come to count as landmarks, so that the old ones are not heeded.
+	// landmarkTag must change if more kinds of commit come to count as landmarks, so that the old ones are not heeded,
+	// unless a merge can tell when to look among those, as it can for a renamed column.
 	landmarkTag  = "RCL1"
 	landmarkSize = 8 + chunk.AddrSize + len(landmarkTag)
 )

@@ -1,0 +1,238 @@
+package table
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// columnLives follows the columns of one table along a Way.
+type columnLives struct {
+	// table is the latest version, and columns has an entry for each of its columns.
+	table   *contents
+	columns []columnLife
+	// buried has those that were dropped, oldest first.
+	buried []buriedColumn
+	// justFilled says that the latest version is the first with rows.
+	justFilled bool
+	// unsure says that one commit has either exchanged the names of columns, or made the table anew.
+	unsure bool
+}
+
+type columnLife struct {
+	// tag is the one that the column had at the start of the way, or else when it was born on it.
+	tag    uint64
+	born   bool
+	bornAt int
+	// names has all that it was seen with, in lower case. The last is its present one.
+	names []string
+	// standsFor has the first tags of the columns at the start that it counts as: itself, and those that it is a copy of.
+	standsFor []uint64
+	// start is the default that the rows got when it was born.
+	start string
+	// again counts the columns of its name that were born on the way before it.
+	again int
+	// folded says that only a commit's message tells of its birth.
+	folded bool
+	// cause is the leg of its birth, without origins.
+	cause Leg
+}
+
+type buriedColumn struct {
+	columnLife
+	droppedAt int
+	// undone says that it went because its addition was reverted.
+	undone bool
+	// before is the last version of the table that had it, at that position.
+	before   *contents
+	position int
+	// hasCopy says that another column counts as this one, and mayBeRenamed that it went as the table was made anew with
+	// a new column.
+	hasCopy, mayBeRenamed bool
+	// lookalike says that a new column has made the table what it was before, so that its bytes prove nothing.
+	lookalike bool
+}
+
+func (c *columnLife) name() string { return c.names[len(c.names)-1] }
+
+// isNew reports whether the column counts as none that the start of the way had.
+func (c *columnLife) isNew() bool { return len(c.standsFor) == 0 }
+
+// nullDefault is the start of a nullable column without a default. That of a required one is empty.
+const nullDefault = "NULL"
+
+func startOf(c *layout.Column) string {
+	if c.Generated || c.Default == "" && c.Nullable {
+		return nullDefault
+	}
+	return c.Default
+}
+
+func newColumnLife(c *layout.Column, born bool, time int) columnLife {
+	life := columnLife{tag: c.Tag, born: born, names: []string{strings.ToLower(c.Name)}, start: startOf(c)}
+	if born {
+		life.bornAt = time
+	} else {
+		life.standsFor = []uint64{c.Tag}
+	}
+	return life
+}
+
+func newColumnLives(table *contents, born bool, time int) columnLives {
+	lives := columnLives{table: table}
+	for i := range table.layout.Columns {
+		lives.columns = append(lives.columns, newColumnLife(&table.layout.Columns[i], born, time))
+	}
+	return lives
+}
+
+// pairColumns gives, for each column after one commit, its position before it, or -1. A table that is made anew gets its
+// tags from the names of that moment, so they say nothing.
+func pairColumns(old, later *layout.Layout, recreated bool, origins []Origin) []int {
+	sources := make([]int, len(later.Columns))
+	for i, column := range later.Columns {
+		if sources[i] = old.ColumnByTag(column.Tag); recreated {
+			sources[i] = old.ColumnByName(column.Name)
+		}
+	}
+	for _, o := range origins {
+		switch at := later.ColumnByName(o.Column); {
+		case at < 0:
+		case o.Kind == AddedAgain:
+			sources[at] = -1
+		case o.Kind == Continues:
+			source := old.ColumnByName(o.Text)
+			if rival := slices.Index(sources, source); rival >= 0 {
+				sources[rival] = -1
+			}
+			sources[at] = source
+		}
+	}
+	return sources
+}
+
+// mayBeReload reports whether the columns have the same names in the same order, and yet a tag has passed to another.
+func mayBeReload(old, later *layout.Layout) bool {
+	hasPassed := func(c layout.Column) bool {
+		at := old.ColumnByTag(c.Tag)
+		return at >= 0 && old.Columns[at].Name != c.Name
+	}
+	return slices.EqualFunc(old.Columns, later.Columns, func(a, b layout.Column) bool { return a.Name == b.Name }) &&
+		slices.ContainsFunc(later.Columns, hasPassed)
+}
+
+// recreate is become for a table that was made anew.
+func (l *columnLives) recreate(later *contents, time int, leg Leg) {
+	sources := pairColumns(l.table.layout, later.layout, true, leg.Origins)
+	l.become(later, sources, time, leg)
+	l.justFilled = later.count > 0
+	for i := range l.buried {
+		if b := &l.buried[i]; b.droppedAt == time {
+			b.mayBeRenamed = slices.Contains(sources, -1)
+		}
+	}
+}
+
+// become takes the next version of the table, with the result of pairColumns.
+func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) {
+	next := make([]columnLife, len(sources))
+	for i := range next {
+		column := &later.layout.Columns[i]
+		birth := l.birthOf(column, time, leg)
+		if at := l.revived(column, later, sources[i] < 0, birth.cause); at >= 0 {
+			next[i], sources[i] = l.buried[at].columnLife, -1
+			l.buried = slices.Delete(l.buried, at, at+1)
+		} else if sources[i] >= 0 {
+			next[i] = l.columns[sources[i]]
+		} else {
+			next[i] = birth
+		}
+	}
+	for i := range l.buried {
+		b := &l.buried[i]
+		b.lookalike = b.lookalike || sameContents(b.before, later)
+	}
+	for i, column := range l.columns {
+		if !slices.Contains(sources, i) {
+			l.buried = append(l.buried, buriedColumn{columnLife: column, droppedAt: time, undone: leg.Undoes, before: l.table, position: i})
+		}
+	}
+	for i := range next {
+		if name := strings.ToLower(later.layout.Columns[i].Name); name != next[i].name() {
+			l.rename(&next[i], name)
+		}
+	}
+	l.justFilled = l.table.count == 0 && later.count > 0
+	l.table, l.columns = later, next
+}
+
+// birthOf gives the life that a column begins, if it is new.
+func (l *columnLives) birthOf(column *layout.Column, time int, leg Leg) columnLife {
+	life := newColumnLife(column, true, time)
+	life.cause = Leg{Step: leg.Step, Undoes: leg.Undoes}
+	for _, o := range leg.Origins {
+		switch {
+		case !strings.EqualFold(o.Column, column.Name):
+		case o.Kind == AddedAgain:
+			life.folded = true
+		case o.Kind == Began:
+			life.start = o.Text
+		case o.Kind == bornElsewhere:
+			life.tag, life.names, life.again = o.life.tag, o.life.names, o.life.again
+			life.folded, life.cause = o.life.folded, o.life.cause
+		}
+	}
+	for _, b := range l.buried {
+		if b.isNew() && b.name() == life.name() {
+			life.again++
+		}
+	}
+	return life
+}
+
+// revived finds the dropped column that a revert brings back, or gives -1. A revert does that also if it makes the table
+// what it was before the drop.
+func (l *columnLives) revived(column *layout.Column, later *contents, isAdded bool, cause Leg) int {
+	for at, b := range slices.Backward(l.buried) {
+		if cause.IsRevert && b.undone != cause.Undoes && b.before.layout.Columns[b.position].Tag == column.Tag &&
+			(isAdded && strings.EqualFold(b.name(), column.Name) || !b.lookalike && sameContents(b.before, later)) {
+			return at
+		}
+	}
+	return -1
+}
+
+// rename makes a column count as a dropped one whose name it takes, if the two stood side by side.
+func (l *columnLives) rename(c *columnLife, name string) {
+	c.names = append(slices.Clip(c.names), name)
+	for at, b := range slices.Backward(l.buried) {
+		if b.mayHaveCopyIn(c) && b.hadName(name) {
+			l.buried[at].bequeath(c)
+			return
+		}
+	}
+}
+
+// bequeath makes a column count as this one.
+func (b *buriedColumn) bequeath(c *columnLife) {
+	c.standsFor, c.start, b.hasCopy = slices.Concat(c.standsFor, b.standsFor), b.start, true
+}
+
+func (b *buriedColumn) hadName(name string) bool {
+	return b.name() == name || !b.born && b.names[0] == name
+}
+
+func (b *buriedColumn) mayHaveCopyIn(c *columnLife) bool { return !b.hasCopy && c.bornAt < b.droppedAt }
+
+// renamesPossibleCopy takes a version that is any number of commits later.
+func (l *columnLives) renamesPossibleCopy(later *contents, sources []int) bool {
+	for i, source := range sources {
+		name := strings.ToLower(later.layout.Columns[i].Name)
+		isMissed := func(b buriedColumn) bool { return b.mayHaveCopyIn(&l.columns[source]) && !b.hadName(name) }
+		if source >= 0 && l.columns[source].born && l.columns[source].name() != name && slices.ContainsFunc(l.buried, isMissed) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,344 @@
+package table
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Way leads from the root value of a commit to that of a descendant. Between its legs, every table keeps its name and
+// every column its tag.
+type Way struct {
+	From, To chunk.Addr
+	// Legs has the oldest first.
+	Legs []Leg
+}
+
+// Leg is a commit on a Way.
+type Leg struct {
+	Step
+	// Undoes is false of a revert that redoes a change, by reverting its revert.
+	Undoes bool
+	// OnlyRows says that the tables show no change but to their rows.
+	OnlyRows bool
+	Origins  []Origin
+}
+
+// descent is what has become of the tables along a Way. It has only those that a leg changed, or that were asked for.
+type descent struct {
+	start  *Root
+	tables map[string][]*tableLife
+	// departed has, for each name, the last table that gave it up.
+	departed map[string]departure
+	// time counts the legs.
+	time int
+	// mayMissCopy says that a column was renamed between two legs, and may have had a dropped one's name meanwhile.
+	mayMissCopy bool
+}
+
+type departure struct {
+	lives []*tableLife
+	table *contents
+}
+
+// tableID is the name that a table had at the start of a way, or else when it was born on it.
+type tableID struct {
+	name string
+	born bool
+}
+
+// tableLife relates a table to an earlier one. A table that was renamed to the name of another has a life for each.
+type tableLife struct {
+	id tableID
+	// name is its last, and names has all that it has had.
+	name    string
+	names   []string
+	dropped bool
+	columnLives
+	// successor says that the table only has the name of the earlier one, and displaced that it got that by a rename.
+	successor, displaced bool
+	// passed says that a key need not mean the same row any more. That ends if the table is filled with a copy of model.
+	passed bool
+	model  *contents
+	// aside is the table that made way for a successor, and anew says that this one began empty in its place.
+	aside *tableLife
+	anew  bool
+}
+
+func follow(ctx *sql.Context, store Store, way Way) (*descent, error) {
+	start, end, err := openBoth(ctx, store, way.From, way.To)
+	if err != nil {
+		return nil, err
+	}
+	d := &descent{start: start, tables: map[string][]*tableLife{}, departed: map[string]departure{}}
+	for _, leg := range way.Legs {
+		if leg.OnlyRows && !d.hasBuried() {
+			continue
+		}
+		if err := d.take(ctx, leg); err != nil {
+			return nil, err
+		}
+	}
+	for name, lives := range d.tables {
+		if len(lives) == 0 {
+			continue
+		}
+		now, err := end.get(ctx, name)
+		if now != nil {
+			_, err = d.livesOf(ctx, name, now)
+		}
+		if err != nil && !isBadDefinition(err) {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+func (d *descent) hasBuried() bool {
+	for _, lives := range d.tables {
+		if slices.ContainsFunc(lives, func(l *tableLife) bool { return len(l.buried) > 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
+// livesOf takes a table as it is after the legs so far. Its own life comes first.
+func (d *descent) livesOf(ctx context.Context, name string, now *contents) ([]*tableLife, error) {
+	lives, known := d.tables[name]
+	if !known {
+		first, err := d.start.get(ctx, name)
+		if err != nil && !isBadDefinition(err) {
+			return nil, err
+		} else if first != nil {
+			lives = []*tableLife{d.newLife(tableID{name: name}, first)}
+		}
+	}
+	if len(lives) == 0 {
+		lives = []*tableLife{d.newLife(tableID{name, true}, now)}
+	}
+	for _, l := range lives {
+		if l.table.layout.ID != now.layout.ID {
+			recreated := !shareTag(l.table.layout, now.layout)
+			l.passed = l.passed || recreated
+			sources := pairColumns(l.table.layout, now.layout, recreated, nil)
+			d.mayMissCopy = d.mayMissCopy || l.renamesPossibleCopy(now, sources)
+			l.become(now, sources, d.time, Leg{})
+		}
+		l.table = now
+	}
+	d.tables[name] = lives
+	return lives, nil
+}
+
+func (d *descent) newLife(id tableID, table *contents) *tableLife {
+	return &tableLife{id: id, name: id.name, names: []string{id.name}, columnLives: newColumnLives(table, id.born, d.time)}
+}
+
+func (l *tableLife) clone() *tableLife {
+	twin := *l
+	twin.buried = slices.Clone(l.buried)
+	return &twin
+}
+
+// nameOfAside gives the last name of a table with rows that was renamed to make way for this one, which began empty.
+func (l *tableLife) nameOfAside() string {
+	if l.passed && l.anew && l.model.count > 0 && l.aside.name != l.name {
+		return l.aside.name
+	}
+	return ""
+}
+
+// arrival is a table that a leg has changed, with the lives that it is to continue.
+type arrival struct {
+	// source is its earlier name, or empty if it is new.
+	name, source string
+	table        *contents
+	own, others  []*tableLife
+}
+
+func (d *descent) take(ctx *sql.Context, leg Leg) error {
+	was, is, err := contentsAround(ctx, d.start.store, leg.Step, leg.Origins)
+	if err != nil {
+		return err
+	}
+	sources := sourcesOf(was, is, leg.Origins)
+	for name, old := range was {
+		lives, err := d.livesOf(ctx, name, old)
+		if err != nil {
+			return err
+		} else if sources[name] != name {
+			d.departed[name] = departure{lives, old}
+		}
+	}
+	d.time++
+	var arrivals []arrival
+	for _, name := range slices.Sorted(maps.Keys(is)) {
+		arrivals = append(arrivals, d.arrivalOf(name, is[name], sources))
+	}
+	for name := range was {
+		for _, l := range d.tables[name] {
+			l.dropped = true
+		}
+		d.tables[name] = nil
+	}
+	for _, a := range arrivals {
+		own := leg
+		own.Origins = originsOf(leg.Origins, a.name)
+		if err := d.arrive(ctx, a, own); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (d *descent) arrivalOf(name string, table *contents, sources map[string]string) arrival {
+	a := arrival{name: name, source: sources[name], table: table}
+	isCopy := false
+	for other, source := range sources {
+		isCopy = isCopy || source == a.source && other != name && (name == source || other != source && other < name)
+	}
+	for _, l := range d.tables[a.source] {
+		switch {
+		case isCopy:
+			l = l.clone()
+			l.successor = true
+		case name != a.source && l.passed && (l.displaced || l.aside != nil && !l.aside.dropped):
+			continue // all that it had of the earlier table was the name
+		}
+		a.own = append(a.own, l)
+	}
+	if a.source == name {
+		return a
+	}
+	for _, former := range d.departed[name].lives {
+		if slices.ContainsFunc(a.own, func(l *tableLife) bool { return l.id == former.id }) {
+			continue
+		}
+		l := former.clone()
+		if !former.passed {
+			l.model, l.aside = d.departed[name].table, former
+		}
+		l.successor, l.passed = true, true
+		l.displaced, l.anew = l.displaced || a.source != "", a.source == "" || table.count == 0
+		a.others = append(a.others, l)
+	}
+	return a
+}
+
+// arrive takes a leg with only the origins of that table.
+func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
+	if len(a.own) > 0 {
+		if err := d.carryOn(ctx, a, leg); err != nil {
+			return err
+		}
+	}
+	for _, l := range a.others {
+		l.recreate(a.table, d.time, leg)
+	}
+	lives := slices.Concat(a.own, a.others)
+	if len(lives) == 0 || lives[0].displaced {
+		lives = slices.Insert(lives, 0, d.newLife(tableID{a.name, true}, a.table))
+	}
+	for _, l := range lives {
+		if l.name, l.dropped = a.name, false; !slices.Contains(l.names, a.name) {
+			l.names = append(slices.Clip(l.names), a.name)
+		}
+		if l.passed && l.justFilled {
+			isCopy, err := d.start.isCopy(ctx, a.table, l.model, true)
+			if err != nil {
+				return err
+			}
+			l.passed = !isCopy
+		}
+	}
+	d.tables[a.name] = lives
+	return nil
+}
+
+// carryOn continues the lives that a table had before a leg. That may have made it anew all the same.
+func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
+	old := a.own[0].table
+	stated := slices.Contains(leg.Origins, Origin{Kind: AddedAgain, Table: a.name})
+	recreated, unsure := stated || !shareTag(old.layout, a.table.layout), false
+	if !recreated && len(leg.Origins) == 0 && mayBeReload(old.layout, a.table.layout) {
+		byTags, err := d.start.isCopy(ctx, a.table, old, false)
+		if err == nil {
+			recreated, err = d.start.isCopy(ctx, a.table, old, true)
+		}
+		if err != nil {
+			return err
+		}
+		unsure = byTags == recreated
+	}
+	for _, l := range a.own {
+		if l.unsure = l.unsure || unsure; !recreated {
+			l.become(a.table, pairColumns(old.layout, a.table.layout, false, leg.Origins), d.time, leg)
+			continue
+		}
+		l.recreate(a.table, d.time, leg)
+		if !l.passed && (stated || len(leg.Origins) == 0) {
+			l.passed, l.model, l.anew = true, old, false
+		}
+	}
+	return nil
+}
+
+// sourcesOf gives the earlier name of each table that one commit has changed, unless the table is new. Tags alone cannot
+// tell a rename: all tables that were created under one name have the same.
+func sourcesOf(was, is map[string]*contents, origins []Origin) map[string]string {
+	sources, settled, taken := map[string]string{}, set[string]{}, set[string]{}
+	for _, o := range origins {
+		if o.Column == "" && o.Kind == AddedAgain {
+			settled[o.Table] = true
+		} else if o.Column == "" && o.Kind == Continues && was[o.Text] != nil && is[o.Table] != nil {
+			sources[o.Table], settled[o.Table], taken[o.Text] = o.Text, true, true
+		}
+	}
+	names, formerNames := slices.Sorted(maps.Keys(is)), slices.Sorted(maps.Keys(was))
+	pair := func(name, former string) {
+		if !settled[name] && !taken[former] {
+			sources[name], settled[name], taken[former] = former, true, true
+		}
+	}
+	stays := func(name string) bool {
+		return was[name] != nil && is[name] != nil && shareTag(was[name].layout, is[name].layout)
+	}
+	withRows := map[rowsOf][]string{}
+	for _, former := range formerNames {
+		rows := rowsIn(was[former])
+		if withRows[rows] = append(withRows[rows], former); is[former] != nil && rowsIn(is[former]) == rows {
+			pair(former, former)
+		}
+	}
+	for _, isEmpty := range []bool{false, true} {
+		for _, name := range names {
+			for _, former := range withRows[rowsIn(is[name])] {
+				if isEmpty == (is[name].count == 0) && (!isEmpty || settled[former] || !stays(former)) {
+					pair(name, former)
+				}
+			}
+		}
+	}
+	// Of two tables with its tags, one that is new and has rows is likelier to be the old one than an empty one is.
+	for _, former := range formerNames {
+		if taken[former] || stays(former) && !settled[former] && (is[former].count > 0 || was[former].count == 0) {
+			continue
+		}
+		for _, name := range names {
+			if !stays(name) && shareTag(was[former].layout, is[name].layout) && (is[name].count > 0 || !stays(former)) {
+				pair(name, former)
+			}
+		}
+	}
+	for _, name := range names {
+		if was[name] != nil {
+			pair(name, name)
+		}
+	}
+	return sources
+}

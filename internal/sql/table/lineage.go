@@ -1,0 +1,250 @@
+package table
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Neither a name nor a tag says which table or column of one commit is which of another. Names are given again, and a tag
+// is a hash of the names that a column and its table had at first. So a tag means identity only across one commit, and
+// all else is worked out from those steps.
+
+// Lineage relates the tables and columns of a side to those of a base, which need not be its ancestor.
+// It reads history only once it is asked.
+type Lineage struct {
+	ways Ways
+	mu   sync.Mutex
+	// behind leads from the common ancestor to the base, and ahead to the side.
+	behind, ahead *descent
+	renamed       map[string]string
+}
+
+// Ways gives those from a common ancestor to the base and to the side. With inFull, no column is renamed between legs.
+type Ways func(ctx *sql.Context, inFull bool) (behind, ahead Way, err error)
+
+// NewLineage calls ways at most twice.
+func NewLineage(ways Ways) *Lineage { return &Lineage{ways: ways} }
+
+// DirectLineage is for root values between which only the legs, if any, matter.
+func DirectLineage(base, side chunk.Addr, legs ...Leg) *Lineage {
+	return NewLineage(func(*sql.Context, bool) (Way, Way, error) {
+		return Way{From: base, To: base}, Way{From: base, To: side, Legs: legs}, nil
+	})
+}
+
+// oneStep is for root values whose history is not known.
+func oneStep(base, side chunk.Addr) *Lineage {
+	return DirectLineage(base, side, Leg{Step: Step{From: base, To: side}})
+}
+
+// load needs the lock.
+func (l *Lineage) load(ctx *sql.Context, store Store) error {
+	for inFull := false; l.ahead == nil; inFull = true {
+		toBase, toSide, err := l.ways(ctx, inFull)
+		if err != nil {
+			return err
+		}
+		behind, behindErr := follow(ctx, store, toBase)
+		ahead, aheadErr := follow(ctx, store, toSide)
+		if err := cmp.Or(behindErr, aheadErr); err != nil {
+			return err
+		} else if inFull || !behind.mayMissCopy && !ahead.mayMissCopy {
+			l.behind, l.ahead = behind, ahead
+		}
+	}
+	return nil
+}
+
+// isSame reports whether two ways have a table from one origin. Tables that each created may have had a scratch name.
+func (l *tableLife) isSame(other *tableLife) bool {
+	return l.id == other.id && (!l.id.born || slices.Contains(l.names, other.name) || slices.Contains(other.names, l.name))
+}
+
+// renames gives what the base calls those tables of the side that a leg has changed. It is empty for a new one.
+func (l *Lineage) renames(ctx *sql.Context, store Store) (map[string]string, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.load(ctx, store); err != nil || l.renamed != nil {
+		return l.renamed, err
+	}
+	renamed := map[string]string{}
+	for name := range l.behind.tables {
+		if _, changed := l.ahead.tables[name]; !changed {
+			renamed[name] = l.nameOnBase(&tableLife{id: tableID{name: name}, name: name})
+		}
+	}
+	for name, lives := range l.ahead.tables {
+		if len(lives) > 0 {
+			renamed[name] = l.nameOnBase(lives[0])
+		}
+	}
+	l.renamed = renamed
+	return renamed, nil
+}
+
+func (l *Lineage) nameOnBase(life *tableLife) (best string) {
+	if _, changed := l.behind.tables[life.id.name]; !changed && !life.id.born {
+		return life.id.name
+	}
+	rank := func(name string) (rank int) {
+		if l.behind.tables[name][0].successor == life.successor {
+			rank += 2
+		}
+		if name == life.name {
+			rank++
+		}
+		return rank
+	}
+	for name, lives := range l.behind.tables {
+		if len(lives) > 0 && lives[0].isSame(life) && (best == "" || cmp.Or(rank(name)-rank(best), cmp.Compare(name, best)) > 0) {
+			best = name
+		}
+	}
+	return best
+}
+
+// formerName gives what the base calls a table of the side, or "" if it is new.
+func (l *Lineage) formerName(ctx *sql.Context, store Store, name string) (string, error) {
+	renames, err := l.renames(ctx, store)
+	if former, changed := renames[name]; changed {
+		return former, nil
+	}
+	return name, err
+}
+
+// named is a table with its name.
+type named struct {
+	name string
+	*contents
+}
+
+// kinship relates a table of the side to one of the base.
+type kinship struct {
+	// sources has the position in the base of each of the side's columns, or -1, and columns their lives.
+	sources []int
+	columns []columnLife
+	// replaced lists the side's columns that have no more than the name of their source.
+	replaced []int
+	// doubtful lists the base's columns that the side lacks, but may have under another name.
+	doubtful []int
+	// passed, displaced and unsure are as in tableLife.
+	passed, displaced, unsure bool
+	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
+	laterName string
+}
+
+func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kinship, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.load(ctx, store); err != nil {
+		return k, err
+	}
+	onBase, baseErr := l.behind.livesOf(ctx, base.name, base.contents)
+	onSide, sideErr := l.ahead.livesOf(ctx, side.name, side.contents)
+	if err := cmp.Or(baseErr, sideErr); err != nil {
+		return k, err
+	}
+	var was, is *tableLife
+	for _, b := range onBase {
+		for _, s := range onSide {
+			if !b.isSame(s) {
+				continue
+			}
+			if k.passed = k.passed || b.passed || s.passed; !b.passed {
+				k.laterName = cmp.Or(k.laterName, s.nameOfAside())
+			}
+			if was == nil || was.id.born && !b.id.born {
+				k.displaced = (was == nil || k.displaced) && (b.displaced || s.displaced)
+				was, is = b, s
+			}
+		}
+	}
+	isRelated := was != nil
+	if !isRelated {
+		was, is = onBase[0], onSide[0]
+		isRelated = was.id.born && is.id.born
+		k.displaced, k.passed = !isRelated, !isRelated || was.passed || is.passed
+	}
+	k.unsure = was.unsure || is.unsure
+	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
+		return k, err
+	}
+	k.pair(was, is, isRelated)
+	return k, nil
+}
+
+// findCopies makes a column count as a dropped one whose name it took before the drop, if it then had all its values.
+func (d *descent) findCopies(ctx *sql.Context, l *tableLife) error {
+	for i := range l.buried {
+		b := &l.buried[i]
+		at := slices.IndexFunc(l.columns, func(c columnLife) bool {
+			return c.isNew() && !b.isNew() && b.mayHaveCopyIn(&c) && slices.ContainsFunc(c.names, b.hadName)
+		})
+		if at < 0 {
+			continue
+		}
+		if isCopy, err := d.start.holdsCopy(ctx, b.before, b.position, l.columns[at].tag); err != nil {
+			return err
+		} else if isCopy {
+			b.bequeath(&l.columns[at])
+		}
+	}
+	return nil
+}
+
+func (k *kinship) pair(was, is *tableLife, isRelated bool) {
+	k.columns, k.sources = is.columns, slices.Repeat([]int{-1}, len(is.columns))
+	pairBy := func(match func(b, s *columnLife) bool) (paired []int) {
+		for i := range is.columns {
+			for j := range was.columns {
+				if k.sources[i] < 0 && match(&was.columns[j], &is.columns[i]) && !slices.Contains(k.sources, j) {
+					k.sources[i], paired = j, append(paired, i)
+				}
+			}
+		}
+		return paired
+	}
+	namesakes := func(b, s *columnLife) bool { return b.name() == s.name() }
+	if !isRelated {
+		pairBy(namesakes)
+		return
+	}
+	overlap := func(b, s *columnLife) bool {
+		return slices.ContainsFunc(b.standsFor, func(tag uint64) bool { return slices.Contains(s.standsFor, tag) })
+	}
+	bornAlike := func(b, s *columnLife) bool { return b.born && s.born && b.tag == s.tag }
+	// Columns that each way has gained are one if they came alike, as by a cherry-pick.
+	bothNew := func(b, s *columnLife) bool { return b.isNew() && s.isNew() && s.again <= b.again }
+	pairBy(func(b, s *columnLife) bool { return !b.born && !s.born && b.tag == s.tag })
+	pairBy(func(b, s *columnLife) bool { return (b.born || s.born) && overlap(b, s) })
+	pairBy(func(b, s *columnLife) bool {
+		return bothNew(b, s) && bornAlike(b, s) && (slices.Contains(b.names, s.name()) || slices.Contains(s.names, b.name()))
+	})
+	pairBy(func(b, s *columnLife) bool {
+		return namesakes(b, s) && (bothNew(b, s) || bornAlike(b, s) && b.isNew() != s.isNew())
+	})
+	k.replaced = pairBy(namesakes)
+	for j := range was.columns {
+		b := &was.columns[j]
+		if !slices.Contains(k.sources, j) && (slices.ContainsFunc(is.columns, func(s columnLife) bool {
+			return overlap(b, &s) || bothNew(b, &s) && bornAlike(b, &s)
+		}) || slices.ContainsFunc(is.buried, func(s buriedColumn) bool { return s.mayBeRenamed && overlap(b, &s.columnLife) })) {
+			k.doubtful = append(k.doubtful, j)
+		}
+	}
+}
+
+// followsTags reports whether the tags of the two tables say all that the kinship says of their columns.
+func (k *kinship) followsTags(base, side *contents) bool {
+	return k.sources == nil || k.replaced == nil && slices.Equal(k.sources, pairColumns(base.layout, side.layout, false, nil))
+}
+
+// isStranger reports whether the side's table was created under another name than the base's, and renamed to its name.
+func (k *kinship) isStranger(base, side *contents) bool {
+	return k.displaced && (!hasKeyOf(side.layout, base.layout) || base.layout.Keyless && !keepsColumns(base.layout, side.layout))
+}

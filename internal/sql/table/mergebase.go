@@ -1,0 +1,166 @@
+package table
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// What both sides have done alike to a table is done to its base too. Their edits then show against what each began with.
+
+// errRewritten is about a base that cannot take what both sides have done.
+const errRewritten rowClash = "both sides rewrote it"
+
+// joinReplacements takes the columns that both sides have dropped and added again for one new column each. It lists those
+// of the base that must lose their values for that, since a value that a side has written anew may look untouched.
+func (t *trio) joinReplacements() (stale []int) {
+	isAlike := t.ours.layout.ID == t.theirs.layout.ID
+	for _, at := range slices.Clone(t.byUs.replaced) {
+		source := t.byUs.sources[at]
+		if !t.byThem.replaces(source) {
+			continue
+		}
+		column := t.base.layout.Columns[source]
+		for _, k := range []*kinship{&t.byUs, &t.byThem} {
+			own := slices.Index(k.sources, source)
+			k.replaced = slices.DeleteFunc(k.replaced, func(at int) bool { return at == own })
+			if isAlike && !column.Place.InKey {
+				k.sources[own] = -1
+			}
+		}
+		if !isAlike && !column.Place.InKey && !column.Generated {
+			stale = append(stale, source)
+		}
+	}
+	return stale
+}
+
+// prepareBase takes the result of joinReplacements.
+func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
+	if stale != nil {
+		err = r.rewriteBase(ctx, r.base.layout, func(to *coder, row layout.Row) (layout.Row, error) {
+			return withDefaults(ctx, to, row, stale)
+		})
+	}
+	if err == nil && r.theirs.layout.ID != r.base.layout.ID {
+		err = r.migrateBase(ctx)
+	}
+	if err == nil && r.byUs.passed && r.byThem.passed {
+		err = r.forgetOldRows(ctx)
+	}
+	return err
+}
+
+// migrateBase is for sides that have changed the schema alike.
+func (r *rowMerger) migrateBase(ctx *sql.Context) error {
+	ours, ourErr := r.startLayout(ctx, r.ours.layout, r.byUs)
+	theirs, theirErr := r.startLayout(ctx, r.theirs.layout, r.byThem)
+	isExtended := extends(r.base.layout, r.theirs.layout)
+	switch err := cmp.Or(ourErr, theirErr); {
+	case err != nil:
+		return err
+	case ours.ID != theirs.ID && !isExtended:
+		return errRewritten
+	case ours.ID != theirs.ID || isExtended && extends(r.base.layout, theirs):
+		r.byUs.columns, r.byThem.columns = nil, nil
+		return nil
+	}
+	var err error
+	for i := range theirs.Columns {
+		if hasVaryingDefault(&theirs.Columns[i]) { // so each side has written values of its own
+			if theirs, err = withStart(theirs, i, nullDefault); err != nil {
+				return err
+			}
+		}
+	}
+	from, start := newCoder(r.base.layout, r.name, &r.root.storage), newCoder(theirs, r.name, &r.root.storage)
+	err = r.rewriteBase(ctx, r.theirs.layout, func(to *coder, row layout.Row) (layout.Row, error) {
+		values, err := convertValues(ctx, from, start, row, nil)
+		if err != nil {
+			return row, err
+		}
+		return to.EncodeUnchecked(ctx, values, layout.Row{})
+	})
+	r.byUs.columns, r.byThem.columns = nil, nil
+	return err
+}
+
+// rewriteBase leaves out the indexes, which the old rows need not satisfy, unless one of them may be a stand-in.
+func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func(*coder, layout.Row) (layout.Row, error)) error {
+	base := r.base
+	rows, err := base.maps[0].Tree(ctx, &r.root.storage, base.layout.Primary)
+	if err != nil {
+		return err
+	}
+	message := *to.Message
+	if !to.Keyless {
+		message.Indexes = nil
+	}
+	bare, err := layout.FromMessage(message)
+	if err != nil {
+		return err
+	}
+	w := r.root.newWriter(r.name, emptyContents(bare))
+	defer w.abandon()
+	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
+		copies := uint64(1)
+		if base.layout.Keyless {
+			copies = copiesOf(row)
+		}
+		changed, err := change(w.coder, row)
+		for ; copies > 0 && err == nil; copies-- {
+			err = w.insertEncoded(ctx, changed)
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	var rewritten *contents
+	if err == nil {
+		rewritten, err = w.finish()
+	}
+	if err == nil {
+		rewritten, err = rewritten.settle(ctx, &r.root.storage)
+	}
+	if isRowClash(err) {
+		return errRewritten
+	} else if err != nil {
+		return err
+	}
+	r.base = emptyContents(to)
+	copy(r.base.maps, rewritten.maps)
+	r.base.count, r.base.autoIncrement = rewritten.count, base.autoIncrement
+	return nil
+}
+
+// forgetOldRows is for sides that have both begun another table. Unless both have carried rows over, a row of one that
+// happens to be an old one is new, and not one that the other has deleted.
+func (r *rowMerger) forgetOldRows(ctx *sql.Context) error {
+	var keys, rows [2]bool
+	for i, side := range []*contents{r.ours, r.theirs} {
+		if !extends(r.base.layout, side.layout) {
+			return nil
+		}
+		differ, err := r.root.differ(ctx, r.base, side)
+		if err != nil {
+			return err
+		}
+		var changed, gone uint64
+		for change, err := range storedChanges(ctx, differ) {
+			if err != nil {
+				return err
+			} else if !change.after.Exists() {
+				gone++
+			} else if change.before.Exists() {
+				changed++
+			}
+		}
+		keys[i], rows[i] = gone < r.base.count, gone+changed < r.base.count
+	}
+	if bothAside := r.byUs.laterName != "" && r.byThem.laterName != ""; bothAside && rows[0] != rows[1] ||
+		!r.base.layout.Keyless && (!keys[0] || !keys[1]) {
+		r.base = emptyContents(r.base.layout)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,196 @@
+package table
+
+import (
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
+)
+
+// Where ours has another schema than base or theirs, each of their changes is restated in it before it is merged.
+
+// convertChange restates a change in the layout of ours, unless that would lose a value.
+func (r *rowMerger) convertChange(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if coder := r.coders[r.theirs.layout]; coder != nil && theirs.Exists() {
+		if base.Exists() {
+			err = r.refuseDroppedEdit(ctx, coder, base, theirs)
+		} else {
+			err = r.refuseDoubtfulLoss(theirs)
+		}
+	}
+	if err != nil {
+		return base, theirs, err
+	}
+	return r.convertBoth(ctx, base, theirs)
+}
+
+func (r *rowMerger) refuseDroppedEdit(ctx *sql.Context, coder *coder, base, theirs layout.Row) error {
+	for i, column := range r.theirs.layout.Columns {
+		if same, err := coder.Same(ctx, i, base, theirs); err != nil {
+			return err
+		} else if !same && !column.Generated && sameColumn(r.theirs.layout, i, r.ours.layout) < 0 {
+			return rowClash("one side changed " + column.Name + " and the other dropped that column")
+		}
+	}
+	return nil
+}
+
+// refuseDoubtfulLoss takes a new row. It may lose its value in a dropped column, but not in one that may live on.
+func (r *rowMerger) refuseDoubtfulLoss(theirs layout.Row) error {
+	l := r.theirs.layout
+	hasValue := func(at int) bool { return at >= 0 && !l.Columns[at].Generated && theirs.At(l.Columns[at].Place) != nil }
+	for _, at := range r.byUs.doubtful {
+		name := l.Columns[at].Name
+		if heir := r.ours.layout.ColumnByName(name); hasValue(at) && (heir < 0 || !hasValue(sameColumn(r.ours.layout, heir, l))) {
+			return rowClash("one side set " + name + ", and the other dropped that column and may have put another in its place")
+		}
+	}
+	return nil
+}
+
+func (r *rowMerger) convertBoth(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	converted, added, err := r.convert(ctx, r.base.layout, r.start, base, nil)
+	if err == nil && added != nil {
+		converted, err = r.recallAdded(ctx, base, converted, added)
+	}
+	if err != nil {
+		return base, theirs, err
+	}
+	restated, values, err := r.convert(ctx, r.theirs.layout, r.writer.coder, theirs, added)
+	if err == nil && added == nil && values != nil && r.dropInvented(r.theirs.layout, values) {
+		restated, _, err = r.convert(ctx, r.theirs.layout, r.writer.coder, theirs, values)
+	}
+	return converted, restated, err
+}
+
+// convert restates a row in our layout, with the defaults of a coder, and also returns its values.
+func (r *rowMerger) convert(
+	ctx *sql.Context, from *layout.Layout, defaults *coder, row layout.Row, added sql.Row,
+) (layout.Row, sql.Row, error) {
+	if r.coders[from] == nil || !row.Exists() {
+		return row, nil, nil
+	}
+	values, err := convertValues(ctx, r.coders[from], defaults, row, added)
+	if err != nil {
+		return row, nil, err
+	}
+	converted, err := r.writer.coder.EncodeUnchecked(ctx, values, layout.Row{})
+	if err == nil && r.ours.layout.Keyless {
+		converted = withCopies(converted, tuple.Copies(row.Value))
+	}
+	return converted, values, err
+}
+
+// convertValues gives those of a row in another layout. Columns that from lacks come from added if that is not nil,
+// so that a default such as UUID() does not look like a change.
+func convertValues(ctx *sql.Context, from, to *coder, row layout.Row, added sql.Row) (sql.Row, error) {
+	old, err := from.Decode(ctx, row)
+	if err != nil {
+		return nil, err
+	}
+	values := make(sql.Row, len(to.layout.Columns))
+	copy(values, added)
+	var missing, widened []int
+	for i := range to.layout.Columns {
+		is, position := &to.layout.Columns[i], sameColumn(to.layout, i, from.layout)
+		if position < 0 || is.Generated && !hasSameFormula(*is, from.layout.Columns[position]) {
+			if added == nil || is.Generated {
+				missing = append(missing, i)
+			}
+			continue
+		}
+		values[i] = old[position]
+		if was := &from.layout.Columns[position]; was.SQLType != is.SQLType && !layout.Widens(was.Codec.Type, is.Codec.Type) {
+			widened = append(widened, i)
+			if values[i], err = modified(ctx, values[i], was, is); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if missing, err = to.Outdated(ctx, missing, widened); err != nil {
+		return nil, err
+	}
+	return values, to.Compute(ctx, values, missing)
+}
+
+// refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.
+func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) (err error) {
+	replaced := r.byUs.replaced
+	if len(replaced) == 0 || !theirs.Exists() || sameRow(ours, theirs) {
+		return nil
+	}
+	if !base.Exists() {
+		if base, err = withDefaults(ctx, r.writer.coder, theirs, replaced); err != nil {
+			return err
+		}
+	}
+	for _, i := range replaced {
+		kept, err := r.writer.coder.Same(ctx, i, base, theirs)
+		if err == nil && !kept && ours.Exists() {
+			kept, err = r.writer.coder.Same(ctx, i, ours, theirs)
+		}
+		if err != nil {
+			return err
+		} else if !kept {
+			return rowClash("one side set " + r.ours.layout.Columns[i].Name +
+				", and the other dropped that column and added one of the same name")
+		}
+	}
+	return nil
+}
+
+// withoutOldValues takes a change of theirs in our layout. A column that ours has replaced gets the value that it began
+// with, in the row of base, and in theirs unless they have changed it. So only what ours wrote there looks like an edit.
+func (r *rowMerger) withoutOldValues(ctx *sql.Context, base, theirs layout.Row) (_, _ layout.Row, err error) {
+	if len(r.byUs.replaced) == 0 || !base.Exists() || r.ours.layout.Keyless && r.standIn == nil {
+		return base, theirs, nil
+	}
+	var kept []int
+	for _, i := range r.byUs.replaced {
+		if !theirs.Exists() {
+			break
+		}
+		if same, err := r.writer.coder.Same(ctx, i, base, theirs); err != nil {
+			return base, theirs, err
+		} else if same {
+			kept = append(kept, i)
+		}
+	}
+	if base, err = withDefaults(ctx, r.start, base, r.byUs.replaced); err != nil || kept == nil {
+		return base, theirs, err
+	}
+	begun, err := r.start.Decode(ctx, base)
+	if err != nil {
+		return base, theirs, err
+	}
+	values, err := r.start.Decode(ctx, theirs)
+	if err != nil {
+		return base, theirs, err
+	}
+	for _, i := range kept {
+		values[i] = begun[i]
+	}
+	theirs, err = recomputed(ctx, r.start, values, nil, kept)
+	return base, theirs, err
+}
+
+// withDefaults gives a row as it would be if the columns at some positions had been added to it.
+func withDefaults(ctx *sql.Context, coder *coder, row layout.Row, positions []int) (layout.Row, error) {
+	values, err := coder.Decode(ctx, row)
+	if err != nil {
+		return row, err
+	}
+	return recomputed(ctx, coder, values, positions, nil)
+}
+
+// recomputed encodes a row once the fresh columns have their defaults, and the formulas follow those and the changed ones.
+func recomputed(ctx *sql.Context, coder *coder, values sql.Row, fresh, changed []int) (layout.Row, error) {
+	outdated, err := coder.Outdated(ctx, fresh, changed)
+	if err == nil {
+		err = coder.Compute(ctx, values, outdated)
+	}
+	if err != nil {
+		return layout.Row{}, err
+	}
+	return coder.EncodeUnchecked(ctx, values, layout.Row{})
+}

@@ -1,0 +1,214 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// One commit may stand for several, as a squash does, or a merge as seen from one parent. Its tables then need not show
+// where each table and column has come from, so it is told.
+
+// Origin is one fact about a column after such a commit. Without a Column it is about the whole table.
+type Origin struct {
+	Kind          OriginKind
+	Table, Column string
+	Text          string
+	life          *columnLife
+}
+
+// OriginKind says what an Origin tells.
+type OriginKind int
+
+const (
+	// AddedAgain says that it was made anew, though it looks like one that was there.
+	AddedAgain OriginKind = iota
+	// Continues says that it was there, and was called Text.
+	Continues
+	// Began says that a new column had the default Text when it was added.
+	Began
+	// bornElsewhere has the life of a new column. It is not stored.
+	bornElsewhere
+)
+
+// originsOf ignores letter case, since earlier releases named tables in lower case.
+func originsOf(origins []Origin, table string) []Origin {
+	return slices.DeleteFunc(slices.Clone(origins), func(o Origin) bool { return !strings.EqualFold(o.Table, table) })
+}
+
+// contentsAround is changedContents, with the tables that only the origins say have changed.
+func contentsAround(ctx context.Context, store Store, step Step, origins []Origin) (was, is map[string]*contents, err error) {
+	if was, is, err = changedContents(ctx, store, step.From, step.To); was == nil || len(origins) == 0 {
+		return was, is, err
+	}
+	root, err := Open(ctx, store, step.To)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, o := range origins {
+		name, table, err := root.find(ctx, o.Table)
+		if err = cmp.Or(err, ctx.Err()); err != nil && !isBadDefinition(err) {
+			return nil, nil, err
+		} else if table != nil && is[name] == nil {
+			was[name], is[name] = table, table
+		}
+	}
+	return was, is, nil
+}
+
+// Origins gives what the step from ours to merged, which is the result, would not show by itself.
+func (b Branches) Origins(ctx *sql.Context, store Store, merged chunk.Addr) ([]Origin, error) {
+	renames, err := b.ToTheirs.renames(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	var touched []Origin
+	for name := range renames {
+		touched = append(touched, Origin{Table: name})
+	}
+	was, is, err := contentsAround(ctx, store, Step{From: b.Ours, To: merged}, touched)
+	if err != nil {
+		return nil, err
+	}
+	var tables []broughtTable
+	for _, name := range slices.Sorted(maps.Keys(is)) {
+		t, err := b.brought(ctx, store, named{name, is[name]}, was)
+		if err != nil && !isBadDefinition(err) {
+			return nil, err
+		} else if err == nil && t.theirs != nil {
+			tables = append(tables, t)
+		}
+	}
+	origins := tableOrigins(tables, was, is)
+	for _, t := range tables {
+		origins = append(origins, t.columnOrigins()...)
+	}
+	return origins, nil
+}
+
+// broughtTable is one of the result of a merge, with its earlier versions. It is new if it has no base.
+type broughtTable struct {
+	named
+	base, theirs *contents
+	ours         named
+	byUs, byThem kinship
+}
+
+func (b Branches) brought(ctx *sql.Context, store Store, result named, was map[string]*contents) (t broughtTable, _ error) {
+	t.named = result
+	base, theirs, err := openBoth(ctx, store, b.Base, b.Theirs)
+	if err != nil {
+		return t, err
+	}
+	former, err := b.ToTheirs.formerName(ctx, store, t.name)
+	if err != nil {
+		return t, err
+	}
+	t.ours.name = cmp.Or(former, t.name)
+	if t.ours.name != t.name && was[t.name] != nil {
+		if ourFormer, err := b.ToOurs.formerName(ctx, store, t.name); err != nil {
+			return t, err
+		} else if ourFormer == former {
+			t.ours.name = t.name
+		}
+	}
+	onBase := named{name: cmp.Or(former, t.name)}
+	var baseErr, theirErr error
+	onBase.contents, baseErr = base.get(ctx, onBase.name)
+	t.theirs, theirErr = theirs.get(ctx, t.name)
+	if t.ours.contents = was[t.ours.name]; onBase.contents == nil || t.theirs == nil || t.ours.contents == nil {
+		return t, cmp.Or(baseErr, theirErr)
+	}
+	t.base = onBase.contents
+	if t.byThem, err = b.ToTheirs.relate(ctx, store, onBase, named{t.name, t.theirs}); err != nil ||
+		t.layout.ID == t.ours.layout.ID && t.byThem.followsTags(t.base, t.theirs) {
+		return t, err
+	}
+	t.byUs, err = b.ToOurs.relate(ctx, store, onBase, t.ours)
+	return t, err
+}
+
+func tableOrigins(tables []broughtTable, was, is map[string]*contents) (origins []Origin) {
+	for _, t := range tables {
+		if t.byThem.passed {
+			origins = append(origins, Origin{Kind: AddedAgain, Table: t.name})
+		}
+	}
+	// What is said of one table may change what is assumed of another.
+	for known := -1; known < len(origins); {
+		known = len(origins)
+		assumed := sourcesOf(was, is, origins)
+		for _, t := range tables {
+			source := t.ours.name
+			isSetAside := t.byThem.laterName != "" || !slices.Contains(slices.Collect(maps.Values(assumed)), source)
+			if t.ours.contents == nil || t.byThem.passed && source == t.name && isSetAside {
+				source = ""
+			}
+			o := Origin{Kind: Continues, Table: t.name, Text: source}
+			if source == "" {
+				o.Kind = AddedAgain
+			}
+			seemsRecreated := source != "" && !t.byThem.passed && !shareTag(t.ours.layout, t.layout)
+			if (assumed[t.name] != source || seemsRecreated) && !slices.Contains(origins, o) {
+				origins = append(origins, o)
+			}
+		}
+	}
+	return origins
+}
+
+func (t *broughtTable) columnOrigins() (origins []Origin) {
+	if t.byUs.sources == nil {
+		return nil
+	}
+	old := t.ours.layout
+	assumed := pairColumns(old, t.layout, t.byThem.passed || !shareTag(old, t.layout), nil)
+	isAmbiguous := mayBeReload(old, t.layout)
+	takesTheirs := t.layout.ID == t.theirs.layout.ID && (t.layout.ID != old.ID || t.byUs.followsTags(t.base, t.ours.contents))
+	for i := range t.layout.Columns {
+		column := &t.layout.Columns[i]
+		say := func(kind OriginKind, text string, life *columnLife) {
+			origins = append(origins, Origin{kind, t.name, column.Name, text, life})
+		}
+		source, theirs := old.ColumnByTag(column.Tag), t.theirs.layout.ColumnByTag(column.Tag)
+		if theirs >= 0 && (takesTheirs || source < 0) {
+			source = t.ourColumn(theirs)
+		} else if source >= 0 && t.byUs.sources[source] >= 0 {
+			theirs = slices.Index(t.byThem.sources, t.byUs.sources[source])
+		}
+		if slices.Contains(t.byThem.replaced, theirs) && !slices.Contains(t.byUs.replaced, source) {
+			source = -1
+		}
+		switch {
+		case source < 0 && assumed[i] >= 0:
+			say(AddedAgain, "", nil)
+		case source >= 0 && (source != assumed[i] || isAmbiguous && source != i):
+			say(Continues, old.Columns[source].Name, nil)
+		}
+		if source < 0 && theirs >= 0 && t.byThem.columns[theirs].born {
+			life := &t.byThem.columns[theirs]
+			if life.start != startOf(column) {
+				say(Began, life.start, nil)
+			}
+			say(bornElsewhere, "", life)
+		}
+	}
+	return origins
+}
+
+// ourColumn finds one of their columns in our table, or gives -1.
+func (t *broughtTable) ourColumn(theirs int) int {
+	if source := t.byThem.sources[theirs]; source >= 0 {
+		return slices.Index(t.byUs.sources, source)
+	}
+	if ours := t.ours.layout.ColumnByName(t.theirs.layout.Columns[theirs].Name); ours >= 0 && t.byUs.sources[ours] < 0 {
+		return ours
+	}
+	return -1
+}

@@ -1,0 +1,146 @@
+package vcs
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// originLine is a line of a commit's message that tells later merges what the commit's tables do not show.
+// Dolt would refuse a field for that.
+type originLine struct {
+	kind     table.OriginKind
+	ofColumn bool
+	// format takes the column if it has one, the table, and the text if it has one.
+	format string
+}
+
+var originLines = []originLine{
+	{table.AddedAgain, true, "Dropped and added again: column %q of table %q"},
+	{table.AddedAgain, false, "Dropped and added again: table %q"},
+	{table.Continues, true, "Carried over: column %q of table %q from %q"},
+	{table.Continues, false, "Carried over: table %q from %q"},
+	{table.Began, true, "First default: column %q of table %q had %q"},
+}
+
+func (l originLine) fields(o *table.Origin) []*string {
+	fields := []*string{&o.Column, &o.Table, &o.Text}
+	if !l.ofColumn {
+		fields = fields[1:]
+	}
+	return fields[:strings.Count(l.format, "%q")]
+}
+
+func (l originLine) parse(line string) (o table.Origin, ok bool) {
+	if start, _, _ := strings.Cut(l.format, "%"); !strings.HasPrefix(line, start) {
+		return o, false
+	}
+	var targets []any
+	for _, field := range l.fields(&o) {
+		targets = append(targets, field)
+	}
+	_, err := fmt.Sscanf(line, l.format, targets...)
+	o.Kind = l.kind
+	return o, err == nil && l.ofColumn == (o.Column != "")
+}
+
+// lineFor gives "" for an origin that is not stored.
+func lineFor(o table.Origin) string {
+	for _, l := range originLines {
+		if l.kind == o.Kind && l.ofColumn == (o.Column != "") {
+			var values []any
+			for _, field := range l.fields(&o) {
+				values = append(values, *field)
+			}
+			return fmt.Sprintf(l.format, values...)
+		}
+	}
+	return ""
+}
+
+// originsIn reads those lines of a message.
+func originsIn(message string) (origins []table.Origin) {
+	seen := make(map[table.Origin]bool)
+	for line := range strings.Lines(message) {
+		for _, l := range originLines {
+			if o, ok := l.parse(line); ok && !seen[o] {
+				origins, seen[o] = append(origins, o), true
+			}
+		}
+	}
+	return origins
+}
+
+// foldedIn is originsIn for a commit that may be a revert, whose usual message quotes that of the commit that it undoes.
+// What that one made anew, the revert does too.
+func foldedIn(message string) (origins []table.Origin, undoes bool) {
+	origins = originsIn(message)
+	for strings.HasPrefix(message, revertPrefix+`"`) {
+		undoes, message = !undoes, strings.TrimPrefix(message, revertPrefix)
+		quoted, _, _ := strings.Cut(message, "\n")
+		inner, err := strconv.Unquote(quoted)
+		if err != nil { // Dolt quotes a message as it is
+			inner = message[1:]
+		}
+		if _, err := strconv.QuotedPrefix(quoted); err != nil { // so the other lines are within the quotes
+			origins = nil
+		}
+		message = inner
+	}
+	for _, o := range originsIn(message) {
+		if o.Kind == table.AddedAgain && !slices.Contains(origins, o) {
+			origins = append(origins, o)
+		}
+	}
+	return origins, undoes
+}
+
+// withOrigins adds the lines that a message lacks.
+func withOrigins(message string, origins []table.Origin) string {
+	named, _ := foldedIn(message)
+	separator := "\n\n"
+	for _, o := range origins {
+		if line := lineFor(o); line != "" && !slices.Contains(named, o) {
+			message += separator + line
+			separator = "\n"
+		}
+	}
+	return message
+}
+
+// withoutOtherOrigins removes the lines that a message has from another commit, and that are not true of this one.
+func withoutOtherOrigins(message string, origins []table.Origin) string {
+	var kept strings.Builder
+	for line := range strings.Lines(message) {
+		if o := originsIn(line); o == nil || o[0].Kind == table.AddedAgain || slices.Contains(origins, o[0]) {
+			kept.WriteString(line)
+		}
+	}
+	if kept.Len() == len(message) {
+		return message
+	}
+	return strings.TrimRight(kept.String(), "\n")
+}
+
+// fold commits on ours a root value that has the changes from base to theirs, without the commits that made them.
+func (m merging) fold(
+	ctx *sql.Context, base, ours, theirs *commit.Commit, root chunk.Addr, meta commit.Meta,
+) (*commit.Commit, error) {
+	branches, err := m.branches(ctx, base, ours, theirs)
+	if err != nil {
+		return nil, err
+	}
+	origins, err := branches.Origins(ctx, m.historyStore(), root)
+	if err != nil {
+		return nil, err
+	}
+	meta.Message = withOrigins(withoutOtherOrigins(meta.Message, origins), origins)
+	return m.commit(ctx, root, meta, ours)
+}

@@ -1,0 +1,138 @@
+package vcs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table"
+)
+
+// A way follows one line of commits. What a merge on it has brought from its other parent is one leg, as if it had been
+// squashed: the ways to the merge's own two sides give its origins.
+
+// wayfinder works out the leg of each merge only once, however many ways cross it.
+type wayfinder struct {
+	merging
+	// brought is keyed by a merge and the parent from which it is seen.
+	brought map[[2]chunk.Addr][]table.Origin
+}
+
+// lineage takes the traces between the two commits.
+func (m merging) lineage(base, side *commit.Commit, traces table.Traces) *table.Lineage {
+	if !traces.Reshape() {
+		return table.DirectLineage(base.Root, side.Root)
+	}
+	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+		f := wayfinder{m, map[[2]chunk.Addr][]table.Origin{}}
+		f.walks = new([]*walk)
+		return f.ways(ctx, base, side, inFull)
+	})
+}
+
+func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool) (behind, ahead table.Way, _ error) {
+	f.inFull = inFull
+	fork, err := commit.MergeBase(ctx, f.source(), base, side)
+	if err != nil {
+		return behind, ahead, err
+	}
+	behind, behindErr := f.way(ctx, fork, base)
+	ahead, aheadErr := f.way(ctx, fork, side)
+	return behind, ahead, cmp.Or(behindErr, aheadErr)
+}
+
+// way leads from a commit to one of its descendants.
+func (f wayfinder) way(ctx *sql.Context, from, to *commit.Commit) (table.Way, error) {
+	way := table.Way{From: from.Root, To: to.Root}
+	from, fromErr := f.leap(ctx, from)
+	at, err := f.leap(ctx, to)
+	for err = cmp.Or(fromErr, err); err == nil && at.Height > from.Height; {
+		var leg *table.Leg
+		if leg, at, err = f.stepBack(ctx, at, from); leg != nil {
+			way.Legs = append(way.Legs, *leg)
+		}
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			at, err = f.leap(ctx, at)
+		}
+	}
+	slices.Reverse(way.Legs)
+	return way, err
+}
+
+func (f wayfinder) leap(ctx context.Context, c *commit.Commit) (*commit.Commit, error) {
+	if f.inFull {
+		return c, nil
+	}
+	return c.NearestLandmark(ctx, f.source())
+}
+
+// stepBack gives a parent of c that descends from an ancestor, and the leg from it unless that is routine.
+func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*table.Leg, *commit.Commit, error) {
+	parents, err := commit.LoadParents(ctx, f.chunks, c)
+	if err != nil || len(parents) == 0 {
+		return nil, ancestor, err
+	}
+	var leg table.Leg
+	if len(parents) == 1 {
+		leg.Step = stepOf(c.Commit, parents[0])
+		leg.Origins, leg.Undoes = foldedIn(c.Message)
+	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
+		leg.Step = table.Step{From: parents[0].Root, To: c.Root}
+		leg.Origins, err = f.broughtBy(ctx, c, parents[0], parents[1])
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	traces, err := table.TracesOf(ctx, f.historyStore(), leg.Step, leg.Origins...)
+	if leg.OnlyRows = traces.OnlyRows(); traces.IsRoutine() {
+		return nil, parents[0], err
+	}
+	return &leg, parents[0], err
+}
+
+// sortParents puts first the one to follow: a descendant of ancestor, and if possible of the other parents too.
+func (f wayfinder) sortParents(ctx context.Context, parents []*commit.Commit, ancestor *commit.Commit) error {
+	for i := 1; i < len(parents); i++ {
+		leads, leadsErr := commit.IsAncestor(ctx, f.source(), ancestor, parents[0])
+		isBehind, behindErr := commit.IsAncestor(ctx, f.source(), parents[0], parents[i])
+		if err := cmp.Or(leadsErr, behindErr); err != nil {
+			return err
+		} else if !leads || isBehind {
+			parents[0], parents[i] = parents[i], parents[0]
+		}
+	}
+	return nil
+}
+
+// broughtBy gives the origins of what a merge has brought to ours.
+func (f wayfinder) broughtBy(ctx *sql.Context, merge, ours, theirs *commit.Commit) ([]table.Origin, error) {
+	key := [2]chunk.Addr{merge.Addr, ours.Addr}
+	if origins, known := f.brought[key]; known {
+		return origins, nil
+	}
+	f.inFull = false
+	shown, shownErr := table.TracesOf(ctx, f.historyStore(), table.Step{From: ours.Root, To: merge.Root})
+	traces, err := f.tracesSince(ctx, ours, theirs)
+	if err = cmp.Or(shownErr, err); err != nil || !shown.Reshape() && !traces.Reshape() {
+		return nil, err
+	}
+	base, err := commit.MergeBase(ctx, f.source(), ours, theirs)
+	if errors.Is(err, commit.ErrUnrelated) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	to := func(side *commit.Commit) *table.Lineage {
+		return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+			return f.ways(ctx, base, side, inFull)
+		})
+	}
+	b := table.Branches{Base: base.Root, Ours: ours.Root, Theirs: theirs.Root, ToOurs: to(ours), ToTheirs: to(theirs)}
+	f.brought[key], err = b.Origins(ctx, f.historyStore(), merge.Root)
+	return f.brought[key], err
+}
