@@ -110,6 +110,12 @@ func TestTheClientIsToldTheKeyOfItsOwnRow(t *testing.T) {
 			"INSERT INTO t (id) VALUES (1), (DEFAULT) ON DUPLICATE KEY UPDATE n=5": "3 rows, key 3; 3",
 
 			"INSERT INTO t (name) VALUES ('a') ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)": "0 rows, key 1; 1",
+
+			"INSERT INTO t (id) SELECT 1 + LAST_INSERT_ID(MAX(id) + 5) FROM t":    "1 rows, key 7; 7",
+			"UPDATE t SET n = 1 WHERE LAST_INSERT_ID(id + 8) ORDER BY id LIMIT 1": "1 rows, key 9; 9",
+			"UPDATE t SET n = (SELECT LAST_INSERT_ID(2)) WHERE id = 1":            "1 rows, key 2; 2",
+			"UPDATE t SET n = IF(id = 1, 5, LAST_INSERT_ID(id)) WHERE id = 1":     "1 rows, key 0; 2",
+			"DELETE FROM t WHERE LAST_INSERT_ID(id + 8) ORDER BY id LIMIT 1":      "1 rows, key 0; 9",
 		} {
 			if server == nil {
 				continue

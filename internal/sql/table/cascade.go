@@ -248,12 +248,12 @@ func (e *enforcer) update(ctx *sql.Context, before, after sql.Row) error {
 	return e.cascade.outcome(e.rules.Update(ctx, current, after, 1))
 }
 
-func (e *enforcer) delete(ctx *sql.Context, row sql.Row) error {
+func (e *enforcer) delete(ctx *sql.Context, row sql.Row) (wasThere bool, _ error) {
 	current, err := e.begin(ctx, row)
 	if current == nil {
-		return err
+		return false, err
 	}
-	return e.cascade.outcome(e.rules.Delete(ctx, current, 1))
+	return true, e.cascade.outcome(e.rules.Delete(ctx, current, 1))
 }
 
 // begin readies the change of a row. It returns the row with the present values of its keys' columns, which a cascade

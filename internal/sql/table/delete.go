@@ -1,13 +1,19 @@
 package table
 
 import (
+	"errors"
+	"math"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/go-mysql-server/sql/plan"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
 func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
@@ -21,19 +27,59 @@ func (s *statement) delete(ctx *sql.Context, node *plan.DeleteFrom) error {
 	if t := targets[0].editor.table; deletesAll(ctx) {
 		t.root.LockTable(t.name)
 	}
-	return s.deleteFound(ctx, targets, s.rowsOf(ctx, node.Child))
+	each, err := s.rowsToDelete(ctx, targets[0].editor.table, node.Child)
+	if err != nil {
+		return err
+	}
+	return s.deleteFound(ctx, targets, each)
 }
 
+var errLimitReached = errors.New("the LIMIT of a DELETE is reached")
+
+// rowsToDelete is rowsOf with a LIMIT that only the counted rows use up. As in MySQL, a sort applies its limit first.
+func (s *statement) rowsToDelete(ctx *sql.Context, t *Table, source sql.Node) (foundRows, error) {
+	limit, isLimited := source.(*plan.Limit)
+	if !isLimited || plantree.HasNode(source, plantree.IsOfNodeType[*plan.Sort]) {
+		return s.rowsOf(ctx, source), nil
+	}
+	if child, err := t.root.referrerOf(ctx, t.name); child == nil || err != nil {
+		return s.rowsOf(ctx, source), err
+	}
+	count, err := iters.GetInt64Value(ctx, limit.Limit)
+	if count <= 0 || err != nil {
+		return s.rowsOf(ctx, source), err
+	}
+	// A join still reads its rows a few at a time under this: see buildLimit.
+	unlimited := plan.NewLimit(expression.NewLiteral(int64(math.MaxInt64), types.Int64), limit.Child)
+	return func(visit func(sql.Row) error) error {
+		err := s.rowsOf(ctx, unlimited)(func(found sql.Row) error {
+			if err := visit(found); err != nil || s.result.RowsAffected < uint64(count) {
+				return err
+			}
+			return errLimitReached
+		})
+		if errors.Is(err, errLimitReached) {
+			return nil
+		}
+		return err
+	}, nil
+}
+
+// deleteFound passes over a row that a cascade has deleted first. With several targets all rows count, as they do in
+// MySQL when its plan has the children first.
 func (s *statement) deleteFound(ctx *sql.Context, targets []*target, each foundRows) error {
+	defer func() { s.setsInsertID = false }() // as in MySQL, a DELETE tells none
 	return each(func(found sql.Row) error {
 		for _, t := range targets {
 			copies, err := t.meet(ctx, t.own(found))
-			for ; copies > 0 && err == nil; copies-- {
-				err = t.editor.Delete(ctx, t.own(found))
-				s.result.RowsAffected++
-			}
 			if err != nil {
 				return err
+			}
+			for range copies {
+				if wasThere, err := t.editor.delete(ctx, t.own(found)); err != nil || !wasThere && len(targets) == 1 {
+					return err
+				}
+				s.result.RowsAffected++
 			}
 		}
 		return s.give(ctx, found)

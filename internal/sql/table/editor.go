@@ -1,9 +1,6 @@
 package table
 
 import (
-	"errors"
-	"io"
-
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
@@ -76,21 +73,20 @@ func (t *Table) deleteEachRow(ctx *sql.Context) (removed int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	defer rows.Close(ctx)
 	t.root.LockTable(t.name)
 	e := &editor{table: t}
-	for ; ; removed++ {
-		row, err := rows.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return removed, e.Close(ctx)
-		} else if err == nil {
-			err = e.Delete(ctx, row)
+	err = drain(ctx, rows, func(row sql.Row) error {
+		wasThere, err := e.delete(ctx, row)
+		if wasThere {
+			removed++
 		}
-		if err != nil {
-			e.discard()
-			return 0, t.wordForeignKey(ctx, err)
-		}
+		return err
+	})
+	if err != nil {
+		e.discard()
+		return 0, t.wordForeignKey(ctx, err)
 	}
+	return removed, e.Close(ctx)
 }
 
 func (e *editor) open(ctx *sql.Context) (err error) {
@@ -242,13 +238,20 @@ func (e *editor) reread(ctx *sql.Context, values sql.Row) (sql.Row, error) {
 }
 
 func (e *editor) Delete(ctx *sql.Context, row sql.Row) error {
+	_, err := e.delete(ctx, row)
+	return err
+}
+
+// delete reports false for a row that one of the statement's cascades has deleted first.
+func (e *editor) delete(ctx *sql.Context, row sql.Row) (wasThere bool, err error) {
 	if err := e.open(ctx); err != nil {
-		return err
+		return false, err
 	}
 	if e.enforcer != nil {
-		return e.protectRefusal(ctx, e.enforcer.delete(ctx, row))
+		wasThere, err = e.enforcer.delete(ctx, row)
+		return wasThere, e.protectRefusal(ctx, err)
 	}
-	return e.writer.delete(ctx, row)
+	return true, e.writer.delete(ctx, row)
 }
 
 func (e *editor) StatementBegin(*sql.Context) {}

@@ -1,6 +1,8 @@
 package functions
 
 import (
+	"context"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -23,7 +25,32 @@ var asInsertID = Formula{
 
 func newLastInsertID(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 	if len(args) == 1 {
-		return function.NewLastInsertId(ctx, asInsertID.Of(ctx, args[0]))
+		return insertIDSetter{}.WithChildren(ctx, asInsertID.Of(ctx, args[0]))
 	}
 	return function.NewLastInsertId(ctx, args...)
+}
+
+type insertIDKey struct{}
+
+// NotingInsertID returns a context in which a call of LAST_INSERT_ID with an argument sets called.
+func NotingInsertID(ctx *sql.Context, called *bool) *sql.Context {
+	return ctx.WithContext(context.WithValue(ctx.Context, insertIDKey{}, called))
+}
+
+// insertIDSetter is LAST_INSERT_ID with an argument.
+type insertIDSetter struct{ *function.LastInsertId }
+
+func (s insertIDSetter) Eval(ctx *sql.Context, row sql.Row) (any, error) {
+	if called, noted := ctx.Value(insertIDKey{}).(*bool); noted {
+		*called = true
+	}
+	return s.LastInsertId.Eval(ctx, row)
+}
+
+func (insertIDSetter) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
+	call, err := function.NewLastInsertId(ctx, children...)
+	if err != nil {
+		return nil, err
+	}
+	return insertIDSetter{call.(*function.LastInsertId)}, nil
 }
