@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -42,7 +43,11 @@ func (g sequencer) Early(ctx context.Context, scope repo.EarlyScope) repo.EarlyV
 	if relies && !far { // most such writes will never need the round
 		return v
 	}
-	if v.round, v.failure = g.seat.beginRound(); v.failure != nil {
+	v.round, v.failure = g.seat.beginRound()
+	if scope == repo.ForTransaction { // a handover waits only for the rounds that began before it
+		g.seat.tell(func(core *consensus.Core) { premise, _ = core.Premise() })
+	}
+	if v.failure != nil || premise != v.premise {
 		v.Release()
 		return nil
 	}
@@ -77,7 +82,10 @@ func (v *earlyView) Confirm(ctx context.Context) (latest bool, err error) {
 		v.round, v.failure = v.seat.beginRound()
 	}
 	if v.failure == nil {
-		v.failure = v.seat.awaitRound(ctx, v.round)
+		if err = v.seat.awaitRound(ctx, v.round); err != nil && errors.Is(err, ctx.Err()) {
+			return false, err // which is the statement's end, and not the view's
+		}
+		v.failure = err
 	}
 	if v.failure != nil {
 		return false, fmt.Errorf("%w: %w", repo.ErrStale, v.failure)

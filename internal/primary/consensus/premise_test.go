@@ -51,3 +51,22 @@ func TestOneOfThreeVotersReadsWithoutTheLeaderAskingAnyone(t *testing.T) {
 		require.Equal(t, atOnce, read.done, "%d voters", voters)
 	}
 }
+
+func TestALeaderHandsOverOnlyOnceItsOpenReadsAreConfirmed(t *testing.T) {
+	w, leader, heir := ledWorld(5, "")
+	for _, n := range w.nodes {
+		if n != leader && n != heir {
+			n.pausedUntil = w.now + 100*time.Millisecond
+		}
+	}
+	term, read := leader.core.state.Term, leader.read()
+	require.NoError(t, leader.core.HandOver(heir.name))
+	premise, _ := leader.core.Premise()
+	require.Zero(t, premise)
+	for !read.done {
+		require.Equal(t, term, leader.core.state.Term)
+		w.run(time.Millisecond)
+	}
+	w.run(time.Second)
+	require.Equal(t, heir, w.leader())
+}

@@ -17,6 +17,9 @@ type reads struct {
 	askedAt                 ticks
 	// waiting are answered rounds whose index is not yet applied, oldest first.
 	waiting []ReadAnswer
+	// A leader that is asked to hand over waits until the round owed is confirmed, or until owedUntil.
+	confirmed, owed uint64
+	owedUntil       ticks
 }
 
 // ReadAnswer is a leader's answer to a round of a run, once a majority has said that it still leads.
@@ -165,6 +168,16 @@ func (c *Core) confirmReads() {
 	r := &c.reads
 	for len(r.waiting) > 0 && r.waiting[0].Index <= c.checkpoint.Applied.Index {
 		c.host.Confirm(r.waiting[0].Round, c.state.Term, r.waiting[0].Unsaved)
-		r.waiting = r.waiting[1:]
+		r.confirmed, r.waiting = r.waiting[0].Round, r.waiting[1:]
 	}
+}
+
+// owesReads reports whether a handover must wait. A transaction that began on this leader's Premise fails unless its round is
+// confirmed in this term.
+func (c *Core) owesReads() bool {
+	r := &c.reads
+	if c.reign.unprobedHeir == "" && c.node.BasicStatus().LeadTransferee == 0 {
+		r.owed, r.owedUntil = r.wanted, c.now+2*silenceTicks
+	}
+	return r.confirmed < r.owed && c.now < r.owedUntil
 }

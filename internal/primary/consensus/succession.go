@@ -144,8 +144,8 @@ func (c *Core) HandOver(heir string) error {
 
 // handOver passes over an heir that is far behind, since no write is taken while it catches up.
 func (c *Core) handOver(heir string) {
-	match := c.matches()[idOf(heir)]
-	if c.reign.unprobedHeir = ""; match == 0 && c.mayInherit(heir) {
+	match, owesReads := c.matches()[idOf(heir)], c.owesReads()
+	if c.reign.unprobedHeir = ""; (match == 0 || owesReads) && c.mayInherit(heir) {
 		c.reign.unprobedHeir = heir
 	} else if c.mayInherit(heir) && match >= c.log.base.Index &&
 		c.log.bytesAfter(match) <= c.log.bytesAfter(c.state.Commit)+maxMessageBytes {

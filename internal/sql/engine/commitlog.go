@@ -27,7 +27,7 @@ func (c *call) commitNamed(spec string) (*commit.Commit, error) {
 		}
 		spec = "HEAD"
 	}
-	revision, err := c.session.tx.Resolve(c.ctx, c.at.Relative(spec))
+	revision, err := c.session.tx.ResolveHistory(c.ctx, c.at.Relative(spec))
 	return revision.Commit, err
 }
 
@@ -182,6 +182,9 @@ func (c *call) labels(full bool) (targets []*commit.Commit, _ map[chunk.Addr][]s
 	}
 	labels := make(map[chunk.Addr][]string)
 	for _, kind := range []string{refname.BranchPrefix, refname.TagPrefix} {
+		if err := c.session.tx.Watch(head.Database, kind+"*"); err != nil {
+			return nil, nil, err
+		}
 		for ref, err := range chunk.Prefetching(c.ctx, view, view.Refs(head.Database, kind), peel) {
 			if err = cmp.Or(err, turns.SmallStep(c.ctx)); err != nil {
 				return nil, nil, err

@@ -38,18 +38,23 @@ func isCallOf(ast sqlparser.Statement, procedure string) bool {
 }
 
 // confirmUnlessWriting comes before each statement. A transaction that began on an early view goes on unconfirmed only to write
-// more rows at that position, or to end.
+// more rows at that position, or to end. One that was behind takes a new view, if its client has been shown nothing.
 func (s *Session) confirmUnlessWriting(ctx *sql.Context) error {
 	ast := s.current.meant.AST
 	_, commits := ast.(*sqlparser.Commit)
-	if _, rollsBack := ast.(*sqlparser.Rollback); rollsBack || commits || isCallOf(ast, "dolt_commit") {
+	if _, rollsBack := ast.(*sqlparser.Rollback); rollsBack || commits && !s.tx.unread || isCallOf(ast, "dolt_commit") {
 		return nil
 	}
 	s.current.unconfirmed = s.tx.IsUnconfirmed() && isRowWrite(ast) && !s.followsCommits() && !s.current.previews
 	if s.current.unconfirmed {
 		return nil
 	}
-	return s.tx.ConfirmEarly(ctx)
+	err := s.tx.ConfirmEarly(ctx)
+	if errors.Is(err, vcs.ErrBehind) && s.tx.unread {
+		s.tx.ForgetEarly()
+		return nil
+	}
+	return err
 }
 
 // executeEarly is execute, without the wait for a majority if the statement can do without it.

@@ -68,7 +68,7 @@ func hashOf(s *Session, ctx *sql.Context, args []string) (any, error) {
 	if s.GetCurrentDatabase() == "" {
 		return nil, sql.ErrNoDatabaseSelected.New()
 	}
-	revision, err := s.tx.Resolve(ctx, s.locate(s.GetCurrentDatabase()).Relative(args[0]))
+	revision, err := s.tx.ResolveHistory(ctx, s.locate(s.GetCurrentDatabase()).Relative(args[0]))
 	if err != nil {
 		return nil, err
 	}

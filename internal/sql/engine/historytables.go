@@ -44,7 +44,7 @@ func findHistoryTable(ctx *sql.Context, checkout *vcs.Checkout, name string) (*c
 	p := past{tx: sessionOf(ctx).tx.Tx, head: checkout.Revision}
 	name = strings.ToLower(name)
 	if name == "dolt_diff" {
-		return p.changedTables(), nil
+		return p.changedTables(), p.tx.WatchSource(p.head)
 	}
 	for prefix, build := range historyTables {
 		if subject, matches := strings.CutPrefix(name, prefix); matches {
@@ -54,6 +54,9 @@ func findHistoryTable(ctx *sql.Context, checkout *vcs.Checkout, name string) (*c
 			}
 			p.table, p.columns = t.Name(), table.Columns{PrimaryKeySchema: t.PrimaryKeySchema(ctx)}
 			p.at = vcs.Name{Database: checkout.Database, Revision: checkout.Commit.Addr.String()}
+			if err := p.tx.WatchSource(p.head); err != nil {
+				return nil, err
+			}
 			return build(p)
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -139,8 +140,13 @@ func (s scan) refsInRange(kind string) iter.Seq2[reflog.LiveRef, error] {
 	for shared < min(len(low), len(high)) && low[shared] == high[shared] {
 		shared++
 	}
+	pattern := kind + low[:shared]
+	if !bounded || low != high {
+		pattern += "*"
+	}
 	return func(yield func(reflog.LiveRef, error) bool) {
-		if err := sessionOf(s.ctx).tx.CheckRefs(s.checkout.Database); err != nil {
+		tx := sessionOf(s.ctx).tx
+		if err := cmp.Or(tx.CheckRefs(s.checkout.Database), tx.Watch(s.checkout.Database, pattern)); err != nil {
 			yield(reflog.LiveRef{}, err)
 			return
 		}
@@ -175,7 +181,12 @@ func reversed[T any](source iter.Seq2[T, error]) iter.Seq2[T, error] {
 	}
 }
 
+func failure(err error) rows { return func(yield func(sql.Row, error) bool) { yield(nil, err) } }
+
 func (s scan) commits() rows {
+	if err := sessionOf(s.ctx).tx.WatchSource(s.checkout.Revision); err != nil {
+		return failure(err)
+	}
 	log := commit.Log(s.ctx, s.view, s.checkout.Commit)
 	return rowFor(log, func(c *commit.Commit) (sql.Row, error) { return logRow(c), nil })
 }
@@ -196,6 +207,10 @@ func logRow(c *commit.Commit) sql.Row {
 // cannot miss a change. A range from the beginning gets what the cluster keeps, or more. A node that has yet to fill
 // that in refuses, but going backwards only on arrival, so that its last changes can be read.
 func (s scan) changes() rows {
+	tx, database := sessionOf(s.ctx).tx, s.checkout.Database
+	if err := cmp.Or(tx.Watch(database, refname.BranchPrefix+"*"), tx.Watch(database, refname.TagPrefix+"*")); err != nil {
+		return failure(err)
+	}
 	after, last := s.view.OldestEvent(), s.view.Head().Position
 	holes := s.view.Head().Holes()
 	wanted := reflog.Position(0)

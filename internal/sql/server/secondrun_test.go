@@ -120,3 +120,33 @@ func isWaitingForANamedLock() bool {
 	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2)
 	return lockWait.MatchString(stacks.String())
 }
+
+func TestAFirstRunUsesUpNeitherKeysNorBytes(t *testing.T) {
+	_, client, overtake := overtaken(t, Options{Limits: Limits{MaxTransactionBytes: 3 << 20}})
+	client.must("INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 100) SELECT i, 0 FROM n",
+		"CREATE TABLE stops (id TINYINT AUTO_INCREMENT PRIMARY KEY, v INT)")
+	overtake("UPDATE t SET v = v + 1 WHERE id = 1")
+	client.must("INSERT INTO stops (v) SELECT v FROM t", "INSERT INTO stops (v) VALUES (0)")
+	client.expect("SELECT MIN(id), MAX(id), COUNT(*), SUM(v) FROM stops", "1,101,101,31")
+
+	client.must("CREATE TABLE tiles (id INT PRIMARY KEY, v INT, bytes BLOB)")
+	overtake("UPDATE t SET v = v + 1 WHERE id = 1")
+	client.must("INSERT INTO tiles SELECT id, v, REPEAT(RANDOM_BYTES(1000), 20) FROM t")
+	client.expect("SELECT SUM(v) FROM tiles", "32")
+}
+
+func TestASecondRunUsesTheKeysOfTheFirstUnlessARivalHasOne(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", "UNIQUE"} {
+		for rival, want := range map[string]string{"120": "1,2,7,120,121", "2": "2,7,8,9,10"} {
+			server := serve(t, Options{Node: newNode(t)})
+			client, other, copied := server.withTable(), server.connect("db"), make(chan string)
+			other.must("CREATE TABLE n (id TINYINT AUTO_INCREMENT "+key+", v INT)", "INSERT INTO t VALUES (3, 0), (4, 0)",
+				"DO GET_LOCK(4, 0)")
+			go func() { copied <- client.ask("INSERT INTO n SELECT IF(id = 3, 7, NULL), GET_LOCK(id, -1) FROM t") }()
+			require.Eventually(t, isWaitingForANamedLock, time.Minute, time.Millisecond)
+			other.must("INSERT INTO n VALUES ("+rival+", 0)", "UPDATE t SET v = 1", "DO RELEASE_LOCK(4)")
+			require.Empty(t, <-copied)
+			client.expect("SELECT GROUP_CONCAT(id ORDER BY id) FROM n", want)
+		}
+	}
+}

@@ -21,6 +21,8 @@ type Counters interface {
 	// Draw returns the first of some consecutive values that nobody else is given, under any name that the table has on
 	// a branch. They are above those that it has there.
 	Draw(ctx context.Context, want Draw, renamed *Renamed) (uint64, error)
+	// Spare hands over the next range of values that an earlier run of the statement drew, or zeros.
+	Spare(table string) (from, to uint64)
 	// GiveBack returns the unused end of a draw.
 	GiveBack(table string, from, to uint64)
 	// Skip passes over the values below next, as a client has chosen one itself.
@@ -51,6 +53,10 @@ type drawn struct {
 	rows uint64
 	// A value is offset plus a multiple of step, which is zero before the first draw.
 	step, offset uint64
+	// given is above the values that the statement has chosen itself.
+	given uint64
+	// below is zero unless the values are spare ones, and then the table's next value when they were taken.
+	below uint64
 }
 
 // maxRowsAhead bounds a draw for a statement whose rows are not counted.
@@ -71,36 +77,63 @@ func (r *Root) giveBack() {
 	r.drawn = drawn{}
 }
 
-func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
-	d := &t.root.drawn
-	if d.table != t.name {
+// draws gives those of the statement for this table.
+func (t *Table) draws() *drawn {
+	if t.root.drawn.table != t.name {
 		t.root.giveBack()
-		d.table = t.name
+		t.root.drawn.table = t.name
 	}
+	return &t.root.drawn
+}
+
+// noteGiven takes a value that the statement has chosen itself.
+func (t *Table) noteGiven(value uint64) {
+	d := t.draws()
+	d.given = max(d.given, successor(value))
+	t.root.store.Counters.Skip(t.name, successor(value))
+}
+
+func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
+	d := t.draws()
 	if d.step == 0 {
 		d.step, d.offset = seriesOf(ctx)
 	}
-	limit := table.layout.MaxAutoIncrement
-	d.next = max(d.next, table.autoIncrement)
+	if d.below == 0 || table.autoIncrement > d.below {
+		d.next = max(d.next, table.autoIncrement)
+	} else {
+		d.next = max(d.next, d.given)
+	}
 	if d.next >= d.end || d.gap() >= d.end-d.next {
-		d.rows = max(d.rows, 1)
-		want := Draw{Table: t.name, AtLeast: d.next, Count: d.rows * d.step, Limit: limit}
-		var renamed *Renamed
-		if table.layout.AutoIncrement >= 0 {
-			renamed = &Renamed{root: t.root, name: t.name, layout: table.layout}
-		}
-		first, err := t.root.store.Counters.Draw(ctx, want, renamed)
-		if err != nil {
+		if err := t.draw(ctx, table); err != nil {
 			return 0, err
 		}
-		d.next, d.end, d.rows = first, first+d.rows*d.step, min(2*d.rows, maxRowsAhead)
 	}
 	value := d.next + d.gap()
-	if value > limit {
+	if value > table.layout.MaxAutoIncrement {
 		return 0, ErrCounterExhausted
 	}
 	d.next = value + 1
 	return value, nil
+}
+
+func (t *Table) draw(ctx *sql.Context, table *contents) error {
+	d := &t.root.drawn
+	d.rows = max(d.rows, 1)
+	if found, err := t.drawSpare(ctx, table); found || err != nil {
+		return err
+	}
+	want := Draw{
+		Table: t.name, AtLeast: max(d.next, table.autoIncrement), Count: d.rows * d.step, Limit: table.layout.MaxAutoIncrement,
+	}
+	var renamed *Renamed
+	if table.layout.AutoIncrement >= 0 {
+		renamed = &Renamed{root: t.root, name: t.name, layout: table.layout}
+	}
+	first, err := t.root.store.Counters.Draw(ctx, want, renamed)
+	if err == nil {
+		d.next, d.end, d.rows, d.below = first, first+want.Count, min(2*d.rows, maxRowsAhead), 0
+	}
+	return err
 }
 
 // gap is the distance from next to a value of the series.
@@ -178,7 +211,11 @@ func nextAfter(l *layout.Layout, row layout.Row) uint64 {
 		return 1
 	}
 	column := &l.Columns[l.AutoIncrement]
-	switch e, field := column.Codec.Encoding, row.At(column.Place); {
+	return nextAfterField(column, row.At(column.Place))
+}
+
+func nextAfterField(column *layout.Column, field []byte) uint64 {
+	switch e := column.Codec.Encoding; {
 	case field == nil:
 		return 1
 	case e == tuple.Float32 || e == tuple.Float64:
@@ -220,7 +257,7 @@ func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 	}
 	value := converted.(uint64)
 	if table.layout.AutoIncrement < 0 || value <= table.layout.MaxAutoIncrement { // else the row is about to be refused
-		t.root.store.Counters.Skip(t.name, successor(value))
+		t.noteGiven(value)
 	}
 	return value, nil
 }

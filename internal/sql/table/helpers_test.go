@@ -50,6 +50,8 @@ func (c counters) Draw(_ context.Context, want Draw, _ *Renamed) (uint64, error)
 	return first, nil
 }
 
+func (counters) Spare(string) (from, to uint64) { return 0, 0 }
+
 func (c counters) GiveBack(table string, from, to uint64) {
 	if c[table] == to {
 		c[table] = from

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -90,12 +91,11 @@ func (c counters) planCeiling(ctx context.Context, table string, first, end, lim
 		return nil, err
 	}
 	headroom := min(maxHeadroom, (max(limit, end)-end)/aheadShare, math.MaxUint64-end)
-	settings := []setting{{ceilingOf(table), old, strconv.FormatUint(end+headroom, 10)}}
-	last, err := c.readLeap(ctx, view, table)
-	if text := last.after(ceiling, first, limit); text != last.recorded.Text {
-		settings = append(settings, setting{leapOf(table), last.recorded, text})
-	}
-	return settings, err
+	g, err := c.readGaps(ctx, view, table)
+	// An earlier release leaves its leap recorded until the counter has drawn from it.
+	g.list = slices.DeleteFunc(g.list, func(gap valueRange) bool { return gap.to > first && gap.from < end+headroom })
+	g.add(valueRange{max(ceiling, 1), first})
+	return append(g.settings(), setting{ceilingOf(table), old, strconv.FormatUint(end+headroom, 10)}), err
 }
 
 // setting gives a property a new text. An empty one removes it.
@@ -115,6 +115,10 @@ func (c counters) writeProperties(ctx context.Context, settings ...setting) erro
 	defer stage.Close()
 	proposal := &reflog.Proposal{Database: c.database}
 	for _, s := range settings {
+		if s.text == s.old.Text {
+			s.property.Hold(proposal, s.old)
+			continue
+		}
 		update, err := s.property.Change(ctx, stage, s.old, s.text)
 		if err != nil {
 			return err

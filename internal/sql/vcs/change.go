@@ -50,7 +50,7 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		}
 		if c.queue != nil {
 			err = c.queue()
-		} else {
+		} else if err = c.awaitTurns(ctx); err == nil {
 			_, err = t.submit(ctx, &c.proposal)
 		}
 		if twin, taken := errors.AsType[*reflog.TwinError](err); taken {
@@ -63,12 +63,26 @@ func (t *Tx) apply(ctx context.Context, database string, decide func(*change) er
 		}
 		t.forget()
 		if c.mayQueueNextTime && tries == 1 {
+			t.releaseTurns()
 			continue
 		}
 		if _, err := t.holdTurn(ctx, conflict.Ref); err != nil {
 			return err
 		}
 	}
+}
+
+// awaitTurns takes those of the contested refs that the change moves, or it would spoil the work of whoever holds one.
+func (c *change) awaitTurns(ctx context.Context) error {
+	for _, u := range c.proposal.Updates {
+		ref := reflog.Ref{Database: c.proposal.Database, Name: u.Name}
+		if u.Expect.Exists() && u.Target != u.Expect.Target && !u.Target.IsZero() && c.repo.sequencer.Contested(ref) {
+			if _, err := c.holdTurn(ctx, ref); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *change) checkIncarnations(seen map[string]reflog.State) (changes bool, err error) {

@@ -138,10 +138,7 @@ func (c counters) Draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		names := append(s.aliasNames(), want.Table)
 		s.mu.Unlock()
 		for _, name := range names {
-			if err := c.recordSpent(ctx, name); err != nil {
-				return 0, err
-			}
-			if back, err := c.goBack(ctx, name, want.Limit); err != nil || !back {
+			if back, err := c.goBack(ctx, name, want); err != nil || !back {
 				return 0, cmp.Or[error](err, table.ErrCounterExhausted)
 			}
 		}
@@ -149,6 +146,9 @@ func (c counters) Draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		if first, err = c.draw(ctx, want, renamed); errors.Is(err, errUsedUp) {
 			err = table.ErrCounterExhausted
 		}
+	}
+	if err == nil {
+		c.noteDrawn(want.Table, valueRange{first, first + want.Count})
 	}
 	return first, err
 }
@@ -177,7 +177,7 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		s.next = max(s.next, counter.Next)
 	}
 	s.mu.Unlock()
-	stored, err := c.nextStored(ctx, want.Table, renamed, seen)
+	stored, at, err := c.nextStored(ctx, want.Table, renamed, seen)
 	if err != nil {
 		return 0, err
 	}
@@ -203,12 +203,12 @@ func (c counters) draw(ctx context.Context, want table.Draw, renamed *table.Rena
 		s.passed = time.Now()
 	}
 	s.skipTo(max(stored, want.AtLeast))
-	s.seen, want.AtLeast = max(seen, s.seen, c.tx.view.Head().Position), s.next
+	s.seen, want.AtLeast = max(seen, s.seen, at), s.next
 	asked := drawRequest{Database: c.database, Draw: want, Seen: s.seen, Aliases: s.aliasNames()}
 	shared := s.end <= s.next && time.Since(s.passed) < sharedFor
 	s.mu.Unlock()
 	if shared {
-		if first, given := c.tx.repo.drawAtLeader(ctx, asked, c.tx.view.Head().Position); given {
+		if first, given := c.tx.repo.drawAtLeader(ctx, asked, at); given {
 			c.Skip(want.Table, first+want.Count)
 			return first, nil
 		}
@@ -276,9 +276,6 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 	if err != nil {
 		return 0, err
 	}
-	if counter.Next-first < want.Count {
-		return 0, table.ErrCounterExhausted
-	}
 	// The transaction's own view nearly always shows that the ceiling is high enough. It falls only with its counter.
 	ceiling, _, _ := c.readCeiling(ctx, c.tx.view, want.Table)
 	if ceiling < counter.Next || counter.Era != reservation.Era {
@@ -290,6 +287,9 @@ func (c counters) reserve(ctx context.Context, s *supply, want table.Draw) (uint
 		if err := c.raiseCeiling(ctx, alias, first, counter.Next, want.Limit); err != nil {
 			return 0, err
 		}
+	}
+	if isUsedUp(first, want.Limit) || counter.Next-first < want.Count {
+		return 0, errUsedUp
 	}
 	s, _ = c.lock(want.Table)
 	defer s.mu.Unlock()
@@ -317,6 +317,7 @@ func (s *supply) take(count uint64) (first uint64, enough bool) {
 }
 
 func (c counters) GiveBack(table string, from, to uint64) {
+	c.noteUnused(table, valueRange{from, to})
 	s, _ := c.lock(table)
 	defer s.mu.Unlock()
 	if s.next == to && to <= s.end {
@@ -397,13 +398,12 @@ func (c counters) drop(ctx context.Context, view repo.View, name string, counter
 	if err != nil || !ceiling.State.Exists() || group.Counter(c.name(name)).Era != 0 {
 		return err
 	}
-	last, leapErr := c.readLeap(ctx, view, name)
-	spent, spentErr := c.readSpent(ctx, view, name)
-	if err := errors.Join(leapErr, spentErr); err != nil {
+	g, err := c.readGaps(ctx, view, name)
+	if err != nil {
 		return err
 	}
-	err = c.writeProperties(ctx, setting{ceilingOf(name), ceiling, ""}, setting{leapOf(name), last.recorded, ""},
-		setting{spentOf(name), spent.recorded, ""})
+	g.list, g.spent = nil, valueRange{}
+	err = c.writeProperties(ctx, append(g.settings(), setting{ceilingOf(name), ceiling, ""})...)
 	if _, raced := errors.AsType[*reflog.ConflictError](err); raced {
 		return nil
 	}

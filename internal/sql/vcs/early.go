@@ -39,11 +39,12 @@ func (t *Tx) ReadEarly(ctx context.Context, scope repo.EarlyScope) bool {
 
 // ForgetEarly drops all that the transaction has read and edited.
 func (t *Tx) ForgetEarly() {
-	t.forget()
+	t.forgetRun()
 	t.finished = false
 }
 
-// ConfirmEarly fails, and finishes the transaction, if its view is an early one that may lack confirmed changes.
+// ConfirmEarly fails, and finishes the transaction, if its view is an early one that may lack confirmed changes. If
+// ctx ends first, the view only stays unconfirmed.
 func (t *Tx) ConfirmEarly(ctx context.Context) error {
 	early, isEarly := t.view.(repo.EarlyView)
 	if !isEarly {
@@ -52,6 +53,9 @@ func (t *Tx) ConfirmEarly(ctx context.Context) error {
 	latest, err := early.Confirm(ctx)
 	if latest {
 		return nil
+	}
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return err
 	}
 	t.finished = true
 	return cmp.Or(err, ErrBehind)

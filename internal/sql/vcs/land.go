@@ -3,7 +3,6 @@ package vcs
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -20,9 +19,6 @@ const (
 	// Scattered edits write many chunks, which travel as short deltas. Up to maxQueuedEdits may write maxScatteredBytes.
 	maxQueuedEdits    = 4 << 20
 	maxScatteredBytes = 16 << 20
-	// A bigger one catches up until a round takes less than quickRound, or for maxRounds.
-	quickRound = 10 * time.Millisecond
-	maxRounds  = 8
 )
 
 // fitsQueue reports whether the writers behind a draft may wait while its chunks are packed and sent.
@@ -34,8 +30,9 @@ func (d *draft) fitsQueue() bool {
 // land makes the commit of a draft.
 func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 	// A queued commit moves one ref forward, and depends on no other.
-	queued := !d.amend && len(t.turns) == 0 && d.fitsQueue() &&
+	queued := !d.amend && len(t.turns)+len(t.watches) == 0 && d.fitsQueue() &&
 		len(t.othersProtected(c)) == 0 && (d.Adoption == nil || !d.Adoption.onlyOwn)
+	ownBytes := d.stage.size()
 	if t.place != nil {
 		if landed, err := t.landInPlace(ctx, d, queued); !errors.Is(err, errOvertaken) {
 			return landed, err
@@ -52,7 +49,7 @@ func (t *Tx) land(ctx *sql.Context, c *Checkout, d draft) (landing, error) {
 		queued = t.stage.size() <= maxQueuedBytes // a bigger one is slow enough to lose again
 	}
 	if len(t.turns) == 0 {
-		if err := t.catchUp(ctx, &d); err != nil {
+		if err := t.catchUp(ctx, &d, ownBytes); err != nil {
 			return landing{}, err
 		}
 	}
@@ -81,24 +78,11 @@ func (r *Repo) landQueued(ctx *sql.Context, d draft) (landing, error) {
 		if landed, err := r.forward(ctx, d); !errors.Is(err, repo.ErrNotAsked) {
 			return landed, err
 		}
+		if d.stage.size() > maxQueuedBytes { // in this voter's queue it would lose the race to the leader's
+			return landing{}, errMustHold
+		}
 	}
 	return r.enqueue(ctx, d)
-}
-
-// catchUp does the slow work before the turn, while others write. Each round replays what they did during the one
-// before, and sends its new chunks ahead.
-func (t *Tx) catchUp(ctx *sql.Context, d *draft) error {
-	for range maxRounds {
-		began := time.Now()
-		p, err := t.propose(ctx, d, 0)
-		if err != nil {
-			return err
-		}
-		if err := t.stage.SendAhead(ctx, p); err != nil || time.Since(began) < quickRound {
-			return err
-		}
-	}
-	return nil
 }
 
 // landAlone holds the turn until the draft has landed. Each failure means that someone else's write succeeded, so after
@@ -106,8 +90,8 @@ func (t *Tx) catchUp(ctx *sql.Context, d *draft) error {
 // as its entry cannot expect anything of them.
 func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error) {
 	foreign := slices.DeleteFunc(t.protected(), func(other *Checkout) bool { return other.Database == c.Database })
-	for others := foreign; ; others = t.protected() {
-		position, err := t.holdTurn(ctx, d.Ref, refsOf(others)...)
+	for others := refsOf(foreign); ; others = t.dependencies() {
+		position, err := t.holdTurn(ctx, d.Ref, others...)
 		if err != nil {
 			return landing{}, err
 		}
@@ -121,6 +105,9 @@ func (t *Tx) landAlone(ctx *sql.Context, c *Checkout, d *draft) (landing, error)
 			return landing{}, err
 		}
 		p.Updates = append(expectations, p.Updates...)
+		if p.Watches, err = t.checkWatches(ctx, p.Database); err != nil {
+			return landing{}, err
+		}
 		position, err = t.repo.node.Submit(ctx, p, t.stage.Stage)
 		if _, moved := errors.AsType[*reflog.ConflictError](err); !moved || errors.Is(err, repo.ErrUnknownOutcome) {
 			return landing{Before: move.Expect.Target, Head: move.Target, Position: position}, err

@@ -24,11 +24,11 @@ type Preview struct {
 
 // PreviewMerge prepares to merge theirs into ours, which are revisions relative to at.
 func (t *Tx) PreviewMerge(ctx *sql.Context, at Name, ours, theirs string) (*Preview, error) {
-	into, err := t.Resolve(ctx, at.Relative(ours))
+	into, err := t.ResolveHistory(ctx, at.Relative(ours))
 	if err != nil {
 		return nil, err
 	}
-	from, err := t.Resolve(ctx, at.Relative(theirs))
+	from, err := t.ResolveHistory(ctx, at.Relative(theirs))
 	if err != nil {
 		return nil, err
 	}

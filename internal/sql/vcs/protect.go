@@ -89,6 +89,11 @@ func (t *Tx) checkLocks(ctx *sql.Context) error {
 	return err
 }
 
+// dependencies lists the branches whose writers could make the commit fail.
+func (t *Tx) dependencies() []reflog.Ref {
+	return append(refsOf(t.protected()), t.watchedBranches()...)
+}
+
 func refsOf(branches []*Checkout) (refs []reflog.Ref) {
 	for _, c := range branches {
 		refs = append(refs, c.Source.Ref)

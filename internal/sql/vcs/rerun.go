@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -33,14 +34,14 @@ type place struct {
 // Requeue is Reopen for a statement that only writes rows. Vouch must follow the next run and its Commit.
 func (t *Tx) Requeue(ctx context.Context) error {
 	ref := t.clashed.Ref
-	if t.requeued || len(t.checkouts) != 1 || len(t.turns) > 0 ||
+	if t.requeued || len(t.checkouts) != 1 || len(t.turns)+len(t.watches) > 0 ||
 		t.stage.size()+int64(t.checkouts[0].Root.PendingBytes()) > maxQueuedBytes/2 {
 		return t.Reopen(ctx)
 	}
 	t.requeued = true
 	// This read waits for a majority, so that none need do so in the turn.
-	t.forget()
-	if err := t.start(ctx); err != nil {
+	t.forgetRun()
+	if err := cmp.Or(t.StartWriting(), t.start(ctx)); err != nil {
 		return err
 	}
 	t.forget()
@@ -153,8 +154,8 @@ func (t *Tx) Vouch(ctx context.Context, end error) error {
 // Reopen starts the transaction afresh after a clash. It holds the turns of the branches that it wrote or depended on,
 // so that no writer on any voter can cause another, and fails if the written one is no longer the same incarnation.
 func (t *Tx) Reopen(ctx context.Context) error {
-	read := refsOf(t.protected())
-	t.forget()
+	read := t.dependencies()
+	t.forgetRun()
 	if _, err := t.holdTurn(ctx, t.clashed.Ref, read...); err != nil {
 		return err
 	}
@@ -162,6 +163,20 @@ func (t *Tx) Reopen(ctx context.Context) error {
 		return err
 	}
 	return t.resume()
+}
+
+// forgetRun is forget before another run of the transaction's only statement, which may use all that this one has used.
+func (t *Tx) forgetRun() {
+	t.spare, t.drawn = append(t.drawn, t.spare...), nil
+	t.forget()
+	t.files.Close()
+	// The chunks of a run are kept, since the other voters may have them already. Those of many runs are not.
+	if t.stage != nil && t.stage.size() > t.repo.maxBytes {
+		t.stage.Close()
+		t.stage = nil
+	} else if t.stage != nil {
+		t.stage.limit = t.stage.size() + t.repo.maxBytes
+	}
 }
 
 func (t *Tx) resume() error {

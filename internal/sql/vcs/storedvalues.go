@@ -15,22 +15,28 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
-// nextStored is above the values that a table has had on any branch that has moved since a position.
+// nextStored is above the values that a table has had on any branch that has moved since a position. It looks as far as the
+// node has applied the log, which may be past the transaction, and returns that position too.
 func (c counters) nextStored(
 	ctx context.Context, name string, renamed *table.Renamed, since reflog.Position,
-) (next uint64, _ error) {
-	heads, err := c.headsMoved(ctx, since)
+) (next uint64, _ reflog.Position, _ error) {
+	view, err := c.tx.repo.sequencer.Applied(ctx, c.tx.Position())
 	if err != nil {
-		return 0, err
+		return 0, 0, err
+	}
+	defer view.Release()
+	heads, err := c.headsMoved(ctx, view, since)
+	if err != nil {
+		return 0, 0, err
 	}
 	for head := range heads {
-		stored, err := c.nextAt(ctx, c.tx.view, head, name, renamed)
+		stored, err := c.nextAt(ctx, view, head, name, renamed)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		next = max(next, stored)
 	}
-	return next, nil
+	return next, view.Head().Position, nil
 }
 
 func (c counters) nextAt(
@@ -48,8 +54,7 @@ func (c counters) nextAt(
 
 // headsMoved finds at least the heads of the branches that have moved since a position. It reads the log or else all
 // branches, whichever is the shorter.
-func (c counters) headsMoved(ctx context.Context, since reflog.Position) (map[chunk.Addr]bool, error) {
-	view := c.tx.view
+func (c counters) headsMoved(ctx context.Context, view repo.View, since reflog.Position) (map[chunk.Addr]bool, error) {
 	if since >= view.Head().Position {
 		return nil, nil
 	}
@@ -58,14 +63,14 @@ func (c counters) headsMoved(ctx context.Context, since reflog.Position) (map[ch
 		entries = math.MaxUint64
 	}
 	if entries > shortLog {
-		if heads, err := c.allHeads(ctx, entries); heads != nil || err != nil {
+		if heads, err := c.allHeads(ctx, view, entries); heads != nil || err != nil {
 			return heads, err
 		}
 	}
 	moved := make(map[string]chunk.Addr)
 	for event, err := range view.Events(since) {
 		if err != nil { // the log may have been pruned just now
-			return c.allHeads(ctx, math.MaxUint64)
+			return c.allHeads(ctx, view, math.MaxUint64)
 		}
 		for _, change := range event.Changes {
 			if change.Ref.Database == c.database && strings.HasPrefix(change.Ref.Name, refname.BranchPrefix) {
@@ -82,9 +87,9 @@ func (c counters) headsMoved(ctx context.Context, since reflog.Position) (map[ch
 }
 
 // allHeads returns the heads of all branches, or nil if the number of branches is over most.
-func (c counters) allHeads(ctx context.Context, most uint64) (map[chunk.Addr]bool, error) {
+func (c counters) allHeads(ctx context.Context, view repo.View, most uint64) (map[chunk.Addr]bool, error) {
 	heads := make(map[chunk.Addr]bool)
-	for branch, err := range c.tx.view.Refs(c.database, refname.BranchPrefix) {
+	for branch, err := range view.Refs(c.database, refname.BranchPrefix) {
 		if err != nil || most == 0 {
 			return nil, err
 		}

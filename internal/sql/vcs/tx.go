@@ -129,6 +129,10 @@ type Tx struct {
 	firstFloor *reflog.Position
 	// sharesView marks a Tx that reads the view of another, and so must not replace it.
 	sharesView bool
+	// watches has those of Watch, by their databases and patterns.
+	watches map[reflog.Ref]reflog.Watch
+	// drawn has its AUTO_INCREMENT values, and spare those of its earlier runs.
+	drawn, spare []drawnRange
 	// walks are what its merges have read of history.
 	walks []*walk
 }
@@ -176,6 +180,7 @@ func (t *Tx) forget() {
 		view.Release()
 	}
 	t.view, t.earlier, t.checkouts, t.unproven, t.firstFloor = nil, nil, nil, false, nil
+	t.watches = nil
 }
 
 // Started reports whether the transaction has a position.
