@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,28 +12,51 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// noteDistributors names the store's note with the latest list of distributors. It lets a node borrow an upstream even
-// if it starts while its own are down.
-const noteDistributors = "follower.feeders"
+const (
+	// noteDistributors names the store's note with the latest list of distributors. It lets a node borrow an upstream
+	// even if it starts while its own are down.
+	noteDistributors = "follower.feeders"
+	// noteUpstreams has the upstreams that the node listed then.
+	noteUpstreams = "follower.upstreams"
+)
 
 // knownDistributors reads the saved list. It returns nil if the note is unreadable, and the next list then replaces it.
-func knownDistributors(st *store.Store) (distributors []protocol.Distributor) {
-	if cbor.Unmarshal(st.Note(noteDistributors), &distributors) != nil {
+//
+// The list is no use to a node that lists none of the upstreams by which it came: that may have a backup on trial, and
+// must not find the living cluster.
+func knownDistributors(st *store.Store, upstreams []string) (distributors []protocol.Distributor) {
+	isOwn := !st.IsSeed()
+	if then := []string(nil); cbor.Unmarshal(st.Note(noteUpstreams), &then) == nil {
+		isOwn = slices.ContainsFunc(then, func(address string) bool { return slices.Contains(upstreams, address) })
+	}
+	if !isOwn || cbor.Unmarshal(st.Note(noteDistributors), &distributors) != nil {
 		return nil
 	}
 	return distributors
 }
 
-// saveDistributors updates the note whenever the route brings a different list.
+// saveDistributors updates the notes whenever a route to the leader makes them differ.
 func (f *Follower) saveDistributors(ctx context.Context) {
-	for noted := knownDistributors(f.store); ctx.Err() == nil; {
+	var noted []protocol.Distributor
+	var notedUpstreams []string
+	for ctx.Err() == nil {
 		route, changed := f.Route()
-		if !slices.Equal(route.Distributors, noted) {
-			note, err := cbor.Marshal(route.Distributors)
-			if err == nil && f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteDistributors: note}}) == nil {
-				noted = route.Distributors
-			}
+		f.mu.Lock()
+		upstreams := f.opts.Upstreams
+		f.mu.Unlock()
+		isNews := !slices.Equal(route.Distributors, noted) || !slices.Equal(upstreams, notedUpstreams)
+		if isNews && len(route.Path) > 0 && len(route.Distributors) > 0 && f.writeDistributors(ctx, route.Distributors, upstreams) == nil {
+			noted, notedUpstreams = route.Distributors, upstreams
 		}
 		_ = parallel.Await(ctx, changed) // the loop checks ctx
 	}
+}
+
+func (f *Follower) writeDistributors(ctx context.Context, distributors []protocol.Distributor, upstreams []string) error {
+	list, listErr := cbor.Marshal(distributors)
+	listed, err := cbor.Marshal(upstreams)
+	if err = errors.Join(listErr, err); err != nil {
+		return err
+	}
+	return f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteDistributors: list, noteUpstreams: listed}})
 }

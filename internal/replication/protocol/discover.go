@@ -44,6 +44,8 @@ type discovery struct {
 	distributors []Distributor
 	// listedSoundAt is when a listed upstream was last sound, and anySoundAt when any was.
 	listedSoundAt, anySoundAt time.Duration
+	// ledAt is when an upstream last had a way to a leader.
+	ledAt time.Duration
 	// borrowing says that the listed upstreams have been unsound for too long.
 	borrowing bool
 	// known has the distributors that were ever dialled, by address.
@@ -89,6 +91,9 @@ func (f *Follower) mayBeParent(u *upstream) bool {
 func (f *Follower) noteSoundness() {
 	state := &f.discovery
 	for _, u := range f.upstreams {
+		if u.routed(f.now) {
+			state.ledAt = f.now
+		}
 		switch {
 		case !f.isSound(u):
 			u.unsoundAt = f.now

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -47,8 +48,21 @@ func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 // isStranger reports whether an upstream that the node only discovered is led in an earlier epoch. It must not see the
 // node's head, which would stop its primaries: this node may follow a backup on trial, which has their addresses.
 func (f *Follower) isStranger(u *upstream) bool {
-	return !u.listed() && u.routed(f.now) && u.offer.Route.Rules.Epoch < max(f.rules.Epoch, f.host.Head().Epoch.Number)
+	return !u.listed() && u.routed(f.now) && u.offer.Route.Rules.Epoch < f.epoch()
 }
+
+// leaderlessAfter outlasts an election.
+const leaderlessAfter = 5 * time.Second
+
+// mayBeOnTrial reports whether to ignore what an upstream says of an epoch. One that the node only discovered, and that is
+// in a later epoch, may follow a backup on trial. It is believed once nobody leads the node's own epoch any more, since
+// after a real promotion the listed upstreams may be gone for good.
+func (f *Follower) mayBeOnTrial(u *upstream, epoch uint64) bool {
+	return !u.listed() && epoch > f.epoch() && f.now-f.discovery.ledAt < leaderlessAfter
+}
+
+// epoch is the latest that the node has heeded.
+func (f *Follower) epoch() uint64 { return max(f.rules.Epoch, f.host.Head().Epoch.Number) }
 
 func (f *Follower) forkedUpstream() *upstream {
 	for _, u := range f.upstreams {

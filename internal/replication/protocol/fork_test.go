@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -59,5 +60,45 @@ func TestAPrimaryOfAnEarlierEpochIsToldOnlyByAFollowerThatListsIt(t *testing.T) 
 			assert.True(t, dialled)
 			assert.Equal(t, len(upstreams) == 2, host.told["living"], "at %d, listing %v", livingAt, upstreams)
 		}
+	}
+}
+
+// A backup on trial may have a relay at an address that the living cluster gives out.
+func TestALaterEpochIsHeededFromAStrangerOnlyOnceNobodyLeadsTheNodesOwn(t *testing.T) {
+	const epoch, backup, leaderLostAt = 1000, 20, 30 * time.Second
+	trial := reflog.Mark{Position: epoch, Epoch: reflog.Epoch{Number: epoch, Start: epoch, After: backup}}
+	for _, livingAt := range []reflog.Position{backup, backup + 5} {
+		host := &idleHost{}
+		host.head.Position = livingAt
+		f := NewFollower(0, Config{
+			Self:     status.Self{Name: "relay", Role: status.Relay},
+			Settings: Settings{Upstreams: []string{"down"}, MaxStaleness: time.Minute, Discover: true},
+			Distributors: []Distributor{
+				{Name: "trial", Address: "trial", Role: status.Relay}, {Name: "p", Address: "p", Role: status.Primary},
+			},
+		}, host)
+		offer := func(now time.Duration, from string, head reflog.Mark) {
+			if u := f.upstream(from); u != nil {
+				if !u.connected {
+					f.Connected(now, from, from)
+				}
+				route := Route{Path: []string{from}, Rules: Rules{Epoch: head.Epoch.Number}}
+				f.Offered(now, from, Offer{Sequence: uint64(now), At: now, Head: head, Route: route})
+			}
+		}
+		isHeeded := func() bool { return f.outlived != nil || f.rules.Epoch == epoch }
+		now := TickInterval
+		for ; now < leaderLostAt; now += TickInterval {
+			f.Tick(now)
+			offer(now, "trial", trial)
+			offer(now, "p", host.head.Mark)
+			require.Equal(t, Drop, f.Admit(now, "trial", &reflog.Entry{Mark: trial}))
+			require.False(t, isHeeded(), "at %v, with the node at %d", now, livingAt)
+		}
+		for ; now < leaderLostAt+10*time.Second; now += TickInterval {
+			f.Tick(now)
+			offer(now, "trial", trial)
+		}
+		assert.True(t, isHeeded(), "after a real promotion the listed upstreams may be gone for good")
 	}
 }

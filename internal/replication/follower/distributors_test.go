@@ -1,0 +1,32 @@
+package follower_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+// A backup on trial has the data of a living node, and other upstreams.
+func TestSavedDistributorsServeOnlyANodeThatListsAnUpstreamWhichTheyCameBy(t *testing.T) {
+	o := newOrigin(t)
+	living := []protocol.Distributor{{Name: "living", Address: o.address, Role: status.Relay}}
+	o.steer(func(route *protocol.Route) { route.Distributors = living })
+	n := o.start("relay", status.Relay, o.address)
+	eventually(t, func() bool { return n.store.Note("follower.feeders") != nil }, "the list is saved")
+	silent := o.start("silent", status.Relay, o.address)
+	silent.stop()
+	o.steer(func(route *protocol.Route) { route.Path = nil }) // so that it is not learnt again
+
+	knownWith := func(upstreams ...string) []protocol.Distributor {
+		n.stop()
+		n.run(upstreams...)
+		n.Reconfigure(settings(upstreams...)) // which publishes the route
+		route, _ := n.Route()
+		return route.Distributors
+	}
+	require.Empty(t, knownWith(silent.address))
+	require.Equal(t, living, knownWith(silent.address, o.address))
+}
