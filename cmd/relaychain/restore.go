@@ -16,7 +16,8 @@ type restoreCmd struct {
 
 func (*restoreCmd) Help() string {
 	return `Checks every file and every chunk against its hash. The result is what seed makes: a data directory for a new
-node, for promote, or for serve --backup. It needs no running node.
+node, for promote, or for serve --backup. It needs no running node. The files of a damaged backup are left in
+DIR/damaged.
 
 ` + bucketHelp + `
 

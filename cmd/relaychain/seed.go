@@ -21,14 +21,14 @@ type seedCmd struct {
 
 func (*seedCmd) Help() string {
 	return `The copy is a whole data directory at one position. On the node's own filesystem it is made of hard links,
-and takes almost no space or time. For a backup, then copy it to another disk. With --at it is written afresh, and
-has only what the branches and tags reached at that moment.
+and takes almost no space. For a backup, then copy it to another disk. With --at it is written afresh, and has only
+what the branches and tags reached at that moment. Every copy is checked and repaired as by verify, and takes as long.
 
 A bucket gets only the files that earlier backups under the same path lack. They pass through this command, so run it
 near the node. ` + bucketHelp + `
 
 Exit code: 0 if the copy was made, 2 if it was made of a node that is cut off, stopped or removed and so may be far behind,
-1 if it was not made.
+1 if it was not made, or has damage that no node could repair.
 
 Examples:
 
@@ -59,8 +59,8 @@ func (c *seedCmd) Run(ctx context.Context, client *httpapi.Client) (err error) {
 	if request.Dir, err = filepath.Abs(c.Dir); err != nil {
 		return err
 	}
-	seeded, err := withBar("copying", func(func(httpapi.Progress)) (httpapi.Seeded, error) {
-		return httpapi.Operate[httpapi.Seeded](ctx, client, "/v1/seed", request, nil)
+	seeded, err := withBar("copying", func(progress func(httpapi.Progress)) (httpapi.Seeded, error) {
+		return httpapi.Operate[httpapi.Seeded](ctx, client, "/v1/seed", request, progress)
 	})
 	if err != nil {
 		return err
@@ -81,13 +81,20 @@ func (c *seedCmd) upload(ctx context.Context, client *httpapi.Client, at httpapi
 
 // reportSeed prints a result that includes a seed, with more lines for people.
 func reportSeed[T any](o output, result T, seeded httpapi.Seeded, more string) error {
+	if seeded.Damage != "" {
+		return fmt.Errorf("%s has what the node has, but is damaged, and so is no backup: %s", seeded.Dir, seeded.Damage)
+	}
+	holds := "holds the data"
+	if seeded.Partial {
+		holds = "is no backup: like its node, it holds only a part of the data"
+	}
 	err := report(o, result, func(w io.Writer) {
-		fmt.Fprintf(w, "%s holds the data at position %d.\n%s", seeded.Dir, seeded.Position, more)
+		fmt.Fprintf(w, "%s %s at position %d.\n%s", seeded.Dir, holds, seeded.Position, more)
 		if seeded.Outdated != "" {
 			fmt.Fprintf(w, "It may lack later changes, since %s.\n", seeded.Outdated)
 		}
 	})
-	if err == nil && seeded.Outdated != "" {
+	if err == nil && (seeded.Outdated != "" || seeded.Partial) {
 		return errUnhealthy
 	}
 	return err

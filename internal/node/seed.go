@@ -14,10 +14,13 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpapi.Seeded, error) {
+func (i *instance) seed(
+	ctx context.Context, request httpapi.SeedRequest, progress func(httpapi.Progress),
+) (httpapi.Seeded, error) {
 	if err := config.CheckLocalPath(request.Dir); err != nil {
 		return httpapi.Seeded{}, err
 	}
@@ -30,7 +33,7 @@ func (i *instance) seed(ctx context.Context, request httpapi.SeedRequest) (httpa
 	if err := store.RequireEmpty(dir); err != nil {
 		return httpapi.Seeded{}, err
 	}
-	return i.seedInto(ctx, dir, request.Moment)
+	return i.seedInto(ctx, dir, request.Moment, progress)
 }
 
 // exporter makes its seeds in the data directory, where they can be hard links. It removes any that a crash has left.
@@ -39,10 +42,41 @@ func (i *instance) exporter() httpapi.Exporter {
 	if err := os.RemoveAll(dir); err != nil {
 		i.logger.Warn("cannot remove the seeds of earlier exports", "error", err)
 	}
-	return httpapi.Exporter{Cluster: i.ClusterID(), Dir: dir, Seed: i.seedInto}
+	newDir := func() (string, error) {
+		if i.store.CheckFiles() != nil { // the directory may be gone, or another's
+			return os.MkdirTemp("", "relaychain-export")
+		}
+		_ = os.Mkdir(dir, 0o750) // if it is still absent, the next step says so
+		return os.MkdirTemp(dir, "")
+	}
+	return httpapi.Exporter{Cluster: i.ClusterID(), NewDir: newDir, Seed: i.seedInto}
 }
 
-func (i *instance) seedInto(ctx context.Context, dir string, at httpapi.Moment) (httpapi.Seeded, error) {
+// seedInto gives the copy the check that verify and restore give it. One that fails it is kept, since it may be the best
+// that there is.
+func (i *instance) seedInto(
+	ctx context.Context, dir string, at httpapi.Moment, progress func(httpapi.Progress),
+) (httpapi.Seeded, error) {
+	seeded, err := i.copyInto(ctx, dir, at)
+	if err != nil {
+		return seeded, err
+	}
+	seed, err := i.store.OpenSeed(dir)
+	if err != nil {
+		return seeded, fmt.Errorf("the copy is damaged, so verify its node: %w", err)
+	}
+	verified, err := seed.VerifyBackup(ctx, httpapi.Counting(progress))
+	if err == nil {
+		err = promotion.NoteOldDecisions(ctx, seed, i.store, i.group == nil && !isUpgraded(i.store))
+	}
+	if err != nil {
+		return seeded, errors.Join(err, seed.Discard())
+	}
+	seeded.Judge(verified)
+	return seeded, seed.Close()
+}
+
+func (i *instance) copyInto(ctx context.Context, dir string, at httpapi.Moment) (httpapi.Seeded, error) {
 	if at != (httpapi.Moment{}) {
 		head, err := i.seedAt(ctx, dir, at)
 		return httpapi.Seeded{Dir: dir, Mark: head.Mark}, err

@@ -14,15 +14,11 @@ import (
 )
 
 func (i *instance) verify(ctx context.Context, _ struct{}, progress func(httpapi.Progress)) (store.Verified, error) {
-	verified, err := verify(ctx, i.store, progress)
+	verified, err := i.store.Verify(ctx, httpapi.Counting(progress))
 	if i.group != nil {
 		verified.Add(i.group.CheckRaftLog())
 	}
 	return verified, err
-}
-
-func verify(ctx context.Context, st *store.Store, progress func(httpapi.Progress)) (store.Verified, error) {
-	return st.Verify(ctx, func(done, total uint64) { progress(httpapi.Progress{Done: done, Total: total}) })
 }
 
 // VerifyStopped checks the data of a stopped node, or else a backup, and repairs it from the node's upstreams. A backup
@@ -38,7 +34,11 @@ func (n *Node) VerifyStopped(ctx context.Context, backup string, progress func(h
 	if err != nil {
 		return store.Verified{}, errors.Join(err, st.Close())
 	}
-	verified, err := verify(ctx, st, progress)
+	verify := st.Verify
+	if backup != "" || st.IsSeed() {
+		verify = st.VerifyBackup
+	}
+	verified, err := verify(ctx, httpapi.Counting(progress))
 	verified.Add(damage)
 	switch {
 	case err != nil || backup == "":

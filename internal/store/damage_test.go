@@ -240,7 +240,11 @@ func TestVerifyReportsALostChunkOnlyIfItIsNeeded(t *testing.T) {
 		at := f.entry(tree.Chunks[0].Addr)
 		f.flipInRecord(t, at.Pack, at.Offset+1)
 		f.opts.Repair = func(context.Context, chunk.Addr) (chunk.Packed, error) { return nil, ErrNoCopy }
-		verified, err := f.Verify(t.Context(), nil)
+		verified, err := f.VerifyBackup(t.Context(), nil)
+		require.NoError(t, err)
+		require.Equal(t, needed, len(verified.Problems) > 0, verified.Problems)
+		require.True(t, f.has(tree.Root), "a backup loses nothing")
+		verified, err = f.Verify(t.Context(), nil)
 		require.NoError(t, err)
 		require.Equal(t, needed, len(verified.Problems) > 0, verified.Problems)
 	}

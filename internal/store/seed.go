@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/files"
 )
@@ -42,9 +43,29 @@ func (s *Store) Clone(ctx context.Context, dir string) (*Store, error) {
 	if _, err := s.SeedAsItIs(ctx, dir); err != nil {
 		return nil, err
 	}
+	return s.OpenSeed(dir)
+}
+
+// OpenSeed opens a seed of this store. It repairs its chunks from this store, which thereby repairs its own.
+func (s *Store) OpenSeed(dir string) (*Store, error) {
 	opts := s.opts
-	opts.Dir = dir
+	opts.Dir, opts.HistoryAsFound = dir, true
+	opts.Repair = func(ctx context.Context, addr chunk.Addr) (chunk.Packed, error) {
+		view := s.View()
+		defer view.Release()
+		return view.GetPacked(ctx, addr)
+	}
 	return open(opts, s.limits)
+}
+
+// Discard closes the store, and removes its files.
+func (s *Store) Discard() error {
+	_ = s.Close() // nothing needs to be durable
+	dir, err := files.Lock(s.opts.FS, s.opts.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(empty(dir), dir.Close())
 }
 
 // notesCheck refuses a state by its notes.

@@ -40,6 +40,19 @@ func (v *Verified) Add(problem error) {
 // Verify checks every hash, completeness, the log's chain, the ref digest and the files' names and lengths, and
 // repairs chunks if it can. progress, which may be nil, is told the chunks done and the total.
 func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
+	return s.verify(ctx, progress, (*verifier).collectLost)
+}
+
+// VerifyBackup is Verify for a directory that no node runs on. It removes nothing, and counts all of the past that the
+// directory has as needed, since its node may have been an archive.
+func (s *Store) VerifyBackup(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
+	return s.verify(ctx, progress, (*verifier).markLost)
+}
+
+// judgeLost reports those of a verifier's lost chunks that are no garbage.
+type judgeLost func(*verifier, context.Context)
+
+func (s *Store) verify(ctx context.Context, progress func(done, total uint64), judge judgeLost) (Verified, error) {
 	ctx, cancel := s.untilClosed(ctx)
 	defer cancel()
 	repairs := s.repairer.count.Load()
@@ -54,7 +67,9 @@ func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (
 	v.checkRefs(ctx)
 	v.checkLog(ctx)
 	v.checkChunks(ctx)
-	v.checkLost(ctx)
+	if len(v.lost) > 0 {
+		judge(v, ctx)
+	}
 	if err := ctx.Err(); err != nil {
 		return v.result, err
 	}
@@ -224,7 +239,7 @@ func (v *verifier) checkBatch(ctx context.Context, batch []chunk.Addr) {
 	}
 }
 
-// noteLost sets a chunk that could not be repaired aside for checkLost, and reports whether it did.
+// noteLost sets a chunk that could not be repaired aside for a judgeLost, and reports whether it did.
 func (v *verifier) noteLost(addr chunk.Addr, err error) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -235,11 +250,27 @@ func (v *verifier) noteLost(addr chunk.Addr, err error) bool {
 	return true
 }
 
-// checkLost runs a full pass, and reports the lost chunks that survive it. The others were garbage.
-func (v *verifier) checkLost(ctx context.Context) {
-	if len(v.lost) == 0 {
+// markLost marks as a full pass would, and reports the lost chunks that it reaches. If it cannot, it reports all.
+func (v *verifier) markLost(ctx context.Context) {
+	s := v.view.store
+	if s.collector.turn.Acquire(ctx, 1) != nil {
 		return
 	}
+	defer s.collector.turn.Release(1)
+	p := &pass{store: s, result: &Collected{Full: true, DryRun: true}}
+	defer p.end()
+	isMarked := s.collector.spared.Load() == nil &&
+		p.begin(ctx) == nil && p.markRoots(ctx) == nil && p.markResynced(ctx) == nil
+	for addr, problem := range v.lost {
+		if !isMarked || !p.marks.Omits(addr) {
+			v.report(problem)
+		}
+	}
+}
+
+// collectLost runs a full pass, and reports the lost chunks that survive it. The others were garbage, which must go
+// before a write can come to need it.
+func (v *verifier) collectLost(ctx context.Context) {
 	s := v.view.store
 	if _, err := s.Collect(ctx, CollectOptions{Full: true}); err != nil && !errors.Is(err, ErrCorrupt) {
 		v.report(fmt.Errorf("cannot tell whether the damaged chunks are garbage: %w", err))

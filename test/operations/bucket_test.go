@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/bucket"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/store"
@@ -104,9 +106,14 @@ func (s objectStore) seed(t *testing.T, n *localcluster.Node, args ...string) (d
 // failingAfter is the store behind a proxy that lets only so many writes through.
 func (s objectStore) failingAfter(t *testing.T, writes int64) objectStore {
 	var count atomic.Int64
+	return s.writingIf(t, func() bool { return count.Add(1) <= writes })
+}
+
+// writingIf is the store behind a proxy that asks before each write.
+func (s objectStore) writingIf(t *testing.T, allows func() bool) objectStore {
 	proxy := httputil.NewSingleHostReverseProxy(s.EndpointURL())
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut && count.Add(1) > writes {
+		if r.Method == http.MethodPut && !allows() {
 			w.WriteHeader(http.StatusForbidden)
 			return
 		}
@@ -122,6 +129,9 @@ func TestBackupsInObjectStorage(t *testing.T) {
 	t.Run("a cluster restored to a past moment shows what its replicas did", s.restoresAPastMoment)
 	t.Run("a second backup sends what is new, and a node starts from it", s.sendsOnlyWhatIsNew)
 	t.Run("no unfinished or damaged backup is restored", s.restoresOnlyWhatIsWhole)
+	t.Run("a seed that is overtaken takes no restore back", s.restoresTheHighest)
+	t.Run("a copy that is damaged or partial does not stand for its path", s.passesOverFlawedCopies)
+	t.Run("a primary whose directory is gone can be saved", s.savesADisplacedPrimary)
 }
 
 func (s objectStore) restoresAPastMoment(t *testing.T) {
@@ -184,11 +194,15 @@ func (s objectStore) sendsOnlyWhatIsNew(t *testing.T) {
 func (s objectStore) restoresOnlyWhatIsWhole(t *testing.T) {
 	t.Parallel()
 	const place = "s3://vault/shaky"
-	primary, dir := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1"), t.TempDir()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
 	addPlaces(t, primary, 1, 2)
 	refused := func(url, reason string) {
 		t.Helper()
+		dir := t.TempDir()
 		assert.Contains(t, s.exits(t, 1, "restore", url, dir), reason)
+		if reason == "is damaged" {
+			require.NoError(t, os.Rename(filepath.Join(dir, "damaged"), filepath.Join(t.TempDir(), "kept")))
+		}
 		assert.NoError(t, store.RequireEmpty(dir))
 	}
 	s.with("AWS_SECRET_ACCESS_KEY=wrong").exits(t, 1, "seed", "--node", primary.HTTP, place)
@@ -215,4 +229,80 @@ func (s objectStore) restoresOnlyWhatIsWhole(t *testing.T) {
 	require.NoError(t, s.write(t, "odd/latest", `{"format": 1, "files": [{"name": "../MANIFEST", "size": 3}]}`))
 	refused("s3://vault/odd", "it lists a file")
 	refused("s3://vault/a/../shaky", "must have the form")
+}
+
+func (s objectStore) requireRestores(t *testing.T, url string, position reflog.Position) {
+	t.Helper()
+	require.Contains(t, s.exits(t, 0, "restore", url, t.TempDir()), fmt.Sprintf("data at position %d.", position))
+}
+
+func (s objectStore) restoresTheHighest(t *testing.T) {
+	t.Parallel()
+	const place = "s3://vault/overlap"
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	begun, begin := context.WithCancel(t.Context())
+	overtaken, overtake := context.WithCancel(t.Context())
+	defer overtake()
+	slow := exec.CommandContext(t.Context(), localtest.Binary(t), "seed", "--node", primary.HTTP, place)
+	slow.Env = s.writingIf(t, func() bool {
+		begin()
+		<-overtaken.Done()
+		return true
+	}).env
+	require.NoError(t, slow.Start())
+	eventually(t, func(c *assert.CollectT) { assert.Error(c, begun.Err()) })
+	addPlaces(t, primary, 2, 2)
+	later := s.seed(t, primary, place)
+	overtake()
+	require.NoError(t, slow.Wait())
+	s.requireRestores(t, place, later.Position)
+
+	require.NoError(t, s.write(t, "overlap/latest", "no list"))
+	s.requireRestores(t, place, later.Position)
+	addPlaces(t, primary, 3, 3)
+	s.requireRestores(t, place, s.seed(t, primary, place).Position)
+}
+
+func (s objectStore) passesOverFlawedCopies(t *testing.T) {
+	t.Parallel()
+	const place = "s3://vault/flawed"
+	topology := config.Standard(1, 0, 1)
+	topology.Nodes[1].Settings = config.Overrides{"keep": `["atlas/main"]`}
+	c := localtest.Up(t, topology)
+	primary, replica := c.Node("primary-1"), c.Node("replica-1")
+	addPlaces(t, primary, 1, 1)
+	sound, backup := s.seed(t, primary, place), backUp(t, primary)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", replica)
+	require.NoError(t, replica.Stop())
+	restore(t, primary, backup)
+	start(t, c, primary)
+	require.NoError(t, replica.Start())
+	eventually(t, func(c *assert.CollectT) { assert.Equal(c, status.Stopped, statusOf(c, replica).State) })
+
+	var partial bucket.Uploaded
+	require.NoError(t, json.Unmarshal([]byte(s.exits(t, 2, "seed", "--json", "--node", replica.HTTP, place)), &partial))
+	s.requireRestores(t, place, sound.Position)
+	assert.Contains(t, s.exits(t, 2, "restore", partial.Dir, t.TempDir()), "no backup")
+
+	require.NoError(t, replica.Stop())
+	exits(t, 0, "forget", "--node", primary.HTTP, replica.Name)
+	mark := markOf("place")
+	execAll(t, connect(t, primary.DSN("atlas")), "INSERT INTO places VALUES (3, '"+mark+"')")
+	backUp(t, primary) // so that the chunk is in a pack
+	rot(t, primary.Data, mark)
+	assert.Contains(t, s.exits(t, 1, "seed", "--node", primary.HTTP, place), "is damaged")
+	s.requireRestores(t, place, sound.Position)
+}
+
+func (s objectStore) savesADisplacedPrimary(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	confirmed := statusOf(t, primary).Position
+	require.NoError(t, os.Rename(primary.Data, primary.Data+".away"))
+	awaitFinding(t, primary, status.Disk, displaced)
+	s.seed(t, primary, "s3://vault/rescue")
+	s.requireRestores(t, "s3://vault/rescue", confirmed)
 }

@@ -2,10 +2,13 @@
 //
 //	files/SHA256            the content of one file of a data directory, for all backups that have it
 //	backups/TIME-POSITION   the list of one backup's files, as JSON
-//	latest                  a copy of the list with the highest position, with the tags of all files
+//	latest                  the tags of all files, with a copy of the highest list that its writer saw
 //
 // A list is written only once all its files are there, and an object appears whole or not at all. So an upload that is
 // interrupted leaves no backup, and the next one goes on with what it did leave. Nothing is ever removed.
+//
+// Uploads may overlap, and the last to write latest need not have seen the other. So it only saves reads, and the lists
+// decide which backup a path stands for.
 //
 // Only the command talks to the bucket. No node has its keys.
 package bucket
@@ -22,6 +25,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -43,7 +47,7 @@ const (
 type list struct {
 	Format int `json:"format"`
 	httpapi.Export
-	// Tags has, by hash, the ETag that each file under the path had when it was sound.
+	// Tags has, by hash, the tag that each file under the path had when it was sound.
 	Tags map[string]string `json:"tags,omitempty"`
 }
 
@@ -54,12 +58,14 @@ func IsURL(text string) bool { return strings.HasPrefix(text, scheme) }
 type place struct {
 	client         *minio.Client
 	bucket, prefix string
+	// patience is how long a read waits for the next byte.
+	patience time.Duration
 }
 
 // open calls nobody.
 func open(text string) (p place, err error) {
 	p.bucket, p.prefix, _ = strings.Cut(strings.TrimPrefix(text, scheme), "/")
-	p.prefix = strings.TrimSuffix(p.prefix, "/")
+	p.prefix, p.patience = strings.TrimSuffix(p.prefix, "/"), 20*time.Second
 	if !IsURL(text) || p.bucket == "" || strings.ContainsAny(p.bucket, ":@") || strings.Contains(text, "?") ||
 		path.Clean("/"+p.prefix) != "/"+p.prefix {
 		return p, errors.New("the URL must have the form s3://BUCKET/PATH; the server is named by AWS_ENDPOINT_URL")
@@ -104,19 +110,6 @@ func (p place) put(ctx context.Context, name string, content io.Reader, size int
 	return object.ETag, nil
 }
 
-// get calls read with the content of an object.
-func (p place) get(ctx context.Context, name string, read func(io.Reader) error) error {
-	object, err := p.client.GetObject(ctx, p.bucket, p.key(name), minio.GetObjectOptions{})
-	if err == nil {
-		err = read(object)
-		_ = object.Close()
-	}
-	if err != nil {
-		return fmt.Errorf("read %s: %w", p.url(name), err)
-	}
-	return nil
-}
-
 func (p place) putList(ctx context.Context, name string, l list) error {
 	text, err := json.MarshalIndent(l, "", "\t")
 	if err == nil {
@@ -126,9 +119,17 @@ func (p place) putList(ctx context.Context, name string, l list) error {
 }
 
 func (p place) getList(ctx context.Context, name string) (l list, err error) {
-	err = p.get(ctx, name, func(r io.Reader) error { return json.NewDecoder(io.LimitReader(r, maxListBytes)).Decode(&l) })
+	err = p.get(ctx, name, func(r io.Reader) error {
+		text, err := io.ReadAll(io.LimitReader(r, maxListBytes))
+		if err == nil && json.Unmarshal(text, &l) != nil {
+			l, err = list{}, errNoList
+		}
+		return err
+	})
 	return l, err
 }
+
+var errNoList = errors.New("it is damaged, or is no list of a backup")
 
 func isAbsent(err error) bool {
 	response, ok := errors.AsType[minio.ErrorResponse](err)

@@ -2,15 +2,18 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -30,8 +33,8 @@ func Upload(
 	if err != nil {
 		return done, err
 	}
-	last, err := p.getList(ctx, latestName)
-	if err != nil && !isAbsent(err) {
+	last, err := p.latest(ctx)
+	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
 	sizes, tags, err := p.soundFiles(ctx, last.Tags)
@@ -57,13 +60,15 @@ func Upload(
 	if last.Cluster != "" && last.Cluster != export.Cluster {
 		return done, fmt.Errorf("no backup was made: %s has those of cluster %q; choose another path", url, last.Cluster)
 	}
-	name := path.Join(backupsDir, fmt.Sprintf("%s-%d", time.Now().UTC().Format("20060102T150405Z"), export.Position))
+	name, err := p.unusedName(ctx, export.Position)
+	if err != nil {
+		return done, err
+	}
 	if err := p.putList(ctx, name, list{Format: listFormat, Export: export}); err != nil {
 		return done, err
 	}
-	// A backup of a past moment, or of a node that lags, must not take a plain restore back.
 	furthest := export
-	if last.Position > export.Position {
+	if last.Position > export.Position || !export.IsBackup() {
 		furthest = last.Export
 	}
 	if err := p.putList(ctx, latestName, list{Format: listFormat, Export: furthest, Tags: tags}); err != nil {
@@ -74,8 +79,37 @@ func Upload(
 	return done, nil
 }
 
-// soundFiles is by hash. It reads only the files without a known tag: those that were overwritten, or that an
-// interrupted upload left.
+// latest falls back on any list, for its cluster, if that object is absent or damaged.
+func (p place) latest(ctx context.Context) (list, error) {
+	names, err := p.lists(ctx)
+	if err != nil {
+		return list{}, err
+	}
+	for _, name := range append([]string{latestName}, names...) {
+		if l, err := p.getList(ctx, name); l.Cluster != "" || err != nil && !isAbsent(err) && !errors.Is(err, errNoList) {
+			return l, err
+		}
+	}
+	return list{}, nil
+}
+
+// unusedName keeps a list from replacing that of another node or moment, which was made in the same second.
+func (p place) unusedName(ctx context.Context, position reflog.Position) (string, error) {
+	names, err := p.lists(ctx)
+	made := time.Now()
+	for slices.Contains(names, nameOf(made, position)) {
+		made = made.Add(time.Second)
+	}
+	return nameOf(made, position), err
+}
+
+// tagOf changes when an object is overwritten, and when it moves to a class of storage that may not be readable.
+func tagOf(object minio.ObjectInfo) string {
+	return object.ETag + strings.TrimPrefix(object.StorageClass, "STANDARD")
+}
+
+// soundFiles is by hash. It reads only the files without a known tag: those that have changed, or that an interrupted
+// upload left.
 func (p place) soundFiles(
 	ctx context.Context, known map[string]string,
 ) (sizes map[string]int64, tags map[string]string, _ error) {
@@ -85,8 +119,8 @@ func (p place) soundFiles(
 			return nil, nil, fmt.Errorf("list %s: %w", p.url(""), object.Err)
 		}
 		f := httpapi.File{SHA256: path.Base(object.Key), Size: object.Size}
-		if tag, has := known[f.SHA256]; has && tag == object.ETag || p.isSound(ctx, f) {
-			sizes[f.SHA256], tags[f.SHA256] = f.Size, object.ETag
+		if tag, has := known[f.SHA256]; has && tag == tagOf(object) || p.isSound(ctx, f) {
+			sizes[f.SHA256], tags[f.SHA256] = f.Size, tagOf(object)
 		}
 	}
 	return sizes, tags, ctx.Err()

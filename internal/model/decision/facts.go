@@ -214,3 +214,26 @@ func (r Record) Propose(refs reflog.Refs, blank reflog.Proposal) (*reflog.Propos
 	blank.Updates = updates
 	return &blank, nil
 }
+
+// Inherited returns the forgotten names that the log's first decision took over from an earlier release. isDecision is
+// false for an event that is none.
+func Inherited(first reflog.Event) (names Forgotten, isDecision bool, _ error) {
+	var facts []reflog.LiveRef
+	for _, c := range first.Changes {
+		if c.Ref.Database == reflog.ClusterDatabase && strings.HasPrefix(c.Ref.Name, factPrefix) {
+			facts = append(facts, reflog.LiveRef{Ref: c.Ref})
+		}
+	}
+	if first.User != "" && len(facts) == 2 { // versionRef, and what that user asked for
+		return nil, true, nil
+	}
+	var r Record
+	for _, f := range facts {
+		if strings.HasPrefix(f.Name, fact(forgottenFact, "")) {
+			if err := r.take(f); err != nil {
+				return nil, true, err
+			}
+		}
+	}
+	return r.Forgotten, len(facts) > 0, nil
+}

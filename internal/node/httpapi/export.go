@@ -64,9 +64,9 @@ func (e Export) lacking(have []string) (files []File) {
 // Exporter serves /v1/export.
 type Exporter struct {
 	Cluster string
-	// Dir holds each seed while it is sent.
-	Dir  string
-	Seed func(ctx context.Context, dir string, at Moment) (Seeded, error)
+	// NewDir makes a directory that holds a seed while it is sent.
+	NewDir func() (string, error)
+	Seed   func(ctx context.Context, dir string, at Moment, progress func(Progress)) (Seeded, error)
 }
 
 func (x Exporter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -75,15 +75,14 @@ func (x Exporter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
-	_ = os.Mkdir(x.Dir, 0o750) // if it is still absent, the next step says so
-	dir, err := os.MkdirTemp(x.Dir, "")
+	dir, err := x.NewDir()
 	if err != nil {
 		refuse(w, err)
 		return
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	export := runOperation(w, r, func(progress func(Progress)) (export Export, err error) {
-		if export.Seeded, err = x.Seed(r.Context(), dir, request.Moment); err == nil {
+		if export.Seeded, err = x.Seed(r.Context(), dir, request.Moment, progress); err == nil {
 			export.Files, err = listFiles(r.Context(), dir, progress)
 		}
 		export.Dir, export.Cluster = "", x.Cluster

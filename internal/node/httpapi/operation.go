@@ -38,6 +38,11 @@ func OperationWithProgress[Request, Result any](
 	})
 }
 
+// Counting adapts a receiver of progress to work that tells two numbers.
+func Counting(progress func(Progress)) func(done, total uint64) {
+	return func(done, total uint64) { progress(Progress{Done: done, Total: total}) }
+}
+
 // runOperation returns the result that it has sent, or nil if it has sent an error.
 func runOperation[Result any](
 	w http.ResponseWriter, r *http.Request, run func(progress func(Progress)) (Result, error),

@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"strings"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -9,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/sql/rowfeed"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // Status is the answer of /v1/status.
@@ -148,7 +150,20 @@ type Seeded struct {
 	reflog.Mark
 	// Outdated says why the copy may lack any number of confirmed changes.
 	Outdated string `json:"outdated,omitempty"`
+	// Partial means that the copy lacks data which its node read through from upstream.
+	Partial bool `json:"partial,omitempty"`
+	// Damage says what is wrong with the copy, and could not be repaired.
+	Damage string `json:"damage,omitempty"`
 }
+
+// Judge takes in the result of the copy's check.
+func (s *Seeded) Judge(verified store.Verified) {
+	const shown = 3
+	s.Partial, s.Damage = verified.Partial, strings.Join(verified.Problems[:min(shown, len(verified.Problems))], "; ")
+}
+
+// IsBackup reports whether a cluster can be restored from the copy.
+func (s Seeded) IsBackup() bool { return !s.Partial && s.Damage == "" }
 
 // ForgetRequest is the body of /v1/forget.
 type ForgetRequest struct {

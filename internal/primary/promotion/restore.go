@@ -9,6 +9,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/wal"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // isRestored reports whether the node has a backup. On a primary that has no Raft log, or is a copy that is behind its
@@ -26,18 +27,21 @@ func (plan Plan) isRestored(opts Options) bool {
 		plan.Log.Yields(consensus.LogEnd{Group: furthest.Group, Last: furthest.Applied})
 }
 
-// lacksDecisions reports whether a restored backup may be one that a release up to 9cc68fa made of a follower. Those kept
-// forgotten names and revoked tokens only in the voters' notes. Every later seed is marked as one.
-func lacksDecisions(m *machine.Machine) bool {
-	return m.Checkpoint().Group.IsZero() && !m.State().Decided.InLog && !m.Store().WasSeeded()
-}
-
 // distrust shuts out whoever a restored backup cannot vouch for. It does not know which tokens have been revoked since,
 // and one that lacks its decisions does not know it of any token or name.
 func distrust(ctx context.Context, m *machine.Machine, opts Options, plan Plan) error {
 	var edits []decision.Edit
 	if tokens := m.State().Decided.Tokens; len(tokens) > 0 {
 		edits = append(edits, decision.Edit{EndTokens: slices.Collect(maps.Keys(tokens)), Joined: true})
+	}
+	forgotten, err := forgottenAtSeed(m.Store())
+	if err != nil {
+		return err
+	}
+	for _, name := range forgotten {
+		if _, isVoter := m.Checkpoint().Find(name); !isVoter && !m.State().Decided.Forgotten.Lists(name) {
+			edits = append(edits, decision.Edit{Forget: name})
+		}
 	}
 	if plan.ShutsOutAll {
 		edits = append(edits, decision.Edit{Forget: decision.WideSweep("*", plan.Head.Position)})
@@ -50,5 +54,6 @@ func distrust(ctx context.Context, m *machine.Machine, opts Options, plan Plan) 
 			return err
 		}
 	}
-	return nil
+	// A later backup must not forget again a name that was readmitted.
+	return m.Store().Apply(ctx, store.Batch{Notes: map[string][]byte{noteForgotten: nil, noteUninformed: nil}})
 }
