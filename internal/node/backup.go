@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote"
 	"github.com/relaychain/relaychain/internal/model/access"
@@ -83,6 +84,15 @@ func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error
 	options.TempDir, options.Usage = temp, new(access.Usage)
 	if n.credentials == nil {
 		options.TLS, webTLS = nil, &tls.Config{MinVersion: tls.VersionTLS12}
+		options.PasswordsWithoutTLS = true // it listens only on loopback
+	} else {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			for parallel.Sleep(watching, watchInterval) {
+				n.ifFilesChanged(n.reloadForBackup)
+			}
+		}()
 	}
 	sql, err := server.NewServer(options)
 	if err != nil {
@@ -115,6 +125,13 @@ func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error
 		return err
 	case <-ctx.Done():
 		return nil
+	}
+}
+
+func (n *Node) reloadForBackup(stamps fileStamps) {
+	n.read = stamps
+	if err := errors.Join(n.users.Reload(), n.readCertificates()); err != nil {
+		n.logger.Error("a changed file was not taken up", "error", err)
 	}
 }
 

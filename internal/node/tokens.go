@@ -3,14 +3,18 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/atomicfile"
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -24,6 +28,7 @@ import (
 const (
 	maxTokenLifetime = 366 * 24 * time.Hour
 	orphanInterval   = watchInterval / 4
+	namesakesName    = "TOKEN-MAKERS"
 )
 
 func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (httpapi.IssuedToken, error) {
@@ -180,8 +185,12 @@ func (i *instance) isVoter(name string) bool {
 // other node can see.
 func (i *instance) endOrphanedTokens(ctx context.Context) {
 	// namesakes has what this node first saw of its own account for each token of another primary's file.
-	namesakes := map[string]uint32{}
-	for parallel.Sleep(ctx, orphanInterval) {
+	// It is saved, since the file may change while the node is stopped.
+	namesakes, path := map[string]uint32{}, filepath.Join(i.Config().Data, namesakesName)
+	if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &namesakes) != nil {
+		i.logger.Warn("the record of the tokens' makers is damaged, and is begun afresh", "path", path)
+	}
+	for saved := maps.Clone(namesakes); parallel.Sleep(ctx, orphanInterval); {
 		edit := decision.Edit{Joined: true}
 		tokens := i.group.Decided().Tokens
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
@@ -192,6 +201,11 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 			}
 			if own && !i.makerMayStill(token) || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
 				edit.EndTokens = append(edit.EndTokens, id)
+			}
+		}
+		if !maps.Equal(namesakes, saved) {
+			if text, err := json.Marshal(namesakes); err == nil && atomicfile.Write(path, text, 0o600) == nil {
+				saved = maps.Clone(namesakes)
 			}
 		}
 		if edit.EndTokens == nil || i.users.ShutOut() { // a file that cannot be read has removed nobody yet

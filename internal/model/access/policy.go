@@ -86,7 +86,10 @@ func readPolicy(refs reflog.Refs, version reflog.State, earlier *Policy) (*Polic
 	for name, a := range p.accounts {
 		a.rights.Role, a.rights.Grants = max(Limited, grants[name][Everything]), grants[name]
 		delete(a.rights.Grants, Everything)
-		a.rights.Limits = limits[name]
+		a.rights.Limits, a.rights.grantedAt = limits[name], map[Pattern]reflog.Position{}
+		for pattern, role := range a.rights.Grants {
+			a.rights.grantedAt[pattern] = p.facts[grantPrefix+name+"/"+role.String()+"/"+string(pattern)].Incarnation
+		}
 	}
 	return p, nil
 }

@@ -69,6 +69,8 @@ type Rights struct {
 	// Grants give higher roles than Role on some refs.
 	Grants Grants
 	Limits Limits
+	// grantedAt has the position at which each of Grants was given.
+	grantedAt map[Pattern]reflog.Position
 }
 
 // Holding returns the rights of an account that has one role for everything, as a node's own accounts do.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // runningPatience lets a burst of short statements through, and refuses quickly behind long ones.
@@ -19,23 +21,23 @@ var (
 	ErrLimit = errors.New("has reached a limit")
 )
 
-// Usage counts what each user has on one node. The zero value is ready, and it is safe for concurrent use.
+// Usage counts what each account has on one node. The zero value is ready, and it is safe for concurrent use.
 type Usage struct {
 	mu         sync.Mutex
 	sql, feeds tally
 	// running has a channel for each user with that limit, whose size is the limit. A new limit starts a new count.
-	running map[string]chan struct{}
+	running map[reflog.Author]chan struct{}
 }
 
 // tally has no user whose count is zero.
 type tally struct {
-	byUser map[string]int
+	byUser map[reflog.Author]int
 	total  int
 }
 
-func (t *tally) add(user string, count int) {
+func (t *tally) add(user reflog.Author, count int) {
 	if t.byUser == nil {
-		t.byUser = map[string]int{}
+		t.byUser = map[reflog.Author]int{}
 	}
 	t.total += count
 	if t.byUser[user] += count; t.byUser[user] == 0 {
@@ -53,8 +55,8 @@ type Share struct {
 func (t *tally) share() Share {
 	s := Share{Total: t.total}
 	for user, count := range t.byUser {
-		if count > s.Count || count == s.Count && user < s.User {
-			s.User, s.Count = user, count
+		if count > s.Count || count == s.Count && user.Name < s.User {
+			s.User, s.Count = user.Name, count
 		}
 	}
 	return s
@@ -72,7 +74,7 @@ func (u *Usage) Shares() (sql, feeds Share) {
 func (u *Usage) Connect(r *Rights, most int) (release func(), _ error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if r.Role == Admin && 2*u.sql.byUser[r.Name] <= u.sql.total {
+	if r.Role == Admin && 2*u.sql.byUser[r.Author] <= u.sql.total {
 		most++
 	}
 	if u.sql.total >= most {
@@ -89,14 +91,14 @@ func (u *Usage) OpenFeed(r *Rights) (release func(), _ error) {
 }
 
 func (u *Usage) count(in *tally, r *Rights) (release func(), _ error) {
-	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Name]+u.feeds.byUser[r.Name] >= most {
+	if most := r.Limits.Connections; most > 0 && u.sql.byUser[r.Author]+u.feeds.byUser[r.Author] >= most {
 		return nil, fmt.Errorf("user '%s' %w: %d connections on each node", r.Name, ErrLimit, most)
 	}
-	in.add(r.Name, 1)
+	in.add(r.Author, 1)
 	return func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		in.add(r.Name, -1)
+		in.add(r.Author, -1)
 	}, nil
 }
 
@@ -120,10 +122,10 @@ func (u *Usage) runningOf(r *Rights) chan struct{} {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.running == nil {
-		u.running = map[string]chan struct{}{}
+		u.running = map[reflog.Author]chan struct{}{}
 	}
-	if cap(u.running[r.Name]) != r.Limits.Running {
-		u.running[r.Name] = make(chan struct{}, r.Limits.Running)
+	if cap(u.running[r.Author]) != r.Limits.Running {
+		u.running[r.Author] = make(chan struct{}, r.Limits.Running)
 	}
-	return u.running[r.Name]
+	return u.running[r.Author]
 }

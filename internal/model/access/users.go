@@ -76,6 +76,8 @@ type account struct {
 	rights *Rights
 	// known is a quick digest of the hash and the password, saved by the first login that had the right password.
 	known atomic.Pointer[[sha256.Size]byte]
+	// namesakes is the same for the password of the node's own account of this name, which is known to be wrong here.
+	namesakes atomic.Pointer[[sha256.Size]byte]
 }
 
 // newAccount makes an account. It takes over the known password of an earlier account, which may be nil, so that the
@@ -84,6 +86,7 @@ func newAccount(hash string, rights *Rights, earlier *account) *account {
 	a := &account{hash: hash, rights: rights}
 	if earlier != nil {
 		a.known.Store(earlier.known.Load()) // it covers the hash, so it fits no other
+		a.namesakes.Store(earlier.namesakes.Load())
 	}
 	return a
 }
@@ -188,13 +191,15 @@ func (u *Users) Login(name, password string) (rights func() *Rights, _ error) {
 	if u.inCluster(name) == nil && u.inFile(name) == nil {
 		return nil, cmp.Or(u.check(&account{hash: decoy}, password), ErrWrongLogin)
 	}
-	refusal := ErrWrongLogin
-	for _, find := range []func(string) *account{u.inCluster, u.inFile} {
-		found := find(name)
+	refusal, clusters := ErrWrongLogin, u.inCluster(name)
+	for _, found := range []*account{clusters, u.inFile(name)} {
 		if found == nil || errors.Is(refusal, ErrBusy) {
 			continue
 		}
 		if refusal = u.check(found, password); refusal == nil {
+			if clusters != nil && found != clusters {
+				clusters.namesakes.Store(new(clusters.quickDigest(password)))
+			}
 			return u.rightsOf(name, found), nil
 		}
 	}
@@ -274,9 +279,11 @@ func (u *Users) check(a *account, password string) error {
 	if a.hash == "" || password == "" || len(password) > maxPassword {
 		return ErrWrongLogin
 	}
-	digest := sha256.Sum256([]byte(a.hash + password))
+	digest := a.quickDigest(password)
 	if a.knows(digest) {
 		return nil
+	} else if isDigest(a.namesakes.Load(), digest) {
+		return ErrWrongLogin
 	}
 	refusal := ErrBusy
 	select {
@@ -295,7 +302,12 @@ func (u *Users) check(a *account, password string) error {
 	return refusal
 }
 
-func (a *account) knows(digest [sha256.Size]byte) bool {
-	known := a.known.Load()
+func (a *account) quickDigest(password string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(a.hash + password))
+}
+
+func (a *account) knows(digest [sha256.Size]byte) bool { return isDigest(a.known.Load(), digest) }
+
+func isDigest(known *[sha256.Size]byte, digest [sha256.Size]byte) bool {
 	return known != nil && subtle.ConstantTimeCompare(known[:], digest[:]) == 1
 }

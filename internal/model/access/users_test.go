@@ -197,3 +197,18 @@ func TestALoginThatGetsNoTurnIsNotCalledWrong(t *testing.T) {
 		assert.ErrorIs(t, err, ErrBusy)
 	}
 }
+
+func TestAKnownPasswordNeedsNoHashingThoughTheClusterHasANamesake(t *testing.T) {
+	users, err := Open(newFile(t, "own"), true)
+	require.NoError(t, err)
+	g := newGroup(t)
+	require.NoError(t, g.edit(Edit{Action: AddUser, User: Root, Hash: hashOf(t, "other"), Role: Admin}))
+	users.read = func() *reading { return &reading{policy: g.policy()} }
+	_, err = users.Login(Root, "own")
+	require.NoError(t, err)
+
+	users.hashing, users.hashingWait = nil, 0 // as if guesses took every turn
+	rights, err := users.Login(Root, "own")
+	require.NoError(t, err)
+	assert.Zero(t, rights().Account)
+}

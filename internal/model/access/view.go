@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -34,16 +35,16 @@ type filteredRemote struct {
 }
 
 // shows reports whether the user may see a ref. A database's properties are visible to all who may read any part of it.
-func (f filtered) shows(ref reflog.Ref) bool {
+func (r *Rights) shows(ref reflog.Ref) bool {
 	if ref.IsProperty() {
-		return ref.Database != reflog.ClusterDatabase && f.rights.Within(ref.Database) >= ReadOnly
+		return ref.Database != reflog.ClusterDatabase && r.Within(ref.Database) >= ReadOnly
 	}
-	return f.rights.Reads(ref)
+	return r.Reads(ref)
 }
 
 func (f filtered) Ref(ref reflog.Ref) (reflog.State, error) {
 	state, err := f.View.Ref(ref)
-	if !f.shows(ref) {
+	if !f.rights.shows(ref) {
 		return reflog.State{}, err
 	}
 	return state, err
@@ -52,7 +53,7 @@ func (f filtered) Ref(ref reflog.Ref) (reflog.State, error) {
 func (f filtered) Refs(database, prefix string) iter.Seq2[reflog.LiveRef, error] {
 	return func(yield func(reflog.LiveRef, error) bool) {
 		for live, err := range f.View.Refs(database, prefix) {
-			if (err != nil || f.shows(live.Ref)) && !yield(live, err) {
+			if (err != nil || f.rights.shows(live.Ref)) && !yield(live, err) {
 				return
 			}
 		}
@@ -73,11 +74,18 @@ func (r *Rights) ChangedBy(c reflog.Change) bool {
 // Events hides the changes that the user may not see, other than those of the user's own grants. It still yields an
 // event that has none left, since readers rely on getting every position.
 func (f filtered) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
-	hidden := func(c reflog.Change) bool { return !f.shows(c.Ref) && !f.rights.ChangedBy(c) }
 	return func(yield func(reflog.Event, error) bool) {
+		past := f.past()
 		for event, err := range f.View.Events(after) {
-			event.Changes = slices.DeleteFunc(slices.Clone(event.Changes), hidden)
-			if !slices.ContainsFunc(event.Changes, func(c reflog.Change) bool { return f.shows(c.Ref) }) {
+			event.Changes = slices.DeleteFunc(slices.Clone(event.Changes), func(c reflog.Change) bool {
+				if !f.rights.shows(c.Ref) {
+					return !f.rights.ChangedBy(c)
+				}
+				isGranted, failure := past.isGranted(event, c)
+				err = cmp.Or(err, failure)
+				return !isGranted
+			})
+			if !slices.ContainsFunc(event.Changes, func(c reflog.Change) bool { return f.rights.shows(c.Ref) }) {
 				event.User = ""
 			}
 			if !yield(event, err) {

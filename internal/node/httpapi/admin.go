@@ -11,19 +11,19 @@ import (
 // HandleCommand adds a route by which an admin changes the cluster. A primary that cannot learn the present users takes
 // no password there. It may have missed the removal of any user, and with it the end of an account in its own file.
 func (s *Server) HandleCommand(pattern string, handler http.Handler) {
-	s.Handle(pattern, access.Admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.handleDoubting(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if doubt := DoubtOf(r.Context()); doubt != nil {
 			refuse(w, doubt)
 			return
 		}
-		handler.ServeHTTP(w, r.WithContext(repo.Commanded(r.Context())))
+		s.unlessStale(handler).ServeHTTP(w, r.WithContext(repo.Commanded(r.Context())))
 	}))
 }
 
 // HandleRescue is HandleCommand for what must work without a majority. The node's own accounts are then let through,
 // and the handler must judge by DoubtOf and IsImported.
 func (s *Server) HandleRescue(pattern string, handler http.Handler) {
-	s.Handle(pattern, access.Admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.handleDoubting(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, password, _ := r.BasicAuth()
 		if doubt := DoubtOf(r.Context()); doubt != nil && !s.opts.Users.IsOwnAdmin(name, password) {
 			refuse(w, doubt)
@@ -31,6 +31,25 @@ func (s *Server) HandleRescue(pattern string, handler http.Handler) {
 		}
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), importedKey{}, s.opts.Users.Imported(name))))
 	}))
+}
+
+// handleDoubting adds a route for admins whose handler judges by DoubtOf.
+func (s *Server) handleDoubting(pattern string, handler http.Handler) {
+	s.mux.Handle(pattern, s.require(access.Admin, s.recheck(handler)))
+}
+
+// unlessStale refuses an admin of the cluster where that user's queries would be refused.
+func (s *Server) unlessStale(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if RightsOf(r.Context()).Account != 0 && s.opts.CheckUsers != nil {
+			if err := s.opts.CheckUsers(); err != nil {
+				refuse(w, refusal(http.StatusServiceUnavailable,
+					"%v. Ask another node, or use an account of this one's own users file that was never imported", err))
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 type (

@@ -59,6 +59,8 @@ type Options struct {
 	Keeps func() reflog.Selection
 	// CatchUp returns once Users has all that was confirmed before the call. It is nil on a follower.
 	CatchUp func(context.Context) error
+	// CheckUsers, if not nil, is that of repo.Bounded.
+	CheckUsers func() error
 }
 
 // Server serves HTTP/1 and HTTP/2, with and without TLS, on one port.
@@ -117,7 +119,7 @@ func NewServer(opts Options) *Server {
 // those of http.ServeMux.
 func (s *Server) Handle(pattern string, role access.Role, handler http.Handler) {
 	if role == access.Admin {
-		handler = s.recheck(handler)
+		handler = s.recheck(s.unlessStale(handler))
 	}
 	s.mux.Handle(pattern, s.require(role, handler))
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
@@ -51,7 +53,29 @@ func (s *Session) checkRights() error {
 			s.loseTransaction(cause)
 		}
 	}
+	if absent != nil {
+		s.readLock.withdraw()
+	}
 	return absent
+}
+
+// isOf goes by the account, since the node and the cluster may each have one of a name. A session that is shut out is
+// of none.
+func (s *Session) isOf(account reflog.Author) bool {
+	rights := s.client.Rights()
+	return rights.Author == account && rights.Role != access.None
+}
+
+// checkUsers fails for a user of whose removal the node might not know.
+func (s *Session) checkUsers() error {
+	if node, bounded := s.engine.config.Node.(repo.Bounded); bounded && s.current.rights.Account != 0 {
+		return node.CheckUsers()
+	}
+	return nil
+}
+
+func (s *Session) requireAdmin(action string) error {
+	return cmp.Or(s.client.require(access.Admin, s.current.rights.Role, action), s.checkUsers())
 }
 
 func (c *Client) require(needed, held access.Role, action string) error {

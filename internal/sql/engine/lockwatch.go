@@ -24,7 +24,7 @@ var errPassedLock = &table.ClashError{Clashes: []string{
 
 // lockWatch notes who reads during a read lock. It outlasts the lock's view, which expires.
 type lockWatch struct {
-	user     string
+	account  reflog.Author
 	holder   program
 	position reflog.Position
 	// tables is as in readLock.
@@ -72,7 +72,7 @@ func (s *Session) tellLockWatches() {
 		return
 	}
 	for _, w := range watches {
-		switch isOwn := w.user == s.client.User && w.holder == s.client.program(); {
+		switch isOwn := w.account == s.current.rights.Author && w.holder == s.client.program(); {
 		case s.lastWrite > w.position: // which in MySQL no worker could have done
 		case s.tx.Position() > w.position && isOwn && !s.tx.sharesLocks:
 			w.passedByProgram.Store(true)

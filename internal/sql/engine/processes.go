@@ -14,7 +14,6 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
-	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 // activity is what other sessions may see of one.
@@ -75,7 +74,7 @@ func (s *Session) process() sql.Process {
 }
 
 func (p processList) sees(other *Session) bool {
-	return p.session.current.rights.Role == access.Admin || other.client.User == p.session.client.User
+	return other.isOf(p.session.current.rights.Author) || p.session.requireAdmin("") == nil
 }
 
 func (p processList) checkKill(id uint32) error {
@@ -85,7 +84,7 @@ func (p processList) checkKill(id uint32) error {
 		return mysql.NewSQLError(mysql.ERNoSuchThread, mysql.SSUnknownSQLState, "there is no connection %d", id)
 	}
 	if !p.sees(other) {
-		return s.client.require(access.Admin, s.current.rights.Role, "ending another user's connection")
+		return s.requireAdmin("ending another user's connection")
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -101,18 +102,18 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 		lock.current = s.tx.joined
 	}
 	if s.lockWatch == nil {
-		s.setLockWatch(&lockWatch{user: s.client.User, holder: lock.holder, position: view.Position(), tables: lock.tables})
+		s.setLockWatch(&lockWatch{account: s.current.rights.Author, holder: lock.holder, position: view.Position(), tables: lock.tables})
 	}
 	s.readLock.offer(lock, time.Until(s.tx.deadline))
 	return nil
 }
 
 // readLocksOf lists a user's, the oldest first. Their views must be released.
-func (e *Engine) readLocksOf(user string) (locks []*readLock) {
+func (e *Engine) readLocksOf(account reflog.Author) (locks []*readLock) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, s := range e.sessions {
-		if s.client.User != user {
+		if !s.isOf(account) {
 			continue
 		}
 		if lock := s.readLock.take(); lock != nil {
@@ -136,7 +137,7 @@ func (refusedSnapshot) Unwrap() error { return repo.ErrStale }
 // joinReadLocks fixes the position of a new transaction, at one that agrees with all read locks of its program.
 func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 	// Taken before the view, these are no newer than it.
-	locks := s.engine.readLocksOf(s.client.User)
+	locks := s.engine.readLocksOf(s.current.rights.Author)
 	var heeded, others []*readLock
 	defer func() {
 		s.tx.sharesLocks = err == nil && len(heeded) > 0

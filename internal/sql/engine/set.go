@@ -12,8 +12,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-
-	"github.com/relaychain/relaychain/internal/model/access"
 )
 
 const erTraitsInTransaction = 1568
@@ -95,7 +93,7 @@ func (s setter) checkedValue(
 ) (any, error) {
 	name := strings.ToLower(variable.Name)
 	if !variable.Scope.IsSessionOnly() {
-		if err := s.client.require(access.Admin, s.current.rights.Role, "setting @@global."+name); err != nil {
+		if err := s.requireAdmin("setting @@global." + name); err != nil {
 			return nil, err
 		}
 	}

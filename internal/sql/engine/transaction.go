@@ -257,8 +257,8 @@ func (t *transaction) findSavepoint(name string) int {
 // checkPosition refuses to go on at a position below the one that the session has since asked for, or in a history
 // that does not have it, or for a user of whose removal the node might not know.
 func (s admission) checkPosition(ctx context.Context) error {
-	if node, bounded := s.engine.config.Node.(repo.Bounded); bounded && s.tx.Started() && s.current.rights.Account != 0 {
-		if err := node.CheckUsers(); err != nil {
+	if s.tx.Started() {
+		if err := s.checkUsers(); err != nil {
 			return err
 		}
 	}

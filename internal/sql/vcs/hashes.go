@@ -46,7 +46,7 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 		return nil, cmp.Or(err, noSuchRevision(hash))
 	}
 	last, _ := t.repo.homes.Get(addr)
-	readsAll := t.rights.Reads(reflog.Ref{Database: database})
+	readsAll := t.rights.GrantedBy(last.position).Reads(reflog.Ref{Database: database})
 	if readsAll && last.database == database && last.position >= t.floor() {
 		return c, nil
 	}
