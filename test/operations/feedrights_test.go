@@ -29,3 +29,15 @@ func TestAConsumerOfTheFeedLearnsThatItsGrantsChanged(t *testing.T) {
 	assert.True(t, page.Events[0].RightsChanged)
 	assert.Empty(t, page.Events[0].Changes)
 }
+
+func TestANewPasswordHidesNoEarlierChangeOfGrants(t *testing.T) {
+	t.Parallel()
+	_, primary, _, _ := governed(t)
+	read := statusOf(t, primary).Position
+	govern(t, primary, "user grant viewer payroll --role read-only", primary)
+	govern(t, primary, "user passwd viewer", primary)
+	page, err := clientAs(t, "viewer", primary).Log(t.Context(), httpapi.LogQuery{Database: "atlas", After: read})
+	require.NoError(t, err)
+	require.Len(t, page.Events, 1)
+	assert.True(t, page.Events[0].RightsChanged)
+}

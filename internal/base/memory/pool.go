@@ -28,13 +28,15 @@ var (
 	Arriving Pool
 	// Leaving has the large values that clients are reading.
 	Leaving Pool
+	// Pages has the pages of the change feed.
+	Pages Pool
 
 	processStart = time.Now()
 )
 
 // Client is a connection or a request that may hold memory for as long as its other end likes.
 type Client struct {
-	// Cut ends it. It is called from another goroutine, and only while the client holds some of a Pool.
+	// Cut ends it. It is called from another goroutine, and only while the client holds memory.
 	Cut func()
 	// stepBegan is when the step under way began, counted from processStart. It is zero between steps.
 	stepBegan atomic.Int64
@@ -64,9 +66,28 @@ func (c *Client) BeginStep() { c.stepBegan.Store(int64(time.Since(processStart))
 // EndStep follows BeginStep.
 func (c *Client) EndStep() { c.stepBegan.Store(0) }
 
-func (c *Client) hasStalled() bool {
+// IsAwaited reports whether the node is waiting for the other end. A nil Client never is.
+func (c *Client) IsAwaited() bool { return c != nil && c.stepBegan.Load() != 0 }
+
+// CutIfStalled is for a client whose memory is wanted.
+func (c *Client) CutIfStalled() {
 	began := time.Duration(c.stepBegan.Load())
-	return began != 0 && time.Since(processStart)-began > stallPatience
+	if began != 0 && time.Since(processStart)-began > stallPatience {
+		c.Cut()
+	}
+}
+
+type clientKey struct{}
+
+// WithClient marks the work that is done for a client.
+func WithClient(ctx context.Context, client *Client) context.Context {
+	return context.WithValue(ctx, clientKey{}, client)
+}
+
+// ClientOf returns nil for work that has none.
+func ClientOf(ctx context.Context) *Client {
+	client, _ := ctx.Value(clientKey{}).(*Client)
+	return client
 }
 
 // Pool bounds memory that is held at a client's pace. A client waits for room before it takes any, since stopping its
@@ -108,11 +129,33 @@ func (p *Pool) try(client *Client, size int64) <-chan struct{} {
 		return nil
 	}
 	p.set(client, 0)
-	if p.total == 0 || p.total+size <= debug.SetMemoryLimit(-1)/PoolPart {
+	if p.fits(client, size) {
 		p.set(client, size)
 		return nil
 	}
 	return p.freed.Next()
+}
+
+// Grow is Await for a client that can do without: it never waits, and keeps what the client held.
+func (p *Pool) Grow(client *Client, size int64) bool {
+	if size < Large {
+		return true
+	}
+	p.mu.Lock()
+	fits := p.fits(client, size)
+	if fits {
+		p.set(client, size)
+	}
+	p.mu.Unlock()
+	if !fits {
+		p.cutStalled()
+	}
+	return fits
+}
+
+func (p *Pool) fits(client *Client, size int64) bool {
+	others := p.total - p.held[client]
+	return others == 0 || others+size <= debug.SetMemoryLimit(-1)/PoolPart
 }
 
 // Count notes memory that the client has already, such as a row of many values.
@@ -149,8 +192,6 @@ func (p *Pool) cutStalled() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for client := range p.held {
-		if client.hasStalled() {
-			client.Cut()
-		}
+		client.CutIfStalled()
 	}
 }

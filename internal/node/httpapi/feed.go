@@ -24,6 +24,8 @@ const (
 	defaultLimit = 1000
 	// maxScanned bounds the changes that one page looks at, and so its size. An event is never split.
 	maxScanned = 50_000
+	// itemBytes is about what an event or a change takes in a page, besides its names.
+	itemBytes = 200
 )
 
 func (s *Server) log(r *http.Request) (LogPage, error) {
@@ -150,20 +152,27 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 	if err := memory.Check(memory.Large); err != nil {
 		return page, refusal(http.StatusServiceUnavailable, "%v", err)
 	}
-	scanned := 0
+	var scanned, eventBytes, rowBytes int
 	for event, err := range events {
 		if err = cmp.Or(err, turns.Step(ctx)); err != nil {
 			return page, err
 		}
 		shown, selected := q.show(event)
 		// The entry that added the user cannot have come in the middle of that user's reading.
-		shown.RightsChanged = event.Position > rights.Account && slices.ContainsFunc(event.Changes, rights.ChangedBy)
+		shown.RightsChanged = event.Position != rights.Account && slices.ContainsFunc(event.Changes, rights.ChangedBy)
 		if q.Rows {
 			if err := addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
 				return page, err
 			}
+			rowBytes = rows.Bytes()
 		}
 		if selected || shown.RightsChanged {
+			if eventBytes += shown.size(); !memory.Pages.Grow(memory.ClientOf(ctx), int64(eventBytes+rowBytes)) {
+				if len(page.Events) == 0 {
+					return page, refusal(http.StatusServiceUnavailable, "%v", memory.ErrShort)
+				}
+				break
+			}
 			page.Events = append(page.Events, shown)
 		}
 		if page.Resume = shown.Resume; page.Resume != "" {
@@ -176,6 +185,15 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 		}
 	}
 	return page, nil
+}
+
+// size leaves out the rows.
+func (e Event) size() int {
+	size := itemBytes
+	for _, c := range e.Changes {
+		size += itemBytes + len(c.Database) + len(c.Ref)
+	}
+	return size
 }
 
 // lacksLog tells a position that is gone from one that the node has yet to fill in, after a snapshot. A primary is ready

@@ -19,7 +19,8 @@ func withLargeValues(next http.Handler) http.Handler {
 		out := &steppedWriter{ResponseWriter: w}
 		out.client.Cut = func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(-time.Second)) }
 		defer memory.Leaving.Release(&out.client)
-		ctx := tree.WithBlobAdmission(r.Context(), func(ctx context.Context, size int64) error {
+		defer memory.Pages.Release(&out.client)
+		ctx := tree.WithBlobAdmission(memory.WithClient(r.Context(), &out.client), func(ctx context.Context, size int64) error {
 			if err := memory.Leaving.Await(ctx, &out.client, size*encodedGrowth); err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/memory"
 	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
 
@@ -56,4 +57,31 @@ func TestAPanicEndsOneOperation(t *testing.T) {
 		httpapi.Operation(func(context.Context, struct{}) (string, error) { panic("a bug") }))
 	_, answer := f.send(http.MethodPost, "/v1/bug", "")
 	require.Contains(t, answer, "internal error: a bug")
+}
+
+func TestAPageEndsEarlyWhileOthersHaveTheMemory(t *testing.T) {
+	const branches = 1000
+	f := newFixture(t, "127.0.0.1", false)
+	for i := range branches {
+		f.create(fmt.Sprint("edit-", i))
+	}
+	query := httpapi.LogQuery{Limit: branches}
+	page, err := f.client(httpapi.Login{}).Log(t.Context(), query)
+	require.NoError(t, err)
+	require.Len(t, page.Events, branches)
+
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(64 << 30))
+	var others memory.Client
+	memory.Pages.Count(&others, 64<<30)
+	defer memory.Pages.Release(&others)
+	page, err = f.client(httpapi.Login{}).Log(t.Context(), query)
+	require.NoError(t, err)
+	require.Less(t, len(page.Events), branches/2)
+	var last reflog.Position
+	require.NoError(t, f.client(httpapi.Login{}).ReadLog(t.Context(), query, func(e httpapi.Event) error {
+		last++
+		require.Equal(t, last, e.Position)
+		return nil
+	}))
+	require.EqualValues(t, branches, last)
 }

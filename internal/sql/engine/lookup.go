@@ -110,7 +110,7 @@ func (s *Session) match(text string, multi bool, params Params) (fastpath.Statem
 	return statement, multi || rest == ""
 }
 
-// Rest releases what a declined Lookup left, if no statement has taken it over.
+// Rest releases what a declined Lookup left, if no statement has taken it over, and what the last statement did.
 func (s *Session) Rest() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -119,6 +119,7 @@ func (s *Session) Rest() {
 	} else if s.tx != nil {
 		s.keepTransaction()
 	}
+	s.current = statementState{rights: s.current.rights, outputs: s.current.outputs}
 }
 
 // lookupSource is a session as package fastpath sees it.

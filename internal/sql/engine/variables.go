@@ -64,15 +64,17 @@ func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any,
 
 // checkKeeping comes before a statement that may add to what the session keeps in memory after it.
 func (s *Session) checkKeeping(statement Statement) error {
-	switch statement.AST.(type) {
-	case *sqlparser.Prepare:
-		return memory.CheckKeeping(s.prepared.sizes.total * limits.Expansion)
-	case *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete, *sqlparser.Load:
-		if edited := s.tx.Edited(); edited != nil && edited.Root.PendingBytes() >= memory.Large {
-			return memory.Check(memory.Large)
-		}
+	if isOnlyBoundary(statement.AST) { // which frees what the transaction has
+		return nil
 	}
-	return nil
+	kept := s.tx.KeptBytes()
+	for _, p := range s.tx.savepoints {
+		kept += int64(len(p.name))
+	}
+	if _, prepares := statement.AST.(*sqlparser.Prepare); prepares {
+		kept += s.prepared.sizes.total * limits.Expansion
+	}
+	return memory.CheckKeeping(kept)
 }
 
 // holdings are the sizes of things that outlast their statement, so that stopping one would not free them.

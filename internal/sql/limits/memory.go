@@ -47,6 +47,7 @@ type Memory struct {
 type Share struct {
 	memory *Memory
 	stop   context.CancelCauseFunc
+	client *memory.Client
 	greedy atomic.Bool
 	// kept is about how many bytes of rows the statement has gathered, though it may have dropped some again.
 	kept  atomic.Int64
@@ -59,8 +60,8 @@ type Share struct {
 }
 
 // Start begins a statement, which stop must end. End must follow.
-func (m *Memory) Start(stop context.CancelCauseFunc) *Share {
-	s := &Share{memory: m, stop: stop}
+func (m *Memory) Start(ctx context.Context, stop context.CancelCauseFunc) *Share {
+	s := &Share{memory: m, stop: stop, client: memory.ClientOf(ctx)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.running == nil {
@@ -136,6 +137,8 @@ func (m *Memory) check() {
 		case !s.seen:
 			s.seen, s.firstCycle = true, h.Cycle
 		case h.Room() >= 0 || h.Cycle <= max(s.firstCycle, m.pardon):
+		case s.stopped && s.client.IsAwaited(): // it frees nothing until its client moves, so others must
+			s.client.CutIfStalled()
 		case s.kept.Load()+s.claim >= h.Limit/heavyPart:
 			heavy = append(heavy, s)
 		case s.greedy.Load():

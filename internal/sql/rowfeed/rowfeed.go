@@ -117,6 +117,9 @@ func (f *Feed) NewPage(ctx context.Context, chunks chunk.Getter, tables []string
 // Close lets another page begin.
 func (p *Page) Close() { <-p.feed.slots }
 
+// Bytes is the size of the page's rows.
+func (p *Page) Bytes() int { return p.bytes }
+
 // Full is never true of a page that has nothing yet, so that every page makes progress.
 func (p *Page) Full() bool {
 	return p.bytes >= pageBytes || p.bytes > 0 && time.Now().After(p.deadline)

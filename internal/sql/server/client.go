@@ -55,7 +55,7 @@ type client struct {
 
 func newClient(server *Server, socket *socket, id uint32) *client {
 	c := &client{server: server, id: id, socket: socket, conn: wire.NewConn(socket)}
-	c.ctx = tree.WithBlobAdmission(server.ctx, func(ctx context.Context, size int64) error {
+	c.ctx = tree.WithBlobAdmission(memory.WithClient(server.ctx, &socket.pace), func(ctx context.Context, size int64) error {
 		c.hasLarge.Store(true)
 		if err := memory.Leaving.Await(ctx, &socket.pace, size); err != nil {
 			return err

@@ -16,6 +16,13 @@ type rangeSet struct {
 	count, kept int
 }
 
+// ReadRangeBytes is about the most memory that the record of the root's reads takes.
+func (r *Root) ReadRangeBytes() int {
+	const rangeBytes = 3 * maxEdgeBytes
+	p := &r.protection
+	return rangeBytes * (p.count + p.undoable.count + p.marks.readsAfter.count)
+}
+
 func (p *rangeSet) add(table, index string, keys KeyRange) {
 	if p.ranges == nil {
 		p.ranges = Footprint{}
