@@ -61,6 +61,8 @@ type rig struct {
 	dir      string
 	settings config.Settings
 	run      *workload.Run
+	// verdict names the promises that the record has broken.
+	verdict string
 
 	// busy has the nodes that a fault is working on.
 	busy sync.Map
@@ -117,6 +119,7 @@ func newRigIn(t *testing.T, places int64, topology config.Topology) *rig {
 		require.NoError(t, err)
 	}
 	require.NoError(t, r.settings.Apply(topology.Settings))
+	t.Cleanup(r.keepEvidence)
 	t.Cleanup(r.release)
 	return r
 }
@@ -253,6 +256,7 @@ func (r *rig) finish() {
 	defer cancel()
 	report, err := r.run.Finish(ctx, r.gone...)
 	require.NoError(r.t, err)
+	r.announce(report)
 	r.t.Log(report)
 	assert.Zero(r.t, report.Violations(), "violations") // the disks are worth checking all the same
 	var checking errgroup.Group
