@@ -1,8 +1,10 @@
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -132,9 +134,15 @@ func TestATokenEndsWithAPasswordThatChangesWhileThePrimariesAreStopped(t *testin
 	}
 	for _, n := range staying {
 		require.NoError(t, n.Stop())
+		cfg, err := config.Load(n.Config)
+		require.NoError(t, err)
+		text, err := os.ReadFile(cfg.Users)
+		own := filepath.Join(t.TempDir(), "users.toml")
+		require.NoError(t, errors.Join(err, os.WriteFile(own, text, 0o600),
+			n.Edit(func(n *config.Node) error { n.Users = own; return nil })))
+		editOwnUsers(t, n, "another", "passwd", "ops")
+		start(t, c, n)
 	}
-	editOwnUsers(t, first, "another", "passwd", "ops")
-	start(t, c, staying...)
 	eventually(t, func(c *assert.CollectT) {
 		listed := runWith(t, "", "token", "--list", "--node", staying[0].HTTP)
 		assert.Zero(c, listed.code)
