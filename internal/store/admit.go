@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,8 +72,13 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 			return nil, err
 		}
 	}
+	var edits []chunk.Edit
 	if len(chunks) > 0 {
-		if err := s.flusher.awaitCapacity(ctx); err != nil {
+		var err error
+		if edits, err = s.findEdits(ctx, chunks, roots); err == nil {
+			err = s.flusher.awaitCapacity(ctx)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -81,7 +88,7 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	if err != nil {
 		return nil, err
 	}
-	fresh, err := s.checkWhole(now, chunks, nil, roots)
+	fresh, err := s.checkWhole(now, chunks, edits, roots)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +96,8 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	return s.barrier.lease(roots), nil
 }
 
-// admitBig walks the stage on disk outside Store.mu, and then hands the stage's packs to the store without a copy.
+// admitBig walks the stage on disk outside Store.mu, and then hands the stage's packs to the store. Only edits are
+// written again.
 func (st *Stage) admitBig(ctx context.Context, roots []chunk.Addr) (*Lease, error) {
 	onDisk, err := st.snapshot(ctx, false)
 	if err != nil {
@@ -98,15 +106,16 @@ func (st *Stage) admitBig(ctx context.Context, roots []chunk.Addr) (*Lease, erro
 	defer onDisk.release()
 	s := st.store
 	defer s.barrier.holdOffSweeps()()
-	walk := &admission{view: s.View(), staged: onDisk, marks: index.NewMarks(onDisk.runs), live: map[uint32]int64{}}
-	defer walk.view.Release()
-	if err := walk.visitAll(ctx, roots); err != nil {
-		return nil, err
+	// An admission that another writer overtakes finds less to store at its next try. The last makes no deltas.
+	const tries = 3
+	err = errOvertaken
+	for try := 1; errors.Is(err, errOvertaken); try++ {
+		err = st.walkAndLink(ctx, onDisk, roots, try < tries)
 	}
-	if err := walk.missing.err(); err != nil {
-		return nil, err
+	if errors.Is(err, errNoRoomForDeltas) {
+		err = st.walkAndLink(ctx, onDisk, roots, false)
 	}
-	if err := st.link(ctx, walk); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
@@ -114,21 +123,42 @@ func (st *Stage) admitBig(ctx context.Context, roots []chunk.Addr) (*Lease, erro
 	return s.barrier.lease(roots), nil
 }
 
-// link makes the chunks that a walk has reached the newest run of the index, and their packs the store's.
-func (st *Stage) link(ctx context.Context, walk *admission) error {
-	runs := walk.staged.runs
-	count := walk.marks.Count(runs...)
-	if count == 0 {
-		return nil
+var (
+	errOvertaken       = errors.New("another writer has stored some of the chunks")
+	errNoRoomForDeltas = errors.New("the disk has no room for deltas beside the stage")
+)
+
+func (st *Stage) walkAndLink(ctx context.Context, onDisk *spill, roots []chunk.Addr, makesDeltas bool) error {
+	walk := &admission{view: st.store.View(), staged: onDisk, marks: index.NewMarks(onDisk.runs), live: map[uint32]int64{}}
+	defer walk.view.Release()
+	if err := walk.visitAll(ctx, roots); err != nil {
+		return err
 	}
+	if err := walk.missing.err(); err != nil || len(walk.live) == 0 {
+		return err
+	}
+	reached := newRestaging(walk)
+	defer reached.release()
+	if makesDeltas {
+		if err := reached.write(ctx, roots); errors.Is(err, syscall.ENOSPC) {
+			return errNoRoomForDeltas
+		} else if err != nil {
+			return err
+		}
+	}
+	return st.link(ctx, reached)
+}
+
+// link makes the chunks that a walk has reached the newest run of the index, and their packs the store's.
+func (st *Stage) link(ctx context.Context, reached *restaging) error {
 	// A spool appends to its files without the stage's lock, so the sizes come before the sync.
-	packs, err := walk.packs()
+	packs, err := reached.packs()
 	if err != nil {
 		return err
 	}
 	var sealing errgroup.Group
 	sealing.Go(st.seal)
-	run, err := index.Write(ctx, st.store.dir, count, walk.marks.Entries(runs...))
+	run, err := index.Write(ctx, st.store.dir, reached.walk.marks.Count(reached.walk.staged.runs...), reached.entries())
 	if err == nil {
 		defer run.File.Release()
 		err = run.File.Sync()
@@ -136,7 +166,20 @@ func (st *Stage) link(ctx context.Context, walk *admission) error {
 	if err := errors.Join(err, sealing.Wait()); err != nil {
 		return err
 	}
-	return walk.commit(ctx, run, packs, st)
+	var overtaken error
+	err = st.store.flusher.commit(ctx, func(next *catalog) {
+		if reached.isOvertaken(run, next) {
+			overtaken = errOvertaken
+			return
+		}
+		run.After, run.Until = next.Head.Position, next.Head.Position
+		next.Index = append(next.Index, run)
+		next.Partials = slices.DeleteFunc(next.Partials, st.owns)
+		for _, p := range packs {
+			next.addPack(p)
+		}
+	})
+	return cmp.Or(err, overtaken)
 }
 
 func (st *Stage) seal() error {
@@ -234,28 +277,4 @@ func (a *admission) shade() {
 	defer s.mu.Unlock()
 	s.barrier.shade(a.present...)
 	a.present = a.present[:0]
-}
-
-// packs lists those that the walk has reached.
-func (a *admission) packs() (packs []packFile, err error) {
-	for id, live := range a.live {
-		p := packFile{File: a.staged.packs[id], Live: live}
-		if p.Size, err = p.File.Size(); err != nil {
-			return nil, err
-		}
-		packs = append(packs, p)
-	}
-	return packs, nil
-}
-
-// commit adds the run of the reached chunks to the store, with their packs. All of those files are synced.
-func (a *admission) commit(ctx context.Context, run *index.Run, packs []packFile, of *Stage) error {
-	return a.view.store.flusher.commit(ctx, func(next *catalog) {
-		run.After, run.Until = next.Head.Position, next.Head.Position
-		next.Index = append(next.Index, run)
-		next.Partials = slices.DeleteFunc(next.Partials, of.owns)
-		for _, p := range packs {
-			next.addPack(p)
-		}
-	})
 }

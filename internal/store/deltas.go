@@ -11,12 +11,13 @@ import (
 )
 
 // A store keeps a chunk that arrived as a small edit as a delta. Its base is the latest version of the
-// chunk that is stored whole, so the versions that a line of commits makes share one base. Three rules make this safe:
+// chunk that is stored whole, so the versions that a line of commits makes share one base. Four rules make this safe:
 //
 //   - The base was present when the delta was written, so it is in the same run or an older one, and a pass that was
 //     marking then has shaded it.
 //   - The base is whole, so a read takes two records. It takes three if a pass shrank the base as a flush chose it.
-//   - A delta does not keep its base alive. The pass that removes the base stores the chunk whole, in the same step.
+//   - A delta does not keep its base alive. The pass that removes the base rebases the delta, in the same step.
+//   - A second copy of a chunk is never a delta. Look-ups find it in place of the first, which may be the base of others.
 
 // isWorthKeeping reports whether a chunk should be stored as a delta. Small chunks are not, since they cost little
 // whole and every query reads some.
@@ -68,9 +69,7 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 	if c.delta == nil {
 		return deltaBase{}, nil
 	}
-	// A second copy of a chunk is never a delta. Look-ups find it in place of the first, which may be the base of
-	// others.
-	if _, stored, err := w.cut.state.locateAmong(nil, c.Addr, index.Checked); stored || err != nil {
+	if !w.cut.state.lacksAnyCopy(c.Addr) {
 		return deltaBase{}, nil
 	}
 	base, found := w.bases[c.base]
@@ -91,6 +90,39 @@ func (w *recordWriter) deltaFor(c freshChunk) (deltaBase, chunk.Delta) {
 		return deltaBase{}, nil
 	}
 	return base, delta
+}
+
+// lacksAnyCopy reports whether no pack has a chunk, not even hidden by a pass.
+func (st *state) lacksAnyCopy(addr chunk.Addr) bool {
+	_, stored, err := st.locateAmong(nil, addr, index.Checked)
+	return !stored && err == nil
+}
+
+// deltaInPlaceOf makes the choice of deltaFor for an edit of old that has been written whole. It returns nil if that is
+// the better form, or if anything cannot be read.
+func (s *Store) deltaInPlaceOf(
+	whole index.Entry, old chunk.Addr, base index.Entry, read func(chunk.Addr) ([]byte, error),
+) chunk.Delta {
+	data, err := read(whole.Addr)
+	if err != nil || len(data) < s.limits.deltaBytes || base.Addr == whole.Addr {
+		return nil
+	}
+	diff := func(from chunk.Addr) chunk.Delta {
+		if before, err := read(from); err == nil {
+			return chunk.Diff(before, data)
+		}
+		return nil
+	}
+	edit := diff(old)
+	delta := edit
+	if base.Addr != old && 2*len(edit) <= len(data) {
+		delta = diff(base.Addr)
+	}
+	if len(delta)+chunk.AddrSize >= int(whole.Length) ||
+		isNewBaseDue(whole.Addr, len(data), len(edit), len(delta), int(base.Length)) {
+		return nil
+	}
+	return delta
 }
 
 // isNewBaseDue reports whether a chunk should be stored whole, so that its later versions get smaller deltas. Its
@@ -164,28 +196,4 @@ func (v *View) rebuild(record pack.Record, buf []byte, depth int) ([]byte, error
 		return nil, err
 	}
 	return chunk.Delta(record.Block).Unpack(buf, data)
-}
-
-// takesBaseFrom reports whether any survivor in a run loses its base.
-func (p *pass) takesBaseFrom(run *index.Run) bool {
-	if p.result.ChunksRemoved == 0 {
-		return false
-	}
-	for entry, err := range paced(p, p.marks.Entries(run)) {
-		if err != nil || p.losesBase(entry) {
-			return true
-		}
-	}
-	return false
-}
-
-// losesBase reports whether a surviving entry must be stored anew, because the pass removes its base or it is damaged.
-func (p *pass) losesBase(entry index.Entry) bool {
-	if !entry.IsDelta {
-		return false
-	}
-	buf := p.store.buffers.get()
-	defer p.store.buffers.put(buf)
-	record, err := p.view.readEntry(entry, buf[:])
-	return err != nil || p.marks.Omits(record.Base)
 }

@@ -109,8 +109,10 @@ func branch(name string) reflog.Ref { return reflog.Ref{Database: "db", Name: na
 
 // set makes the entry that points a ref at target, or deletes it.
 func (o *origin) set(t testing.TB, ref reflog.Ref, target chunk.Addr) Record {
+	data, _ := o.Get(context.Background(), target)
+	forced := data == nil || !slices.Contains(chunktest.Format{}.Parents(data), o.refs[ref].Target)
 	proposal := &reflog.Proposal{Database: ref.Database, Scope: reflog.AnyDatabase, Updates: []reflog.Update{
-		{Name: ref.Name, Expect: o.refs[ref], Target: target, Force: true},
+		{Name: ref.Name, Expect: o.refs[ref], Target: target, Force: forced},
 	}}
 	entry, err := reflog.Next(o.head(), o.refs, proposal, time.Unix(1e9, 0))
 	require.NoError(t, err)

@@ -37,6 +37,9 @@ type pass struct {
 	inRuns index.Filter
 	pacer  *pace.Pacer
 	data   readBuffer
+	// rebasingBytes is the room that heirs need, and sparedTrees says that garbage stays for want of more.
+	rebasingBytes int64
+	sparedTrees   bool
 }
 
 // paced slows a sequence that reads the pass's view to the pace of the pass.
@@ -155,7 +158,10 @@ func (p *pass) markRoots(ctx context.Context) error {
 			return err
 		}
 	}
-	return p.markGap(ctx)
+	if err := p.markGap(ctx); err != nil {
+		return err
+	}
+	return p.planRebasing(ctx)
 }
 
 // survey fills inRuns. It also marks the repaired copies of chunks in older runs, since older chunks may point at

@@ -39,6 +39,21 @@ func TestAgainstModel(t *testing.T) {
 	}
 }
 
+// TestScatteredEditsAgainstModel is TestAgainstModel for a store in which most chunks are deltas.
+func TestScatteredEditsAgainstModel(t *testing.T) {
+	for seed := range *modelSeeds / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			m.scatters = true
+			for range 250 {
+				m.step()
+			}
+			m.finish()
+		})
+	}
+}
+
 type model struct {
 	*fixture
 	random *rand.Rand
@@ -50,6 +65,8 @@ type model struct {
 	// gaps lets the store show refs before their chunks. filling is the fill that is under way.
 	gaps    bool
 	filling *filling
+	// scatters adds commits that edit every leaf.
+	scatters bool
 
 	// intercepting is held for each operation, as an admission writes two files at once.
 	intercepting sync.Mutex
@@ -168,6 +185,10 @@ func (m *model) someRoot() chunk.Addr {
 		commit = m.origin.Edit(root)
 	case 3, 4, 5:
 		commit = m.origin.Amend(root)
+	case 6:
+		if m.scatters {
+			commit = m.origin.Scatter(root, []chunk.Addr{root}[:m.random.IntN(2)]...)
+		}
 	}
 	maps.Copy(m.origin.replaces, commit.Replaces)
 	m.roots = append(m.roots, commit.Root)

@@ -10,8 +10,8 @@ import (
 	"github.com/relaychain/relaychain/internal/store/index"
 )
 
-// shrinking chooses the whole chunks that a full pass stores as deltas instead. Loads by hash, and earlier releases,
-// store every version of a chunk whole. So it goes through the history, oldest commit first, and makes the choice that
+// shrinking chooses the whole chunks that a full pass stores as deltas instead. Earlier releases
+// stored many edits whole. So it goes through the history, oldest commit first, and makes the choice that
 // a flush would have made if the commit had arrived as deltas.
 type shrinking struct {
 	*pass
@@ -81,25 +81,17 @@ func (sh *shrinking) consider(r bundle.Replacement) error {
 	}
 	old, _ := sh.survivor(r.Old)
 	base, baseRun := sh.survivor(sh.baseOf(old))
-	if _, chosen := sh.bases[base.Addr]; chosen || baseRun < 0 || baseRun > run || base.IsDelta || base.Addr == r.New {
+	if _, chosen := sh.bases[base.Addr]; chosen || baseRun < 0 || baseRun > run || base.IsDelta {
 		return nil
 	}
-	data, err := sh.view.unpack(r.New, nil)
-	if err != nil || len(data) < sh.store.limits.deltaBytes {
-		return nil //nolint:nilerr // a damaged chunk is repaired when it moves
-	}
-	edit := sh.view.diff(r.Old, data)
-	delta := edit
-	if base.Addr != r.Old {
-		delta = sh.view.diff(base.Addr, data)
-	}
-	gain := int(entry.Length) - len(delta) - chunk.AddrSize
-	if delta == nil || gain <= 0 || isNewBaseDue(r.New, len(data), len(edit), len(delta), int(base.Length)) {
+	read := func(addr chunk.Addr) ([]byte, error) { return sh.view.unpack(addr, nil) }
+	delta := sh.store.deltaInPlaceOf(entry, r.Old, base, read)
+	if delta == nil {
 		return nil
 	}
 	sh.bases[r.New] = base.Addr
-	sh.saved[entry.Pack] += int64(gain)
-	_, _, err = sh.inUse.Mark(base.Addr)
+	sh.saved[entry.Pack] += int64(int(entry.Length) - len(delta) - chunk.AddrSize)
+	_, _, err := sh.inUse.Mark(base.Addr)
 	if err == nil && len(sh.bases) >= maxShrunk {
 		return errShrunkEnough
 	}

@@ -59,7 +59,7 @@ func (sp *spill) add(ctx context.Context, c chunk.Chunk, packed chunk.Packed) (a
 	if !isCompact(c, packed) {
 		packed = chunk.Pack(c.Data)
 	}
-	at, err := sp.append(c.Addr, packed)
+	at, err := sp.append(c.Addr, pack.Record{Block: packed})
 	if err != nil {
 		return false, err
 	}
@@ -88,8 +88,8 @@ func (sp *spill) record(ctx context.Context, entry index.Entry) error {
 	return sp.writeRun(ctx, limit)
 }
 
-func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location, err error) {
-	if err := sp.store.space.claim(len(packed) + index.EntrySize); err != nil {
+func (sp *spill) append(addr chunk.Addr, record pack.Record) (at pack.Location, err error) {
+	if err := sp.store.space.claim(len(record.Block) + index.EntrySize); err != nil {
 		return at, err
 	}
 	l := sp.lockLane(addr)
@@ -102,7 +102,7 @@ func (sp *spill) append(addr chunk.Addr, packed chunk.Packed) (at pack.Location,
 	if err != nil {
 		return at, err
 	}
-	at = pack.Append(l.open, addr, pack.Record{Block: packed})
+	at = pack.Append(l.open, addr, record)
 	return at, l.open.Err()
 }
 
@@ -167,6 +167,11 @@ func (sp *spill) read(entry index.Entry) ([]byte, error) {
 }
 
 func (sp *spill) readPacked(entry index.Entry) (chunk.Packed, error) {
+	record, err := sp.readRecord(entry)
+	return record.Block, err
+}
+
+func (sp *spill) readRecord(entry index.Entry) (pack.Record, error) {
 	sp.mu.RLock()
 	file := sp.packs[entry.Pack]
 	sp.mu.RUnlock()
@@ -177,7 +182,7 @@ func (sp *spill) readPacked(entry index.Entry) (chunk.Packed, error) {
 			record, err = pack.Read(file, entry.Addr, entry.Location, nil)
 		}
 	}
-	return record.Block, err
+	return record, err
 }
 
 func (sp *spill) flush() (err error) {

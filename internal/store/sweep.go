@@ -20,6 +20,8 @@ func (p *pass) sweep(ctx context.Context) error {
 	}
 	out := &survivors{repacker: p.store.newRepacker(p.runs, p.pacer), pass: p, usage: usage, shrunk: shrinking{pass: p}}
 	defer out.release()
+	out.heirs = map[chunk.Addr]heir{}
+	out.takeRoom(p.rebasingBytes)
 	// Choosing deltas takes several times as long as marking, so only a full pass in a hurry does it.
 	if p.result.Full && p.pacer == nil {
 		if err := out.shrunk.choose(ctx); err != nil {
@@ -43,7 +45,7 @@ func (p *pass) sweep(ctx context.Context) error {
 			next.replaceRuns([]*index.Run{run}, p.stakes[i], replacements[i]...)
 		}
 		out.updatePacks(next)
-		if p.result.Full {
+		if p.result.Full && !p.sparedTrees {
 			next.Orphans -= before.Orphans
 		}
 		if len(out.made) > 0 {
@@ -103,6 +105,8 @@ type survivors struct {
 	pass   *pass
 	usage  []map[uint32]packUsage
 	shrunk shrinking
+	// heirs has one for each dead base.
+	heirs map[chunk.Addr]heir
 	// moving has the packs whose live records are copied out one by one. joinable has, for each run, the packs that no
 	// other run uses.
 	moving   map[uint32]bool
@@ -178,16 +182,19 @@ func (sv *survivors) entries(ctx context.Context, run *index.Run) iter.Seq2[inde
 	}
 }
 
-// move copies a record to a new pack. It stores the chunk whole if the record is damaged or its base is being removed,
-// and as a delta if the pass has chosen a base for it.
+// move copies a record to a new pack. It stores the chunk whole if the record is damaged, rebases it if its base is
+// being removed, and makes it a delta if the pass has chosen a base for it.
 func (sv *survivors) move(ctx context.Context, entry index.Entry) (pack.Location, error) {
 	view := sv.pass.view
 	record, err := view.readEntry(entry, sv.pass.data[:])
 	if err != nil || record.IsDelta() && sv.pass.marks.Omits(record.Base) {
-		record = pack.Record{}
-		if record.Block, err = view.GetPacked(ctx, entry.Addr); err != nil {
+		whole, err := view.GetPacked(ctx, entry.Addr)
+		if err != nil {
 			return pack.Location{}, err
+		} else if record.IsDelta() {
+			return sv.put(entry.Addr, sv.rebase(entry, record.Base, whole))
 		}
+		record.Block = whole
 	}
 	if base, chosen := sv.shrunk.bases[entry.Addr]; chosen && !record.IsDelta() {
 		data, err := chunk.Packed(record.Block).Unpack(nil)

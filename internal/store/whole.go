@@ -38,21 +38,22 @@ func (s *Store) checkWhole(
 		if taken, isNew := unstored[c.Addr]; taken || !isNew {
 			continue
 		}
-		unstored[c.Addr] = true
 		var edit chunk.Edit
 		if i < len(edits) {
 			edit = edits[i]
 		}
-		if _, absent := unstored[edit.Base]; absent || edit.Base.IsZero() || len(c.Data) > chunk.MaxSize {
+		comesBefore, absent := unstored[edit.Base]
+		unstored[c.Addr] = true
+		if absent || edit.Base.IsZero() || len(c.Data) > chunk.MaxSize {
 			start := len(needed)
 			if needed, err = s.appendChildren(needed, c); err != nil {
 				return nil, err
 			}
 			fresh = append(fresh, freshChunk{Chunk: c, leaf: len(needed) == start})
-			continue
+		} else {
+			needed, fresh = append(needed, edit.Unshared...), append(fresh, freshChunk{Chunk: c, leaf: edit.IsLeaf})
 		}
-		needed, fresh = append(needed, edit.Unshared...), append(fresh, freshChunk{Chunk: c, leaf: edit.IsLeaf})
-		if s.isWorthKeeping(c, edit) {
+		if (comesBefore || !absent) && s.isWorthKeeping(c, edit) {
 			fresh[len(fresh)-1].base, fresh[len(fresh)-1].delta = edit.Base, edit.Delta
 		}
 	}

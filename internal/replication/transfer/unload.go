@@ -176,7 +176,7 @@ func (s *Shipment) unpack(ctx context.Context, stage *store.Stage) (roots []chun
 	if parts.nextKind(ctx) == partCommits {
 		// Each may build on the one before.
 		for commits := codec.NewReader(parts.take()); commits.More(); {
-			if err := s.x.unpackPart(ctx, stage, commits.Bytes(), nil, 0); err != nil {
+			if err := s.x.unpackCommit(ctx, stage, commits.Bytes()); err != nil {
 				return nil, err
 			}
 		}
@@ -235,6 +235,16 @@ func (x *Exchange) unpackChunks(
 		})
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
+}
+
+// unpackCommit stores one of several small commits at once, since a stage would hold every version of a chunk whole. A
+// commit that lacks something goes to the stage.
+func (x *Exchange) unpackCommit(ctx context.Context, stage *store.Stage, packed []byte) error {
+	if _, err := x.applyBundle(ctx, packed); !chunk.IsMissing(err) {
+		x.brought.Raise()
+		return err
+	}
+	return x.unpackPart(ctx, stage, packed, nil, 0)
 }
 
 // unpackPart puts the chunks of one part in stage. It skips a delta whose base is not here, and that chunk is later

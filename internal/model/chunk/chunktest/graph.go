@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -114,8 +115,36 @@ func (g *Graph) add(commit *Commit, payloadSize int, children ...chunk.Addr) chu
 		}
 		payload = append(payload, payload[len(payload)-run:]...)
 	}
-	c := New(payload[:payloadSize], children...)
+	return g.keep(commit, New(payload[:payloadSize], children...))
+}
+
+func (g *Graph) keep(commit *Commit, c chunk.Chunk) chunk.Addr {
 	g.chunks[c.Addr] = c.Data
 	commit.Chunks = append(commit.Chunks, c)
 	return c.Addr
+}
+
+// Scatter makes a commit over the tree of from, with a few bytes changed in every leaf, as a scattered update does.
+func (g *Graph) Scatter(from chunk.Addr, parents ...chunk.Addr) Commit {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	commit := Commit{Replaces: map[chunk.Addr]chunk.Addr{}}
+	tree := g.touchLeaves(&commit, g.children(from)[0])
+	commit.Root = g.add(&commit, commitPayloadSize, append([]chunk.Addr{tree}, parents...)...)
+	return commit
+}
+
+func (g *Graph) touchLeaves(commit *Commit, old chunk.Addr) chunk.Addr {
+	var payload []byte
+	children := g.children(old)
+	for i, child := range children {
+		children[i] = g.touchLeaves(commit, child)
+	}
+	if len(children) == 0 {
+		payload = slices.Clone(g.chunks[old][1:])
+		binary.LittleEndian.PutUint64(payload[g.random.IntN(len(payload)-7):], g.random.Uint64())
+	}
+	addr := g.keep(commit, New(payload, children...))
+	commit.Replaces[addr] = old
+	return addr
 }
