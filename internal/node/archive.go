@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -57,11 +59,21 @@ func (i *instance) describeArchive() *status.Archive {
 	}
 	view := i.store.View()
 	defer view.Release()
-	archive, jumps := &status.Archive{After: view.OldestEvent(), Since: view.PrunedUntil()}, view.Jumps()
-	for _, jump := range jumps[max(0, len(jumps)-status.MaxSkipped):] {
+	archive := &status.Archive{After: view.OldestEvent(), Since: view.PrunedUntil(), Unbroken: new(i.store.OldestEntry())}
+	for _, jump := range view.Jumps() {
 		if to := min(jump.Last, i.store.Oldest()); to > jump.After { // the rest was filled in
 			archive.Skipped = append(archive.Skipped, status.Skip{From: jump.After, To: to})
 		}
 	}
+	for _, stretch := range view.Dataless() {
+		archive.Skipped = append(archive.Skipped, status.Skip{From: stretch.From, To: stretch.To, DataOnly: true})
+	}
+	slices.SortStableFunc(archive.Skipped, func(a, b status.Skip) int { return cmp.Compare(a.To, b.To) })
+	archive.Skipped = archive.Skipped[max(0, len(archive.Skipped)-status.MaxSkipped):]
 	return archive
+}
+
+// unbrokenAfter is the position after which an archive has every entry.
+func unbrokenAfter(archive status.Member) reflog.Position {
+	return *cmp.Or(archive.Archive.Unbroken, &archive.Oldest)
 }

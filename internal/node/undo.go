@@ -40,14 +40,14 @@ func (i *instance) undoWithArchives(ctx context.Context, request undo.Request, f
 		return undo.Plan{}, errors.Join(failure, err)
 	}
 	archives := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(m status.Member) bool { return m.Archive == nil })
-	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(a.Oldest, b.Oldest) })
+	slices.SortFunc(archives, func(a, b status.Member) int { return cmp.Compare(unbrokenAfter(a), unbrokenAfter(b)) })
 	for _, m := range archives {
-		archive := i.exchange.Load().Archive(m.Peer, m.Oldest)
+		archive := i.exchange.Load().Archive(m.Peer, unbrokenAfter(m))
 		plan, err := undo.RunWith(ctx, i.group, archive, httpapi.RightsOf(ctx).Author, request)
 		if !isTooOld(err) && !errors.Is(err, undo.ErrArchive) {
 			return plan, err
 		}
-		failure = fmt.Errorf("%w\n%s, whose log is unbroken after position %d: %w", failure, m.Name, m.Oldest, err)
+		failure = fmt.Errorf("%w\n%s, whose log is unbroken after position %d: %w", failure, m.Name, archive.Oldest(), err)
 	}
 	return undo.Plan{}, failure
 }

@@ -38,6 +38,10 @@ type catalog struct {
 	Appending bool
 	// Resynced is the history up to and including the last resync, for the change feed. It ends within Log.
 	Resynced []segment.Segment
+	// Dataless has the stretches of Resynced in which an archive lacks data.
+	Dataless []Stretch `json:",omitempty"`
+	// Footholds are those at the start of Log, if that was pruned across a gap.
+	Footholds []reflog.LiveRef `json:",omitempty"`
 	// LastPruned is the newest event that was pruned. The log may have come to start elsewhere since.
 	LastPruned prunedEvent `json:",omitzero"`
 

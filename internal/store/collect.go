@@ -110,9 +110,9 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 		}
 	}
 	// The log lists what a gap lacks, so it is not pruned past the start of the gap. The exception is a full disk,
-	// where the chunks that the log keeps may be the reason why the gap cannot be filled.
+	// where the log, or the chunks that it keeps, may be the reason why the gap cannot be filled.
 	result.Floor = min(opts.Floor, s.Durable().Position)
-	if !s.opts.KeepHistory || !s.space.isShort() {
+	if s.HasGap() && !s.space.isShort() && !s.space.isReserveInUse() {
 		result.Floor = min(result.Floor, s.WholeAt())
 	}
 	var pacer *pace.Pacer
@@ -155,6 +155,9 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	if opts.Full {
 		c.lastFull.Store(new(time.Now()))
 		err = s.merger.mergeAllRefs(ctx, opts.Hurry)
+	}
+	if err == nil && opts.Full && s.IsArchive() {
+		err = s.resurveyDataless(ctx)
 	}
 	return result, err
 }
@@ -211,10 +214,16 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 			orphans += countOrphans(item.Entry.Changes)
 		}
 	}
-	last := view.eventAt(pruned.oldestEvent())
+	footholds, err := view.footholdsAt(floor, pacer)
+	if err != nil {
+		return err
+	}
+	last, isFull := view.eventAt(pruned.oldestEvent()), s.space.isReserveInUse()
 	return s.flusher.commit(ctx, func(next *catalog) {
 		next.prune(floor)
-		next.LastPruned = last
+		next.LastPruned, next.Footholds = last, footholds[:min(len(footholds), maxFootholds)]
+		// Pruning frees only whole files, so on a full disk the last one ends here.
+		next.Appending = !isFull
 		next.Orphans += orphans
 	})
 }

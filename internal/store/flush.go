@@ -229,8 +229,11 @@ func (f *flusher) write(cut *state, edit func(*catalog), made *heldFiles) (*stat
 }
 
 func (f *flusher) isCheckpointDue(cut *state) bool {
+	// A start writes the log since the last checkpoint again, so that must fit.
+	spare, reserve := f.store.space.spare()
 	return cut.flushed.Len()+cut.unflushed.Len() >= f.store.limits.checkpointChunks ||
-		cut.refs.Unsaved() >= f.store.limits.checkpointRefs || f.tail.logged >= f.store.limits.checkpointBytes
+		cut.refs.Unsaved() >= f.store.limits.checkpointRefs ||
+		f.tail.logged >= min(f.store.limits.checkpointBytes, max(spare, 0)+reserve/16)
 }
 
 // appendChunks makes the waiting chunks durable in a pack.
@@ -258,6 +261,10 @@ func (f *flusher) appendChunks(cut *state, saved *catalog, made *heldFiles) (sto
 	return stored, t.pack.Sync()
 }
 
+// A full disk logs no bundle of over smallBundle bytes, which is enough to name some shipments. A follower that is sent
+// an entry without its bundle fetches the chunks.
+const smallBundle = 128
+
 // appendSteps makes the waiting steps durable in the log. stored has the places of their chunks, in order.
 func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, made *heldFiles) (err error) {
 	if len(cut.waiting) == 0 {
@@ -276,10 +283,13 @@ func (f *flusher) appendSteps(cut *state, stored []index.Entry, saved *catalog, 
 	}
 	start := t.log.Offset()
 	t.log.BeginFlush()
-	position := cut.saved.Head.Position
+	position, isFull := cut.saved.Head.Position, f.store.opts.KeepHistory && f.store.space.isReserveInUse()
 	for _, p := range cut.waiting {
 		logged := p.Step
 		logged.Chunks, stored = stored[:len(p.fresh)], stored[len(p.fresh):]
+		if isFull && len(logged.Bundle) > smallBundle {
+			logged.Bundle = nil
+		}
 		if p.Entry != nil {
 			position = p.Entry.Position
 			if !f.store.opts.KeepHistory {

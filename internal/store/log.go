@@ -50,8 +50,11 @@ func (s *Store) KeepsHistory() bool { return s.opts.KeepHistory }
 func (s *Store) Records(after reflog.Position, maxBytes int) ([]Record, error) {
 	view := s.View()
 	defer view.Release()
-	var records []Record
-	for item, err := range whileOpen(view, view.state.entries(after)) {
+	return firstRecords(whileOpen(view, view.state.entries(after)), maxBytes)
+}
+
+func firstRecords(entries iter.Seq2[segment.Item, error], maxBytes int) (records []Record, _ error) {
+	for item, err := range entries {
 		if err != nil {
 			return nil, err
 		}

@@ -240,8 +240,17 @@ func (p *pass) markLog(ctx context.Context) error {
 
 // markGap marks the earlier targets of refs whose present targets have not arrived yet. The two share most of their
 // chunks, which would otherwise have to be fetched again, and a promotion may have to go back to one of them.
+//
+// On a full disk it marks only the footholds. The others may be garbage, and the reason why the new targets do not fit.
 func (p *pass) markGap(ctx context.Context) error {
 	now := p.view.state
+	footholds, err := p.view.footholdsAt(now.head.Position, p.pacer)
+	for i := 0; err == nil && i < len(footholds); i++ {
+		err = p.mark(ctx, holderOf(footholds[i].Ref, footholds[i].Incarnation), footholds[i].Target)
+	}
+	if err != nil || p.store.space.isShort() {
+		return err
+	}
 	after := max(now.wholeAt(), now.saved.oldest())
 	lacks := func(ref reflog.Ref) (bool, error) {
 		current, err := p.view.Ref(ref)

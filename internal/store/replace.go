@@ -54,6 +54,10 @@ func (s *Store) Replace(
 	defer s.logStart.Unlock()
 	s.logEnd.Lock()
 	defer s.logEnd.Unlock()
+	// With both locks held, the view then has all entries of the log in its files.
+	if err := s.Sync(ctx); err != nil {
+		return err
+	}
 	view := s.View()
 	defer view.Release()
 	before := view.Head()
@@ -68,12 +72,19 @@ func (s *Store) Replace(
 		}
 		return s.flusher.commit(ctx, func(next *catalog) { next.Notes = withNotes(next.Notes, cloneNotes(notes)) })
 	}
-	var jump segment.Segment
+	var past []segment.Segment
+	var made heldFiles
+	defer made.release()
+	var dataless []Stretch
 	if before.Position > 0 {
-		if jump, err = s.writeResync(view, head, headTime, refs.NewSet(run)); err != nil {
+		if past, err = s.pastAfterResync(view, head, headTime, refs.NewSet(run), &made); err != nil {
 			return err
 		}
-		defer jump.File.Release()
+	}
+	if s.IsArchive() {
+		if dataless, err = view.findDataless(ctx, past); err != nil {
+			return err
+		}
 	}
 	if obtain == nil {
 		if err := s.openGap(nil); err != nil {
@@ -81,7 +92,10 @@ func (s *Store) Replace(
 		}
 	}
 	return s.flusher.commit(ctx, func(next *catalog) {
-		next.resync(jump, head.Holes())
+		if before.Position > 0 {
+			next.Orphans += head.Holes().Count(next.oldest(), head.Position)
+		}
+		next.Log, next.Resynced, next.Dataless, next.Footholds = nil, past, dataless, nil
 		next.Head, next.Refs, next.RefCount = head, []*refs.Run{run}, run.Count
 		next.Notes = withNotes(next.Notes, cloneNotes(notes))
 		if firstCopy {
@@ -90,34 +104,40 @@ func (s *Store) Replace(
 	})
 }
 
-// resync moves the log, and then the jump if there is one, to the history that only the change feed reads.
-func (c *catalog) resync(jump segment.Segment, holes reflog.Holes) {
-	if jump.File != nil {
-		if n := len(c.Resynced); n > 0 {
-			c.Log = segmentsAfter(c.Log, c.Resynced[n-1].Last)
-		}
-		c.Resynced = append(append(c.Resynced, c.Log...), jump)
-		c.Orphans += holes.Count(c.oldest(), jump.Last)
-	}
-	c.Log = nil
-}
-
-func (s *Store) writeResync(view *View, head reflog.Head, headTime time.Time, later refs.Set) (segment.Segment, error) {
+// pastAfterResync returns what catalog.Resynced becomes: what it has, then the log, and then the jump to a snapshot.
+func (s *Store) pastAfterResync(
+	view *View, head reflog.Head, headTime time.Time, later refs.Set, made *heldFiles,
+) ([]segment.Segment, error) {
 	if view.released.Load() {
-		return segment.Segment{}, ErrClosed
+		return nil, ErrClosed
 	}
 	changes, err := view.state.refs.Diff(later)
 	if err != nil {
-		return segment.Segment{}, s.noteDamage(err)
+		return nil, s.noteDamage(err)
 	}
-	event := reflog.Event{
-		After: view.Head().Position, Position: head.Position, Resync: true, Time: time.Now(), Changes: changes,
+	past, log := view.state.saved.Resynced, view.state.saved.Log
+	if s.IsArchive() {
+		if past, err = s.pastBeforeLog(view, made); err != nil {
+			return nil, err
+		}
+	} else if n := len(past); n > 0 {
+		log = segmentsAfter(slices.Clone(log), past[n-1].Last)
 	}
+	event := reflog.Event{After: view.Head().Position, Position: head.Position, Time: time.Now(), Changes: changes}
 	if event.Time.Before(headTime) {
 		event.Time = headTime
 	}
+	jump, err := s.writeJump(event, !headTime.IsZero(), made)
+	return append(slices.Concat(past, log), jump), err
+}
+
+func (s *Store) writeJump(event reflog.Event, isDated bool, made *heldFiles) (segment.Segment, error) {
+	event.Resync = true
 	jump, err := s.writeSegment(func(w *segment.Writer) { w.AppendResync(event) })
-	jump.After, jump.Last, jump.Resync, jump.Dated = event.After, event.Position, true, !headTime.IsZero()
+	if err == nil {
+		made.add(jump.File)
+	}
+	jump.After, jump.Last, jump.Resync, jump.Dated = event.After, event.Position, true, isDated
 	return jump, err
 }
 

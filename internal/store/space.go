@@ -13,8 +13,10 @@ import (
 )
 
 // space keeps account of the free disk. A pass must write before it can remove anything, so new chunks are refused
-// while they would eat into a reserve. Passes may use the reserve, and so may entries, since one of them may be the
-// delete that makes room. The figures are estimates, so atomic fields are enough and there is no lock.
+// while they would eat into a reserve. Passes may use the reserve, and entries most of it, since one of them may be
+// the delete that makes room; see ClaimEntry. Their bundles may not.
+//
+// The figures are estimates, so atomic fields are enough and there is no lock.
 type space struct {
 	store *Store
 	// allowance is how many bytes may be claimed before the next look at the disk.
@@ -26,6 +28,8 @@ type space struct {
 	// refused is when a write last found the disk full, or nil. wanted is signalled each time.
 	refused atomic.Pointer[time.Time]
 	wanted  chan struct{}
+	// logRefusal is the failure of ClaimEntry, while that lasts.
+	logRefusal atomic.Pointer[error]
 }
 
 // onDisk returns the free and the total bytes. If the filesystem cannot tell, it counts as endless.
@@ -60,7 +64,8 @@ func (sp *space) spare() (spare, reserve int64) {
 		packed += p.Live
 	}
 	free, total := sp.onDisk()
-	reserve = min(total/8, 2*int64(limits.waitingBytes)+2*indexBytes(saved.Index)+2*min(packed, limits.packBytes))
+	indexed := indexBytes(saved.Index)
+	reserve = min(max(total/8, 2*indexed), 2*int64(limits.waitingBytes)+2*indexed+2*min(packed, limits.packBytes))
 	return free - reserve - int64(now.waitingBytes), reserve
 }
 
@@ -102,11 +107,7 @@ func (s *Store) IsTight() bool {
 	if s.IsArchive() || spare >= min(total/4, max(enough, s.Stats().DiskBytes/8)) {
 		return false
 	}
-	var logBytes int64
-	for _, seg := range s.state.Load().saved.Log {
-		logBytes += seg.Size
-	}
-	return s.opts.KeepHistory || logBytes > spare
+	return s.opts.KeepHistory || s.state.Load().saved.logBytes() > spare
 }
 
 // maxAllowance is how much is stored between two looks at the disk, which others may be filling too.
@@ -141,6 +142,7 @@ func (sp *space) claim(bytes int) error {
 
 // AskForRoom asks for a pass as soon as possible. A write that finds the disk full calls it too.
 func (s *Store) AskForRoom() {
+	s.space.allowance.Store(0)
 	s.space.refused.Store(new(time.Now()))
 	parallel.Wake(s.space.wanted)
 }

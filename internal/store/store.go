@@ -199,7 +199,7 @@ func (s *Store) Stats() Stats {
 	for _, size := range now.saved.files() {
 		stats.DiskBytes += size
 	}
-	if failure := s.flusher.failure.Load(); failure != nil {
+	if failure := cmp.Or(s.flusher.failure.Load(), s.space.logRefusal.Load()); failure != nil {
 		stats.Failure = *failure
 	}
 	stats.Failure = cmp.Or(s.Displaced(), stats.Failure)

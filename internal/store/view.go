@@ -111,6 +111,9 @@ func (v *View) Landmarks() (present []chunk.Addr, _ error) {
 		}
 		add(live.Target)
 	}
+	for _, foothold := range now.saved.Footholds {
+		add(foothold.Target)
+	}
 	after := max(now.wholeAt(), now.saved.oldest())
 	if resyncs := now.saved.Resynced; len(resyncs) > 0 && now.isUnanchored() {
 		after = resyncs[len(resyncs)-1].After

@@ -11,8 +11,10 @@ type Archive struct {
 	// After is the position after which its log begins, and Since the time of that entry, if it is known.
 	After reflog.Position `json:"after"`
 	Since time.Time       `json:"since,omitzero"`
-	// Skipped are the latest stretches, at most MaxSkipped, that it lacks since it was resynced.
+	// Skipped are the latest stretches, at most MaxSkipped, that it lacks.
 	Skipped []Skip `json:"skipped,omitempty"`
+	// Unbroken is the position after which it has every entry. It is nil from an earlier release.
+	Unbroken *reflog.Position `json:"unbroken,omitempty"`
 }
 
 // MaxSkipped bounds Archive.Skipped.
@@ -22,4 +24,6 @@ const MaxSkipped = 16
 type Skip struct {
 	From reflog.Position `json:"from"`
 	To   reflog.Position `json:"to"`
+	// DataOnly says that the entries between the two are there, but not all the commits that they name.
+	DataOnly bool `json:"data_only,omitempty"`
 }

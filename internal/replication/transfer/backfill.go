@@ -1,9 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -39,9 +42,14 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 	}
 	conn.Patience = idlePatience
 	holes, last := x.store.Head().Holes(), request.Last
-	for last > max(request.Floor, x.store.Oldest()) {
-		after := max(request.Floor, x.store.Oldest(), holes.Back(last, readWindow))
-		records, err := x.recordsIn(after, last)
+	// Who takes bundles also wants the chunks of every entry. Others, such as undo, can use all of an archive's entries.
+	oldest, read := x.store.Oldest, x.store.Records
+	if !request.WithBundle && x.store.IsArchive() {
+		oldest, read = x.store.OldestEntry, x.store.PastRecords
+	}
+	for last > max(request.Floor, oldest()) {
+		after := max(request.Floor, oldest(), holes.Back(last, readWindow))
+		records, err := recordsIn(read, after, last)
 		if err != nil {
 			return err
 		}
@@ -62,9 +70,11 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 }
 
 // recordsIn returns the records in (after, last].
-func (x *Exchange) recordsIn(after, last reflog.Position) (records []store.Record, err error) {
+func recordsIn(
+	read func(after reflog.Position, maxBytes int) ([]store.Record, error), after, last reflog.Position,
+) (records []store.Record, err error) {
 	for after < last {
-		more, err := x.store.Records(after, 16<<10)
+		more, err := read(after, 16<<10)
 		if err != nil {
 			return nil, err
 		}
@@ -90,12 +100,15 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 			break
 		}
 	}
+	if err := x.requireRoomForLog(); err != nil {
+		return err
+	}
 	request := backfillRequest{Floor: floor, Last: x.store.Oldest(), WithBundle: x.role() != status.Replica}
 	var records []store.Record
 	size := 0
 	start, err := x.readBackwards(ctx, address, request, func(record store.Record) error {
 		if size >= prependSize {
-			if err := x.prepend(ctx, address, records); err != nil {
+			if err := cmp.Or(x.prepend(ctx, address, records), x.requireRoomForLog()); err != nil {
 				return err
 			}
 			records, size = nil, 0
@@ -109,6 +122,14 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 	// The date comes first, since a read that waits for the log goes on as soon as the last records are in it.
 	x.noteStart(ctx, start)
 	return x.prepend(ctx, address, records)
+}
+
+// requireRoomForLog keeps a follower's old entries out of the store's reserve.
+func (x *Exchange) requireRoomForLog() error {
+	if x.role() != status.Primary && x.store.Room().Spare < prependSize {
+		return fmt.Errorf("%w for earlier entries", syscall.ENOSPC)
+	}
+	return nil
 }
 
 // readBackwards gives take the records that the node at address sends for a request.

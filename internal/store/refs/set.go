@@ -142,12 +142,13 @@ func (s Set) Diff(later Set) ([]reflog.Change, error) {
 		if err != nil {
 			return nil, err
 		}
-		changes = appendChanges(changes, named.Ref, before, after)
+		changes = AppendChanges(changes, named.Ref, before, after)
 	}
 	return changes, nil
 }
 
-func appendChanges(dst []reflog.Change, ref reflog.Ref, before, after reflog.State) []reflog.Change {
+// AppendChanges appends the changes that take a ref from one state straight to another.
+func AppendChanges(dst []reflog.Change, ref reflog.Ref, before, after reflog.State) []reflog.Change {
 	if before == after {
 		return dst
 	}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/relaychain/relaychain/internal/base/pace"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// A foothold is the latest present commit of a ref that has moved on within a gap. It is an ancestor of the ref's
+// target, so the store will need all of it, however full the disk. The catalog keeps the footholds that pruning takes
+// out of the log.
+
+// maxFootholds bounds those in the catalog. The oldest refs come first, and the others' data may be fetched again.
+const maxFootholds = 1024
+
+// footholdsAt returns the footholds of the kept refs at a position that the log has.
+func (v *View) footholdsAt(position reflog.Position, pacer *pace.Pacer) ([]reflog.LiveRef, error) {
+	now, keeps := v.state, v.store.Keeps()
+	if !now.hasGap() {
+		return nil, nil
+	}
+	held := map[reflog.Ref]reflog.LiveRef{}
+	if now.isUnanchored() {
+		for _, foothold := range now.saved.Footholds {
+			held[foothold.Ref] = foothold
+		}
+	}
+	for item, err := range pace.Each(pacer, whileOpen(v, now.entries(max(now.wholeAt(), now.saved.oldest())))) {
+		if err != nil {
+			return nil, err
+		} else if item.Entry.Position > position {
+			break
+		}
+		renamed := map[reflog.Ref]reflog.LiveRef{}
+		for _, rename := range item.Entry.Renames() {
+			if foothold, found := held[rename.From]; found {
+				renamed[rename.To] = reflog.LiveRef{Ref: rename.To, State: foothold.State}
+			}
+		}
+		for _, c := range item.Entry.Changes {
+			if c.Kind != reflog.Move || now.surelyHas(c.New) {
+				delete(held, c.Ref)
+			} else if now.surelyHas(c.Old) {
+				held[c.Ref] = reflog.LiveRef{Ref: c.Ref, State: c.Before()}
+			}
+		}
+		maps.Copy(held, renamed)
+	}
+	maps.DeleteFunc(held, func(ref reflog.Ref, _ reflog.LiveRef) bool { return !keeps.Has(ref) })
+	return slices.SortedFunc(maps.Values(held), func(a, b reflog.LiveRef) int {
+		return cmp.Or(cmp.Compare(a.Incarnation, b.Incarnation), a.Compare(b.Ref))
+	}), nil
+}
