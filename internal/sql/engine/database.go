@@ -203,7 +203,9 @@ func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (
 		return nil, false, err
 	}
 	if current := &sessionOf(ctx).current; !current.mayList { // information_schema looks at every table
-		current.namesTable = true
+		if current.namesTable = true; current.isCreate() {
+			t.ProtectSchema()
+		}
 	}
 	return t, true, nil
 }
@@ -296,6 +298,9 @@ func (d database) DropView(ctx *sql.Context, name string) error {
 func (d database) GetViewDefinition(ctx *sql.Context, name string) (view sql.ViewDefinition, found bool, err error) {
 	err = d.withRoot(ctx, func(root *table.Root) (err error) {
 		view, found, err = root.GetViewDefinition(ctx, name)
+		if found && sessionOf(ctx).current.isCreate() {
+			root.ProtectViews()
+		}
 		return err
 	})
 	// The planner would follow a view that contains itself until the stack overflows.

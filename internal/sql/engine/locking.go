@@ -40,6 +40,12 @@ func writesTables(ast sqlparser.Statement) bool {
 	return isLoad || isRepeatable(ast)
 }
 
+// isCreate reports whether the statement may store what it learns from the definitions of other tables and views.
+func (st *statementState) isCreate() bool {
+	ddl, isDDL := st.meant.AST.(*sqlparser.DDL)
+	return isDDL && ddl.Action == sqlparser.CreateStr && !st.previews
+}
+
 // selectsOrJoins reports whether a write depends on other rows than those that it changes.
 func selectsOrJoins(ast sqlparser.Statement) (found bool) {
 	switch ast := ast.(type) {

@@ -55,6 +55,10 @@ func TestATransactionClashesWithAChangeOfWhatItsWritesMean(t *testing.T) {
 				"; CALL dolt_checkout('main'); CALL dolt_merge('--no-ff', 'side')", true,
 		},
 		{
+			"DO 0", insert, "CALL dolt_checkout('-b', 'side'); DROP TABLE stops; " + createStops +
+				"; CALL dolt_checkout('main'); CALL dolt_merge('--squash', 'side')", true,
+		},
+		{
 			"CALL dolt_branch('side'); ALTER TABLE stops ADD v INT", "INSERT INTO stops VALUES (2, 7, 1)",
 			"CALL dolt_checkout('side'); DROP TABLE routes; CALL dolt_checkout('main'); CALL dolt_merge('side')", false,
 		},
@@ -123,4 +127,19 @@ func TestAReplayUnderForeignKeysGivesWhatARunOnTheHeadWould(t *testing.T) {
 		require.Equal(t, other.ask(contents), own.ask(contents), "seed %d: %q committed after %q", seed, done, meanwhile)
 	}
 	require.Greater(t, committed, 30)
+}
+
+func TestACreateRunsAgainIfADefinitionThatItReadHasChanged(t *testing.T) {
+	_, client, overtake := overtaken(t, Options{})
+	client.must("CALL dolt_branch('side')")
+	for i, model := range []string{"t", "`db/side`.t"} {
+		overtake("ALTER TABLE " + model + " ADD w INT")
+		client.must(fmt.Sprintf("CREATE TABLE copy%d LIKE %s", i, model), fmt.Sprintf("SELECT w FROM copy%d", i))
+	}
+	overtake("ALTER TABLE t DROP w")
+	client.must("CREATE VIEW everything AS SELECT * FROM t")
+	client.expect("SELECT * FROM everything", "1,10; 2,20")
+	overtake("CREATE OR REPLACE VIEW everything AS SELECT id FROM t")
+	client.must("CREATE VIEW again AS SELECT * FROM everything")
+	client.expect("SELECT * FROM again", "1; 2")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // What a write means depends on more than the rows and the schema that a replay compares: on which table had the name,
@@ -53,3 +54,12 @@ func Redefined(ctx context.Context, store Store, from, to chunk.Addr) (names []s
 	}
 	return names, err
 }
+
+// ProtectSchema puts a table into the footprint, without any of its rows.
+func (t *Table) ProtectSchema() {
+	none := []byte{0}
+	t.root.protection.add(t.name, layout.PrimaryName, KeyRange{Low: none, High: none})
+}
+
+// ProtectViews puts the definitions of all views into the footprint.
+func (r *Root) ProtectViews() { r.protection.addTable(fragmentTable) }

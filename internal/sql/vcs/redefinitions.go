@@ -36,9 +36,10 @@ func (r *Repo) checkDefinitions(ctx *sql.Context, d *draft, head *commit.Commit)
 		clash := func(what string) error {
 			return d.changedSince(&table.ClashError{Clashes: []string{"table " + name + ": another transaction " + what}})
 		}
-		if slices.Contains(redefined, name) {
+		isIt := func(other string) bool { return strings.EqualFold(other, name) }
+		if slices.ContainsFunc(redefined, isIt) {
 			return clash("replaced it, or changed its schema")
-		} else if slices.ContainsFunc(relinked, func(other string) bool { return strings.EqualFold(other, name) }) {
+		} else if slices.ContainsFunc(relinked, isIt) {
 			return clash("changed its foreign keys")
 		}
 	}
@@ -77,6 +78,10 @@ func (m merging) redefinedBy(ctx context.Context, c *commit.Commit) (own []strin
 			return nil, err
 		}
 		own = slices.DeleteFunc(names, func(name string) bool { return i > 0 && !slices.Contains(own, name) })
+	}
+	folded, _ := foldedIn(c.Message)
+	for _, origin := range folded {
+		own = append(own, origin.Table)
 	}
 	return own, nil
 }
