@@ -186,3 +186,9 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [what-safety-and-strain-cost](what-safety-and-strain-cost.md): reads, writes and lag before and after fencing, turns and couriers
 - [a-benchmark-of-real-edits](a-benchmark-of-real-edits.md): changesets that are shaped like OpenStreetMap's, and how their answers are judged
 - [figures-after-datagrams-and-patches](figures-after-datagrams-and-patches.md): real edits by stage, high rates, and the cost beside PostgreSQL
+
+## Rules that end a kind of bug
+
+- [deltas-at-admission](deltas-at-admission.md): deltas at admission
+- [typed-parameters](typed-parameters.md): typed parameters
+- [which-column-is-which](which-column-is-which.md): which table or column is which

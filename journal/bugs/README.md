@@ -811,3 +811,92 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | not repeated | [The unreleased mend of an interrupted first copy failed in CI](t3-first-copy-starts-again.md) |
 | 3 | fixed | [The project's tests starve each other, and a different one fails now and then](tests-starve-each-other.md) |
 | 3 | fixed | [`up` waits for ever for a primary that was removed](up-never-resumes-after-voter-remove.md) |
+
+## Found at 49fb151c or later
+
+| Grade | State | Bug |
+|--:|---|---|
+| 1 | open | [A parallel dump is torn if a worker is on another node than the lock](parallel-dump-still-torn.md) |
+| 1 | fixed | [A BLOB parameter is a text or a number, by the bytes that it has](bytes-parameter-changes-type.md) |
+| 1 | fixed | [A DECIMAL parameter that is spelt with an exponent goes through a DOUBLE](decimal-with-exponent-loses-digits.md) |
+| 1 | fixed | [A TIME parameter is stored in a DATETIME as a date](time-parameter-is-stored-as-date.md) |
+| 1 | fixed | [A `BEGIN` that fails leaves a transaction open, which swallows later writes](failed-begin-swallows-later-writes.md) |
+| 1 | fixed | [A backlog of scattered updates fills a voter's disk for good](backlog-fills-voter-for-good.md) |
+| 1 | fixed | [A backup of a moment before the upgrade readmits forgotten names](past-seed-readmits-forgotten.md) |
+| 1 | fixed | [A cascade misses a child that was added meanwhile, if the key of its parent is used again](cascade-misses-racing-child.md) |
+| 1 | fixed | [A cherry-pick wrote a value into another column](pick-writes-into-other-column.md) |
+| 1 | fixed | [A copy took twelve times the room of its source, so an emptied voter never fitted again](copy-outgrows-its-source.md) |
+| 1 | fixed | [A delete beat an edit whose value later became the default](later-default-lets-delete-beat-edit.md) |
+| 1 | fixed | [A foreign key that has been dropped still deletes children](dropped-foreign-key-still-cascades.md) |
+| 1 | fixed | [A full replica pruned no log, so branch churn took its last block](tombstones-fill-replica-for-good.md) |
+| 1 | fixed | [A grant on a database opens its dropped namesake](grant-opens-dropped-database.md) |
+| 1 | fixed | [A large id that is sent as a text matches its neighbours in a computed BIGINT](text-id-deletes-its-neighbours.md) |
+| 1 | fixed | [A load skips rows as duplicates although they are deleted before it lands](load-skips-rows-deleted-meanwhile.md) |
+| 1 | fixed | [A merge lost the values of a column that was rebuilt and then renamed](renamed-copy-loses-merged-values.md) |
+| 1 | fixed | [A merge lost the values of a column that was renamed and then reloaded](rename-then-reload-loses-merged-values.md) |
+| 1 | fixed | [A monitor sees and ends the connections of an admin of its name](namesake-reads-and-kills-admin.md) |
+| 1 | fixed | [A query that reads rows and takes a named lock lets its transaction move on, and an update is lost](named-lock-moves-snapshot.md) |
+| 1 | fixed | [A relay of a backup on trial stops the living cluster](drill-relay-stops-living-cluster.md) |
+| 1 | fixed | [A relay that a branch had outgrown stayed full and stale after its delete](full-relay-never-recovers.md) |
+| 1 | fixed | [A removed admin takes all data from a node that is cut off](removed-admin-exports-stale-node.md) |
+| 1 | fixed | [A second resync dropped the past that an archive had filled in after the first](second-resync-drops-archived-past.md) |
+| 1 | fixed | [A stopped replica's partial copy takes the place of a path's backup](partial-seed-becomes-latest.md) |
+| 1 | fixed | [A token outlives its maker's password, if that changes in a restart](token-outlives-new-password.md) |
+| 1 | fixed | [A voter that awaits an import runs out of memory](patches-exhaust-voters-memory.md) |
+| 1 | fixed | [A voter that repairs a chunk while its links stall hangs for good](repair-deadlocks-voter.md) |
+| 1 | fixed | [After a dump was reloaded, a merge put values into the wrong columns](reload-makes-merge-swap-columns.md) |
+| 1 | fixed | [After an amend, every pass filled the disk and failed](collection-inflates-deltas.md) |
+| 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
+| 1 | fixed | [An only primary exits at every start, though its relay has the damaged chunk](damaged-source-ends-only-primary.md) |
+| 1 | fixed | [An open transaction escapes a new foreign key](new-foreign-key-is-skipped.md) |
+| 1 | fixed | [Consumers that catch up with the feed kill the node](feed-consumers-kill-node.md) |
+| 1 | fixed | [Equal renames lost deletes and edits if a name was used twice](equal-renames-lose-deletes-again.md) |
+| 1 | fixed | [LEAST(stock + ?, ?) compares numbers that are sent as texts by their letters](capped-amount-compares-as-text.md) |
+| 1 | fixed | [One client that pauses disarms `memory_limit`](slow-reader-disarms-memory-limit.md) |
+| 1 | fixed | [One flipped bit in the milestone halts a sound voter](flipped-milestone-halts-voter.md) |
+| 1 | fixed | [Open transactions with long texts kill a primary](open-transactions-kill-primary.md) |
+| 1 | fixed | [Two seeds overlap, and `restore` gives the older](overlapping-seeds-take-restore-back.md) |
+| 1 | fixed | [`SERIALIZABLE` readers kill a replica](serializable-readers-kill-replica.md) |
+| 1 | fixed | [`seed` passes a rotten pack off as a backup](seed-uploads-damage-as-good.md) |
+| 1 | fixed | [`verify` removes the past from an archive's backup](verify-collects-archives-backup.md) |
+| 2 | fixed | [A `DELETE` counts rows that its own cascade has deleted first](delete-counts-cascaded-rows.md) |
+| 2 | fixed | [A `GET_LOCK` that is killed fails, and yet holds its lock](killed-get-lock-keeps-lock.md) |
+| 2 | fixed | [A full replica kept a deleted branch whose name another had taken](replaced-branch-keeps-replica-full.md) |
+| 2 | fixed | [A new password hides earlier changes of grants from the feed](new-password-hides-rights-change.md) |
+| 2 | fixed | [A replica that caught up late stored its backlog at five times the size](late-backlog-outgrows-replica.md) |
+| 2 | fixed | [A second run that waits for a named lock stops all writers of its branch](lock-wait-stops-branch.md) |
+| 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
+| 2 | fixed | [An archive that had been full lacked data without saying so, and undo reached nothing before it](full-archive-hides-its-gap.md) |
+| 2 | fixed | [An indexed integer is not found by a DATE parameter](date-parameter-misses-indexed-integer.md) |
+| 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
+| 2 | fixed | [Edits of a retired column went into its namesake](retired-column-merges-into-namesake.md) |
+| 2 | fixed | [Fast-forwards keep an `ALTER TABLE`, and all other writers of its branch, waiting](fast-forwards-hang-alter-and-writers.md) |
+| 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
+| 2 | fixed | [JSON is compared with a DATE parameter as with a text](json-compares-with-date-parameter.md) |
+| 2 | fixed | [The second run of a statement repeats its calls of `GET_LOCK` and `RELEASE_LOCK`](second-run-repeats-named-lock.md) |
+| 2 | fixed | [`LAST_INSERT_ID(value)` in a query or a condition tells the driver 0](insert-id-of-query-is-zero.md) |
+| 2 | fixed | [`SERIALIZABLE` and `FOR UPDATE` do not protect reads of diffs, logs and branches](serializable-misses-diff-reads.md) |
+| 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
+| 2 | fixed | [`restore` waits for ever for a bucket that stalls](stalled-bucket-hangs-restore.md) |
+| 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
+| 3 | fixed | [A damaged node waits ten seconds before it copies afresh](damaged-node-drains-for-ten-seconds.md) |
+| 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
+| 3 | fixed | [A query that times out just after `BEGIN` at a distant leader ends the transaction](timeout-ends-distant-transaction.md) |
+| 3 | fixed | [A reloaded table refused every merge if Dolt had created it](reloaded-dolt-table-refuses-merges.md) |
+| 3 | fixed | [A replica that kept only main needed more disk than one that kept everything](merge-inflates-keep-replica.md) |
+| 3 | fixed | [A served backup does not read its users file again](served-backup-keeps-removed-account.md) |
+| 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
+| 3 | fixed | [A session that is shut out keeps its read lock](shut-out-session-keeps-read-lock.md) |
+| 3 | fixed | [A transaction commits into a table that has replaced the one that it wrote](commit-lands-in-recreated-table.md) |
+| 3 | fixed | [A voter rests for a minute after its disk has room again](a-voter-rests-though-it-has-room.md) |
+| 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
+| 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
+| 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
+| 3 | fixed | [Dropping a column of a table without a primary key refused every merge](keyless-drop-column-refuses-merge.md) |
+| 3 | fixed | [Idle connections keep their last statements](idle-pool-keeps-statements.md) |
+| 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
+| 3 | fixed | [The first run of a statement uses up the keys and bytes that its second needs](second-run-uses-up-keys-and-bytes.md) |
+| 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
+| 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
+| 3 | fixed | [`CREATE TABLE ... LIKE` copies a schema that an earlier entry has changed](racing-copy-uses-old-schema.md) |
+| 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |

@@ -1,0 +1,27 @@
+# Asking for one table's columns reads every schema
+
+- **Root:** 11
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** a model-run test in which GDAL opened one layer, beside 3,000 tables in another database.
+
+**Cause.** go-mysql-server fills a table of `information_schema` from every table, and filters afterwards. For `COLUMNS` it also resolves every default,
+while it builds the plan, and so before any `WHERE` is known.
+
+**Fix.** The planner now sees a stand-in (`internal/sql/engine/listings.go`), which is [told its conditions](../history-queries.md#conditions). When it is scanned,
+it gives the engine's own table a catalog that lists only the names which can match. For `COLUMNS` it plans a second, small query then. The filter stays, so the
+catalog need only be generous: it keeps every name that is not plain ASCII.
+
+Reading the names from the statement's syntax was weighed, and not built. It would have had to resolve aliases, views and parameters by itself.
+
+Milliseconds for one table, at db34dfc and now. They are rough: single runs on two cores of a busy machine.
+
+| Tables | 50 | 500 | 5,000 |
+|---|--:|--:|--:|
+| `COLUMNS` | 22, 1.7 | 83, 1.9 | 1,297, 3.9 |
+| `TABLES` | 3.6, 1.1 | 5.5, 1.7 | 41, 2.3 |
+| `STATISTICS` | 3.5, 1.2 | 4.8, 1.1 | 63, 1.6 |
+| `KEY_COLUMN_USAGE` | 2.9, 1.2 | 3.6, 1.9 | 36, 1.7 |
+
+What still grows is the list of names. `LIKE`, a join's condition, and a condition outside a derived table save nothing.
