@@ -59,4 +59,4 @@ Finding a commit's traces took 1% of the leader's CPU under one-row updates, and
 ## What is left
 
 - A landmark costs a merge about 12 µs. A table that is emptied and filled all day, as a queue is, makes one each time.
-- A pushed commit can name an ancestor beyond a landmark, and so hide that from later merges. Its maker could as well have changed the rows.
+- A push that names an ancestor beyond a landmark is [refused](bugs/pushed-landmark-hides-drop.md). A mirror takes its source's word.

@@ -26,7 +26,7 @@ const gapShownFor = time.Hour
 func (i *instance) assembleDolt(cfg config.Node) {
 	i.dolt = remote.NewServer(remote.Options{
 		Node: bounded{i.replicator, i}, Users: i.users, Cluster: i.credentials.Cluster,
-		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger, CheckPush: pushcheck.Check,
+		Dir: filepath.Join(cfg.Data, "dolt"), Logger: i.logger, CheckPush: pushcheck.WithLandmarks,
 	})
 	i.http.Divert(remote.Handles, i.dolt)
 	i.closers = append(i.closers, i.dolt.Close)

@@ -27,7 +27,7 @@ Other ways, which were weighed and not built:
   and no longer merge.
 
 A squash, and a cherry-pick of a range, hid the drop again, and the edit then went silently into the new column. Such a
-commit now names the column in a line of its message (`internal/sql/vcs/foldeddrops.go`), which counts as a drop and outlasts
+commit now names the column in a line of its message (`internal/sql/vcs/origins.go`), which counts as a drop and outlasts
 an amend or a further pick. Giving the column another tag there was weighed: the squashed branch would keep the old tag, and
 its next change of schema would clash.
 
@@ -51,8 +51,8 @@ rows, and is now known by a digest of the common columns, which is taken only if
 At first only a table with rows counted as dropped, so a `DELETE` or `TRUNCATE` before the drop hid it, as an independent, model-run test found.
 
 **Test.** `TestAColumnThatIsAddedAgainGetsNoEditOfTheOldOne`, `TestAColumnThatASquashAddsAgainGetsNoEditOfTheOldOne` and their
-neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`. There,
-`TestAColumnThatOneCommitOfDoltsDropsAndAddsCountsAsUpdated` shows that such a commit and an `UPDATE` have the same tables. Of the tests in
+neighbours in `internal/sql/compat/mergehistory_test.go`, and `internal/sql/server/mergehistory_test.go`.
+One commit of Dolt's has [a file of its own](dolt-drop-add-merges-silently.md). Of the tests in
 `internal/sql/compat/mergeaside_test.go`, all but those about a copy or a reload were seen to fail without their rule.
 
 **Cost.** A merge takes time for each commit since its base: 0.26 s in all for 20,000 one-row commits, with the chunks in

@@ -158,3 +158,17 @@ func TestAMigrationMergesWhetherOneSideRanItOrBoth(t *testing.T) {
 		}
 	}
 }
+
+func TestATableThatBothSidesReloadedStaysEmptied(t *testing.T) {
+	reload := append(reloaded("id INT PRIMARY KEY, a INT, b INT", "(1, 10, 20)"), "INSERT INTO t VALUES (2, 30, 40)")
+	forked{one: slices.Concat(reload, steps("DELETE FROM t")), other: slices.Concat(reload, steps("INSERT INTO t VALUES (3, 3, 3)")), rows: "3,3,3"}.
+		check(t, compattest.Ours(t), pairs...)
+}
+
+func TestEqualMigrationsMergeThoughTheOldRowsWouldFailThem(t *testing.T) {
+	migration := steps("UPDATE t SET b = id", "ALTER TABLE t ADD c INT DEFAULT 1, MODIFY b INT NOT NULL UNIQUE, ADD CHECK (b < 9)")
+	forked{
+		one:   slices.Concat(migration, steps("UPDATE t SET a = 0 WHERE id = 1")),
+		other: slices.Concat(migration, steps("UPDATE t SET c = 2 WHERE id = 2")), rows: "1,0,1,1; 2,30,2,2; 3,0,3,1; 4,0,4,1",
+	}.check(t, compattest.Ours(t), slices.Concat(pairs, steps("INSERT INTO t VALUES (3, 0, NULL), (4, 0, 40)"))...)
+}

@@ -56,11 +56,11 @@ func (c *call) comparison(needsTable bool) (_ step, tableName string, _ error) {
 
 // diffs returns the tables that differ, or else the one that is named.
 func (s step) diffs(ctx *sql.Context, tableName string) ([]*table.Diff, error) {
-	store := sessionOf(ctx).tx.Committed()
+	store, lineage := sessionOf(ctx).tx.Committed(), sessionOf(ctx).tx.Lineage(s.from, s.to)
 	if tableName == "" {
-		return table.DiffTables(ctx, store, s.from.Root, s.to.Root)
+		return table.DiffTables(ctx, store, s.from.Root, s.to.Root, lineage)
 	}
-	diff, err := table.FindDiff(ctx, store, s.from.Root, s.to.Root, tableName)
+	diff, err := table.FindDiff(ctx, store, s.from.Root, s.to.Root, lineage, tableName)
 	return []*table.Diff{diff}, err
 }
 
@@ -136,7 +136,9 @@ func changeFlagsOf(ctx *sql.Context, diff *table.Diff) (sql.Row, error) {
 		data = 1
 		break
 	}
-	if diff.SchemaChanged() || diff.From.Name != diff.To.Name {
+	if relinked, err := diff.ForeignKeysChanged(ctx); err != nil {
+		return nil, err
+	} else if relinked || diff.SchemaChanged() || diff.From.Name != diff.To.Name {
 		schema = 1
 	} else if data == 0 {
 		return nil, nil

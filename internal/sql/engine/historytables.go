@@ -213,6 +213,9 @@ func (p past) diffs() (*computedTable, error) {
 
 func (p past) emitDiff(ctx *sql.Context, at step, limits []table.KeyLimits, emit emitter) error {
 	diff, err := p.diff(ctx, at.from.Root, at.to.Root)
+	if err == nil {
+		err = diff.Heed(ctx, p.tx.Lineage(at.from, at.to))
+	}
 	if err != nil {
 		return err
 	}

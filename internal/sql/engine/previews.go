@@ -86,7 +86,7 @@ type conflictShape struct{ base, ours, theirs table.Columns }
 
 // findConflictShape also returns the table's name as stored. A side that lacks the table takes another's columns.
 func findConflictShape(ctx *sql.Context, p *vcs.Preview, name string) (string, conflictShape, error) {
-	sides, err := table.FindDiff(ctx, p.Store, p.Ours.Root, p.Theirs.Root, name)
+	sides, err := table.FindDiff(ctx, p.Store, p.Ours.Root, p.Theirs.Root, nil, name)
 	if err != nil {
 		return "", conflictShape{}, err
 	}
@@ -96,7 +96,11 @@ func findConflictShape(ctx *sql.Context, p *vcs.Preview, name string) (string, c
 		return "", conflictShape{}, err
 	}
 	columns := func(side table.DiffSide) table.Columns { return cmp.Or(side, sides.From, sides.To).Columns(ctx) }
-	return name, conflictShape{columns(origin.From), columns(sides.From), columns(sides.To)}, nil
+	base, err := p.BaseColumns(ctx, name)
+	if base.Schema == nil {
+		base = columns(origin.From)
+	}
+	return name, conflictShape{base, columns(sides.From), columns(sides.To)}, err
 }
 
 func (s conflictShape) schema() sql.Schema {

@@ -22,6 +22,9 @@ func encodeChange(ctx *sql.Context, before, after encoder, changed table.RowDiff
 	default:
 		row.Kind = "update"
 	}
+	if changed.Excused != nil {
+		row.Unreadable = changed.Excused.Error()
+	}
 	if changed.Copies > 1 {
 		row.Copies = changed.Copies
 	}

@@ -67,6 +67,8 @@ type Row struct {
 	After  json.RawMessage `json:"after,omitempty"`
 	// Copies is set if a table without a primary key gained or lost several equal rows.
 	Copies uint64 `json:"copies,omitempty"`
+	// Unreadable says why a virtual column is null, if its formula fails here. It may have worked in its writer's time zone.
+	Unreadable string `json:"unreadable,omitempty"`
 }
 
 // Place is where the list of a change's rows goes on. The zero Place is the start.
@@ -224,6 +226,7 @@ func (p *Page) listTable(oldRoot, newRoot chunk.Addr, at Place) (listed Table, r
 		listed.Schema = &SchemaChange{Before: columnsOf(diff.From.Layout), After: columnsOf(diff.To.Layout)}
 		p.bytes += 2 * overheadBytes * (len(listed.Schema.Before) + len(listed.Schema.After))
 	}
+	diff.ExcusesFormulas = true
 	before, after := newEncoder(diff.From.Layout), newEncoder(diff.To.Layout)
 	for changed, err := range diff.Rows(p.ctx, at.Progress) {
 		if err != nil {
@@ -237,7 +240,7 @@ func (p *Page) listTable(oldRoot, newRoot chunk.Addr, at Place) (listed Table, r
 			return listed, nil, err
 		}
 		listed.Rows, at.Progress = append(listed.Rows, row), changed.Progress
-		p.bytes += overheadBytes + len(row.Before) + len(row.After)
+		p.bytes += overheadBytes + len(row.Before) + len(row.After) + len(row.Unreadable)
 	}
 	return listed, nil, nil
 }

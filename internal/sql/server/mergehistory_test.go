@@ -7,10 +7,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/sql/pushcheck"
 )
 
 func TestAMergeThatIsTriedAgainKnowsOfAColumnThatWasAddedAgain(t *testing.T) {
@@ -23,27 +27,106 @@ func TestAMergeThatIsTriedAgainKnowsOfAColumnThatWasAddedAgain(t *testing.T) {
 }
 
 // Dolt gives a column that it adds again the tag that it had, so its squash has the bytes of an UPDATE.
-func TestAColumnThatOneCommitOfDoltsDropsAndAddsCountsAsUpdated(t *testing.T) {
+func squashedByDolt(t *testing.T, before string, work ...string) testClient {
 	ctx, node := t.Context(), newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
-	c.must("UPDATE t SET v = NULL WHERE id = 1", "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET v = 1 WHERE id = 1",
-		"CALL dolt_branch('work')", "ALTER TABLE `db/work`.t DROP v", "ALTER TABLE `db/work`.t ADD v INT")
+	c.must("ALTER TABLE t ADD w INT", before, "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1",
+		"CALL dolt_branch('work')", "USE `db/work`")
+	c.must(append(work, "USE db")...)
 	refs, _ := remotetest.Refs(t, node, "db")
 	view, err := node.Read(ctx, repo.Need{})
 	require.NoError(t, err)
 	defer view.Release()
 	head, headErr := commit.Load(ctx, view, refs["refs/heads/main"])
-	work, workErr := commit.Load(ctx, view, refs["refs/heads/work"])
+	worked, workErr := commit.Load(ctx, view, refs["refs/heads/work"])
 	require.NoError(t, errors.Join(headErr, workErr))
 	remotetest.Set(t, node, "db", func(stage chunk.ReadWriter) map[string]chunk.Addr {
-		squash, err := commit.Write(ctx, stage, nil, work.Root, commit.Meta{Message: "from Dolt"}, head)
+		squash, err := commit.Write(ctx, stage, nil, worked.Root, commit.Meta{Message: "from Dolt"}, head)
 		require.NoError(t, err)
 		return map[string]chunk.Addr{"refs/heads/main": squash.Addr}
 	})
-	c.must("CALL dolt_branch('updated', 'main~')", "UPDATE `db/updated`.t SET v = NULL")
-	c.expect("SELECT COUNT(*) FROM dolt_diff_summary('main', 'updated')", "0")
-	c.must("CALL dolt_merge('edit')")
-	c.expect("SELECT v FROM t ORDER BY id", "1; NULL")
+	return c
+}
+
+const fillW, dropW, addW = "UPDATE t SET w = 5 WHERE id = 2", "ALTER TABLE t DROP w", "ALTER TABLE t ADD w INT"
+
+func TestWhatOneCommitOfDoltsDropsAndAddsGetsNoOldEdit(t *testing.T) {
+	for clash, work := range map[string][]string{
+		"emptied that column": {dropW, addW},
+		"replaced the table":  {"DELETE FROM t", "INSERT INTO t VALUES (1, 99, NULL)"},
+	} {
+		c := squashedByDolt(t, fillW, work...)
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), clash)
+		assert.Contains(t, c.ask("CALL `db/edit`.dolt_merge('main')"), clash)
+		c.must("CALL dolt_merge('edit', '--theirs')")
+		c.expect("SELECT w FROM t WHERE id = 1", "1")
+	}
+}
+
+func TestAReloadInOneCommitOfDoltsIsToldFromASwapOfNamesByItsRows(t *testing.T) {
+	const shift = "ALTER TABLE t DROP w, RENAME COLUMN v TO w, ADD v INT"
+	for rows, answer := range map[string]string{"(1, 10, NULL), (2, 20, NULL)": "merge successful", "(1, 10, NULL)": "loaded it anew"} {
+		c := squashedByDolt(t, shift, "DROP TABLE t", "CREATE TABLE t (id INT PRIMARY KEY, w INT, v INT)", "INSERT INTO t VALUES "+rows)
+		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), answer)
+		c.expect("SELECT v FROM t WHERE id = 1", "NULL")
+	}
+}
+
+func TestPlainWritesOfDoltsAreNotTakenForDrops(t *testing.T) {
+	for _, write := range []string{"UPDATE t SET v = v + 1", "DELETE FROM t WHERE id = 2", "UPDATE t SET v = NULL"} {
+		squashedByDolt(t, fillW, write).must("CALL dolt_merge('edit')")
+	}
+}
+
+func TestAColumnThatOneCommitOfDoltsAddsAgainAndFillsGetsNoOldEdit(t *testing.T) {
+	answer := squashedByDolt(t, fillW, dropW, addW, "UPDATE t SET w = 6 WHERE id = 2").ask("CALL dolt_merge('edit')")
+	knownbug.Open(t, "dolt-drop-add-merges-silently", "merge successful", func(t require.TestingT) {
+		assert.Contains(t, answer, "merge refused")
+	})
+}
+
+func TestAPushedCommitCannotHideADropFromMerges(t *testing.T) {
+	f := newFakeClone(t, "note TEXT")
+	const drop, write = "ALTER TABLE prices DROP note", "INSERT INTO prices (id) VALUES (2)"
+	start, dropping, later := f.edit(), f.edit(drop), f.edit(drop, write)
+	push := func(c *commit.Commit, landmark serial.Landmark) error {
+		copied := c.Commit
+		copied.Message, copied.Landmark = "pushed", landmark
+		addr, err := f.made.Put(t.Context(), copied.Encode())
+		require.NoError(t, err)
+		had := func(addr chunk.Addr) (bool, error) { return f.pushed[addr], nil }
+		return pushcheck.WithLandmarks(t.Context(), f.made, had, []reflog.Update{{Name: "refs/heads/main", Target: addr}})
+	}
+	beyond := serial.Landmark{Height: start.Height, Addr: start.Addr}
+	assert.ErrorContains(t, push(dropping, beyond), "would hide")
+	assert.ErrorContains(t, push(later, beyond), "would hide")
+	assert.NoError(t, push(later, later.Landmark))
+	assert.NoError(t, push(f.edit("ALTER TABLE prices RENAME COLUMN note TO memo"), beyond), "as an earlier release wrote it")
+}
+
+func TestACopyIsFoundAmongRenamesThatAreStoredAsRoutine(t *testing.T) {
+	ctx, node := t.Context(), newNode(t)
+	c := serve(t, Options{Node: node}).withTable()
+	c.must("CALL dolt_branch('edit')", "INSERT INTO `db/edit`.t VALUES (3, 30)", "ALTER TABLE t ADD tmp INT", "UPDATE t SET tmp = v + 1",
+		"ALTER TABLE t DROP v", "ALTER TABLE t RENAME COLUMN tmp TO v", "ALTER TABLE t RENAME COLUMN v TO w")
+	refs, _ := remotetest.Refs(t, node, "db")
+	view, err := node.Read(ctx, repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	remotetest.Set(t, node, "db", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+		var asRoutine func(addr chunk.Addr, count int) *commit.Commit
+		asRoutine = func(addr chunk.Addr, count int) *commit.Commit {
+			stored, err := commit.Load(ctx, view, addr)
+			if err == nil && count > 0 {
+				stored, err = commit.WriteRoutine(ctx, stage, nil, stored.Root, commit.Meta{}, asRoutine(stored.Parents[0], count-1))
+			}
+			require.NoError(t, err)
+			return stored
+		}
+		return map[string]chunk.Addr{"refs/heads/old": asRoutine(refs["refs/heads/main"], 2).Addr}
+	})
+	c.must("USE `db/old`", "CALL dolt_merge('edit')")
+	c.expect("SELECT w FROM t ORDER BY id", "11; 21; 30")
 }
 
 func TestAColdPreviewDoesNotWaitForEachCommit(t *testing.T) {

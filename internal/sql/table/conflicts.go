@@ -137,6 +137,19 @@ func Conflicts(ctx *sql.Context, store Store, branches Branches, name string) it
 	}
 }
 
+// BaseColumns gives those of Conflict.Base. They are zero if no row of the table can clash.
+func BaseColumns(ctx *sql.Context, store Store, branches Branches, name string) (columns Columns, _ error) {
+	m, err := newMerger(ctx, store, branches)
+	if err == nil {
+		m.shape = func(l *layout.Layout) { columns = DiffSide{Name: name, Layout: l}.Columns(ctx) }
+		err = m.mergeTable(ctx, name)
+	}
+	if errors.Is(err, errPreviewEnded) {
+		err = nil
+	}
+	return columns, err
+}
+
 var errPreviewEnded = errors.New("no more conflicts are wanted")
 
 // listConflicts takes the place of apply in a preview.

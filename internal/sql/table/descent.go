@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,7 +14,7 @@ import (
 // Way leads from the root value of a commit to that of a descendant. Between its legs, every table keeps its name and
 // every column its tag.
 type Way struct {
-	From, To chunk.Addr
+	From chunk.Addr
 	// Legs has the oldest first.
 	Legs []Leg
 }
@@ -25,6 +26,8 @@ type Leg struct {
 	Undoes bool
 	// OnlyRows says that the tables show no change but to their rows.
 	OnlyRows bool
+	// TellsAll says that its writer has given an origin wherever the tags mislead.
+	TellsAll bool
 	Origins  []Origin
 }
 
@@ -36,8 +39,6 @@ type descent struct {
 	departed map[string]departure
 	// time counts the legs.
 	time int
-	// mayMissCopy says that a column was renamed between two legs, and may have had a dropped one's name meanwhile.
-	mayMissCopy bool
 }
 
 type departure struct {
@@ -64,43 +65,39 @@ type tableLife struct {
 	// passed says that a key need not mean the same row any more. That ends if the table is filled with a copy of model.
 	passed bool
 	model  *contents
+	// firstRows is the version with which such a table was first filled.
+	firstRows *contents
+	// needsAllRenames says that columns got other names between two legs, and that it matters by which steps.
+	needsAllRenames bool
 	// aside is the table that made way for a successor, and anew says that this one began empty in its place.
 	aside *tableLife
 	anew  bool
 }
 
 func follow(ctx *sql.Context, store Store, way Way) (*descent, error) {
-	start, end, err := openBoth(ctx, store, way.From, way.To)
+	start, err := Open(ctx, store, way.From)
 	if err != nil {
 		return nil, err
 	}
 	d := &descent{start: start, tables: map[string][]*tableLife{}, departed: map[string]departure{}}
 	for _, leg := range way.Legs {
-		if leg.OnlyRows && !d.hasBuried() {
+		if leg.OnlyRows && !d.mayRevive() {
 			continue
 		}
 		if err := d.take(ctx, leg); err != nil {
 			return nil, err
 		}
 	}
-	for name, lives := range d.tables {
-		if len(lives) == 0 {
-			continue
-		}
-		now, err := end.get(ctx, name)
-		if now != nil {
-			_, err = d.livesOf(ctx, name, now)
-		}
-		if err != nil && !isBadDefinition(err) {
-			return nil, err
-		}
-	}
 	return d, nil
 }
 
-func (d *descent) hasBuried() bool {
+// mayRevive reports whether a change of rows alone could make a table what it was before a drop.
+func (d *descent) mayRevive() bool {
+	looksAsBefore := func(l *tableLife) bool {
+		return slices.ContainsFunc(l.buried, func(b buriedColumn) bool { return !b.lookalike && b.before.layout.ID == l.table.layout.ID })
+	}
 	for _, lives := range d.tables {
-		if slices.ContainsFunc(lives, func(l *tableLife) bool { return len(l.buried) > 0 }) {
+		if slices.ContainsFunc(lives, looksAsBefore) {
 			return true
 		}
 	}
@@ -126,7 +123,7 @@ func (d *descent) livesOf(ctx context.Context, name string, now *contents) ([]*t
 			recreated := !shareTag(l.table.layout, now.layout)
 			l.passed = l.passed || recreated
 			sources := pairColumns(l.table.layout, now.layout, recreated, nil)
-			d.mayMissCopy = d.mayMissCopy || l.renamesPossibleCopy(now, sources)
+			l.needsAllRenames = l.needsAllRenames || mayBeReload(l.table.layout, now.layout) || l.renamesPossibleCopy(now, sources)
 			l.become(now, sources, d.time, Leg{})
 		}
 		l.table = now
@@ -223,7 +220,7 @@ func (d *descent) arrivalOf(name string, table *contents, sources map[string]str
 		if !former.passed {
 			l.model, l.aside = d.departed[name].table, former
 		}
-		l.successor, l.passed = true, true
+		l.successor, l.passed, l.firstRows = true, true, nil
 		l.displaced, l.anew = l.displaced || a.source != "", a.source == "" || table.count == 0
 		a.others = append(a.others, l)
 	}
@@ -253,7 +250,7 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 			if err != nil {
 				return err
 			}
-			l.passed = !isCopy
+			l.passed, l.firstRows = !isCopy, cmp.Or(l.firstRows, a.table)
 		}
 	}
 	d.tables[a.name] = lives
@@ -265,7 +262,7 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 	old := a.own[0].table
 	stated := slices.Contains(leg.Origins, Origin{Kind: AddedAgain, Table: a.name})
 	recreated, unsure := stated || !shareTag(old.layout, a.table.layout), false
-	if !recreated && len(leg.Origins) == 0 && mayBeReload(old.layout, a.table.layout) {
+	if !recreated && !leg.TellsAll && len(leg.Origins) == 0 && mayBeReload(old.layout, a.table.layout) {
 		byTags, err := d.start.isCopy(ctx, a.table, old, false)
 		if err == nil {
 			recreated, err = d.start.isCopy(ctx, a.table, old, true)
@@ -286,59 +283,4 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 		}
 	}
 	return nil
-}
-
-// sourcesOf gives the earlier name of each table that one commit has changed, unless the table is new. Tags alone cannot
-// tell a rename: all tables that were created under one name have the same.
-func sourcesOf(was, is map[string]*contents, origins []Origin) map[string]string {
-	sources, settled, taken := map[string]string{}, set[string]{}, set[string]{}
-	for _, o := range origins {
-		if o.Column == "" && o.Kind == AddedAgain {
-			settled[o.Table] = true
-		} else if o.Column == "" && o.Kind == Continues && was[o.Text] != nil && is[o.Table] != nil {
-			sources[o.Table], settled[o.Table], taken[o.Text] = o.Text, true, true
-		}
-	}
-	names, formerNames := slices.Sorted(maps.Keys(is)), slices.Sorted(maps.Keys(was))
-	pair := func(name, former string) {
-		if !settled[name] && !taken[former] {
-			sources[name], settled[name], taken[former] = former, true, true
-		}
-	}
-	stays := func(name string) bool {
-		return was[name] != nil && is[name] != nil && shareTag(was[name].layout, is[name].layout)
-	}
-	withRows := map[rowsOf][]string{}
-	for _, former := range formerNames {
-		rows := rowsIn(was[former])
-		if withRows[rows] = append(withRows[rows], former); is[former] != nil && rowsIn(is[former]) == rows {
-			pair(former, former)
-		}
-	}
-	for _, isEmpty := range []bool{false, true} {
-		for _, name := range names {
-			for _, former := range withRows[rowsIn(is[name])] {
-				if isEmpty == (is[name].count == 0) && (!isEmpty || settled[former] || !stays(former)) {
-					pair(name, former)
-				}
-			}
-		}
-	}
-	// Of two tables with its tags, one that is new and has rows is likelier to be the old one than an empty one is.
-	for _, former := range formerNames {
-		if taken[former] || stays(former) && !settled[former] && (is[former].count > 0 || was[former].count == 0) {
-			continue
-		}
-		for _, name := range names {
-			if !stays(name) && shareTag(was[former].layout, is[name].layout) && (is[name].count > 0 || !stays(former)) {
-				pair(name, former)
-			}
-		}
-	}
-	for _, name := range names {
-		if was[name] != nil {
-			pair(name, name)
-		}
-	}
-	return sources
 }

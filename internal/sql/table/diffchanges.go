@@ -2,11 +2,13 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
@@ -36,10 +38,13 @@ func (d *Diff) Changes(ctx *sql.Context, limits []KeyLimits) iter.Seq2[Change, e
 		}
 		narrowed := *d
 		narrowed.within = d.keyRange(ctx, limits)
+		if d.From.Layout != nil && d.To.Layout != nil {
+			narrowed.sources = d.columnSources()
+		}
 		for row, err := range narrowed.Rows(ctx, tree.Progress{}) {
 			change, differs := Change{RowDiff: row}, true
 			if err == nil && row.Before != nil && row.After != nil {
-				change.Cells, differs, err = d.compareCells(ctx, row)
+				change.Cells, differs, err = narrowed.compareCells(ctx, row)
 			}
 			if (differs || err != nil) && !yield(change, err) {
 				return
@@ -51,36 +56,34 @@ func (d *Diff) Changes(ctx *sql.Context, limits []KeyLimits) iter.Seq2[Change, e
 // compareCells takes a column that only one side has for NULL on the other.
 func (d *Diff) compareCells(ctx *sql.Context, row RowDiff) (cells int, differs bool, _ error) {
 	from, to := d.From.Layout, d.To.Layout
-	for i, column := range from.Columns {
-		differs = differs || row.Before[i] != nil && counterpart(to, column) < 0
+	for i := range from.Columns {
+		differs = differs || row.Before[i] != nil && !slices.Contains(d.sources, i)
 	}
 	for i, column := range to.Columns {
-		earlier := counterpart(from, column)
+		earlier := d.sources[i]
 		if earlier < 0 {
 			cells, differs = cells+1, differs || row.After[i] != nil
 			continue
 		}
-		before, err := from.Columns[earlier].Codec.Type.SQL(ctx, nil, row.Before[earlier])
-		if err != nil {
+		if same, err := isSameCell(ctx, from.Columns[earlier].Codec.Type, column.Codec.Type, row.Before[earlier], row.After[i]); err != nil {
 			return 0, false, err
-		}
-		after, err := column.Codec.Type.SQL(ctx, nil, row.After[i])
-		if err != nil {
-			return 0, false, err
-		}
-		if before.IsNull() != after.IsNull() || !bytes.Equal(before.Raw(), after.Raw()) {
+		} else if !same {
 			cells, differs = cells+1, true
 		}
 	}
 	return cells, differs || !d.SchemaChanged(), nil
 }
 
-// counterpart finds a column in another version of its table: by its tag, or else by its name.
-func counterpart(l *layout.Layout, column layout.Column) int {
-	if position := l.ColumnByTag(column.Tag); position >= 0 {
-		return position
+// isSameCell compares values as they print, and also as they are where printing may lose a difference: in a repeated hour,
+// in a float's last digits, or in characters that the session lacks.
+func isSameCell(ctx *sql.Context, from, to sql.Type, before, after any) (bool, error) {
+	printsLossily := types.IsTime(to) || types.IsFloat(to) || types.IsText(to)
+	if printsLossily && from.Type() == to.Type() && !isSameValue(ctx, before, after) {
+		return false, nil
 	}
-	return l.ColumnByName(column.Name)
+	was, wasErr := from.SQL(ctx, nil, before)
+	is, isErr := to.SQL(ctx, nil, after)
+	return was.IsNull() == is.IsNull() && bytes.Equal(was.Raw(), is.Raw()), cmp.Or(wasErr, isErr)
 }
 
 // keyRange returns nil if the limits say nothing about this version's keys.

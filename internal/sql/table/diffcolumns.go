@@ -2,8 +2,11 @@ package table
 
 import (
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -55,12 +58,28 @@ func (c Columns) Into(shown sql.Schema) func(*sql.Context, sql.Row) sql.Row {
 
 func sameType(a, b sql.Type) bool { return a.String() == b.String() }
 
-// retype goes by way of text, in which a member of an ENUM is its name and not its number.
+// converted goes by way of text, in which a member of an ENUM is its name and not its number. But a text would be taken for
+// the place of a member, or for the bytes of a BIT.
+func converted(ctx *sql.Context, value any, from sql.Type, to *sql.Column) (_ any, fits bool) {
+	var err error
+	if (types.IsBit(from) || types.IsBit(to.Type)) && !coerce.IsMember(from) && !coerce.IsMember(to.Type) {
+		value, err = tabledef.Modified(ctx, value, from, to.Name, to.Type)
+	} else if text, printErr := from.SQL(ctx, nil, value); printErr != nil ||
+		coerce.IsMember(to.Type) && !coerce.HasMembers(ctx, to.Type, text.ToString()) {
+		return nil, false
+	} else {
+		value = text.ToString()
+	}
+	if err != nil {
+		return nil, false
+	}
+	value, fit, err := to.Type.Convert(ctx, value)
+	return value, err == nil && fit == sql.InRange
+}
+
 func retype(ctx *sql.Context, value any, from sql.Type, to *sql.Column) any {
-	if text, err := from.SQL(ctx, nil, value); err == nil {
-		if converted, fit, err := to.Type.Convert(ctx, text.ToString()); err == nil && fit == sql.InRange {
-			return converted
-		}
+	if value, fits := converted(ctx, value, from, to); fits {
+		return value
 	}
 	ctx.Warn(mysql.ERTruncatedWrongValue,
 		"an earlier value of %s does not fit its present type, and is shown as NULL", to.Name)

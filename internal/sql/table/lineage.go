@@ -21,6 +21,7 @@ type Lineage struct {
 	mu   sync.Mutex
 	// behind leads from the common ancestor to the base, and ahead to the side.
 	behind, ahead *descent
+	inFull        bool
 	renamed       map[string]string
 }
 
@@ -30,34 +31,48 @@ type Ways func(ctx *sql.Context, inFull bool) (behind, ahead Way, err error)
 // NewLineage calls ways at most twice.
 func NewLineage(ways Ways) *Lineage { return &Lineage{ways: ways} }
 
-// DirectLineage is for root values between which only the legs, if any, matter.
-func DirectLineage(base, side chunk.Addr, legs ...Leg) *Lineage {
-	return NewLineage(func(*sql.Context, bool) (Way, Way, error) {
-		return Way{From: base, To: base}, Way{From: base, To: side, Legs: legs}, nil
-	})
+// DirectWays are for root values between which only the legs, if any, matter.
+func DirectWays(base, side chunk.Addr, legs ...Leg) (behind, ahead Way, _ error) {
+	return Way{From: base}, Way{From: base, Legs: legs}, nil
 }
 
 // oneStep is for root values whose history is not known.
 func oneStep(base, side chunk.Addr) *Lineage {
-	return DirectLineage(base, side, Leg{Step: Step{From: base, To: side}})
+	return NewLineage(func(*sql.Context, bool) (Way, Way, error) {
+		return DirectWays(base, side, Leg{Step: Step{From: base, To: side}})
+	})
 }
 
 // load needs the lock.
 func (l *Lineage) load(ctx *sql.Context, store Store) error {
-	for inFull := false; l.ahead == nil; inFull = true {
-		toBase, toSide, err := l.ways(ctx, inFull)
-		if err != nil {
-			return err
-		}
-		behind, behindErr := follow(ctx, store, toBase)
-		ahead, aheadErr := follow(ctx, store, toSide)
-		if err := cmp.Or(behindErr, aheadErr); err != nil {
-			return err
-		} else if inFull || !behind.mayMissCopy && !ahead.mayMissCopy {
-			l.behind, l.ahead = behind, ahead
-		}
+	if l.ahead != nil {
+		return nil
 	}
-	return nil
+	toBase, toSide, err := l.ways(ctx, l.inFull)
+	if err != nil {
+		return err
+	}
+	behind, behindErr := follow(ctx, store, toBase)
+	ahead, aheadErr := follow(ctx, store, toSide)
+	if err = cmp.Or(behindErr, aheadErr); err == nil {
+		l.behind, l.ahead = behind, ahead
+	}
+	return err
+}
+
+// livesOf needs the lock.
+func (l *Lineage) livesOf(ctx *sql.Context, store Store, base, side named) (onBase, onSide []*tableLife, _ error) {
+	if err := l.load(ctx, store); err != nil {
+		return nil, nil, err
+	}
+	onBase, baseErr := l.behind.livesOf(ctx, base.name, base.contents)
+	onSide, sideErr := l.ahead.livesOf(ctx, side.name, side.contents)
+	needsAll := slices.ContainsFunc(slices.Concat(onBase, onSide), func(life *tableLife) bool { return life.needsAllRenames })
+	if err := cmp.Or(baseErr, sideErr); err != nil || l.inFull || !needsAll {
+		return onBase, onSide, err
+	}
+	l.ahead, l.inFull = nil, true
+	return l.livesOf(ctx, store, base, side)
 }
 
 // isSame reports whether two ways have a table from one origin. Tables that each created may have had a scratch name.
@@ -130,10 +145,13 @@ type kinship struct {
 	columns []columnLife
 	// replaced lists the side's columns that have no more than the name of their source.
 	replaced []int
+	// emptied lists those that one commit may have replaced, or else has only set to their defaults.
+	emptied []int
 	// doubtful lists the base's columns that the side lacks, but may have under another name.
 	doubtful []int
-	// passed, displaced and unsure are as in tableLife.
+	// passed, displaced, unsure and firstRows are as in tableLife.
 	passed, displaced, unsure bool
+	firstRows                 *contents
 	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
 	laterName string
 }
@@ -141,12 +159,8 @@ type kinship struct {
 func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kinship, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := l.load(ctx, store); err != nil {
-		return k, err
-	}
-	onBase, baseErr := l.behind.livesOf(ctx, base.name, base.contents)
-	onSide, sideErr := l.ahead.livesOf(ctx, side.name, side.contents)
-	if err := cmp.Or(baseErr, sideErr); err != nil {
+	onBase, onSide, err := l.livesOf(ctx, store, base, side)
+	if err != nil {
 		return k, err
 	}
 	var was, is *tableLife
@@ -170,7 +184,7 @@ func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kin
 		isRelated = was.id.born && is.id.born
 		k.displaced, k.passed = !isRelated, !isRelated || was.passed || is.passed
 	}
-	k.unsure = was.unsure || is.unsure
+	k.unsure, k.firstRows = was.unsure || is.unsure, is.firstRows
 	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
 		return k, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // MergeMode says what counts as a clash.
@@ -103,6 +104,8 @@ type merger struct {
 	editBytes            int
 	// preview, if set, is given the rows that clash, and no rows are merged.
 	preview func(Conflict) bool
+	// shape, if set, is only given the layout in which the rows of the base would be compared.
+	shape func(*layout.Layout)
 }
 
 // clash records one. It returns an error only once there are enough.
@@ -207,15 +210,20 @@ func (m *merger) refuseNamesakes(ctx *sql.Context, added []string) error {
 	return err
 }
 
+func (m *merger) trioNamed(ctx *sql.Context, name string) (t trio, _ error) {
+	var errs [3]error
+	t.merger, t.name = m, name
+	t.base, errs[0] = m.root.getFrom(ctx, m.base, name)
+	t.ours, errs[1] = m.root.getFrom(ctx, m.ours, name)
+	t.theirs, errs[2] = m.root.getFrom(ctx, m.theirs, name)
+	return t, cmp.Or(errs[:]...)
+}
+
 func (m *merger) mergeTable(ctx *sql.Context, name string) error {
-	var sides [3]*contents
-	for i, side := range []*rootValue{m.base, m.ours, m.theirs} {
-		var err error
-		if sides[i], err = m.root.getFrom(ctx, side, name); err != nil {
-			return err
-		}
+	t, err := m.trioNamed(ctx, name)
+	if err != nil {
+		return err
 	}
-	t := trio{merger: m, name: name, base: sides[0], ours: sides[1], theirs: sides[2]}
 	m.replayable = m.replayable && m.isPlain(name, t.base, t.ours, t.theirs)
 	if m.mode == MergeBranches && t.ours != nil && t.theirs != nil && name != fragmentTable {
 		if err := t.identify(ctx); err != nil {
@@ -253,6 +261,13 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 		return m.clash("table %s: both sides created it", r.name)
 	} else if r.byUs.isStranger(r.base, r.ours) || r.byThem.isStranger(r.base, r.theirs) {
 		return m.clash("table %s: %v", r.name, errInconvertible)
+	} else if r.byUs.unsure || r.byThem.unsure {
+		return m.clash("table %s: one commit either exchanged the names of its columns or loaded it anew", r.name)
+	}
+	r.bothPassed = r.byUs.passed && r.byThem.passed
+	if err := cmp.Or(r.suspectDrops(ctx, m.branches.ForeignToUs, r.ours, &r.byUs),
+		r.suspectDrops(ctx, m.branches.ForeignToThem, r.theirs, &r.byThem)); err != nil {
+		return err
 	}
 	stale := r.joinReplacements()
 	isRetagged, err := r.retag()
@@ -279,7 +294,8 @@ func (r *rowMerger) chooseSide(ctx *sql.Context) error {
 	}
 	old := r.base.layout.ID
 	r.keptAs = cmp.Or(asideByUs, asideByThem)
-	if asideByThem != "" || asideByUs == "" && (r.ours.layout.ID == old && r.theirs.layout.ID != old || len(r.byThem.replaced) > 0) {
+	mayBeReshaped := r.theirs.layout.ID != old || r.byThem.emptied != nil && len(r.byUs.replaced) == 0
+	if asideByThem != "" || asideByUs == "" && (r.ours.layout.ID == old && mayBeReshaped || len(r.byThem.replaced) > 0) {
 		r.swapSides()
 	}
 	switch {

@@ -48,7 +48,7 @@ func (r *rowMerger) prepareBase(ctx *sql.Context, stale []int) (err error) {
 	if err == nil && r.theirs.layout.ID != r.base.layout.ID {
 		err = r.migrateBase(ctx)
 	}
-	if err == nil && r.byUs.passed && r.byThem.passed {
+	if err == nil && r.bothPassed {
 		err = r.forgetOldRows(ctx)
 	}
 	return err
@@ -91,6 +91,10 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 // rewriteBase leaves out the indexes, which the old rows need not satisfy, unless one of them may be a stand-in.
 func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func(*coder, layout.Row) (layout.Row, error)) error {
 	base := r.base
+	if r.shape != nil {
+		r.base = emptyContents(to)
+		return nil
+	}
 	rows, err := base.maps[0].Tree(ctx, &r.root.storage, base.layout.Primary)
 	if err != nil {
 		return err
@@ -138,29 +142,42 @@ func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func
 // happens to be an old one is new, and not one that the other has deleted.
 func (r *rowMerger) forgetOldRows(ctx *sql.Context) error {
 	var keys, rows [2]bool
-	for i, side := range []*contents{r.ours, r.theirs} {
-		if !extends(r.base.layout, side.layout) {
+	for i, version := range []*contents{r.ours, r.theirs, r.byUs.firstRows, r.byThem.firstRows} {
+		if version == nil || rows[i%2] {
+			continue
+		}
+		if !ordersAlike(r.base.layout, version.layout) || i < 2 && !extends(r.base.layout, version.layout) {
 			return nil
 		}
-		differ, err := r.root.differ(ctx, r.base, side)
+		hasKey, hasRow, err := r.root.overlap(ctx, r.base, version)
 		if err != nil {
 			return err
 		}
-		var changed, gone uint64
-		for change, err := range storedChanges(ctx, differ) {
-			if err != nil {
-				return err
-			} else if !change.after.Exists() {
-				gone++
-			} else if change.before.Exists() {
-				changed++
-			}
-		}
-		keys[i], rows[i] = gone < r.base.count, gone+changed < r.base.count
+		keys[i%2], rows[i%2] = keys[i%2] || hasKey, hasRow
 	}
 	if bothAside := r.byUs.laterName != "" && r.byThem.laterName != ""; bothAside && rows[0] != rows[1] ||
 		!r.base.layout.Keyless && (!keys[0] || !keys[1]) {
 		r.base = emptyContents(r.base.layout)
 	}
 	return ctx.Err()
+}
+
+// overlap reports whether a later table has any key of an earlier one, and any whole row.
+func (r *Root) overlap(ctx *sql.Context, old, later *contents) (hasKey, hasRow bool, _ error) {
+	differ, err := r.differ(ctx, old, later)
+	if err != nil {
+		return false, false, err
+	}
+	var changed, gone uint64
+	for change, err := range storedChanges(ctx, differ) {
+		switch {
+		case err != nil:
+			return false, false, err
+		case !change.after.Exists():
+			gone++
+		case change.before.Exists():
+			changed++
+		}
+	}
+	return gone < old.count, gone+changed < old.count, ctx.Err()
 }

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"slices"
+
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
@@ -116,6 +118,9 @@ func convertValues(ctx *sql.Context, from, to *coder, row layout.Row, added sql.
 // refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.
 func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) (err error) {
 	replaced := r.byUs.replaced
+	if base.Exists() {
+		replaced = slices.Concat(replaced, r.byUs.emptied)
+	}
 	if len(replaced) == 0 || !theirs.Exists() || sameRow(ours, theirs) {
 		return nil
 	}
@@ -131,6 +136,9 @@ func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.
 		}
 		if err != nil {
 			return err
+		} else if !kept && !slices.Contains(r.byUs.replaced, i) {
+			return rowClash("one side set " + r.ours.layout.Columns[i].Name +
+				", and the other emptied that column in one commit, which may have dropped it and added it again")
 		} else if !kept {
 			return rowClash("one side set " + r.ours.layout.Columns[i].Name +
 				", and the other dropped that column and added one of the same name")

@@ -23,6 +23,8 @@ type rowMerger struct {
 	swapped bool
 	// keptAs is the name that ours has given to the table of base, if it has begun a new one in its place.
 	keptAs string
+	// bothPassed says that each side is known to have given the name to another table.
+	bothPassed bool
 	// counterTags are the stored tags of the AUTO_INCREMENT column.
 	counterTags []uint64
 	// start gives the columns that ours has added the values that they began with.
@@ -65,6 +67,10 @@ func (r *rowMerger) mergeRows(ctx *sql.Context, stale []int) error {
 	}
 	if err := r.prepareBase(ctx, stale); err != nil {
 		return err
+	}
+	if m.shape != nil {
+		m.shape(r.base.layout)
+		return errPreviewEnded
 	}
 	if err := r.editLargerChange(ctx); err != nil {
 		return err
@@ -115,7 +121,7 @@ func (r *rowMerger) editLargerChange(ctx *sql.Context) (err error) {
 	if r.few, err = listFew(ctx, theirs); r.few != nil || err != nil {
 		return err
 	}
-	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || len(r.byUs.replaced) > 0 ||
+	if r.ours.layout.ID != r.base.layout.ID || r.theirs.layout.ID != r.base.layout.ID || len(r.byUs.replaced)+len(r.byUs.emptied) > 0 ||
 		r.keptAs != "" {
 		return nil
 	}

@@ -20,6 +20,8 @@ type Branches struct {
 	ByUs, ByThem       Traces
 	// ToOurs and ToTheirs lead from the base. If they are nil, each side counts as one commit.
 	ToOurs, ToTheirs *Lineage
+	// ForeignToUs and ForeignToThem are nil if there are none.
+	ForeignToUs, ForeignToThem ForeignSteps
 	// InFull, unless it is nil, gives the same with the traces of routine commits, which these may lack. It is slow.
 	InFull func(context.Context) (Branches, error)
 }

@@ -3,8 +3,11 @@ package table
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -17,8 +20,14 @@ import (
 // Diff compares two versions of a table. It is not safe for concurrent use.
 type Diff struct {
 	From, To DiffSide
-	root     *Root
-	within   tree.Range
+	// ExcusesFormulas has a virtual column that cannot be computed read as NULL: see RowDiff.
+	ExcusesFormulas bool
+	root            *Root
+	within          tree.Range
+	// earlierKeys has the foreign keys of the earlier root value.
+	earlierKeys chunk.Addr
+	// sources is the result of columnSources, or nil.
+	sources []int
 }
 
 // DiffSide is one version of a table. It is zero where the table does not exist.
@@ -40,6 +49,8 @@ type RowDiff struct {
 	Copies uint64
 	// Progress resumes the diff after this row.
 	Progress tree.Progress
+	// Excused is the failure of a formula whose value is NULL for that.
+	Excused error
 }
 
 // ChangedTables yields the names of the tables that differ between two root values, in byte order. Dolt's own tables
@@ -72,7 +83,7 @@ func DiffTable(ctx context.Context, store Store, from, to chunk.Addr, fromName, 
 	if err != nil {
 		return nil, err
 	}
-	d := &Diff{root: after}
+	d := &Diff{root: after, earlierKeys: before.foreignKeys}
 	var fromErr, toErr error
 	d.From, fromErr = before.diffSide(ctx, fromName)
 	d.To, toErr = after.diffSide(ctx, toName)
@@ -99,17 +110,25 @@ func (d *Diff) Likeness() tree.Likeness {
 		return tree.SameEntries
 	}
 	switch {
-	case from.Keyless != to.Keyless,
-		!from.Keyless && !slices.EqualFunc(from.Primary.Fields, to.Primary.Fields, sameKeyField),
-		!slices.EqualFunc(from.Primary.Declared, to.Primary.Declared,
-			func(was, is int) bool { return counterpart(to, from.Columns[was]) == is }):
+	case !d.hasSameKey():
 		return tree.Unrelated
-	case (keepsFields(from, to) || keepsFields(to, from)) && !computesAnew(from, to):
+	case (keepsFields(from, to) || keepsFields(to, from)) && !computesAnew(from, to) &&
+		(d.sources == nil || slices.Equal(d.sources, pairColumns(from, to, false, nil))):
 		return tree.SameEntries
 	case from.Keyless:
 		return tree.Unrelated
 	}
 	return tree.SameKeys
+}
+
+func (d *Diff) hasSameKey() bool {
+	from, to, sources := d.From.Layout, d.To.Layout, d.columnSources()
+	return ordersAlike(from, to) &&
+		slices.EqualFunc(from.Primary.Declared, to.Primary.Declared, func(was, is int) bool { return sources[is] == was })
+}
+
+func ordersAlike(a, b *layout.Layout) bool {
+	return a.Keyless == b.Keyless && (a.Keyless || slices.EqualFunc(a.Primary.Fields, b.Primary.Fields, sameKeyField))
 }
 
 func sameKeyField(a, b layout.KeyField) bool {
@@ -133,13 +152,28 @@ func keepsFields(from, to *layout.Layout) bool {
 	return true
 }
 
-// computesAnew reports whether a virtual column is new, or has another expression. No stored byte shows that.
+// computesAnew reports whether a virtual column is new, or has another expression, or whether a name in that means another
+// column or type. No stored byte shows that.
 func computesAnew(from, to *layout.Layout) bool {
 	return slices.ContainsFunc(to.Columns, func(column layout.Column) bool {
+		if !column.Virtual || column.SystemHidden {
+			return false
+		}
+		isChangedInput := func(input layout.Column) bool {
+			was := from.ColumnByName(input.Name)
+			return (was < 0 || from.Columns[was].Tag != input.Tag || from.Columns[was].SQLType != input.SQLType) &&
+				mayName(column.Default, input.Name)
+		}
 		earlier := from.ColumnByTag(column.Tag)
-		return column.Virtual && !column.SystemHidden &&
-			(earlier < 0 || from.Columns[earlier].Default != column.Default)
+		return earlier < 0 || from.Columns[earlier].Default != column.Default || from.Columns[earlier].SQLType != column.SQLType ||
+			slices.ContainsFunc(to.Columns, isChangedInput)
 	})
+}
+
+// mayName reports whether a name stands in an expression as a whole word.
+func mayName(expression, name string) bool {
+	word, err := regexp.Compile(`(?i)(^|\W)` + regexp.QuoteMeta(strings.ReplaceAll(name, "`", "``")) + `(\W|$)`)
+	return err != nil || word.MatchString(expression)
 }
 
 // Rows yields the rows that differ in key order, from the zero Progress or after the row that gave one.
@@ -184,10 +218,10 @@ func (d *Diff) eachRow(ctx *sql.Context, after tree.Progress, visit func(RowDiff
 		}
 		row := RowDiff{Copies: 1, Progress: p.progress}
 		var had, has uint64
-		if row.Before, had, err = decodeCopies(ctx, fromCoder, d.From.Layout, p.before); err != nil {
+		if row.Before, had, err = d.decode(ctx, fromCoder, p.before, &row); err != nil {
 			return err
 		}
-		if row.After, has, err = decodeCopies(ctx, toCoder, d.To.Layout, p.after); err != nil {
+		if row.After, has, err = d.decode(ctx, toCoder, p.after, &row); err != nil {
 			return err
 		}
 		if had > has {
@@ -200,6 +234,30 @@ func (d *Diff) eachRow(ctx *sql.Context, after tree.Progress, visit func(RowDiff
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// decode is decodeCopies for one side of a change.
+func (d *Diff) decode(ctx *sql.Context, coder *coder, row layout.Row, change *RowDiff) (sql.Row, uint64, error) {
+	l := coder.layout
+	values, copies, err := decodeCopies(ctx, coder, l, row)
+	if err == nil || !d.ExcusesFormulas {
+		return values, copies, err
+	}
+	if values, err = coder.DecodeStored(ctx, row); err != nil {
+		return nil, 0, err
+	}
+	for i, column := range l.Columns {
+		if !column.Virtual {
+			continue
+		}
+		if values[i], err = coder.Virtual(ctx, i, values); err != nil && !column.SystemHidden {
+			change.Excused = fmt.Errorf("column %s: %w", column.Name, err)
+		}
+	}
+	if l.Keyless {
+		copies = copiesOf(row)
+	}
+	return values, copies, ctx.Err()
 }
 
 // storedChange is a row that differs, as each side stores it.

@@ -19,6 +19,8 @@ type Traces struct {
 	names  []nameEvent
 	// counters has those from which the commits may have generated keys.
 	counters set[counterOf]
+	// MayHideDrops says that one of the commits is among the ForeignSteps.
+	MayHideDrops bool
 }
 
 // Step is one commit, seen from one of its parents.
@@ -33,6 +35,8 @@ const (
 	dropped eventKind = iota
 	added
 	renamed
+	// retagged is of no one column: all have other tags.
+	retagged
 	// reverted is of no one column: a revert has changed the table.
 	reverted
 )
@@ -80,10 +84,15 @@ func (s *set[T]) add(member T) {
 }
 
 // IsEmpty reports whether there are none.
-func (t *Traces) IsEmpty() bool { return t.IsRoutine() && len(t.counters) == 0 }
+func (t *Traces) IsEmpty() bool { return t.IsRoutine() && len(t.counters) == 0 && !t.MayHideDrops }
 
 // IsRoutine reports whether a merge can do without them, until it asks for them in full.
 func (t *Traces) IsRoutine() bool { return len(t.events)+len(t.names) == 0 }
+
+// ShowAcrossLeaps reports whether a merge finds them in the tables around the commits, as it must for stored routine ones.
+func (t *Traces) ShowAcrossLeaps() bool {
+	return len(t.names) == 0 && !slices.ContainsFunc(t.events, func(e columnEvent) bool { return e.kind == dropped || e.kind == added })
+}
 
 // OnlyRows reports whether the commits changed only the rows of tables that had some.
 func (t *Traces) OnlyRows() bool { return len(t.names) == 0 && !t.Reshape() }
@@ -98,6 +107,7 @@ func (t *Traces) Reshape() bool {
 func (t *Traces) Add(other Traces) {
 	t.events = append(t.events, other.events...)
 	t.names = append(t.names, other.names...)
+	t.MayHideDrops = t.MayHideDrops || other.MayHideDrops
 	for counter := range other.counters {
 		t.counters.add(counter)
 	}
@@ -154,6 +164,10 @@ func TracesOf(ctx context.Context, store Store, step Step, origins ...Origin) (t
 // noteColumns compares two versions of a table.
 func (t *Traces) noteColumns(table string, old, later *layout.Layout, origins []Origin) {
 	if old.ID == later.ID && len(origins) == 0 {
+		return
+	}
+	if !shareTag(old, later) {
+		t.events = append(t.events, columnEvent{kind: retagged, table: table})
 		return
 	}
 	sources := pairColumns(old, later, false, origins)

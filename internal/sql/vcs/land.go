@@ -167,5 +167,7 @@ func (r *Repo) commitInPlaceOf(ctx *sql.Context, d *draft, head branchHead) (*co
 	} else if owns {
 		return r.commitAdopting(ctx, d, parents[0], parents[1])
 	}
-	return r.write(ctx, d, d.Meta, parents...)
+	meta := d.Meta
+	meta.Mark = head.Mark
+	return r.write(ctx, d, meta, parents...)
 }

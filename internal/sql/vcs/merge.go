@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -18,6 +19,9 @@ type MergeOptions struct {
 	Squash  bool
 	Winners table.Winners
 }
+
+// mergePrefix begins the usual message of a merge, here and in Dolt.
+const mergePrefix = "Merge branch '"
 
 // Merge brings a revision into the branch at. It fails with ErrMergeRefused if rows or schemas clash.
 func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions) (outcome Outcome, err error) {
@@ -32,7 +36,14 @@ func (t *Tx) Merge(ctx *sql.Context, at Name, spec string, options MergeOptions)
 			return err
 		}
 		if options.Message == "" {
-			options.Message = fmt.Sprintf("Merge branch '%s' into %s", spec, ours.Branch)
+			options.Message = fmt.Sprintf(mergePrefix+"%s' into %s", spec, ours.Branch)
+		}
+		if options.Mark = serial.Own; options.NoFastForward && !options.Squash && IsUnnamed(theirs.Commit) {
+			if seemsToAdopt, err := commit.IsAncestor(ctx, c.History(), ours.Commit, theirs.Commit); err != nil {
+				return err
+			} else if seemsToAdopt {
+				options.Mark = serial.OwnMerge
+			}
 		}
 		var replayable *table.Merged
 		outcome, replayable, err = c.merge(ctx, ours.Commit, theirs.Commit, options)

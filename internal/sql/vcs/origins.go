@@ -82,7 +82,7 @@ func originsIn(message string) (origins []table.Origin) {
 // What that one made anew, the revert does too.
 func foldedIn(message string) (origins []table.Origin, undoes bool) {
 	origins = originsIn(message)
-	for strings.HasPrefix(message, revertPrefix+`"`) {
+	for isRevert(message) {
 		undoes, message = !undoes, strings.TrimPrefix(message, revertPrefix)
 		quoted, _, _ := strings.Cut(message, "\n")
 		inner, err := strconv.Unquote(quoted)

@@ -63,6 +63,11 @@ func (p *Preview) Conflicts(ctx *sql.Context, name string) iter.Seq2[table.Confl
 	return table.Conflicts(ctx, p.Store, p.branches, name)
 }
 
+// BaseColumns gives those of the base's rows in the conflicts. They are zero if there can be none.
+func (p *Preview) BaseColumns(ctx *sql.Context, name string) (table.Columns, error) {
+	return table.BaseColumns(ctx, p.Store, p.branches, name)
+}
+
 const (
 	previewCacheBytes = 4 << 20
 	maxScratchBytes   = 64 << 20

@@ -3,6 +3,7 @@ package vcs
 import (
 	"cmp"
 	"context"
+	"iter"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
@@ -23,6 +24,7 @@ func (m merging) branches(ctx context.Context, base, ours, theirs *commit.Commit
 		b.ByThem, err = m.tracesBetween(ctx, base, theirs)
 	}
 	b.ToOurs, b.ToTheirs = m.lineage(base, ours, b.ByUs), m.lineage(base, theirs, b.ByThem)
+	b.ForeignToUs, b.ForeignToThem = m.foreignSteps(base, ours, b.ByUs), m.foreignSteps(base, theirs, b.ByThem)
 	return b, err
 }
 
@@ -45,6 +47,7 @@ func (m merging) commit(
 	ctx context.Context, root chunk.Addr, meta commit.Meta, parents ...*commit.Commit,
 ) (*commit.Commit, error) {
 	write := commit.Write
+	meta.Mark = max(meta.Mark, serial.Own)
 	// A commit whose tables cannot be read is a landmark, and it is for a merge to fail on it.
 	own, unread := m.tracesOver(ctx, serial.Commit{Root: root, Message: meta.Message}, parents)
 	if unread == nil && own.IsRoutine() {
@@ -59,13 +62,49 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 	if err != nil {
 		return table.Traces{}, err
 	}
-	return m.tracesOver(ctx, c.Commit, parents)
+	own, err := m.tracesOver(ctx, c.Commit, parents)
+	own.MayHideDrops = mayHideDrops(c) && parents[0].Root != c.Root
+	return own, err
 }
 
-func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (own table.Traces, _ error) {
+// mayHideDrops reports whether a commit may have dropped and added again a column or a table, without a trace.
+func mayHideDrops(c *commit.Commit) bool {
+	return c.IsForeign() && len(c.Parents) == 1 && !IsUnnamed(c) && !isRevert(c.Message)
+}
+
+// foreignSteps takes the traces between the two commits.
+func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) table.ForeignSteps {
+	if !traces.MayHideDrops {
+		return nil
+	}
+	return func(ctx context.Context) iter.Seq2[table.Step, error] {
+		return func(yield func(table.Step, error) bool) {
+			for c, err := range commit.Landmarks(ctx, m.source(), []*commit.Commit{side}, []*commit.Commit{base}) {
+				var parent *commit.Commit
+				if err == nil && mayHideDrops(c) {
+					parent, err = commit.Load(ctx, m.chunks, c.Parents[0])
+				}
+				if err != nil {
+					yield(table.Step{}, err)
+					return
+				} else if parent != nil && !yield(stepOf(c.Commit, parent), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*commit.Commit) (table.Traces, error) {
 	origins, _ := foldedIn(c.Message)
+	return ownTraces(ctx, m.historyStore(), c, parents, origins)
+}
+
+func ownTraces(
+	ctx context.Context, store table.Store, c serial.Commit, parents []*commit.Commit, origins []table.Origin,
+) (own table.Traces, _ error) {
 	for i, parent := range parents {
-		found, err := table.TracesOf(ctx, m.historyStore(), stepOf(c, parent), origins...)
+		found, err := table.TracesOf(ctx, store, stepOf(c, parent), origins...)
 		if err != nil {
 			return own, err
 		}
@@ -80,5 +119,7 @@ func (m merging) tracesOver(ctx context.Context, c serial.Commit, parents []*com
 }
 
 func stepOf(c serial.Commit, parent *commit.Commit) table.Step {
-	return table.Step{From: parent.Root, To: c.Root, IsRevert: strings.HasPrefix(c.Message, revertPrefix+`"`)}
+	return table.Step{From: parent.Root, To: c.Root, IsRevert: isRevert(c.Message)}
 }
+
+func isRevert(message string) bool { return strings.HasPrefix(message, revertPrefix+`"`) }

@@ -3,9 +3,11 @@ package vcs
 import (
 	"context"
 	"iter"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -152,12 +154,14 @@ func createdAt(view repo.View, branch reflog.Ref, incarnation reflog.Position) (
 }
 
 // adopts reports whether a commit has two parents only because it adopts unnamed commits, and so is no merge.
+// A merge that could have been a fast-forward has such parents too. It is known by its mark or its message, or by being
+// Dolt's where the release that wrote the run would have left its own sign.
 func adopts(ctx context.Context, history tree.Source, c *commit.Commit) (bool, error) {
-	if len(c.Parents) != 2 {
+	if len(c.Parents) != 2 || c.Mark == serial.OwnMerge || strings.HasPrefix(c.Message, mergePrefix) {
 		return false, nil
 	}
 	last, err := commit.Load(ctx, history.Chunks, c.Parents[1])
-	if err != nil || !IsUnnamed(last) {
+	if err != nil || !IsUnnamed(last) || c.IsForeign() && !last.IsForeign() && originsIn(c.Message) == nil {
 		return false, err
 	}
 	start, err := commit.Load(ctx, history.Chunks, c.Parents[0])

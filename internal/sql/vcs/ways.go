@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -21,24 +22,46 @@ type wayfinder struct {
 	merging
 	// brought is keyed by a merge and the parent from which it is seen.
 	brought map[[2]chunk.Addr][]table.Origin
+	// known has the commits that the transaction's walks know, so that each of many reverts need not read the others again.
+	known map[chunk.Addr]*step
 }
 
 // lineage takes the traces between the two commits.
 func (m merging) lineage(base, side *commit.Commit, traces table.Traces) *table.Lineage {
-	if !traces.Reshape() {
-		return table.DirectLineage(base.Root, side.Root)
-	}
 	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
-		f := wayfinder{m, map[[2]chunk.Addr][]table.Origin{}}
-		f.walks = new([]*walk)
-		return f.ways(ctx, base, side, inFull)
+		if !inFull && !traces.Reshape() {
+			return table.DirectWays(base.Root, side.Root)
+		}
+		return m.wayfinder().ways(ctx, base, side, inFull)
 	})
+}
+
+// Lineage relates the tables of two commits. The transaction must have resolved a name already.
+func (t *Tx) Lineage(from, to *commit.Commit) *table.Lineage {
+	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+		store := t.Committed()
+		m := merging{chunks: &scratch{under: store.Chunks}, store: store, walks: new([]*walk)}
+		return m.wayfinder().ways(ctx, from, to, inFull)
+	})
+}
+
+func (m merging) wayfinder() wayfinder {
+	f := wayfinder{merging: m, brought: map[[2]chunk.Addr][]table.Origin{}, known: map[chunk.Addr]*step{}}
+	for _, w := range *m.walks {
+		for i := range w.steps {
+			f.known[w.steps[i].commit.Addr] = &w.steps[i]
+		}
+	}
+	f.walks = new([]*walk)
+	return f
 }
 
 func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool) (behind, ahead table.Way, _ error) {
 	f.inFull = inFull
 	fork, err := commit.MergeBase(ctx, f.source(), base, side)
-	if err != nil {
+	if errors.Is(err, commit.ErrUnrelated) {
+		return table.DirectWays(base.Root, side.Root, table.Leg{Step: table.Step{From: base.Root, To: side.Root}})
+	} else if err != nil {
 		return behind, ahead, err
 	}
 	behind, behindErr := f.way(ctx, fork, base)
@@ -48,7 +71,7 @@ func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool
 
 // way leads from a commit to one of its descendants.
 func (f wayfinder) way(ctx *sql.Context, from, to *commit.Commit) (table.Way, error) {
-	way := table.Way{From: from.Root, To: to.Root}
+	way := table.Way{From: from.Root}
 	from, fromErr := f.leap(ctx, from)
 	at, err := f.leap(ctx, to)
 	for err = cmp.Or(fromErr, err); err == nil && at.Height > from.Height; {
@@ -73,13 +96,13 @@ func (f wayfinder) leap(ctx context.Context, c *commit.Commit) (*commit.Commit, 
 
 // stepBack gives a parent of c that descends from an ancestor, and the leg from it unless that is routine.
 func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*table.Leg, *commit.Commit, error) {
-	parents, err := commit.LoadParents(ctx, f.chunks, c)
+	parents, err := f.parentsOf(ctx, c)
 	if err != nil || len(parents) == 0 {
 		return nil, ancestor, err
 	}
 	var leg table.Leg
 	if len(parents) == 1 {
-		leg.Step = stepOf(c.Commit, parents[0])
+		leg.Step, leg.TellsAll = stepOf(c.Commit, parents[0]), c.Mark != serial.Unmarked
 		leg.Origins, leg.Undoes = foldedIn(c.Message)
 	} else if err = f.sortParents(ctx, parents, ancestor); err == nil {
 		leg.Step = table.Step{From: parents[0].Root, To: c.Root}
@@ -88,11 +111,23 @@ func (f wayfinder) stepBack(ctx *sql.Context, c, ancestor *commit.Commit) (*tabl
 	if err != nil {
 		return nil, nil, err
 	}
-	traces, err := table.TracesOf(ctx, f.historyStore(), leg.Step, leg.Origins...)
+	var traces table.Traces
+	if known := f.known[c.Addr]; known != nil && len(parents) == 1 {
+		traces = known.traces
+	} else {
+		traces, err = table.TracesOf(ctx, f.historyStore(), leg.Step, leg.Origins...)
+	}
 	if leg.OnlyRows = traces.OnlyRows(); traces.IsRoutine() {
 		return nil, parents[0], err
 	}
 	return &leg, parents[0], err
+}
+
+func (f wayfinder) parentsOf(ctx context.Context, c *commit.Commit) ([]*commit.Commit, error) {
+	if len(c.Parents) == 1 && f.known[c.Parents[0]] != nil {
+		return []*commit.Commit{f.known[c.Parents[0]].commit}, nil
+	}
+	return commit.LoadParents(ctx, f.chunks, c)
 }
 
 // sortParents puts first the one to follow: a descendant of ancestor, and if possible of the other parents too.

@@ -21,6 +21,8 @@ type Commit struct {
 type Meta struct {
 	Author, Committer serial.Signer
 	Message           string
+	// Mark is stored unless the commit is routine. One that is marked as a merge never is.
+	Mark serial.Mark
 }
 
 func load[T any, Chunks chunk.Getter](
@@ -81,6 +83,9 @@ func write(
 		meta.Committer = meta.Author
 	}
 	c := &Commit{Commit: begun}
+	if c.Landmark == (serial.Landmark{}) || meta.Mark == serial.OwnMerge {
+		c.Landmark, c.Mark = serial.Landmark{}, meta.Mark
+	}
 	c.Height, c.Author, c.Committer, c.Message = 1, asStored(meta.Author), asStored(meta.Committer), meta.Message
 	for _, parent := range parents {
 		c.Parents, c.Height = append(c.Parents, parent.Addr), max(c.Height, parent.Height+1)

@@ -65,6 +65,20 @@ func (c *Commit) NearestLandmark(ctx context.Context, source tree.Source) (*Comm
 	return Load(ctx, source.Chunks, named.Addr)
 }
 
+// CoversLandmarks reports whether a routine commit names an ancestor that is or reaches the landmarks of its parents.
+func (c *Commit) CoversLandmarks(ctx context.Context, source tree.Source, parents []*Commit) (bool, error) {
+	if len(parents) == 1 && parents[0].Landmark == c.Landmark {
+		return true, nil
+	}
+	right, err := landmarkOver(ctx, source, parents)
+	return right == c.Landmark && err == nil, err
+}
+
+// IsForeign reports whether a commit may be Dolt's.
+func (c *Commit) IsForeign() bool {
+	return c.Landmark == (serial.Landmark{}) && c.Mark == serial.Unmarked
+}
+
 // Landmarks is LogExcept without the routine commits, which cost nothing.
 func Landmarks(ctx context.Context, source tree.Source, heads, excluded []*Commit) iter.Seq2[*Commit, error] {
 	return walk(ctx, source, heads, excluded, func(c *Commit) (*Commit, error) { return c.NearestLandmark(ctx, source) })

@@ -26,6 +26,7 @@ type Commit struct {
 	Message           string
 	Signature         string
 	Landmark          Landmark
+	Mark              Mark
 }
 
 // DecodeCommit reads a DCMT message.
@@ -35,8 +36,9 @@ func DecodeCommit(data []byte) (Commit, error) {
 	c := Commit{
 		Root: r.addr(o, 0), Height: r.uint64(o, 1), Closure: r.addr(o, 3),
 		Author:  Signer{Name: r.string(o, 4), Email: r.string(o, 5), Time: r.time(o, 8)},
-		Message: r.string(o, 6), Signature: r.string(o, 9), Landmark: r.landmark(o, 0),
+		Message: r.string(o, 6), Signature: r.string(o, 9),
 	}
+	c.Landmark, c.Mark = r.landmark(o, 0)
 	c.Committer = Signer{
 		Name: cmp.Or(r.string(o, 10), c.Author.Name), Email: cmp.Or(r.string(o, 11), c.Author.Email),
 		Time: r.time(o, 7),
@@ -57,7 +59,7 @@ func DecodeCommitRoot(data []byte) (chunk.Addr, error) {
 // Encode writes a DCMT message.
 func (c *Commit) Encode() []byte {
 	b := newBuilder(512 + len(c.Message))
-	b.landmark(c.Landmark)
+	b.landmark(c.Landmark, c.Mark)
 	parentAddrs := make([]byte, 0, 2*chunk.AddrSize)
 	for _, parent := range c.Parents {
 		parentAddrs = append(parentAddrs, parent[:]...)

@@ -6,14 +6,15 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 )
 
 // integerBits leaves out the sign.
-var integerBits = map[sql.Type]int{
-	types.Int8: 7, types.Int16: 15, types.Int24: 23, types.Int32: 31, types.Int64: 63, types.Boolean: 7,
-	types.Uint8: 8, types.Uint16: 16, types.Uint24: 24, types.Uint32: 32, types.Uint64: 64,
+var integerBits = map[query.Type]int{
+	sqltypes.Int8: 7, sqltypes.Int16: 15, sqltypes.Int24: 23, sqltypes.Int32: 31, sqltypes.Int64: 63,
+	sqltypes.Uint8: 8, sqltypes.Uint16: 16, sqltypes.Uint24: 24, sqltypes.Uint32: 32, sqltypes.Uint64: 64,
 }
 
 // membered is an ENUM or a SET.
@@ -28,7 +29,7 @@ func Holds(to, from sql.Type) bool {
 	case Widens(from, to):
 		return true
 	case types.IsInteger(from) && types.IsInteger(to):
-		return integerBits[from] <= integerBits[to] && (types.IsUnsigned(from) || !types.IsUnsigned(to))
+		return integerBits[from.Type()] <= integerBits[to.Type()] && (types.IsUnsigned(from) || !types.IsUnsigned(to))
 	case from.Type() == sqltypes.Float32:
 		return to.Type() == sqltypes.Float64
 	case from == coerce.WholeTime:

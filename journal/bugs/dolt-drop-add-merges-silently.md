@@ -1,0 +1,26 @@
+# An old edit merges into a column that one commit of Dolt's dropped and added again
+
+- **Grade:** 1
+- **State:** open
+
+**Found by** an independent, model-run test of merges and history, at 49fb151c.
+
+**How it showed.** One commit of Dolt's dropped and added a column, or dropped and refilled a table. A merge put the other side's edit of
+the old one into the new one.
+
+**Cause.** Dolt gives the new column the old tag, so the commit has the bytes of plain writes.
+
+**Fix.** In part. RelayChain marks its own landmarks, and distrusts other commits that have a message. An edit clashes if one of them left
+only defaults in its column. A table counts as replaced if one deleted a row and changed all the others. The case that was reported now
+clashes. What stays open cannot be seen: a column that was empty before, or that the same commit fills, gives the very commit that no
+statement or an `UPDATE` gives, and so does a new table with the old keys. Those writes must merge. The doubt is also not raised for new
+rows, if only the other side changed the schema, or once the commit was squashed here or its table renamed.
+
+**Test.** `TestWhatOneCommitOfDoltsDropsAndAddsGetsNoOldEdit`, and the expected failure
+`TestAColumnThatOneCommitOfDoltsAddsAgainAndFillsGetsNoOldEdit`.
+
+**Cost.** A merge compares each of Dolt's commits with its parent, in the tables that both sides changed. If a plain `UPDATE` there clears a
+column's last value, edits of that column need `--ours` or `--theirs`.
+
+**Tried and failed.** Nothing else was built. A clash for every column that a commit of Dolt's wrote to would refuse edits of different
+rows, which must merge.
