@@ -23,7 +23,12 @@ func (n *Node) milestonePlaces() milestonePlaces {
 }
 
 func (n *Node) milestones(file string) milestone.Places {
-	return milestone.Places{File: file, Memory: volatile.Of(volatile.Dir, n.opts.Config), Cluster: n.ClusterID()}
+	key := n.ClusterID() + "/" + n.Config().Name // containers that share the memory may have the same paths
+	memory := volatile.Of(volatile.Dir, n.opts.Config, key)
+	memory.Inherit()
+	return milestone.Places{
+		File: file, Memory: memory, Note: volatile.Of(volatile.Dir, n.opts.Config, key+"/note"), Cluster: n.ClusterID(),
+	}
 }
 
 // inUse is the place beside the data once that has been needed, since the other is out of date from then on.

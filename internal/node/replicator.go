@@ -89,6 +89,7 @@ func (i *instance) assembleVoter(ctx context.Context, cfg config.Node, self stat
 	milestones := i.milestones(milestone)
 	i.closers = append(i.closers, func() error {
 		milestones.Memory.Close()
+		milestones.Note.Close()
 		return nil
 	})
 	i.group, err = primary.Open(ctx, primary.Options{

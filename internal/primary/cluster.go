@@ -53,14 +53,6 @@ func (l *leadership) describe(ctx context.Context, _ struct{}) (status.Cluster, 
 	return cluster, err
 }
 
-// mayHaveUnknownReplicas reports whether one that came by a token could still answer on a proof of the lost primaries. A
-// promoted follower has no record of those, and may have stopped before the first token was made. The epoch's number is
-// the time of its promotion, which also came before this term.
-func (l *leadership) mayHaveUnknownReplicas(t *term, self status.Node) bool {
-	sincePromotion := max(time.Since(time.UnixMicro(int64(self.Epoch))), time.Since(t.began))
-	return len(l.seat.store.Head().Holes()) > 0 && sincePromotion < self.StalenessLimit
-}
-
 func (l *leadership) describeTransfers(t *term) (transfers []status.Transfer) {
 	_, announced := l.routing.news()
 	for _, notice := range announced {

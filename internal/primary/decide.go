@@ -16,6 +16,16 @@ import (
 
 // Decide puts an edit in the log, unless it changes nothing. The author is zero for the cluster itself.
 func (g *Group) Decide(ctx context.Context, author reflog.Author, edit decision.Edit) error {
+	if edit.AddToken != nil {
+		limit := g.Status().StalenessLimit
+		recorded, _, err := recordedLimit(g.store)
+		if err == nil && recorded < limit {
+			err = g.writer.recordLimit(ctx, limit)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return g.writer.decide(ctx, author, edit)
 }
 

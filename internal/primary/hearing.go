@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -16,7 +18,8 @@ import (
 // offers its route, and answers nobody until every follower has reported or a running one would have.
 //
 // Such a rollback needs a reboot, or else a voter's memory shows it. So if most of the voters have no memory, the time
-// does not suffice. The group then waits for most of its witnesses, or for an admin's word.
+// does not suffice. The group then waits for most of its witnesses, or for an admin's word. If the voters' files are
+// copies too, a rollback is likely, and it waits for every follower.
 const (
 	// hearingPatience is enough for a follower to dial again, and then for its next report.
 	hearingPatience = 2 * protocol.ReportInterval
@@ -71,6 +74,9 @@ func (h *hearing) hearFollowers(ctx context.Context) {
 	h.seat.waiting.Store(nil)
 	h.milestones.remembers.Store(true)
 	h.milestones.rememberProgress(h.seat.standing().Checkpoint)
+	if err := milestone.MarkOriginal(h.milestones.startedPath()); err != nil {
+		h.seat.complain("cannot mark the data directory, so a copy of it may go unnoticed", err)
+	}
 	close(h.seat.heard)
 	h.leadership.sendBulletin()
 }
@@ -85,7 +91,7 @@ func (h *hearing) awaitsFollowers(timeIsUp bool) bool {
 	leads := h.leadership.leading(func(t *term) {
 		// A roster that is empty may be from before the first follower joined.
 		heardAll = len(t.roster.Members) > 0 && t.tracker.HeardAll(t.roster)
-		missing = t.tracker.MissingWitnesses(t.roster)
+		missing = h.leadership.missingWitnesses(t)
 	}) == nil
 	if !leads {
 		news, _ := h.routing.news()
@@ -102,6 +108,13 @@ func (h *hearing) awaitsFollowers(timeIsUp bool) bool {
 	return true
 }
 
+func (l *leadership) missingWitnesses(t *term) []string {
+	if l.writer.rooms.HalfAreOriginal(t.Voters()) {
+		return t.tracker.MissingWitnesses(t.roster)
+	}
+	return t.tracker.Unheard(t.roster)
+}
+
 func whyWaiting(missing []string) string {
 	const mostNamed = 10
 	whom := "its followers"
@@ -112,8 +125,16 @@ func whyWaiting(missing []string) string {
 		"waits for %s. If those cannot come and no disk was restored, run `relaychain voter vouch`", whom)
 }
 
-// Vouch ends the hearing, on an admin's word that the voters' disks have not gone back.
+// Vouch ends the hearing, on an admin's word that the voters' disks have not gone back. It also ends this voter's own wait for
+// the other voters, unless its disk is known to be old.
 func (g *Group) Vouch(ctx context.Context) error {
+	if s := g.seat.standing(); s.Doubting && !s.Blank && !s.Old {
+		g.opts.Logger.Warn("an admin has vouched for this primary's disk")
+		g.seat.tell((*consensus.Core).TrustDisk)
+		if err := g.seat.checkCurrent(ctx); err != nil {
+			return fmt.Errorf("%s has your word; give it to each other primary that has restarted: %w", g.name, err)
+		}
+	}
 	if _, err := g.calls.vouch.ask(ctx, struct{}{}); err != nil {
 		return err
 	}

@@ -51,6 +51,9 @@ type term struct {
 	duplicates []string
 	// hasNewRelay says that a relay has reported an address which the roster lacks. A repair may need that after any crash.
 	hasNewRelay bool
+	shortening  shortening
+	// loosestLimit is the highest limit on staleness that this voter has had.
+	loosestLimit time.Duration
 
 	// These are refreshed by each call of leading.
 	standing
@@ -96,7 +99,7 @@ func (l *leadership) sendBulletin() {
 			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !l.seat.hasHeard(),
 		}
 		if news.Hearing {
-			news.Missing = t.tracker.MissingWitnesses(t.roster)
+			news.Missing = l.missingWitnesses(t)
 		}
 		l.routing.takeBulletin(news)
 		postValue(l.links, kindBulletin, news, t.others()...)

@@ -30,6 +30,8 @@ type milestoneKeeper struct {
 	places milestone.Places
 	// remembers says that the voter would know if its disk had gone back, or that the hearing is over.
 	remembers atomic.Bool
+	// isCopy says that the data directory has been copied since its last hearing.
+	isCopy bool
 	// Each place has a lock of its own, so that no write waits for the file's disk.
 	file, memory keptMilestone
 }
@@ -87,7 +89,7 @@ func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
 	if saved := k.file.Group; saved.ID == own.ID && saved.Epoch != own.Epoch { // it is damaged, and has no checksum yet
 		k.file.Milestone = milestone.Milestone{}
 	}
-	k.memory.Milestone = k.places.Recall()
+	k.memory.Milestone, k.isCopy = k.places.Recall(), milestone.IsCopy(k.startedPath())
 	if k.places.Memory == nil || k.memory.Group == own || log.Sound && k.isFirstStart() {
 		k.remembers.Store(true)
 	} else {

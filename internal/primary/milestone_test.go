@@ -28,7 +28,7 @@ import (
 func (r *rig) keepMilestones() {
 	for _, n := range r.nodes {
 		file := filepath.Join(r.TempDir(), "reached")
-		n.places = milestone.Places{File: file, Memory: volatile.Of(r.TempDir(), file), Cluster: n.credentials.Cluster}
+		n.places = milestone.Places{File: file, Memory: volatile.Of(r.TempDir(), file, ""), Cluster: n.credentials.Cluster}
 		r.Cleanup(func() {
 			n.stop()
 			n.places.Memory.Close()

@@ -60,26 +60,59 @@ func (l *leadership) limits(c census) roster.Limits {
 	return roster.Limits{Hold: kept.Hold, MinHistory: kept.MinHistory, MaxBytes: kept.MaxLogBytes}
 }
 
-// roomyHistory is the most that a voter asks to keep while there is room, or zero if a node that is in touch has none.
+// roomyHistory is the most that a voter asks to keep while there is room, or less if a node that is in touch has none.
 // It is no promise, so the log does not record it.
 func (l *leadership) roomyHistory() (longest time.Duration) {
-	nodes := []status.Member{{Node: l.ownStatus()}}
+	own := l.ownStatus()
 	err := l.leading(func(t *term) {
-		t.voters[l.name] = voterStatus{Node: nodes[0].Node, at: time.Now()}
+		t.voters[l.name] = voterStatus{Node: own, at: time.Now()}
 		followers, _ := t.tracker.Describe(t.roster, l.limits(l.census(t)), t.now)
-		nodes = append(t.describeVoters(), followers...)
+		var tight, urgent bool
+		for _, node := range append(t.describeVoters(), followers...) {
+			if node.Tight && node.Age < protocol.Silence {
+				tight = true
+				urgent = urgent || slices.ContainsFunc(node.Problems, func(p status.Problem) bool { return p.Kind == status.Disk })
+			}
+			if node.Role == status.Primary {
+				longest = max(longest, node.RoomyHistory)
+			}
+		}
+		if tight {
+			longest = t.shortening.limit(min(longest, ageOfLog(t.roster)), urgent, t.now)
+		}
 	})
 	if err != nil {
 		return math.MaxInt64
 	}
-	for _, node := range nodes {
-		if node.Tight && node.Age < protocol.Silence {
-			return 0
-		} else if node.Role == status.Primary {
-			longest = max(longest, node.RoomyHistory)
-		}
-	}
 	return longest
+}
+
+func ageOfLog(r *roster.Roster) time.Duration {
+	if len(r.Samples) == 0 {
+		return 0
+	}
+	return r.Uptime - r.Samples[0].Uptime
+}
+
+// shortening gives up history a day at a time, since nothing brings it back.
+type shortening struct {
+	// The last step was at that time, if there was one, and left so much.
+	at, left time.Duration
+	begun    bool
+}
+
+// limit is for while a disk is tight. Between two steps it leaves time for a collection, which a disk that is nearly full
+// brings forward.
+func (s *shortening) limit(kept time.Duration, urgent bool, now time.Duration) time.Duration {
+	const day = 24 * time.Hour
+	pause := 15 * time.Minute
+	if urgent {
+		pause = time.Minute
+	}
+	if !s.begun || now-s.at >= pause {
+		*s = shortening{at: now, left: max(0, kept-day), begun: true}
+	}
+	return s.left
 }
 
 // untilComplete keeps the floor where it is while a voter that has yet to speak may ask for more.
@@ -95,7 +128,8 @@ func (c census) untilComplete(limits roster.Limits) roster.Limits {
 func (l *leadership) keepDecisions(ctx context.Context) {
 	for parallel.Sleep(ctx, checkInterval) {
 		var edit decision.Edit
-		var due bool
+		var due, limitIsDue bool
+		self := l.ownStatus()
 		_ = l.leading(func(t *term) {
 			c, decided := l.census(t), l.seat.decided()
 			if !t.current || !c.complete {
@@ -109,7 +143,15 @@ func (l *leadership) keepDecisions(ctx context.Context) {
 				slices.ContainsFunc(t.roster.Members, func(m roster.Member) bool { return status.Transient(m.Name) })
 			edit.Waivers = t.dueWaivers(decided, l.store)
 			due = edit.Retention != nil || edit.Joined || len(edit.Waivers) > 0 || decided.AwaitsLog()
+			// A lower limit waits until each replica that has the higher one has a waiver, or is stale.
+			limitIsDue = !due && decided.AdmitsReplicas() && t.tracker.UsualLimit == self.StalenessLimit &&
+				!l.mayHaveUnknownReplicas(t, self)
 		})
+		if limitIsDue {
+			if err := l.writer.recordLimit(ctx, self.StalenessLimit); err != nil {
+				l.seat.complain("cannot record the limit on staleness yet", err)
+			}
+		}
 		if !due {
 			continue
 		}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 func TestTheLongerHistoryGivesWayToATightDisk(t *testing.T) {
@@ -40,5 +42,41 @@ func TestTheLongerHistoryGivesWayToATightDisk(t *testing.T) {
 		follower.Status.Tight = false
 		follower.tell(leader)
 		r.await("the leader to hear of it", func() bool { return leader.leadership.roomyHistory() > 0 })
+	}
+}
+
+func TestATightDiskTakesADayOfHistoryAtATime(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	var tight atomic.Bool
+	r := newRig(t, 1, func(opts *Options) {
+		opts.MinHistory = 0
+		opts.Describe = func(n *status.Node) { n.RoomyHistory, n.Tight = 7*day, tight.Load() }
+	})
+	n := r.nodes[0]
+	main := n.create("main", small)
+	oldest := n.store.Head().Position
+	for range 5 {
+		for _, elapsed := range []time.Duration{0, day + time.Hour} {
+			progress := roster.Progress{Limits: roster.Limits{MinHistory: 7 * day}, Elapsed: elapsed}
+			require.NoError(t, n.seat.order(t.Context(), command.Order{Progress: &progress}).Err)
+		}
+		n.edit(main, 1)
+	}
+	tight.Store(true)
+	r.await("the floor to rise", func() bool { return n.floor() > 0 })
+	uptime := n.seat.roster().Uptime
+	r.await("time to pass", func() bool { return n.seat.roster().Uptime > uptime+time.Second/2 })
+	require.Equal(t, oldest, n.floor())
+}
+
+func TestHistoryShortensForAsLongAsADiskIsTight(t *testing.T) {
+	for urgent, want := range map[bool]time.Duration{false: 90 * time.Minute, true: 6 * time.Minute} {
+		var s shortening
+		kept, now := 7*24*time.Hour, time.Duration(0)
+		for kept = s.limit(kept, urgent, now); kept > 0; kept = s.limit(kept, urgent, now) {
+			now += 5 * time.Second
+		}
+		require.Equal(t, want, now)
 	}
 }

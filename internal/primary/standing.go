@@ -90,8 +90,8 @@ func (s standing) whyNotCurrent() string {
 			"for a voter that has the rest. If there is none, promote the most advanced node"
 	case s.Doubting:
 		return fmt.Sprintf("%s has restarted and cannot know that its disk is current, so it waits for a leader or "+
-			"for %s. Take any that is no member out of `voters`. If members are gone for good, promote the most "+
-			"advanced node", s.name,
+			"for %s. Take any that is no member out of `voters`. If those cannot come and no disk was restored, run "+
+			"`relaychain voter vouch` at this node. If most members are gone for good, promote the most advanced node", s.name,
 			strings.Join(s.Unheard, " and "))
 	case s.Leader == "":
 		return s.name + " is not in touch with a majority of the voters"

@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -95,6 +97,35 @@ func TestAfterARebootThePrimaryWaitsForMostRelays(t *testing.T) {
 	assert.ErrorContains(t, firstVerdict(connect(t, primary.DSN("")), "CREATE DATABASE lost"), "restored from a backup")
 }
 
+func TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 3, 0))
+	primary, relays, old := c.Node("primary-1"), c.Nodes(status.Relay), filepath.Join(t.TempDir(), "data")
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, primary.Data, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("this filesystem has no times of birth")
+	}
+	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	require.NoError(t, errors.Join(relays[1].Stop(), relays[2].Stop(), primary.Stop(), os.CopyFS(old, os.DirFS(primary.Data))))
+	start(t, c, primary)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", relays[0])
+	require.NoError(t, errors.Join(
+		relays[0].Stop(), primary.Wipe(), os.CopyFS(primary.Data, os.DirFS(old)), os.Remove(primary.Config+".reached"),
+	))
+	primary.ForgetBoot()
+
+	require.NoError(t, errors.Join(relays[1].Start(), relays[2].Start()))
+	for range 2 { // a restart does not make the copy an original
+		primary.Kill()
+		require.NoError(t, primary.Start())
+		awaitFinding(t, primary, "unvouched", "reports from relay-1.")
+	}
+	require.NoError(t, relays[0].Start())
+	assert.ErrorContains(t, firstVerdict(connect(t, primary.DSN("")), "CREATE DATABASE lost"), "restored from a backup")
+}
+
 func TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(3, 0, 0))
@@ -124,6 +155,32 @@ func TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown(t *testing.T) 
 	second.ForgetBoot()
 	start(t, c, second)
 	add(5, "1,2,3,4,5")
+}
+
+func TestAPrimaryIsKilledWhileTheThirdIsDown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	first, second := c.Node("primary-1"), c.Node("primary-2")
+	addPlaces(t, first, 1, 1)
+	c.Node("primary-3").Kill()
+	awaitPlaces(t, "1", first, second)
+	for i, n := range []*localcluster.Node{first, second} {
+		n.Kill()
+		start(t, c, n)
+		addPlaces(t, n, 2+i, 2+i)
+	}
+	awaitPlaces(t, "1,2,3", first, second)
+
+	second.Kill()
+	second.ForgetBoot()
+	require.NoError(t, second.Start())
+	awaitFinding(t, second, "no_quorum", "voter vouch")
+	knownbug.Open(t, "crash-while-one-down", "waits for a leader or for primary-3", func(open require.TestingT) {
+		require.NoError(open, connect(t, second.DSN("")).QueryRow("SELECT COUNT(*) FROM atlas.places").Scan(new(int)))
+	})
+	exits(t, 0, "voter", "vouch", "--node", second.HTTP)
+	addPlaces(t, second, 4, 4)
+	awaitPlaces(t, "1,2,3,4", first, second)
 }
 
 func TestAPrimaryIsRestartedWhileTheThirdIsDownAndAFourthWaitsToBeAdded(t *testing.T) {

@@ -239,3 +239,20 @@ func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatNobodyKnows(t *testing.T) 
 	exits(t, 0, "wait", "--node", relay.HTTP)
 	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")
 }
+
+func TestAfterAPromotionWaitOutlastsAJoinedReplicaThatIsLooserThanTheHeir(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 0)
+	topology.Settings = config.Overrides{"max_staleness": "15s"}
+	c := localtest.Up(t, topology)
+	addPlaces(t, c.Node("primary-1"), 1, 1)
+	replica, _ := joinThroughProxy(t, c.Node("primary-1"))
+	awaitPlaces(t, "1", replica.Node)
+	exits(t, 0, "wait", "--node", c.Node("primary-1").HTTP)
+
+	require.NoError(t, c.Node("relay-1").Set(config.Overrides{"max_staleness": "3s"}))
+	relay := relayTakesOver(t, c, "--all-named")
+	addPlaces(t, relay, 2, 2)
+	exits(t, 0, "wait", "--node", relay.HTTP)
+	refusesAll(t, connect(t, replica.DSN("atlas")), "1297", "SELECT name FROM places")
+}

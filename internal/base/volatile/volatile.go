@@ -11,36 +11,57 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 )
 
 // Dir is in memory on every Linux system and in every container, and unlike /run any user may write there.
 const Dir = "/dev/shm"
 
-// pageSize bounds a file: its owner's path, a zero byte and the record. So one write replaces a record, and a kill cannot
-// tear it.
+// pageSize bounds a file: its owner's path, a newline, the owner's lineage, a zero byte and the record. So one write replaces a
+// record, and a kill cannot tear it.
 const pageSize = 4096
 
 // Record belongs to a file on disk, its owner. It is removed once that is gone.
 type Record struct {
 	path, owner string
-	// file is nil until the first Write.
-	file *os.File
+	// file is nil until the first Write. header is all that it has before the record.
+	file   *os.File
+	header string
 }
 
-// Of returns the record in dir of an owner. It touches no file.
-func Of(dir, owner string) *Record {
-	if resolved, err := filepath.Abs(owner); err == nil {
-		owner = resolved
-	}
-	if resolved, err := filepath.EvalSymlinks(owner); err == nil {
-		owner = resolved
-	}
-	return &Record{path: fmt.Sprintf("%s%.12x", prefixIn(dir), sha256.Sum256([]byte(owner))), owner: owner}
+// Of returns the record in dir that an owner has under a key. It touches no file.
+func Of(dir, owner, key string) *Record {
+	owner = resolve(owner)
+	return &Record{path: prefixIn(dir) + digest(owner) + "-" + digest(key), owner: owner}
 }
 
+func resolve(path string) string {
+	if resolved, err := filepath.Abs(path); err == nil {
+		path = resolved
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		path = resolved
+	}
+	return path
+}
+
+func digest(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }
+
+// prefixIn differs from that of earlier releases, which would sweep records that they cannot judge.
 func prefixIn(dir string) string {
-	return filepath.Join(dir, fmt.Sprintf("relaychain-%d-", os.Geteuid()))
+	return filepath.Join(dir, fmt.Sprintf("relaychain.%d-", os.Geteuid()))
+}
+
+// formerPath is that of the only record which an owner had up to 49fb151c.
+func formerPath(dir, owner string) string {
+	return filepath.Join(dir, fmt.Sprintf("relaychain-%d-%s", os.Geteuid(), digest(owner)))
+}
+
+// Inherit takes over the record that an earlier release has left for the owner.
+func (r *Record) Inherit() {
+	_ = os.Rename(formerPath(filepath.Dir(r.path), r.owner), r.path) // there may be none
 }
 
 // open takes no file that another user has put there, since the directory is shared.
@@ -59,7 +80,7 @@ func open(path string, flags int) (*os.File, error) {
 	return file, nil
 }
 
-func read(path string) (owner string, record []byte, _ error) {
+func read(path string) (header string, record []byte, _ error) {
 	file, err := open(path, os.O_RDONLY)
 	if err != nil {
 		return "", nil, err
@@ -77,15 +98,22 @@ func (r *Record) Read() ([]byte, error) {
 
 // Write replaces the record by one of the same size. If it fails there is no record, rather than an old one.
 func (r *Record) Write(record []byte) (err error) {
-	if r.file == nil {
+	var stat syscall.Stat_t
+	isNew := r.file == nil || syscall.Fstat(int(r.file.Fd()), &stat) != nil || stat.Nlink == 0
+	if isNew {
+		r.Close()
+		r.header = r.owner + "\n" + strings.Join(lineage(filepath.Dir(r.owner)), " ")
 		r.file, err = open(r.path, os.O_WRONLY|os.O_CREATE)
 	}
-	content := append(append([]byte(r.owner), 0), record...)
+	content := append(append([]byte(r.header), 0), record...)
 	if err == nil && len(content) > pageSize {
 		err = fmt.Errorf("the path %s is too long", r.owner)
 	}
 	if err == nil {
 		_, err = r.file.WriteAt(content, 0)
+	}
+	if err == nil && isNew {
+		err = r.file.Truncate(int64(len(content)))
 	}
 	if err != nil {
 		r.Remove()
@@ -107,14 +135,44 @@ func (r *Record) Remove() {
 	_ = os.Remove(r.path) // there may be none
 }
 
+// RemoveAll ends all records of an owner, as a restart of the machine would.
+func RemoveAll(dir, owner string) {
+	owner = resolve(owner)
+	paths, _ := filepath.Glob(prefixIn(dir) + digest(owner) + "-*")
+	for _, path := range append(paths, formerPath(dir, owner)) {
+		_ = os.Remove(path) // there may be none
+	}
+}
+
 // Sweep removes this user's records in dir whose owners are gone.
 func Sweep(dir string) {
 	paths, _ := filepath.Glob(prefixIn(dir) + "*")
 	for _, path := range paths {
-		if owner, _, err := read(path); err == nil && owner != "" {
-			if _, err := os.Stat(owner); errors.Is(err, fs.ErrNotExist) {
-				_ = os.Remove(path) // another process may be sweeping too
-			}
+		header, _, _ := read(path)
+		if end := strings.LastIndexByte(header, '\n'); end > 0 && isGone(header[:end], strings.Fields(header[end:])) {
+			_ = os.Remove(path) // another process may be sweeping too
 		}
 	}
+}
+
+// isGone reports whether a path is missing from a directory that it was seen under. One that is missing from any other may
+// be on another container's volume.
+func isGone(path string, seenUnder []string) bool {
+	nearest := path
+	for _, err := os.Stat(nearest); errors.Is(err, fs.ErrNotExist) && nearest != filepath.Dir(nearest); _, err = os.Stat(nearest) {
+		nearest = filepath.Dir(nearest)
+	}
+	now := lineage(nearest)
+	return nearest != path && len(now) > 0 && slices.Contains(seenUnder, now[0])
+}
+
+// lineage has the device and the inode of a directory, and of those above it on the same filesystem.
+func lineage(dir string) (identities []string) {
+	var first, stat syscall.Stat_t
+	for err := syscall.Stat(dir, &first); err == nil && syscall.Stat(dir, &stat) == nil && stat.Dev == first.Dev; dir = filepath.Dir(dir) {
+		if identities = append(identities, fmt.Sprintf("%x:%x", stat.Dev, stat.Ino)); dir == filepath.Dir(dir) {
+			break
+		}
+	}
+	return identities
 }

@@ -259,4 +259,4 @@ func (n *Node) Edit(change func(*config.Node) error) error {
 }
 
 // ForgetBoot removes what a node that is not running has left in the machine's memory, as a reboot would.
-func (n *Node) ForgetBoot() { volatile.Of(volatile.Dir, n.Config).Remove() }
+func (n *Node) ForgetBoot() { volatile.RemoveAll(volatile.Dir, n.Config) }

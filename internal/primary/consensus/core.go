@@ -62,6 +62,10 @@ type Config struct {
 	// Reached is an entry that this voter is known to have applied, on other evidence than its disk. It is committed,
 	// so the voter helps nobody to lead who lacks it, whatever the others answer.
 	Reached Point
+	// KeepNote, unless it is nil, keeps a note where no restore of a disk takes it back, and Note is what it last kept. If it
+	// fails, there must be no note.
+	KeepNote func(Note)
+	Note     Note
 	// Halted says that the host will answer nobody, so the voter must not lead.
 	Halted bool
 	// Checkpoint describes the state machine, and is zero if that has none.
@@ -106,6 +110,7 @@ type Core struct {
 
 	recovery     recovery
 	testimony    testimony
+	notes        notes
 	succession   succession
 	election     election
 	disk         diskQueue
@@ -131,6 +136,7 @@ func New(config Config, host Host) *Core {
 		date: config.Date, halted: config.Halted, withheld: map[string][]*pb.Message{},
 		survey: survey{self: config.Name, peers: map[string]*surveyed{}},
 		gate:   gate{leases: map[uint64][]lease{}, fetching: map[ID]bool{}, kept: map[ID]func(){}},
+		notes:  notes{keep: config.KeepNote, told: map[string]heardTally{}, askers: map[string]askers{}},
 	}
 	c.disk.saved, c.disk.sound = c.state, c.state.Sound
 	c.learn(c.name)
@@ -140,7 +146,9 @@ func New(config Config, host Host) *Core {
 	for _, e := range c.log.after(c.checkpoint.Applied.Index) {
 		c.secureEntry(e)
 	}
+	c.noteOpenings(c.log.after(c.checkpoint.Applied.Index))
 	c.doubt()
+	c.recovery.note = config.Note
 	return c
 }
 
@@ -154,6 +162,7 @@ func (c *Core) Tick() {
 	}
 	c.tickSurvey()
 	c.tickRecovery()
+	c.chooseWitness()
 	switch {
 	case c.node == nil:
 		return
@@ -184,6 +193,7 @@ func (c *Core) receive(from string, m Message) {
 	if !c.isBystander(from, m) {
 		c.testimony.noteHeard(from, m.Probe)
 	}
+	c.hearTally(from, m.Tally)
 	switch {
 	case c.leave != nil:
 		c.receiveReceipt(from, m.Receipt)
@@ -199,7 +209,7 @@ func (c *Core) receive(from string, m Message) {
 		}
 		c.answer(from, m.Probe)
 	case m.Answer != nil:
-		c.hear(from, m.Group, m.Answer)
+		c.hear(from, m.Group, c.withNote(from, m.Tally, m.Answer))
 	case c.node == nil || m.Group != ours:
 	case m.Farewell != nil:
 		c.receiveFarewell(from, m.Farewell)
@@ -244,7 +254,7 @@ func (c *Core) receiveRaft(from string, m *pb.Message) {
 			c.resetProgress(from)
 		}
 		if c.reign != nil {
-			c.reign.noteAnswer(m)
+			c.reign.noteAnswer(m, c.now)
 		}
 		c.step(m)
 	case pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp:
@@ -332,6 +342,7 @@ func (c *Core) route(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgStorageAppend:
 		c.log.append(m.Entries)
+		c.noteOpenings(m.Entries)
 		c.disk.next.Merge(Record{Entries: m.Entries})
 		c.disk.waiting = append(c.disk.waiting, m.Responses...)
 	case pb.MsgStorageApply:

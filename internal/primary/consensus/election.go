@@ -45,6 +45,8 @@ func (c *Core) rank(leader string) (rank ticks) {
 
 // Lost says that the connection that brings a voter's heartbeats broke, as it does at once when its process dies.
 func (c *Core) Lost(name string) {
+	delete(c.notes.told, name)
+	c.chooseWitness()
 	if c.node != nil && c.reign == nil && name == c.leader && c.nextHop(name) == name {
 		c.awaitLeader(name, 0)
 		c.election.lost = true
@@ -94,6 +96,7 @@ type reign struct {
 	wedgedFor ticks
 	// offered has, by Raft ID, the index after which each follower was last sent entries.
 	offered map[uint64]uint64
+	windows map[uint64]*window
 	// outpacedFor is how long another voter has had the entries applied that this one is still applying.
 	outpacedFor ticks
 	vouchers    map[string]voucher
@@ -112,7 +115,7 @@ func newReign(term uint64, now ticks) *reign {
 	return &reign{
 		term: term, since: now, heard: map[string]ticks{}, fit: map[string]bool{}, lacking: map[string]uint64{},
 		vouchers: map[string]voucher{}, sessions: map[uint64]*session{}, handovers: map[string]*handover{},
-		offered: map[uint64]uint64{},
+		offered: map[uint64]uint64{}, windows: map[uint64]*window{},
 	}
 }
 

@@ -108,6 +108,8 @@ func (c *Core) receiveReceipt(from string, r *Receipt) {
 	case r == nil || !slices.Contains(l.others, from):
 	case l.witness == "" && !r.Final:
 		l.witness, l.Lull, l.Absent = from, r.Lull, allBut(l.others, from)[0]
+		c.notes.witness = from
+		c.writeNote()
 		c.sayFarewell()
 	case l.witness == from && r.Final:
 		l.done = true

@@ -68,10 +68,12 @@ type trio struct {
 }
 
 // eachTrio gives each of the three parts to the leader in turn.
-func eachTrio(t *testing.T, test func(w trio)) {
+func eachTrio(t *testing.T, test func(w trio)) { eachTrioIn(t, scenario{}, test) }
+
+func eachTrioIn(t *testing.T, s scenario, test func(w trio)) {
 	for turn, leads := range []string{"the leaver leads", "the witness leads", "the third leads"} {
 		t.Run(leads, func(t *testing.T) {
-			w := electedWorld(0, scenario{})
+			w := electedWorld(0, s)
 			parts := append(w.others(w.leader()), w.leader())
 			test(trio{w, t, parts[(5-turn)%3], parts[(6-turn)%3], parts[(7-turn)%3]})
 		})

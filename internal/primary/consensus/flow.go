@@ -20,8 +20,12 @@ func (r *reign) withoutRepeats(m *pb.Message) *pb.Message {
 }
 
 // noteAnswer lets entries go again to a follower that is ready for them and has not had them.
-func (r *reign) noteAnswer(m *pb.Message) {
-	if !m.GetReject() && m.GetTerm() == r.term && m.GetIndex() == r.offered[m.GetFrom()] {
+func (r *reign) noteAnswer(m *pb.Message, now ticks) {
+	if m.GetReject() || m.GetTerm() != r.term {
+		return
+	}
+	r.windowOf(m.GetFrom()).noteAcknowledged(m.GetIndex(), now)
+	if m.GetIndex() == r.offered[m.GetFrom()] {
 		delete(r.offered, m.GetFrom())
 	}
 }

@@ -10,40 +10,56 @@ import (
 // A learner gets an entry only once that is committed. It cannot stand, so if a power loss left the latest log with it,
 // the voters would wait for ever for a candidate that is as far. No commit waits for a learner, so none is delayed.
 
-// withhold reports whether it has kept a message back.
+// withhold reports whether it has kept a message back, for that reason or for the follower's window.
 func (c *Core) withhold(to string, m *pb.Message) bool {
-	waiting := c.withheld[to]
-	if m.GetType() != pb.MsgApp || len(waiting) == 0 && c.mayAppend(to, m) {
+	if m.GetType() != pb.MsgApp || c.reign == nil || m.GetTerm() != c.reign.term {
 		return false
 	}
-	if len(m.Entries) > 0 { // Raft repeats an empty one
+	c.rewind(to, m)
+	switch waiting := c.withheld[to]; {
+	case len(waiting) == 0:
+		c.sendAppends(to, []*pb.Message{m})
+	case len(m.Entries) > 0:
 		c.withheld[to] = append(waiting, m)
+	case waiting[0].GetTerm() == m.GetTerm() && waiting[0].GetIndex() < c.state.Commit && !c.wouldOvertake(to):
+		// Raft repeats an empty append. The answer to this one shows whether what fills the window was lost.
+		c.send(to, Message{Raft: part(waiting[0], 0, 0, c.state.Commit)})
 	}
 	return true
 }
 
-func (c *Core) mayAppend(to string, m *pb.Message) bool {
-	if len(m.Entries) == 0 || m.GetIndex()+uint64(len(m.Entries)) <= c.state.Commit {
-		return true
-	}
+// sendAppends sends what may go now, and withholds the rest.
+func (c *Core) sendAppends(to string, appends []*pb.Message) {
 	member, _ := c.checkpoint.Find(to)
-	return !member.Learner
+	for i, m := range appends {
+		overtakes := c.wouldOvertake(to)
+		window, count := c.reign.windowOf(m.GetTo()), len(m.Entries)
+		if lastOf(m) > c.state.Commit && member.Learner || overtakes {
+			count = 0
+		}
+		count = window.admit(m.Entries[:count], c.state.Commit, c.takenLately(to))
+		if count > 0 || len(m.Entries) == 0 && !overtakes {
+			// The present commit index tells a former learner that it votes.
+			c.send(to, Message{Raft: part(m, 0, count, max(m.GetCommit(), c.state.Commit))})
+		}
+		if count < len(m.Entries) {
+			if count > 0 {
+				appends[i] = part(m, count, len(m.Entries), m.GetCommit())
+			}
+			c.withheld[to] = appends[i:]
+			return
+		}
+	}
+	delete(c.withheld, to)
 }
 
-// sendWithheld gives each message the present commit index, which tells a former learner that it votes.
 func (c *Core) sendWithheld() {
 	if len(c.withheld) == 0 {
 		return
 	}
 	for _, to := range slices.Sorted(maps.Keys(c.withheld)) {
-		waiting := slices.DeleteFunc(c.withheld[to], func(m *pb.Message) bool {
+		c.sendAppends(to, slices.DeleteFunc(c.withheld[to], func(m *pb.Message) bool {
 			return c.reign == nil || m.GetTerm() != c.reign.term // the commit index may be of other entries by now
-		})
-		for ; len(waiting) > 0 && c.mayAppend(to, waiting[0]); waiting = waiting[1:] {
-			c.send(to, Message{Raft: part(waiting[0], 0, len(waiting[0].Entries), c.state.Commit)})
-		}
-		if c.withheld[to] = waiting; len(waiting) == 0 {
-			delete(c.withheld, to)
-		}
+		}))
 	}
 }

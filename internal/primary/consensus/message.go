@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/codec"
 )
 
-// Message passes between voters. It has one field set besides Group and Padding, and nobody may change it.
+// Message passes between voters. It has one field set besides Group, Tally and Padding, and nobody may change it.
 type Message struct {
 	// Group is zero from a voter that has none yet.
 	Group Group
@@ -22,6 +22,8 @@ type Message struct {
 	// Probe asks for an Answer, and names the run that asks.
 	Probe  uint64  `cbor:",omitempty"`
 	Answer *Answer `cbor:",omitempty"`
+	// Tally comes with each Answer and Pulse, and with the probes of a start.
+	Tally Tally `cbor:",omitzero"`
 	// Forgot tells a leader that the sender may not have what it once acknowledged.
 	Forgot bool `cbor:",omitempty"`
 	// Lacking tells a leader the index of an entry whose data the sender could not get from it.
@@ -56,6 +58,9 @@ type Answer struct {
 	Vouch Point
 	// Farewell is that of the last run to take part before Run.
 	Farewell *Farewell `cbor:",omitempty"`
+	// Third names the remaining voter, if the sender could be the witness of a Note. Opening is for such a note.
+	Third   string `cbor:",omitempty"`
+	Opening Point  `cbor:",omitzero"`
 }
 
 // Proposal asks the leader of Term for an entry.

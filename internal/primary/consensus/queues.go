@@ -69,6 +69,7 @@ func (c *Core) flush() {
 		return
 	}
 	d.saved, d.inFlight, d.busy, d.since = c.state, messages, true, c.now
+	c.notes.saving = c.bounds()
 	c.host.Write(record)
 }
 
@@ -77,6 +78,7 @@ func (c *Core) Written() {
 	messages := c.disk.inFlight
 	c.disk.slowness = max(c.disk.slowness*3/4, min(c.now-c.disk.since-1, stallTicks))
 	c.disk.inFlight, c.disk.busy, c.disk.sound = nil, false, c.disk.saved.Sound
+	c.keepNote(c.notes.saving)
 	c.deliverAll(messages)
 	c.flush()
 	c.drain()
@@ -164,6 +166,7 @@ func (c *Core) Restored(checkpoint Checkpoint) {
 	}
 	if checkpoint.Applied != c.checkpoint.Applied {
 		c.loseOutcomes()
+		c.notes.opening = later(c.notes.opening, checkpoint.Applied)
 	}
 	sameGroup := checkpoint.Group == c.checkpoint.Group
 	intact := c.adopt(checkpoint, c.log.entries)

@@ -16,7 +16,7 @@ import (
 //   - A leader has committed, without this voter, an entry made since the start. That entry follows all that was
 //     committed before, and dooms every older candidacy.
 //
-// After a clean stop, the voter's own Farewell may stand in for one answer.
+// The Farewell or the Note of the voter's last run may stand in for one answer.
 //
 // Answers from a mere majority are not enough: a candidate or leader outside it could still complete a quorum
 // with a forgotten promise. A voter that knows that it lost its log takes only the second way, so that a group
@@ -29,6 +29,10 @@ type recovery struct {
 	bound Point
 	// reached is Config.Reached.
 	reached Point
+	// note is Config.Note.
+	note Note
+	// isVouched is set by TrustDisk.
+	isVouched bool
 }
 
 const (
@@ -62,7 +66,7 @@ func (c *Core) tickRecovery() {
 	}
 	for _, name := range slices.Sorted(maps.Values(c.names)) {
 		if name != c.name {
-			c.send(name, Message{Probe: c.run})
+			c.send(name, Message{Probe: c.run, Tally: c.tallyOf(name)})
 		}
 	}
 	c.weighAnswers()
@@ -74,7 +78,11 @@ func (c *Core) answer(to string, run uint64) {
 	if to == c.testimony.of {
 		a.Farewell = c.testimony.farewell // the probe has ended any that is not for this run
 	}
-	c.send(to, Message{Answer: a})
+	c.notes.countAsker(to, run)
+	if rest := allBut(c.otherTwo(), to); len(rest) == 1 {
+		a.Third, a.Opening = rest[0], c.notes.opening
+	}
+	c.send(to, Message{Answer: a, Tally: c.tallyOf(to)})
 }
 
 func (c *Core) ownAnswer() *Answer {
@@ -136,8 +144,16 @@ func (c *Core) hear(from string, group Group, a *Answer) {
 	c.trust(a.Vouch.Term, a.Vouch)
 }
 
+// TrustDisk takes an admin's word that the voter's disk has not gone back, in place of the answers that it still waits for.
+func (c *Core) TrustDisk() {
+	if c.node == nil {
+		c.recovery.isVouched = true
+		c.weighAnswers()
+	}
+}
+
 func (c *Core) weighAnswers() {
-	if !c.state.Sound || len(c.unheard()) > 0 {
+	if !c.state.Sound || len(c.unheard()) > 0 && !c.recovery.isVouched {
 		return
 	}
 	term, bound := max(c.state.Term, c.recovery.reached.Term), c.recovery.reached

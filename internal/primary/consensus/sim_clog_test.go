@@ -102,3 +102,20 @@ func TestALeaderStaysWhileItsFollowersHoldTheLogUp(t *testing.T) {
 		require.True(t, w.runUntil(time.Second, func() bool { return read.done }), name)
 	}
 }
+
+// A real link drops a queue that is 3 s old.
+func TestABacklogGoesNoFasterThanANarrowLinkCarriesIt(t *testing.T) {
+	for seed := range uint64(6) {
+		w := electedWorld(seed, scenario{filler: 50 << 10, keepsLog: true})
+		leader := w.leader()
+		late := w.others(leader)[0]
+		w.latency = time.Nanosecond // with any more, a short message could overtake a long one, which it does on no real link
+		w.slowDown(late, 0, 570<<10)
+		leader.every(100*time.Millisecond, func() { leader.swap(false) })
+		w.restart(late, 8*time.Second)
+		link := w.slow[[2]string{leader.name, late.name}]
+		clogged := w.runUntil(100*time.Second, func() bool { return link.busyUntil-w.now > 3*time.Second })
+		require.False(t, clogged, "seed %d: %s", seed, w.describe())
+		require.InDelta(t, w.last, late.machine.Applied.Index, 5, "seed %d", seed)
+	}
+}

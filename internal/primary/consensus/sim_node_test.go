@@ -34,6 +34,8 @@ type simDisk struct {
 	log     Record
 	machine simMachine
 	blobs   map[uint64]bool
+	// memory is the machine's in a copy that was made between two runs, and otherwise nil.
+	memory *Note
 }
 
 func (d simDisk) has(blob uint64) bool { return blob == 0 || d.blobs[blob] }
@@ -49,6 +51,7 @@ type simNode struct {
 	name   string
 	disk   simDisk
 	copies []simDisk
+	note   Note
 	// forgetful is set from a rollback until the voter has its data back. forgotAt is the log's length at that time.
 	forgetful bool
 	forgotAt  uint64
@@ -85,7 +88,16 @@ func (n *simNode) start() {
 		peers = append(peers, peer.name)
 	}
 	n.incarnation++
+	if n.disk.memory != nil {
+		n.note, n.disk.memory = *n.disk.memory, nil
+		n.reached["old memory"]++
+	}
+	var keepNote func(Note)
+	if n.notes {
+		keepNote = func(note Note) { n.note = DecodeNote(note.Encode()) }
+	}
 	n.core = New(Config{
+		KeepNote: keepNote, Note: n.note,
 		Name: n.name, Peers: peers, Checkpoint: n.machine.Checkpoint, Log: n.disk.clone().log,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		Date: func([]byte) bool { return true },
@@ -145,7 +157,7 @@ func (n *simNode) flush() {
 	if n.core.fit() && !n.core.disk.busy && n.machine.Applied.Index >= n.last {
 		n.forgetful = false
 	}
-	if n.random.IntN(4) > 0 {
+	if n.random.IntN(4) > 0 || n.keepsLog {
 		return
 	}
 	// Without faults a voter keeps a tail and its blobs, as the product does: a snapshot for being one entry behind

@@ -248,6 +248,9 @@ func simulate(seed uint64, adjust func(*scenario)) (w *world, failure string) {
 		}
 	}()
 	w.clients()
+	if w.notes {
+		w.after(time.Second, w.killsBesideAnAbsentVoter)
+	}
 	if w.cleanStops {
 		w.after(time.Second, w.faultsAroundFarewells)
 	} else {

@@ -51,6 +51,10 @@ type scenario struct {
 	badLinks bool
 	// cleanStops has faults that are aimed at farewells in the place of the usual ones.
 	cleanStops bool
+	// notes gives each machine a memory, which outlasts a crash.
+	notes bool
+	// keepsLog has no voter compact its log.
+	keepsLog bool
 	// premises has some writes do without a read round, and read rounds overlap.
 	premises bool
 	// bug names a planted fault.

@@ -225,7 +225,7 @@ func (c *Core) tickSurvey() {
 	c.survey.own = *pulse
 	for _, name := range names {
 		if name != c.name {
-			c.sendDirectly(name, Message{Pulse: pulse})
+			c.sendDirectly(name, Message{Pulse: pulse, Tally: c.tallyOf(name)})
 		}
 	}
 }

@@ -63,7 +63,9 @@ type Places struct {
 	// File outlasts a reboot, and goes back with the machine's disks.
 	File string
 	// Memory, unless it is nil, goes back with no disk, and ends with a reboot.
-	Memory  *volatile.Record
+	Memory *volatile.Record
+	// Note, unless it is nil, is another such record, for a consensus.Note.
+	Note    *volatile.Record
 	Cluster string
 }
 
@@ -135,4 +137,20 @@ func (places Places) Save(m Milestone) error {
 		return err
 	}
 	return atomicfile.Write(places.File, data, 0o644)
+}
+
+// RecallNote gives the zero note if there is none.
+func (places Places) RecallNote() consensus.Note {
+	if places.Note == nil {
+		return consensus.Note{}
+	}
+	encoded, _ := places.Note.Read()
+	return consensus.DecodeNote(encoded)
+}
+
+// KeepNote leaves no note if it fails, which only makes the next start wait.
+func (places Places) KeepNote(note consensus.Note) {
+	if places.Note != nil {
+		_ = places.Note.Write(note.Encode())
+	}
 }

@@ -48,6 +48,8 @@ type Report struct {
 	Floor reflog.Position
 	// Remembers says that the voter would know if the disk had gone back. See hearing.
 	Remembers bool
+	// Copied says that it does not, and that its files have been copied since it last ran.
+	Copied bool `cbor:",omitempty"`
 	// Damaged says that the voter waits for the others to save what it has.
 	Damaged bool `cbor:",omitempty"`
 
@@ -149,9 +151,18 @@ func (r *Ledger) Claim(voters []string, leader string, bytes int64) (full []stri
 
 // HalfRemember reports whether every majority has a voter that remembers.
 func (r *Ledger) HalfRemember(voters []string) bool {
+	return r.halfMeet(voters, func(found Report) bool { return found.Remembers })
+}
+
+// HalfAreOriginal reports whether every majority has a voter whose files are no copies.
+func (r *Ledger) HalfAreOriginal(voters []string) bool {
+	return r.halfMeet(voters, func(found Report) bool { return !found.Copied })
+}
+
+func (r *Ledger) halfMeet(voters []string, meets func(Report) bool) bool {
 	count := 0
 	for _, name := range voters {
-		if found, known := r.Of(name); known && found.Remembers {
+		if found, known := r.Of(name); known && meets(found) {
 			count++
 		}
 	}

@@ -30,8 +30,8 @@ type Facts struct {
 	// CannotWrite may be set with blocks to spare, if the disk is out of inodes or over a quota.
 	CannotWrite bool
 	// Displaced says that files were moved or deleted under the voter.
-	Displaced bool
-	Remembers bool
+	Displaced         bool
+	Remembers, Copied bool
 }
 
 // Verdict is what the voter is to do.
@@ -119,7 +119,8 @@ func (w *Watch) report(f Facts) Report {
 	margin := marginOf(f.Disk)
 	own := Report{
 		Spare: f.Disk.Spare - margin, Used: f.Disk.Used, Capacity: f.Disk.Capacity + f.RaftLogBytes - margin, Margin: margin,
-		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor, Remembers: f.Remembers, Damaged: f.Damaged,
+		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor,
+		Remembers: f.Remembers, Copied: f.Copied && !f.Remembers, Damaged: f.Damaged,
 	}
 	if f.CannotWrite {
 		own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)

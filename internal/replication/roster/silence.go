@@ -28,13 +28,16 @@ func (t *Tracker) lastReport(name string) (heard, bool) {
 }
 
 // HeardAll reports whether every member has reported in this term.
-func (t *Tracker) HeardAll(r *Roster) bool {
+func (t *Tracker) HeardAll(r *Roster) bool { return t.Unheard(r) == nil }
+
+// Unheard names the members that have not reported in this term.
+func (t *Tracker) Unheard(r *Roster) (names []string) {
 	for _, m := range r.Members {
 		if _, reported := t.latest[m.Name]; !reported {
-			return false
+			names = append(names, m.Name)
 		}
 	}
-	return true
+	return names
 }
 
 // MissingWitnesses is nil once most of the witnesses have reported in this term, and until then names those that have not.

@@ -1,0 +1,67 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// A snapshot of a whole disk brings back the very files that were there, and leaves no trace.
+func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
+	for name, c := range map[string]struct {
+		bug string
+		// known have joined before the snapshot, and lagging report afterwards. The last has all writes, and is down.
+		known, lagging []string
+		withMemory     bool
+	}{
+		"with its memory":              {bug: "rolled-back-voters-reuse-position", known: []string{"r1"}, withMemory: true},
+		"to before its first follower": {bug: "rolled-back-voters-reuse-position"},
+		"beside followers that lag":    {bug: "reboot-witnesses-lag", known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, nil)
+			r.keepMilestones()
+			n := r.nodes[0]
+			main := n.create("main", small)
+			var reports []func()
+			for _, name := range c.known {
+				follower, err := n.join(name, 1, "here")
+				require.NoError(t, err)
+				reports = append(reports, func() { follower.tell(n) })
+			}
+			n.stop()
+			disk, memory := n.copyDisk(), n.places.Recall()
+			file, err := os.ReadFile(n.places.File)
+			require.NoError(t, err)
+			n.start()
+			n.edit(main, 1)
+			confirmed := n.store.Head().Position
+
+			n.stop()
+			require.NoError(t, errors.Join(os.WriteFile(n.places.File, file, 0o600), n.places.Remember(memory)))
+			if !c.withMemory {
+				n.places.Memory.Remove()
+			}
+			n.restartFrom(disk)
+			var proven reflog.Mark
+			brief, cancel := context.WithTimeout(t.Context(), 4*readPatience)
+			defer cancel()
+			for err = errStopping; err != nil && brief.Err() == nil; proven, err = n.Prove(brief) {
+				r.roles()
+				for _, report := range reports[:len(c.lagging)] {
+					report()
+				}
+			}
+			knownbug.Open(t, c.bug, "it proves an old state", func(t require.TestingT) {
+				require.True(t, err != nil || proven.Position >= confirmed, "it proves an old state")
+			})
+		})
+	}
+}

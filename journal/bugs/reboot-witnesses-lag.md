@@ -1,0 +1,20 @@
+# Followers that lag vouch for a primary whose disk was rolled back
+
+- **Grade:** 1
+- **State:** open
+
+**Found by** an independent, model-run test of the stated limits, at 49fb151c.
+
+**How it showed.** A primary was put back and rebooted while the only follower with its last writes was out of reach: a relay beside two that lagged, or a joined replica. It showed a deleted branch, and used a position again.
+
+**Cause.** After a reboot the group waits only for most relays, and for no joined replica.
+
+**Fix.** In part. A file in the data directory holds its own time of birth, which no copy keeps. If most voters have no memory and their files are copies, the group waits for every follower in its roster, or for an admin.
+The case that showed the bug passes so. It stays open for the snapshot of a whole disk, and on a filesystem without such times. A follower that has more still stops the group when it comes, and keeps its own history.
+
+**Test.** `TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower` in `test/operations`. `TestARolledBackPrimaryAnswersNobody` in `internal/primary` has the rest as an expected failure.
+
+**Cost.** If most primaries move to new machines at once while any follower is down, an admin must vouch.
+
+**Tried and failed.** Take a power loss at the moment of the snapshot, with one follower dead. The primary and all who reach it then have the same bytes as after the rollback, and no later write exists. A rule must wait in both cases or in
+neither, and waiting lets one dead follower of hundreds stop the cluster after each power loss. The length of the outage does not tell them apart either.
