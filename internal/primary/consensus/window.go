@@ -10,7 +10,7 @@ import (
 // follow the gap are then carried only to be refused. So committed entries, for which no write waits, go no faster than the
 // follower acknowledges them: it has as many bytes under way as it took in the last round trip and queueTicks.
 const (
-	queueTicks = 24
+	queueTicks  = 24
 	windowTicks = 100
 	leastWindow = 256 << 10
 )
