@@ -146,8 +146,8 @@ func (s *Session) openAsWritten(
 	case *sqlparser.SQLVal:
 		return d.openAsOf(ctx, string(asOf.Val))
 	case *sqlparser.ColName:
-		if name := asOf.String(); !strings.HasPrefix(name, "@") {
-			return d.openAsOf(ctx, name)
+		if !syntax.IsVariable(asOf) {
+			return d.openAsOf(ctx, asOf.String())
 		}
 	}
 	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)

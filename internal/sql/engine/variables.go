@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
@@ -36,6 +37,7 @@ func (s *Session) Fail(err error) { s.current.failLater(err) }
 
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
+	name = syntax.VariableName(name)
 	if text, ok := value.(typing.AssignedText); ok {
 		value, t = text.Value, text.Type
 	}
@@ -56,6 +58,7 @@ func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sq
 
 // GetUserVariable implements sql.Session.
 func (s *Session) GetUserVariable(ctx *sql.Context, name string) (sql.Type, any, error) {
+	name = syntax.VariableName(name)
 	if err := s.current.share.Claim(s.variables.sizes[strings.ToLower(name)]); err != nil {
 		return nil, nil, err
 	}

@@ -17,10 +17,11 @@ import (
 
 // Where no table has a column such as version or timestamp, the engine takes the system variable of that name. The plan
 // does not tell that from @@version, but does from @@global.version. So a variable gets its scope wherever the two could
-// be confused: beside a column of its name, and in a subquery or a view.
+// be confused: beside a column of its name, and in a subquery or a view. Likewise the engine takes a missing column
+// `@id` for a user variable, so beside such a column the variable gets a second pair of quotes, which the plan keeps.
 func BareVariables() hook.Correction {
 	return hook.Correction{
-		Name: "barevariables", Syntax: computeVariableKeys, Statement: scopeVariables,
+		Name: "barevariables", Syntax: computeVariableKeys, Statement: scopeVariables, Definition: syntax.UnmarkVariables,
 		Plan: hook.OverPlan(refuseBareVariables), PlansSimpleWrites: true,
 	}
 }
@@ -28,8 +29,7 @@ func BareVariables() hook.Correction {
 // computeVariableKeys is for a key of ORDER BY or GROUP BY that is only a variable, which the engine takes for a column.
 func computeVariableKeys(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	compute := func(key *sqlparser.Expr) {
-		if name, ok := syntax.WithoutParentheses(*key).(*sqlparser.ColName); ok &&
-			strings.HasPrefix(name.Name.String(), "@") {
+		if name, ok := syntax.WithoutParentheses(*key).(*sqlparser.ColName); ok && syntax.IsVariable(name) {
 			*key = syntax.Apply("coalesce", name)
 		}
 	}
@@ -47,7 +47,7 @@ func computeVariableKeys(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 func scopeVariables(statement sqlparser.Statement) (sqlparser.Statement, error) {
 	written := make(map[*sqlparser.ColName]sqlparser.ColIdent)
 	eachNameRead(statement, func(column *sqlparser.ColName) {
-		if strings.HasPrefix(column.Name.String(), "@@") {
+		if syntax.IsVariable(column) {
 			written[column] = column.Name
 		}
 	})
@@ -58,6 +58,9 @@ func scopeVariables(statement sqlparser.Statement) (sqlparser.Statement, error) 
 	for variable := range written {
 		if bare[strings.TrimPrefix(variable.Name.Lowered(), "@@")] {
 			giveScope(variable)
+		} else if name := "@" + syntax.VariableName(variable.Name.String()[1:]); bare[strings.ToLower(name)] {
+			written[variable] = sqlparser.NewColIdent(name)
+			variable.Name = sqlparser.NewColIdent("@``" + name[1:] + "``")
 		}
 	}
 	var results sqlparser.SelectExprs
@@ -105,18 +108,25 @@ func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 	if !ours {
 		return root, transform.SameTree, nil
 	}
-	var bare map[string]bool
+	var names map[string]bool
+	bare := func() map[string]bool {
+		if names == nil {
+			names = namesOfBareColumns(session.Statement())
+		}
+		return names
+	}
 	var name string
 	found := plantree.HasExpression(ctx, root, func(e sql.Expression) bool {
+		if variable, ok := e.(*expression.UserVar); ok {
+			name = "@" + strings.ToLower(variable.Name)
+			return bare()[name] && !isSetBy(root, variable)
+		}
 		variable, ok := e.(*expression.SystemVar)
 		if !ok || variable.SpecifiedScope != "" || isSetBy(root, variable) {
 			return false
 		}
-		if bare == nil {
-			bare = namesOfBareColumns(session.Statement())
-		}
 		name = strings.ToLower(variable.Name)
-		return bare[name] || session.ViewMentions(name) && isNested(ctx, root, variable)
+		return bare()[name] || session.ViewMentions(name) && isNested(ctx, root, variable)
 	})
 	switch {
 	case !found:
@@ -127,11 +137,11 @@ func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 	return nil, transform.SameTree, sql.ErrColumnNotFound.New(name)
 }
 
-func isSetBy(root sql.Node, variable *expression.SystemVar) bool {
+func isSetBy(root sql.Node, variable sql.Expression) bool {
 	set, ok := root.(*plan.Set)
 	return ok && slices.ContainsFunc(set.Exprs, func(e sql.Expression) bool {
 		field, assigns := e.(*expression.SetField)
-		return assigns && field.LeftChild == sql.Expression(variable)
+		return assigns && field.LeftChild == variable
 	})
 }
 
@@ -151,8 +161,8 @@ func isNested(ctx *sql.Context, root sql.Node, variable *expression.SystemVar) b
 func namesOfBareColumns(statement sqlparser.Statement) map[string]bool {
 	names := make(map[string]bool)
 	eachNameRead(statement, func(column *sqlparser.ColName) {
-		if name := column.Name.Lowered(); column.Qualifier.IsEmpty() && !strings.HasPrefix(name, "@") {
-			names[name] = true
+		if column.Qualifier.IsEmpty() && !syntax.IsVariable(column) {
+			names[column.Name.Lowered()] = true
 		}
 	})
 	return names

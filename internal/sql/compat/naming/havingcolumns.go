@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -91,8 +90,7 @@ func bothConditions(first, second sqlparser.Expr) sqlparser.Expr {
 }
 
 func BareName(e sqlparser.SQLNode) *sqlparser.ColName {
-	if column, ok := e.(*sqlparser.ColName); ok && column.Qualifier.IsEmpty() &&
-		!strings.HasPrefix(column.Name.String(), "@") {
+	if column, ok := e.(*sqlparser.ColName); ok && column.Qualifier.IsEmpty() && !syntax.IsVariable(column) {
 		return column
 	}
 	return nil

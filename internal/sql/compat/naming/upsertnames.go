@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -32,7 +31,7 @@ func upsertNames(node sqlparser.SQLNode) (own, nested []*sqlparser.ColName) {
 				syntax.EachSyntaxNode(n, func(name *sqlparser.ColName) { nested = append(nested, name) })
 				return false
 			case *sqlparser.ColName:
-				if !strings.HasPrefix(n.Name.String(), "@") && n.StoredProcVal == nil {
+				if !syntax.IsVariable(n) && n.StoredProcVal == nil {
 					own = append(own, n)
 				}
 			}

@@ -24,9 +24,12 @@ import (
 //   - It takes N'text' for a column n with an alias.
 //   - It takes the number 0b10 for a column.
 //   - It drops the COLLATE clause of SET NAMES, which decides how the connection's own texts compare.
+//   - It takes the variable @id for the column `@id`, and @'id' for a variable without a name.
 func restateMisread(text string, options sqlparser.ParserOptions) (string, error) {
 	text, failure := splitFalseComments(text, options)
-	if text = settleVersionComments(text, options); failure != nil || !mayBeMisread(text) {
+	text = settleVersionComments(text, options)
+	marksVariables := hasColumnLikeVariable(text, options)
+	if failure != nil || !marksVariables && !mayBeMisread(text) {
 		return text, failure
 	}
 	var restated strings.Builder
@@ -39,6 +42,13 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 		switch {
 		case token.Kind == sqlparser.ID && HasWildcardEscape(token.Value):
 			failure = cmp.Or(failure, hook.Unsupported(`a name cannot have \_ or \%%`))
+		case isQuotedAfter(last, token):
+			source, err := inBackquotes(last, token.Value)
+			last.Source, token.Source, failure = source, "", cmp.Or(failure, err)
+		case isUserVariable(token) && token.Value != "@" && last.Kind != '.' &&
+			(marksVariables || strings.HasPrefix(token.Value, "@`")):
+			source, err := inBackquotes(token, token.Value[1:])
+			token.Source, failure = source, cmp.Or(failure, err)
 		case token.Kind == sqlparser.STRING && beginsDateLiteral(before, last):
 			typ, err := typeOfDateLiteral(last, token.Value)
 			failure = cmp.Or(failure, err)
@@ -60,6 +70,7 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 func mayBeMisread(text string) bool {
 	const longestSet = 4096
 	return HasWildcardEscape(text) || mayHavePrefixedText(text) || mayHaveBitNumber(text) ||
+		mayHaveQuotedVariable(text) ||
 		len(text) <= longestSet && strings.Contains(strings.ToLower(text), "names")
 }
 

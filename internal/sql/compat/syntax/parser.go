@@ -3,6 +3,7 @@ package syntax
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -95,6 +96,9 @@ func parseCorrected(
 	}
 	if err := settleConversion(statement, lastParsed, options); err != nil {
 		return nil, err
+	}
+	if strings.Contains(lastParsed, "@") && !hasColumnLikeVariable(lastParsed, options) {
+		markVariables(statement)
 	}
 	listChecksOnce(statement)
 	nameAsWritten(statement, written, lastParsed, options)

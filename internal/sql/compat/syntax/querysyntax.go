@@ -38,7 +38,7 @@ func mendQuerySyntax(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	case *sqlparser.AliasedExpr:
 		n.InputExpression = WithoutLeadingComma(n)
 		if column, ok := WithoutParentheses(n.Expr).(*sqlparser.ColName); ok && n.Expr != sqlparser.Expr(column) &&
-			n.As.IsEmpty() && n.InputExpression != "" && !strings.HasPrefix(column.Name.String(), "@") {
+			n.As.IsEmpty() && n.InputExpression != "" && !IsVariable(column) {
 			n.As = column.Name
 		}
 	}
