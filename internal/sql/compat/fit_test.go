@@ -218,3 +218,18 @@ func TestAColumnRefusesWhatItWouldStoreAsAnotherValue(t *testing.T) {
 		failingWrite("INSERT INTO t (flags) VALUES (-2.5)", "1264"),
 	)
 }
+
+func TestBytesAreReadInTheCharacterSetOfTheirColumn(t *testing.T) {
+	compattest.Run(t, []string{
+		`CREATE TABLE t (a VARCHAR(5) CHARACTER SET utf16, b TEXT CHARACTER SET utf32, c CHAR(5) CHARACTER SET ascii,
+			e ENUM('é') CHARACTER SET latin1, saved BLOB)`,
+		"INSERT INTO t (a, b) VALUES ('A😀', 'A😀')",
+	},
+		afterWrites("SELECT a FROM t", "A😀", "UPDATE t SET saved = a", "UPDATE t SET a = saved"),
+		afterWrites("SELECT b FROM t", "A😀", "UPDATE t SET saved = b", "UPDATE t SET b = saved"),
+		afterWrite("UPDATE t SET a = x'41', b = x'00e9', e = x'e9'", "SELECT a, b, e FROM t", "A,é,é"),
+		asked("SELECT CONVERT(x'41' USING utf16)", "A"),
+		failingWrite("UPDATE t SET a = x'd83d'", "1366"),
+		failingWrite("UPDATE t SET c = x'e9'", "1366"),
+	)
+}

@@ -77,6 +77,9 @@ func (b Bounds) Fit(value any, typ sql.Type) (any, error) {
 		unit := math.Pow10(places)
 		f = AsWritten(math.Floor(f)+math.RoundToEven((f-math.Floor(f))*unit)/unit, places)
 		greatest = AsWritten(math.Pow10(digits-places)-1/unit, places)
+		if _, isSingle := value.(float32); isSingle { // which may hold its greatest value only as a greater one
+			greatest = max(greatest, float64(float32(greatest)))
+		}
 		least = -greatest
 	}
 	if unsigned {

@@ -75,7 +75,8 @@ func (n Number) asFloat(ctx *sql.Context, to sql.Type) (_ any, fits bool) {
 	if to.Type() == sqltypes.Float64 {
 		return f, fits
 	}
-	return float32(min(max(f, -math.MaxFloat32), math.MaxFloat32)), fits && math.Abs(f) <= math.MaxFloat32
+	const greatestAsPrinted = 3.4028235e38
+	return float32(min(max(f, -math.MaxFloat32), math.MaxFloat32)), fits && math.Abs(f) <= greatestAsPrinted
 }
 
 func (n Number) asDecimal(ctx *sql.Context, to sql.DecimalType) (_ *apd.Decimal, fits bool) {

@@ -238,11 +238,10 @@ func (t castTarget) toText(a *formulaArgs) any {
 		if !coerce.IsBinary(a.call.argTypes[0]) {
 			data = encoder.EncodeReplaceUnknown(data)
 		}
-		decoded, ok := encoder.Decode(data)
-		if !ok {
+		var valid bool
+		if text, valid = coerce.Decoded(string(data), charset); !valid {
 			return nil
 		}
-		text = string(decoded)
 	}
 	if !utf8.ValidString(text) {
 		return nil

@@ -66,9 +66,7 @@ func (r UnnamedResult) FitsColumn() bool {
 func WithAliases(text string, results []UnnamedResult) string {
 	names := make(map[int]string)
 	for _, result := range results {
-		if !syntax.HasWildcardEscape(result.Name) { // which no name may have
-			names[result.End] = result.Name
-		}
+		names[result.End] = result.Name
 	}
 	var aliased strings.Builder
 	copied := 0

@@ -65,6 +65,10 @@ func (d Destination) Fit(ctx *sql.Context, value any, from sql.Type) (any, error
 		return stored, cmp.Or(outOfBounds, err)
 	case types.IsText(to):
 		return d.fitText(ctx, value, from)
+	case to.Type() == sqltypes.Vector && coerce.IsBinary(from):
+		if data, isString := value.(string); isString { // as the engine holds _binary '...'
+			value = []byte(data)
+		}
 	}
 	return d.converted(ctx, value)
 }
@@ -148,6 +152,8 @@ func (d Destination) fitMoment(ctx *sql.Context, value any, from sql.Type) (any,
 	return d.Type.Zero(), err
 }
 
+const erDataTruncated = 1265
+
 func (d Destination) fitMember(ctx *sql.Context, value any, from sql.Type) (_ any, err error) {
 	if value == uint16(0) && types.IsEnum(from) && types.IsEnum(d.Type) { // which marks a value that was no member
 		return value, nil
@@ -156,7 +162,7 @@ func (d Destination) fitMember(ctx *sql.Context, value any, from sql.Type) (_ an
 		value, err = coerce.WholePart(ctx, value, from)
 	} else {
 		var text string
-		text, err = coerce.Text(ctx, value, from)
+		text, err = d.textOf(ctx, value, from)
 		value = strings.TrimRight(text, " ")
 	}
 	if err != nil {
@@ -165,7 +171,12 @@ func (d Destination) fitMember(ctx *sql.Context, value any, from sql.Type) (_ an
 	if stored, err := d.converted(ctx, value); err == nil {
 		return stored, nil
 	}
-	return d.nearestMembers(ctx, value), types.ErrDataTruncatedForColumnAtRow.New(d.Name, d.Row)
+	err = types.ErrDataTruncatedForColumnAtRow.New(d.Name, d.Row)
+	if value == "" && !sql.LoadSqlMode(ctx).Strict() { // which is how a dump loads what IGNORE has stored
+		ctx.Warn(erDataTruncated, "%s", err.Error())
+		err = nil
+	}
+	return d.nearestMembers(ctx, value), err
 }
 
 func (d Destination) nearestMembers(ctx *sql.Context, value any) any {
@@ -224,12 +235,7 @@ func (d Destination) fitText(ctx *sql.Context, value any, from sql.Type) (_ any,
 	case types.IsBit(from):
 		text, err = coerce.Text(ctx, value, types.Uint64)
 	default:
-		text, err = coerce.Text(ctx, value, from)
-		if charset := column.CharacterSet(); coerce.IsBinary(from) && charset.MaxLength() == 1 {
-			if decoded, valid := charset.Encoder().Decode([]byte(text)); valid { // the bytes are copied as they are
-				text = string(decoded)
-			}
-		}
+		text, err = d.textOf(ctx, value, from)
 	}
 	if err != nil {
 		return nil, err
@@ -260,6 +266,21 @@ func (d Destination) fitText(ctx *sql.Context, value any, from sql.Type) (_ any,
 		}
 	}
 	return stored, err
+}
+
+// textOf reads bytes in the column's character set. Those for UTF-8 are left to the column, which says where they go wrong.
+func (d Destination) textOf(ctx *sql.Context, value any, from sql.Type) (string, error) {
+	data, err := coerce.Text(ctx, value, from)
+	charset := TextCollation(d.Type).CharacterSet()
+	if err != nil || !coerce.IsBinary(from) || charset == sql.CharacterSet_utf8mb4 || charset == sql.CharacterSet_utf8mb3 {
+		return data, err
+	}
+	text, valid := coerce.Decoded(data, charset)
+	if !valid {
+		return "", mysql.NewSQLError(mysql.ERTruncatedWrongValueForField, mysql.SSUnknownSQLState,
+			"the bytes %.32X for column '%s' at row %d are no text in %s", data, d.Name, d.Row, charset)
+	}
+	return text, nil
 }
 
 // singleText gives a FLOAT that is stored in a text all the digits of its DOUBLE, or as many as there is room for.

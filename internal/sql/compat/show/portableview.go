@@ -52,7 +52,7 @@ func portableText(ctx *sql.Context, text string, options sqlparser.ParserOptions
 			return text, hook.Unsupported("showing this view outside its sql_mode; create it again with CONCAT for ||")
 		}
 	}
-	if home == "" {
+	if text = escapeLiterals(text); home == "" {
 		return text, nil
 	}
 	return withoutHome(ctx, text, home), nil

@@ -38,10 +38,10 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 	isSet := false
 	rest := lex.EachToken(text, options, func(token lex.Token) {
 		isSet = isSet || last.Kind == 0 && token.Kind == sqlparser.SET
-		token.Source = wildcardEscapes.Replace(token.Source)
+		if token.Kind != sqlparser.ID {
+			token.Source = wildcardEscapes.Replace(token.Source)
+		}
 		switch {
-		case token.Kind == sqlparser.ID && HasWildcardEscape(token.Value):
-			failure = cmp.Or(failure, hook.Unsupported(`a name cannot have \_ or \%%`))
 		case isQuotedAfter(last, token):
 			source, err := inBackquotes(last, token.Value)
 			last.Source, token.Source, failure = source, "", cmp.Or(failure, err)
@@ -69,7 +69,7 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 // mayBeMisread spares most statements a second scan. Only their tokens decide what is changed.
 func mayBeMisread(text string) bool {
 	const longestSet = 4096
-	return HasWildcardEscape(text) || mayHavePrefixedText(text) || mayHaveBitNumber(text) ||
+	return hasWildcardEscape(text) || mayHavePrefixedText(text) || mayHaveBitNumber(text) ||
 		mayHaveQuotedVariable(text) ||
 		len(text) <= longestSet && strings.Contains(strings.ToLower(text), "names")
 }
@@ -88,7 +88,7 @@ func mayHaveBitNumber(text string) bool {
 
 var wildcardEscapes = strings.NewReplacer(`\\`, `\\`, `\_`, `\\_`, `\%`, `\\%`)
 
-func HasWildcardEscape(text string) bool {
+func hasWildcardEscape(text string) bool {
 	return strings.Contains(text, `\_`) || strings.Contains(text, `\%`)
 }
 
