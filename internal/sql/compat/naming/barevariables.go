@@ -119,7 +119,7 @@ func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 	found := plantree.HasExpression(ctx, root, func(e sql.Expression) bool {
 		if variable, ok := e.(*expression.UserVar); ok {
 			name = "@" + strings.ToLower(variable.Name)
-			return bare()[name] && !isSetBy(root, variable)
+			return bare()[name] && !isSetBy(root, variable) && !definesTable(session.Statement())
 		}
 		variable, ok := e.(*expression.SystemVar)
 		if !ok || variable.SpecifiedScope != "" || isSetBy(root, variable) {
@@ -135,6 +135,13 @@ func refuseBareVariables(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 		return nil, transform.SameTree, hook.Unsupported("SQL_BUFFER_RESULT is not supported; leave it out")
 	}
 	return nil, transform.SameTree, sql.ErrColumnNotFound.New(name)
+}
+
+// definesTable picks the statements in which the engine refuses a variable by itself.
+func definesTable(statement sqlparser.Statement) bool {
+	ddl, isDDL := statement.(*sqlparser.DDL)
+	_, alters := statement.(*sqlparser.AlterTable)
+	return alters || isDDL && ddl.TableSpec != nil
 }
 
 func isSetBy(root sql.Node, variable sql.Expression) bool {
