@@ -1,8 +1,9 @@
-// Package pushcheck refuses a push that breaks what Dolt's types have no room for: UNSIGNED on a fraction, the places of
-// a DOUBLE(8,2), and the whole seconds of a TIME. Our SQL stores such a type as a note in the column's comment, and only a
-// column with a note is ever checked. So no push of a database that is Dolt's own is refused.
+// Package pushcheck refuses a push that breaks a rule which Dolt does not heed. Its types have no room for UNSIGNED on a
+// fraction, the places of a DOUBLE(8,2), or the whole seconds of a TIME. Our SQL stores such a type as a note in the
+// column's comment, and only a column with a note is ever checked. Dolt also skips the checks of a table that has a
+// virtual column, and commits rows that break a check if it is forced to.
 //
-// A commit cannot be corrected here, since its hash covers it. Only a branch's new head counts, so one more commit in the
+// A commit cannot be corrected here, since its hash covers it. Only a ref's new target counts, so one more commit in the
 // clone always mends a refusal.
 package pushcheck
 
@@ -25,18 +26,22 @@ import (
 // cacheBytes is for one push, whose chunks must not enter the cache of queries before it is accepted.
 const cacheBytes = 4 << 20
 
-// Check fails with reflog.ErrInvalid if the updates must be refused. What the cluster has had before is never held
-// against them, and had tells those commits.
+// Check fails with reflog.ErrInvalid if the updates must be refused. What a ref had before is never held against it. Nor
+// is, for a new ref, what it takes from the commits that the cluster has, which had tells.
 func Check(ctx context.Context, chunks chunk.Getter, had func(chunk.Addr) (bool, error), updates []reflog.Update) error {
 	p := push{store: table.Store{Cache: table.NewCache(cacheBytes), Chunks: chunks}, had: had}
-	checked := make(map[chunk.Addr]bool)
+	checked := make(map[[2]chunk.Addr]bool)
 	for _, u := range updates {
-		if u.Target.IsZero() || refname.IsTag(u.Name) || checked[u.Target] {
+		move := [2]chunk.Addr{u.Expect.Target, u.Target}
+		if u.Target.IsZero() || checked[move] {
 			continue
 		}
-		checked[u.Target] = true
-		if err := p.checkBranch(ctx, u.Target); err != nil {
+		checked[move] = true
+		if err := p.checkMove(ctx, u.Expect.Target, u.Target); err != nil {
 			name, _ := refname.Short(u.Name)
+			if refname.IsTag(u.Name) {
+				return fmt.Errorf("tag '%s': %w", name, err)
+			}
 			return fmt.Errorf("branch '%s': %w", name, err)
 		}
 	}
@@ -50,11 +55,8 @@ type push struct {
 
 func (p push) source() tree.Source { return tree.Source{Chunks: p.store.Chunks} }
 
-func (p push) checkBranch(ctx context.Context, target chunk.Addr) error {
-	if had, err := p.had(target); had || err != nil {
-		return err
-	}
-	head, err := commit.Load(ctx, p.store.Chunks, target)
+func (p push) checkMove(ctx context.Context, from, to chunk.Addr) error {
+	head, err := commit.Peel(ctx, p.store.Chunks, to)
 	if err != nil {
 		return err
 	}
@@ -70,7 +72,19 @@ func (p push) checkBranch(ctx context.Context, target chunk.Addr) error {
 	if err != nil {
 		return err
 	}
-	return p.checkRows(ctx, bases, head.Root)
+	if !from.IsZero() { // a commit that the cluster has may be one from the middle of a push, which nothing has checked
+		old, err := commit.Peel(ctx, p.store.Chunks, from)
+		if err != nil {
+			return err
+		}
+		bases = []chunk.Addr{old.Root}
+	} else if len(bases) == 0 {
+		bases = []chunk.Addr{{}}
+	}
+	if err := p.checkRows(ctx, bases, head.Root); err != nil {
+		return err
+	}
+	return p.checkConstraints(ctx, bases, head.Root)
 }
 
 // walk visits head, and once each the parents of a commit for which visit returns true.
@@ -98,8 +112,16 @@ func (p push) walk(ctx context.Context, head *commit.Commit, visit func(c *commi
 	return ctx.Err()
 }
 
-// notableColumns reads only a table's schema. It gives none if there is no such table, or none that SQL could read.
 func (p push) notableColumns(ctx context.Context, root chunk.Addr, name string) ([]layout.NotableColumn, error) {
+	schema, err := p.schemaOf(ctx, root, name)
+	if schema == nil {
+		return nil, err
+	}
+	return layout.NotableColumns(schema), nil
+}
+
+// schemaOf is nil if there is no such table, or none that SQL could read.
+func (p push) schemaOf(ctx context.Context, root chunk.Addr, name string) (*serial.Schema, error) {
 	if root.IsZero() {
 		return nil, nil
 	}
@@ -126,7 +148,7 @@ func (p push) notableColumns(ctx context.Context, root chunk.Addr, name string) 
 	if err != nil {
 		return nil, unlessUnreadable(err)
 	}
-	return layout.NotableColumns(schema), nil
+	return schema, nil
 }
 
 // unlessUnreadable drops the error of a table that every query refuses, and that can thus give no wrong answer.

@@ -19,9 +19,6 @@ import (
 // checkRows refuses a root value in which a column has more values that its type cannot hold than in any of the bases.
 // So a row that came before this check, or through a mirror, stops no push.
 func (p push) checkRows(ctx context.Context, bases []chunk.Addr, root chunk.Addr) error {
-	if len(bases) == 0 {
-		bases = []chunk.Addr{{}}
-	}
 	for name, err := range table.ChangedTables(ctx, p.store, bases[0], root) {
 		if err != nil {
 			return err

@@ -233,10 +233,3 @@ func TestAPushIsRefusedOnlyWhileAMergesLossOfATypeStands(t *testing.T) {
 		})
 	}
 }
-
-// Dolt does not test the checks of a table that has a virtual column, and a push is taken as it is.
-func TestAPushIsNotTestedAgainstATablesChecks(t *testing.T) {
-	f := newFakeClone(t, "v INT, CONSTRAINT negative CHECK (v < 0)")
-	base, loose := f.edit(), f.edit("ALTER TABLE prices DROP CHECK negative", "UPDATE prices SET v = 1")
-	require.NoError(t, f.check(f.commit("prices", base, loose, base)))
-}
