@@ -66,3 +66,23 @@ func TestUniquePrefixesKeepOutJustTheEqualRows(t *testing.T) {
 		}
 	}
 }
+
+// As in MySQL, only the prefixes count. So a key of five characters takes both 'straße' and 'strasse'.
+func TestAUniquePrefixKeepsOutEverySpellingOfItsPrefix(t *testing.T) {
+	for _, collation := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_bin"} {
+		for prefix := 2; prefix <= 5; prefix++ {
+			random, c := rand.New(rand.NewPCG(uint64(prefix), 0)), compattest.Ours(t).Fresh(t)
+			c.Must(t, fmt.Sprintf("CREATE TABLE t (s VARCHAR(20), UNIQUE (s(%d))) COLLATE %s", prefix, collation))
+			for range 150 {
+				text := ""
+				for range 1 + random.IntN(4) {
+					text += []string{"s", "ss", "ß", "e", "é", "e\u0301", " "}[random.IntN(7)]
+				}
+				rival := c.Ask(fmt.Sprintf("SELECT s FROM t WHERE LEFT(s, %d) = LEFT('%s', %[1]d)", prefix, text))
+				answer := c.Ask("INSERT INTO t VALUES ('" + text + "')")
+				require.Equal(t, rival != "", strings.Contains(answer, "1062"), "%+q beside %+q in %d characters of %s: %s",
+					text, rival, prefix, collation, answer)
+			}
+		}
+	}
+}

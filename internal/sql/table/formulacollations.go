@@ -16,9 +16,9 @@ import (
 func checkCollations(ctx *sql.Context, old, next *layout.Layout) error {
 	known := expressionsOf(old)
 	for _, text := range expressionsOf(next) {
-		err := tabledef.CheckCollations(ctx, plainColumns(next), text)
+		err := tabledef.CheckCollations(ctx, next.PlainColumns(), text)
 		if err != nil && (!slices.Contains(known, text) || errors.Is(err, tabledef.ErrTurkishCases) &&
-			!errors.Is(tabledef.CheckCollations(ctx, plainColumns(old), text), tabledef.ErrTurkishCases)) {
+			!errors.Is(tabledef.CheckCollations(ctx, old.PlainColumns(), text), tabledef.ErrTurkishCases)) {
 			return err
 		}
 	}
@@ -38,12 +38,4 @@ func expressionsOf(l *layout.Layout) (texts []string) {
 		texts = append(texts, check.Expression)
 	}
 	return texts
-}
-
-// plainColumns gives the names and types alone.
-func plainColumns(l *layout.Layout) (columns sql.Schema) {
-	for _, column := range l.Columns {
-		columns = append(columns, &sql.Column{Name: column.Name, Type: column.Codec.Type, Source: "t", Nullable: true})
-	}
-	return columns
 }

@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"unicode/utf8"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -124,63 +124,45 @@ func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row) ([
 	return entries[1:], nil
 }
 
-// cutsInUse returns start with each cut of a text in one field, for which some entry may have the fields up to that one.
+// cutsInUse returns start with each cut of any spelling of a text in one field, for which some entry may have the fields up
+// to that one.
 func (ix *indexWriter) cutsInUse(
 	ctx *sql.Context, start tuple.Tuple, position int, text []byte,
-) (found []tuple.Tuple, _ error) {
+) (found []tuple.Tuple, err error) {
+	const brokenCharacter = "\xf0\x90\x80" // stands in for any
 	size, order := ix.index.Fields[position].Prefix, ix.index.Order[position]
 	fields := make([][]byte, len(ix.index.Declared))
 	for i := range fields {
 		fields[i] = start.Field(i)
 	}
-	for cut := range cutsOf(text, size) {
-		fields[position] = slices.Concat(cut.characters, cut.broken, []byte{0})
-		wanted := tuple.Append(nil, fields...)
-		following, err := ix.Following(ctx, wanted, position)
+	// seek gives the fields that follow a cut. It keeps the cut if that is among them, and is one that a text may have.
+	seek := func(cut string, isPossible bool) (following [][]byte) {
+		fields[position] = append([]byte(cut), 0)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
+			return nil
 		}
-		begun := slices.ContainsFunc(following, func(field []byte) bool {
-			beginning := firstCharacters(field[:max(len(field)-1, 0)], utf8.RuneCount(cut.characters))
-			return order.Collation.Compare(beginning, cut.characters) == 0
-		})
-		if !begun && len(cut.broken) == 0 {
-			break // every further cut begins with this one
-		}
-		isStored := func(field []byte) bool { return order.Compare(field, fields[position]) == 0 }
-		if cut.isWhole || slices.ContainsFunc(following, isStored) { // a whole text may be stored with trailing spaces
+		wanted := tuple.Append(nil, fields...)
+		following, err = ix.Following(ctx, wanted, position)
+		if isPossible && slices.ContainsFunc(following, func(f []byte) bool { return order.Compare(f, fields[position]) == 0 }) {
 			found = append(found, wanted)
 		}
+		return following
 	}
-	return found, nil
-}
-
-// textCut is some first characters of a text, and stand-ins for the bytes of a broken one after them.
-type textCut struct {
-	characters, broken []byte
-	isWhole            bool
-}
-
-// cutsOf yields each way in which a text that is equal to the given one may be cut to size bytes, the shortest first.
-func cutsOf(text []byte, size int) iter.Seq[textCut] {
-	const brokenCharacter = "\xf0\x90\x80"
-	return func(yield func(textCut) bool) {
-		for end, count := 0, 0; ; count++ {
-			isWhole := end == len(text)
-			for broken := range utf8.UTFMax {
-				fills := count+broken <= size && count*utf8.UTFMax+broken >= size
-				if (isWhole && broken == 0 && count*utf8.UTFMax >= size || !isWhole && fills) &&
-					!yield(textCut{text[:end], []byte(brokenCharacter[:broken]), isWhole}) {
-					return
-				}
+	collation := scalar.TextCollation(ix.index.Fields[position].Codec.Type)
+	textorder.Of(collation).Starts(string(text), func(characters string, isWhole bool) bool {
+		count := utf8.RuneCountInString(characters)
+		fills := func(broken int) bool { return count+broken <= size && count*utf8.UTFMax+broken >= size }
+		isBegun := slices.ContainsFunc(seek(characters, isWhole || fills(0)), func(field []byte) bool {
+			return order.Collation.Compare(firstCharacters(field[:max(len(field)-1, 0)], count), []byte(characters)) == 0
+		})
+		for broken := 1; isBegun && broken < utf8.UTFMax; broken++ {
+			if fills(broken) {
+				seek(characters+brokenCharacter[:broken], true)
 			}
-			if isWhole {
-				return
-			}
-			_, width := utf8.DecodeRune(text[end:])
-			end += width
 		}
-	}
+		return isBegun && count < size
+	})
+	return found, err
 }
 
 // checkPrefixes looks for the duplicates in some new unique indexes that their entries do not show.

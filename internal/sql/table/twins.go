@@ -14,13 +14,12 @@ import (
 
 // refuseLookAlike is for a new key that the stored order takes for an old one, although SQL does not. Under unicode_ci
 // it gives a combining accent the weight of a space, and under a Danish collation it takes 'aá' for 'aa', which is 'å'.
-func (w *writer) refuseLookAlike(index *layout.Index, key, stored tuple.Tuple) error {
-	if index.HasPrefix || index.HasLargeField || !edits.MayHaveTwins(index) {
+func (w *writer) refuseLookAlike(ctx *sql.Context, entries *edits.Writer, index *layout.Index, key, stored tuple.Tuple) error {
+	if index.HasPrefix || index.ScattersEquals || !edits.MayHaveTwins(index) {
 		return nil
 	}
-	count := len(index.Declared)
-	if index.Order[:count].Compare(edits.Plain(index, count, key), edits.Plain(index, count, stored)) == 0 {
-		return nil
+	if equal, err := entries.AreEqual(ctx, key, stored); equal || err != nil {
+		return err
 	}
 	return hook.Unsupported(
 		"key %s of %s cannot tell this text from another row's, which differs only by an accent or a "+

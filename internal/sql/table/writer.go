@@ -101,7 +101,7 @@ func (w *writer) insertEncoded(ctx *sql.Context, row layout.Row) error {
 		return w.replace(ctx, existing, withCopies(existing, tuple.Copies(existing.Value)+1))
 	default:
 		primary := w.table.layout.Primary
-		return cmp.Or(w.refuseLookAlike(primary, row.Key, existing.Key), w.duplicate(ctx, primary, existing))
+		return cmp.Or(w.refuseLookAlike(ctx, w.rows, primary, row.Key, existing.Key), w.duplicate(ctx, primary, existing))
 	}
 }
 
@@ -258,15 +258,23 @@ func (w *writer) prepare(ctx *sql.Context, ix *indexWriter, before, after layout
 	if w.table.layout.Keyless && tuple.Copies(after.Value) > 1 {
 		return w.duplicate(ctx, ix.index, after)
 	}
-	if !ix.index.HasPrefix && before.Exists() &&
-		ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0 {
-		return nil
+	if !ix.index.HasPrefix && ix.keepsPlace() {
+		if !ix.index.ScattersEquals {
+			return nil
+		} else if same, err := ix.AreEqual(ctx, ix.before, ix.after); same || err != nil {
+			return err
+		}
 	}
 	rival, err := w.duplicateOf(ctx, ix, after, before)
 	if err != nil || !rival.Exists() {
 		return err
 	}
 	return w.duplicate(ctx, ix.index, rival)
+}
+
+// keepsPlace reports whether the stored order finds the declared fields equal before and after.
+func (ix *indexWriter) keepsPlace() bool {
+	return len(ix.before) > 0 && ix.index.Order[:len(ix.index.Declared)].Compare(ix.before, ix.after) == 0
 }
 
 // rivalIn finds the row that a unique index has in the place of a new one, if any.
@@ -313,10 +321,13 @@ func (w *writer) duplicateOf(ctx *sql.Context, ix *indexWriter, row, leaving lay
 // holderOf finds the row that has a unique key. It passes over a twin that is the entry before.
 func (w *writer) holderOf(ctx *sql.Context, ix *indexWriter, wanted tuple.Tuple) (layout.Row, error) {
 	entry, err := ix.Find(ctx, wanted)
+	if ix.index.ScattersEquals && !ix.index.HasPrefix && ix.keepsPlace() {
+		entry = layout.Row{} // the row's own
+	}
 	if err == nil && !entry.Exists() && !ix.takesTwins {
 		entry, err = ix.FindTwin(ctx, wanted, ix.before)
 	} else if entry.Exists() {
-		err = w.refuseLookAlike(ix.index, wanted, entry.Key)
+		err = w.refuseLookAlike(ctx, ix.Writer, ix.index, wanted, entry.Key)
 	}
 	if err != nil || !entry.Exists() {
 		return layout.Row{}, err

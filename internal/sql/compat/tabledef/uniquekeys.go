@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -16,17 +17,40 @@ import (
 // longestKey is the most characters that MySQL's indexes hold.
 const longestKey = 3072
 
-// asUniqueKey makes a VARCHAR of a short text that a unique index is on. The engine takes most computed texts for a LONGTEXT,
-// whose index lets in both 'a' and 'a ' under any collation. MySQL has no index on a text that may be long.
+// CollationInQuery gives the collation under which a query compares the texts that a stored expression computes.
+func CollationInQuery(columns sql.Schema, text string) (collation sql.CollationID, known bool) {
+	ctx := ForDefinitions(sql.NewEmptyContext())
+	key := reread(ctx, columns, text)
+	if key == nil || !key.Resolved() || !scalar.IsText(ctx, key) {
+		return collation, false
+	} else if lacksDocumentCollation(ctx, key) {
+		return documentCollation, true
+	}
+	written, err := asWritten(ctx, inComparison(key))
+	if err == nil { // the outermost comparison is the last to be watched
+		_, err = derive.Expression(ctx, written, func(_ string, _ []sql.Expression, c sql.CollationID) { collation = c })
+	}
+	return collation, err == nil && collation != sql.Collation_Unspecified && collation != sql.Collation_binary &&
+		collation.Sorter() != nil
+}
+
+func inComparison(key sql.Expression) sql.Expression {
+	return expression.NewEquals(key, expression.NewLiteral("", types.LongText))
+}
+
+func lacksDocumentCollation(ctx *sql.Context, key sql.Expression) bool {
+	var outermost sql.CollationID
+	watchAsClient(ctx, inComparison(key), func(_ string, _ []sql.Expression, c sql.CollationID) { outermost = c })
+	return outermost == documentCollation && refuseUnpaddedDocuments(ctx, inComparison(key)) != nil
+}
+
+// asUniqueKey gives the text that a unique index is on its collation, so that duplicates are found by a seek, and makes a
+// VARCHAR of a short one. The engine takes most computed texts for a LONGTEXT under the default collation.
 func asUniqueKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 	if !key.Resolved() || !scalar.IsText(ctx, key) {
 		return key
 	}
-	length := max(mostCharacters(ctx, key), 1)
-	if length > longestKey {
-		return key
-	}
-	if refuseUnpaddedDocuments(ctx, expression.NewEquals(key, expression.NewLiteral("", types.LongText))) != nil {
+	if lacksDocumentCollation(ctx, key) {
 		key = expression.NewCollatedExpression(key, documentCollation)
 	}
 	derived, _, err := transform.Expr(ctx, key, inheritCollation)
@@ -34,7 +58,10 @@ func asUniqueKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 		return key
 	}
 	if typ := derived.Type(ctx); types.IsTextBlob(typ) && scalar.IsLenient(typ) {
-		return collated{key, types.MustCreateString(sqltypes.VarChar, length, scalar.TextCollation(typ)), scalar.OfColumn}
+		if length := max(mostCharacters(ctx, key), 1); length <= longestKey {
+			typ = types.MustCreateString(sqltypes.VarChar, length, scalar.TextCollation(typ))
+		}
+		return collated{key, typ, scalar.OfColumn}
 	}
 	return key
 }

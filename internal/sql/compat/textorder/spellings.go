@@ -30,6 +30,32 @@ func (o Order) Spellings(text string, seek Seek) (spellings []string, _ error) {
 	return spellings, nil
 }
 
+// Starts visits the ways in which a spelling of a plain text may begin, no two of them equal in the stored order. They
+// may be endless, so it goes on only from those for which visit returns true.
+func (o Order) Starts(plain string, visit func(start string, isWhole bool) bool) {
+	o.spellerOf(plain).startsFrom("", []int{0}, visit)
+}
+
+func (s speller) startsFrom(start string, places []int, visit func(string, bool) bool) {
+	if !visit(start, slices.Contains(places, len(s.runes))) {
+		return
+	}
+	var characters []rune
+	placesAfter := make(map[int32][]int)
+	s.moves(places, func(r rune, to int) {
+		weight := s.weight(r)
+		if placesAfter[weight] == nil {
+			characters = append(characters, r)
+		}
+		if !slices.Contains(placesAfter[weight], to) {
+			placesAfter[weight] = append(placesAfter[weight], to)
+		}
+	})
+	for _, r := range characters {
+		s.startsFrom(start+string(r), placesAfter[s.weight(r)], visit)
+	}
+}
+
 // speller matches stored texts with a plain one. A place is a number of the plain text's characters, or a greater one
 // for the middle of a pair.
 type speller struct {

@@ -3,6 +3,7 @@ package edits
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/textorder"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -20,22 +22,33 @@ import (
 
 // TextOrder returns SQL's order of a field, if that differs from the stored one.
 func TextOrder(field layout.KeyField) (_ textorder.Order, differs bool) {
-	if !scalar.OrdersUnlikeKeys(field.Codec.Type) {
+	if !scalar.OrdersUnlikeKeys(field.Compared) {
 		return textorder.Order{}, false
 	}
-	return textorder.Of(field.Codec.Type.(sql.StringType).Collation()), true
+	return textorder.Of(field.Compared.(sql.StringType).Collation()), true
 }
 
 // MayHaveTwins reports whether SQL orders the declared columns of an index otherwise than its entries are stored.
 func MayHaveTwins(index *layout.Index) bool {
-	return slices.ContainsFunc(index.Fields[:len(index.Declared)], func(field layout.KeyField) bool {
-		return scalar.OrdersUnlikeKeys(field.Codec.Type)
+	return index.ScattersEquals || slices.ContainsFunc(index.Fields[:len(index.Declared)], func(field layout.KeyField) bool {
+		return scalar.OrdersUnlikeKeys(field.Compared)
 	})
 }
 
-func textIn(field []byte) string { return string(field[:max(len(field)-1, 0)]) }
+// textIn is for a field that is inline.
+func textIn(part layout.KeyField, field []byte) string {
+	if part.Codec.Encoding.IsAdaptive() {
+		return string(field[min(len(field), 1):])
+	}
+	return string(field[:max(len(field)-1, 0)])
+}
 
-func textField(text string) []byte { return append([]byte(text), 0) }
+func textField(part layout.KeyField, text string) []byte {
+	if part.Codec.Encoding.IsAdaptive() {
+		return append([]byte{tuple.InlineMarker}, text...)
+	}
+	return append([]byte(text), 0)
+}
 
 func leadingFields(key tuple.Tuple, count int) [][]byte {
 	fields := make([][]byte, count)
@@ -51,15 +64,15 @@ func Plain(index *layout.Index, count int, key tuple.Tuple) tuple.Tuple {
 	var fields [][]byte
 	for i, field := range index.Fields[:count] {
 		order, differs := TextOrder(field)
-		if !differs || field.Codec.Encoding != tuple.Text || key.Field(i) == nil {
+		if !differs || field.Codec.Encoding.IsAddr() || key.Field(i) == nil {
 			continue
 		}
-		text := textIn(key.Field(i))
+		text := textIn(field, key.Field(i))
 		if plain := order.Plain(text); plain != text {
 			if fields == nil {
 				fields = leadingFields(key, count)
 			}
-			fields[i] = textField(plain)
+			fields[i] = textField(field, plain)
 		}
 	}
 	if fields == nil || tuple.Size(fields) > tuple.MaxSize {
@@ -70,7 +83,7 @@ func Plain(index *layout.Index, count int, key tuple.Tuple) tuple.Tuple {
 
 // IsPlain holds for a key of a unique index that needs no change. Of two twins, at least one does.
 func IsPlain(index *layout.Index, key tuple.Tuple) bool {
-	return bytes.Equal(Plain(index, identifying(index), key), key)
+	return !index.ScattersEquals && bytes.Equal(Plain(index, identifying(index), key), key)
 }
 
 func (w *Writer) plainSortKey(key tuple.Tuple) []byte {
@@ -109,27 +122,37 @@ func (w *Writer) FindTwin(ctx context.Context, key, leaving tuple.Tuple) (layout
 		return layout.Row{}, nil
 	}
 	candidates, err := w.WithTwins(ctx, key)
-	if err != nil {
+	if w.index.ScattersEquals || errors.Is(err, errLongTwin) {
+		return w.scanForTwin(ctx, key, leaving)
+	} else if err != nil {
 		return layout.Row{}, err
 	}
-	count := identifying(w.index)
-	identity := w.index.Order[:count]
+	identity := w.index.Order[:identifying(w.index)]
 	for _, candidate := range candidates {
 		if identity.Compare(candidate, key) == 0 || len(leaving) > 0 && identity.Compare(candidate, leaving) == 0 {
 			continue
 		}
 		twin, err := w.Find(ctx, candidate)
-		if err != nil ||
-			twin.Exists() && identity.Compare(Plain(w.index, count, twin.Key), Plain(w.index, count, key)) == 0 {
+		if err != nil {
+			return layout.Row{}, err
+		} else if !twin.Exists() {
+			continue
+		}
+		if equal, err := w.AreEqual(ctx, twin.Key, key); equal || err != nil {
 			return twin, err
 		}
 	}
 	return layout.Row{}, nil
 }
 
-// WithTwins lists keys, among which are the given one and all its twins that the index has.
+func (w *Writer) seeksTwins() bool { return w.refusesTwins && !w.index.ScattersEquals }
+
+// errLongTwin ends a search that has met a text from a blob, and cannot make a key of it.
+var errLongTwin = hook.Unsupported("a unique key has a text that may equal this one, and is too long to be compared")
+
+// WithTwins lists keys, among which are the given one and all its twins that the index has and its order leads to.
 func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple, error) {
-	if !w.refusesTwins {
+	if !w.seeksTwins() {
 		return []tuple.Tuple{key}, nil
 	}
 	if err := w.readyToSearch(ctx); err != nil {
@@ -139,7 +162,7 @@ func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple,
 	var twins [][][]byte
 	var err error
 	// A pending twin that has the plain key is always listed. Where texts are cut, twins of the first fields count too.
-	if w.unplain != nil && (w.index.HasPrefix || w.unplain.mayHave(w.plainSortKey(key))) {
+	if w.index.HasLargeField || w.unplain != nil && (w.index.HasPrefix || w.unplain.mayHave(w.plainSortKey(key))) {
 		twins, err = twinsBy(w.followingNow(ctx), w.index, fields)
 	} else {
 		var t tree.Tree
@@ -151,13 +174,15 @@ func (w *Writer) WithTwins(ctx context.Context, key tuple.Tuple) ([]tuple.Tuple,
 	for _, twin := range twins {
 		if tuple.Size(twin) <= tuple.MaxSize {
 			keys = append(keys, tuple.Append(nil, twin...))
+		} else if w.index.HasLargeField {
+			return nil, errLongTwin
 		}
 	}
 	return append(keys, key), err
 }
 
 // Twins takes the leading fields of a key, and lists others of as many fields, no two of them equal in the stored order.
-// Among them are the plain ones, and the starts of all twins in the tree.
+// Among them are the plain ones, and the starts of all twins in the tree, which has no large field.
 func Twins(ctx context.Context, t tree.Tree, index *layout.Index, fields [][]byte) ([][][]byte, error) {
 	return twinsBy(followingIn(ctx, t, index), index, fields)
 }
@@ -169,24 +194,25 @@ type following func(fields [][]byte) ([]byte, error)
 func twinsBy(next following, index *layout.Index, fields [][]byte) ([][][]byte, error) {
 	starts := [][][]byte{fields}
 	for i, field := range fields {
-		order, differs := TextOrder(index.Fields[i])
+		part := index.Fields[i]
+		order, differs := TextOrder(part)
 		if !differs || field == nil {
 			continue
 		}
-		plain := textField(order.Plain(textIn(field)))
+		plain := textField(part, order.Plain(textIn(part, field)))
 		var found [][][]byte
 		for _, start := range starts {
 			with := func(field []byte) [][]byte { return slices.Concat(start[:i], [][]byte{field}, start[i+1:]) }
-			spellings, err := order.Spellings(textIn(field), func(from string) (string, bool, error) {
-				stored, err := next(with(textField(from))[:i+1])
-				return textIn(stored), stored != nil, err
+			spellings, err := order.Spellings(textIn(part, field), func(from string) (string, bool, error) {
+				stored, err := next(with(textField(part, from))[:i+1])
+				return textIn(part, stored), stored != nil, err
 			})
 			if err != nil {
 				return nil, err
 			}
 			found = append(found, with(plain))
 			for _, spelling := range spellings {
-				if other := textField(spelling); index.Order[i].Compare(other, plain) != 0 {
+				if other := textField(part, spelling); index.Order[i].Compare(other, plain) != 0 {
 					found = append(found, with(other))
 				}
 			}
@@ -218,6 +244,9 @@ func followingIn(ctx context.Context, t tree.Tree, index *layout.Index) followin
 func (w *Writer) followingNow(ctx context.Context) following {
 	return func(fields [][]byte) ([]byte, error) {
 		if tuple.Size(fields) > tuple.MaxSize {
+			if w.index.HasLargeField {
+				return nil, errLongTwin
+			}
 			return nil, nil
 		}
 		last := len(fields) - 1

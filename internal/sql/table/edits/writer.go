@@ -35,6 +35,7 @@ type Writer struct {
 	// refusesTwins is set for a unique index that could get some. unplain is as in a Map.
 	refusesTwins bool
 	unplain      keyMarks
+	seen         valuesSeen
 
 	// found is the row that was last found in a tree, whose root is foundIn. One change asks for its row several times.
 	found   layout.Row
@@ -58,13 +59,20 @@ func NewWriter(storage *Storage, index *layout.Index, base Map, limit int) *Writ
 	return &Writer{
 		storage: storage, index: index, limit: limit,
 		base: base, recent: &hashedBatch{}, room: limit - base.unspilled(), inherited: base.spilled,
-		refusesTwins: index.Unique && !index.HasLargeField && MayHaveTwins(index), unplain: base.unplain,
+		refusesTwins: index.Unique && MayHaveTwins(index), unplain: base.unplain,
 	}
 }
 
 // Put adds an entry, or replaces an equal one. In a unique index, a rival entry must have been deleted first.
 func (w *Writer) Put(ctx context.Context, key, value tuple.Tuple) error {
-	if w.refusesTwins && !IsPlain(w.index, key) {
+	if w.seen.places != nil {
+		r, err := w.read(ctx, key)
+		if err != nil {
+			return err
+		}
+		w.seen.add(r)
+	}
+	if w.seeksTwins() && !IsPlain(w.index, key) {
 		w.unplain.add(w.plainSortKey(key))
 	}
 	return w.add(ctx, tree.Edit{Key: key, Value: value})
@@ -178,11 +186,9 @@ func (w *Writer) findSettled(ctx context.Context, m *Map, key tuple.Tuple) (layo
 // position which is not below key's. It returns some such fields, among which is that one. They may be of entries that
 // have been deleted.
 func (w *Writer) Following(ctx context.Context, key tuple.Tuple, position int) (fields [][]byte, _ error) {
-	if err := cmp.Or(w.await(), w.readyToSearch(ctx)); err != nil {
+	if err := w.sortAll(ctx); err != nil {
 		return nil, err
 	}
-	w.room -= w.recent.size()
-	w.sortRecent()
 	cursors, err := w.base.seek(w.index.Order[:position+1].AppendSortKey(nil, key))
 	if err != nil {
 		return nil, err
@@ -201,10 +207,24 @@ func (w *Writer) Following(ctx context.Context, key tuple.Tuple, position int) (
 		if order, err := w.index.CompareLeading(ctx, w.storage, position, first, key); err != nil {
 			return nil, err
 		} else if order == 0 {
-			fields = append(fields, first.Field(position))
+			field, err := w.index.Fields[position].Inline(ctx, w.storage, first.Field(position))
+			if err != nil {
+				return nil, err
+			}
+			fields = append(fields, field)
 		}
 	}
 	return fields, nil
+}
+
+// sortAll leaves all edits in the runs of the base.
+func (w *Writer) sortAll(ctx context.Context) error {
+	if err := cmp.Or(w.await(), w.readyToSearch(ctx)); err != nil {
+		return err
+	}
+	w.room -= w.recent.size()
+	w.sortRecent()
+	return nil
 }
 
 // sortRecent makes the recent edits a run of the base, which must not be moving.

@@ -38,6 +38,8 @@ type Index struct {
 	HasPrefix bool
 	// HasLargeField reports that a stored key may keep part of itself in a blob, where Order cannot see it.
 	HasLargeField bool
+	// ScattersEquals reports that the order of a unique index does not lead to the keys that SQL calls equal to a given one.
+	ScattersEquals bool
 	// AgreedFields is how many leading fields all releases of Dolt order alike. A search or an edit that goes by more must
 	// use tree.Tree.Sorted.
 	AgreedFields int
@@ -64,11 +66,18 @@ type KeyField struct {
 	// Prefix, if not zero, is how many bytes of the column the field keeps.
 	Prefix int
 	Codec  Codec
+	// Compared is the type by which a query compares the values. Only for an expression may it differ from the Codec's.
+	Compared sql.Type
 }
 
 // IsWhole reports whether the field is its column's value, rather than something derived from it.
 func (f KeyField) IsWhole() bool {
 	return f.Column >= 0 && f.Prefix == 0 && f.Codec.Encoding != tuple.ZCell
+}
+
+// Inline gives a stored field as EncodeIndexKey does.
+func (f KeyField) Inline(ctx context.Context, blobs Blobs, stored []byte) ([]byte, error) {
+	return f.Codec.inline(ctx, blobs, stored)
 }
 
 func (l *Layout) newPrimary() (*Index, error) {
@@ -116,6 +125,9 @@ func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
 		!slices.ContainsFunc(computed, l.mayDifferInDolt) && !index.descendsByText() &&
 		!slices.ContainsFunc(index.Directions, func(d serial.Direction) bool { return d.Descending != d.NullsLast })
 	index.HasJSONText = slices.ContainsFunc(computed, l.unquotesJSON)
+	if index.Unique {
+		l.describeEquality(index)
+	}
 	return index, nil
 }
 
@@ -198,7 +210,7 @@ func (l *Layout) doubtOf(index *Index) *tree.Doubt {
 }
 
 func (l *Layout) keyField(index *Index, i, position int) KeyField {
-	field := KeyField{Column: position, Codec: l.Columns[position].Codec}
+	field := KeyField{Column: position, Codec: l.Columns[position].Codec, Compared: l.Columns[position].Codec.Type}
 	prefix := 0
 	if i < len(index.PrefixLengths) {
 		prefix = int(index.PrefixLengths[i])
