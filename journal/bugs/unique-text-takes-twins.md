@@ -13,8 +13,9 @@ its hidden column, which mostly has the default collation. A prefix was sought o
 
 **Fix.** A unique index goes by the collation under which a query compares each field (`layout/equality.go`). It seeks
 where the stored order allows, and otherwise reads the whole index once for each statement. A prefix is sought in the
-cuts of all its spellings. Only the prefix counts, as in MySQL 9.6, which also takes both 'straße' and 'strasse' under
-`UNIQUE (name(5))`.
+cuts of all its spellings.
+Equal texts whose prefixes differ, as 'straße' and 'strasse' under `UNIQUE (name(5))`, get error 1235. MySQL 9.6 takes
+both, and then finds only one of them. It is no error 1062, so that `REPLACE` removes no row that MySQL keeps.
 
 **Test.** `wholetexts_test.go` in `internal/sql/table` and in `internal/sql/compat`, and the seeded
 `TestAUniquePrefixKeepsOutEverySpellingOfItsPrefix` in `internal/sql/compat/uniqueprefix_test.go`.

@@ -67,7 +67,7 @@ func TestUniquePrefixesKeepOutJustTheEqualRows(t *testing.T) {
 	}
 }
 
-// As in MySQL, only the prefixes count. So a key of five characters takes both 'straße' and 'strasse'.
+// As in MySQL, only equal prefixes are duplicates. Equal texts with other prefixes get error 1235.
 func TestAUniquePrefixKeepsOutEverySpellingOfItsPrefix(t *testing.T) {
 	for _, collation := range []string{"utf8mb4_0900_ai_ci", "utf8mb4_unicode_ci", "utf8mb4_bin"} {
 		for prefix := 2; prefix <= 5; prefix++ {
@@ -83,6 +83,7 @@ func TestAUniquePrefixKeepsOutEverySpellingOfItsPrefix(t *testing.T) {
 				require.Equal(t, rival != "", strings.Contains(answer, "1062"), "%+q beside %+q in %d characters of %s: %s",
 					text, rival, prefix, collation, answer)
 			}
+			require.Empty(t, c.Ask("SELECT s FROM t GROUP BY s HAVING COUNT(*) > 1"), "%d of %s", prefix, collation)
 		}
 	}
 }

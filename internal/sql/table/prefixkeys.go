@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"unicode/utf8"
@@ -25,8 +26,17 @@ func cutsText(field layout.KeyField) bool {
 	return field.Prefix > 0 && types.IsTextOnly(field.Codec.Type)
 }
 
-// prefixOf gives the characters of a row that a field stands for, in their plain spelling.
-func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row) ([]byte, error) {
+// extent says how much of a text counts.
+type extent bool
+
+const (
+	prefixOnly extent = false
+	// wholeText matters since equal texts may have different prefixes, as 'straße' and 'strasse' do.
+	wholeText extent = true
+)
+
+// textOf gives the characters of a row that a field is cut from, in their plain spelling.
+func (c *coder) textOf(ctx *sql.Context, field layout.KeyField, row layout.Row, by extent) ([]byte, error) {
 	column := &c.layout.Columns[field.Column]
 	var content []byte
 	if column.Virtual {
@@ -42,7 +52,9 @@ func (c *coder) prefixOf(ctx *sql.Context, field layout.KeyField, row layout.Row
 			return nil, err
 		}
 	}
-	content = firstCharacters(content, field.Prefix)
+	if by == prefixOnly {
+		content = firstCharacters(content, field.Prefix)
+	}
 	if order, differs := edits.TextOrder(field); differs {
 		content = []byte(order.Plain(string(content)))
 	}
@@ -58,17 +70,17 @@ func firstCharacters(text []byte, count int) []byte {
 	return text[:end]
 }
 
-// haveSamePrefixes tells duplicates from rows that only have the same entry.
-func (c *coder) haveSamePrefixes(ctx *sql.Context, index *layout.Index, a, b layout.Row) (bool, error) {
+// haveSameTexts tells duplicates from rows that only have the same entry.
+func (c *coder) haveSameTexts(ctx *sql.Context, index *layout.Index, a, b layout.Row, by extent) (bool, error) {
 	for i, field := range index.Fields[:len(index.Declared)] {
 		if !cutsText(field) {
 			continue
 		}
-		left, err := c.prefixOf(ctx, field, a)
+		left, err := c.textOf(ctx, field, a, by)
 		if err != nil {
 			return false, err
 		}
-		right, err := c.prefixOf(ctx, field, b)
+		right, err := c.textOf(ctx, field, b, by)
 		if err != nil {
 			return false, err
 		}
@@ -86,17 +98,57 @@ func errSameEntry(table string, index *layout.Index) error {
 		"that begins alike; make the prefix longer, or index the whole column", index.Name, table)
 }
 
+// duplicateByPrefix is duplicateOf for an index with a prefix.
+func (w *writer) duplicateByPrefix(ctx *sql.Context, ix *indexWriter, row, leaving layout.Row) (layout.Row, error) {
+	rival, isTaken, err := w.equalBy(ctx, ix, row, leaving, prefixOnly)
+	if rival.Exists() || err != nil {
+		return rival, err
+	} else if isTaken {
+		return layout.Row{}, errSameEntry(w.name, ix.index)
+	}
+	if edits.MayHaveTwins(ix.index) && !ix.takesTwins {
+		if rival, _, err = w.equalBy(ctx, ix, row, leaving, wholeText); rival.Exists() && err == nil {
+			err = hook.Unsupported("unique key %s of %s has an equal text, whose spelling gives it another prefix; "+
+				"spell them alike, or index the whole column", ix.index.Name, w.name)
+		}
+	}
+	return layout.Row{}, err
+}
+
+// equalBy finds another row with equal texts. It also reports whether one with other texts has the same entry.
+func (w *writer) equalBy(
+	ctx *sql.Context, ix *indexWriter, row, leaving layout.Row, by extent,
+) (_ layout.Row, isTaken bool, _ error) {
+	others, err := w.otherCuts(ctx, ix, row, by)
+	if err != nil {
+		return layout.Row{}, false, err
+	}
+	for i, candidate := range append([]tuple.Tuple{ix.after}, others...) {
+		rival, err := w.holderOf(ctx, ix, candidate)
+		if err != nil {
+			return layout.Row{}, false, err
+		} else if !rival.Exists() || bytes.Equal(rival.Key, leaving.Key) {
+			continue
+		}
+		if same, err := w.coder.haveSameTexts(ctx, ix.index, row, rival, by); same || err != nil {
+			return rival, false, err
+		}
+		isTaken = isTaken || i == 0
+	}
+	return layout.Row{}, isTaken, nil
+}
+
 // otherCuts lists the entries that a duplicate of a row may have in place of the row's own. An equal text may spend
 // more or fewer bytes on a character, and so be cut after any number of them, or inside the next. It goes field by
 // field and follows only the cuts that the index has, since all their combinations would be millions.
-func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row) ([]tuple.Tuple, error) {
+func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row, by extent) ([]tuple.Tuple, error) {
 	entries := []tuple.Tuple{ix.after}
 	identity := ix.index.Order[:len(ix.index.Declared)]
 	for i, field := range ix.index.Fields[:len(identity)] {
 		if !cutsText(field) || field.Codec.Type.Equals(scalar.ComparingExactly(field.Codec.Type)) {
 			continue
 		}
-		prefix, err := w.coder.prefixOf(ctx, field, row)
+		text, err := w.coder.textOf(ctx, field, row, by)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +158,7 @@ func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row) ([
 				return nil, err
 			}
 			for _, start := range starts {
-				found, err := ix.cutsInUse(ctx, start, i, prefix)
+				found, err := ix.cutsInUse(ctx, start, i, text)
 				if err != nil {
 					return nil, err
 				}

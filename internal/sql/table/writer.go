@@ -291,31 +291,10 @@ func (w *writer) rivalIn(ctx *sql.Context, ix *indexWriter, row layout.Row) (_ l
 
 // duplicateOf finds a duplicate of the row whose entry is ix.after, other than the row that is leaving.
 func (w *writer) duplicateOf(ctx *sql.Context, ix *indexWriter, row, leaving layout.Row) (layout.Row, error) {
-	entry := ix.after
-	if !ix.index.HasPrefix {
-		return w.holderOf(ctx, ix, entry)
+	if ix.index.HasPrefix {
+		return w.duplicateByPrefix(ctx, ix, row, leaving)
 	}
-	others, err := w.otherCuts(ctx, ix, row)
-	if err != nil {
-		return layout.Row{}, err
-	}
-	isTaken := false
-	for i, candidate := range append([]tuple.Tuple{entry}, others...) {
-		rival, err := w.holderOf(ctx, ix, candidate)
-		if err != nil {
-			return layout.Row{}, err
-		} else if !rival.Exists() || bytes.Equal(rival.Key, leaving.Key) {
-			continue
-		}
-		if same, err := w.coder.haveSamePrefixes(ctx, ix.index, row, rival); same || err != nil {
-			return rival, err
-		}
-		isTaken = isTaken || i == 0
-	}
-	if isTaken {
-		return layout.Row{}, errSameEntry(w.name, ix.index)
-	}
-	return layout.Row{}, nil
+	return w.holderOf(ctx, ix, ix.after)
 }
 
 // holderOf finds the row that has a unique key. It passes over a twin that is the entry before.
