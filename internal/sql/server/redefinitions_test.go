@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -142,4 +143,16 @@ func TestACreateRunsAgainIfADefinitionThatItReadHasChanged(t *testing.T) {
 	overtake("CREATE OR REPLACE VIEW everything AS SELECT id FROM t")
 	client.must("CREATE VIEW again AS SELECT * FROM everything")
 	client.expect("SELECT * FROM again", "1; 2")
+}
+
+func TestOfTwoEqualChangesOfADefinitionOnlyOneSucceeds(t *testing.T) {
+	_, client, overtake := overtaken(t, Options{})
+	for _, change := range []string{
+		createRoutes, createStops, addRouteKey, dropRouteKey, "ALTER TABLE stops ADD v INT", "CREATE VIEW one AS SELECT 1",
+		"DROP VIEW one", "RENAME TABLE stops TO halts", "DROP TABLE halts",
+	} {
+		overtake(change)
+		raced := client.ask(change)
+		assert.Equal(t, client.ask(change), raced, change)
+	}
 }

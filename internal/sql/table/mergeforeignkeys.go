@@ -58,6 +58,12 @@ func hasForeignKey(keys []serial.ForeignKey, key serial.ForeignKey) bool {
 
 // mergeKeyLists applies to ours what theirs changed since base.
 func (m *merger) mergeKeyLists(base, ours, theirs []serial.ForeignKey) ([]serial.ForeignKey, error) {
+	for _, key := range slices.Concat(base, theirs) {
+		was := hasForeignKey(base, key)
+		if m.mode == Replay && hasForeignKey(ours, key) != was && hasForeignKey(theirs, key) != was {
+			return ours, m.clash("foreign key %s: both sides changed it", key.Name)
+		}
+	}
 	var merged []serial.ForeignKey
 	for _, key := range slices.Concat(ours, theirs) {
 		inBoth := hasForeignKey(ours, key) && hasForeignKey(theirs, key)
