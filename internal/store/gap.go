@@ -80,6 +80,12 @@ func (s *Store) GapOpened() <-chan struct{} { return s.gaps.opened }
 // WholeAt is the latest position at which the store had all that it keeps. It is zero during a first copy.
 func (s *Store) WholeAt() reflog.Position { return s.state.Load().wholeAt() }
 
+// DurablyWholeAt is the lowest that WholeAt is now, or would be after a power loss.
+func (s *Store) DurablyWholeAt() reflog.Position {
+	now := s.state.Load()
+	return min(now.wholeAt(), (&state{head: now.saved.Head, notes: now.saved.Notes}).wholeAt())
+}
+
 // HasAll reports whether the view has the target of every ref.
 func (v *View) HasAll() bool { return !v.state.hasGap() && v.state.notes[noteKeep] == nil }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
+// ErrGivenUp marks a commit that an archive's log names, but that was collected upstream before it had come.
+var ErrGivenUp = errors.New("this archive never got the commit")
+
 // Jump is a resync, which skipped the entries in (After, Last]. Events gives it as one event to a reader that starts at
 // After or before. One that starts within it gets the entries themselves, as far as they have been filled in since.
 type Jump struct {

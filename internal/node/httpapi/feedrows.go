@@ -123,6 +123,8 @@ func rowsError(event Event, c Change, now reflog.Epoch, err error) error {
 	case event.Position <= now.Start && chunk.IsMissing(err):
 		refused.Status = http.StatusConflict
 		refused.Message += "; the commit was lost in a promotion, so read the branches afresh"
+	case errors.Is(err, repo.ErrGivenUp):
+		refused.Status, refused.Oldest = http.StatusGone, event.Position
 	case errors.Is(err, repo.ErrStale), errors.Is(err, memory.ErrShort), errors.Is(err, store.ErrCorrupt):
 		refused.Status = http.StatusServiceUnavailable
 	}

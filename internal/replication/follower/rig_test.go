@@ -40,9 +40,13 @@ func eventually(t testing.TB, condition func() bool, what string) {
 }
 
 func openStore(t testing.TB, role status.Role) *store.Store {
+	return openStoreAs(t, role != status.Replica, false)
+}
+
+func openStoreAs(t testing.TB, keepHistory, isArchive bool) *store.Store {
 	st, err := store.Open(store.Options{
-		Dir: t.TempDir(), Cluster: "test", Format: chunktest.Format{}, KeepHistory: role != status.Replica,
-		SyncInterval: 20 * time.Millisecond, Logger: quiet,
+		Dir: t.TempDir(), Cluster: "test", Format: chunktest.Format{}, KeepHistory: keepHistory,
+		SyncInterval: 20 * time.Millisecond, Logger: quiet, Archives: func() bool { return isArchive },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, st.Close()) })

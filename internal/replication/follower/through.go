@@ -87,7 +87,10 @@ func (v *throughView) GetInto(ctx context.Context, addr chunk.Addr, buf []byte) 
 	}
 	var remote bool
 	if chunk.IsMissing(err) {
-		if data, remote, err = f.transfer.Read(ctx, addr); err != nil && ctx.Err() == nil {
+		data, remote, err = f.transfer.Read(ctx, addr)
+		if chunk.IsMissing(err) && f.store.IsArchive() && v.stored.HasAll() {
+			err = fmt.Errorf("%w: %w", repo.ErrGivenUp, err)
+		} else if err != nil && ctx.Err() == nil {
 			err = fmt.Errorf("%w: %s lacks a chunk, and got it from no upstream: %w",
 				repo.ErrStale, f.opts.Self.Name, err)
 		}
