@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/store/index"
 )
@@ -99,6 +100,22 @@ func (s *Store) partials() []*partialCopy { return s.state.Load().saved.Partials
 // HasSavedStage reports whether ResumeStage would begin with anything.
 func (s *Store) HasSavedStage() bool {
 	return slices.ContainsFunc(s.partials(), (*partialCopy).isResumable)
+}
+
+// SavedAmong returns those of addrs that ResumeStage would begin with.
+func (s *Store) SavedAmong(addrs ...chunk.Addr) []chunk.Addr {
+	view := s.View()
+	defer view.Release()
+	var runs []*index.Run
+	for _, partial := range view.state.saved.Partials {
+		if !view.released.Load() && partial.isResumable() {
+			runs = append(runs, partial.Index...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr chunk.Addr) bool {
+		_, found, _ := index.Find(runs, nil, addr, index.Checked)
+		return !found
+	})
 }
 
 // HasPartOf reports whether a closed stage has saved some of a shipment, before its entry had come.

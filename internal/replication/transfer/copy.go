@@ -188,6 +188,8 @@ type copier struct {
 	tips map[chunk.Addr]bool
 	// commits counts the commits that the latest copy brought.
 	commits int
+	// lastBig is the latest big commit of that copy.
+	lastBig chunk.Addr
 	// failures counts the copies that brought nothing because their source failed.
 	failures int
 }
@@ -204,20 +206,15 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 	for _, commit := range unfinished {
 		delete(c.tips, commit)
 	}
-	if len(unfinished) > 0 && c.store.HasSavedStage() {
-		if err := c.takeBigCommit(ctx, unfinished[0], nil); err != nil && !chunk.IsMissing(err) {
-			return nil, err
-		}
-	}
 	wholeAt := c.store.WholeAt()
-	isFar := c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap
-	for more := isFar && !c.store.HasSavedStage(); more; {
-		var err error
-		if more, err = c.takeCopy(ctx, roots); err != nil {
+	// A load by hash needs room for every version of a chunk at once, so where that has failed a copy may fit.
+	if c.addresses != nil || wholeAt == 0 || c.entriesAfter(wholeAt) > shortGap || c.loadOverflowed.Load() {
+		if err := c.takeCopies(ctx, roots, unfinished); err != nil {
 			return nil, err
 		}
 	}
-	lease, err := c.resume(ctx, roots, nil)
+	lease, err := c.resume(ctx, roots)
+	c.loadOverflowed.Store(errors.Is(err, syscall.ENOSPC))
 	if err == nil && c.store.Note(noteCopied) != nil {
 		err = c.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteCopied: nil}})
 	}
@@ -226,6 +223,32 @@ func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, 
 		return nil, err
 	}
 	return lease, nil
+}
+
+// takeCopies first finishes by hash those of the wanted commits that were saved half way. Whatever else was saved
+// waits for its commit to come up in a copy, and may well be unwanted.
+func (c *copier) takeCopies(ctx context.Context, roots, unfinished []chunk.Addr) (err error) {
+	if begun := c.store.SavedAmong(slices.Concat(unfinished, roots)...); len(begun) > 0 {
+		if err := c.finishSaved(ctx, begun); err != nil && !chunk.IsMissing(err) {
+			return err
+		}
+	}
+	for more := true; more && err == nil; {
+		more, err = c.takeCopy(ctx, roots)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		err = errors.Join(err, c.store.DropSavedStage(ctx))
+	}
+	return err
+}
+
+func (c *copier) finishSaved(ctx context.Context, commits []chunk.Addr) error {
+	lease, err := c.resume(ctx, commits)
+	for i := 0; err == nil && i < len(commits); i++ {
+		c.addCommit(ctx, commits[i])
+	}
+	lease.Release()
+	return err
 }
 
 // notedTips bounds the tips in a note, which is written for each big commit.
@@ -259,14 +282,13 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		return false, errOutage // a load by hash that began now would go on once there is a source, in place of the copy
 	}
 	var s *Shipment
-	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial
+	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial &&
+		!c.store.HasSavedStage()
 	if isFirst {
 		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
 		s, _ = c.firstCopy(ctx, begin)
 	} else {
-		view := c.store.View()
-		haves, err := view.Landmarks()
-		view.Release()
+		haves, err := c.haves(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -281,10 +303,13 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 	if !isFirst {
 		defer s.drop() // nobody else takes it
 	}
-	c.commits = 0
+	c.commits, c.lastBig = 0, chunk.Addr{}
 	parts := &partReader{spool: s.spool}
+	if !isFirst {
+		parts.drop = s.drop
+	}
 	// A big commit that was saved half way must be finished first, which the next call does.
-	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.store.HasSavedStage() {
+	if err := c.takeCommits(ctx, parts); errors.Is(err, syscall.ENOSPC) || err != nil && c.hasBegun(c.lastBig) {
 		return false, err
 	}
 	if c.commits == 0 {
@@ -338,12 +363,21 @@ func (c *copier) takeSmallCommits(ctx context.Context, commits *codec.Reader) (e
 	return cmp.Or(c.note(ctx, last), err)
 }
 
-// takeBigCommit stores one big commit from parts, which may be nil, and loads by hash whatever they do not bring.
+func (c *copier) hasBegun(commit chunk.Addr) bool { return len(c.store.SavedAmong(commit)) > 0 }
+
+// takeBigCommit stores one big commit from parts, and loads by hash whatever they do not bring. It leaves off the copy
+// if much of the commit is here already.
 func (c *copier) takeBigCommit(ctx context.Context, root chunk.Addr, parts *partReader) error {
+	c.lastBig = root
 	if err := c.note(ctx, root); err != nil {
 		return err
 	}
-	lease, err := c.resume(ctx, []chunk.Addr{root}, parts)
+	if c.hasBegun(root) {
+		parts.leave()
+		return c.finishSaved(ctx, []chunk.Addr{root})
+	}
+	parts.novelty = &novelty{x: c.Exchange}
+	lease, err := c.pullAndSave(ctx, c.store.NewStage(), []chunk.Addr{root}, parts)
 	if err == nil {
 		c.addCommit(ctx, root)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/diskcache"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
@@ -56,4 +57,68 @@ func TestACopyThatHasNoSourceYetDoesNotTurnIntoALoadByHash(t *testing.T) {
 	require.Error(t, err)
 	require.False(t, transfer.IsOwnFault(err))
 	require.False(t, p.to.HasSavedStage(), "the next fill would go on with that, and take no copy")
+}
+
+var importShape = chunktest.Shape{Depth: 2, Fanout: 40, LeafSize: 1000}
+
+// resync takes a snapshot, and returns the bytes that this cost.
+func (p *pair) resync(t *testing.T, root chunk.Addr) int {
+	before := p.client.Received()
+	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
+	p.requireWhole(t, root)
+	return int(p.client.Received() - before)
+}
+
+func (p *pair) saveStage(t *testing.T, chunks []chunk.Chunk) {
+	stage := p.to.NewStage()
+	defer stage.Close()
+	for _, c := range chunks {
+		require.NoError(t, stage.PutChunk(t.Context(), c))
+	}
+	_, err := stage.Save(t.Context())
+	require.NoError(t, err)
+}
+
+func TestWhatWasSavedOfADeletedImportDoesNotPreventACopy(t *testing.T) {
+	p := newPair(t)
+	p.saveStage(t, p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 500}).Chunks[4:])
+	commit := p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 20, LeafSize: 4000})
+	for range 100 {
+		p.point(t, commit)
+		commit = p.graph.Scatter(commit.Root, commit.Root)
+	}
+	p.point(t, commit)
+	require.Less(t, p.resync(t, commit.Root), 1<<20, "by hash it takes 4 MB")
+}
+
+func TestAResyncAfterAnAmendBringsOnlyThatCommit(t *testing.T) {
+	p := newPair(t)
+	loaded := p.graph.Tree(importShape)
+	first, amended := p.graph.Edit(loaded.Root), p.graph.Edit(loaded.Root)
+	p.point(t, loaded)
+	p.point(t, first)
+	all := p.resync(t, first.Root)
+	p.point(t, amended)
+	_, err := p.from.Collect(t.Context(), store.CollectOptions{Floor: p.from.Head().Position, Full: true})
+	require.NoError(t, err)
+	require.Less(t, p.resync(t, amended.Root), all/50)
+}
+
+func TestACopyLeavesOffABigCommitThatIsMostlyHere(t *testing.T) {
+	for _, isSaved := range []bool{false, true} {
+		p := newPair(t)
+		loaded := p.graph.Tree(chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 4000})
+		p.point(t, loaded)
+		last := p.graph.Edit(loaded.Root)
+		if isSaved {
+			p.saveStage(t, loaded.Chunks[10:])
+		} else {
+			p.resync(t, loaded.Root)
+			last = p.graph.Amend(loaded.Root)
+		}
+		p.point(t, last)
+		before := p.client.Copied()
+		p.resync(t, last.Root)
+		require.Less(t, p.client.Copied()-before, uint64(10<<20), "all of it has 22 MB")
+	}
 }

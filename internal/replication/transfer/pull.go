@@ -96,13 +96,20 @@ func (f fetcher) pull(ctx context.Context, roots []chunk.Addr, atHand []chunk.Ch
 	return p.finish(ctx, roots, nil)
 }
 
-// resume is a pull that saves what it has if it fails, and goes on from what was saved. It begins with the chunks that
-// are next in parts, which may be nil.
-func (f fetcher) resume(ctx context.Context, roots []chunk.Addr, parts *partReader) (*store.Lease, error) {
+// resume is a pull that goes on from what was saved.
+func (f fetcher) resume(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
 	stage, err := f.store.ResumeStage(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return f.pullAndSave(ctx, stage, roots, nil)
+}
+
+// pullAndSave is a pull that saves its stage if it fails, and closes it. It begins with the chunks that are next in
+// parts, which may be nil.
+func (f fetcher) pullAndSave(
+	ctx context.Context, stage *store.Stage, roots []chunk.Addr, parts *partReader,
+) (*store.Lease, error) {
 	defer stage.Close()
 	p := &pull{fetcher: f, stage: stage, resumable: true}
 	lease, err := p.finish(ctx, roots, parts)
@@ -124,7 +131,9 @@ func (p *pull) finish(ctx context.Context, roots []chunk.Addr, parts *partReader
 	p.began = time.Now()
 	defer p.nearby.add(p.stage)()
 	if parts != nil {
-		if err := p.unpackChunks(ctx, parts, p.stage, p.took); err != nil {
+		if err := p.unpackChunks(ctx, parts, p.stage, p.took); errors.Is(err, errMostlyHere) {
+			parts.leave()
+		} else if err != nil {
 			return nil, err
 		}
 	}

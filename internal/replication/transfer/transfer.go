@@ -69,6 +69,8 @@ type Exchange struct {
 	received, shortBytes atomic.Uint64
 	// logWanted is set once a reader has waited for a backfill.
 	logWanted atomic.Bool
+	// loadOverflowed says that the latest load by hash of a gap found the disk full.
+	loadOverflowed atomic.Bool
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
 	repairing   sync.Map
 	diskReaders diskReaders

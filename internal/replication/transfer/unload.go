@@ -194,6 +194,18 @@ type partReader struct {
 	next   part
 	// err is why the parts have ended early.
 	err error
+	// novelty, which may be nil, is shown the chunks that are unpacked.
+	novelty *novelty
+	// drop, which may be nil, stops the parts from coming.
+	drop func()
+}
+
+// leave ends the parts early, since the rest is not worth taking.
+func (r *partReader) leave() {
+	r.err = errMostlyHere
+	if r.drop != nil {
+		r.drop()
+	}
 }
 
 // nextKind waits for the next part. It returns zero if there is none.
@@ -231,7 +243,7 @@ func (x *Exchange) unpackChunks(
 		at := parts.offset + partHeader
 		body := parts.take()
 		unpackers.Go(func() error {
-			return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at), took(ctx, len(body)))
+			return cmp.Or(x.unpackPart(ctx, stage, body, parts.spool.disk, at, parts.novelty), took(ctx, len(body)))
 		})
 	}
 	return cmp.Or(context.Cause(ctx), unpackers.Wait())
@@ -244,12 +256,14 @@ func (x *Exchange) unpackCommit(ctx context.Context, stage *store.Stage, packed 
 		x.brought.Raise()
 		return err
 	}
-	return x.unpackPart(ctx, stage, packed, nil, 0)
+	return x.unpackPart(ctx, stage, packed, nil, 0, nil)
 }
 
 // unpackPart puts the chunks of one part in stage. It skips a delta whose base is not here, and that chunk is later
 // loaded by hash.
-func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64) error {
+func (x *Exchange) unpackPart(
+	ctx context.Context, stage *store.Stage, part []byte, from *store.Spool, at int64, novelty *novelty,
+) error {
 	bases := x.store.NewScratchReader()
 	defer bases.Release()
 	contents, err := x.Unpack(ctx, bases, part)
@@ -268,7 +282,7 @@ func (x *Exchange) unpackPart(ctx context.Context, stage *store.Stage, part []by
 			return err
 		}
 	}
-	return nil
+	return novelty.check(contents.Chunks)
 }
 
 // Unpack is like bundle.Unpack, but finds bases anywhere on this node. It reports a malformed bundle as an outage,
