@@ -72,6 +72,9 @@ func (p packFile) garbage() int64 { return p.Size - files.HeaderSize - p.Live }
 // isWasteful reports that over a quarter of the pack is garbage.
 func (p packFile) isWasteful() bool { return 3*p.garbage() > p.Live }
 
+// isCutShort reports that the file has lost its end. It fails every check of lengths, even once its chunks are repaired.
+func (p packFile) isCutShort() bool { return p.File.Fill(make([]byte, 1), p.Size-1) != nil }
+
 func (c *catalog) clone() *catalog {
 	next := *c
 	next.Packs, next.Index, next.Refs = slices.Clone(c.Packs), slices.Clone(c.Index), slices.Clone(c.Refs)

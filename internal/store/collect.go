@@ -274,6 +274,8 @@ func (s *Store) FullPassDue() bool {
 		return true
 	case now.isUnanchored():
 		return false
+	case s.repairer.count.Load() > 0 && s.hasPackCutShort():
+		return true
 	case garbage > 4*s.limits.deadBytes && 8*garbage > size, small > smallPacksPerRun*(len(now.saved.Index)+1):
 		return true
 	}

@@ -249,3 +249,23 @@ func TestVerifyReportsALostChunkOnlyIfItIsNeeded(t *testing.T) {
 		require.Equal(t, needed, len(verified.Problems) > 0, verified.Problems)
 	}
 }
+
+func TestAPackThatWasCutShortGoesOnceItsChunksAreRepaired(t *testing.T) {
+	for _, byVerify := range []bool{false, true} {
+		f, commit := oldTree(t, bigTree)
+		cut := f.state.Load().saved.Packs[0]
+		require.NoError(t, os.Truncate(f.path(cut.File), cut.Size-100))
+		f.opts.Repair = f.origin.repair
+		if !byVerify {
+			view := f.View()
+			_, err := view.Get(t.Context(), commit.Root)
+			view.Release()
+			require.NoError(t, err)
+			f.collectAll()
+			require.NoError(t, f.CheckLengths())
+		}
+		verified, err := f.Verify(t.Context(), nil)
+		require.NoError(t, err)
+		require.Empty(t, verified.Problems)
+	}
+}

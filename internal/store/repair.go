@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -98,4 +99,11 @@ func (r *repairer) countHealed(runs ...*index.Run) {
 			r.store.opts.Logger.Warn("repaired a damaged index", "file", run.File.String())
 		}
 	}
+}
+
+// hasPackCutShort reports whether a full pass has a pack to replace.
+func (s *Store) hasPackCutShort() bool {
+	view := s.View()
+	defer view.Release()
+	return !view.released.Load() && slices.ContainsFunc(view.state.saved.Packs, packFile.isCutShort)
 }

@@ -139,7 +139,7 @@ func (sv *survivors) choosePacks() {
 		// The runs of a full pass name all that lives in a sealed pack, whatever the catalog has counted.
 		sv.gain[id] += total.named - p.Live
 		p.Live = total.live - sv.shrunk.saved[id]
-		if p.isWasteful() {
+		if p.isWasteful() || sv.pass.result.Full && p.isCutShort() {
 			sv.moving[id] = sv.takeRoom(p.Live)
 		} else if len(users[id]) == 1 {
 			sv.joinable[users[id][0]] = append(sv.joinable[users[id][0]], p)

@@ -78,6 +78,10 @@ func (s *Store) verify(ctx context.Context, progress func(done, total uint64), j
 	if v.result.Repaired > 0 {
 		v.report(s.Sync(ctx))
 	}
+	if s.opts.Repair != nil && len(v.result.Problems) == 0 && s.hasPackCutShort() {
+		_, err := s.Collect(ctx, CollectOptions{Full: true})
+		v.report(err)
+	}
 	v.report(s.CheckLengths())
 	return v.result, nil
 }
