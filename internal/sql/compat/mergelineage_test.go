@@ -172,3 +172,17 @@ func TestEqualMigrationsMergeThoughTheOldRowsWouldFailThem(t *testing.T) {
 		other: slices.Concat(migration, steps("UPDATE t SET c = 2 WHERE id = 2")), rows: "1,0,1,1; 2,30,2,2; 3,0,3,1; 4,0,4,1",
 	}.check(t, compattest.Ours(t), slices.Concat(pairs, steps("INSERT INTO t VALUES (3, 0, NULL), (4, 0, 40)"))...)
 }
+
+func TestAForeignKeyKeepsItsColumnWhenTheOtherSideReloadedTheTable(t *testing.T) {
+	server := compattest.Ours(t)
+	for _, sides := range [][2]string{{"main", "edit"}, {"edit", "main"}} {
+		conn := server.Fresh(t)
+		conn.Must(t, "CREATE TABLE p (id INT PRIMARY KEY)", "INSERT INTO p VALUES (10), (20)",
+			"CREATE TABLE t (id INT PRIMARY KEY, b INT, x INT, KEY i (b), KEY j (x))", "INSERT INTO t VALUES (1, 10, 20)",
+			"ALTER TABLE t RENAME COLUMN b TO a", "ALTER TABLE t RENAME COLUMN x TO b", "CALL dolt_branch('edit')")
+		conn.Must(t, reloaded("id INT PRIMARY KEY, a INT, b INT, KEY i (a), KEY j (b)", "(1, 10, 20)")...)
+		conn.Must(t, "USE `db/edit`", "ALTER TABLE t ADD CONSTRAINT fk FOREIGN KEY (a) REFERENCES p (id)",
+			"USE `db/"+sides[0]+"`", "CALL dolt_merge('"+sides[1]+"')", "INSERT INTO t VALUES (2, 10, 99)")
+		assert.Contains(t, conn.Ask("INSERT INTO t VALUES (3, 99, 10)"), "error 1452")
+	}
+}

@@ -20,10 +20,14 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 		if sides[i], err = m.root.loadForeignKeys(ctx, side.foreignKeys); err != nil {
 			return err
 		}
+		if sides[i], err = m.withMergedTags(ctx, side, sides[i]); err != nil {
+			return err
+		}
 	}
 	var links []*link
 	m.root.foreignKeys = m.ours.foreignKeys
 	err := m.root.editForeignKeys(ctx, func(keys []serial.ForeignKey) (_ []serial.ForeignKey, err error) {
+		copy(keys, sides[1])
 		keysChanged := m.theirs.foreignKeys != m.base.foreignKeys
 		if keysChanged {
 			if keys, err = m.mergeKeyLists(sides[0], keys, sides[2]); err != nil {

@@ -1,0 +1,61 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+)
+
+// withMergedTags gives the foreign keys of one side with the tags that their columns have in the merged tables.
+func (m *merger) withMergedTags(ctx *sql.Context, side *rootValue, keys []serial.ForeignKey) ([]serial.ForeignKey, error) {
+	if !m.branches.ByUs.Reshape() && !m.branches.ByThem.Reshape() {
+		return keys, nil
+	}
+	keys = slices.Clone(keys)
+	for i := range keys {
+		for _, end := range []*serial.ForeignKeyEnd{&keys[i].Child, &keys[i].Parent} {
+			if err := m.retagEnd(ctx, side, end); err != nil && !isBadDefinition(err) {
+				return nil, err
+			}
+		}
+	}
+	return keys, nil
+}
+
+func (m *merger) retagEnd(ctx *sql.Context, side *rootValue, end *serial.ForeignKeyEnd) error {
+	name, merged, err := m.root.find(ctx, end.Table)
+	if merged == nil {
+		return err
+	}
+	own, err := m.root.getFrom(ctx, side, name)
+	if own == nil || own.layout.ID == merged.layout.ID {
+		return err
+	}
+	t, err := m.trioNamed(ctx, name)
+	if err != nil || t.ours == nil || t.theirs == nil {
+		return err
+	}
+	if err := t.identify(ctx); err != nil || t.byUs.sources == nil {
+		return err
+	}
+	// positionsIn leads to the base from a table that has the schema of one of the three.
+	positionsIn := func(table *contents) []int {
+		switch table.layout.ID {
+		case t.ours.layout.ID:
+			return t.byUs.sources
+		case t.theirs.layout.ID:
+			return t.byThem.sources
+		}
+		return pairColumns(t.base.layout, table.layout, false, nil)
+	}
+	from, to := positionsIn(own), positionsIn(merged)
+	end.Tags = slices.Clone(end.Tags)
+	for i, tag := range end.Tags {
+		if at := own.layout.ColumnByTag(tag); at >= 0 && from[at] >= 0 && slices.Contains(to, from[at]) {
+			end.Tags[i] = merged.layout.Columns[slices.Index(to, from[at])].Tag
+		}
+	}
+	return nil
+}
