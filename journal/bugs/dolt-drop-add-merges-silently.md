@@ -14,7 +14,8 @@ the old one into the new one.
 only defaults in its column. A table counts as replaced if one deleted a row and changed all the others. The case that was reported now
 clashes. What stays open cannot be seen: a column that was empty before, or that the same commit fills, gives the very commit that no
 statement or an `UPDATE` gives, and so does a new table with the old keys. Those writes must merge. The doubt is also not raised for new
-rows, if only the other side changed the schema, or once the commit was squashed here or its table renamed.
+rows, if only the other side changed the schema, or once the table
+was renamed.
 
 **Test.** `TestWhatOneCommitOfDoltsDropsAndAddsGetsNoOldEdit`, and the expected failure
 `TestAColumnThatOneCommitOfDoltsAddsAgainAndFillsGetsNoOldEdit`.

@@ -58,6 +58,8 @@ func TestWhatOneCommitOfDoltsDropsAndAddsGetsNoOldEdit(t *testing.T) {
 		c := squashedByDolt(t, fillW, work...)
 		assert.Contains(t, c.ask("CALL dolt_merge('edit')"), clash)
 		assert.Contains(t, c.ask("CALL `db/edit`.dolt_merge('main')"), clash)
+		c.must("CALL dolt_branch('squashed', 'main~')", "CALL `db/squashed`.dolt_merge('--squash', 'main')")
+		assert.Contains(t, c.ask("CALL `db/squashed`.dolt_merge('edit')"), clash)
 		c.must("CALL dolt_merge('edit', '--theirs')")
 		c.expect("SELECT w FROM t WHERE id = 1", "1")
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -142,5 +143,9 @@ func (m merging) fold(
 		return nil, err
 	}
 	meta.Message = withOrigins(withoutOtherOrigins(meta.Message, origins), origins)
+	if branches.ByThem.MayHideDrops { // so merges must distrust this commit too
+		meta.Mark = serial.Unmarked
+		return commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, ours)
+	}
 	return m.commit(ctx, root, meta, ours)
 }
