@@ -31,6 +31,8 @@ type lockWatch struct {
 	tables []lockedTable
 
 	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
+	// seenPast says that the program has had an answer from a later position, in a session that may be no worker.
+	seenPast atomic.Bool
 }
 
 // lockWatches are those of all sessions. Each statement reads the list, which is replaced and never changed.
@@ -68,12 +70,17 @@ func (s *Session) tellLockWatches() {
 	}
 	_, begins := ast.(*sqlparser.Begin)
 	_, locks := ast.(*sqlparser.LockTables)
-	if !begins && (!s.current.namesTable || locks || writesTables(ast)) {
-		return
-	}
+	mayBeWorker := begins || s.current.namesTable && !locks && !writesTables(ast)
+	_, isQuery := ast.(sqlparser.SelectStatement)
+	_, isSet := ast.(*sqlparser.Set)
+	isShown := (ast == nil || isQuery || isSet) && readsData(ast)
 	for _, w := range watches {
-		switch isOwn := w.account == s.current.rights.Author && w.holder == s.client.program(); {
-		case s.lastWrite > w.position: // which in MySQL no worker could have done
+		isOwn := w.account == s.current.rights.Author && w.holder == s.client.program()
+		if isOwn && isShown && s.tx.Position() > w.position {
+			w.seenPast.Store(true)
+		}
+		switch {
+		case !mayBeWorker, s.lastWrite > w.position: // in MySQL no worker could have written
 		case s.tx.Position() > w.position && isOwn && !s.tx.sharesLocks:
 			w.passedByProgram.Store(true)
 		case s.tx.Position() > w.position && !isOwn:

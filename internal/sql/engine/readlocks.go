@@ -25,6 +25,7 @@ import (
 type readLock struct {
 	holder program
 	view   *vcs.SharedView
+	watch  *lockWatch
 	// tables is nil for FLUSH TABLES WITH READ LOCK, which covers all.
 	tables []lockedTable
 	// current is when the node was last known to lack nothing that the view lacks.
@@ -104,6 +105,7 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 	if s.lockWatch == nil {
 		s.setLockWatch(&lockWatch{account: s.current.rights.Author, holder: lock.holder, position: view.Position(), tables: lock.tables})
 	}
+	lock.watch = s.lockWatch
 	s.readLock.offer(lock, time.Until(s.tx.deadline))
 	return nil
 }
@@ -233,6 +235,9 @@ func (s boundaries) mayReadAt(lock *readLock) error {
 		bound = node.MaxStaleness()
 	}
 	switch {
+	case lock.watch.seenPast.Load():
+		// That may have been a namesake of the holder, which knows of no lock, and so may this session.
+		return refusedSnapshot{"its program has read something newer"}
 	case s.settings.latest:
 		return refusedSnapshot{"that is not the latest"}
 	case s.settings.minPosition > lock.view.Position():

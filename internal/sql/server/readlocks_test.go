@@ -154,3 +154,31 @@ func TestAWorkerOnAnotherNodeReadsThePositionOfTheLock(t *testing.T) {
 	answers := worker.ask(snapshot) + worker.ask(sumOfT) + holder.ask("UNLOCK TABLES")
 	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
 }
+
+// Containers behind one balancer can have the same host, user and process id, as all connections of this test do.
+func TestAReadLockTakesNoNamesakeOfItsProgramBack(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	writer, holder := server.withTable(), server.connect("db")
+	for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
+		for _, query := range []string{sumOfT, "SELECT v FROM t WHERE id = 1", "SELECT hash FROM dolt_branches"} {
+			holder.must(lock)
+			writer.must("UPDATE t SET v = v + 1")
+			server.connect("db").must(snapshot)
+
+			namesake := server.connect("db")
+			namesake.must(query)
+			writer.must("KILL " + namesake.ask("SELECT CONNECTION_ID()"))
+			server.connect("db").refused(snapshot, 1297, "has read something newer")
+			holder.ask("UNLOCK TABLES")
+		}
+	}
+}
+
+func TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	writer, reader := server.withTable(), server.connect("db")
+	server.connect("db").must("FLUSH TABLES WITH READ LOCK")
+	writer.must("UPDATE t SET v = 0")
+	answers := reader.ask(snapshot) + reader.ask(sumOfT)
+	knownbug.Open(t, "dump-program-by-pid", `"30"`, func(t require.TestingT) { require.Regexp(t, "^0$|error", answers) })
+}
