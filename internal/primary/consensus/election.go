@@ -103,8 +103,8 @@ type reign struct {
 	sessions    map[uint64]*session
 	parked      []parked
 	dated       datedEntries
-	// unprobedHeir was to be handed the lead while the end of its log was not known, as after resetProgress.
-	unprobedHeir string
+	// pendingHeir is handed the lead once the end of its log is known, as after resetProgress, and no reads are owed.
+	pendingHeir string
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
 	// handovers has, by member, the changes that wait for data.
@@ -130,8 +130,8 @@ func (c *Core) tickReign() {
 	if c.outpaced() || c.diskStalled() {
 		c.Abdicate()
 	}
-	if c.reign != nil && c.reign.unprobedHeir != "" {
-		c.handOver(c.reign.unprobedHeir)
+	if c.reign != nil && c.reign.pendingHeir != "" {
+		c.handOver(c.reign.pendingHeir)
 	}
 	c.advanceMembership()
 	if c.reign != nil {

@@ -42,5 +42,5 @@ func (c *Core) isSecure() bool {
 		}
 	}
 	return c.hasCommittedInTerm() && live > voters/2 && c.node.BasicStatus().LeadTransferee == 0 &&
-		c.reign.unprobedHeir == "" && c.reign.dated.after(c.state.Commit, c.now).Overdue == Point{}
+		c.reign.pendingHeir == "" && c.reign.dated.after(c.state.Commit, c.now).Overdue == Point{}
 }

@@ -176,7 +176,7 @@ func (c *Core) confirmReads() {
 // confirmed in this term.
 func (c *Core) owesReads() bool {
 	r := &c.reads
-	if c.reign.unprobedHeir == "" && c.node.BasicStatus().LeadTransferee == 0 {
+	if c.reign.pendingHeir == "" && c.node.BasicStatus().LeadTransferee == 0 {
 		r.owed, r.owedUntil = r.wanted, c.now+2*silenceTicks
 	}
 	return r.confirmed < r.owed && c.now < r.owedUntil

@@ -145,8 +145,8 @@ func (c *Core) HandOver(heir string) error {
 // handOver passes over an heir that is far behind, since no write is taken while it catches up.
 func (c *Core) handOver(heir string) {
 	match, owesReads := c.matches()[idOf(heir)], c.owesReads()
-	if c.reign.unprobedHeir = ""; (match == 0 || owesReads) && c.mayInherit(heir) {
-		c.reign.unprobedHeir = heir
+	if c.reign.pendingHeir = ""; (match == 0 || owesReads) && c.mayInherit(heir) {
+		c.reign.pendingHeir = heir
 	} else if c.mayInherit(heir) && match >= c.log.base.Index &&
 		c.log.bytesAfter(match) <= c.log.bytesAfter(c.state.Commit)+maxMessageBytes {
 		c.node.TransferLeader(idOf(heir))
