@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/model/decision"
@@ -11,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
+	"github.com/relaychain/relaychain/internal/replication/roster"
 )
 
 func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest) (result httpapi.Forgotten, err error) {
@@ -24,7 +27,11 @@ func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest) (r
 	}
 	change := i.group.Forget
 	if request.Undo {
-		change = i.group.Readmit
+		change = i.readmit
+	} else if isPattern(request.Name) { // none of its matches is a typo
+		change = func(ctx context.Context, author reflog.Author, entry string) error {
+			return i.group.Decide(ctx, author, decision.Edit{Forget: entry})
+		}
 	}
 	for _, entry := range entries {
 		if err := change(ctx, httpapi.RightsOf(ctx).Author, entry); err != nil {
@@ -40,9 +47,24 @@ func (i *instance) forget(ctx context.Context, request httpapi.ForgetRequest) (r
 	return result, nil
 }
 
+func (i *instance) readmit(ctx context.Context, author reflog.Author, entry string) error {
+	decided, _, err := i.latestDecisions(ctx)
+	if err != nil {
+		return err
+	}
+	if reminder, isDue := decided.Forgotten.Reminder(entry); isDue {
+		if err := i.group.Decide(ctx, author, decision.Edit{Forget: reminder}); err != nil {
+			return err
+		}
+	}
+	return i.group.Readmit(ctx, author, entry)
+}
+
+func isPattern(name string) bool { return strings.ContainsAny(name, "*?[") }
+
 // entriesFor returns the entries of decision.Forgotten that a request is about.
 func (i *instance) entriesFor(ctx context.Context, request httpapi.ForgetRequest) (entries []string, err error) {
-	if !strings.ContainsAny(request.Name, "*?[") {
+	if !isPattern(request.Name) {
 		return []string{request.Name}, config.CheckName("name", request.Name)
 	}
 	if _, err := path.Match(request.Name, ""); err != nil {
@@ -59,7 +81,10 @@ func (i *instance) entriesFor(ctx context.Context, request httpapi.ForgetRequest
 	if err != nil {
 		return nil, err
 	}
-	return followerMatches(request.Name, cluster, head)
+	if err := roster.CheckName(decision.WideSweep(request.Name, head)); err != nil {
+		return nil, err
+	}
+	return followerMatches(request.Name, cluster, decided.Forgotten, head)
 }
 
 func forgottenMatches(pattern string, forgotten decision.Forgotten) (entries []string, _ error) {
@@ -80,10 +105,19 @@ func forgottenMatches(pattern string, forgotten decision.Forgotten) (entries []s
 
 // followerMatches ends with a sweep, since the cluster does not list a joined replica that has stopped. A pattern that
 // matches no follower is taken for a typo, unless its dot shows that it means joined replicas.
-func followerMatches(pattern string, cluster status.Cluster, head reflog.Position) (entries []string, _ error) {
+func followerMatches(
+	pattern string, cluster status.Cluster, forgotten decision.Forgotten, head reflog.Position,
+) (entries []string, _ error) {
+	isFollower := map[string]bool{}
+	for _, name := range forgotten.Readmitted() {
+		isFollower[name] = !status.Transient(name)
+	}
 	for _, m := range cluster.Nodes {
-		if matches, _ := path.Match(pattern, m.Name); matches && m.Role != status.Primary {
-			entries = append(entries, m.Name)
+		isFollower[m.Name] = m.Role != status.Primary
+	}
+	for _, name := range slices.Sorted(maps.Keys(isFollower)) {
+		if matches, _ := path.Match(pattern, name); matches && isFollower[name] {
+			entries = append(entries, name)
 		}
 	}
 	if cluster.Epoch > 0 { // a promoted node knows only of the followers that have reported to it

@@ -161,7 +161,7 @@ func (n *Node) withOptions(
 ) error {
 	options := n.promoteOptions(st, n.Config().Data)
 	options.Shown, options.Admit = request.Shown, slices.Concat(request.Admit, options.Peers)
-	options.InDoubt = request.InDoubt
+	options.InDoubt, options.OnRelays = request.InDoubt, request.OnRelays
 	for name, role := range request.Roles {
 		if role == status.Primary {
 			options.Peers = append(options.Peers, name)

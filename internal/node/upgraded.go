@@ -16,13 +16,18 @@ const noteUpgraded = "node.upgraded"
 
 func isUpgraded(st *store.Store) bool { return st.Note(noteUpgraded) != nil }
 
-// markUpgraded sets that note at once on a store that began empty, and on any other at its first proof.
+// markUpgraded sets that note at once on a store that began empty, and on any other at its first proof. From then on a seed
+// is no backup either.
 func markUpgraded(ctx context.Context, st *store.Store, beganEmpty bool, f *follower.Follower) {
 	const pause = 100 * time.Millisecond
+	isDue := func() bool { return beganEmpty || f.ProvenWithin(math.MaxInt64) }
+	if isUpgraded(st) && !st.IsSeed() {
+		return
+	}
 	mark := store.Batch{Notes: map[string][]byte{noteUpgraded: {1}}}
-	for !isUpgraded(st) {
-		isMarked := (beganEmpty || f.ProvenWithin(math.MaxInt64)) && st.Apply(ctx, mark) == nil
-		if isMarked || !parallel.Sleep(ctx, pause) {
+	for lasting := context.WithoutCancel(ctx); ; parallel.Sleep(ctx, pause) {
+		isLastTry := ctx.Err() != nil // the proof may have come just before the node was stopped
+		if isDue() && st.Apply(lasting, mark) == nil && st.EndSeed(lasting) == nil || isLastTry {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,11 +34,14 @@ type history struct {
 // lacksHistory reports whether the voter has yet to copy some of the log that it should keep.
 func (h *history) lacksHistory() bool {
 	oldest := h.store.Oldest()
-	return oldest > h.seat.roster().Rules.Floor && uint64(oldest) != h.historyEnd.Load()
+	return oldest > h.seat.roster().Rules.Floor && uint64(oldest) > h.historyEnd.Load()
 }
 
 // backfill extends the log back to the floor, so that followers can use this voter as well as any other.
 func (h *history) backfill(ctx context.Context) {
+	var relays sync.WaitGroup
+	defer relays.Wait()
+	relays.Go(func() { h.backfillFromRelays(ctx) })
 	const shortest = 100 * time.Millisecond
 	waits := backoff.Range{Shortest: shortest, Longest: 30 * time.Second}
 	// The last try asked these voters, and left the log starting at tried.

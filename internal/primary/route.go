@@ -86,7 +86,7 @@ func (r *routing) reroute(edits ...func()) {
 	if s := r.seat.standing(); s.current && !s.isCutFrom(s.Leader) {
 		route.Path, route.Announced = []string{r.name}, r.announced
 	}
-	if oldest := r.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) == r.history.historyEnd.Load() {
+	if oldest := r.store.Oldest(); oldest > route.Rules.Floor && uint64(oldest) <= r.history.historyEnd.Load() {
 		route.Lost = oldest
 	}
 	if time.Since(r.bulletin.at) < protocol.Silence {

@@ -78,12 +78,8 @@ func (s *Store) recover() error {
 		return err
 	}
 	if s.opts.KeepHistory && !saved.History {
-		// The directory did not keep the chunks that its log reaches, so followers cannot be served from that log, and
-		// it is pruned. The first entry of an epoch stays, since it needs no chunks.
-		floor := now.head.Position
-		if floor > 0 && floor == now.head.Epoch.Start {
-			floor = now.head.After()
-		}
+		// The directory did not keep the chunks that its log reaches, so followers cannot be served from that log.
+		floor := s.historyStart(now)
 		return s.flusher.commit(s.life, func(next *catalog) {
 			next.prune(floor)
 			if now.hasGap() {

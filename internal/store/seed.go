@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -15,10 +16,21 @@ import (
 // noteSeeded holds the position at which the data directory was made as a copy of another.
 const noteSeeded = "store.seeded"
 
-// IsSeed reports whether Seed made the store, and it has taken no entry since.
+// IsSeed reports whether Seed made the store, and it has neither taken an entry since, nor had EndSeed.
 func (s *Store) IsSeed() bool {
 	now := s.state.Load()
 	return now.notes[noteSeeded] != nil && decodePosition(now.notes[noteSeeded]) == now.head.Position
+}
+
+// EndSeed records that a seed has become the data of a living node.
+func (s *Store) EndSeed(ctx context.Context) error {
+	if !s.IsSeed() {
+		return nil
+	}
+	if err := s.Apply(ctx, Batch{Notes: map[string][]byte{noteSeeded: encodePosition(math.MaxUint64)}}); err != nil {
+		return err
+	}
+	return s.Sync(ctx)
 }
 
 // WasSeeded reports whether Seed made the store, however far it has come since.

@@ -89,7 +89,8 @@ func TestAPlanTellsWritesInDoubtFromPositionsThatAreKept(t *testing.T) {
 
 func TestWritesThatMayHaveBeenRefusedLandOnlyByChoice(t *testing.T) {
 	deposed, other := voterAt("deposed", 13, 2), voterAt("other", 11, 2)
-	deposed.plan.MayBeRefused, deposed.plan.GroupSize, other.plan.GroupSize = true, 3, 3
+	three := [][]string{{"deposed", "other", "lost"}}
+	deposed.plan.MayBeRefused, deposed.plan.Electorates, other.plan.Electorates = true, three, three
 	assert.NoError(t, deposed.planAmong(t, other.survivor()).Objection(), "no majority can have gone on without both")
 
 	plan := deposed.planAmong(t)

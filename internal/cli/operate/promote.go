@@ -176,7 +176,7 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 	request := httpapi.PromoteRequest{Roles: map[string]status.Role{}}
 	byHolding := func(a, b Survivor) int { return cmp.Compare(b.Whole, a.Whole) }
 	survivors = slices.SortedStableFunc(slices.Values(survivors), byHolding)
-	request.Sources = sourcesAmong(survivors)
+	request.Sources, request.OnRelays = sourcesAmong(survivors), historyAmong(survivors)
 	for _, s := range survivors {
 		request.Upstreams = append(request.Upstreams, s.upstreams...)
 		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) {
@@ -194,6 +194,19 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 	slices.SortStableFunc(request.Shown, func(a, b reflog.Mark) int { return cmp.Compare(b.Position, a.Position) })
 	request.Shown = request.Shown[:min(len(request.Shown), maxShown)]
 	return request
+}
+
+func historyAmong(survivors []Survivor) (kept promotion.Stretch) {
+	for _, s := range survivors {
+		if s.role != status.Relay || s.Lacking || s.Position == 0 {
+			continue
+		}
+		if kept.Last == 0 || s.keptAfter < kept.After {
+			kept.After = s.keptAfter
+		}
+		kept.Last = max(kept.Last, s.Position)
+	}
+	return kept
 }
 
 // sourcesAmong keeps the survivors' order within each kind. A node that keeps little is soon whole, so those that keep

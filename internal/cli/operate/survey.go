@@ -59,8 +59,10 @@ type Survivor struct {
 	// doubtful is the entry that the last of those would be, or else head. log is where the Raft log ends.
 	doubtful reflog.Mark
 	log      consensus.LogEnd
-	// groupSize is promotion.Plan.GroupSize.
-	groupSize int
+	// electorates are those of promotion.Plan.
+	electorates [][]string
+	// keptAfter is the position after which it has the log, and is meant to keep it.
+	keptAfter reflog.Position
 	// followers are those in a voter's roster.
 	followers map[string]string
 	// upstreams are the peer addresses that a follower lists. running is node.Promotion.Running of a voter's plan.
@@ -160,7 +162,7 @@ func (s *Survivor) isDown(err error) bool {
 func (s *Survivor) learn(plan promotion.Plan) {
 	s.Epoch, s.Position = plan.Head.Epoch.Number, plan.Head.Position
 	s.head, s.doubtful, s.log, s.followers = plan.Confirmed, plan.Head, plan.Log, plan.Followers
-	s.groupSize = plan.GroupSize
+	s.electorates = plan.Electorates
 }
 
 // logLacks is false unless a voter says so, since its writes may be confirmed ones.
@@ -205,6 +207,7 @@ func survivorOf(answer httpapi.Status) Survivor {
 	s := Survivor{
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
 		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head, keeps: answer.Keeps, unbounded: n.Unbounded,
+		keptAfter: max(n.Oldest, n.Floor),
 	}
 	for _, upstream := range n.Upstreams {
 		s.upstreams = append(s.upstreams, upstream.Address)
@@ -245,16 +248,30 @@ func withOverlooked(survivors []Survivor, self Survivor) []Survivor {
 	return survivors
 }
 
-// coverEveryMajority reports whether nodes has at least half of a group's voters. Every confirmed write is then in the
-// Raft log of one of them, so no follower can have more.
+// coverEveryMajority reports whether nodes has at least half of the latest group's voters. Every confirmed write is then in
+// the Raft log of one of them, so no follower can have more.
+//
+// Only the log that would win an election says who the voters are. A membership that it lacks cannot be committed, since
+// one of that half would have it.
 func coverEveryMajority(nodes []Survivor) bool {
-	voters, size := map[string]bool{}, 0
+	var latest Survivor
+	var epoch uint64
 	for _, s := range nodes {
-		if s.groupSize > 0 {
-			voters[s.Name], size = true, max(size, s.groupSize)
+		epoch = max(epoch, s.Epoch)
+		if !s.log.Group.IsZero() && (latest.log.Group.IsZero() || s.Epoch > latest.Epoch || latest.log.Yields(s.log) ||
+			s.log == latest.log && len(s.electorates) > 0) {
+			latest = s
 		}
 	}
-	return size > 0 && 2*len(voters) >= size
+	isUncovered := func(voters []string) bool {
+		absent := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+			return slices.ContainsFunc(nodes, func(s Survivor) bool {
+				return s.Name == name && s.log.Group == latest.log.Group && len(s.electorates) > 0
+			})
+		})
+		return len(voters) == 0 || 2*len(absent) > len(voters)
+	}
+	return latest.Epoch == epoch && len(latest.electorates) > 0 && !slices.ContainsFunc(latest.electorates, isUncovered)
 }
 
 // unnamed lists the followers that a voter among nodes knows of, and that are not among them. One that joined with a

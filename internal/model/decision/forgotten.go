@@ -22,7 +22,7 @@ type Forgotten []string
 
 const (
 	sweepPrefix = "*"
-	// sparedPrefix begins a name that no sweep covers.
+	// sparedPrefix begins a name that was readmitted, and that no sweep covers.
 	sparedPrefix = "!"
 	wideMark     = "+"
 	// maxSweeps bounds the work of Has.
@@ -194,3 +194,21 @@ func (f Forgotten) without(entry string) (Forgotten, error) {
 
 // Spares reports whether an entry exempts a name from the sweeps.
 func Spares(entry string) bool { return strings.HasPrefix(entry, sparedPrefix) }
+
+// Reminder returns the entry that keeps a listed node known once it is readmitted, unless it needs none or f is full. The
+// roster has that node again only when it joins.
+func (f Forgotten) Reminder(name string) (entry string, isDue bool) {
+	_, _, isSweep := ParseSweep(name)
+	entry = sparedPrefix + name
+	return entry, f.Lists(name) && !isSweep && !strings.Contains(name, ".") && !f.Lists(entry) && len(f) < maxForgotten
+}
+
+// Readmitted lists the names that are known to have been readmitted, and are not forgotten again.
+func (f Forgotten) Readmitted() (names []string) {
+	for _, entry := range f {
+		if name, spared := strings.CutPrefix(entry, sparedPrefix); spared && !f.Lists(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -204,6 +204,8 @@ type PromoteRequest struct {
 	// Sources are the peer addresses of the other nodes that answer, the most likely first. Shown has their last entries.
 	Sources []string      `json:"sources,omitempty"`
 	Shown   []reflog.Mark `json:"shown,omitempty"`
+	// OnRelays is what the relays among them have of the history. It is not sent, since a primary knows the floor.
+	OnRelays promotion.Stretch `json:"-"`
 	// Roles has the other nodes that the operator knows of, by name.
 	Roles map[string]status.Role `json:"roles,omitempty"`
 	// Unbounded names those of them that serve without proof.

@@ -57,8 +57,9 @@ type Plan struct {
 	ShutsOutAll bool `json:"shuts_out_all,omitempty"`
 	// MayBeOldBackup is set if that is only because a follower's data cannot be told from such a backup.
 	MayBeOldBackup bool `json:"may_be_old_backup,omitempty"`
-	// GroupSize counts the voters of the node's group, if it is one of them and has a sound Raft log.
-	GroupSize int `json:"group_size,omitempty"`
+	// Electorates names the voters of each membership that may be in force at the end of the Raft log: the last that is known
+	// to be committed, and all later ones. It is empty unless the log is sound, and has all that the node has acknowledged.
+	Electorates [][]string `json:"electorates,omitempty"`
 	// Voters has the peer addresses that the node's group has recorded.
 	Voters []string `json:"-"`
 
@@ -92,6 +93,8 @@ type Options struct {
 	Fetch Fetch
 	// Shown has the last entries of other nodes.
 	Shown []reflog.Mark
+	// OnRelays is what the relays that answered have of the history, between them.
+	OnRelays Stretch
 	// AboveEpoch is the highest epoch or position that any other node is known to have seen.
 	AboveEpoch uint64
 	// Milestones are those of primary.Options.
@@ -142,6 +145,7 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 		plan.Damage = err.Error()
 	}
 	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.Checkpoint().Members))
+	plan.Electorates = electorates(m.Checkpoint(), plan.tail)
 	if opts.Fetch != nil {
 		if err := gather(ctx, opts, plan.tail); err != nil {
 			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
@@ -165,6 +169,11 @@ func gather(ctx context.Context, opts Options, t machine.Tail) error {
 	s := &salvage{store: opts.Store, format: opts.Format}
 	if opts.Store.HasGap() {
 		if err := s.fill(ctx, opts.Fetch); err != nil {
+			return err
+		}
+	}
+	if !opts.Store.KeepsHistory() && opts.OnRelays.Last > 0 {
+		if err := s.bridge(ctx, opts.Fetch, opts.OnRelays.Last); err != nil {
 			return err
 		}
 	}
@@ -214,7 +223,7 @@ func (plan *Plan) rehearse(ctx context.Context, opts Options, read tailReader) (
 		return err
 	}
 	m.AllowLoss()
-	plan.Confirmed = clone.Head().Mark
+	plan.Confirmed, plan.Electorates = clone.Head().Mark, electorates(m.Checkpoint(), plan.tail)
 	for _, e := range plan.tail.Entries {
 		isAlone := m.IsAlone(opts.Self.Name)
 		o, err := m.Apply(ctx, e, machine.Prepared{})
@@ -267,11 +276,11 @@ func (plan *Plan) judge(opts Options, m *machine.Machine) (err error) {
 			plan.Followers[follower.Name] = roster.Traits[follower.Name].HTTP
 		}
 		plan.Others = len(m.Checkpoint().Members) > 1 || len(plan.Followers) > 0
-		if voters := m.Checkpoint().Voters(); plan.tail.Damage == nil && slices.Contains(voters, opts.Self.Name) {
-			plan.GroupSize = len(voters)
-		}
 	}
 	isRestored := plan.isRestored(opts)
+	if noLog != nil || plan.tail.Damage != nil || isRestored {
+		plan.Electorates = nil
+	}
 	plan.AdmitsReplicas = !isRestored && m.State().Decided.AdmitsReplicas()
 	plan.ShutsOutAll = (isRestored || !opts.IsPrimary && opts.NotUpgraded) && plan.Head.Position > 0 && lacksDecisions(m)
 	plan.MayBeOldBackup = plan.ShutsOutAll && !isRestored
@@ -280,6 +289,20 @@ func (plan *Plan) judge(opts Options, m *machine.Machine) (err error) {
 		plan.Unfinished = len(plan.Lost) > 0 && st.WholeAt() == 0
 	}
 	return err
+}
+
+func electorates(applied consensus.Checkpoint, t machine.Tail) [][]string {
+	all := [][]string{applied.Voters()}
+	for _, e := range t.Entries {
+		if e.Membership == nil {
+			continue
+		}
+		if e.Index <= t.Commit {
+			all = nil
+		}
+		all = append(all, e.Membership.Voters())
+	}
+	return all
 }
 
 func namesOfMembers(members []consensus.Member) (names []string) {

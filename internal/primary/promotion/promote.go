@@ -110,9 +110,11 @@ func tooManyLost(opts Options, refs int) error {
 // may not have been committed go into the new epoch, since the old group may have given their positions to others.
 func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 	st := opts.Store
-	floor := st.Oldest()
-	if !st.KeepsHistory() {
-		floor = st.Head().Position
+	floor := newFloor(opts)
+	if !st.KeepsHistory() && floor < st.Head().Position {
+		if err := st.SpareLog(ctx); err != nil {
+			return err
+		}
 	}
 	m, err := machine.Load(st, opts.Format, opts.GroupSecret)
 	if err != nil {

@@ -53,9 +53,11 @@ func (s *salvage) lacks(target chunk.Addr) bool {
 }
 
 // records yields the part of the log that the gap spans.
-func (s *salvage) records() iter.Seq[store.Record] {
+func (s *salvage) records() iter.Seq[store.Record] { return s.recordsAfter(s.store.WholeAt()) }
+
+func (s *salvage) recordsAfter(position reflog.Position) iter.Seq[store.Record] {
 	return func(yield func(store.Record) bool) {
-		after := max(s.store.WholeAt(), s.store.Oldest())
+		after := max(position, s.store.Oldest())
 		for after < s.store.Head().Position && s.failure == nil {
 			var records []store.Record
 			records, s.failure = s.store.Records(after, 1<<20)

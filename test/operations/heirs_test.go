@@ -1,0 +1,96 @@
+package operations_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/node/httpapi"
+)
+
+func TestARelayThatHasServedFromASeedIsNotPromotedAsABackup(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 0))
+	primary, relay := c.Node("primary-1"), c.Node("relay-1")
+	addPlaces(t, primary, 1, 1)
+	token := tokenOf(t, primary)
+	require.NoError(t, relay.Wipe())
+	exits(t, 0, "seed", "--node", primary.HTTP, relay.Data)
+	start(t, c, relay)
+	require.NoError(t, relay.Stop())
+	primary.Kill()
+
+	promote := []string{"promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"}
+	assert.Contains(t, exits(t, 1, promote...), "--all-named")
+	exits(t, 0, append(promote, "--all-named")...)
+	start(t, c, relay)
+	assert.Equal(t, []string{token.ID}, validTokens(t, relay))
+}
+
+func TestAPromotedReplicaLeavesTheRelaysTheirHistory(t *testing.T) {
+	t.Parallel()
+	for name, relayLags := range map[string]bool{"the relay is as far": false, "the relay lags": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			topology := config.Standard(1, 1, 1)
+			topology.Nodes[2].Upstreams = []string{"primary-1"}
+			c := localtest.Up(t, topology)
+			primary, relay, heir := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1")
+			addPlaces(t, primary, 1, 1)
+			db := connect(t, primary.DSN("atlas"))
+			for _, branch := range []string{"early", "late"} {
+				execAll(t, db, "CALL dolt_branch('"+branch+"')", "CREATE TABLE `atlas/"+branch+"`.work (id INT PRIMARY KEY)")
+			}
+			moment := statusOf(t, primary).Position
+			execAll(t, db, "CALL dolt_branch('-D', 'early')")
+			exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+			if relayLags {
+				require.NoError(t, relay.Stop())
+			}
+			execAll(t, db, "CALL dolt_branch('-D', 'late')")
+			addPlaces(t, primary, 2, 2)
+			if awaitPlaces(t, "1,2", heir); !relayLags {
+				awaitPlaces(t, "1,2", relay)
+				require.NoError(t, relay.Stop())
+			}
+			exits(t, 0, "gc", "--node", heir.HTTP, "--full")
+
+			primary.Kill()
+			require.NoError(t, heir.Stop())
+			require.NoError(t, relay.Follow(heir.Name))
+			require.NoError(t, relay.Start())
+			eventually(t, func(c *assert.CollectT) { statusOf(c, relay) })
+			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+			start(t, c, heir)
+			addPlaces(t, heir, 3, 3)
+			awaitPlaces(t, "1,2,3", relay)
+			exits(t, 0, "gc", "--node", relay.HTTP, "--full")
+			require.Zero(t, statusOf(t, relay).Oldest)
+
+			eventually(t, func(c *assert.CollectT) { assert.Zero(c, statusOf(c, heir).Oldest) })
+			exits(t, 0, "undo", "--node", heir.HTTP, "atlas", "--to", fmt.Sprint(moment), "--yes")
+			assert.Equal(t, "0", valueOf(t, connect(t, heir.DSN("atlas")),
+				"SELECT COUNT(*) FROM `atlas/early`.work a, `atlas/late`.work b"))
+		})
+	}
+}
+
+func TestAPatternForgetsAReplicaThatWasReadmittedWhileDown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 0, 2))
+	primary, away := c.Node("primary-1"), c.Node("replica-2")
+	require.NoError(t, away.Stop())
+	exits(t, 0, "forget", "--node", primary.HTTP, away.Name)
+	for _, readmitted := range []string{away.Name, "replica-*"} {
+		exits(t, 0, "forget", "--node", primary.HTTP, "--undo", readmitted)
+		forgotten := asJSON[httpapi.Forgotten](t, 0, "forget", "--node", primary.HTTP, "replica-*")
+		require.Equal(t, []string{"replica-1", "replica-2"}, forgotten.Names)
+	}
+	require.NoError(t, away.Start())
+	awaitFinding(t, away, status.Forgotten, "")
+}
