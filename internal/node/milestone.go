@@ -28,6 +28,7 @@ func (n *Node) milestones(file string) milestone.Places {
 	memory.Inherit()
 	return milestone.Places{
 		File: file, Memory: memory, Note: volatile.Of(volatile.Dir, n.opts.Config, key+"/note"), Cluster: n.ClusterID(),
+		Namesakes: memory.Namesakes(n.Config().Data, n.opts.Config, file),
 	}
 }
 

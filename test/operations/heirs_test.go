@@ -1,12 +1,18 @@
 package operations_test
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -93,4 +99,32 @@ func TestAPatternForgetsAReplicaThatWasReadmittedWhileDown(t *testing.T) {
 	}
 	require.NoError(t, away.Start())
 	awaitFinding(t, away, status.Forgotten, "")
+}
+
+func TestRootTellsTheRestoredVolumeOfAServiceAccountFromASurvivor(t *testing.T) {
+	if t.Parallel(); os.Geteuid() != 0 {
+		t.Skip("only root can give files to another account")
+	}
+	const service = 65534
+	c := localtest.Up(t, config.Standard(1, 0, 0))
+	primary, snapshot := c.Node("primary-1"), t.TempDir()
+	token := tokenOf(t, primary)
+	require.NoError(t, errors.Join(primary.Stop(), os.CopyFS(snapshot, os.DirFS(primary.Data))))
+	start(t, c, primary)
+	exits(t, 0, "forget", "--node", primary.HTTP, token.ID)
+	require.NoError(t, errors.Join(primary.Stop(), os.RemoveAll(primary.Data), os.CopyFS(primary.Data, os.DirFS(snapshot)),
+		os.Remove(primary.Config+".reached")))
+
+	require.NoError(t, os.Chown(primary.Data, service, service))
+	records, err := filepath.Glob(fmt.Sprintf("%s/relaychain.0-%.12x-*", volatile.Dir, sha256.Sum256([]byte(primary.Config))))
+	require.NoError(t, err)
+	require.NotEmpty(t, records)
+	for _, record := range records {
+		theirs := strings.Replace(record, ".0-", fmt.Sprintf(".%d-", service), 1)
+		t.Cleanup(func() { _ = os.Remove(theirs) })
+		require.NoError(t, errors.Join(os.Rename(record, theirs), os.Chown(theirs, service, service)))
+	}
+	exits(t, 0, "promote", "--config", primary.Config, "--yes")
+	start(t, c, primary)
+	assert.Empty(t, validTokens(t, primary))
 }

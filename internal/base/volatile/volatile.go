@@ -26,6 +26,8 @@ const pageSize = 4096
 // Record belongs to a file on disk, its owner. It is removed once that is gone.
 type Record struct {
 	path, owner string
+	// user is the account that keeps the record.
+	user int
 	// file is nil until the first Write. header is all that it has before the record.
 	file   *os.File
 	header string
@@ -34,7 +36,24 @@ type Record struct {
 // Of returns the record in dir that an owner has under a key. It touches no file.
 func Of(dir, owner, key string) *Record {
 	owner = resolve(owner)
-	return &Record{path: prefixIn(dir) + digest(owner) + "-" + digest(key), owner: owner}
+	return &Record{path: prefixIn(dir, os.Geteuid()) + digest(owner) + "-" + digest(key), owner: owner, user: os.Geteuid()}
+}
+
+// Namesakes returns the same record as each other account keeps it that owns one of the paths. Root may read those.
+func (r *Record) Namesakes(paths ...string) (records []*Record) {
+	dir, users := filepath.Dir(r.path), []int{r.user}
+	for _, path := range paths {
+		var stat syscall.Stat_t
+		if syscall.Stat(path, &stat) == nil && !slices.Contains(users, int(stat.Uid)) {
+			users = append(users, int(stat.Uid))
+		}
+	}
+	for _, user := range users[1:] {
+		path := prefixIn(dir, user) + strings.TrimPrefix(r.path, prefixIn(dir, r.user))
+		records = append(records, &Record{path: path, owner: r.owner, user: user},
+			&Record{path: formerPath(dir, r.owner, user), owner: r.owner, user: user})
+	}
+	return records
 }
 
 func resolve(path string) string {
@@ -50,28 +69,28 @@ func resolve(path string) string {
 func digest(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }
 
 // prefixIn differs from that of earlier releases, which would sweep records that they cannot judge.
-func prefixIn(dir string) string {
-	return filepath.Join(dir, fmt.Sprintf("relaychain.%d-", os.Geteuid()))
+func prefixIn(dir string, user int) string {
+	return filepath.Join(dir, fmt.Sprintf("relaychain.%d-", user))
 }
 
 // formerPath is that of the only record which an owner had up to 49fb151c.
-func formerPath(dir, owner string) string {
-	return filepath.Join(dir, fmt.Sprintf("relaychain-%d-%s", os.Geteuid(), digest(owner)))
+func formerPath(dir, owner string, user int) string {
+	return filepath.Join(dir, fmt.Sprintf("relaychain-%d-%s", user, digest(owner)))
 }
 
 // Inherit takes over the record that an earlier release has left for the owner.
 func (r *Record) Inherit() {
-	_ = os.Rename(formerPath(filepath.Dir(r.path), r.owner), r.path) // there may be none
+	_ = os.Rename(formerPath(filepath.Dir(r.path), r.owner, r.user), r.path) // there may be none
 }
 
 // open takes no file that another user has put there, since the directory is shared.
-func open(path string, flags int) (*os.File, error) {
+func open(path string, user, flags int) (*os.File, error) {
 	file, err := os.OpenFile(path, flags|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0o600) //nolint:gosec // checked below
 	if err != nil {
 		return nil, err
 	}
 	var stat syscall.Stat_t
-	if err = syscall.Fstat(int(file.Fd()), &stat); err == nil && (int(stat.Uid) != os.Geteuid() || stat.Nlink > 1) {
+	if err = syscall.Fstat(int(file.Fd()), &stat); err == nil && (int(stat.Uid) != user || stat.Nlink > 1) {
 		err = fmt.Errorf("%s is not this user's own file", path)
 	}
 	if err != nil {
@@ -80,8 +99,8 @@ func open(path string, flags int) (*os.File, error) {
 	return file, nil
 }
 
-func read(path string) (header string, record []byte, _ error) {
-	file, err := open(path, os.O_RDONLY)
+func read(path string, user int) (header string, record []byte, _ error) {
+	file, err := open(path, user, os.O_RDONLY)
 	if err != nil {
 		return "", nil, err
 	}
@@ -92,7 +111,7 @@ func read(path string) (header string, record []byte, _ error) {
 
 // Read fails with fs.ErrNotExist if there is no record.
 func (r *Record) Read() ([]byte, error) {
-	_, record, err := read(r.path)
+	_, record, err := read(r.path, r.user)
 	return record, err
 }
 
@@ -103,7 +122,7 @@ func (r *Record) Write(record []byte) (err error) {
 	if isNew {
 		r.Close()
 		r.header = r.owner + "\n" + strings.Join(lineage(filepath.Dir(r.owner)), " ")
-		r.file, err = open(r.path, os.O_WRONLY|os.O_CREATE)
+		r.file, err = open(r.path, r.user, os.O_WRONLY|os.O_CREATE)
 	}
 	content := append(append([]byte(r.header), 0), record...)
 	if err == nil && len(content) > pageSize {
@@ -138,17 +157,17 @@ func (r *Record) Remove() {
 // RemoveAll ends all records of an owner, as a restart of the machine would.
 func RemoveAll(dir, owner string) {
 	owner = resolve(owner)
-	paths, _ := filepath.Glob(prefixIn(dir) + digest(owner) + "-*")
-	for _, path := range append(paths, formerPath(dir, owner)) {
+	paths, _ := filepath.Glob(prefixIn(dir, os.Geteuid()) + digest(owner) + "-*")
+	for _, path := range append(paths, formerPath(dir, owner, os.Geteuid())) {
 		_ = os.Remove(path) // there may be none
 	}
 }
 
 // Sweep removes this user's records in dir whose owners are gone.
 func Sweep(dir string) {
-	paths, _ := filepath.Glob(prefixIn(dir) + "*")
+	paths, _ := filepath.Glob(prefixIn(dir, os.Geteuid()) + "*")
 	for _, path := range paths {
-		header, _, _ := read(path)
+		header, _, _ := read(path, os.Geteuid())
 		if end := strings.LastIndexByte(header, '\n'); end > 0 && isGone(header[:end], strings.Fields(header[end:])) {
 			_ = os.Remove(path) // another process may be sweeping too
 		}

@@ -64,6 +64,8 @@ type Places struct {
 	File string
 	// Memory, unless it is nil, goes back with no disk, and ends with a reboot.
 	Memory *volatile.Record
+	// Namesakes are where the Memory is if the voter runs under another account than this process.
+	Namesakes []*volatile.Record
 	// Note, unless it is nil, is another such record, for a consensus.Note.
 	Note    *volatile.Record
 	Cluster string
@@ -116,9 +118,12 @@ func (m Milestone) encode() []byte {
 	return record
 }
 
-// Furthest is the later of the two.
+// Furthest is the latest of all.
 func (places Places) Furthest() Milestone {
 	saved, _ := places.ReadFile() // each is only a further bound
+	for _, memory := range places.Namesakes {
+		saved = saved.OrLater(Places{Memory: memory, Cluster: places.Cluster}.Recall())
+	}
 	return saved.OrLater(places.Recall())
 }
 
