@@ -173,6 +173,7 @@ func (s *Store) rescueInto(
 	}
 	// The flush takes the bases of its deltas from the state of its store, and those must be among the copied files.
 	elsewhere := &Store{opts: s.opts, limits: s.limits, dir: target}
+	elsewhere.space.store = elsewhere
 	elsewhere.state.Store(view.state)
 	written, err := (&flusher{store: elsewhere}).write(view.state, markAsSeed, made)
 	if err != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -58,8 +59,8 @@ func TestAClientThatPausesInALargeResultShieldsNoOtherStatement(t *testing.T) {
 	defer rows.Close()
 	require.True(t, rows.Next())
 
-	leaveRoom(t, -20<<20)
-	go func() { // as a node does that is short of memory
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(80 << 20)) // its rows alone take over two thirds of that
+	go func() {                                                // as a node does that is short of memory
 		for parallel.Sleep(t.Context(), 50*time.Millisecond) {
 			runtime.GC()
 		}
