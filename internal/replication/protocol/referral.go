@@ -43,9 +43,10 @@ type courierRecord struct {
 	alone     backoff.Backoff
 	// direct keeps the node from sharing with near siblings.
 	direct backoff.Backoff
-	// left counts those that were left for any delay, and slow those of them that did bring something.
-	left, slow uint
-	leftAt     time.Duration
+	// left counts those that were left for any delay. wasSlow says that one of them did bring something.
+	left    uint
+	wasSlow bool
+	leftAt  time.Duration
 }
 
 // Pickup says what the host should take from a courier on behalf of a link, if anything.
@@ -149,7 +150,7 @@ func (f *Follower) takeReferral(u *upstream) {
 func (f *Follower) watchCourier() {
 	u, record := f.parent.upstream, &f.couriers
 	if f.now-record.leftAt > refusalLasts {
-		record.left, record.slow = 0, 0
+		record.left, record.wasSlow = 0, false
 	}
 	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
 		return
@@ -161,14 +162,17 @@ func (f *Follower) watchCourier() {
 	waited := min(u.waited(f.now, f.Received()), f.now-u.pickup.since)
 	maxStaleness := f.config.Settings.MaxStaleness
 	stalled := min(waited, f.now-f.advancedAt) >= min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
-	if !stalled && waited < maxStaleness/3<<record.slow {
+	// A further slow one gets longer, since the cause may be a link that all share, but never so long that the node goes stale.
+	patience := maxStaleness / 3
+	if record.wasSlow {
+		patience *= 2
+	}
+	if !stalled && waited < patience {
 		return
 	}
 	if u.pickup.reached {
 		record.left, record.leftAt = min(record.left+1, maxCourierDoublings), f.now
-		if !stalled {
-			record.slow = min(record.slow+1, maxCourierDoublings)
-		}
+		record.wasSlow = record.wasSlow || !stalled
 	}
 	f.refuseCourier(u, u.pickup.reached)
 }
