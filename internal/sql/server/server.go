@@ -41,9 +41,11 @@ const (
 
 const (
 	// spareLogins may be under way on a full node, so that an admin's can be told from the others.
-	spareLogins  = 64
-	acceptPause  = 50 * time.Millisecond
-	farewellWait = time.Second
+	spareLogins = 64
+	// spareLoginPatience is how long further ones wait for a place, unless some socket comes or goes.
+	spareLoginPatience = 2 * time.Second
+	acceptPause        = 50 * time.Millisecond
+	farewellWait       = time.Second
 	// stopPatience is how long a shutdown waits for statements that it has cancelled.
 	stopPatience = 2 * drain.Grace
 )
@@ -85,6 +87,8 @@ type Options struct {
 
 	// engineOnly turns the fast path off, for tests that compare the two.
 	engineOnly bool
+	// loginPatience is zero, but in tests: see awaitPlace.
+	loginPatience time.Duration
 }
 
 // Stats counts a server's work since its start.
@@ -113,6 +117,9 @@ type Server struct {
 	mu      sync.Mutex
 	sockets map[*socket]struct{}
 	status  serverStatus
+	// movedAt is when a socket last came or went, and left is raised when one goes.
+	movedAt time.Time
+	left    parallel.Signal
 	closing bool
 	open    sync.WaitGroup
 
@@ -257,13 +264,31 @@ func (s *Server) admit(socket *socket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.status.connections++
-	if s.closing || len(s.sockets) >= s.options.Limits.MaxConnections+spareLogins {
+	if !s.awaitPlace() || s.closing {
 		s.status.turnedAway++
 		return false
 	}
-	s.sockets[socket] = struct{}{}
+	s.sockets[socket], s.movedAt = struct{}{}, time.Now()
 	s.status.mostOpen = max(s.status.mostOpen, len(s.sockets))
 	s.open.Add(1)
+	return true
+}
+
+// awaitPlace keeps further sockets in the listener's queue, in their order, so that clients which try again and again
+// cannot crowd an admin out. The caller holds mu, which is let go during the wait.
+func (s *Server) awaitPlace() bool {
+	for len(s.sockets) >= s.options.Limits.MaxConnections+spareLogins {
+		left, rest := s.left.Next(), cmp.Or(s.options.loginPatience, spareLoginPatience)-time.Since(s.movedAt)
+		if rest <= 0 {
+			return false
+		}
+		s.mu.Unlock()
+		select {
+		case <-left:
+		case <-time.After(rest):
+		}
+		s.mu.Lock()
+	}
 	return true
 }
 
@@ -271,6 +296,8 @@ func (s *Server) forget(socket *socket, how ending) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.sockets, socket)
+	s.movedAt = time.Now()
+	s.left.Raise()
 	s.status.noteEnd(&socket.counters, how)
 	s.open.Done()
 }

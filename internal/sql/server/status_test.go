@@ -105,3 +105,28 @@ func TestUptimeCountsFromTheStart(t *testing.T) {
 	raw, _ := server.dialRaw(t, utf8mb4Collation)
 	assert.Regexp(t, `^Uptime: \d{4}  Threads: 2  Questions: [1-9]\d*  Slow queries: 0  `, raw.ask(comStatistics, ""))
 }
+
+func TestALoginWaitsItsTurnWhileOthersAreUnderWayOnAFullNode(t *testing.T) {
+	server := serve(t, Options{
+		Node: newNode(t), Limits: Limits{MaxConnections: 1, HandshakeTimeout: time.Hour}, loginPatience: time.Hour,
+	})
+	var others []net.Conn
+	for range 1 + spareLogins {
+		other, err := net.Dial("tcp", server.address)
+		require.NoError(t, err)
+		defer other.Close()
+		others = append(others, other)
+	}
+	refusal := make(chan error)
+	go func() {
+		_, err := server.dial(func(*mysql.Config) {})
+		refusal <- err
+	}()
+	eventually(t, func() bool {
+		server.mu.Lock()
+		defer server.mu.Unlock()
+		return int(server.status.connections) > len(others)
+	})
+	require.NoError(t, others[0].Close())
+	require.NoError(t, <-refusal)
+}
