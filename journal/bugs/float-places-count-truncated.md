@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** fixed; the rest is a documented difference
+- **State:** open
 
 **Found by** an independent, model-run test of the fixes to SQL.
 
@@ -31,3 +31,5 @@ a join above the `UNION` would need MySQL's whole rule.
 MySQL agree once a hint keeps the condition out of the `UNION`.
 
 **Cost.** None.
+
+**Still open.** The `UNION` without a hint is an expected failure in that test.

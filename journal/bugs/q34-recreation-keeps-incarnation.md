@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** fixed; the rest is a documented difference
+- **State:** open
 
 **Found by** a reading of the manual, and then an independent, model-run test of the Dolt connector and the change feed, at
 9cc68fa.
@@ -31,3 +31,5 @@ source then has the root and the chunks of a forced move.
 
 **What is left** gives the right refs and rows, in an entry that is marked as a gap. [The guide](../../docs/guides/dolt.md#every-change-or-a-marked-gap)
 and the promise say so.
+
+**Still open.** The brief promises every change, so a documented limit is no fix. That test ends in an expected failure.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** a documented difference
+- **State:** open
 
 **Found by** go-mysql-server's own suite, before 9cc68fa.
 
@@ -23,5 +23,6 @@ rewrite of the document, and until then equal rows would have different trees he
 
 Where the lost type would decide a comparison, that is [refused](json-date-compares-backwards.md).
 
-**Test.** `TestAStoredDocumentHasTheTypesOfItsText` in `internal/sql/compat/rarevalues_test.go` asserts what
-`docs/reference/types.md` says.
+**Test.** The expected failure `TestAStoredDocumentKeepsTheTypesOfItsValues` in `internal/sql/compat/rarevalues_test.go`.
+
+**Still open.** The answer is not MySQL's, whatever the manual says.

@@ -2,7 +2,7 @@
 
 - **Root:** 6
 - **Grade:** 2
-- **State:** fixed; the rest is a documented difference
+- **State:** open
 
 **Found by** generated SQL against MySQL, before 9cc68fa.
 
@@ -36,3 +36,5 @@ To round only in queries would make `pct = a / b * 100` false for the row's own 
 `internal/sql/compat/rarevalues_test.go`. The second has the example of the manual. It asserts our values, which `docs/reference/types.md` gives.
 
 **Cost.** None.
+
+**Still open.** MySQL 9.6 is the judge, so the quotients are the expected failure `TestAQuotientIsRoundedAsInMySQL9`.

@@ -1,10 +1,13 @@
 package operations_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -14,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -23,6 +27,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/bucket"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
@@ -132,6 +137,7 @@ func TestBackupsInObjectStorage(t *testing.T) {
 	t.Run("a seed that is overtaken takes no restore back", s.restoresTheHighest)
 	t.Run("a copy that is damaged or partial does not stand for its path", s.passesOverFlawedCopies)
 	t.Run("a primary whose directory is gone can be saved", s.savesADisplacedPrimary)
+	t.Run("a seed notices that an object has rotted in the bucket", s.noticesRot)
 }
 
 func (s objectStore) restoresAPastMoment(t *testing.T) {
@@ -305,4 +311,35 @@ func (s objectStore) savesADisplacedPrimary(t *testing.T) {
 	awaitFinding(t, primary, status.Disk, displaced)
 	s.seed(t, primary, "s3://vault/rescue")
 	s.requireRestores(t, "s3://vault/rescue", confirmed)
+}
+
+func (s objectStore) noticesRot(t *testing.T) {
+	t.Parallel()
+	const place = "s3://vault/rot"
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	addPlaces(t, primary, 1, 1)
+	s.seed(t, primary, place)
+
+	// From now on each file has one wrong bit under its old tag, until it is written again.
+	var rewritten sync.Map
+	proxy := httputil.NewSingleHostReverseProxy(s.EndpointURL())
+	proxy.ModifyResponse = func(r *http.Response) error {
+		object := r.Request.URL.Path
+		if r.Request.Method == http.MethodPut {
+			rewritten.Store(object, true)
+		}
+		content, err := io.ReadAll(r.Body)
+		if _, isNew := rewritten.Load(object); !isNew && strings.Contains(object, "/files/") && len(content) > 0 {
+			content[0] ^= 1
+		}
+		err = errors.Join(err, r.Body.Close())
+		r.Body = io.NopCloser(bytes.NewReader(content))
+		return err
+	}
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	again := s.with("AWS_ENDPOINT_URL="+front.URL).seed(t, primary, place)
+	knownbug.Open(t, "bucket-rot-unnoticed", "sent again", func(t require.TestingT) {
+		require.Equal(t, again.Bytes, again.SentBytes, "the rotten files are sent again")
+	})
 }

@@ -62,6 +62,10 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 		// Without the hint MySQL finds one, since it then tests the condition inside the UNION.
 		asked("SELECT /*+ NO_DERIVED_CONDITION_PUSHDOWN(q) */ COUNT(*) "+
 			"FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", "0"),
+		compattest.Case{
+			Query: "SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", Want: "1",
+			OpenBug: "float-places-count-truncated", Wrong: "0",
+		},
 	)
 }
 

@@ -10,11 +10,12 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
 )
 
-// MySQL gives DATE and DECIMAL. A document is stored as its text, as docs/reference/types.md says.
-func TestAStoredDocumentHasTheTypesOfItsText(t *testing.T) {
-	conn := compattest.Ours(t).Fresh(t)
-	conn.Must(t, "CREATE TABLE t (doc JSON)", "INSERT INTO t VALUES (JSON_OBJECT('day', DATE '2024-03-01', 'price', 2.5))")
-	assert.Equal(t, "STRING,DOUBLE", conn.Ask("SELECT JSON_TYPE(doc->'$.day'), JSON_TYPE(doc->'$.price') FROM t"))
+func TestAStoredDocumentKeepsTheTypesOfItsValues(t *testing.T) {
+	compattest.Run(t, nil, compattest.Case{
+		Setup: []string{"CREATE TABLE t (doc JSON)", "INSERT INTO t VALUES (JSON_OBJECT('day', DATE '2024-03-01', 'price', 2.5))"},
+		Query: "SELECT JSON_TYPE(doc->'$.day'), JSON_TYPE(doc->'$.price') FROM t", Want: "DATE,DECIMAL",
+		OpenBug: "q46-stored-json-loses-types", Wrong: "STRING,DOUBLE",
+	})
 }
 
 func TestABitLiteralIsBytesUnlessANumberIsWanted(t *testing.T) {
@@ -28,6 +29,11 @@ func TestAQuotientKeepsItsFurtherPlaces(t *testing.T) {
 	conn := compattest.Ours(t).Fresh(t)
 	assert.Equal(t, "0.60288653", conn.Ask("SELECT (14620 / 9432456) / (24250 / 9432456)"))
 	assert.Equal(t, "1.0000,0.0033", conn.Ask("SELECT 1/3*3, 1/30000*100"))
+}
+
+func TestAQuotientIsRoundedAsInMySQL9(t *testing.T) {
+	compattest.Run(t, nil,
+		compattest.Case{Query: "SELECT 1/3*3", Want: "0.9999", OpenBug: "q50-rare-values-differ", Wrong: "1.0000"})
 }
 
 func TestAQuotientIsComparedAsItIsShown(t *testing.T) {

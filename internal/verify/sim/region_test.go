@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -36,6 +37,8 @@ type region struct {
 	// worstLag is the longest that a watched replica has lacked an entry.
 	worstLag  time.Duration
 	mayRefuse bool
+	// otherBots is how many more branches the bot spreads its commits over.
+	otherBots int
 }
 
 // inRegion plays a case in which each replica lists its relay, and then the spares.
@@ -64,7 +67,11 @@ func inRegion(t *testing.T, spares []string, do func(r *region)) {
 func (r *region) write(commit chunktest.Shape, share float64, d time.Duration) (copies float64) {
 	before, written := r.link.bytes, 0
 	for end := r.now + d; r.now < end; {
-		r.primary.set("bot", r.graph.Tree(commit))
+		branch := "bot"
+		if r.otherBots > 0 {
+			branch += fmt.Sprint(int(r.primary.truth.head()) % r.otherBots)
+		}
+		r.primary.set(branch, r.graph.Tree(commit))
 		records, err := r.primary.store.Records(r.primary.store.Head().Position-1, 0)
 		r.must(err, "the primary", "read its log")
 		size := len(records[0].Entry.Bytes()) + len(records[0].Bundle)
@@ -304,6 +311,33 @@ func TestOnePausedCourierAfterAnotherMakesNoSiblingStale(t *testing.T) {
 	})
 }
 
+// A slowed replica can pass on a quarter of what trickle writes.
+var (
+	slowed     = onWiresTo(func(l *wire) { l.rate = regionRate / 40 })
+	tinyCommit = chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 600}
+)
+
+func (r *region) trickle(d time.Duration) { r.write(tinyCommit, 0.1, d) }
+
+func TestReplicasThatAreAllSlowCouriersTakeTheirOwnCopiesInTime(t *testing.T) {
+	var lag, limit time.Duration
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.mayRefuse = true
+		for _, n := range r.replicas {
+			for _, sibling := range r.replicas {
+				r.wire(r.dice, sibling.Name, n.Name)
+			}
+			slowed(n)
+		}
+		r.trickle(time.Minute)
+		lag, limit = r.worstLag, r.MaxStaleness
+	})
+	knownbug.Open(t, "slow-couriers-add-up", "goes stale", func(t require.TestingT) {
+		require.Less(t, lag, limit, "a replica goes stale")
+	})
+}
+
 func TestReplicasThatCannotReachEachOtherTakeTheirOwnCopies(t *testing.T) {
 	inRegion(t, nil, func(r *region) {
 		for _, from := range r.replicas {
@@ -492,5 +526,19 @@ func TestAFloodOfSmallCommitsDelaysNoOtherBranch(t *testing.T) {
 		r.requireLagWithin(time.Second)
 		r.write(smallCommit, 0.1, 16*time.Second) // the backlog needs 11 s, if it crosses once
 		r.requireWell(smallCommit)
+	})
+}
+
+func TestAFloodOverManyBranchesDelaysNoOtherBranch(t *testing.T) {
+	var lag time.Duration
+	inRegion(t, nil, func(r *region) {
+		r.otherBots = 1000
+		r.write(smallCommit, 2, 5*time.Second)
+		r.worstLag = 0
+		r.write(smallCommit, 2, 5*time.Second)
+		lag = r.worstLag
+	})
+	knownbug.Open(t, "flood-over-many-branches", "a replica lags", func(t require.TestingT) {
+		require.LessOrEqual(t, lag, time.Second, "a replica lags")
 	})
 }
