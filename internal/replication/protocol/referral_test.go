@@ -16,6 +16,7 @@ func TestNoSlowCourierIsBorneUntilTheNodeIsStale(t *testing.T) {
 	for range 4 {
 		began := f.now
 		u.pickup = pickup{Pickup: Pickup{Referral: Referral{Address: "sibling"}}, since: began, reached: true}
+		u.pickup.subscription = u.subscription.number
 		u.ahead = []sighting{{head: 1, at: began}}
 		for u.hasCourier() {
 			f.now += TickInterval
