@@ -177,6 +177,9 @@ func (c *Core) resetProgress(name string) {
 	if c.reign == nil || !ok {
 		return
 	}
+	// Raft now probes at the end of the log, and heeds no answer to an earlier append. So none may stand before the probe.
+	delete(c.withheld, name)
+	delete(c.reign.windows, idOf(name))
 	const standIn = 1 // idOf gives no such ID
 	isHeir := c.node.BasicStatus().LeadTransferee == idOf(name)
 	c.node.ApplyConfChange(confChange(pb.ConfChangeAddNode, standIn))

@@ -119,3 +119,22 @@ func TestABacklogGoesNoFasterThanANarrowLinkCarriesIt(t *testing.T) {
 		require.InDelta(t, w.last, late.machine.Applied.Index, 5, "seed %d", seed)
 	}
 }
+
+func TestAVoterCatchesUpThoughItsBacklogIsInterrupted(t *testing.T) {
+	for name, interrupt := range map[string]func(*world, *simNode, time.Duration){
+		"by a restart": (*world).restart, "by a cut": (*world).isolate,
+	} {
+		for seed := range uint64(20) {
+			w := electedWorld(seed, scenario{filler: 50 << 10, keepsLog: true})
+			leader := w.leader()
+			late := w.others(leader)[0]
+			w.slowDown(late, 0, 2<<20)
+			leader.every(100*time.Millisecond, func() { leader.swap(false) })
+			w.restart(late, 15*time.Second)
+			w.run(15*time.Second + w.around(2*time.Second))
+			interrupt(w, late, w.around(2*time.Second))
+			require.True(t, w.runUntil(time.Minute, func() bool { return late.machine.Applied.Index+5 >= w.last }),
+				"%s, seed %d: %s", name, seed, w.describe())
+		}
+	}
+}
