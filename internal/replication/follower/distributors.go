@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,17 +17,18 @@ const (
 	// noteDistributors names the store's note with the latest list of distributors. It lets a node borrow an upstream
 	// even if it starts while its own are down.
 	noteDistributors = "follower.feeders"
-	// noteUpstreams has the upstreams that the node listed then.
+	// noteUpstreams has the upstreams that the node listed then, and noteSaver its name.
 	noteUpstreams = "follower.upstreams"
+	noteSaver     = "follower.name"
 )
 
 // knownDistributors reads the saved list. It returns nil if the note is unreadable, and the next list then replaces it.
 //
-// The list is no use to a node that lists none of the upstreams by which it came: that may have a backup on trial, and
-// must not find the living cluster.
-func knownDistributors(st *store.Store, upstreams []string) (distributors []protocol.Distributor) {
-	isOwn := !st.IsSeed()
-	if then := []string(nil); cbor.Unmarshal(st.Note(noteUpstreams), &then) == nil {
+// In a seed or another node's data, the list counts only beside one of the upstreams by which it came. Without any, this may
+// be a backup on trial, which must not find the living cluster.
+func knownDistributors(st *store.Store, name string, upstreams []string) (distributors []protocol.Distributor) {
+	isOwn := !st.IsSeed() && cmp.Or(string(st.Note(noteSaver)), name) == name
+	if then := []string(nil); !isOwn && cbor.Unmarshal(st.Note(noteUpstreams), &then) == nil {
 		isOwn = slices.ContainsFunc(then, func(address string) bool { return slices.Contains(upstreams, address) })
 	}
 	if !isOwn || cbor.Unmarshal(st.Note(noteDistributors), &distributors) != nil {
@@ -58,5 +60,7 @@ func (f *Follower) writeDistributors(ctx context.Context, distributors []protoco
 	if err = errors.Join(listErr, err); err != nil {
 		return err
 	}
-	return f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{noteDistributors: list, noteUpstreams: listed}})
+	return f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{
+		noteDistributors: list, noteUpstreams: listed, noteSaver: []byte(f.opts.Self.Name),
+	}})
 }

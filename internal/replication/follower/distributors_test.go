@@ -10,7 +10,7 @@ import (
 )
 
 // A backup on trial has the data of a living node, and other upstreams.
-func TestSavedDistributorsServeOnlyANodeThatListsAnUpstreamWhichTheyCameBy(t *testing.T) {
+func TestACopyUsesTheSavedDistributorsOnlyWithAnUpstreamWhichTheyCameBy(t *testing.T) {
 	o := newOrigin(t)
 	living := []protocol.Distributor{{Name: "living", Address: o.address, Role: status.Relay}}
 	o.steer(func(route *protocol.Route) { route.Distributors = living })
@@ -27,6 +27,14 @@ func TestSavedDistributorsServeOnlyANodeThatListsAnUpstreamWhichTheyCameBy(t *te
 		route, _ := n.Route()
 		return route.Distributors
 	}
+	require.Equal(t, living, knownWith(silent.address), "a node may be given other upstreams")
+	n.credentials = o.cluster.Node(t, "trial", status.Relay)
 	require.Empty(t, knownWith(silent.address))
 	require.Equal(t, living, knownWith(silent.address, o.address))
+
+	seed, err := n.store.Clone(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, seed.Close()) })
+	n.credentials, n.store = o.cluster.Node(t, "relay", status.Relay), seed
+	require.Empty(t, knownWith(silent.address))
 }

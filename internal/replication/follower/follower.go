@@ -122,7 +122,7 @@ func NewFollower(opts Options) *Follower {
 		Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings,
 		SiblingAddress: opts.Exchange.SiblingAddress(), IsOwnHost: opts.Exchange.IsOwnHost,
 	}
-	if config.Distributors = knownDistributors(opts.Store, opts.Upstreams); len(config.Distributors) == 0 {
+	if config.Distributors = knownDistributors(opts.Store, opts.Self.Name, opts.Upstreams); len(config.Distributors) == 0 {
 		config.Distributors = opts.Fallbacks
 	}
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})
