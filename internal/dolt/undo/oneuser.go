@@ -28,6 +28,18 @@ func (u *undoing) leaveOut(ctx context.Context, view repo.View, spans map[string
 		delete(spans, name)
 		left = append(left, Left{Ref: displayName(name), Reason: reason})
 	}
+	drop, err := u.drops.latest(view, u.database)
+	if err != nil {
+		return nil, err
+	}
+	for name, s := range spans {
+		if s.from < drop.position && !s.now.Exists() {
+			leave(name, drop.user+" has dropped its database since")
+		} else if s.from < drop.position {
+			s.then = reflog.State{}
+			spans[name] = s
+		}
+	}
 	policy, err := new(access.Policies).At(view)
 	if err != nil {
 		return nil, err
@@ -44,7 +56,7 @@ func (u *undoing) leaveOut(ctx context.Context, view repo.View, spans map[string
 			left = append(left, Left{displayName(name), fmt.Sprintf("%s has built on a change of %s", s.editor, u.By)})
 		}
 	}
-	givers, err := u.spread.givers(ctx, view, u.By)
+	givers, err := u.spread.givers(ctx, view, u.database)
 	if err != nil {
 		return nil, err
 	}

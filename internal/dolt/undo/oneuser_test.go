@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -77,4 +80,43 @@ func TestAnUndoOfOneUserNamesWhatThatUserChangedMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, plan.Steps, 1)
 	require.Equal(t, []Left{{"refs/heads/more", "bot changed it during the undo; run that again"}}, plan.Left)
+}
+
+// Users push chains of commits and merges to new and old branches, before and after the position.
+func TestAnUndoOfOneUserListsExactlyTheBranchesThatReachItsPushedCommits(t *testing.T) {
+	for seed := range uint64(150) {
+		node, random := newNode(t), rand.New(rand.NewPCG(seed, 2))
+		heads, _ := remotetest.Refs(t, node, "atlas")
+		commits, hasBots := []chunk.Addr{heads["refs/heads/main"]}, map[chunk.Addr]bool{}
+		request := Request{Pattern: "atlas", By: "bot"}
+		for step := range 12 {
+			if step == 4 {
+				_, request.Position = remotetest.Refs(t, node, "atlas")
+			}
+			as := login{node, []string{"bot", "ada"}[random.IntN(2)]}
+			ref := fmt.Sprint("refs/heads/", as.user, random.IntN(3))
+			remotetest.Set(t, as, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+				parents, count := []chunk.Addr{commits[random.IntN(len(commits))]}, random.IntN(3)
+				if !heads[ref].IsZero() {
+					parents, count = slices.Compact([]chunk.Addr{heads[ref], parents[0]}), count+1
+				}
+				for i := range count {
+					made := dolttest.Commit(t, stage, fmt.Sprint(step, " ", i), parents...)
+					hasBots[made] = as.user == "bot" && step >= 4 || hasBots[parents[0]] || hasBots[parents[len(parents)-1]]
+					commits, parents = append(commits, made), []chunk.Addr{made}
+				}
+				heads[ref] = parents[0]
+				return map[string]chunk.Addr{ref: parents[0]}
+			})
+		}
+		plan, err := Run(t.Context(), node, reflog.Author{Name: "root"}, request)
+		require.NoError(t, err)
+		var want []Left
+		for ref, head := range heads {
+			if hasBots[head] && strings.HasPrefix(ref, "refs/heads/ada") {
+				want = append(want, Left{ref, "ada has given it a commit of bot"})
+			}
+		}
+		require.ElementsMatch(t, want, plan.Left, "seed %d", seed)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,6 +18,8 @@ import (
 // span is what became of a ref, from the first change that is to be undone.
 type span struct {
 	then, now reflog.State
+	// from is the position of the entry before which, or after which, the ref was as in then.
+	from reflog.Position
 	// editor is the first user who built on a change of the one whose changes are undone. The span then begins after
 	// the last change that is not that one's, and clean is where the ref was before the first that is.
 	editor string
@@ -53,12 +56,7 @@ func (u *undoing) readLog(ctx context.Context, view repo.View) (err error) {
 			return fmt.Errorf("%w: this node was resynced from position %d to %d, and cannot tell who made those "+
 				"changes; ask another primary", repo.ErrBeyondLog, event.After, event.Position)
 		}
-		for _, c := range event.Changes {
-			u.noteCeiling(c)
-			if u.selects(c.Ref) {
-				u.note(c, event.User)
-			}
-		}
+		u.noteEvent(event)
 	}
 	u.read = view.Head().Position
 	// An entry must spell the name as the database does, which may have been created again in another letter case.
@@ -85,11 +83,53 @@ func (u *undoing) noteCeiling(c reflog.Change) {
 	}
 }
 
-func (u *undoing) note(c reflog.Change, user string) {
+func (u *undoing) noteEvent(event reflog.Event) {
+	var renamed map[string]span
+	if u.By != "" {
+		changes := slices.DeleteFunc(slices.Clone(event.Changes), func(c reflog.Change) bool {
+			return c.Ref.IsProperty() || !strings.EqualFold(c.Ref.Database, u.database)
+		})
+		u.drops.note(event.Position, actor(event.User), event.User != u.By, changes)
+		for _, c := range changes {
+			u.spread.origins.note(c, event.Time, event.User == u.By && u.selects(c.Ref))
+		}
+		if event.User != u.By {
+			renamed = u.renamedSpans(event, changes)
+		}
+	}
+	for _, c := range event.Changes {
+		u.noteCeiling(c)
+		if u.selects(c.Ref) {
+			u.note(c, event.Position, event.User)
+		}
+	}
+	maps.Copy(u.spans, renamed)
+}
+
+// renamedSpans returns the span of the new name, if another user's entry renames a ref that has a change of the user.
+func (u *undoing) renamedSpans(event reflog.Event, changes []reflog.Change) map[string]span {
+	named := slices.DeleteFunc(slices.Clone(changes), func(c reflog.Change) bool { return c.Kind == reflog.Delete })
+	if len(named) != 1 {
+		return nil
+	}
+	for _, c := range changes {
+		s, seen := u.spans[c.Ref.Name]
+		if seen && c.Kind == reflog.Delete && c.Old == named[0].New && (s.editor != "" || c.Old != s.clean) {
+			s.then, s.now, s.from = named[0].After(), named[0].After(), event.Position
+			s.editor = cmp.Or(s.editor, actor(event.User))
+			return map[string]span{named[0].Ref.Name: s}
+		}
+	}
+	return nil
+}
+
+func actor(user string) string { return cmp.Or(user, "the cluster") }
+
+func (u *undoing) note(c reflog.Change, position reflog.Position, user string) {
 	u.firstSpelling = cmp.Or(u.firstSpelling, c.Ref.Database)
 	s, seen := u.spans[c.Ref.Name]
 	byOther := u.By != "" && user != u.By
-	user = cmp.Or(user, "the cluster")
+	user = actor(user)
 	if u.By != "" {
 		u.spread.note(c, user, byOther)
 	}
@@ -97,12 +137,12 @@ func (u *undoing) note(c reflog.Change, user string) {
 	case !seen && byOther:
 		return
 	case !seen:
-		s.then, s.clean = c.Before(), c.Old
+		s.then, s.from, s.clean = c.Before(), position, c.Old
 	case byOther && s.isTakenBackBy(c):
 		delete(u.spans, c.Ref.Name)
 		return
 	case byOther:
-		s.then, s.editor = c.After(), cmp.Or(s.editor, user)
+		s.then, s.from, s.editor = c.After(), position, cmp.Or(s.editor, user)
 	}
 	s.now = c.After()
 	u.spans[c.Ref.Name] = s

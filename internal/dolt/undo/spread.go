@@ -13,11 +13,10 @@ import (
 // ancestryCacheBytes holds the lists of ancestors, which the heads of a database mostly share.
 const ancestryCacheBytes = 16 << 20
 
-// spread finds the refs to which others have brought the user's commits: by a merge, or by a branch or a tag of one.
+// spread finds the refs to which others have brought the user's commits: by a merge or a copy, or by a branch or a tag.
 type spread struct {
-	// moves has, by ref and in order, the commits to which the user has moved it.
-	moves map[string][]chunk.Addr
-	// advances are those that were reached without force.
+	origins origins
+	// advances are the commits to which the user has moved a ref without force.
 	advances map[chunk.Addr]bool
 	// others has each live ref as the last other user left it.
 	others map[string]othersChange
@@ -26,14 +25,14 @@ type spread struct {
 type othersChange struct {
 	user   string
 	target chunk.Addr
-	// giver is who pointed the ref at one of the advances, unless it was rewritten since. That finds pushed commits
-	// too, which need not name the user as their committer.
+	// giver is who pointed the ref at one of the advances, unless it was rewritten since. That finds the user's
+	// fast-forwards too, which make no commit.
 	giver string
 }
 
 func (s *spread) note(c reflog.Change, user string, byOther bool) {
-	if s.moves == nil {
-		*s = spread{moves: map[string][]chunk.Addr{}, advances: map[chunk.Addr]bool{}, others: map[string]othersChange{}}
+	if s.others == nil {
+		s.advances, s.others = map[chunk.Addr]bool{}, map[string]othersChange{}
 	}
 	switch name := c.Ref.Name; {
 	case c.Ref.IsProperty():
@@ -47,18 +46,15 @@ func (s *spread) note(c reflog.Change, user string, byOther bool) {
 			change.giver = s.others[name].giver
 		}
 		s.others[name] = change
-	case c.Kind != reflog.Create && c.Kind != reflog.Delete:
-		s.moves[name] = append(s.moves[name], c.New)
-		if c.Kind == reflog.Move {
-			s.advances[c.New] = true
-		}
+	case c.Kind == reflog.Move:
+		s.advances[c.New] = true
 	}
 }
 
 // givers has, for each ref that others left with a commit of the user, one who did.
-func (s *spread) givers(ctx context.Context, view repo.View, user string) (map[string]string, error) {
+func (s *spread) givers(ctx context.Context, view repo.View, database string) (map[string]string, error) {
 	source := tree.Source{Chunks: view, Cache: tree.NewCache(ancestryCacheBytes)}
-	firsts, err := s.firstCommits(ctx, view, source, user)
+	firsts, err := tracing{&s.origins, view, source, database}.firstCommits(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -77,27 +73,6 @@ func (s *spread) givers(ctx context.Context, view repo.View, user string) (map[s
 		}
 	}
 	return givers, nil
-}
-
-// firstCommits returns those of the user's own from which the rest descend: about one for each ref.
-func (s *spread) firstCommits(
-	ctx context.Context, view repo.View, source tree.Source, user string,
-) (all []*commit.Commit, _ error) {
-	for _, targets := range s.moves {
-		var latest []*commit.Commit
-		for _, target := range targets {
-			if c, err := commitIfPresent(ctx, view, target); err != nil {
-				return nil, err
-			} else if c == nil || c.Committer.Name != user {
-				continue
-			} else if descends, err := descendsFromAny(ctx, source, c, latest); err != nil {
-				return nil, err
-			} else if !descends {
-				all, latest = append(all, c), []*commit.Commit{c}
-			}
-		}
-	}
-	return all, nil
 }
 
 // commitIfPresent returns nil for a target that the voter lacks, and that therefore no live ref reaches.

@@ -114,6 +114,7 @@ type undoing struct {
 	spans  map[string]span
 	read   reflog.Position
 	spread spread
+	drops  drops
 	// ceilings has those of the database's AUTO_INCREMENT values that were deleted meanwhile, as they last were.
 	ceilings map[string]chunk.Addr
 }

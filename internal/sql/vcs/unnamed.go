@@ -21,7 +21,7 @@ import (
 // Such a commit has the same tables as its second parent, because Dolt's rebase takes it for a merge and leaves it out.
 
 // DefaultMessage is for the commit of a transaction that gave none.
-const DefaultMessage = "Transaction commit"
+const DefaultMessage = commit.UnnamedMessage
 
 // IsUnnamed reports whether a commit is that of a transaction which gave no message.
 func IsUnnamed(c *commit.Commit) bool { return c.Message == DefaultMessage && len(c.Parents) == 1 }

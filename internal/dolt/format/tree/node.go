@@ -121,6 +121,9 @@ func (n *Node) readCounts(deltas []byte) bool {
 // Bytes returns the message, to embed in another or to Put. Callers must not change it.
 func (n *Node) Bytes() []byte { return n.data }
 
+// Level is zero for a leaf.
+func (n *Node) Level() int { return int(n.level) }
+
 // before is the number of leaf entries that precede entry i.
 func (n *Node) before(i int) uint64 {
 	if n.level == 0 || i == 0 {

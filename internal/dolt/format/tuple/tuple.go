@@ -51,6 +51,14 @@ func trimNulls(fields [][]byte) [][]byte {
 	return fields
 }
 
+// Count is the number of fields up to the last that is not NULL.
+func (t Tuple) Count() int {
+	if len(t) < 2 {
+		return 0
+	}
+	return t.u16(len(t) - 2)
+}
+
 // Field returns field i, or nil for NULL. On a tuple that fails Check it may return anything, but does not panic.
 func (t Tuple) Field(i int) []byte {
 	start, end := t.span(i)

@@ -1,0 +1,164 @@
+package undo
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+)
+
+// origins finds the commits with which the user's changes begin. A commit is that of whoever first brought it to the
+// database, whatever committer it names.
+type origins struct {
+	// before has the target that each changed ref had at the position, and since is the time of the first change.
+	before map[string]chunk.Addr
+	since  time.Time
+	// arrivals are those that have yet to be traced, in order.
+	arrivals []arrival
+
+	// old is nil until it is needed. It has the commits of all refs at the position.
+	old   []*commit.Commit
+	seen  map[chunk.Addr]bool
+	edits edits
+	// firsts are those from which the rest descend: about one for each ref. latest has the last of each ref.
+	firsts []*commit.Commit
+	latest map[string][]*commit.Commit
+}
+
+// arrival is a change that may have brought new commits.
+type arrival struct {
+	ref      string
+	from, to chunk.Addr
+	// undone says that it is one of the user's that are taken back.
+	undone bool
+}
+
+// note takes every change of the database, selected or not.
+func (o *origins) note(c reflog.Change, at time.Time, undone bool) {
+	if o.before == nil {
+		*o = origins{
+			before: map[string]chunk.Addr{}, since: at, seen: map[chunk.Addr]bool{}, edits: newEdits(),
+			latest: map[string][]*commit.Commit{},
+		}
+	}
+	if _, changed := o.before[c.Ref.Name]; !changed {
+		o.before[c.Ref.Name], o.seen[c.Old] = c.Old, true
+	}
+	if c.Kind != reflog.Delete {
+		o.arrivals = append(o.arrivals, arrival{c.Ref.Name, c.Old, c.New, undone})
+	}
+}
+
+// tracing is the work of origins in one view.
+type tracing struct {
+	*origins
+	view     repo.View
+	source   tree.Source
+	database string
+}
+
+func (t tracing) firstCommits(ctx context.Context) ([]*commit.Commit, error) {
+	for ; len(t.arrivals) > 0; t.arrivals = t.arrivals[1:] {
+		a := t.arrivals[0]
+		brought, err := t.newCommits(ctx, a)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range brought {
+			if err := t.judge(ctx, a, c); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t.firsts, nil
+}
+
+// newCommits returns those that an arrival has brought, the lowest first.
+func (t tracing) newCommits(ctx context.Context, a arrival) (brought []*commit.Commit, _ error) {
+	for waiting := []chunk.Addr{a.to}; len(waiting) > 0; waiting = waiting[1:] {
+		if t.seen[waiting[0]] {
+			continue
+		}
+		c, err := commitIfPresent(ctx, t.view, waiting[0])
+		if err != nil {
+			return nil, err
+		} else if c == nil || t.seen[c.Addr] { // a tag has led to it
+			continue
+		}
+		t.seen[c.Addr] = true
+		if isOld, err := t.isOld(ctx, c); err != nil {
+			return nil, err
+		} else if !isOld {
+			brought, waiting = append(brought, c), append(waiting, c.Parents...)
+		}
+	}
+	slices.SortFunc(brought, func(a, b *commit.Commit) int { return cmp.Compare(a.Height, b.Height) })
+	return brought, ctx.Err()
+}
+
+// isOld reports whether a ref reached a commit at the position.
+func (t tracing) isOld(ctx context.Context, c *commit.Commit) (bool, error) {
+	if c.Committer.Time.After(t.since) {
+		return false, nil
+	}
+	if t.old == nil {
+		targets := map[chunk.Addr]bool{}
+		for target := range maps.Values(t.before) {
+			targets[target] = true
+		}
+		for live, err := range t.view.Refs(t.database, "refs/") {
+			if err != nil {
+				return false, err
+			} else if _, changed := t.before[live.Name]; !changed {
+				targets[live.Target] = true
+			}
+		}
+		t.old = []*commit.Commit{}
+		for target := range targets {
+			if head, err := commitIfPresent(ctx, t.view, target); err != nil {
+				return false, err
+			} else if head != nil {
+				t.old = append(t.old, head)
+			}
+		}
+	}
+	for _, head := range t.old {
+		if reaches, err := commit.IsAncestor(ctx, t.source, c, head); reaches || err != nil {
+			return reaches, err
+		}
+	}
+	return false, ctx.Err()
+}
+
+// judge counts a new commit if it is the user's, or a copy of one.
+func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
+	counts := a.undone
+	isPlainWrite := c.Message == commit.UnnamedMessage && c.Author.Name == c.Committer.Name &&
+		slices.Equal(c.Parents, []chunk.Addr{a.from})
+	if len(c.Parents) == 1 && (a.undone || !isPlainWrite && len(t.firsts) > 0) {
+		parent, err := commit.Load(ctx, t.view, c.Parents[0])
+		if err == nil && a.undone {
+			err = t.edits.learn(ctx, t.source, parent.Root, c.Root)
+		} else if err == nil {
+			counts, err = t.edits.recurIn(ctx, t.source, parent.Root, c.Root)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !counts {
+		return nil
+	}
+	descends, err := descendsFromAny(ctx, t.source, c, t.latest[a.ref])
+	if !descends {
+		t.firsts, t.latest[a.ref] = append(t.firsts, c), []*commit.Commit{c}
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package operations_test
+
+import (
+	"database/sql"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/dolt/undo"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	govern(t, primary, "user add bot --role read-write")
+	sessions := map[string]*sql.DB{"root": connect(t, primary.DSN("")), "bot": connectAs(t, "bot", primary, "")}
+	for _, db := range sessions {
+		db.SetMaxOpenConns(1)
+	}
+	const mistake, squash = "bot bots UPDATE t SET a = 9", "root main CALL dolt_merge('bots', '--squash', '-m', 'all')"
+	// A step is a user, a branch and a statement.
+	for i, c := range []struct{ left, steps []string }{
+		{[]string{"main"}, []string{mistake, squash}},
+		{[]string{"main"}, []string{mistake, "root main UPDATE t SET b = 5", squash, "root main UPDATE t SET b = 6"}},
+		{[]string{"main"}, []string{"bot bots DELETE FROM t", squash}},
+		{[]string{"main"}, []string{"bot bots DROP TABLE t", squash}},
+		{[]string{"main"}, []string{"bot bots CREATE INDEX i ON t (a)", squash}},
+		{[]string{"copy", "main"}, []string{
+			"bot bots INSERT INTO t VALUES (2, 2, 2)", "root main CALL dolt_cherry_pick('bots')", "root main CALL dolt_branch('copy')",
+		}},
+		{[]string{"mine"}, []string{
+			mistake, "root bots CALL dolt_branch('mine')", "root mine CALL dolt_commit('--amend', '-m', 'reworded')",
+		}},
+		{[]string{"review"}, []string{
+			"bot bots CALL dolt_reset('--hard', 'HEAD~1')", "root main CALL dolt_branch('-m', 'bots', 'review')",
+		}},
+		{[]string{"bots"}, []string{"bot main CALL dolt_branch('-D', 'bots')", "root main DROP DATABASE $", "root  CREATE DATABASE $"}},
+		{nil, []string{mistake, squash, "root main CALL dolt_reset('--hard', 'HEAD~1')"}},
+		{nil, []string{mistake, "root main UPDATE t SET a = 8", "root main CALL dolt_commit('--amend', '-m', 'own work')"}},
+	} {
+		database := fmt.Sprint("atlas", i)
+		execAll(t, sessions["root"], "CREATE DATABASE "+database, "USE "+database,
+			"CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)", "INSERT INTO t VALUES (1, 1, 1)", "CALL dolt_branch('bots')")
+		position := valueOf(t, sessions["root"], "SELECT relaychain_position()")
+		for _, step := range c.steps {
+			parts := strings.SplitN(strings.ReplaceAll(step, "$", database), " ", 3)
+			if parts[1] != "" {
+				execAll(t, sessions[parts[0]], "USE `"+database+"/"+parts[1]+"`")
+			}
+			execAll(t, sessions[parts[0]], parts[2])
+		}
+		var left []string
+		for _, l := range asJSON[undo.Plan](t, 0, "undo", "--node", primary.HTTP, database, "--by", "bot", "--to", position).Left {
+			left = append(left, strings.TrimPrefix(l.Ref, "refs/heads/"))
+		}
+		assert.Equal(t, c.left, left, "%q", c.steps)
+	}
+}
