@@ -19,6 +19,18 @@ import (
 // FailingMirror is the problem of a leader that cannot keep a database equal to its source.
 const FailingMirror status.ProblemKind = "mirror"
 
+// PushOnWrite is the problem of a node that a Dolt server tries to feed by @@dolt_replicate_to_remote.
+const PushOnWrite status.ProblemKind = "push_on_write"
+
+func (i *instance) pushProblems() (problems []status.Problem) {
+	for _, database := range i.dolt.PushedOnWrite() {
+		problems = append(problems, status.Problem{Kind: PushOnWrite, Detail: fmt.Sprintf(
+			"%s has refused a Dolt server's push to %s by @@dolt_replicate_to_remote; follow that server with "+
+				"`relaychain mirror --follow`", i.Config().Name, database)})
+	}
+	return problems
+}
+
 // gapShownFor is how long status reports a gap. The list of mirrors always has the latest.
 const gapShownFor = time.Hour
 

@@ -83,7 +83,7 @@ func TestDoltCreatesADatabaseAndIsToldOfRefusals(t *testing.T) {
 	refused("primary-1", "push", "origin", "main:third")
 }
 
-func TestADoltServerThatPushesOnWriteOutlivesCollection(t *testing.T) {
+func TestADoltServerThatPushesOnWriteChangesNothingAndOutlivesCollection(t *testing.T) {
 	t.Parallel()
 	dolt, w := dolttest.NewDolt(t), newWorld(t, 1000)
 	ours := clone(w, dolt, atlas, "--single-branch")
@@ -95,6 +95,9 @@ func TestADoltServerThatPushesOnWriteOutlivesCollection(t *testing.T) {
 		require.NoError(t, err)
 	}
 	run("CALL dolt_branch('a')")
+	require.NotContains(t, w.refs(), "refs/heads/a")
+	require.Equal(t, []string{atlas}, w.Server().PushedOnWrite())
+	run("CALL dolt_push('origin', 'a')")
 	require.Contains(t, w.refs(), "refs/heads/a")
 
 	w.deleteAndCollect("refs/heads/b00500")
@@ -102,12 +105,10 @@ func TestADoltServerThatPushesOnWriteOutlivesCollection(t *testing.T) {
 	w.open("reader")
 	require.NoError(t, w.Server().TidyAfter(1000*time.Hour))
 	w.Resync(w.position(), w.position())
-	run("CALL dolt_branch('b00500a')")
+	before := w.refs()
 	run("CALL dolt_branch('-m', 'a', 'c')")
-	refs := w.refs()
-	require.Equal(t, []bool{true, false, false, true},
-		[]bool{refs["refs/heads/a"].IsZero(), refs["refs/heads/c"].IsZero(), refs["refs/heads/b00500a"].IsZero(),
-			refs["refs/heads/b00500"].IsZero()})
+	run("CALL dolt_branch('b00500a')")
+	require.Equal(t, before, w.refs())
 
 	// Even on a node that has lost its roots, the server only fails to push.
 	w.Wipe(t)

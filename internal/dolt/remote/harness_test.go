@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -255,7 +256,19 @@ func (c *client) refMap() tree.Tree {
 }
 
 // prepare uploads a root with changed refs, and returns the Commit, which may be sent any number of times.
+// Like `dolt push`, it gives each branch a working set.
 func (c *client) prepare(changes targets) (send func() (bool, error)) {
+	all := maps.Clone(changes)
+	for ref, target := range changes {
+		if branch, isBranch := strings.CutPrefix(ref, "refs/heads/"); isBranch && !target.IsZero() {
+			all["workingSets/heads/"+branch] = target
+		}
+	}
+	return c.prepareBare(all)
+}
+
+// prepareBare is prepare for Dolt's push on write.
+func (c *client) prepareBare(changes targets) (send func() (bool, error)) {
 	refs, err := c.refMap().SetAddrs(c.ctx, c, changes)
 	require.NoError(c.t, err)
 	root, _ := c.Put(c.ctx, serial.EncodeStoreRoot(refs.Root.Bytes()))

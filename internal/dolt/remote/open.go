@@ -38,9 +38,10 @@ func (s *Server) GetRepoMetadata(
 		return nil, err
 	}
 	view.Release()
+	s.pushersOnWrite.forget(c.on(request.Path))
 	reply := &remotesapi.Metadata{
 		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion,
-		PushMode: remotesapi.PushMode_PUSH_MODE_IGNORE_WORKING_SETS,
+		PushMode: remotesapi.PushMode_PUSH_MODE_WRITE_WORKING_SETS, // which tells a push from a push on write
 	}
 	if exists {
 		reply.Size = 1 // Dolt only compares it with 0, and the true size would take a walk of the database

@@ -190,7 +190,11 @@ func (p *push) moves(ctx context.Context, old tree.Tree) ([]ingest.Move, error) 
 	if err != nil {
 		return nil, err
 	}
-	return ingest.Moves(ctx, old, pushed)
+	moves, err := ingest.Moves(ctx, old, pushed)
+	if err != nil {
+		return nil, err
+	}
+	return moves, p.server.pushersOnWrite.check(ctx, p.caller.on(p.database), pushed, moves)
 }
 
 func (p *push) read(_ context.Context, addr chunk.Addr) (tablefile.Record, error) {

@@ -299,12 +299,30 @@ func TestAPushDeletesATag(t *testing.T) {
 	late.expect(false, late.prepare(targets{tag: {}})) // it saw an earlier incarnation
 }
 
-// With @@dolt_replicate_to_remote, Dolt drops a push that fails. Its next one edits the remote's own map of refs, and so
-// says nothing of a branch that it deleted meanwhile.
 func TestAPushLeavesTheBranchesThatItDoesNotName(t *testing.T) {
 	w := newWorld(t, 0)
-	kept := w.commit(topic, "deleted in Dolt during an outage")
+	kept := w.commit(topic, "unknown to the client")
 	c := w.open("writer")
 	c.expect(true, c.prepare(targets{mainRef: dolttest.Commit(t, c, "later", w.main)}))
 	require.Equal(t, kept, w.refs()[topic])
+}
+
+func TestPushOnWriteIsRefused(t *testing.T) {
+	w := newWorld(t, 0)
+	base := w.main
+	confirmed := w.commit(topic, "confirmed by the cluster")
+	c, before := w.open("writer"), w.position()
+	for _, change := range []func() targets{
+		func() targets { return targets{topic: dolttest.Commit(t, c, "a force", base)} },
+		func() targets { return targets{topic: dolttest.Commit(t, c, "a move", confirmed)} },
+		func() targets { return targets{"refs/heads/renamed": confirmed} },
+		func() targets { return targets{topic: {}} }, // the other half of that rename
+	} {
+		_, err := c.prepareBare(change())()
+		require.ErrorContains(t, err, "dolt_replicate_to_remote")
+	}
+	require.Equal(t, before, w.position())
+
+	byHand := w.open("writer")
+	byHand.expect(true, byHand.prepare(targets{topic: {}}))
 }

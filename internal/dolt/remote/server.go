@@ -62,6 +62,8 @@ type Server struct {
 	reaches       *reaches
 	mirrorFetches mirrorFetches
 
+	pushersOnWrite pushersOnWrite
+
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context
 	stop      context.CancelFunc
@@ -77,6 +79,7 @@ func NewServer(opts Options) *Server {
 		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
 		reaches: &reaches{byScope: map[scope]*reach{}},
 	}
+	s.pushersOnWrite.refusedAt = map[connection]time.Time{}
 	s.mirrorFetches.resume(s.rootStore)
 	s.roots = newRoots(s.rootStore, opts.Cluster)
 	s.closing, s.stop = context.WithCancel(context.Background())

@@ -1,0 +1,83 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
+	"github.com/relaychain/relaychain/internal/dolt/ingest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+)
+
+// With @@dolt_replicate_to_remote, Dolt forces the branch at each commit, and drops a push that fails. So that route
+// would overwrite confirmed writes, and lose deletes. It shows by what it leaves out: `dolt push` writes a working set
+// beside the branch, as the metadata asks, and `dolt backup` brings those of its database.
+
+var errPushOnWrite = fmt.Errorf("%w: a cluster takes no push by @@dolt_replicate_to_remote, which overwrites its writes "+
+	"and loses deletes; use `relaychain mirror --follow`, or `dolt push`", reflog.ErrInvalid)
+
+const (
+	// workingSetPrefix sorts after the name of every ref.
+	workingSetPrefix = "workingSets/"
+	// pushOnWriteMemory is for how long a refusal is reported. Dolt only logs it.
+	pushOnWriteMemory = time.Hour
+)
+
+// pushersOnWrite has the time of each connection's last refusal, for up to maxSessions of them.
+type pushersOnWrite struct {
+	mu        sync.Mutex
+	refusedAt map[connection]time.Time
+}
+
+// check refuses the moves that lead to pushed, if they came by that route. A delete or a tag does not show it. But a rename
+// comes as a creation and then a delete, so one refusal holds for the rest of its connection.
+func (w *pushersOnWrite) check(ctx context.Context, from connection, pushed tree.Tree, moves []ingest.Move) error {
+	isBare := len(moves) == 1 && !moves[0].To.IsZero() && strings.HasPrefix(moves[0].Ref, reflog.BranchPrefix)
+	if isBare {
+		first, err := pushed.SeekKey(ctx, []byte(workingSetPrefix))
+		if err != nil {
+			return err
+		}
+		isBare = !first.Valid()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.expire()
+	_, isKnown := w.refusedAt[from]
+	if !isBare && !isKnown {
+		return nil
+	}
+	if isKnown || len(w.refusedAt) < maxSessions {
+		w.refusedAt[from] = time.Now()
+	}
+	return errPushOnWrite
+}
+
+// forget is for a new client, which may have the port of an earlier one.
+func (w *pushersOnWrite) forget(from connection) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.refusedAt, from)
+}
+
+func (w *pushersOnWrite) expire() {
+	maps.DeleteFunc(w.refusedAt, func(_ connection, at time.Time) bool { return time.Since(at) > pushOnWriteMemory })
+}
+
+// PushedOnWrite names the databases for which the server has lately refused that route.
+func (s *Server) PushedOnWrite() (databases []string) {
+	w := &s.pushersOnWrite
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.expire()
+	for from := range w.refusedAt {
+		databases = append(databases, from.database)
+	}
+	slices.Sort(databases)
+	return slices.Compact(databases)
+}
