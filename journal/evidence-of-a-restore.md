@@ -48,10 +48,41 @@ Dolt collects by itself, so a long outage of a source with bots will often end s
 froze the primaries with deletes unread, and collected. So did `TestStorm`, twice in 40 s of faults with a collection every 7 s, and it now has an operator who ends
 that one kind of pause. A standing connection from each voter would spare most elections, and was not built. With a leader that stayed connected, 35 collections under a bot that deleted 314 branches paused nothing.
 
+## A witness in the server
+
+A restore inside a running server and a collection can [both fit between two polls](bugs/restore-in-a-running-server.md). They leave the bytes of a user's
+delete, and break no connection. But the server's memory differs. In Dolt's source, at 2.3.0 and 2.9.1:
+
+- `StreamDownloadLocations` (`remotesrv/grpc.go`) looks its store up at the first request, and keeps it.
+- A restore drops the database, which closes its store (`sqle/database_provider.go`). A closed store refuses to locate chunks (`nbs/store.go`).
+  A collection changes the files of a store that stays open.
+- A collection waits only for the sessions that it found when it began (`gcctx/gc_safepoint_controller.go`).
+
+So `witness.go` opens a stream each second, gets its first answer, asks the previous stream once more, and closes that. If the old one answers, no
+drop came between the two bindings. Anything else is a break. It does the same before a collection may excuse a loss, after the suspect state has been read.
+
+| Option | Why not |
+|---|---|
+| Demand that the files of the old generation are still there | `dolt_gc('--full')` replaces them too, and a source that never collected has none |
+| One stream for good | No collection would end |
+| Replace the stream in each round | A round can wait for its cluster or a download for longer than any deadline, and a delete and collection meanwhile would pause the mirror |
+| Count only the error of a closed store | A stream that expired proves nothing either |
+| **A chain of streams in the background, each with a deadline of 15 s** | Built |
+
+A round that took what the last one had read ahead used to count as a sight of the source, and so could have excused a break that came after the read. It now counts
+from the round that read.
+
+Both streams are asked for the mirror's last root. If only the old one has it, a proxy has led the new one to a second server, which is a break too. That was tried with a stand-in only.
+The price, by Dolt's source: a chunk that is asked for during a collection is kept, so a branch that was deleted within the last poll may keep its data until the next collection.
+
+With Dolt 2.3.0, on a busy machine: 20 of 20 quick restores paused the mirror, and 30 collections under a bot that deleted 1,316 branches paused nothing. Nor did one automatic collection under that bot.
+A collection takes up to a second longer.
+With the primaries frozen it took 14.9 s, since the server enforces the deadline, and no write took more than 55 ms meanwhile. An idle Dolt starts one SQL session a second.
+
 ## What cannot be told
 
-A restore inside a running server that is followed by a collection, both between two polls, leaves the bytes of a user's delete or rewrite and breaks no connection. It is followed,
-unless it takes a ref back or [the mirror saw a step of it](bugs/restore-in-a-running-server.md). A branch that is
+Deletes and forces that are pushed into the same store are a user's changes, whatever they are meant for. A proxy that keeps the mirror's connection, and is switched to a restored and
+collected server while the first still runs, is missed if the witness changes streams between the read of the lost change and its acceptance, or if the first server has collected the last root too. A branch that is
 deleted from a `file://` remote and pushed again at the same commit, with nothing else changed, leaves the bytes of a restore. It pauses.
 A branch that is forced back within the second of its last change, and then collected, leaves them too: with Dolt 2.3.0 the root and
 every table file equalled those of a restored and collected copy. It pauses as well.

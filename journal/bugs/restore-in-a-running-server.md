@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 1
-- **State:** fixed; the rest is a documented limit
+- **State:** fixed
 
 **Found by** an independent, model-run test of [the rule for collections](../evidence-of-a-restore.md#a-collection-that-nobody-watched), with Dolt 2.3.0.
 
@@ -15,16 +15,15 @@ So it went in three of three runs with `DROP DATABASE`, a wait of 2.5 s, a resto
 
 **Fix.** A source that lacks the database, has no branches or shares no history breaks the continuity too. No collection shows any of those.
 
-**What remains.** In four of the eight runs, the restore and a `dolt_gc()` right after it took 0.05 to 0.18 s together, with up to 90,000 rows. A quiet mirror polls every
+**What that left.** In four of the eight runs, the restore and a `dolt_gc()` right after it took 0.05 to 0.18 s together, with up to 90,000 rows. A quiet mirror polls every
 0.25 s, so it saw nothing, and deleted the branch. The source then has the bytes that `dolt_branch('-D')` and `dolt_gc()` leave, and that is everyday housekeeping.
 The four runs of 0.48 s or more paused. The times are rough.
 
-| Weighed and not built | Why |
-|---|---|
-| Demand that the files of the old generation are still there | `dolt_gc('--full')` replaces them too, and a source that never collected has none |
-| Keep a stream open, for which each collection would wait until the mirror has polled | It costs an idle Dolt a SQL session each second, and holds up every collection |
+We first concluded that no reader can tell the two apart. That holds for the files alone.
 
-So no reader of the source can tell the two apart. The mirror shows a state that an admin gave the source, and `undo` brings the refs back.
-[The guide](../../docs/guides/dolt.md#when-the-source-is-restored-from-a-backup) says to stop the mirror first.
+**Second fix.** A stream that was open before the restore stays bound to the closed store, and fails. The mirror now keeps
+[a chain of such streams](../evidence-of-a-restore.md#a-witness-in-the-server). With Dolt 2.3.0, 20 of 20 quick restores and collections paused it.
 
-**Test.** `TestACollectionHidesNoRestoreOfWhichTheMirrorSawAStep` in `internal/dolt/mirror/continuity_test.go`. Seen to fail without the fix.
+**Tests.** `TestACollectionHidesNoRestoreOfWhichTheMirrorSawAStep`, `TestACollectionHidesNoRestoreBetweenTwoPolls` and
+`TestAMirrorThatWaitsForItsClusterTellsARestoreFromADelete` in `internal/dolt/mirror/continuity_test.go`, each seen to fail without its fix.
+`TestAQuickRestoreAndCollectionInARunningDoltPauseTheMirror` in `test/dolt` uses the real server.

@@ -130,6 +130,17 @@ func TestARestoredDoltPausesTheMirrorLoudly(t *testing.T) {
 	f.awaitLoud("restored from an older backup", `relaychain_mirror_paused{database="atlas"} 1`)
 }
 
+func TestAQuickRestoreAndCollectionInARunningDoltPauseTheMirror(t *testing.T) {
+	f := follow(t)
+	backup := "file://" + t.TempDir()
+	f.exec("CALL dolt_backup('sync-url', '"+backup+"')", "CALL dolt_branch('lost')")
+	f.awaitSame(t)
+	time.Sleep(6 * time.Second) // until the polls are at their slowest
+	f.dolt.DB.SetMaxOpenConns(1)
+	f.exec("CALL dolt_backup('restore', '--force', '"+backup+"', 'atlas')", "USE atlas", "CALL dolt_gc()")
+	f.awaitLoud("restored from an older backup", `relaychain_mirror_paused{database="atlas"} 1`)
+}
+
 func TestAMirrorThatIsBehindIsLoud(t *testing.T) {
 	f := follow(t)
 	for _, n := range f.cluster.Nodes(status.Primary) {

@@ -45,10 +45,14 @@ type Fake struct {
 	// Downloaded counts the bytes of all downloads.
 	Downloaded atomic.Int64
 	server     *httptest.Server
+	// restores counts the stores that were closed. A stream fails once its own is.
+	restores atomic.Int64
 
 	mu    sync.Mutex
 	disk  Disk
 	clock uint64
+	// left has the chunks of each server that SwitchTo has left.
+	left []map[chunk.Addr]bool
 	// pads says that the journal's file has zeros after its records, up to fileSize.
 	pads     bool
 	fileSize int
@@ -190,8 +194,21 @@ func (d *Fake) Backup() (copied Disk) {
 	return copied
 }
 
-// Restore puts a copy of the server's directory back.
-func (d *Fake) Restore(copied Disk) { d.Edit(func(k *Disk) { *k, d.fileSize = copied, 0 }) }
+// Restore puts a copy of the server's directory back, as a new store. It ends no connection.
+func (d *Fake) Restore(copied Disk) {
+	d.Edit(func(k *Disk) {
+		*k, d.fileSize = copied, 0
+		d.restores.Add(1)
+	})
+}
+
+// SwitchTo is a proxy that leads all new requests to a second server, which has a copy. Open streams stay with the first.
+func (d *Fake) SwitchTo(copied Disk) {
+	d.Edit(func(k *Disk) {
+		d.left = append(d.left, k.Stored)
+		*k, d.fileSize = copied, 0
+	})
+}
 
 func (d *Fake) serveFile(w http.ResponseWriter, r *http.Request) {
 	var file []byte
@@ -262,12 +279,23 @@ func (d *Fake) HasChunks(_ context.Context, request *remotesapi.AddrsRequest) (*
 
 // StreamDownloadLocations implements remotesapi.ChunkStoreServiceServer.
 func (d *Fake) StreamDownloadLocations(stream remotesapi.ChunkStoreService_StreamDownloadLocationsServer) error {
+	var server int
+	d.Edit(func(*Disk) { server = len(d.left) })
+	store := d.restores.Load()
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
 		reply, stored := new(remotesapi.LocateReply), d.Backup().Stored
+		if store != d.restores.Load() {
+			return errors.New("the store is closed")
+		}
+		d.Edit(func(*Disk) {
+			if server < len(d.left) {
+				stored = d.left[server]
+			}
+		})
 		for _, raw := range request.Addrs {
 			if addr := chunk.Addr(raw); stored[addr] {
 				whole := []*remotesapi.Range{{Addr: raw, Length: uint32(len(d.record(addr)))}}

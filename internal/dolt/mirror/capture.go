@@ -116,6 +116,7 @@ func (c *copier) replay(ctx context.Context) (round Round, _ error) {
 	c.noteAim(cursor{First: c.capture.cursor.First, Last: journal.Root{Place: journal.Place{Offset: part.journalEnd}}})
 	roots := part.roots
 	if len(roots) > 0 {
+		c.noteRoot(roots[len(roots)-1].Addr)
 		var reading sync.WaitGroup
 		reading.Go(func() { c.capture.ahead = c.capture.read(ctx) })
 		defer reading.Wait()
@@ -176,6 +177,7 @@ func (c *copier) resume(ctx context.Context) error {
 		return err
 	}
 	server.continuity.noteState()
+	c.noteRoot(next.root)
 	c.synced, c.reached = next, next.position
 	c.capture = &capture{tail: tail, chunks: recentChunks{store: c.store}, cursor: at, last: c.bookmark.last}
 	return nil

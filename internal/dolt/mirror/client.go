@@ -56,6 +56,7 @@ type client struct {
 
 	contact    *contact
 	continuity *continuity
+	witness    witness
 	pieces     *window
 	// isNode says that the source is a node of a cluster, which has a deadline for each answer. Like Root, it is set
 	// while nothing is fetched.
@@ -112,6 +113,7 @@ func followRedirect(next *http.Request, before []*http.Request) error {
 }
 
 func (c *client) Close() error {
+	c.witness.dismiss()
 	c.http.CloseIdleConnections()
 	return c.conn.Close()
 }

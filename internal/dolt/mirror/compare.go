@@ -73,6 +73,7 @@ func (c *copier) compare(ctx context.Context, cause error) (Round, error) {
 	}
 	round, err := c.finish(ctx, view, write, next)
 	if err == nil {
+		c.noteRoot(next.root)
 		c.gap, round.Exact = cmp.Or(gap, last), at.hasPlace()
 	}
 	return round, err
@@ -167,7 +168,9 @@ func (c *copier) look(ctx context.Context) (*synced, error) {
 	}
 	if server, isServer := c.store.(*client); isServer { // a backup may have a node's root, but it is no node
 		next.stamp, _ = ingest.StampOf(c.refMaps[root])
-		server.isNode = next.stamp.Version != 0
+		if server.isNode = next.stamp.Version != 0; server.isNode {
+			server.witness.dismiss() // a node's position tells of a restore
+		}
 	}
 	return next, nil
 }

@@ -20,21 +20,28 @@ const pingTimeout = 2 * time.Second
 //
 // A restore that is followed by a collection leaves the same files as a user's deletes that are. But a restore stops the
 // server, or drops the database in it and makes a new one, while a collection does neither. So only a mirror that has stayed
-// connected, and has found the database there each time, may put a loss down to a collection.
+// connected, and whose witness has found the same store throughout, may put a loss down to a collection.
 type continuity struct {
 	dialled atomic.Bool
-	// breaks counts the new connections, and the requests that did not reach the database. Behind a proxy, a restart shows
-	// only as the latter.
+	// breaks counts the new connections, the requests that did not reach the database, and the streams for which the witness
+	// cannot vouch. Behind a proxy, a restart makes no new connection.
 	breaks atomic.Int64
-	// began is breaks at the start of this round, and seen is began of the last round that found the database's state.
-	began, seen int64
-	hasSeen     bool
+	// began is breaks at the start of this round, and asked is breaks before the source was asked for what this round takes.
+	// seen is asked of the last round that found the database's state.
+	began, asked, seen int64
+	hasSeen            bool
 }
 
-func (c *continuity) beginRound() { c.began = c.breaks.Load() }
+// beginRound is told whether the round takes what the last one read ahead. That shows nothing of the source after a later break.
+func (c *continuity) beginRound(readAhead bool) {
+	c.asked, c.began = c.began, c.breaks.Load()
+	if !readAhead {
+		c.asked = c.began
+	}
+}
 
 // noteState says that the source has shown, in this round, that it led to the database's state.
-func (c *continuity) noteState() { c.seen, c.hasSeen = c.began, true }
+func (c *continuity) noteState() { c.seen, c.hasSeen = c.asked, true }
 
 func (c *continuity) unbroken() bool { return c.hasSeen && c.seen == c.breaks.Load() }
 
@@ -62,6 +69,15 @@ func (*continuity) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Co
 
 // TagRPC implements stats.Handler.
 func (*continuity) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+
+// hasWatched reports whether all that the client has read since it last saw the database's state came from the same store.
+func (c *client) hasWatched() (bool, error) {
+	if c.witness.stop == nil || !c.continuity.unbroken() {
+		return false, nil
+	}
+	err := c.witness.relieve()
+	return err == nil && c.continuity.unbroken(), err
+}
 
 // isStillWatching reports, after a failed round, whether the client has stayed connected to the same store. A collection can
 // make requests fail or time out. But a server refuses a call that it does not know without looking at its store.

@@ -1,10 +1,12 @@
 package mirror_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -97,6 +99,69 @@ func TestACollectionHidesNoRestoreOfWhichTheMirrorSawAStep(t *testing.T) {
 	}
 }
 
+func TestACollectionHidesNoRestoreBetweenTwoPolls(t *testing.T) {
+	for how, restore := range map[string]func(*fakeDolt, disk){
+		"in the running server":             (*fakeDolt).Restore,
+		"on a second server behind a proxy": (*fakeDolt).SwitchTo,
+	} {
+		for source, pushes := range map[string]bool{"with a journal": false, "of pushes alone": true} {
+			t.Run(how+"/"+source, func(t *testing.T) {
+				t.Parallel()
+				s := newStory(t, pushes)
+				backup := s.dolt.Backup()
+				s.change(topic, s.dolt.NewCommit("lost"))
+				require.True(t, s.pausesWhileWatching(func() { restore(s.dolt, backup); s.dolt.Collect() }))
+			})
+		}
+	}
+}
+
+// Meanwhile the witness changes streams, and the round after the entry takes what was read before it.
+func TestAMirrorThatWaitsForItsClusterTellsARestoreFromADelete(t *testing.T) {
+	for what, restores := range map[string]bool{"a restore": true, "a delete": false} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, false)
+			backup := s.dolt.Backup()
+			s.change(topic, s.dolt.NewCommit("work"))
+			s.voter.awaitRound()
+			var held atomic.Bool
+			s.voter.SetFaults(repotest.Faults{BeforeSubmit: func(*reflog.Proposal) error {
+				if held.Swap(true) {
+					return nil
+				}
+				s.dolt.awaitStreams(1)
+				if restores {
+					s.dolt.Restore(backup)
+				} else {
+					s.dolt.Set(targets{topic: {}})
+				}
+				s.dolt.Collect()
+				s.dolt.awaitStreams(2)
+				return nil
+			}})
+			s.dolt.Set(targets{draft: s.dolt.Main})
+			require.Eventually(t, func() bool {
+				return s.voter.Statuses()[0].State == mirror.Paused || refsOf(t, s.voter)[topic].IsZero()
+			}, 30*time.Second, time.Millisecond)
+			require.Equal(t, restores, !refsOf(t, s.voter)[topic].IsZero())
+		})
+	}
+}
+
+// awaitStreams waits until so many more have been opened, or for as long as that may take.
+func (d *fakeDolt) awaitStreams(count int64) {
+	ctx, done := context.WithTimeout(d.t.Context(), 5*time.Second)
+	defer done()
+	var opened atomic.Int64
+	d.BeforeAnswer.Store(new(func(r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/StreamDownloadLocations") && opened.Add(1) == count {
+			done()
+		}
+	}))
+	<-ctx.Done()
+}
+
 func TestNewWorkIsFollowedThroughACollectionThatTheMirrorMissed(t *testing.T) {
 	for how, away := range absences {
 		t.Run(how, func(t *testing.T) {
@@ -144,5 +209,24 @@ func TestARoundThatFailsOnASoundConnectionMakesNoCollectionSuspect(t *testing.T)
 			fail(s, s.dolt.Collect)
 			require.False(t, s.voter.pausesOrLeaves(s.refs))
 		})
+	}
+}
+
+func TestTheDeleteOfAMergedBranchIsFollowedThroughACollectionThatTheMirrorMissed(t *testing.T) {
+	for how, away := range absences {
+		for what, isMerged := range map[string]bool{"merged": true, "unmerged": false} {
+			t.Run(how+"/"+what, func(t *testing.T) {
+				t.Parallel()
+				s := newStory(t, false)
+				work, base := s.dolt.NewCommit("work"), s.dolt.Main
+				if s.change(topic, work); isMerged {
+					base = work
+				}
+				require.Equal(t, !isMerged, away(s, func() {
+					s.dolt.Set(targets{mainRef: dolttest.Commit(t, s.dolt.Chunks, "more", base), topic: {}})
+					s.dolt.Collect()
+				}))
+			})
+		}
 	}
 }

@@ -147,13 +147,14 @@ func (c *copier) try(ctx context.Context) (Round, error) {
 		if err != nil {
 			return Round{}, err
 		}
-		if server, isServer := opened.(*client); isServer {
-			server.follows = c.lasting
+		if server, isServer := opened.(*client); isServer && c.lasting {
+			server.follows = true
+			server.startWitness(ctx)
 		}
 		c.store = opened
 	}
 	if server, isServer := c.store.(*client); isServer {
-		server.continuity.beginRound()
+		server.continuity.beginRound(c.capture != nil && c.capture.ahead != nil)
 	}
 	// A journal that has the cursor's place leads on from it at any URL. That of a clone does so only to its wipe.
 	if !c.lasting || c.caution != refuseRestores && !c.moved {

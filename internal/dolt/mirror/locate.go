@@ -25,6 +25,11 @@ type locator struct {
 	opened time.Time
 }
 
+func (l locator) ask(request *remotesapi.AddrsRequest) (*remotesapi.LocateReply, error) {
+	_ = l.stream.Send(request) // Recv reports why it failed
+	return l.stream.Recv()
+}
+
 // noChunk asks for what no source has.
 var noChunk = []chunk.Addr{{}}
 
@@ -69,8 +74,7 @@ func (c *client) locateOn(
 		l.stream, err = c.rpc.StreamDownloadLocations(lasting)
 	}
 	if err == nil {
-		_ = l.stream.Send(c.about(addrs)) // Recv reports why it failed
-		reply, err = l.stream.Recv()
+		reply, err = l.ask(c.about(addrs))
 	}
 	if err != nil {
 		l.cancel()

@@ -41,7 +41,7 @@ const (
 	hasRoot
 	// unknown means that the evidence may be gone, as after a collection that the mirror has watched.
 	unknown
-	// unwatched means that the source has collected while the mirror was not connected, perhaps after a restore.
+	// unwatched means that the source has collected while the mirror was not connected to that store, as after a restore.
 	unwatched
 	// broken means that the source has lost the cursor's state, and not by a collection.
 	broken
@@ -86,13 +86,13 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (l
 	if !isServer {
 		return broken, nil
 	}
-	switch collected, err := server.hasCollected(ctx); {
-	case !collected || err != nil:
+	if collected, err := server.hasCollected(ctx); !collected || err != nil {
 		return broken, err
-	case server.continuity.unbroken():
-		return unknown, nil
 	}
-	return unwatched, nil
+	if watched, err := server.hasWatched(); !watched || err != nil {
+		return unwatched, err
+	}
+	return unknown, nil
 }
 
 func (c *copier) lacks(ctx context.Context, addr chunk.Addr) (bool, error) {
@@ -107,7 +107,7 @@ func (c *copier) checkRestored(
 	if !slices.ContainsFunc(updates, func(u reflog.Update) bool { return drops(u) || !u.Expect.Exists() }) {
 		return nil
 	}
-	e := evidence{copier: c, view: view, next: next, was: was, at: at}
+	e := evidence{copier: c, view: view, next: next, was: was, at: at, updates: updates}
 	if e.lineage, err = c.lineageOf(ctx, next, was, at); e.lineage == later || err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (c *copier) checkRestored(
 	}
 	why := "nothing shows that it went on from what it last gave"
 	if e.lineage == unwatched {
-		why = "it has collected while the mirror was not connected, so " + why
+		why = "it has collected while the mirror was not connected to its present store, so " + why
 	}
 	return fmt.Errorf("%w: %s, and following it would %s", ErrRestored, why, listSome(describe(undone, e.past), ", "))
 }
@@ -147,6 +147,7 @@ type evidence struct {
 	view      repo.View
 	next      *synced
 	was, at   cursor
+	updates   []reflog.Update
 	lineage   lineage
 	past      past
 	deletions deletions
@@ -187,7 +188,8 @@ func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
 		return true, nil
 	// Its users may have made again what still stands. A name of which the log knows nothing is judged by its dates.
 	case e.lineage == unwatched && (drops(u) || e.past.revives(u)):
-		return true, nil
+		merged, err := e.deletesMerged(ctx, u)
+		return !merged, err
 	// A restore undoes the latest changes, and so none from before one that still stands.
 	case e.past.changedAt(u.Name) < e.kept:
 		return false, nil
@@ -206,6 +208,34 @@ func (e evidence) undoes(ctx context.Context, u reflog.Update) (bool, error) {
 	// The cursor's time is that of the source's last change only while it has a place in the journal.
 	written, err := e.branchWritten(ctx, u.Name)
 	return !e.was.hasPlace() || !written.After(time.Unix(int64(e.was.Last.Time), 0)), err
+}
+
+// deletesMerged reports whether an update deletes a branch whose commit another reaches that moves forwards with it.
+func (e evidence) deletesMerged(ctx context.Context, u reflog.Update) (bool, error) {
+	if !u.Target.IsZero() || refname.IsTag(u.Name) {
+		return false, nil
+	}
+	deleted, err := commit.Load(ctx, e.view, u.Expect.Target)
+	if err != nil {
+		return false, err
+	}
+	chunks := chunk.Either(e.view, oneByOne{e.store})
+	for _, other := range e.updates {
+		if !other.Expect.Exists() || drops(other) || !strings.HasPrefix(other.Name, refname.BranchPrefix) {
+			continue
+		}
+		if earlier := e.past.refs[other.Name]; earlier != nil && earlier.targets[other.Target] {
+			continue // a restore can undo a reset
+		}
+		head, err := commit.Load(ctx, chunks, other.Target)
+		if err != nil {
+			return false, err
+		}
+		if reaches, err := commit.IsAncestor(ctx, tree.Source{Chunks: chunks}, deleted, head); reaches || err != nil {
+			return reaches, err
+		}
+	}
+	return false, nil
 }
 
 // mayPrecedeDelete reports whether a source that has the cursor's root can still be a copy from before the delete of a
