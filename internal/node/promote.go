@@ -161,7 +161,7 @@ func (n *Node) withOptions(
 ) error {
 	options := n.promoteOptions(st, n.Config().Data)
 	options.Shown, options.Admit = request.Shown, slices.Concat(request.Admit, options.Peers)
-	options.InDoubt, options.OnRelays = request.InDoubt, request.OnRelays
+	options.InDoubt, options.OnRelays, options.Floor = request.InDoubt, request.OnRelays, request.Floor
 	for name, role := range request.Roles {
 		if role == status.Primary {
 			options.Peers = append(options.Peers, name)

@@ -139,6 +139,15 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 	if len(records) == 0 {
 		return nil
 	}
+	if s.opts.KeepHistory {
+		weight := 0
+		for _, r := range records {
+			weight += r.weight()
+		}
+		if err := s.space.claim(weight); err != nil {
+			return err
+		}
+	}
 	if s.opts.KeepHistory && obtain != nil {
 		targets, err := s.neededTargets(records)
 		if err != nil {

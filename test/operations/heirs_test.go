@@ -128,3 +128,31 @@ func TestRootTellsTheRestoredVolumeOfAServiceAccountFromASurvivor(t *testing.T) 
 	start(t, c, primary)
 	assert.Empty(t, validTokens(t, primary))
 }
+
+func TestThePromotionOfAnArchiveDoesNotTakeTheFloorBack(t *testing.T) {
+	t.Parallel()
+	for name, othersAnswer := range map[string]bool{"another node knows the floor": true, "only the archive does": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			topology := config.Standard(1, 2, 0)
+			topology.Settings = config.Overrides{"min_history": "1s", "gc_interval": "0s"}
+			topology.Nodes[1].Settings = config.Overrides{"history": "forever"}
+			c := localtest.Up(t, topology)
+			primary, archive, relay := c.Node("primary-1"), c.Node("relay-1"), c.Node("relay-2")
+			addPlaces(t, primary, 1, 3)
+			floor := statusOf(t, primary).Position
+			eventually(t, func(c *assert.CollectT) {
+				assert.GreaterOrEqual(c, min(statusOf(c, archive).Floor, statusOf(c, relay).Floor), floor)
+			})
+			if !othersAnswer {
+				exits(t, 0, "gc", "--node", archive.HTTP)
+				require.NoError(t, relay.Stop())
+			}
+			primary.Kill()
+			require.NoError(t, errors.Join(archive.Stop(), archive.Set(config.Overrides{"history": "0s", "min_history": "1h"})))
+			exits(t, 0, "promote", "--config", archive.Config, "--dir", string(c.Dir()), "--yes")
+			start(t, c, archive)
+			assert.GreaterOrEqual(t, statusOf(t, archive).Floor, floor)
+		})
+	}
+}

@@ -178,7 +178,7 @@ func requestAmong(survivors []Survivor) httpapi.PromoteRequest {
 	survivors = slices.SortedStableFunc(slices.Values(survivors), byHolding)
 	request.Sources, request.OnRelays = sourcesAmong(survivors), historyAmong(survivors)
 	for _, s := range survivors {
-		request.Upstreams = append(request.Upstreams, s.upstreams...)
+		request.Upstreams, request.Floor = append(request.Upstreams, s.upstreams...), max(request.Floor, s.floor)
 		if s.head.Position > 0 && !slices.Contains(request.Shown, s.head) {
 			request.Shown = append(request.Shown, s.head)
 		}
@@ -201,8 +201,8 @@ func historyAmong(survivors []Survivor) (kept promotion.Stretch) {
 		if s.role != status.Relay || s.Lacking || s.Position == 0 {
 			continue
 		}
-		if kept.Last == 0 || s.keptAfter < kept.After {
-			kept.After = s.keptAfter
+		if kept.Last == 0 || s.oldest < kept.After {
+			kept.After = s.oldest
 		}
 		kept.Last = max(kept.Last, s.Position)
 	}

@@ -61,8 +61,8 @@ type Survivor struct {
 	log      consensus.LogEnd
 	// electorates are those of promotion.Plan.
 	electorates [][]string
-	// keptAfter is the position after which it has the log, and is meant to keep it.
-	keptAfter reflog.Position
+	// oldest and floor are those of its status.
+	oldest, floor reflog.Position
 	// followers are those in a voter's roster.
 	followers map[string]string
 	// upstreams are the peer addresses that a follower lists. running is node.Promotion.Running of a voter's plan.
@@ -207,7 +207,7 @@ func survivorOf(answer httpapi.Status) Survivor {
 	s := Survivor{
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
 		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head, keeps: answer.Keeps, unbounded: n.Unbounded,
-		keptAfter: max(n.Oldest, n.Floor),
+		oldest: n.Oldest, floor: n.Floor,
 	}
 	for _, upstream := range n.Upstreams {
 		s.upstreams = append(s.upstreams, upstream.Address)

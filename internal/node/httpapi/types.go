@@ -206,6 +206,8 @@ type PromoteRequest struct {
 	Shown   []reflog.Mark `json:"shown,omitempty"`
 	// OnRelays is what the relays among them have of the history. It is not sent, since a primary knows the floor.
 	OnRelays promotion.Stretch `json:"-"`
+	// Floor is the highest that one of them has heard of. Nor is that sent.
+	Floor reflog.Position `json:"-"`
 	// Roles has the other nodes that the operator knows of, by name.
 	Roles map[string]status.Role `json:"roles,omitempty"`
 	// Unbounded names those of them that serve without proof.

@@ -2,10 +2,12 @@ package promotion
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // A replica keeps no old commits, and a new relay may not have them yet. Other relays then have the only copy of the
@@ -17,8 +19,35 @@ type Stretch struct {
 	Last  reflog.Position `json:"last"`
 }
 
-// newFloor is the position after which the node, or any relay, may have the history.
+// noteFloor has the cluster's floor at an archive's last collection.
+const noteFloor = "promotion.floor"
+
+// NoteFloor is for a node that prunes later than the cluster, so that the start of its log does not show the floor.
+func NoteFloor(ctx context.Context, st *store.Store, floor reflog.Position) error {
+	if floor = min(floor, st.Head().Position); floor <= notedFloor(st) {
+		return nil
+	}
+	return st.Apply(ctx, store.Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}})
+}
+
+func notedFloor(st *store.Store) reflog.Position {
+	floor, _ := binary.Uvarint(st.Note(noteFloor))
+	return reflog.Position(floor)
+}
+
+// newFloor is no lower than the old one is known to have been, or every relay would copy a past that it has no room for.
 func newFloor(opts Options) reflog.Position {
+	floor := earliestHistory(opts)
+	for _, known := range []reflog.Position{notedFloor(opts.Store), opts.Floor} {
+		if known <= opts.Store.Head().Position { // a backup may be older
+			floor = max(floor, known)
+		}
+	}
+	return floor
+}
+
+// earliestHistory is the position after which the node, or any relay, may have the history.
+func earliestHistory(opts Options) reflog.Position {
 	isOtherRelay := func(f Follower) bool { return f.Role == status.Relay && f.Name != opts.Self.Name }
 	switch {
 	case opts.OnRelays.Last > 0:

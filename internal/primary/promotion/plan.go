@@ -95,6 +95,8 @@ type Options struct {
 	Shown []reflog.Mark
 	// OnRelays is what the relays that answered have of the history, between them.
 	OnRelays Stretch
+	// Floor is the highest that another node has heard of.
+	Floor reflog.Position
 	// AboveEpoch is the highest epoch or position that any other node is known to have seen.
 	AboveEpoch uint64
 	// Milestones are those of primary.Options.
