@@ -135,12 +135,23 @@ func (i *instance) assembleFollower(
 			decided, err := decisions.At(view)
 			return err == nil && decided.Waives(cfg.Name, follower.Status().Start)
 		},
-		apply: func(heeded bool) { follower.Reconfigure(followerSettings(i.Config(), heeded)) },
+		apply: func(heeded bool) {
+			settings := followerSettings(i.Config(), heeded)
+			settings.MaxStaleness = i.leeway.bound(settings.MaxStaleness)
+			follower.Reconfigure(settings)
+		},
+	}
+	isJoined := status.Transient(cfg.Name)
+	if isJoined {
+		i.tasks = append(i.tasks, func(ctx context.Context) { i.leeway.run(ctx, &i.waiver) })
 	}
 	beganEmpty := i.store.Head().Position == 0
 	i.tasks = append(i.tasks, keeper.run, i.waiver.run,
 		func(ctx context.Context) { markUpgraded(ctx, i.store, beganEmpty, follower) })
 	i.reconfigure = func(cfg config.Node) error {
+		if isJoined {
+			i.leeway.want(stalenessLimit(&cfg.Live))
+		}
 		i.waiver.want(wantsWaiver(&cfg)) // which passes all settings on
 		cache.SetLimit(cfg.DiskCache.Bytes)
 		keeps, err := refname.Select(cfg.Keep)

@@ -27,13 +27,17 @@ var _ interface {
 	repo.Timely
 } = bounded{}
 
-func (b bounded) UsersLimit() time.Duration { return stalenessLimit(&b.instance.config.Load().Live) }
+func (b bounded) UsersLimit() time.Duration {
+	return b.instance.leeway.bound(stalenessLimit(&b.instance.config.Load().Live))
+}
 
-func (b bounded) MaxStaleness() time.Duration { return b.instance.config.Load().MaxStaleness.Duration }
+func (b bounded) MaxStaleness() time.Duration {
+	return b.instance.leeway.bound(b.instance.config.Load().MaxStaleness.Duration)
+}
 
 func (b bounded) CheckUsers() error {
 	cfg := b.instance.config.Load()
-	limit := stalenessLimit(&cfg.Live)
+	limit := b.UsersLimit()
 	if b.instance.waiver.heeded.Load() || b.instance.replicator.ProvenWithin(limit) {
 		return nil
 	}

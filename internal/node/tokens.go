@@ -50,6 +50,11 @@ func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (htt
 	if err != nil {
 		return httpapi.IssuedToken{}, err
 	}
+	if len(decided.Tokens) == 0 && len(cluster.Nodes) > 1 && !request.Force {
+		if err := i.announceTokens(r.Context(), decided); err != nil {
+			return httpapi.IssuedToken{}, err
+		}
+	}
 	authority, _ := pem.Decode(i.credentials.Keys().Authority)
 	token := httpapi.Token{
 		ID: decision.NewTokenID(head), Expires: time.Now().Add(request.Lifetime).Round(time.Second).UTC(),

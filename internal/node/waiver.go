@@ -56,7 +56,7 @@ func (w *waiver) run(ctx context.Context) {
 }
 
 func (w *waiver) grantIfKnown(ctx context.Context) bool {
-	if !w.isGranted() || w.wasOff.Load() && !w.isInRoster(ctx) {
+	if !w.isGranted() || w.wasOff.Load() && !w.isInRoster(ctx, func(m status.Member) bool { return m.Unbounded }) {
 		return false
 	}
 	w.mu.Lock()
@@ -66,11 +66,17 @@ func (w *waiver) grantIfKnown(ctx context.Context) bool {
 	return true
 }
 
-func (w *waiver) isInRoster(ctx context.Context) bool {
+func (w *waiver) reapply() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.apply(w.heeded.Load())
+}
+
+func (w *waiver) isInRoster(ctx context.Context, isAsWanted func(status.Member) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, protocol.Silence)
 	defer cancel()
 	cluster, err := w.cluster(ctx)
-	return err == nil && slices.ContainsFunc(cluster.Nodes, func(m status.Member) bool { return m.Name == w.name && m.Unbounded })
+	return err == nil && slices.ContainsFunc(cluster.Nodes, func(m status.Member) bool { return m.Name == w.name && isAsWanted(m) })
 }
 
 // problems is for a node in a state. The setting matters only once that is not ready.

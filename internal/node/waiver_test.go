@@ -45,3 +45,26 @@ func TestAJoinedReplicasWaiverLastsFromTheLeadersWordUntilItIsSwitchedOff(t *tes
 		settles(false, "the leader may have heard that it was off")
 	})
 }
+
+func TestAJoinedReplicaHeedsALooserLimitOnceItIsInTheRoster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l leeway
+		var recorded, applied atomic.Int64
+		w := &waiver{name: "web.k3f9x2ab", apply: func(bool) { applied.Store(int64(l.bound(time.Hour))) }}
+		w.cluster = func(context.Context) (status.Cluster, error) {
+			var self status.Member
+			self.Name, self.StalenessLimit = w.name, time.Duration(recorded.Load())
+			return status.Cluster{Nodes: []status.Member{self}}, nil
+		}
+		go l.run(t.Context(), w)
+		l.want(time.Minute)
+		l.want(time.Hour)
+		time.Sleep(time.Minute)
+		require.Equal(t, time.Minute, l.bound(time.Hour))
+		recorded.Store(int64(time.Hour))
+		time.Sleep(time.Minute)
+		require.EqualValues(t, time.Hour, applied.Load())
+		l.want(time.Second)
+		require.Equal(t, time.Second, l.bound(time.Hour))
+	})
+}

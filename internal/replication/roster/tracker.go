@@ -286,8 +286,9 @@ func (t *Tracker) Describe(
 			}
 		}
 		member.Name, member.Role = m.Name, m.Role
-		// A joined replica acts on this, so it must be committed, and no later report may have taken it back.
+		// A joined replica acts on these, so they must be committed, and no later report may have taken them back.
 		member.Unbounded = r.Traits[m.Name].Unbounded && (member.Unbounded || member.Age < 0)
+		member.StalenessLimit = min(member.StalenessLimit, r.Traits[m.Name].StalenessLimit)
 		members = append(members, member)
 		if limits.Expired(m) {
 			problems = append(problems, status.Problem{Kind: status.HoldExpired, About: m.Name, Detail: fmt.Sprintf(
