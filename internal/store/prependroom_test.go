@@ -13,7 +13,7 @@ import (
 // downToReserve is a disk on which only a part of the reserve is free.
 type downToReserve struct{ disk.FS }
 
-func (downToReserve) Space(string) (free, total uint64, err error) { return 1 << 20, 1 << 30, nil }
+func (downToReserve) Space(string) (free, total uint64, err error) { return 32 << 10, 1 << 30, nil }
 
 func TestAnOldLogIsNotCopiedIntoTheReserve(t *testing.T) {
 	opts := diskOptions(t)
