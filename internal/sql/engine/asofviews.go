@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
@@ -84,8 +85,8 @@ func (s executor) pinRevisions(ctx *sql.Context, statement Statement, bindings B
 			func(node sqlparser.SQLNode) { delete(bindings, syntax.ParameterName(node)) })
 		syntax.Inspect(statement.AST, func(node sqlparser.SQLNode) {
 			if column, ok := node.(*sqlparser.ColName); ok && !column.Qualifier.DbQualifier.IsEmpty() &&
-				strings.EqualFold(column.Qualifier.DbQualifier.String(), head.name) &&
-				strings.EqualFold(column.Qualifier.Name.String(), name.Name.String()) {
+				reflog.SameName(column.Qualifier.DbQualifier.String(), head.name) &&
+				reflog.SameName(column.Qualifier.Name.String(), name.Name.String()) {
 				qualifiers[column], column.Qualifier = column.Qualifier, sqlparser.TableName{Name: name.Name}
 			}
 		})

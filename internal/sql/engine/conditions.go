@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -11,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -74,7 +74,7 @@ func (c conditions) tellChildren(ctx *sql.Context, node sql.Node) (sql.Node, tra
 func (c conditions) isColumn(e sql.Expression, names []string) bool {
 	field, isField := e.(*expression.GetField)
 	return isField && field.TableId() == c.table &&
-		slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, field.Name()) })
+		slices.ContainsFunc(names, func(name string) bool { return reflog.SameName(name, field.Name()) })
 }
 
 // constant evaluates an expression whose value is the same throughout the statement. It returns nil for any other.

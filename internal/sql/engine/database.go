@@ -185,6 +185,7 @@ func (d database) GetTableInsensitiveAsOf(ctx *sql.Context, name string, asOf an
 }
 
 func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (sql.Table, bool, error) {
+	name = sessionOf(ctx).current.tableSpelling(name)
 	if system := findSystemTable(name); system != nil {
 		return system.bind(d.name, checkout), true, nil
 	}
@@ -203,6 +204,9 @@ func (d database) table(ctx *sql.Context, checkout *vcs.Checkout, name string) (
 		return nil, false, err
 	}
 	if current := &sessionOf(ctx).current; !current.mayList { // information_schema looks at every table
+		if current.searchesRows() {
+			t.UndotIndexNames()
+		}
 		if current.namesTable = true; current.isCreate() {
 			t.ProtectSchema()
 		}

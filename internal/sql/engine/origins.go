@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 // origins has the real name of each table that a query's FROM gives another name. That of a table which the query
@@ -59,7 +61,7 @@ func (o origins) add(with *sqlparser.With, tables ...sqlparser.TableExpr) {
 func isDefinedBy(with *sqlparser.With, name sqlparser.TableName) bool {
 	return with != nil && name.DbQualifier.IsEmpty() &&
 		slices.ContainsFunc(with.Ctes, func(c *sqlparser.CommonTableExpr) bool {
-			return strings.EqualFold(c.As.String(), name.Name.String())
+			return reflog.SameName(c.As.String(), name.Name.String())
 		})
 }
 

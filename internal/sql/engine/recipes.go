@@ -79,7 +79,7 @@ func (s *Session) withWholeAST(statement Statement) (whole Statement, err error)
 	}
 	defer s.contain(&err)
 	whole, _, err = s.parseWhole(statement.Text, false, statement.mode)
-	whole.database = statement.database
+	whole.database, whole.collation = statement.database, statement.collation
 	return whole, err
 }
 
@@ -96,7 +96,8 @@ func (st Statement) withBound(bindings Bindings) Statement {
 func (s executor) followRecipe(ctx *sql.Context, statement Statement) (sql.RowIter, error) {
 	name, isWrite := writtenTable(statement.AST)
 	write := statement.scanned
-	if write == nil || !isWrite || statement.mode != s.settings.mode || s.plansEveryWrite {
+	if write == nil || !isWrite || statement.mode != s.settings.mode || s.plansEveryWrite ||
+		statement.collation != sql.Collation_Unspecified && statement.collation != s.BaseSession.GetCollation() {
 		return nil, nil
 	}
 	t, err := s.storedTable(ctx, name)

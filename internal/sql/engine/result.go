@@ -176,7 +176,7 @@ func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb
 			digits, _ := coerce.TimeDigits(t)
 			field.Decimals = uint32(digits) //nolint:gosec // at most 5
 		}
-		if number, ok := column.Type.(sql.NumberType); ok && number.DisplayWidth() == 1 {
+		if scalar.IsBoolean(column.Type) {
 			field.ColumnLength = 1 // by which drivers know a BOOLEAN
 		}
 		if types.IsFloat(column.Type) {

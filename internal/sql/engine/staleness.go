@@ -4,13 +4,13 @@ import (
 	"errors"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/base/duration"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -62,7 +62,7 @@ func (s *Session) withoutStaleMirrors(ctx *sql.Context, databases []string) []st
 	return slices.DeleteFunc(slices.Clone(databases), func(name string) bool {
 		err := s.tx.CheckRefs(name)
 		if !errors.Is(err, repo.ErrStaleMirror) || s.current.mayName(name) ||
-			strings.EqualFold(s.locate(s.GetCurrentDatabase()).Database, name) {
+			reflog.SameName(s.locate(s.GetCurrentDatabase()).Database, name) {
 			return false
 		}
 		ctx.Warn(erTemporary, "%s is left out: %v", name, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
@@ -50,6 +51,9 @@ func (s executor) settleView(ctx *sql.Context, statement Statement) (Statement, 
 			"table not found: %s; a view cannot read itself", name)
 	}
 	text, err := spellOutStars(text)
+	if err == nil {
+		text, err = naming.PinNames(ctx, text, options, s.columnNames(ctx, nil))
+	}
 	if text == view.Text || err != nil {
 		return statement, err
 	}
@@ -103,7 +107,7 @@ func (s executor) requireView(ctx *sql.Context, name sqlparser.TableName) error 
 func isSameDatabase(a, b string) bool {
 	a, _, _ = strings.Cut(a, "/")
 	b, _, _ = strings.Cut(b, "/")
-	return strings.EqualFold(a, b)
+	return reflog.SameName(a, b)
 }
 
 func (st *statementState) noteView(home string, view sql.ViewDefinition) {

@@ -2,13 +2,13 @@ package fastpath
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	querypb "github.com/dolthub/vitess/go/vt/proto/query"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
@@ -112,7 +112,7 @@ func (p *planner) describe(c column) *layout.Column { return &p.layouts[c.source
 func (p *planner) find(name columnName) (found column, ok bool) {
 	count := 0
 	for _, c := range p.columnsOf(name.qualifier) {
-		if strings.EqualFold(p.describe(c).Name, name.name) {
+		if reflog.SameName(p.describe(c).Name, name.name) {
 			found = c
 			count++
 		}
@@ -123,7 +123,7 @@ func (p *planner) find(name columnName) (found column, ok bool) {
 // columnsOf lists the columns of the source with an alias, or of all if that is empty.
 func (p *planner) columnsOf(alias string) (columns []column) {
 	for i, s := range p.sources {
-		if alias == "" || strings.EqualFold(alias, s.alias) {
+		if alias == "" || reflog.SameName(alias, s.alias) {
 			for position := range p.layouts[i].Columns {
 				columns = append(columns, column{i, position})
 			}

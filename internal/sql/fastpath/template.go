@@ -9,6 +9,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -210,7 +211,7 @@ func (t *template) readSource(from sqlparser.TableExpr, optional bool) bool {
 func (t *template) readOrder(order sqlparser.OrderBy) bool {
 	for _, by := range order {
 		column, ok := columnOf(by.Expr)
-		isAlias := func(it item) bool { return strings.EqualFold(it.alias, column.name) }
+		isAlias := func(it item) bool { return reflog.SameName(it.alias, column.name) }
 		if !ok || slices.ContainsFunc(t.items, isAlias) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/dolthub/vitess/go/mysql"
@@ -47,4 +48,28 @@ func TestAViewIsCreatedInAScript(t *testing.T) {
 	c, err := server.dial(func(c *driver.Config) { c.DBName, c.MultiStatements = "db", true })
 	require.NoError(t, err)
 	c.expect("CREATE VIEW w AS SELECT v FROM t WHERE id = 1; UPDATE t SET v = 11; SELECT v FROM w", "11")
+}
+
+// JDBC gives true for any value but 0 in a TINYINT of length 1.
+func TestANumberBesideABooleanIsNotDescribedAsOne(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	server.withTable().must("CREATE TABLE o (id INT PRIMARY KEY, paid BOOLEAN, small TINYINT)")
+	c, _ := server.dialRaw(t, utf8mb4Collation)
+	const comQuery = 3
+	isBoolean := func(query string) bool {
+		require.Equal(t, "\x01", c.ask(comQuery, query), query)
+		definitions, _ := c.readToEnd()
+		c.readToEnd()
+		const lengthFromEnd, tiny = 10, "\x01"
+		return strings.HasPrefix(definitions[0][len(definitions[0])-lengthFromEnd:], number(1)+tiny)
+	}
+	assert.True(t, isBoolean("SELECT paid FROM (SELECT * FROM o) AS d"))
+	for _, query := range []string{
+		"SELECT COALESCE(paid, -1) FROM o", "SELECT IFNULL(paid, small) FROM o", "SELECT IF(id, id > 1, 2) FROM o",
+		"SELECT CASE WHEN id THEN paid ELSE 2 END FROM o", "SELECT GREATEST(paid, 2) FROM o",
+		"SELECT LAG(paid, 1, 7) OVER () FROM o", "SELECT paid FROM o UNION SELECT 7",
+	} {
+		assert.False(t, isBoolean(query), query)
+		assert.False(t, isBoolean("SELECT * FROM ("+query+") AS d"), query)
+	}
 }

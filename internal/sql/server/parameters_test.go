@@ -230,3 +230,18 @@ func TestGeneratedAmountsMeanWhatTheirLiteralsDo(t *testing.T) {
 		assert.Equal(t, want, c.text("EXECUTE amounts USING "+strings.Join(using, ", ")), "as variables: %s", spelt)
 	}
 }
+
+func TestAPreparedStatementKeepsTheCollationOfItsLiterals(t *testing.T) {
+	c := withTypedRow(t)
+	const matches, write = "IF(id, 'Open', '') = 'open'", "UPDATE r SET n = IF(id, 'Open', '') = 'open' WHERE id = "
+	c.text("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci")
+	query, update := c.prepare("SELECT s FROM r WHERE id = ? AND "+matches), c.prepare(write+"?")
+	c.text(`PREPARE named FROM "SELECT CONCAT(` + matches + `, @@collation_connection) FROM r"`)
+	c.text("SET NAMES utf8mb4 COLLATE utf8mb4_bin")
+	assert.Equal(t, "Mill", c.execute(query, asText("1")))
+	assert.Equal(t, "1utf8mb4_bin", c.text("EXECUTE named"))
+	for range 2 { // so that each would meet the other's recipe
+		assert.Equal(t, "0", c.text(write+"1")+c.text("SELECT n FROM r"))
+		assert.Equal(t, "1", c.execute(update, parameter{"\x01", "\x01", "1"})+c.text("SELECT n FROM r"))
+	}
+}

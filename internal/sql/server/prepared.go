@@ -113,7 +113,7 @@ func (c *client) prepare(text string) error {
 			"the text of a prepared statement may have %d bytes", maxPreparedText)
 	}
 	text, recoded := c.session.Recoder().FromClient(text)
-	statement, _, err := c.session.Parse(text, false)
+	statement, err := c.session.ParseToPrepare(text)
 	if err != nil {
 		return err
 	}

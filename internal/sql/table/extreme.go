@@ -1,7 +1,6 @@
 package table
 
 import (
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -9,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -41,7 +41,7 @@ func readExtremeOnly(ctx *sql.Context, group *plan.GroupBy) sql.Node {
 		l := t.currentLayout()
 		t.backwards = greatest
 		return !l.Keyless && l.Primary.IsOrdered() && !scalar.OrdersUnlikeKeys(column.Type(ctx)) &&
-			strings.EqualFold(l.Columns[l.Primary.Declared[0]].Name, column.Name())
+			reflog.SameName(l.Columns[l.Primary.Declared[0]].Name, column.Name())
 	})
 	if same == transform.SameTree {
 		return group

@@ -2,6 +2,7 @@ package table
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -113,7 +114,25 @@ func (t *Table) exactEquality(ctx *sql.Context, l *layout.Layout, filter sql.Exp
 	return -1, nil
 }
 
-func (ix *index) ID() string { return ix.index.Name }
+// UndotIndexNames is for a statement that shows none. The engine lowers the name of the index that it has chosen, and
+// then misses one with an İ.
+func (t *Table) UndotIndexNames() { t.undotsIndexes = true }
+
+func (ix *index) ID() string {
+	if ix.table.undotsIndexes {
+		return strings.ReplaceAll(ix.index.Name, "İ", "i\u0307")
+	}
+	return ix.index.Name
+}
+
+// storedName undoes UndotIndexNames.
+func storedName(of sql.Index) string {
+	if ours, ok := of.(*index); ok {
+		return ours.index.Name
+	}
+	return of.ID()
+}
+
 func (ix *index) String() string {
 	return ix.table.database + "." + ix.table.name + "." + ix.index.Name
 }

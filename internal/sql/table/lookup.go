@@ -31,7 +31,7 @@ func (t *Table) read(ctx *sql.Context, lookup sql.IndexLookup) (*partition, erro
 	if lookup.IsEmpty() {
 		read.rows.spans = []span{{}}
 	} else {
-		if position = table.indexNamed(lookup.Index.ID()); position < 0 {
+		if position = table.indexNamed(storedName(lookup.Index)); position < 0 {
 			return nil, sql.ErrIndexNotFound.New(lookup.Index.ID())
 		}
 		wanted := table.index(position)

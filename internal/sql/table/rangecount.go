@@ -15,7 +15,7 @@ func (t *Table) RowsIn(ctx *sql.Context, lookup sql.IndexLookup) (rows float64, 
 	if err != nil || !ok {
 		return 0, false
 	}
-	position := table.indexNamed(lookup.Index.ID())
+	position := table.indexNamed(storedName(lookup.Index))
 	if position < 0 || !table.index(position).Searchable || table.index(position).Spatial {
 		return 0, false
 	}

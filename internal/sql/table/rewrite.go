@@ -34,6 +34,7 @@ func (t *Table) RewriteInserter(
 		}
 	}
 	definition := table.layout.Definition()
+	formerKey := slices.Clone(definition.PrimaryKey)
 	if err := t.changeColumn(ctx, definition, oldColumn, newColumn); err != nil {
 		return nil, err
 	}
@@ -42,7 +43,7 @@ func (t *Table) RewriteInserter(
 			return nil, err
 		}
 	}
-	if err := arrange(definition, after, newColumn != nil); err != nil {
+	if err := arrange(definition, formerKey, after, newColumn != nil); err != nil {
 		return nil, err
 	}
 	if err := t.rewrite(ctx, table, definition); err != nil {
@@ -53,7 +54,7 @@ func (t *Table) RewriteInserter(
 }
 
 // arrange takes the primary key from the engine's schema, and the order of the columns if that may have changed.
-func arrange(d *layout.Definition, schema sql.PrimaryKeySchema, reorders bool) error {
+func arrange(d *layout.Definition, formerKey []uint64, schema sql.PrimaryKeySchema, reorders bool) error {
 	if reorders {
 		place := func(c serial.Column) int { return schema.IndexOfColName(c.Name) }
 		if slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return place(c) < 0 }) {
@@ -62,8 +63,11 @@ func arrange(d *layout.Definition, schema sql.PrimaryKeySchema, reorders bool) e
 		slices.SortFunc(d.Columns, func(a, b serial.Column) int { return place(a) - place(b) })
 	}
 	d.PrimaryKey = nil
-	for _, ordinal := range schema.PkOrdinals {
-		if ordinal < 0 { // the column has been dropped, and the rest of the key stays
+	for i, ordinal := range schema.PkOrdinals {
+		if ordinal < 0 { // the column has been dropped, or the engine has missed it for the İ in its name
+			if slices.ContainsFunc(d.Columns, func(c serial.Column) bool { return c.Tag == formerKey[i] }) {
+				d.PrimaryKey = append(d.PrimaryKey, formerKey[i])
+			}
 			continue
 		}
 		position := d.ColumnByName(schema.Schema[ordinal].Name)

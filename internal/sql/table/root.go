@@ -9,7 +9,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -17,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/table/edits"
 )
 
@@ -145,7 +145,7 @@ func (r *Root) find(ctx context.Context, name string) (string, *contents, error)
 		return name, table, err
 	}
 	names, err := r.allNames(ctx)
-	i := slices.IndexFunc(names, func(stored string) bool { return strings.EqualFold(stored, name) })
+	i := reflog.IndexOfName(names, name, func(stored string) string { return stored })
 	if i < 0 {
 		return "", nil, err
 	}

@@ -29,6 +29,8 @@ type Table struct {
 	hidesForeignKeys bool
 	// hiddenIndexes are kept from the planner.
 	hiddenIndexes []string
+	// undotsIndexes is set by UndotIndexNames.
+	undotsIndexes bool
 	// rewritten makes the table seem empty: see RewriteInserter.
 	rewritten bool
 

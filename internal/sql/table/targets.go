@@ -3,12 +3,12 @@ package table
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
@@ -36,7 +36,7 @@ func (s *statement) openTarget(ctx *sql.Context, source sql.Node, alias string, 
 		alias = reads[0].alias
 	}
 	named := slices.DeleteFunc(slices.Clone(reads),
-		func(r tableRead) bool { return !strings.EqualFold(r.alias, alias) })
+		func(r tableRead) bool { return !reflog.SameName(r.alias, alias) })
 	if len(named) == 0 || named[0].table == nil {
 		return nil, plan.ErrUpdateForTableNotSupported.New(alias)
 	}
@@ -107,8 +107,8 @@ func (t *target) placeIn(schema sql.Schema) int {
 	for first := range len(schema) - len(columns) + 1 {
 		matches := true
 		for i := 0; i < len(columns) && matches; i++ {
-			matches = strings.EqualFold(schema[first+i].Source, t.alias) &&
-				strings.EqualFold(schema[first+i].Name, columns[i].Name)
+			matches = reflog.SameName(schema[first+i].Source, t.alias) &&
+				reflog.SameName(schema[first+i].Name, columns[i].Name)
 		}
 		if matches {
 			return first

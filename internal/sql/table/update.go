@@ -2,7 +2,6 @@ package table
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -10,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/mysql"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
@@ -93,7 +93,7 @@ func (s *statement) updateTargets(
 		if !ok {
 			return nil, plan.ErrUpdateNotSupported.New()
 		}
-		i := slices.IndexFunc(targets, func(t *updateTarget) bool { return strings.EqualFold(t.alias, field.Table()) })
+		i := slices.IndexFunc(targets, func(t *updateTarget) bool { return reflog.SameName(t.alias, field.Table()) })
 		if i < 0 {
 			t, err := s.openTarget(ctx, source.Child, field.Table(), node.IsJoin, node.Ignore)
 			if err != nil {
@@ -123,7 +123,7 @@ func (s *statement) updateTargets(
 // isReadBy reports whether assignments to other tables may read the new values of this one.
 func (t *updateTarget) isReadBy(ctx *sql.Context, others []*updateTarget) bool {
 	reads := func(_ *sql.Context, e sql.Expression) bool {
-		if field, ok := e.(*expression.GetField); ok && strings.EqualFold(field.Table(), t.alias) {
+		if field, ok := e.(*expression.GetField); ok && reflog.SameName(field.Table(), t.alias) {
 			column := t.coder.layout.ColumnByName(field.Name())
 			return column < 0 || slices.Contains(t.columns, column) || t.coder.layout.Columns[column].Generated
 		}

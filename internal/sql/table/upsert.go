@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -11,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -114,7 +114,7 @@ func (in *insertion) bindOnDuplicate(ctx *sql.Context, node *plan.InsertInto, so
 	place := func(field *expression.GetField) int {
 		own := l.ColumnByName(field.Name())
 		switch {
-		case own >= 0 && strings.EqualFold(field.Table(), in.coder.table):
+		case own >= 0 && reflog.SameName(field.Table(), in.coder.table):
 			return own
 		case !isListed:
 			if at := placeIn(source.Schema(ctx), field); at >= 0 {
@@ -122,7 +122,7 @@ func (in *insertion) bindOnDuplicate(ctx *sql.Context, node *plan.InsertInto, so
 			}
 		default:
 			for name, alias := range values.ColumnNames {
-				if strings.EqualFold(alias, field.Name()) {
+				if reflog.SameName(alias, field.Name()) {
 					return width + l.ColumnByName(name)
 				}
 			}

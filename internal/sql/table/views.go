@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/show"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -81,7 +82,7 @@ func (r *Root) fragments(ctx *sql.Context, kind, name string) ([]fragment, error
 	var found []fragment
 	for _, row := range all {
 		text := func(column string) string { return valueOf[string](table.layout, row, column) }
-		if text("type") == kind && (name == "" || strings.EqualFold(text("name"), name)) {
+		if text("type") == kind && (name == "" || reflog.SameName(text("name"), name)) {
 			found = append(found, fragment{
 				name: text("name"), text: syntax.AsParsed(text("fragment"), text("sql_mode")),
 				sqlMode: text("sql_mode"), extra: valueOf[sql.JSONWrapper](table.layout, row, "extra"), row: row,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -165,16 +166,14 @@ func (t *Tx) Database(ctx context.Context, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	found := ""
-	for _, candidate := range names {
-		if candidate == name || found == "" && strings.EqualFold(candidate, name) {
-			found = candidate
-		}
+	if slices.Contains(names, name) {
+		return name, nil
 	}
-	if found == "" {
+	i := reflog.IndexOfName(names, name, func(candidate string) string { return candidate })
+	if i < 0 {
 		return "", fmt.Errorf("database %w: %s", ErrNotFound, name)
 	}
-	return found, nil
+	return names[i], nil
 }
 
 // step follows the first of steps: ~N goes back N first parents, and ^N to the Nth parent.

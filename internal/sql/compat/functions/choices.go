@@ -183,7 +183,8 @@ func typeOfChoice(ctx *sql.Context, results []sql.Expression) sql.Type {
 	switch {
 	case len(results) == 0, !all(func(typ sql.Type) bool { return !types.IsTuple(typ) && !types.IsDeferredType(typ) }):
 		return nil
-	case all(results[0].Type(ctx).Equals) && !all(coerce.IsMember) && !all(types.IsDecimal):
+	case all(func(typ sql.Type) bool { return scalar.IsSameType(results[0].Type(ctx), typ) }) &&
+		!all(coerce.IsMember) && !all(types.IsDecimal):
 		return nil
 	case all(isCounted):
 		return typeOfNumbers(ctx, results)

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -105,7 +105,7 @@ func (r *columnResolver) unhideOuterTables(query *sqlparser.Select, scope *nameS
 // aliasPrivately leaves a query as it is if it has no table of that name, or has subqueries, where the name may mean
 // another.
 func (r *columnResolver) aliasPrivately(query *sqlparser.Select, from *fromColumns, table string) {
-	isIt := func(name sqlparser.TableIdent) bool { return strings.EqualFold(name.String(), table) }
+	isIt := func(name sqlparser.TableIdent) bool { return reflog.SameName(name.String(), table) }
 	var declared []*sqlparser.AliasedTableExpr
 	var qualifiers []*sqlparser.TableName
 	nested := false
@@ -164,7 +164,7 @@ func isKnownToHaving(query *sqlparser.Select, from fromColumns, name *sqlparser.
 
 // hides reports whether a query nearer than a column's own has a table of the same name.
 func (s *nameScope) hides(column fromColumn) bool {
-	isNamesake := func(c fromColumn) bool { return strings.EqualFold(c.table.Name.String(), column.table.Name.String()) }
+	isNamesake := func(c fromColumn) bool { return reflog.SameName(c.table.Name.String(), column.table.Name.String()) }
 	if slices.ContainsFunc(s.from.all, isNamesake) {
 		return true
 	}

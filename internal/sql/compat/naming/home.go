@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
@@ -14,7 +15,7 @@ import (
 func ReadAtHome(statement sqlparser.Statement, home string) {
 	database, _, _ := strings.Cut(home, "/")
 	move := func(name sqlparser.TableName, bare bool) sqlparser.TableName {
-		if bare || strings.EqualFold(name.DbQualifier.String(), database) {
+		if bare || reflog.SameName(name.DbQualifier.String(), database) {
 			name.DbQualifier = sqlparser.NewTableIdent(home)
 		}
 		return name

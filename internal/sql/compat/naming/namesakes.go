@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -98,7 +99,7 @@ func isNamesake(table *sqlparser.AliasedTableExpr) bool {
 	return named && strings.HasPrefix(table.As.String(), name.Name.String()+"#")
 }
 
-func isSameName(a, b sqlparser.TableIdent) bool { return strings.EqualFold(a.String(), b.String()) }
+func isSameName(a, b sqlparser.TableIdent) bool { return reflog.SameName(a.String(), b.String()) }
 
 func unaliasedTables(from ...sqlparser.TableExpr) (tables []*sqlparser.AliasedTableExpr) {
 	for _, table := range from {

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
@@ -108,6 +109,8 @@ type columnResolver struct {
 	undo    []func()
 	// stars, unless it is nil, is given the columns of each star.
 	stars map[*sqlparser.StarExpr][]fromColumn
+	// meant, unless it is nil, is given what the names mean, and the clauses that may name results are not restated.
+	meant *meanings
 	// froms has the columns of the tables of each query so far.
 	froms  map[*sqlparser.Select]fromColumns
 	copies *syntax.CopyBudget
@@ -162,7 +165,7 @@ func (c fromColumn) reference() *sqlparser.ColName {
 }
 
 func called(columns []fromColumn, name string) []fromColumn {
-	return slices.DeleteFunc(slices.Clone(columns), func(c fromColumn) bool { return !strings.EqualFold(c.name, name) })
+	return slices.DeleteFunc(slices.Clone(columns), func(c fromColumn) bool { return !reflog.SameName(c.name, name) })
 }
 
 func (r *columnResolver) statement(statement sqlparser.Statement) {
@@ -252,6 +255,11 @@ func (r *columnResolver) queryThen(query sqlparser.SelectStatement, outer *nameS
 		r.froms[q] = scope.from
 		names, aliases := r.results(q, scope.from)
 		r.qualify(scope, nil, q.SelectExprs, q.Where, q.Window)
+		if r.meant != nil {
+			r.noteLaterClauses(q, scope, names, aliases)
+			known(names)
+			return
+		}
 		for i, key := range q.GroupBy {
 			if result := resultCalled(q, key); result != nil {
 				// A result comes before the columns of outer queries, and settles an ambiguous name.
@@ -386,7 +394,7 @@ func (f fromColumns) ofStar(table sqlparser.TableName) []fromColumn {
 		return f.shown
 	}
 	return slices.DeleteFunc(slices.Clone(f.all), func(c fromColumn) bool {
-		return !strings.EqualFold(c.table.Name.String(), table.Name.String())
+		return !reflog.SameName(c.table.Name.String(), table.Name.String())
 	})
 }
 
@@ -423,7 +431,9 @@ func (r *columnResolver) qualify(scope *nameScope, spared []string, clauses ...s
 				if BareName(n) == nil || n.StoredProcVal != nil || slices.ContainsFunc(spared, n.Name.EqualString) {
 					break
 				}
-				if columns := scope.find(n.Name.String()); len(columns) > 1 {
+				if r.meant != nil {
+					r.meant.noteColumn(n, scope)
+				} else if columns := scope.find(n.Name.String()); len(columns) > 1 {
 					r.err = cmp.Or(r.err, ambiguous(columns))
 				} else if len(columns) == 1 && columns[0].shared {
 					change(r, &n.Qualifier, columns[0].table)
@@ -544,6 +554,9 @@ func (r *columnResolver) join(join *sqlparser.JoinTableExpr, left, right fromCol
 			names = append(names, column.name)
 		}
 	}
+	if natural && r.meant != nil {
+		r.meant.shared[join] = slices.Clone(names)
+	}
 	var on sqlparser.Expr
 	for _, name := range names {
 		on = bothConditions(on, &sqlparser.ComparisonExpr{
@@ -554,7 +567,7 @@ func (r *columnResolver) join(join *sqlparser.JoinTableExpr, left, right fromCol
 	change(r, &join.Condition, sqlparser.JoinCondition{On: cmp.Or[sqlparser.Expr](on, sqlparser.BoolVal(true))})
 	var shared, others []fromColumn
 	for i, column := range slices.Concat(left.shown, right.shown) {
-		if !slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, column.name) }) {
+		if !slices.ContainsFunc(names, func(name string) bool { return reflog.SameName(name, column.name) }) {
 			others = append(others, column)
 		} else if column.shared = true; i < len(left.shown) {
 			shared = append(shared, column)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -124,7 +125,7 @@ func withOf(node sqlparser.SQLNode) *sqlparser.With {
 func bindTo(visible []*namedQuery, reader *sqlparser.AliasedTableExpr, name sqlparser.TableName) bool {
 	for _, query := range visible {
 		if name.DbQualifier.IsEmpty() && reader.AsOf == nil &&
-			strings.EqualFold(query.table.As.String(), name.Name.String()) {
+			reflog.SameName(query.table.As.String(), name.Name.String()) {
 			query.readers = append(query.readers, reader)
 			return true
 		}

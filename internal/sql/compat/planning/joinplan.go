@@ -2,12 +2,12 @@ package planning
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
@@ -95,8 +95,8 @@ func checkNames(tables []plan.TableIdNode) error {
 		for _, other := range tables[:i] {
 			a, _ := table.(sql.TableNode)
 			b, _ := other.(sql.TableNode)
-			if strings.EqualFold(table.Name(), other.Name()) &&
-				(a == nil || b == nil || strings.EqualFold(a.Database().Name(), b.Database().Name())) {
+			if reflog.SameName(table.Name(), other.Name()) &&
+				(a == nil || b == nil || reflog.SameName(a.Database().Name(), b.Database().Name())) {
 				return sql.ErrDuplicateAliasOrTable.New(table.Name())
 			}
 		}

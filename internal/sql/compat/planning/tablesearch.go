@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
@@ -289,7 +290,7 @@ func keysFor(
 // an index.
 func isColumn(ctx *sql.Context, table *plan.ResolvedTable, name string, e sql.Expression) bool {
 	if field, ok := e.(*expression.GetField); ok {
-		return strings.EqualFold(name, field.Name())
+		return reflog.SameName(name, field.Name())
 	}
 	virtual, ok := table.Table.(*plan.VirtualColumnTable)
 	position := table.Schema(ctx).IndexOfColName(name)

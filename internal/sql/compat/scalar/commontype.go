@@ -23,7 +23,7 @@ func CommonType(a, b sql.Type) sql.Type {
 	both := func(is func(sql.Type) bool) bool { return is(a) && is(b) }
 	either := func(is func(sql.Type) bool) bool { return is(a) || is(b) }
 	switch {
-	case a.Equals(b) && !coerce.IsMember(a):
+	case IsSameType(a, b) && !coerce.IsMember(a):
 		return a
 	case both(func(typ sql.Type) bool { return types.IsNumber(typ) || types.IsYear(typ) || types.IsBit(typ) }):
 		return commonNumber(a, b)
@@ -37,6 +37,15 @@ func CommonType(a, b sql.Type) sql.Type {
 		return types.LongBlob
 	}
 	return types.LongText
+}
+
+// IsSameType tells a BOOLEAN from another TINYINT, as drivers do and the engine does not.
+func IsSameType(a, b sql.Type) bool { return a.Equals(b) && IsBoolean(a) == IsBoolean(b) }
+
+// IsBoolean holds for TINYINT(1).
+func IsBoolean(typ sql.Type) bool {
+	number, ok := typ.(sql.NumberType)
+	return ok && number.DisplayWidth() == 1
 }
 
 func IsBytes(typ sql.Type) bool { return types.IsText(typ) && !types.IsTextOnly(typ) }

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/lex"
@@ -24,11 +25,11 @@ func PortableView(ctx *sql.Context, view sql.ViewDefinition) (sql.ViewDefinition
 	}
 	show, shows := session.Statement().(*sqlparser.Show)
 	if !shows || !strings.HasPrefix(strings.ToLower(show.Type), "create") ||
-		!strings.EqualFold(show.Table.Name.String(), view.Name) {
+		!reflog.SameName(show.Table.Name.String(), view.Name) {
 		return view, nil
 	}
 	home := ""
-	if named := show.Table.DbQualifier.String(); named == "" || strings.EqualFold(named, ctx.GetCurrentDatabase()) {
+	if named := show.Table.DbQualifier.String(); named == "" || reflog.SameName(named, ctx.GetCurrentDatabase()) {
 		home, _, _ = strings.Cut(ctx.GetCurrentDatabase(), "/")
 	}
 	options := sql.NewSqlModeFromString(view.SqlMode).ParserOptions()
@@ -65,7 +66,8 @@ func withAliases(ctx *sql.Context, text string, options sqlparser.ParserOptions)
 		return text
 	}
 	results := slices.DeleteFunc(naming.UnnamedResults(statement, text), func(result naming.UnnamedResult) bool {
-		return !result.FitsColumn() || strings.Contains(result.Name, functions.MemberFunction)
+		isRead := strings.Contains(text, naming.QuoteName(result.Name)) // as where an earlier release spelt out a star
+		return !result.FitsColumn() && !isRead || strings.Contains(result.Name, functions.MemberFunction)
 	})
 	return naming.WithAliases(text, results)
 }
@@ -142,7 +144,7 @@ func withoutHome(ctx *sql.Context, text, home string) string {
 	tokens, rest := lex.Tokenize(text, sqlparser.ParserOptions{})
 	marked, places := slices.Clone(tokens), map[string]int{}
 	for i := 1; i+1 < len(tokens); i++ {
-		if strings.EqualFold(tokens[i].Value, home) && tokens[i+1].Kind == '.' && tokens[i-1].Kind != '.' {
+		if reflog.SameName(tokens[i].Value, home) && tokens[i+1].Kind == '.' && tokens[i-1].Kind != '.' {
 			mark := "*" + strconv.Itoa(i)
 			marked[i].Source, places[mark] = " "+naming.QuoteName(mark), i
 		}
@@ -194,7 +196,7 @@ func mayDefine(tokens []lex.Token, name string) bool {
 		before, after := tokens[i-1].Kind, tokens[i+1].Kind
 		inWith = inWith || before == sqlparser.WITH
 		if inWith && before != '.' && (after == sqlparser.AS || after == '(') &&
-			strings.EqualFold(tokens[i].Value, name) {
+			reflog.SameName(tokens[i].Value, name) {
 			return true
 		}
 	}

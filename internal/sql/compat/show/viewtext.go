@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -69,7 +70,7 @@ func showView(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.Row)
 	text := strings.TrimSpace(
 		syntax.QuotedOrComment.ReplaceAllStringFunc(functions.WithMemberOf(view.TextDefinition), keepQuoted),
 	)
-	isCalled := func(column *sql.Column, name string) bool { return strings.EqualFold(column.Name, name) }
+	isCalled := func(column *sql.Column, name string) bool { return reflog.SameName(column.Name, name) }
 	switch {
 	case strings.HasPrefix(text, "(`"): // from ViewToShow, since no query begins so
 	case len(view.ColumnNames) > 0 && !slices.EqualFunc(view.Child.Schema(ctx), view.ColumnNames, isCalled):

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -152,7 +153,7 @@ func sourcesOfValue(ctx *sql.Context, rows sql.Node, value sql.Expression) []res
 
 // sourcesOfColumn looks in a query for a table's column, or without a table for what a lower node has computed.
 func sourcesOfColumn(ctx *sql.Context, rows sql.Node, table, name string) []resultSource {
-	isNamed := table != "" && strings.EqualFold(plantree.NameOf(rows), table)
+	isNamed := table != "" && reflog.SameName(plantree.NameOf(rows), table)
 	if stored := plantree.TableOf(rows); stored != nil {
 		if at := stored.Schema(ctx).IndexOfColName(name); isNamed && at >= 0 {
 			return []resultSource{{column: stored.Schema(ctx)[at]}}
@@ -176,8 +177,8 @@ func sourcesOfColumn(ctx *sql.Context, rows sql.Node, table, name string) []resu
 	case sql.Projector:
 		for _, result := range n.ProjectedExprs() {
 			alias, isAlias := result.(*expression.Alias)
-			if table == "" && (isAlias && strings.EqualFold(alias.Name(), name) ||
-				!plantree.IsOfType[*expression.GetField](result) && strings.EqualFold(result.String(), name)) {
+			if table == "" && (isAlias && reflog.SameName(alias.Name(), name) ||
+				!plantree.IsOfType[*expression.GetField](result) && reflog.SameName(result.String(), name)) {
 				return sourcesOfValue(ctx, rows.Children()[0], result)
 			}
 		}

@@ -2,7 +2,6 @@ package tabledef
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -10,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/lex"
@@ -57,7 +57,7 @@ func refuseMisplacedColumns(ctx *sql.Context, node sql.Node) (sql.Node, transfor
 		return node, transform.SameTree, nil
 	}
 	create, ok := copier.Destination.(*plan.CreateTable)
-	haveOneName := func(a, b *sql.Column) bool { return strings.EqualFold(a.Name, b.Name) }
+	haveOneName := func(a, b *sql.Column) bool { return reflog.SameName(a.Name, b.Name) }
 	if ok && !slices.EqualFunc(create.PkSchema().Schema, copier.Source.Schema(ctx), haveOneName) {
 		return nil, transform.SameTree, hook.Unsupported("CREATE TABLE ... SELECT can declare only the query's first " +
 			"columns, in their order: create the table, and fill it with INSERT ... SELECT")

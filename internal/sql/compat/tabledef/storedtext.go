@@ -17,6 +17,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -301,7 +302,7 @@ func isSameTree(ctx *sql.Context, a, b sql.Expression) bool {
 		return false
 	}
 	if field, ok := a.(*expression.GetField); ok {
-		return strings.EqualFold(field.Name(), b.(*expression.GetField).Name())
+		return reflog.SameName(field.Name(), b.(*expression.GetField).Name())
 	}
 	if literal, ok := a.(*expression.Literal); ok { // whose text may be held as bytes
 		return fmt.Sprintf("%x", literal.Value()) == fmt.Sprintf("%x", b.(*expression.Literal).Value()) ||

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
@@ -169,7 +170,7 @@ func (p floatPlaces) noteUpserted(ctx *sql.Context, insert *plan.InsertInto) {
 			if field, ok := e.(*expression.GetField); ok && field.Id() != 0 {
 				at := schema.IndexOfColName(field.Name())
 				if at >= 0 &&
-					(plantree.IsOfNodeType[*plan.Values](insert.Source) || strings.EqualFold(field.Table(), schema[at].Source)) {
+					(plantree.IsOfNodeType[*plan.Values](insert.Source) || reflog.SameName(field.Table(), schema[at].Source)) {
 					if _, places, declared := coerce.BoundsOf(schema[at]).Places(); declared {
 						p[field.Id()] = storedColumn(places, schema[at].Type)
 					}

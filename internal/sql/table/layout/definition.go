@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
 )
@@ -66,12 +67,12 @@ func (l *Layout) Definition() *Definition {
 
 // ColumnByName returns a column's position, or -1.
 func (d *Definition) ColumnByName(name string) int {
-	return slices.IndexFunc(d.Columns, func(c serial.Column) bool { return strings.EqualFold(c.Name, name) })
+	return reflog.IndexOfName(d.Columns, name, func(c serial.Column) string { return c.Name })
 }
 
 // IndexByName returns a secondary index's position, or -1.
 func (d *Definition) IndexByName(name string) int {
-	return slices.IndexFunc(d.Indexes, func(ix IndexDefinition) bool { return strings.EqualFold(ix.Name, name) })
+	return reflog.IndexOfName(d.Indexes, name, func(ix IndexDefinition) string { return ix.Name })
 }
 
 func (d *Definition) columnByTag(tag uint64) int {

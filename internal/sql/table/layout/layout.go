@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -15,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
@@ -214,7 +214,7 @@ func (l *Layout) TargetRowSize() int {
 
 // ColumnByName returns the position of a column, or -1.
 func (l *Layout) ColumnByName(name string) int {
-	return slices.IndexFunc(l.Columns, func(c Column) bool { return strings.EqualFold(c.Name, name) })
+	return reflog.IndexOfName(l.Columns, name, func(c Column) string { return c.Name })
 }
 
 // ColumnByTag returns the position of a column, or -1.

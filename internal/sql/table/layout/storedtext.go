@@ -2,13 +2,13 @@ package layout
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 )
@@ -47,7 +47,7 @@ func nameForStorage(_ *sql.Context, e sql.Expression) (sql.Expression, transform
 
 // Mentions reports whether a stored expression reads a column.
 func Mentions(text, column string) bool {
-	return slices.ContainsFunc(ColumnsIn(text), func(name string) bool { return strings.EqualFold(name, column) })
+	return slices.ContainsFunc(ColumnsIn(text), func(name string) bool { return reflog.SameName(name, column) })
 }
 
 // ColumnsIn names the columns that a stored expression reads.

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+)
+
+// answersWith runs statements in which each § stands for a capital letter, and gives the answers with § again.
+func answersWith(t *testing.T, capital string, statements ...string) (answers []string) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	for _, statement := range append([]string{
+		"CREATE DATABASE §db", "USE §db",
+		"CREATE TABLE §t (§id INT PRIMARY KEY, §l VARCHAR(9), KEY (§l))", "INSERT INTO §t VALUES (1, 'a'), (2, 'a'), (3, 'b')",
+	}, statements...) {
+		answer := c.ask(strings.ReplaceAll(statement, "§", capital))
+		answers = append(answers, statement+": "+strings.ReplaceAll(answer, capital, "§"))
+	}
+	return answers
+}
+
+func TestADottedCapitalIsALetterLikeAnyOther(t *testing.T) {
+	statements := []string{
+		"SELECT §l, COUNT(*) FROM §t GROUP BY §l", "SELECT UPPER(§l) FROM §t WHERE §l = 'b'",
+		"SELECT COUNT(*) FROM §t JOIN §t AS §u USING (§l)", "UPDATE §t SET §l = CONCAT(§l, §id) WHERE §l = 'a'",
+		"CREATE VIEW §v AS SELECT * FROM §t", "SELECT * FROM §v", "DROP VIEW IF EXISTS §v",
+		"CREATE TABLE §copy AS SELECT * FROM §t", "SELECT * FROM §copy ORDER BY 1", "SELECT COUNT(*) FROM dolt_history_§t",
+		"ALTER TABLE §t ADD n INT DEFAULT (§id + 1) AFTER §id", "SHOW CREATE TABLE §t",
+		"SELECT index_name FROM information_schema.statistics WHERE table_name = '§t' AND non_unique",
+		"DROP TABLE IF EXISTS §t, §copy", "SHOW TABLES", "DROP DATABASE IF EXISTS §db", "SHOW DATABASES",
+	}
+	want := answersWith(t, "Ş", statements...)
+	require.NotContains(t, strings.Join(want, "\n"), "error")
+	assert.Equal(t, want, answersWith(t, "İ", statements...))
+}
+
+func TestTheEnginesOwnScopesKnowADottedCapital(t *testing.T) {
+	statements := []string{
+		"SELECT §db.§t.§id FROM §t", "SELECT §z FROM (SELECT §l AS §z FROM §t) AS d",
+		"ALTER TABLE §t ADD §g INT AS (§id + 1)", "UPDATE §t SET §l = 'c'",
+		"DELETE §t FROM §t JOIN §t AS other USING (§id)",
+	}
+	want, got := answersWith(t, "Ş", statements...), answersWith(t, "İ", statements...)
+	knownbug.Open(t, "dotted-capital-column-not-found", "error 1054", func(t require.TestingT) { assert.Equal(t, want, got) })
+}
