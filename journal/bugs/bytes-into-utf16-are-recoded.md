@@ -9,7 +9,7 @@
 
 **Cause.** Writes decoded bytes only for character sets of one byte, by a step of their own.
 
-**Fix.** Writes, casts and `ALTER` share `coerce.Decoded`, also for an ENUM or a SET. Bytes that are no text there get
+**Fix.** Writes, defaults, casts and `ALTER` share `coerce.Decoded`, also for an ENUM or a SET. Bytes that are no text there get
 error 1366.
 
 **Test.** `TestBytesAreReadInTheCharacterSetOfTheirColumn` in `internal/sql/compat/fit_test.go`.

@@ -233,3 +233,11 @@ func TestBytesAreReadInTheCharacterSetOfTheirColumn(t *testing.T) {
 		failingWrite("UPDATE t SET c = x'e9'", "1366"),
 	)
 }
+
+func TestTheBytesOfADefaultAreReadInTheCharacterSetOfItsColumn(t *testing.T) {
+	compattest.Run(t, nil, afterWrites("SELECT * FROM t", "A,B,C,D,Ã©",
+		`CREATE TABLE t (a CHAR(2) DEFAULT x'0041', b CHAR(2), c INT) CHARACTER SET utf16`,
+		"ALTER TABLE t ALTER b SET DEFAULT x'0042'", "ALTER TABLE t MODIFY c CHAR(2) DEFAULT x'0043'",
+		"ALTER TABLE t ADD d CHAR(2) DEFAULT x'0044', ADD e CHAR(2) CHARACTER SET latin1 DEFAULT x'c3a9'",
+		"INSERT INTO t () VALUES ()"))
+}

@@ -65,6 +65,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		tabledef.TangledClauses(),
 		syntax.AnyValue(),
 		typing.BinaryOperands(),
+		tabledef.ByteDefaults(),
 		functions.CountNull(),
 		tabledef.CreateSelectOrder(),
 		functions.DateFormats(),
