@@ -330,7 +330,7 @@ func TestReplicasThatAreAllSlowCouriersTakeTheirOwnCopiesInTime(t *testing.T) {
 			}
 			slowed(n)
 		}
-		r.trickle(time.Minute)
+		r.trickle(80 * time.Second)
 		lag, limit = r.worstLag, r.MaxStaleness
 	})
 	knownbug.Open(t, "slow-couriers-add-up", "goes stale", func(t require.TestingT) {
