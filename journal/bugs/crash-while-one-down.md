@@ -9,10 +9,11 @@
 
 **Cause.** A voter cannot know that its disk is current, and only a clean stop left [a farewell](../a-farewell.md).
 
-**Fix.** A killed process is cured. It notes its bounds in `/dev/shm` before each vote or acknowledgement leaves, and one witness confirms that no run has taken part since (`consensus/note.go`). So a machine that is
+**Fix.** In part. A voter that is killed can mostly return. It notes its bounds in `/dev/shm` before each vote or acknowledgement leaves, and one witness confirms that no run has taken part since (`consensus/note.go`). So a machine that is
 put back with the memory that it had between two runs still waits. In all other cases `voter vouch` now works at the voter that waits.
 
 It stays open after a reboot, when the witness has restarted too, even after a clean stop, and for about half of the cases in which two voters die at the same moment.
+An independent, model-run test of the fix found two more: a leader is killed, and its successor dies before it is back; and a voter is killed again within half a second of its start.
 
 **Test.** `TestTwoVotersOfThreeGoOnAfterOneOfThemIsKilled` and the seeded `TestSimulationOfNotes` in `internal/primary/consensus`. The tally, the opening, the bounds and the shared witness were taken out in turn, and a
 scripted test failed each time. `TestAPrimaryIsKilledWhileTheThirdIsDown` in `test/operations` has the reboot as an expected failure.

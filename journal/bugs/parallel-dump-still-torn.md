@@ -22,5 +22,8 @@ table lock, or under a global lock that its own program also uses: they look lik
 **Tried and failed.** Failing every `UNLOCK TABLES` whose lock was overtaken was weighed, and not built. The lock's node
 sees the same statements whether or not a further worker is elsewhere, so it would fail each sound dump under writes. It
 would not suffice either: a worker on a node that lags reads an older state than the lock, with no write in between. A
-cure needs a lock that every node has heard of before it is granted, which any replica's reader could use to stall the
-cluster. MySQL's lock does not reach another replica either.
+cure needs a lock that every node has heard of before it is granted.
+MySQL's lock does not reach another replica either.
+
+**Checked.** An independent, model-run reading found that this argument holds for a worker on another node. It does not excuse the cases that are
+left on the lock's own node. A holder that disconnects, and never says `UNLOCK TABLES`, is not told either.

@@ -18,3 +18,6 @@ The case that showed the bug passes so. It stays open for the snapshot of a whol
 
 **Tried and failed.** Take a power loss at the moment of the snapshot, with one follower dead. The primary and all who reach it then have the same bytes as after the rollback, and no later write exists. A rule must wait in both cases or in
 neither, and waiting lets one dead follower of hundreds stop the cluster after each power loss. The length of the outage does not tell them apart either.
+
+**Checked.** An independent, model-run test of the fix restored the files over the old ones, which keeps their times of birth. The marked file is now made anew at each start
+(`TestAMarkOfAnEarlierRunThatIsCopiedOverTheFileIsACopy`, seen to fail without that). Such a copy still passes if it was taken in the primary's last run.

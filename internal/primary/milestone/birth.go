@@ -1,6 +1,7 @@
 package milestone
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -19,13 +20,21 @@ func birthOf(path string) string {
 	return fmt.Sprintf("%d.%09d\n", stat.Btime.Sec, stat.Btime.Nsec)
 }
 
-// MarkOriginal writes a file's time of birth into it.
+// MarkOriginal replaces a file by a new one that holds its own time of birth. A copy of the old one that is later written
+// over it keeps that new time, and so is noticed too.
 func MarkOriginal(path string) error {
-	marked, _ := os.ReadFile(path)
-	if birth := birthOf(path); birth != "" && birth != string(marked) {
-		return os.WriteFile(path, []byte(birth), 0o600)
+	if birthOf(path) == "" {
+		return nil
 	}
-	return nil
+	fresh, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fresh.WriteString(birthOf(fresh.Name()))
+	if err = errors.Join(err, fresh.Sync(), fresh.Close()); err != nil {
+		return err
+	}
+	return os.Rename(fresh.Name(), path)
 }
 
 // IsCopy reports whether a file has been copied since MarkOriginal, as far as that can be told.

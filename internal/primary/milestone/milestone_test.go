@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +33,20 @@ func TestAMilestoneWithoutAChecksumIsRead(t *testing.T) {
 	const record = `{"Cluster":"c","Group":{"Epoch":0,"ID":77},"Applied":{"Term":2,"Index":40}}`
 	require.NoError(t, os.WriteFile(places.File, []byte(record), 0o600))
 	require.Equal(t, reached, places.Furthest())
+}
+
+func TestAMarkOfAnEarlierRunThatIsCopiedOverTheFileIsACopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "STARTED")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, MarkOriginal(path))
+	earlier, err := os.ReadFile(path)
+	require.NoError(t, err)
+	if len(earlier) == 0 {
+		t.Skip("this filesystem has no times of birth")
+	}
+	time.Sleep(20 * time.Millisecond) // those times go by the kernel's tick
+	require.NoError(t, MarkOriginal(path))
+	require.False(t, IsCopy(path))
+	require.NoError(t, os.WriteFile(path, earlier, 0o600))
+	require.True(t, IsCopy(path))
 }
