@@ -76,9 +76,9 @@ func (c *logCmd) start(ctx context.Context, client *httpapi.Client) (reflog.Posi
 	if c.After != nil {
 		return *c.After, nil
 	}
-	extent, err := client.Log(ctx, httpapi.LogQuery{After: math.MaxUint64, Rows: c.Rows})
-	if c.Last == nil {
-		return extent.Oldest, err
+	entries := uint64(math.MaxUint64)
+	if c.Last != nil {
+		entries = *c.Last
 	}
-	return max(extent.Oldest, extent.Holes.Back(extent.Position, *c.Last)), err
+	return client.LogStart(ctx, entries, c.Rows)
 }

@@ -39,7 +39,8 @@ func (s *Server) log(r *http.Request) (LogPage, error) {
 	for {
 		_ = turns.Join(ctx) // a request whose client has gone ends below
 		changed := s.opts.Node.Changed()
-		need := repo.Need{History: q.Rows, HistoryAfter: q.After}
+		// The oldest position is not known until the node has filled in its log.
+		need := repo.Need{History: q.Rows, HistoryAfter: q.After, Log: fromOldest}
 		page, err := s.readPage(ctx, q, need, fromOldest)
 		if pruned, ok := errors.AsType[*reflog.PrunedError](err); ok && s.lacksLog(pruned).Status != http.StatusGone {
 			need.Log, need.LogAfter = true, pruned.After

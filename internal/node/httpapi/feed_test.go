@@ -193,3 +193,24 @@ func TestADamagedLogSendsItsReaderToAnotherNode(t *testing.T) {
 		assert.ErrorContains(t, err, "damaged")
 	}
 }
+
+// beforeBackfill is a view whose log begins at its head.
+type beforeBackfill struct{ repo.View }
+
+func (v beforeBackfill) OldestEvent() reflog.Position { return v.Head().Position }
+
+func TestTheFeedFromItsStartWaitsForTheLogOfANewNode(t *testing.T) {
+	f := newFixture(t, "127.0.0.1", false)
+	f.create("a", "b", "c")
+	f.mu.Lock()
+	f.filling, f.wrap = true, func(view repo.View) repo.View {
+		if _, lacksLog := view.(withoutLog); lacksLog {
+			return beforeBackfill{view}
+		}
+		return view
+	}
+	f.mu.Unlock()
+	page, err := httpapi.Get[httpapi.LogPage](t.Context(), f.client(httpapi.Login{}), "/v1/log")
+	require.NoError(t, err)
+	require.Len(t, page.Events, 3)
+}

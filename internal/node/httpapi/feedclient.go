@@ -27,6 +27,22 @@ func (c *Client) Log(ctx context.Context, q LogQuery) (LogPage, error) {
 	return Get[LogPage](ctx, c, "/v1/log?"+values.Encode())
 }
 
+// LogStart returns the position that lies so many entries before the head, or else the oldest that the node can give.
+func (c *Client) LogStart(ctx context.Context, entries uint64, withRows bool) (reflog.Position, error) {
+	probe := LogQuery{After: math.MaxUint64, Rows: withRows}
+	extent, err := c.Log(ctx, probe)
+	start := extent.Holes.Back(extent.Position, min(entries, extent.Holes.Count(0, extent.Position)))
+	if err != nil || start >= extent.Oldest {
+		return start, err
+	}
+	// A request without after waits for the log that a new node has yet to fill in.
+	if _, err := Get[LogPage](ctx, c, "/v1/log?limit=1"); err != nil {
+		return 0, err
+	}
+	extent, err = c.Log(ctx, probe)
+	return max(start, extent.Oldest), err
+}
+
 // ReadLog hands each event after q.After to handle, up to the head that the node has when the call
 // begins or a little more.
 func (c *Client) ReadLog(ctx context.Context, q LogQuery, handle func(Event) error) error {
