@@ -72,6 +72,10 @@ func (r *Roster) Advance(p Progress, log Log) {
 		if m := &r.Members[i]; m.Durable < r.Head {
 			m.Held += p.Elapsed
 		}
+		if traits, holds := r.ownHold(r.Members[i], p.Limits); holds && traits.Own < r.Head {
+			traits.OwnHeld += p.Elapsed
+			r.Traits[r.Members[i].Name] = traits
+		}
 	}
 	for _, a := range p.Advances {
 		r.advance(a, log.Head)
@@ -145,6 +149,9 @@ func (r *Roster) raiseFloor(limits Limits, log Log) {
 		if m.Durable < floor && !limits.Expired(m) {
 			floor, r.HeldBy = m.Durable, m.Name
 		}
+		if traits, holds := r.ownHold(m, limits); holds && traits.Own < floor {
+			floor, r.HeldBy = traits.Own, m.Name
+		}
 	}
 	floor = max(floor, r.Rules.Floor)
 	if limits.MaxBytes > 0 {
@@ -169,6 +176,12 @@ func (r *Roster) cappedFloor(maxBytes int64, log Log) (floor reflog.Position) {
 
 // Expired reports whether a member's hold has run out.
 func (l Limits) Expired(m Member) bool { return m.Held > l.Hold }
+
+// ownHold reports whether a member holds the log at Traits.Own, whatever has become of its reader's hold.
+func (r *Roster) ownHold(m Member, limits Limits) (_ Traits, holds bool) {
+	traits := r.Traits[m.Name]
+	return traits, traits.Own > m.Reached && traits.OwnHeld <= limits.Hold
+}
 
 // settled reports whether the passing of time would leave the roster as it is.
 func (r *Roster) settled(limits Limits, head reflog.Position) bool {

@@ -67,6 +67,10 @@ type Traits struct {
 	Stopped uint64 `cbor:",omitempty"`
 	// Replaced says that an earlier process of its name, at another place, may only be cut off, and still answer reads.
 	Replaced bool `cbor:",omitempty"`
+	// Own is the highest position that it had whole and on disk while a reader made it report an earlier one. OwnHeld
+	// is Member.Held for that position, so that the reader uses none of the member's own hold.
+	Own     reflog.Position `cbor:",omitempty"`
+	OwnHeld time.Duration   `cbor:",omitempty"`
 }
 
 // over returns t, with what only old knows. Every Join and report knows Unbounded.
@@ -74,7 +78,11 @@ func (t Traits) over(old Traits) Traits {
 	if t.Replaced || old.Replaced { // the limit must cover the earlier process too
 		t.StalenessLimit = max(t.StalenessLimit, old.StalenessLimit)
 	}
+	if t.Own <= old.Own {
+		t.Own, t.OwnHeld = old.Own, old.OwnHeld
+	}
 	return Traits{
+		Own: t.Own, OwnHeld: t.OwnHeld,
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
 		Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
 		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced, Unbounded: t.Unbounded,

@@ -344,3 +344,26 @@ func BenchmarkProgress(b *testing.B) {
 		b.ReportMetric(float64(len(note)), "note-bytes")
 	}
 }
+
+func TestAStuckReaderUsesNoneOfItsNodesHold(t *testing.T) {
+	for _, stuckFor := range []int{25, 40} {
+		l := newLeader(Limits{Hold: 30 * time.Second})
+		r1 := l.mustJoin(t, "r1", 1)
+		for range stuckFor {
+			l.head++
+			l.hear(protocol.Report{Process: r1, Durable: 1, Status: status.Node{Durable: l.head, Whole: l.head}})
+			l.pass(1)
+		}
+		require.Equal(t, stuckFor < 30, l.Rules.Floor == 1, "the reader has one hold")
+		left := l.head
+		l.tracker = NewTracker(l.now)
+		for range 28 {
+			l.head++
+			l.pass(1)
+		}
+		require.Equal(t, left, l.Rules.Floor)
+		l.pass(4)
+		require.Equal(t, l.head, l.Rules.Floor)
+		require.False(t, l.pass(2), "an idle cluster writes nothing")
+	}
+}

@@ -76,6 +76,10 @@ func (h heard) traits() Traits {
 	if h.Status.Role == status.Relay && CheckName(h.Status.Peer) == nil {
 		traits.Peer = h.Status.Peer
 	}
+	// A report of another history has Durable set to zero.
+	if own := min(h.Status.Durable, h.Status.Whole); h.Durable > 0 && own > h.Durable {
+		traits.Own = own
+	}
 	if h.Leaving {
 		traits.Stopped = h.Start
 	}
