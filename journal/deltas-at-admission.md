@@ -18,6 +18,14 @@ The third was built; the others were not tried.
 | A replica that keeps only main, after 20 merges | 11 MB | 160 MB | 10 MB |
 | A late backlog of 680 updates | 145 MB | did not fit in 320 MB | 145 MB |
 
+It costs time. With three voters on four shared cores, and one run each, an `UPDATE` of a table of 65 MB took:
+
+| Changes | Before | Now | Stored before | Now |
+|---|--:|--:|--:|--:|
+| A number in every 20th row | 0.85 s | 1.34 s | 59 MB | 3 MB |
+| A number in every row | 2.18 s | 2.95 s | 66 MB | 3 MB |
+| Nearly every byte | 3.02 s | 3.98 s | 66 MB | 65 MB |
+
 ## Two writers of one chunk
 
 Look-ups find the newest copy of a chunk. If that could be a delta, two writers might each put a chunk on top of the
