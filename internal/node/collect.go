@@ -23,7 +23,7 @@ type collector struct {
 }
 
 func (i *instance) checkTightness() {
-	if tight := i.store.IsTight(); !i.collector.tight.Swap(tight) && tight {
+	if tight := i.store.IsTight(i.Status().CacheBytes); !i.collector.tight.Swap(tight) && tight {
 		i.logger.Warn("the disk is filling; with min_history = auto, the cluster now shortens its log, a day at a time, down to one")
 	}
 }

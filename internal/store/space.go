@@ -99,10 +99,12 @@ func (s *Store) Room() Room {
 }
 
 // IsTight reports whether the disk is filling, well before a write would be refused, and a higher floor would help. That
-// frees nothing on an archive, and on a replica only the log itself.
-func (s *Store) IsTight() bool {
+// frees nothing on an archive, and on a replica only the log itself. The bytes of a cache on the same disk count as
+// free.
+func (s *Store) IsTight(cached int64) bool {
 	const enough = 1 << 30
 	spare, _ := s.space.spare()
+	spare += cached
 	_, total := s.space.onDisk()
 	if s.IsArchive() || spare >= min(total/4, max(enough, s.Stats().DiskBytes/8)) {
 		return false

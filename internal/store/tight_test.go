@@ -24,12 +24,13 @@ func TestADiskIsTightWhereAShorterLogWouldHelp(t *testing.T) {
 		f := newFixture(t, opts, defaultLimits())
 		f.push("main", f.origin.Tree(smallTree))
 		require.NoError(t, f.Sync(t.Context()))
-		assert.False(t, f.IsTight())
+		assert.False(t, f.IsTight(0))
 		device.free = 900 << 20
-		assert.Equal(t, opts.KeepHistory, f.IsTight())
+		assert.Equal(t, opts.KeepHistory, f.IsTight(0))
 		device.free = 1 << 20
-		assert.True(t, f.IsTight())
+		assert.True(t, f.IsTight(0))
+		assert.False(t, f.IsTight(5<<30), "a cache gives way")
 		archives = true
-		assert.False(t, f.IsTight())
+		assert.False(t, f.IsTight(0))
 	})
 }
