@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,6 +39,11 @@ func TestARelayThatHasServedFromASeedIsNotPromotedAsABackup(t *testing.T) {
 	assert.Equal(t, []string{token.ID}, validTokens(t, relay))
 }
 
+// passingBranch leaves a commit in the log that a replica collects.
+var passingBranch = []string{
+	"CALL dolt_branch('scratch')", "CREATE TABLE `atlas/scratch`.notes (id INT PRIMARY KEY)", "CALL dolt_branch('-D', 'scratch')",
+}
+
 func TestAPromotedReplicaLeavesTheRelaysTheirHistory(t *testing.T) {
 	t.Parallel()
 	for name, relayLags := range map[string]bool{"the relay is as far": false, "the relay lags": true} {
@@ -59,6 +65,7 @@ func TestAPromotedReplicaLeavesTheRelaysTheirHistory(t *testing.T) {
 				require.NoError(t, relay.Stop())
 			}
 			execAll(t, db, "CALL dolt_branch('-D', 'late')")
+			execAll(t, db, passingBranch...)
 			addPlaces(t, primary, 2, 2)
 			if awaitPlaces(t, "1,2", heir); !relayLags {
 				awaitPlaces(t, "1,2", relay)
@@ -153,6 +160,28 @@ func TestThePromotionOfAnArchiveDoesNotTakeTheFloorBack(t *testing.T) {
 			exits(t, 0, "promote", "--config", archive.Config, "--dir", string(c.Dir()), "--yes")
 			start(t, c, archive)
 			assert.GreaterOrEqual(t, statusOf(t, archive).Floor, floor)
+		})
+	}
+}
+
+func TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 2))
+	primary, relay, heir, replica := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1"), c.Node("replica-2")
+	addPlaces(t, primary, 1, 1)
+	execAll(t, connect(t, primary.DSN("atlas")), passingBranch...)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
+	primary.Kill()
+	require.NoError(t, errors.Join(relay.Wipe(), heir.Stop(), relay.Follow(heir.Name)))
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	start(t, c, heir, relay)
+	for _, address := range []string{heir.HTTP, relay.HTTP, replica.HTTP} {
+		eventually(t, func(c *assert.CollectT) {
+			answer, err := http.Get("http://" + address + "/v1/log?after=1&rows=true")
+			require.NoError(c, err)
+			defer answer.Body.Close()
+			assert.Equal(c, http.StatusGone, answer.StatusCode)
 		})
 	}
 }

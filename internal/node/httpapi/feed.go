@@ -202,7 +202,7 @@ func (e Event) size() int {
 func (s *Server) lacksLog(pruned *reflog.PrunedError) *Error {
 	node := s.opts.Node.Status()
 	soughtInVain := node.Role == status.Primary && node.State == status.Ready && pruned.After < node.Oldest
-	if pruned.After >= node.Floor && !soughtInVain {
+	if pruned.After >= max(node.Floor, node.Lost) && !soughtInVain {
 		return refusal(http.StatusServiceUnavailable, "this node has yet to fill in its log from position %d to %d",
 			pruned.After, pruned.Oldest)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
@@ -58,17 +60,32 @@ func earliestHistory(opts Options) reflog.Position {
 	return opts.Store.Head().Position
 }
 
-// bridge fetches what a replica has collected of the entries after a position, which no relay has. A relay that could not be
-// given those would be resynced, and lose its history.
-func (s *salvage) bridge(ctx context.Context, fetch Fetch, after reflog.Position) error {
+// bridgePatience bounds how long a promotion is put off for the sake of old commits.
+const bridgePatience = 30 * time.Second
+
+// bridge fetches what a replica has collected of the entries after a position, which no relay has. It returns the targets
+// that nobody can give, for the new epoch to give up. A relay that could not be served those entries would be resynced, and
+// lose its history.
+func (s *salvage) bridge(ctx context.Context, fetch Fetch, after reflog.Position) (gone []chunk.Addr, _ error) {
+	began, tried := time.Now(), map[chunk.Addr]bool{}
 	for record := range s.recordsAfter(after) {
-		missing := slices.Concat(record.Entry.OldTargets(), record.Entry.Targets())
-		if !slices.ContainsFunc(missing, s.lacks) {
-			continue
-		}
-		if err := fetch(ctx, missing, nil); err != nil || slices.ContainsFunc(missing, s.lacks) {
-			return err
+		for _, c := range record.Entry.Changes {
+			for _, target := range []chunk.Addr{c.Old, c.New} {
+				if tried[target] || !s.lacks(target) {
+					continue
+				}
+				tried[target] = true
+				buildsOnGone := target == c.New && c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old)
+				if !buildsOnGone {
+					if err := fetch(ctx, []chunk.Addr{target}, nil); err != nil || time.Since(began) > bridgePatience {
+						return nil, err
+					}
+				}
+				if s.lacks(target) {
+					gone = append(gone, target)
+				}
+			}
 		}
 	}
-	return s.failure
+	return gone, s.failure
 }

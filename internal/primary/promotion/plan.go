@@ -65,6 +65,8 @@ type Plan struct {
 
 	// tail's commit also covers the writes that another node shows.
 	tail machine.Tail
+	// collected is the result of salvage.bridge.
+	collected []chunk.Addr
 }
 
 // Options describe the node to promote.
@@ -149,7 +151,11 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.Checkpoint().Members))
 	plan.Electorates = electorates(m.Checkpoint(), plan.tail)
 	if opts.Fetch != nil {
-		if err := gather(ctx, opts, plan.tail); err != nil {
+		err := gather(ctx, opts, plan.tail)
+		if err == nil && !st.KeepsHistory() && opts.OnRelays.Last > 0 {
+			plan.collected, err = (&salvage{store: st, format: opts.Format}).bridge(ctx, opts.Fetch, opts.OnRelays.Last)
+		}
+		if err != nil {
 			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
 		}
 	}
@@ -171,11 +177,6 @@ func gather(ctx context.Context, opts Options, t machine.Tail) error {
 	s := &salvage{store: opts.Store, format: opts.Format}
 	if opts.Store.HasGap() {
 		if err := s.fill(ctx, opts.Fetch); err != nil {
-			return err
-		}
-	}
-	if !opts.Store.KeepsHistory() && opts.OnRelays.Last > 0 {
-		if err := s.bridge(ctx, opts.Fetch, opts.OnRelays.Last); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -145,7 +146,7 @@ func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 	}
 	// Only the first entry of an epoch can give up commits, so that may take a second one.
 	if !hasWrites || st.HasGap() {
-		if err := giveUpLost(ctx, m, opts); err != nil {
+		if err := giveUpLost(ctx, m, opts, plan.collected); err != nil {
 			return err
 		}
 	}
@@ -159,15 +160,16 @@ func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 }
 
 // giveUpLost begins an epoch with the changes that make the store whole.
-func giveUpLost(ctx context.Context, m *machine.Machine, opts Options) error {
+func giveUpLost(ctx context.Context, m *machine.Machine, opts Options, collected []chunk.Addr) error {
 	st := m.Store()
 	if !st.HasGap() {
-		return beginEpoch(ctx, m, opts, reflog.Loss{})
+		return beginEpoch(ctx, m, opts, reflog.Loss{Targets: collected})
 	}
 	loss, _, err := (&salvage{store: st, format: opts.Format}).loss()
 	if err != nil {
 		return err
 	}
+	loss.Targets = append(loss.Targets, collected...)
 	if opts.Amend != nil {
 		view, stage := st.View(), st.NewStage()
 		defer view.Release()

@@ -187,7 +187,9 @@ func (f *Follower) Reconfigure(settings Settings) {
 func (f *Follower) Status() status.Node {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.core.Status(f.opts.Clock())
+	node := f.core.Status(f.opts.Clock())
+	node.Lost = f.route.Lost
+	return node
 }
 
 // tell runs event, which calls the core, under the lock. It then brings the links, the transfers, the timer and the

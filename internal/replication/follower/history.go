@@ -29,7 +29,7 @@ func (f *Follower) withHistory(view repo.View, after reflog.Position) repo.View 
 	route, _ := f.Route()
 	floor, unpin := reflog.Position(0), func() {}
 	if !f.store.IsArchive() { // which has those commits itself, so that a reader of its past holds nobody's floor
-		floor = route.Rules.Floor
+		floor = max(route.Rules.Floor, route.Lost)
 		unpin = f.pins.hold(max(after, floor))
 	}
 	stored, unproven := f.store.View(), view.Unproven()
@@ -67,7 +67,10 @@ func (f *Follower) Floor() reflog.Position {
 	if f.route.Rules.Epoch != epoch {
 		return 0
 	}
-	return f.route.Rules.Floor
+	if f.store.KeepsHistory() {
+		return f.route.Rules.Floor
+	}
+	return max(f.route.Rules.Floor, f.route.Lost) // it could not read the commits of those entries through
 }
 
 // hurryLog reports whether the node has yet to fill in entries after a position, and if so has that begin at once.
