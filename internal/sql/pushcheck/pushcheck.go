@@ -77,6 +77,9 @@ func (p push) checkMove(ctx context.Context, from, to chunk.Addr) error {
 		if err != nil {
 			return err
 		}
+		if err := p.checkRebase(ctx, old, head); err != nil {
+			return err
+		}
 		bases = []chunk.Addr{old.Root}
 	} else if len(bases) == 0 {
 		bases = []chunk.Addr{{}}
