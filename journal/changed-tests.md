@@ -666,3 +666,19 @@ could pass the test's second. The longest hold is now 600 ms.
 
 A second, model-run reading found one thing weaker: no planted fault now fails `TestARegionIsBackSoonAfterABurst` every time. That needs a harder burst.
 It also sent a plain `INSERT` of 50 MB to a node with 200 MB, which the memory test no longer does. That was refused, at a peak of 239 MB.
+
+## A second reading of the changes since 49fb151c
+
+A model-run reading, apart from the changes' authors, of every line that an existing test lost.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAPushIsNotTestedAgainstATablesChecks` | Removed | It asserted a bug: a push with rows that break a check was taken |
+| `TestAColumnThatOneCommitOfDoltsDropsAndAddsCountsAsUpdated` | Replaced | It asserted a bug: an old edit went into a new column. The new tests demand a refusal both ways, and that plain writes merge |
+| `merges.txt`, the same change of schema on both sides | Rows in place of a refusal | It asserted a listed bug |
+| `isolation.txt`, two `UNLOCK TABLES` | Error 1213 in place of success | As strict. In both, a connection of the same program has read past the lock. Every read keeps its answer, and other tests assert that a sound dump unlocks. Unlike MySQL, the unlock now fails there |
+| `isolation.txt`, the count of `u` | Three lines later | The old order asserted that a program goes back behind what it has read. The answers are the same |
+| `TestVerifyReportsALostChunkOnlyIfItIsNeeded` | Also verifies as a backup | Stricter |
+| `origin.set` in `internal/store` | A move to a child is no longer forced | As strict, and nearer to what primaries write |
+| The tests of upgrades | Also the data of 49fb151c | Stricter |
+| `volatile`, `advice`, `farewell`, `traces`, `disk`, `bucket`, the rigs and the simulated voter | New arguments, names and helpers; switches that old tests leave off | No assertion, limit or seed changed |
