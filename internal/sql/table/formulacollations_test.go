@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
 // Dolt and earlier releases make such tables. Their keys have the ordinary cases, and a query has the Turkish ones.
@@ -17,13 +19,7 @@ func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
 	s := newFixture(t).open(chunk.Addr{})
 	s.must("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_general_ci, n INT)",
 		"CREATE UNIQUE INDEX small ON t ((LOWER(name)))")
-	definition := s.table("t").currentLayout().Definition()
-	for _, position := range []int{1, 3} {
-		definition.SetType(position, types.MustCreateString(sqltypes.VarChar, 9, sql.Collation_utf8mb4_turkish_ci))
-	}
-	turkish, err := definition.Build()
-	require.NoError(t, err)
-	require.NoError(t, s.redefine(s.ctx, "t", emptyContents(turkish)))
+	require.NoError(t, s.redefine(s.ctx, "t", withTurkishColumns(t, s.table("t").currentLayout(), 1, 3)))
 
 	const lookup = "SELECT id FROM t WHERE LOWER(name) = 'ırmak'"
 	s.must("INSERT INTO t VALUES (1, 'IRMAK', 0), (2, 'İZ', 0)")
@@ -37,4 +33,24 @@ func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
 	assert.Equal(t, "ılık; iz", s.ask("SELECT LOWER(name) FROM t ORDER BY id"))
 	s.must("DELETE FROM t WHERE LOWER(name) = 'ılık'")
 	assert.Equal(t, "2", s.ask("SELECT id FROM t"))
+}
+
+func TestAnOlderTurkishFormulaAgreesWithAQuery(t *testing.T) {
+	s := newFixture(t).open(chunk.Addr{})
+	s.must("CREATE TABLE t (name VARCHAR(9), capitals VARCHAR(9) AS (UPPER(name)) STORED)")
+	require.NoError(t, s.redefine(s.ctx, "t", withTurkishColumns(t, s.table("t").currentLayout(), 0, 1)))
+	s.must("INSERT INTO t (name) VALUES ('iz')")
+	knownbug.Open(t, "turkish-generated-column", `actual  : "İZ,IZ"`, func(t require.TestingT) {
+		assert.Equal(t, "İZ,İZ", s.ask("SELECT UPPER(name), capitals FROM t"))
+	})
+}
+
+func withTurkishColumns(t *testing.T, l *layout.Layout, positions ...int) *contents {
+	definition := l.Definition()
+	for _, position := range positions {
+		definition.SetType(position, types.MustCreateString(sqltypes.VarChar, 9, sql.Collation_utf8mb4_turkish_ci))
+	}
+	turkish, err := definition.Build()
+	require.NoError(t, err)
+	return emptyContents(turkish)
 }

@@ -1,0 +1,59 @@
+package primary
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/status"
+)
+
+func TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, func(o *Options) {
+		right := o.Clock
+		o.Clock = func() (time.Time, time.Duration) {
+			wall, uptime := right()
+			return wall.Add(-time.Hour), uptime
+		}
+	}).nodes[0]
+	main := n.create("main", small)
+	before := time.Now()
+	n.edit(main, 1)
+	view := n.store.View()
+	defer view.Release()
+	refused, datedLater := repo.NewTimeline().Check(t.Context(), view, before) != nil, n.lastEvent().Time.After(before)
+	knownbug.Open(t, "lone-clock-misleads-undo", "counts as made before", func(t require.TestingT) {
+		require.True(t, refused || datedLater, "the write counts as made before a time that it followed")
+	})
+}
+
+func TestRebootedVotersServeWhileTheirFollowersAreAway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	r.keepMilestones()
+	n := r.nodes[0]
+	n.create("main", small)
+	r.await("a follower to join", func() bool {
+		_, err := n.join("replica-1", 1, "")
+		return err == nil
+	})
+	n.stop()
+	n.places.Memory.Remove()
+	n.start()
+	var refusal error
+	r.await("it to serve, or to say that it will not", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, refusal = n.Prove(ctx)
+		return refusal == nil || slices.ContainsFunc(n.Status().Problems, func(p status.Problem) bool { return p.Kind == Unvouched })
+	})
+	knownbug.Open(t, "reboot-waits-for-relays", "waits for a witness", func(t require.TestingT) {
+		require.NoError(t, refusal, "a voter with all of its data waits for a witness")
+	})
+}
