@@ -29,3 +29,16 @@ func TestANameThatHavingDoesNotKnowIsAnOuterQuerys(t *testing.T) {
 			Want:  "error: give that an alias", Refused: true,
 		})
 }
+
+func TestHavingFindsAHiddenOuterTableAndACapitalAlias(t *testing.T) {
+	const bug = "having-refuses-two-names"
+	compattest.Run(t, []string{"CREATE TABLE a (id INT PRIMARY KEY, x INT)", "INSERT INTO a VALUES (1, 10), (2, 20)"},
+		compattest.Case{
+			Query: "SELECT id FROM a WHERE EXISTS (SELECT (SELECT 1) FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)", Want: "2",
+			OpenBug: bug, Wrong: "error 1235: x in HAVING is a column of the outer table a; give that an alias",
+		},
+		compattest.Case{
+			Query: "SELECT FLOOR(RAND()) AS R FROM a JOIN a b GROUP BY a.id HAVING MIN(b.x + 1) > R", Want: "0; 0",
+			OpenBug: bug, Wrong: "error 1146: table not found: b",
+		})
+}

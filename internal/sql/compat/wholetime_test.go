@@ -80,7 +80,9 @@ func TestATimeBesideADateIsOnTodaysDate(t *testing.T) {
 			asked("SELECT COUNT(*) FROM t WHERE seen IN (SELECT starts FROM shifts)", "0"),
 			asked("SELECT COUNT(*) FROM t WHERE "+today+" IN (SELECT closes FROM t)", "2"),
 			asked("SELECT COUNT(*) FROM shifts WHERE starts = TIMESTAMP '2021-01-01 09:00:00'", "1"),
-			asked("SELECT COUNT(*) FROM shifts WHERE starts BETWEEN TIMESTAMP '2021-01-01 08:00:00' AND TIMESTAMP '2021-01-01 10:00:00'", "1"),
+			asked("SELECT COUNT(*) FROM shifts WHERE starts BETWEEN TIMESTAMP '2021-01-01 08:00:00' AND TIMESTAMP '2021-01-01 10:00:00'", "0"),
+			asked("SELECT COUNT(*) FROM shifts WHERE starts BETWEEN CURDATE() + INTERVAL 8 HOUR AND TIME '10:00:00'", "1"),
+			asked("SELECT COUNT(*) FROM shifts WHERE starts BETWEEN NOW() - INTERVAL 1 DAY AND NOW() + INTERVAL 1 DAY", "2"),
 		)
 	}
 }

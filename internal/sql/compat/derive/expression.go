@@ -178,6 +178,8 @@ func (p *pass) combine(e sql.Expression, op operation) (*claim, error) {
 		common = claim{p.connection, coercible}
 	}
 	p.pinAll(p.textsAmong(operation{readsAsText: true}, op.sources), common, false)
+	p.pinAll(slices.DeleteFunc(slices.Clone(op.pieces), func(o *operand) bool { return o.typ == nil || !scalar.IsBytes(o.typ) }),
+		common, false)
 	return &common, nil
 }
 
@@ -189,9 +191,7 @@ func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
 			o.show(p.ctx) // by which those corrections know that bytes win
 		}
 	}
-	if common.collation == sql.Collation_binary || slices.ContainsFunc(texts, func(o *operand) bool {
-		return o.staysBytes(p.ctx, common.collation)
-	}) {
+	if common.collation == sql.Collation_binary || slices.ContainsFunc(texts, (*operand).staysBytes) {
 		return
 	}
 	for _, o := range texts {

@@ -137,16 +137,8 @@ func AsText(ctx *sql.Context, bytes sql.Expression, collation sql.CollationID) s
 }
 
 // staysBytes is for an operand beside a text of a stronger claim. Bytes, such as those of CHAR(10) or UNHEX(...), are read
-// in that text's character set, unless they are a procedure's variable or a literal that is no text there.
-func (o *operand) staysBytes(ctx *sql.Context, beside sql.CollationID) bool {
-	if !scalar.IsBytes(o.typ) {
-		return false
-	} else if literal, ok := o.Expression.(*expression.Literal); ok {
-		_, err := textOf(ctx, literal.Value(), o.typ, beside)
-		return err != nil
-	}
-	return o.coercibility == system
-}
+// in that text's character set, unless they are a procedure's variable.
+func (o *operand) staysBytes() bool { return scalar.IsBytes(o.typ) && o.coercibility == system }
 
 // textOf reads a value that is not NULL as a text of a collation.
 func textOf(ctx *sql.Context, value any, typ sql.Type, collation sql.CollationID) (string, error) {

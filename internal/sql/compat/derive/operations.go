@@ -22,6 +22,8 @@ type operation struct {
 	compared []*operand
 	// sources are what the result is made of, or chosen from. It has their collation.
 	sources []*operand
+	// pieces are cut out of the result or put into it. They have no say in its collation.
+	pieces []*operand
 	// readsAsText marks a comparison that takes a document or a number for its text.
 	readsAsText bool
 	// firstDecides marks one that goes by the collation of its first operand, however weak.
@@ -116,8 +118,12 @@ func operationOfFunction(name string, operands []*operand) operation {
 	case "export_set":
 		op.sources = operands[1:min(len(operands), 4)]
 	case "upper", "ucase", "lower", "lcase", "reverse", "left", "right", "substring", "substr", "mid", "substring_index",
-		"ltrim", "rtrim", "repeat", "lpad", "rpad", "replace", "insert", "quote", "soundex", "anyvalue", "any_value":
+		"ltrim", "rtrim", "repeat", "quote", "soundex", "anyvalue", "any_value":
 		op.sources = operands[:1]
+	case "replace":
+		op.sources, op.pieces = operands[:1], operands[1:]
+	case "lpad", "rpad", "insert":
+		op.sources, op.pieces = operands[:1], operands[len(operands)-1:]
 	case "strcmp", "find_in_set":
 		op.compared = operands
 	case "field":

@@ -65,7 +65,7 @@ func (p *pass) undoCastsToBytes(op operation) {
 	}
 	common, err := p.settle(op.name, false, written)
 	if err != nil || common.collation == sql.Collation_binary || slices.ContainsFunc(written, func(o *operand) bool {
-		return o.coercibility != ignorable && (!types.IsText(o.typ) && !coerce.IsMember(o.typ) || o.staysBytes(p.ctx, common.collation))
+		return o.coercibility != ignorable && (!types.IsText(o.typ) && !coerce.IsMember(o.typ) || o.staysBytes())
 	}) {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -18,16 +19,59 @@ func ConvertTextsAndMoments(ctx *sql.Context, e sql.Expression) (sql.Expression,
 	if compared, same, err := compareTimeWithNoTime(ctx, e); same == transform.NewTree || err != nil {
 		return compared, same, err
 	}
+	if compared, same, err := compareMemberWithMoment(ctx, e); same == transform.NewTree || err != nil {
+		return compared, same, err
+	}
 	compared, same := seekTextAmongMoments(ctx, e)
 	return compared, same, nil
 }
 
+// compareMemberWithMoment goes by the name of an ENUM or a SET, where the engine takes its number. As in MySQL, the name is
+// read as a date beside a date, and a time as a text. A moment that is not constant is left to kinds.go.
+func compareMemberWithMoment(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	if in, ok := e.(*expression.InTuple); ok {
+		if list, _ := in.Right().(expression.Tuple); len(list) == 1 {
+			if equality, same, err := compareMemberWithMoment(ctx, expression.NewEquals(in.Left(), list[0])); same == transform.NewTree {
+				return equality, same, err
+			}
+		}
+		return e, transform.SameTree, nil
+	}
+	comparison, ok := e.(expression.Comparer)
+	if !ok || !e.Resolved() {
+		return e, transform.SameTree, nil
+	}
+	left, right, same := EachPair(comparison.Left(), comparison.Right(),
+		func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
+			member, moment := &left, &right
+			if !coerce.IsMember(left.Type(ctx)) {
+				member, moment = moment, member
+			}
+			if !coerce.IsMember((*member).Type(ctx)) || !scalar.IsMoment((*moment).Type(ctx)) || !scalar.IsConstant(ctx, *moment) {
+				return left, right, transform.SameTree
+			}
+			if *member = memberAsText(ctx, *member); coerce.IsTimespan((*moment).Type(ctx)) {
+				*moment = asTextBeside(ctx, *moment, *member)
+			}
+			return left, right, transform.NewTree
+		})
+	if same == transform.SameTree {
+		return e, same, nil
+	}
+	compared, err := e.WithChildren(ctx, left, right)
+	return compared, same, err
+}
+
 // seekTextAmongMoments is for a comparison of several values, among which are a text and a date or a time. MySQL does not
 // take those pair by pair. In an IN or a BETWEEN that has a date and no number, all are dates. In any other IN, in a list of
-// rows and in a CASE, a text is sought among the texts of the dates and times.
+// rows and in a CASE, a text is sought among the texts of the dates and times. A CASE of a time takes the
+// time of day from a date.
 func seekTextAmongMoments(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity) {
 	switch e := e.(type) {
 	case *expression.Between:
+		if e.Resolved() && isTimeAmongDates(ctx, e.Val, e.Lower, e.Upper) {
+			return expression.NewBetween(scalar.CastTo(e.Val, types.DatetimeMaxPrecision), e.Lower, e.Upper), transform.NewTree
+		}
 		if e.Resolved() && kindsIn(ctx, e.Val, e.Lower, e.Upper).areDates() {
 			if sought, ends, same := textsAsDates(ctx, e.Val, expression.Tuple{e.Lower, e.Upper}); same == transform.NewTree {
 				return expression.NewBetween(sought, ends[0], ends[1]), same
@@ -44,6 +88,9 @@ func seekTextAmongMoments(ctx *sql.Context, e sql.Expression) (sql.Expression, t
 			branches, allSame := slices.Clone(e.Branches), transform.SameTree
 			for i := range branches {
 				value, same := momentsAsTexts(ctx, e.Expr, expression.Tuple{branches[i].Cond})
+				if coerce.IsTimespan(e.Expr.Type(ctx)) && types.IsTime(value[0].Type(ctx)) {
+					value[0], same = asTimeOf(calendar.MaxDigits).Of(ctx, value[0]), transform.NewTree
+				}
 				branches[i].Cond, allSame = value[0], allSame && same
 			}
 			if allSame == transform.NewTree {
@@ -68,6 +115,9 @@ func afterConvertingTexts(correct transform.ExprFunc) transform.ExprFunc {
 
 func seekInList(ctx *sql.Context, sought sql.Expression, list expression.Tuple) (sql.Expression, expression.Tuple, transform.TreeIdentity) {
 	has := kindsIn(ctx, sought, list...)
+	if len(list) > 1 && isTimeAmongDates(ctx, sought, list...) {
+		return scalar.CastTo(sought, types.DatetimeMaxPrecision), list, transform.NewTree
+	}
 	isEquality := len(list) == 1 && (!has.time || scalar.IsConstant(ctx, sought))
 	if isEquality || !has.date && !has.time && !types.IsTuple(sought.Type(ctx)) {
 		return sought, list, transform.SameTree
@@ -76,6 +126,12 @@ func seekInList(ctx *sql.Context, sought sql.Expression, list expression.Tuple) 
 	}
 	texts, same := momentsAsTexts(ctx, sought, list)
 	return sought, texts, same
+}
+
+// isTimeAmongDates picks a TIME that goes on today's date, though in a pair it would take a constant's time of day.
+func isTimeAmongDates(ctx *sql.Context, sought sql.Expression, list ...sql.Expression) bool {
+	has := kindsIn(ctx, sought, list...)
+	return coerce.IsTimespan(sought.Type(ctx)) && has.areDates() && !has.text
 }
 
 // textsAsDates leaves a constant that stands against dates alone to datePair, which keeps it fit for an index.
