@@ -682,3 +682,9 @@ A model-run reading, apart from the changes' authors, of every line that an exis
 | `origin.set` in `internal/store` | A move to a child is no longer forced | As strict, and nearer to what primaries write |
 | The tests of upgrades | Also the data of 49fb151c | Stricter |
 | `volatile`, `advice`, `farewell`, `traces`, `disk`, `bucket`, the rigs and the simulated voter | New arguments, names and helpers; switches that old tests leave off | No assertion, limit or seed changed |
+| `TestADoltServerThatPushesOnWriteOutlivesCollection` | Such pushes must now change nothing | As strict, for the opposite behaviour: they overwrote confirmed writes, and are refused. A push by hand must still work, and the server must still survive |
+| `TestAStoredDocumentHasTheTypesOfItsText` | An expected failure | It asserted a bug. The wrong answer is still pinned |
+| `region.write` in the simulator | Can write to several branches | Old tests write to one, as before |
+
+One more change was made along with that reading, and so was not part of it. `TestATimeBesideADateIsOnTodaysDate` expected 09:00 to lie
+between two times of a day in 2021. MySQL 9.6 failed that case. It now has MySQL's answer, and two more cases.
