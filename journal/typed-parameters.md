@@ -9,7 +9,7 @@ value (`internal/sql/compat/parameters`). A text or bytes are converted once, to
 | The syntax, by wrapping each `?` in a function | What 49fb151c did. It sees one level, and no column's type |
 | The plan of the prepare, kept with the statement | Costs nothing at a run. But it is wrong after an `ALTER`, a merge or a change of branch, and nothing tells a statement of those |
 | A plan with the values in it | The planner has folded and converted them by then |
-| A plan without the values, at each run | Taken. Only names are bound a second time; the optimizer runs once. It is skipped if no parameter is a text or bytes, and by fast lookups and fast writes, whose parameters stand alone beside a column |
+| A plan without the values, at each run | Taken. Only names are bound a second time; the optimizer runs once. It is skipped if no parameter is a text, bytes or a date, and by fast lookups and fast writes, whose parameters stand alone beside a column |
 
 The engine's own types are wrong around an unbound parameter: `n + ?` is a `DOUBLE`. So the types of operators, choices,
 aggregates and derived columns are worked out anew.

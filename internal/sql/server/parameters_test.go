@@ -245,3 +245,25 @@ func TestAPreparedStatementKeepsTheCollationOfItsLiterals(t *testing.T) {
 		assert.Equal(t, "1", c.execute(update, parameter{"\x01", "\x01", "1"})+c.text("SELECT n FROM r"))
 	}
 }
+
+func TestDigitsThatAreSentAsBytesAreTheNumberThatTheySpell(t *testing.T) {
+	c := withTypedRow(t)
+	c.text("CREATE TABLE places (id INT PRIMARY KEY, at POINT)")
+	assert.Empty(t, c.with("INSERT INTO places VALUES (1, POINT(?, ?))", asBlob("10"), asBlob("20")))
+	assert.Equal(t, "POINT(10 20)", c.text("SELECT ST_AsText(at) FROM places"))
+	assert.Equal(t, "POINT(1.5 2)", c.with("SELECT ST_AsText(POINT(?, 2))", asBlob("1.5")))
+	assert.Empty(t, c.with("SET time_zone = ?", asBlob("+01:00")))
+}
+
+func TestADateParameterYieldsToATimeOrATextBesideIt(t *testing.T) {
+	c := withTypedRow(t)
+	c.text("UPDATE r SET clock = '10:11:12'")
+	for condition, p := range map[string]parameter{
+		"TIME(at) = ?": aMoment, "clock = COALESCE(?, clock)": aMoment, "NULLIF(?, '') IS NOT NULL": aTime,
+		"(s, id) NOT IN ((?, 1))": aDate,
+	} {
+		assert.Equal(t, "Mill", c.with("SELECT s FROM r WHERE "+condition, p), condition)
+	}
+	c.with("CALL dolt_tag(?)", aDate)
+	assert.Equal(t, "2024-01-31", c.text("SELECT tag_name FROM dolt_tags"))
+}

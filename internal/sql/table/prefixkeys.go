@@ -100,29 +100,46 @@ func errSameEntry(table string, index *layout.Index) error {
 
 // duplicateByPrefix is duplicateOf for an index with a prefix.
 func (w *writer) duplicateByPrefix(ctx *sql.Context, ix *indexWriter, row, leaving layout.Row) (layout.Row, error) {
-	rival, isTaken, err := w.equalBy(ctx, ix, row, leaving, prefixOnly)
+	others, err := w.otherCuts(ctx, ix, row, prefixOnly)
+	if err != nil {
+		return layout.Row{}, err
+	}
+	rival, isTaken, err := w.equalAmong(ctx, ix, others, row, leaving, prefixOnly)
 	if rival.Exists() || err != nil {
 		return rival, err
 	} else if isTaken {
 		return layout.Row{}, errSameEntry(w.name, ix.index)
 	}
-	if edits.MayHaveTwins(ix.index) && !ix.takesTwins {
-		if rival, _, err = w.equalBy(ctx, ix, row, leaving, wholeText); rival.Exists() && err == nil {
-			err = hook.Unsupported("unique key %s of %s has an equal text, whose spelling gives it another prefix; "+
-				"spell them alike, or index the whole column", ix.index.Name, w.name)
+	if !edits.MayHaveTwins(ix.index) || ix.takesTwins {
+		return layout.Row{}, nil
+	}
+	if ix.mayBeCut(ix.after) {
+		if others, err = w.otherCuts(ctx, ix, row, wholeText); err != nil {
+			return layout.Row{}, err
 		}
+	}
+	if rival, _, err = w.equalAmong(ctx, ix, others, row, leaving, wholeText); rival.Exists() && err == nil {
+		err = hook.Unsupported("unique key %s of %s has an equal text, whose spelling gives it another prefix; "+
+			"spell them alike, or index the whole column", ix.index.Name, w.name)
 	}
 	return layout.Row{}, err
 }
 
-// equalBy finds another row with equal texts. It also reports whether one with other texts has the same entry.
-func (w *writer) equalBy(
-	ctx *sql.Context, ix *indexWriter, row, leaving layout.Row, by extent,
-) (_ layout.Row, isTaken bool, _ error) {
-	others, err := w.otherCuts(ctx, ix, row, by)
-	if err != nil {
-		return layout.Row{}, false, err
+// mayBeCut reports whether a text fills its field of an entry.
+func (ix *indexWriter) mayBeCut(entry tuple.Tuple) bool {
+	for i, field := range ix.index.Fields {
+		if cutsText(field) && len(entry.Field(i)) > field.Prefix {
+			return true
+		}
 	}
+	return false
+}
+
+// equalAmong finds another row with equal texts, at the row's own entry or some others. It also reports whether a row with
+// other texts has its entry.
+func (w *writer) equalAmong(
+	ctx *sql.Context, ix *indexWriter, others []tuple.Tuple, row, leaving layout.Row, by extent,
+) (_ layout.Row, isTaken bool, _ error) {
 	for i, candidate := range append([]tuple.Tuple{ix.after}, others...) {
 		rival, err := w.holderOf(ctx, ix, candidate)
 		if err != nil {
@@ -157,7 +174,15 @@ func (w *writer) otherCuts(ctx *sql.Context, ix *indexWriter, row layout.Row, by
 			if err != nil {
 				return nil, err
 			}
-			for _, start := range starts {
+			isAlikeElsewhere := func(a, b tuple.Tuple) bool {
+				for other, order := range identity {
+					if other != i && order.Compare(a.Field(other), b.Field(other)) != 0 {
+						return false
+					}
+				}
+				return true
+			}
+			for _, start := range slices.CompactFunc(starts, isAlikeElsewhere) {
 				found, err := ix.cutsInUse(ctx, start, i, text)
 				if err != nil {
 					return nil, err
@@ -200,13 +225,34 @@ func (ix *indexWriter) cutsInUse(
 		}
 		return following
 	}
+	// The starts come in the stored order. So none that lies before next, the lowest text at or after the last one sought,
+	// needs a seek of its own.
+	var next []byte
+	isAtEnd := false
 	collation := scalar.TextCollation(ix.index.Fields[position].Codec.Type)
 	textorder.Of(collation).Starts(string(text), func(characters string, isWhole bool) bool {
 		count := utf8.RuneCountInString(characters)
 		fills := func(broken int) bool { return count+broken <= size && count*utf8.UTFMax+broken >= size }
-		isBegun := slices.ContainsFunc(seek(characters, isWhole || fills(0)), func(field []byte) bool {
-			return order.Collation.Compare(firstCharacters(field[:max(len(field)-1, 0)], count), []byte(characters)) == 0
-		})
+		place := func() int {
+			if bytes.HasPrefix(next, []byte(characters)) {
+				return 0
+			}
+			return order.Collation.Compare([]byte(characters), firstCharacters(next, count))
+		}
+		if isAtEnd {
+			return false
+		}
+		beside := place()
+		if beside > 0 || beside == 0 && utf8.RuneCount(next) == count || !utf8.Valid(next) {
+			following := seek(characters, isWhole || fills(0))
+			if isAtEnd = len(following) == 0; isAtEnd {
+				return false
+			}
+			next = slices.MinFunc(following, order.Compare)
+			next = next[:max(len(next)-1, 0)]
+			beside = place()
+		}
+		isBegun := beside == 0
 		for broken := 1; isBegun && broken < utf8.UTFMax; broken++ {
 			if fills(broken) {
 				seek(characters+brokenCharacter[:broken], true)

@@ -27,14 +27,15 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 	if err != nil {
 		return nil, err
 	}
-	open, hasContent := maps.Clone(bindings), false
+	open, mayConvert := maps.Clone(bindings), false
 	for name, binding := range bindings {
 		if !needed[name] {
 			_, _, found := contentOf(binding)
-			open[name], hasContent = sqlparser.NewValArg([]byte(":"+name)), hasContent || found
+			_, momentType := spellingOf(binding)
+			open[name], mayConvert = sqlparser.NewValArg([]byte(":"+name)), mayConvert || found || momentType != nil
 		}
 	}
-	if !hasContent {
+	if !mayConvert {
 		return bindings, nil
 	}
 	// The plan of the prepare would not do: since then a table may have changed, or the branch.
@@ -47,6 +48,13 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 			if converted := place.convert(string(content), isBytes); converted != nil {
 				bindings[name] = converted
 			}
+		}
+		switch text, typ := spellingOf(bindings[name]); {
+		case typ == nil:
+		case coerce.IsTimespan(place.Type) && types.IsDatetimeType(typ):
+			bindings[name] = moment(text, place.Type)
+		case scalar.HasCollation(place.Type) && !place.IsCompared:
+			bindings[name] = sqlparser.NewStrVal([]byte(text))
 		}
 	}
 	return bindings, nil
@@ -111,6 +119,9 @@ func settleClauses(statement sqlparser.Statement, bindings Bindings) (needed map
 			}
 		case *sqlparser.Call:
 			settle(n.AsOf, asRevision)
+			for _, argument := range n.Params {
+				settle(argument, asArgument)
+			}
 		case *sqlparser.Limit:
 			settle(n.Offset, asLimit)
 			settle(n.Rowcount, asLimit)
@@ -129,15 +140,20 @@ func settleClauses(statement sqlparser.Statement, bindings Bindings) (needed map
 // countingArguments has the argument of each window function that counts rows.
 var countingArguments = map[string]int{"ntile": 0, "lag": 1, "lead": 1, "nth_value": 1}
 
-// asRevision spells a date, since the planner takes only a literal for a revision.
-func asRevision(binding sqlparser.Expr) (sqlparser.Expr, error) {
-	if value := TypedOf(binding); value != nil && value.isCast {
-		return sqlparser.NewStrVal([]byte(value.literal.Value().(string))), nil
+// asArgument spells a date, since our procedures take texts.
+func asArgument(binding sqlparser.Expr) (sqlparser.Expr, error) {
+	if text, typ := spellingOf(binding); typ != nil && types.IsTime(typ) {
+		return sqlparser.NewStrVal([]byte(text)), nil
 	}
+	return binding, nil
+}
+
+// asRevision gives a text, since the planner takes only a literal for a revision.
+func asRevision(binding sqlparser.Expr) (sqlparser.Expr, error) {
 	if content, isBytes, _ := contentOf(binding); isBytes {
 		return sqlparser.NewStrVal(content), nil
 	}
-	return binding, nil
+	return asArgument(binding)
 }
 
 func asLimit(binding sqlparser.Expr) (sqlparser.Expr, error) {

@@ -8,6 +8,7 @@ package parameters
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // Bindings are the values of a statement's parameters, named v1, v2 and so on. An integer, a double, a text and NULL
@@ -103,15 +105,17 @@ func FromVariable(ctx *sql.Context, name string) (sqlparser.Expr, error) {
 	return typed(value, typ), err
 }
 
-// bytes avoids LONGBLOB, whose literals are those such as 0x41, which may be numbers.
+// bytes avoids the form of a literal such as 0x41, which may be a number: a LONGBLOB, and to the engine's own functions any
+// slice. So what could be digits is held as a Go string, as _binary '10' is.
 func bytes(data []byte) sqlparser.Expr {
-	if int64(len(data)) > types.MediumBlob.MaxByteLength() {
-		return typed(data, types.LongBlob)
+	typ := types.MediumBlob
+	if int64(len(data)) > typ.MaxByteLength() {
+		typ = types.LongBlob
 	}
-	if data == nil {
-		data = []byte{}
+	if utf8.Valid(data) && !slices.Contains(data, 0) {
+		return typed(string(data), typ)
 	}
-	return typed(data, types.MediumBlob)
+	return typed(data, typ)
 }
 
 // exact gives a DECIMAL, unless the number is so large or so small that a DOUBLE keeps more of it.
@@ -160,7 +164,18 @@ func contentOf(binding sqlparser.Expr) (content []byte, isBytes, found bool) {
 		return literal.Val, false, literal.Type == sqlparser.StrVal
 	}
 	if value := TypedOf(binding); value != nil && types.IsText(value.Type) {
+		if text, isString := value.literal.Value().(string); isString {
+			return []byte(text), true, true
+		}
 		content, found = value.literal.Value().([]byte)
 	}
 	return content, found, found
+}
+
+// spellingOf gives the text of a date or a time, and its type, which is nil for any other value.
+func spellingOf(binding sqlparser.Expr) (string, sql.Type) {
+	if value := TypedOf(binding); value != nil && value.isCast && scalar.IsMoment(value.Type) {
+		return value.literal.Value().(string), value.Type
+	}
+	return "", nil
 }

@@ -1,6 +1,7 @@
 package textorder
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -30,7 +31,7 @@ func (o Order) Spellings(text string, seek Seek) (spellings []string, _ error) {
 	return spellings, nil
 }
 
-// Starts visits the ways in which a spelling of a plain text may begin, no two of them equal in the stored order. They
+// Starts visits the ways in which a spelling of a plain text may begin, in the stored order, in which no two are equal. They
 // may be endless, so it goes on only from those for which visit returns true.
 func (o Order) Starts(plain string, visit func(start string, isWhole bool) bool) {
 	o.spellerOf(plain).startsFrom("", []int{0}, visit)
@@ -51,6 +52,7 @@ func (s speller) startsFrom(start string, places []int, visit func(string, bool)
 			placesAfter[weight] = append(placesAfter[weight], to)
 		}
 	})
+	slices.SortFunc(characters, func(a, b rune) int { return cmp.Compare(s.weight(a), s.weight(b)) })
 	for _, r := range characters {
 		s.startsFrom(start+string(r), placesAfter[s.weight(r)], visit)
 	}

@@ -93,7 +93,11 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 	if !in.Resolved() || len(list) == 0 {
 		return in, transform.SameTree, nil
 	}
-	special := func(e sql.Expression) bool { return scalar.IsMoment(e.Type(ctx)) || types.IsJSON(e.Type(ctx)) }
+	isMoment := func(e sql.Expression) bool { return scalar.IsMoment(e.Type(ctx)) }
+	special := func(e sql.Expression) bool {
+		row, _ := e.(expression.Tuple)
+		return isMoment(e) || types.IsJSON(e.Type(ctx)) || slices.ContainsFunc(row, isMoment)
+	}
 	if row, _ := in.Left().(expression.Tuple); !special(in.Left()) &&
 		!slices.ContainsFunc(slices.Concat(row, list), special) {
 		return in, transform.SameTree, nil
