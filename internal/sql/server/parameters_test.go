@@ -252,6 +252,7 @@ func TestDigitsThatAreSentAsBytesAreTheNumberThatTheySpell(t *testing.T) {
 	assert.Empty(t, c.with("INSERT INTO places VALUES (1, POINT(?, ?))", asBlob("10"), asBlob("20")))
 	assert.Equal(t, "POINT(10 20)", c.text("SELECT ST_AsText(at) FROM places"))
 	assert.Equal(t, "POINT(1.5 2)", c.with("SELECT ST_AsText(POINT(?, 2))", asBlob("1.5")))
+	assert.Equal(t, "49.50.51.52", c.with("SELECT INET6_NTOA(?)", asBlob("1234")))
 	assert.Empty(t, c.with("SET time_zone = ?", asBlob("+01:00")))
 }
 

@@ -33,6 +33,8 @@ const (
 	takesBits
 	// takesTexts is for one that reads bytes as a text.
 	takesTexts
+	// takesBytes is for one that knows bytes only as a slice.
+	takesBytes
 )
 
 var roles = func() map[string]role {
@@ -54,6 +56,7 @@ var roles = func() map[string]role {
 			sqlparser.ShiftRightStr),
 		takesTexts: "concat concat_ws upper ucase lower lcase replace locate instr strcmp find_in_set " +
 			"regexp_like regexp_instr regexp_substr regexp_replace",
+		takesBytes: "inet6_ntoa is_ipv4_mapped is_ipv4_compat json_array json_object json_set json_insert json_replace",
 	} {
 		for name := range strings.FieldsSeq(names) {
 			byName[name] = r
@@ -129,6 +132,10 @@ func (d deriver) function(e sql.Expression, name string, args []sql.Expression) 
 		return operand{typ: types.Int64}, true
 	case r == takesTexts:
 		d.readTexts(d.operandsOf(args...))
+	case r == takesBytes:
+		for _, o := range d.operandsOf(args...) {
+			d.settle(o, types.MediumBlob)
+		}
 	case name == "field":
 		d.compare(d.operandsOf(args...))
 	case name == "format":

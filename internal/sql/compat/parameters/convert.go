@@ -69,6 +69,8 @@ func (p Place) convert(content string, isBytes bool) sqlparser.Expr {
 		if converted := moment(content, p.Type); TypedOf(converted) != nil {
 			return converted
 		}
+	case isBytes && p.Type == types.MediumBlob && int64(len(content)) <= types.MediumBlob.MaxByteLength():
+		return typed([]byte(content), types.MediumBlob)
 	case isBytes && scalar.HasCollation(p.Type):
 		if text, valid := coerce.Decoded(content, scalar.TextCollation(p.Type).CharacterSet()); valid {
 			return sqlparser.NewStrVal([]byte(text))
