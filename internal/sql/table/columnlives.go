@@ -87,6 +87,12 @@ func newColumnLives(table *contents, born bool, time int) columnLives {
 	return lives
 }
 
+// neverHad takes a column of another way.
+func (l *columnLives) neverHad(other columnLife) bool {
+	return !slices.ContainsFunc(l.columns, func(c columnLife) bool { return c.tag == other.tag }) &&
+		!slices.ContainsFunc(l.buried, func(b buriedColumn) bool { return b.tag == other.tag })
+}
+
 // pairColumns gives, for each column after one commit, its position before it, or -1. A table that is made anew gets its
 // tags from the names of that moment, so they say nothing.
 func pairColumns(old, later *layout.Layout, recreated bool, origins []Origin) []int {

@@ -17,6 +17,8 @@ type Way struct {
 	From chunk.Addr
 	// Legs has the oldest first.
 	Legs []Leg
+	// Overlaps says that the way to a side brings some of the very commits that the way to the base does, by crosswise merges.
+	Overlaps bool
 }
 
 // Leg is a commit on a Way.

@@ -21,6 +21,7 @@ type Lineage struct {
 	mu   sync.Mutex
 	// behind leads from the common ancestor to the base, and ahead to the side.
 	behind, ahead *descent
+	waysOverlap   bool
 	inFull        bool
 	renamed       map[string]string
 }
@@ -55,7 +56,7 @@ func (l *Lineage) load(ctx *sql.Context, store Store) error {
 	behind, behindErr := follow(ctx, store, toBase)
 	ahead, aheadErr := follow(ctx, store, toSide)
 	if err = cmp.Or(behindErr, aheadErr); err == nil {
-		l.behind, l.ahead = behind, ahead
+		l.behind, l.ahead, l.waysOverlap = behind, ahead, toSide.Overlaps
 	}
 	return err
 }
@@ -115,12 +116,29 @@ func (l *Lineage) nameOnBase(life *tableLife) (best string) {
 		}
 		return rank
 	}
-	for name, lives := range l.behind.tables {
-		if len(lives) > 0 && lives[0].isSame(life) && (best == "" || cmp.Or(rank(name)-rank(best), cmp.Compare(name, best)) > 0) {
+	for name := range l.behind.tables {
+		if l.mayBeOnBase(life, name) && (best == "" || cmp.Or(rank(name)-rank(best), cmp.Compare(name, best)) > 0) {
 			best = name
 		}
 	}
 	return best
+}
+
+// mayBeOnBase reports whether a table of the side may be the one that the way to the base has left under a name.
+// Scratch names are used again, so tables that each way created pair under different names only if neither has a namesake
+// to pair with, and the side's has had all the columns of the base's.
+func (l *Lineage) mayBeOnBase(life *tableLife, name string) bool {
+	onBase := l.behind.tables[name]
+	if len(onBase) == 0 || !onBase[0].isSame(life) {
+		return false
+	}
+	return !life.id.born || name == life.name ||
+		!l.isSameOnBoth(name) && !l.isSameOnBoth(life.name) && !slices.ContainsFunc(onBase[0].columns, life.neverHad)
+}
+
+func (l *Lineage) isSameOnBoth(name string) bool {
+	onBase, onSide := l.behind.tables[name], l.ahead.tables[name]
+	return len(onBase) > 0 && len(onSide) > 0 && onBase[0].isSame(onSide[0])
 }
 
 // formerName gives what the base calls a table of the side, or "" if it is new.
@@ -188,7 +206,7 @@ func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kin
 	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
 		return k, err
 	}
-	k.pair(was, is, isRelated)
+	k.pair(was, is, isRelated, l.waysOverlap)
 	return k, nil
 }
 
@@ -211,7 +229,7 @@ func (d *descent) findCopies(ctx *sql.Context, l *tableLife) error {
 	return nil
 }
 
-func (k *kinship) pair(was, is *tableLife, isRelated bool) {
+func (k *kinship) pair(was, is *tableLife, isRelated, waysOverlap bool) {
 	k.columns, k.sources = is.columns, slices.Repeat([]int{-1}, len(is.columns))
 	pairBy := func(match func(b, s *columnLife) bool) (paired []int) {
 		for i := range is.columns {
@@ -232,8 +250,9 @@ func (k *kinship) pair(was, is *tableLife, isRelated bool) {
 		return slices.ContainsFunc(b.standsFor, func(tag uint64) bool { return slices.Contains(s.standsFor, tag) })
 	}
 	bornAlike := func(b, s *columnLife) bool { return b.born && s.born && b.tag == s.tag }
-	// Columns that each way has gained are one if they came alike, as by a cherry-pick.
-	bothNew := func(b, s *columnLife) bool { return b.isNew() && s.isNew() && s.again <= b.again }
+	// Columns that each way has gained are one if they came alike, as by a cherry-pick. Only if the ways overlap can an
+	// earlier one that the side dropped have been the base's own.
+	bothNew := func(b, s *columnLife) bool { return b.isNew() && s.isNew() && (!waysOverlap || s.again <= b.again) }
 	pairBy(func(b, s *columnLife) bool { return !b.born && !s.born && b.tag == s.tag })
 	pairBy(func(b, s *columnLife) bool { return (b.born || s.born) && overlap(b, s) })
 	pairBy(func(b, s *columnLife) bool {

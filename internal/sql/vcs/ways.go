@@ -66,7 +66,12 @@ func (f wayfinder) ways(ctx *sql.Context, base, side *commit.Commit, inFull bool
 	}
 	behind, behindErr := f.way(ctx, fork, base)
 	ahead, aheadErr := f.way(ctx, fork, side)
-	return behind, ahead, cmp.Or(behindErr, aheadErr)
+	if err := cmp.Or(behindErr, aheadErr); err != nil || len(behind.Legs) == 0 || len(ahead.Legs) == 0 {
+		return behind, ahead, err
+	}
+	forks, err := commit.MergeBases(ctx, f.source(), base, side)
+	ahead.Overlaps = len(forks) > 1
+	return behind, ahead, err
 }
 
 // way leads from a commit to one of its descendants.
