@@ -685,6 +685,11 @@ A model-run reading, apart from the changes' authors, of every line that an exis
 | `TestADoltServerThatPushesOnWriteOutlivesCollection` | Such pushes must now change nothing | As strict, for the opposite behaviour: they overwrote confirmed writes, and are refused. A push by hand must still work, and the server must still survive |
 | `TestAStoredDocumentHasTheTypesOfItsText` | An expected failure | It asserted a bug. The wrong answer is still pinned |
 | `region.write` in the simulator | Can write to several branches | Old tests write to one, as before |
+| `TestADiskIsTightWhereAShorterLogWouldHelp` | A new argument, and one more case | Stricter |
 
 One more change was made along with that reading, and so was not part of it. `TestATimeBesideADateIsOnTodaysDate` expected 09:00 to lie
 between two times of a day in 2021. MySQL 9.6 failed that case. It now has MySQL's answer, and two more cases.
+
+So was one to `TestAClientThatPausesInALargeResultShieldsNoOtherStatement`, which failed every time on two cores. It lowered the limit
+before the socket was full, so the statement was rightly stopped, freed its rows and left no client to cut. It now first waits for the
+server to block. Its workload, limits and assertions are unchanged.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -58,6 +59,9 @@ func TestAClientThatPausesInALargeResultShieldsNoOtherStatement(t *testing.T) {
 	require.NoError(t, err)
 	defer rows.Close()
 	require.True(t, rows.Next())
+	// Until the socket is full, a statement that is stopped just ends, and there is nobody to cut.
+	stacks := make([]byte, 1<<20)
+	eventually(t, func() bool { return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(".waitWrite(")) })
 
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(80 << 20)) // its rows alone take over two thirds of that
 	go func() {                                                // as a node does that is short of memory
