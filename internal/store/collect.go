@@ -221,7 +221,7 @@ func (c *collector) pruneLog(ctx context.Context, result *Collected, pacer *pace
 	last, isFull := view.eventAt(pruned.oldestEvent()), s.space.isReserveInUse()
 	return s.flusher.commit(ctx, func(next *catalog) {
 		next.prune(floor)
-		next.LastPruned, next.Footholds = last, footholds[:min(len(footholds), maxFootholds)]
+		next.LastPruned, next.Footholds = last, footholds
 		// Pruning frees only whole files, so on a full disk the last one ends here.
 		next.Appending = !isFull
 		next.Orphans += orphans

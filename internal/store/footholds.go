@@ -9,12 +9,16 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
-// A foothold is the latest present commit of a ref that has moved on within a gap. It is an ancestor of the ref's
-// target, so the store will need all of it, however full the disk. The catalog keeps the footholds that pruning takes
-// out of the log.
+// A foothold is the latest present commit of a ref that has moved on within a gap. The ref's target probably shares most
+// of it, and a promotion goes back to it, so it stays however full the disk is. The catalog keeps the footholds that
+// pruning takes out of the log, at most one for each ref.
 
-// maxFootholds bounds those in the catalog. The oldest refs come first, and the others' data may be fetched again.
-const maxFootholds = 1024
+// Footholds returns those at the start of the log. There are none unless that was pruned across a gap.
+func (s *Store) Footholds() ([]reflog.LiveRef, error) {
+	view := s.View()
+	defer view.Release()
+	return view.footholdsAt(view.state.saved.oldest(), nil)
+}
 
 // footholdsAt returns the footholds of the kept refs at a position that the log has.
 func (v *View) footholdsAt(position reflog.Position, pacer *pace.Pacer) ([]reflog.LiveRef, error) {
@@ -41,7 +45,7 @@ func (v *View) footholdsAt(position reflog.Position, pacer *pace.Pacer) ([]reflo
 			}
 		}
 		for _, c := range item.Entry.Changes {
-			if c.Kind != reflog.Move || now.surelyHas(c.New) {
+			if c.Kind == reflog.Create || c.Kind == reflog.Delete || now.surelyHas(c.New) {
 				delete(held, c.Ref)
 			} else if now.surelyHas(c.Old) {
 				held[c.Ref] = reflog.LiveRef{Ref: c.Ref, State: c.Before()}

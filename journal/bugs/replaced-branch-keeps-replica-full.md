@@ -9,10 +9,11 @@
 its name. The replica never became whole.
 
 **Cause.** During a gap a pass kept every earlier target of a name whose present target was lacking, also those of
-deleted incarnations. A forced move did the same.
+deleted incarnations.
 
-**Fix.** On a full disk a pass keeps only the commits that a lacking target descends from, through renames too.
+**Fix.** On a full disk a pass keeps only the latest present commit of each live ref, through renames too. [A forced
+move](forced-branch-keeps-replica-full.md) still keeps the old data.
 
 **Test.** `TestAFullReplicaFreesWhatABranchHadBeforeItWasReplaced` in `internal/store`.
 
-**Cost.** A full follower fetches again what a forced branch shares with its former self.
+**Cost.** A full follower fetches again what a new branch shares with a deleted one.

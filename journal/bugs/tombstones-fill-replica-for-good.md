@@ -10,7 +10,7 @@ delete the replica could neither write nor collect. Restarted, it refused all re
 
 **Cause.** A replica never pruned past the start of a gap, and entries could use all of the reserve.
 
-**Fix.** On a full disk every follower prunes across a gap. The manifest then keeps, for up to 1,024 lacking refs, the
+**Fix.** On a full disk every follower prunes across a gap. The manifest then keeps, for the lacking refs, the
 latest commit that each builds on, or the pass would drop all their data. A replica whose log reaches the last part of
 the reserve drops it, wherever the floor is.
 

@@ -134,6 +134,15 @@ func (s *salvage) loss() (loss reflog.Loss, lostRefs []LostRef, _ error) {
 	lost := map[chunk.Addr]bool{}
 	// ways says where each ref whose target is lost would go back to, as of the entry that is being read.
 	ways := map[reflog.Ref]LostRef{}
+	footholds, err := s.store.Footholds()
+	if err != nil {
+		return loss, nil, err
+	}
+	for _, foothold := range footholds {
+		if !s.lacks(foothold.Target) {
+			ways[foothold.Ref] = LostRef{BackTo: foothold.Target}
+		}
+	}
 	for record := range s.records() {
 		for _, target := range append(record.Entry.OldTargets(), record.Entry.Targets()...) {
 			if s.lacks(target) {
