@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -184,4 +185,28 @@ func TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone(t *testing.T) {
 			assert.Equal(c, http.StatusGone, answer.StatusCode)
 		})
 	}
+}
+
+func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 1, 1)
+	topology.Nodes[2].Upstreams = []string{"primary-1"}
+	c := localtest.Up(t, topology)
+	primary, relay, heir := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1")
+	addPlaces(t, primary, 1, 1)
+	awaitPlaces(t, "1", relay)
+	reached := statusOf(t, relay).Position
+	require.NoError(t, relay.Stop())
+	execAll(t, connect(t, primary.DSN("atlas")), passingBranch...)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", heir)
+	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
+	primary.Kill()
+	require.NoError(t, heir.Stop())
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	start(t, c, heir)
+	oldest := statusOf(t, heir).Oldest
+	knownbug.Open(t, "lagging-relay-loses-history-in-promotion", "must be resynced", func(t require.TestingT) {
+		require.LessOrEqual(t, oldest, reached, "the relay must be resynced")
+	})
 }
