@@ -686,6 +686,8 @@ A model-run reading, apart from the changes' authors, of every line that an exis
 | `TestAStoredDocumentHasTheTypesOfItsText` | An expected failure | It asserted a bug. The wrong answer is still pinned |
 | `region.write` in the simulator | Can write to several branches | Old tests write to one, as before |
 | `TestADiskIsTightWhereAShorterLogWouldHelp` | A new argument, and one more case | Stricter |
+| `TestAFullReplicaFreesWhatABranchHadBeforeItWasReplaced`, which is newer than 49fb151c | Its forced case is an expected failure | Weaker, with cause: freeing a forced branch also dropped an amended one. That part of the fix was taken back, and the assertion is kept |
+| The first case of [a promotion before the first token](bugs/promotion-before-first-token.md) | It needs a token while a relay is down, which is now refused. `TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted` takes its place | As strict without `--force`: no replica can join unknown to the relay, even on a second try, and a relay that knows objects to its promotion. The test does not promote the absent relay after `token --force`; by reading, the loss is then still possible |
 
 One more change was made along with that reading, and so was not part of it. `TestATimeBesideADateIsOnTodaysDate` expected 09:00 to lie
 between two times of a day in 2021. MySQL 9.6 failed that case. It now has MySQL's answer, and two more cases.
