@@ -14,5 +14,6 @@ but those that end the transaction.
 
 **Test.** `TestATransactionThatKeepsMuchMayOnlyEndWhileMemoryIsShort` in `internal/sql/server`, seen to fail without the fix.
 
-**Cost.** A transaction that keeps over 128 KiB is refused from half of the limit on, and not from two thirds. A stage that has moved to
-disk still counts.
+**Cost.** Past two thirds of the limit, such a transaction cannot read either. A stage that has moved to disk still counts.
+
+**Tried and failed.** Refusing from half of the limit on, as for variables, [broke loads](two-loads-get-3170.md).

@@ -74,10 +74,12 @@ func (s *Session) checkKeeping(statement Statement) error {
 	for _, p := range s.tx.savepoints {
 		kept += int64(len(p.name))
 	}
-	if _, prepares := statement.AST.(*sqlparser.Prepare); prepares {
-		kept += s.prepared.sizes.total * limits.Expansion
+	// A transaction may have all the room that a statement may, since a load takes that much before it spills.
+	err := memory.Check(min(kept, memory.Large))
+	if _, prepares := statement.AST.(*sqlparser.Prepare); prepares && err == nil {
+		err = memory.CheckKeeping(s.prepared.sizes.total * limits.Expansion)
 	}
-	return memory.CheckKeeping(kept)
+	return err
 }
 
 // holdings are the sizes of things that outlast their statement, so that stopping one would not free them.

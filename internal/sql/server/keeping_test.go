@@ -43,6 +43,8 @@ func TestATransactionThatKeepsMuchMayOnlyEndWhileMemoryIsShort(t *testing.T) {
 			ballast := make([]byte, 256<<20) // beside which other changes of the heap are small
 			defer runtime.KeepAlive(ballast)
 			leaveRoom(t, liveHeap()/6)
+			c.must(fmt.Sprintf(statement, 402))
+			leaveRoom(t, -liveHeap()/8)
 
 			c.refused(fmt.Sprintf(statement, 400), 3170, "memory_limit")
 			modest.must("BEGIN", fmt.Sprintf(statement, 401), "COMMIT")
