@@ -101,10 +101,17 @@ func (t *trio) retag() (changed bool, err error) {
 	return changed, err
 }
 
-// withTags shares the trees, which hold no tags.
+// withTags shares the trees, which hold no tags. It forgets which indexes Dolt made for foreign keys, as a dump does.
 func withTags(table *contents, tags []uint64) (_ *contents, err error) {
-	retagged := table.copy()
-	retagged.layout, err = redefine(table.layout, func(i int, c *serial.Column) { c.Tag = tags[i] })
+	retagged, message := table.copy(), *table.layout.Message
+	message.Columns, message.Indexes = slices.Clone(message.Columns), slices.Clone(message.Indexes)
+	for i, tag := range tags {
+		message.Columns[i].Tag = tag
+	}
+	for i := range message.Indexes {
+		message.Indexes[i].SystemDefined = false
+	}
+	retagged.layout, err = layout.FromMessage(message)
 	return retagged, err
 }
 
