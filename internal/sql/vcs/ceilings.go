@@ -87,15 +87,22 @@ func (c counters) planCeiling(ctx context.Context, table string, first, end, lim
 	}
 	defer view.Release()
 	ceiling, old, err := c.readCeiling(ctx, view, table)
-	if err != nil || ceiling >= end {
+	g, gapsErr := c.readGaps(ctx, view, table)
+	if err := errors.Join(err, gapsErr); err != nil {
 		return nil, err
 	}
+	if ceiling >= end {
+		// A later reservation that raised the ceiling first has taken these values for a gap.
+		if !g.remove(valueRange{first, end}) {
+			return nil, nil
+		}
+		return append(g.settings(), setting{ceilingOf(table), old, old.Text}), nil
+	}
 	headroom := min(maxHeadroom, (max(limit, end)-end)/aheadShare, math.MaxUint64-end)
-	g, err := c.readGaps(ctx, view, table)
 	// An earlier release leaves its leap recorded until the counter has drawn from it.
 	g.list = slices.DeleteFunc(g.list, func(gap valueRange) bool { return gap.to > first && gap.from < end+headroom })
 	g.add(valueRange{max(ceiling, 1), first})
-	return append(g.settings(), setting{ceilingOf(table), old, strconv.FormatUint(end+headroom, 10)}), err
+	return append(g.settings(), setting{ceilingOf(table), old, strconv.FormatUint(end+headroom, 10)}), nil
 }
 
 // setting gives a property a new text. An empty one removes it.

@@ -98,6 +98,20 @@ func (g *gaps) add(passed valueRange) {
 	g.list = g.list[:min(len(g.list), maxGaps)]
 }
 
+// remove takes values that are to be given, and reports whether a gap had any.
+func (g *gaps) remove(given valueRange) (had bool) {
+	var rest []valueRange
+	for _, gap := range g.list {
+		if gap.to > given.from && gap.from < given.to {
+			rest, had = append(rest, gap.without(given)...), true
+		} else {
+			rest = append(rest, gap)
+		}
+	}
+	g.list = rest
+	return had
+}
+
 // settings record what has changed since they were read, and demand that the rest stays.
 func (g *gaps) settings() []setting {
 	spent := ""
