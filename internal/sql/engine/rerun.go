@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -12,6 +13,14 @@ import (
 // maxRuns bounds how often one statement is run. From the second run on it has the turn, and so clashes again only
 // with writers that take none, such as a push, or if the turn was lost in an election.
 const maxRuns = 64
+
+// maxGamble is how long a statement is run again and again if its turn, for which other writers wait, prevents no clash.
+const maxGamble = 500 * time.Millisecond
+
+// mayRunAgain takes the runs so far, and when the first of them clashed.
+func (s executor) mayRunAgain(runs int, firstClash time.Time) bool {
+	return runs < maxRuns && (firstClash.IsZero() || !s.tx.WatchesPattern() || time.Since(firstClash) < maxGamble)
+}
 
 // reopen readies the transaction for another run of its statement, after a clash.
 func (s executor) reopen(ctx *sql.Context) error {

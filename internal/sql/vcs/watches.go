@@ -63,6 +63,16 @@ func (t *Tx) watchedBranches() []reflog.Ref {
 	})
 }
 
+// WatchesPattern reports whether the transaction depends on refs that no turn keeps still.
+func (t *Tx) WatchesPattern() bool {
+	for ref := range t.watches {
+		if strings.Contains(ref.Name, "*") {
+			return true
+		}
+	}
+	return false
+}
+
 // checkWatches fails with a clash if a watched ref has changed. It returns the watches for an entry of a database.
 func (t *Tx) checkWatches(ctx context.Context, database string) (own []reflog.Watch, _ error) {
 	if len(t.watches) == 0 {
