@@ -37,7 +37,7 @@ A tree that fails gives way to a sorted copy in memory (`sortedcopy.go`). The co
 The first write that needs the copy stores it, after which the tree is ours.
 
 Sorting cannot undo what Dolt did after it missed a key. A primary key that it stored twice is refused when the copy comes out shorter. An entry that it left
-behind, or lost, shows in the index's count, which is compared with the table's whenever the index is opened. That costs nothing, since both roots have their counts.
+behind, or lost, shows when [the index is compared with the rows](bugs/index-compared-by-count.md).
 A table without a key is exempt. The stores that Dolt 2.3.0 wrote for our tests have leftovers there from `INSERT IGNORE`, and its reads pass over those already.
 
 ## What it costs
@@ -76,7 +76,7 @@ Such a tree is in no release's order, and the nodes that a search reads are thos
 - Under the collations that pad, our order gives a character without weight the weight of a space. A primary key with both `'a b'` and `'a\u200cb'` cannot be sorted, so searches and
   writes that need the copy are refused.
 - So are those of a tree that takes more than half of `cache_size`, or 128 MiB if that is more. A copy in a temporary file would lift this.
-- An index is compared with its table only by count. Dolt loses an entry only by missing the row's primary key, so under such a key a lost entry and a leftover could cancel.
+- A table that has lost its last tree in doubt, in Dolt or an earlier release, is trusted like any other.
 
 ## The rest of Dolt 2.9.1
 

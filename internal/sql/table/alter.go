@@ -41,8 +41,11 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 		})
 		var entries edits.Map
 		if same >= 0 {
-			entries = table.maps[1+same]
-		} else if entries, err = t.buildIndex(ctx, next, index); err != nil {
+			entries, err = t.keepIndex(ctx, table.maps[1+same], next.layout, index)
+		} else {
+			entries, err = t.buildIndex(ctx, next, index)
+		}
+		if err != nil {
 			return err
 		}
 		next.maps = append(next.maps, entries)
@@ -61,6 +64,15 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	}
 	t.layout = next.layout
 	return nil
+}
+
+// keepIndex takes entries over into a layout. If that leaves no sign that they may disagree with the rows, this is the
+// last chance to compare them.
+func (t *Table) keepIndex(ctx *sql.Context, entries edits.Map, l *layout.Layout, index *layout.Index) (_ edits.Map, err error) {
+	if entries.AwaitsAudit() && !l.MayDisagree(index) {
+		_, err = entries.Tree(ctx, &t.root.storage, index)
+	}
+	return entries, err
 }
 
 // testNewChecks judges the rows as a write would, by the checks that have been appended.

@@ -141,7 +141,7 @@ func (c *Cache) loadTable(ctx context.Context, source tree.Source, addr chunk.Ad
 		if root.IsZero() && index.Searchable {
 			return nil, fmt.Errorf("%w: index %s has no data", serial.ErrMalformed, index.Name)
 		}
-		table.maps = append(table.maps, edits.FromAddr(root, rows.Count()))
+		table.maps = append(table.maps, edits.FromAddr(root, agreementOf(l, index, rows.Root)))
 	}
 	return table, nil
 }

@@ -111,7 +111,11 @@ func (c *contents) store(ctx context.Context, storage *edits.Storage) (*contents
 		if roots[index.Name], err = c.maps[1+i].Store(ctx, storage, index); err != nil {
 			return nil, err
 		}
-		c.maps[1+i] = edits.FromAddr(roots[index.Name], rows.Count())
+		var audit edits.Audit
+		if c.maps[1+i].AwaitsAudit() { // or else it agreed with the rows, and our writes keep it so
+			audit = agreementOf(c.layout, index, rows.Root)
+		}
+		c.maps[1+i] = edits.FromAddr(roots[index.Name], audit)
 	}
 	indexes, err := storage.Source.Empty(tree.Addresses()).SetAddrs(ctx, storage.Out, roots)
 	if err != nil {

@@ -13,7 +13,8 @@ import (
 type Cache struct {
 	// Inner nodes have a budget of their own, so that a scan cannot push them out.
 	inner, leaves *addrcache.Cache[*Node]
-	verdicts      verdicts
+	verdicts      findings[*verdict]
+	sums          findings[uint64]
 	sorted        sortedCopies
 	// written has the nodes that edits have made. Most are replaced by the next edit, and would fill the other parts.
 	written *addrcache.Cache[*Node]
@@ -23,16 +24,18 @@ type Cache struct {
 const maxWrittenBytes = 48 << 20
 
 // NewCache returns a cache of about maxBytes, which it takes only as it fills.
-// Sorted copies of trees may take as much again, or minSortedBytes, and the verdicts on their order a sixteenth.
+// Sorted copies of trees may take as much again, or minSortedBytes, and verdicts and sums a sixteenth each.
 func NewCache(maxBytes int64) *Cache {
 	const overhead = 256 // a Node, and the cache's record of it
+	const verdictBytes, sumBytes = 96, 64
 	part := func(bytes int64) *addrcache.Cache[*Node] {
 		return addrcache.New(bytes, targetNodeSize, func(n *Node) int { return overhead + cap(n.data) + 8*len(n.ends) })
 	}
 	written := min(maxBytes/8, maxWrittenBytes)
 	return &Cache{
 		inner: part(maxBytes / 4), leaves: part(maxBytes - maxBytes/4 - written), written: part(written),
-		verdicts: newVerdicts(maxBytes),
+		verdicts: newFindings(maxBytes, 2*verdictBytes, func(v *verdict) int { return verdictBytes + cap(v.first) }),
+		sums:     newFindings(maxBytes, sumBytes, func(uint64) int { return sumBytes }),
 		sorted:   sortedCopies{maxBytes: max(maxBytes, minSortedBytes), making: make(chan struct{}, 1)},
 	}
 }

@@ -39,27 +39,25 @@ type verdict struct {
 	first []byte
 }
 
-// verdicts outlast their nodes, so that a tree which is larger than the Cache is not read again for each version.
+// findings outlast their nodes, so that a tree which is larger than the Cache is not read again for each version.
 // Inner nodes have a part of their own, which the leaves of one check cannot fill.
-type verdicts struct {
-	inner, leaves func() *addrcache.Cache[*verdict]
+type findings[T any] struct {
+	inner, leaves func() *addrcache.Cache[T]
 }
 
-// newVerdicts takes no memory until a tree is checked.
-func newVerdicts(cacheBytes int64) verdicts {
-	const overhead, minBytes = 96, 4 << 20
-	part := func() *addrcache.Cache[*verdict] {
-		return addrcache.New(max(cacheBytes/32, minBytes), 2*overhead, func(v *verdict) int { return overhead + cap(v.first) })
-	}
-	return verdicts{sync.OnceValue(part), sync.OnceValue(part)}
+// newFindings takes no memory until a tree is checked.
+func newFindings[T any](cacheBytes int64, usualSize int, size func(T) int) findings[T] {
+	const minBytes = 4 << 20
+	part := func() *addrcache.Cache[T] { return addrcache.New(max(cacheBytes/32, minBytes), usualSize, size) }
+	return findings[T]{sync.OnceValue(part), sync.OnceValue(part)}
 }
 
 // under has those of a node's children.
-func (v verdicts) under(parent *Node) *addrcache.Cache[*verdict] {
+func (f findings[T]) under(parent *Node) *addrcache.Cache[T] {
 	if parent.level == 1 {
-		return v.leaves()
+		return f.leaves()
 	}
-	return v.inner()
+	return f.inner()
 }
 
 // Sorted returns t if all its keys are in order, and otherwise a copy in which they are. A tree in Doubt needs a Cache.

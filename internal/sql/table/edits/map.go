@@ -39,8 +39,8 @@ type Map struct {
 	// The tree's root is known as a node, or as the address of a stored one, or both.
 	root *tree.Node
 	addr chunk.Addr
-	// rows is how many the table had that was stored with addr.
-	rows uint64
+	// audit is nil if the tree at addr needs none.
+	audit Audit
 	// Between statements, each of the runs in memory is at least twice the size of the next.
 	pending
 	// unplain marks the Plain of each other key in the pending edits of a unique index. Later versions add to it.
@@ -50,8 +50,17 @@ type Map struct {
 // FromRoot returns the map whose root was embedded in another message.
 func FromRoot(root *tree.Node) Map { return Map{root: root} }
 
-// FromAddr returns the map whose root is stored at addr, for an index of a table whose own tree has so many rows.
-func FromAddr(addr chunk.Addr, rows uint64) Map { return Map{addr: addr, rows: rows} }
+// Audit is a check that a stored tree must pass before it is read or edited. It is safe for concurrent use.
+type Audit interface {
+	Run(ctx context.Context, storage *Storage, stored tree.Tree) error
+	Passed() bool
+}
+
+// FromAddr returns the map whose root is stored at addr. The audit may be nil.
+func FromAddr(addr chunk.Addr, audit Audit) Map { return Map{addr: addr, audit: audit} }
+
+// AwaitsAudit is false for a tree that needs none, has passed it, or was made by edits to such a tree.
+func (m Map) AwaitsAudit() bool { return m.audit != nil && !m.audit.Passed() }
 
 // StoredRoot gives the bytes of the root that the map was made from, or nil if it was made from an address.
 func (m Map) StoredRoot() []byte {
@@ -70,10 +79,10 @@ func (m Map) Tree(ctx context.Context, storage *Storage, index *layout.Index) (t
 		return tree.Tree{Source: storage.Source, Layout: index.TreeLayout(storage), Root: m.root}, nil
 	}
 	t, err := storage.Source.Load(ctx, index.TreeLayout(storage), m.addr)
-	if err != nil {
+	if err != nil || !m.AwaitsAudit() {
 		return t, err
 	}
-	return t, index.CheckCount(t.Count(), m.rows)
+	return t, m.audit.Run(ctx, storage, t)
 }
 
 // Sorted is Tree for a search or an edit, since another release of Dolt may have ordered it otherwise.

@@ -50,8 +50,6 @@ type Index struct {
 	valueAddrs    tree.ValueAddrs
 	tree          tree.Layout
 	doubt         *tree.Doubt
-	// isCounted says that CheckCount applies. A read of a table without a key passes over leftover entries instead.
-	isCounted bool
 }
 
 // IsOrdered reports whether the index's entries come in the order of its columns' values.
@@ -93,7 +91,19 @@ func (l *Layout) newPrimary() (*Index, error) {
 	return index, l.describeKeys(index, index.Columns)
 }
 
+// deriveKeyColumns makes the keys of a secondary index its declared columns, and then the rest of the primary key, as they
+// are in Dolt's trees. Dolt never reads the list that it stores, and some of its ALTERs store that rest in another order.
+func (l *Layout) deriveKeyColumns(message *serial.Index) {
+	isDeclared := func(column uint16) bool { return slices.Contains(message.Columns, column) }
+	derived := slices.Concat(message.Columns, slices.DeleteFunc(slices.Clone(l.Primary.Columns), isDeclared))
+	if !slices.Equal(derived, message.KeyColumns) {
+		message.KeyColumns = derived
+		l.ID = serial.Format{}.Hash(l.Message.Encode())
+	}
+}
+
 func (l *Layout) newSecondary(message *serial.Index) (*Index, error) {
+	l.deriveKeyColumns(message)
 	index := &Index{Index: message}
 	if err := l.describeKeys(index, message.KeyColumns); err != nil {
 		return nil, err
@@ -146,9 +156,6 @@ func (ix *Index) descendsByText() bool {
 func isLarge(e tuple.Encoding) bool { return e.IsAdaptive() || e.IsAddr() }
 
 func (l *Layout) describeKeys(index *Index, columns []uint16) error {
-	if len(columns) < len(index.Columns) || !slices.Equal(columns[:len(index.Columns)], index.Columns) {
-		return fmt.Errorf("%w: the keys do not start with the declared columns", serial.ErrMalformed)
-	}
 	for i, position := range columns {
 		if int(position) >= len(l.Columns) {
 			return fmt.Errorf("%w: a hidden column is in the key", serial.ErrMalformed)
@@ -177,7 +184,7 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 	if index.AgreedFields = slices.IndexFunc(index.Order, tuple.FieldOrder.MayBeOdd); index.AgreedFields < 0 {
 		index.AgreedFields = len(index.Order)
 	} else {
-		index.doubt, index.isCounted = l.doubtOf(index), !l.Keyless
+		index.doubt = l.doubtOf(index)
 	}
 	index.tree = tree.Tuples(func(_ context.Context, a, b []byte) (int, error) {
 		return index.Order.Compare(a, b), nil
@@ -191,7 +198,7 @@ func (l *Layout) describeKeys(index *Index, columns []uint16) error {
 }
 
 func (l *Layout) doubtOf(index *Index) *tree.Doubt {
-	var order, columns []string
+	var order []string
 	for i, field := range index.Fields {
 		var collation sql.CollationID
 		f := index.Order[i]
@@ -199,14 +206,30 @@ func (l *Layout) doubtOf(index *Index) *tree.Doubt {
 			collation = field.Codec.Type.(sql.TypeWithCollation).Collation()
 		}
 		order = append(order, fmt.Sprint(field.Codec.Encoding, uint16(collation), f.Descending, f.NullsLast))
+	}
+	return &tree.Doubt{Order: unique.Make(strings.Join(order, ",")), Name: l.DescribeIndex(index)}
+}
+
+// DescribeIndex names an index and its columns, for an error.
+func (l *Layout) DescribeIndex(index *Index) string {
+	var columns []string
+	for _, field := range index.Fields {
 		if field.Column >= 0 {
 			columns = append(columns, l.Columns[field.Column].Name)
 		}
 	}
-	return &tree.Doubt{
-		Order: unique.Make(strings.Join(order, ",")),
-		Name:  fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", ")),
-	}
+	return fmt.Sprintf("index %s (%s)", index.Name, strings.Join(columns, ", "))
+}
+
+// MayDisagree reports whether a stored secondary index may have other entries than its rows call for:
+//   - A Dolt of another order may have lost some, or left some behind. Any tree of the table can be the cause, since Dolt
+//     edits all of them by the row that it read from one. Without a primary key it finds each row by its hash, and so
+//     only leaves entries, which reads pass over.
+//   - Releases up to 49fb151c may have written the row's key in the order of the columns: see deriveKeyColumns.
+func (l *Layout) MayDisagree(index *Index) bool {
+	inDoubt := func(ix *Index) bool { return ix.doubt != nil && !ix.FullText }
+	return !l.Keyless && index.unwritable == "" && (inDoubt(l.Primary) || slices.ContainsFunc(l.Indexes, inDoubt) ||
+		!slices.IsSorted(index.KeyColumns[len(index.Columns):]))
 }
 
 func (l *Layout) keyField(index *Index, i, position int) KeyField {
@@ -247,15 +270,6 @@ func (ix *Index) TreeLayout(blobs Blobs) tree.Layout {
 	return tree.Tuples(func(ctx context.Context, a, b []byte) (int, error) {
 		return ix.CompareLeading(ctx, blobs, len(ix.Fields), a, b)
 	}, ix.valueAddrs).Doubting(ix.doubt)
-}
-
-// CheckCount refuses an index in which a Dolt of another order has missed a key, and so left or lost the entry of a row.
-func (ix *Index) CheckCount(entries, rows uint64) error {
-	if !ix.isCounted || entries == rows {
-		return nil
-	}
-	return fmt.Errorf("%w: %s has %d entries for %d rows, as Dolt 2.7.8 or later can leave an older index; "+
-		"drop it and make it again", serial.ErrUnsupported, ix.doubt.Name, entries, rows)
 }
 
 // CompareLeading orders two keys by their first n fields, and reads blobs where it has to.
