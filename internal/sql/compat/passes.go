@@ -25,6 +25,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		syntax.TableOptions(),
 		syntax.Unconsumed(),
 		tabledef.CreateSelect(),
+		naming.AliasCase(),
 		naming.Namesakes(),
 		planning.TableIDs(),
 
