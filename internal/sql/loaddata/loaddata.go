@@ -17,13 +17,13 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
-	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -33,6 +33,10 @@ type Rows struct {
 	node    *plan.LoadData
 	file    io.Closer
 	records *records
+	// isLatin1 says that each field is yet to be recoded, if it is a text.
+	isLatin1 bool
+	// readAsBytes has the lower-case names of the variables whose bytes matter to the SET clause.
+	readAsBytes map[string]bool
 	// targets says where each field of a line goes.
 	targets []target
 	// assignments are the SET clause, in its order.
@@ -65,14 +69,12 @@ func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, er
 	switch strings.ToLower(node.Charset) {
 	case "", "utf8", "utf8mb3", "utf8mb4", "ascii":
 		decoder = unicode.BOMOverride(transform.Nop)
-	case "latin1":
-		decoder = charmap.Windows1252.NewDecoder()
-	case "binary":
+	case "latin1", "binary":
 		decoder = transform.Nop
 	default:
 		return nil, fmt.Errorf("LOAD DATA reads utf8mb4, latin1 and binary, not %s", node.Charset)
 	}
-	r := &Rows{node: node}
+	r := &Rows{node: node, isLatin1: strings.EqualFold(node.Charset, "latin1"), readAsBytes: map[string]bool{}}
 	if err := r.resolve(ctx, ast); err != nil {
 		return nil, err
 	}
@@ -81,14 +83,29 @@ func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, er
 		return nil, err
 	}
 	r.file = file
-	r.records, err = newRecords(transform.NewReader(file, decoder), format{
-		fieldEnd: node.FieldsTerminatedBy, lineStart: node.LinesStartingBy, lineEnd: node.LinesTerminatedBy,
-		quote: node.FieldsEnclosedBy, escape: node.FieldsEscapedBy,
-	})
+	r.records, err = newRecords(transform.NewReader(file, decoder), r.format())
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return r, nil
+}
+
+func (r *Rows) format() format {
+	f := format{
+		fieldEnd: r.node.FieldsTerminatedBy, lineStart: r.node.LinesStartingBy, lineEnd: r.node.LinesTerminatedBy,
+		quote: r.node.FieldsEnclosedBy, escape: r.node.FieldsEscapedBy,
+		endsInBytes: strings.EqualFold(r.node.Charset, "binary") || r.takesBytes(r.targets[len(r.targets)-1]),
+	}
+	for _, mark := range []*string{&f.fieldEnd, &f.lineStart, &f.lineEnd} {
+		if r.isLatin1 && utf8.ValidString(*mark) {
+			*mark = coerce.ToLatin1(*mark)
+		}
+	}
+	return f
+}
+
+func (r *Rows) takesBytes(t target) bool {
+	return t.variable == "" && functions.IsBytes(r.node.DestSch[t.column].Type)
 }
 
 func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
@@ -106,6 +123,7 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 			defaulted = append(defaulted, column) // which a column gets if it is given no value
 			continue
 		}
+		r.noteBytes(ctx, schema[column], r.node.SetExprs[column])
 		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
 		if err != nil {
 			return err
@@ -267,6 +285,12 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole sql.R
 }
 
 func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole sql.Row) (err error) {
+	if r.isLatin1 && !r.takesBytes(target) {
+		if text, err = r.recode(target, text[f.start:f.end]); err != nil {
+			return err
+		}
+		f.start, f.end = 0, int32(len(text))
+	}
 	if target.variable != "" {
 		return ctx.SetUserVariable(ctx, target.variable, f.value(text), types.ApproximateTypeFromValue(f.value(text)))
 	}

@@ -16,14 +16,23 @@ const maxRecord = 64 << 20
 type format struct {
 	fieldEnd, lineStart, lineEnd string
 	quote, escape                string
+	// endsInBytes says that the last field of a line is no text, so that a CR there is as likely as any other byte.
+	endsInBytes bool
 }
 
-// records splits a file by MySQL's rules, but for one thing: when lines end in LF or CRLF, either will do.
+func (f format) endsInNewline() bool { return f.lineEnd == "\n" || f.lineEnd == "\r\n" }
+
+// records splits a file by MySQL's rules, but for one thing: LF and CRLF stand for each other after a closing quote,
+// and in a file of text whose lines do not end as the statement says.
 type records struct {
 	format
 	in *bufio.Reader
 	// line counts the records begun.
 	line int
+
+	// takesEither holds until a line that is not blank is known to end in lineEnd. newline ended the last one.
+	takesEither bool
+	newline     string
 
 	size    int
 	special [256]bool
@@ -57,22 +66,31 @@ func newRecords(in io.Reader, f format) (*records, error) {
 	if f.fieldEnd == "" || f.lineEnd == "" || max(len(f.fieldEnd), len(f.lineEnd), len(f.lineStart)) > 255 {
 		return nil, errors.New("LOAD DATA needs field and line terminators of 1 to 255 bytes")
 	}
-	if f.lineEnd == "\r\n" {
-		f.lineEnd = "\n"
-	}
 	if f.escape == f.quote {
 		f.escape = "" // doubling the quote is always understood
 	}
-	r := &records{format: f, in: bufio.NewReaderSize(in, 64<<10)}
-	for _, mark := range []string{f.fieldEnd, f.lineEnd, f.quote, f.escape, "\r"} {
+	r := &records{format: f, in: bufio.NewReaderSize(in, 64<<10), takesEither: f.endsInNewline() && !f.endsInBytes}
+	for _, mark := range []string{f.fieldEnd, f.lineEnd, f.quote, f.escape, "\r", "\n"} {
 		if mark != "" {
 			r.special[mark[0]] = true
 		}
 	}
-	r.ordinary = f.lineEnd == "\n" && len(f.fieldEnd) == 1 &&
+	r.ordinary = f.endsInNewline() && len(f.fieldEnd) == 1 &&
 		!strings.ContainsAny(f.fieldEnd, "\r\n"+f.quote+f.escape) &&
 		!strings.ContainsAny(f.quote+f.escape, "\r\n")
+	r.lookAhead()
 	return r, nil
+}
+
+// lookAhead lets the lines in the first buffer decide on takesEither, before any is given out.
+func (r *records) lookAhead() {
+	head, _ := r.in.Peek(r.in.Size())
+	trial := *r
+	trial.in = bufio.NewReader(bytes.NewReader(head))
+	for err := error(nil); err == nil && trial.takesEither; {
+		err = trial.next(&sheet{})
+	}
+	r.takesEither = trial.takesEither
 }
 
 // next appends the fields of a record. It returns io.EOF after the last.
@@ -89,7 +107,8 @@ func (r *records) next(s *sheet) error {
 	if r.ordinary && r.splitLine(s) {
 		return nil
 	}
-	for r.size = 0; ; {
+	r.size, r.newline = 0, ""
+	for first := len(s.fields); ; {
 		start := len(s.text)
 		null, last, err := r.field(s)
 		if err != nil {
@@ -97,6 +116,8 @@ func (r *records) next(s *sheet) error {
 		}
 		s.fields = append(s.fields, field{int32(start), int32(len(s.text)), null})
 		if last {
+			blank := len(s.fields) == first+1 && len(s.text) == start
+			r.takesEither = r.takesEither && (blank || r.newline != r.lineEnd)
 			return nil
 		}
 	}
@@ -106,7 +127,7 @@ func (r *records) next(s *sheet) error {
 // end, while quotes and LINES STARTING BY mean nothing there.
 func (r *records) skipLine() (returns int, _ error) {
 	r.line++
-	for !r.skip(r.lineEnd) {
+	for !r.skipLineEnd(r.takesEither) {
 		r.skip(r.escape)
 		b, err := r.in.ReadByte()
 		if errors.Is(err, io.EOF) && returns > 1 {
@@ -132,7 +153,13 @@ func (r *records) splitLine(s *sheet) bool {
 			return false
 		}
 	}
-	line := bytes.TrimSuffix(buffered[:length], []byte{'\r'})
+	line, newline := buffered[:length], "\n"
+	if bytes.HasSuffix(line, []byte{'\r'}) && (r.takesEither || r.lineEnd != newline) {
+		line, newline = line[:length-1], "\r\n"
+	}
+	if r.takesEither == (newline == r.lineEnd) { // the line decides on takesEither, or does not end here
+		return false
+	}
 	if r.escape != "" && bytes.IndexByte(line, r.escape[0]) >= 0 {
 		return false
 	}
@@ -175,7 +202,7 @@ func (r *records) field(s *sheet) (null, last bool, err error) {
 			continue
 		}
 		if closing || !open {
-			if ended, last := r.skipEnd(); ended {
+			if ended, last := r.skipEnd(closing); ended {
 				r.size += 16 // so that the limit also bounds the number of fields
 				text := s.text[start:]
 				return null && len(text) == 1 || !quoted && r.isNullWord(text), last, nil
@@ -213,8 +240,21 @@ func (r *records) copyOrdinary(s *sheet) int {
 	return n
 }
 
-func (r *records) skipEnd() (ended, last bool) {
-	if r.skip(r.lineEnd) || r.lineEnd == "\n" && r.skip("\r\n") {
+func (r *records) skipLineEnd(takesEither bool) bool {
+	if !takesEither {
+		return r.skip(r.lineEnd)
+	}
+	for _, newline := range [...]string{"\n", "\r\n"} {
+		if r.skip(newline) {
+			r.newline = newline
+			return true
+		}
+	}
+	return false
+}
+
+func (r *records) skipEnd(afterQuote bool) (ended, last bool) {
+	if r.skipLineEnd(r.takesEither || afterQuote && r.endsInNewline()) {
 		return true, true
 	}
 	if r.skip(r.fieldEnd) {

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/wire"
@@ -48,7 +49,7 @@ func (c *client) query(text string) error {
 		// The statement may have changed the character set in which the rest is to be read.
 		text = rest
 		if r.recoded {
-			text = engine.Latin1(rest)
+			text = coerce.ToLatin1(rest)
 		}
 	}
 }
@@ -105,7 +106,7 @@ func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, res
 	var statement engine.Statement
 	if r.prepared != nil {
 		statement = *r.prepared
-	} else if statement, rest, err = c.session.Parse(r.text, r.multi); err != nil {
+	} else if statement, rest, err = c.parse(r); err != nil {
 		return nil, "", err
 	}
 	if kind, counted := counterOf(statement.AST); counted {
@@ -227,4 +228,13 @@ func (r *results) stop() {
 	if r.stalled != nil {
 		r.stalled.Stop()
 	}
+}
+
+func (c *client) parse(r request) (_ engine.Statement, rest string, err error) {
+	if r.recoded {
+		if err := c.session.CheckIntroduced(r.text); err != nil {
+			return engine.Statement{}, "", err
+		}
+	}
+	return c.session.Parse(r.text, r.multi)
 }

@@ -113,6 +113,11 @@ func (c *client) prepare(text string) error {
 			"the text of a prepared statement may have %d bytes", maxPreparedText)
 	}
 	text, recoded := c.session.Recoder().FromClient(text)
+	if recoded {
+		if err := c.session.CheckIntroduced(text); err != nil {
+			return err
+		}
+	}
 	statement, err := c.session.ParseToPrepare(text)
 	if err != nil {
 		return err

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/go-sql-driver/mysql"
+	"github.com/stretchr/testify/assert"
+)
+
+func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
+	type load struct{ column, file, clauses, want string }
+	loads := []load{
+		{"BINARY(2)", "1\ta\r\n", "", "610D"},
+		{"TEXT", "1\ta\r\n", "CHARACTER SET binary", "610D"},
+		{"TEXT", "1\ta\r\n2\tb\n3\tc\r\n", "", "610D; 62; 630D"},
+		{"TEXT", "1\ta\r\n2\tb\r\n\n", "", "61; 62"},
+		{"TEXT", "1\ta\n2\t'b'\r\n3\t'c'\n", `FIELDS ENCLOSED BY "'"`, "61; 62; 63"},
+		{"TEXT", "1\ta\nb\r\n2\tc\r\n", `LINES TERMINATED BY '\r\n'`, "610A62; 63"},
+		{"BLOB", "1\t\xe9\x81\n", "CHARACTER SET latin1", "E981"},
+		{"VARCHAR(9)", "1\t\xc3\x81\x80\n2\t\xc3\xa9\n", "CHARACTER SET latin1", "C383C281E282AC; C383C2A9"},
+		{"TEXT", "1\xa7\xe9\n", "CHARACTER SET latin1 FIELDS TERMINATED BY '§' (id, @v) SET v = @v", "C3A9"},
+		{"BLOB", "1\t\xe9\tE9\n", "CHARACTER SET latin1 (id, @unused, @v) SET v = UNHEX(@v)", "E9"},
+		{"BLOB", "1\t\xe9\n", "CHARACTER SET latin1 (id, @v) SET v = @v", ".*1235.*"},
+		{"TEXT", "1\t\xe9\n", "CHARACTER SET latin1 (id, @v) SET v = MD5(@v)", ".*1235.*"},
+	}
+	chance, escapes := rand.New(rand.NewPCG(5, 6)), strings.NewReplacer(`\`, `\\`, "\t", "\\\t", "\n", "\\\n")
+	for _, clauses := range []string{"", "CHARACTER SET latin1", "CHARACTER SET binary"} {
+		var lines, values []string
+		for id := range 100 {
+			value := make([]byte, 1+chance.IntN(3))
+			for i := range value {
+				value[i] = "a\r\n\t\\\x81\xe9"[chance.IntN(7)]
+			}
+			lines = append(lines, fmt.Sprintf("%d\t%s\n", id, escapes.Replace(string(value))))
+			values = append(values, fmt.Sprintf("%X", value))
+		}
+		loads = append(loads, load{"VARBINARY(3)", strings.Join(lines, ""), clauses, strings.Join(values, "; ")})
+	}
+	server := serve(t, Options{Node: newNode(t)})
+	c := server.withTable()
+	defer mysql.DeregisterReaderHandler("bytes")
+	for _, load := range loads {
+		c.must("CREATE TABLE loaded (id INT PRIMARY KEY, v " + load.column + ")")
+		mysql.RegisterReaderHandler("bytes", func() io.Reader { return strings.NewReader(load.file) })
+		answer := server.connect("db").ask("LOAD DATA LOCAL INFILE 'Reader::bytes' INTO TABLE loaded " + load.clauses)
+		assert.Regexp(t, "^"+load.want+"$", answer+c.ask("SELECT HEX(v) FROM loaded ORDER BY id"), "%.30q %s", load.file, load.clauses)
+		c.must("DROP TABLE loaded")
+	}
+}

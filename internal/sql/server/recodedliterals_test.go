@@ -1,0 +1,30 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestRecodingChangesNoLiteralThatGoesByItsBytes(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	judge := server.withTable()
+	judge.must("CREATE TABLE words (s VARCHAR(9), b VARBINARY(9))")
+	c, _ := server.dialRaw(t, latin1Collation)
+	statements := []string{
+		"CREATE TABLE a (b VARBINARY(9) DEFAULT '\xe9')", "ALTER TABLE words ADD c BLOB DEFAULT ('\xe9')",
+		"ALTER TABLE words ALTER b SET DEFAULT '\xe9'", "CREATE TABLE b AS SELECT HEX('\xe9') h",
+		"CREATE TABLE c (s VARCHAR(9) DEFAULT (_utf8mb4'é'))", "CREATE TABLE d AS SELECT CAST('\xe9' AS BINARY) h",
+	}
+	for _, literal := range []string{"_latin1'\xe9'", "_utf8mb4'é'", "_UTF8 /* */ \"é\"", "N'é'", "n'a' 'é'", "/*!40101 _utf8mb4'é' */"} {
+		statements = append(statements, "INSERT INTO words (s) VALUES ("+literal+")")
+	}
+	for _, statement := range statements {
+		assert.Equal(t, "error 1235 42000", c.query(statement), "%q", statement)
+	}
+	assert.NotContains(t, c.query("CREATE TABLE kept (s CHAR(9) DEFAULT '\xe9', u CHAR(9))"), "error")
+	assert.NotContains(t, c.query("CREATE TABLE noted (b BINARY(1) DEFAULT 'a' COMMENT '\xe9')"), "error")
+	assert.NotContains(t, c.query("ALTER TABLE kept ALTER s SET DEFAULT '\xfc'"), "error")
+	assert.NotContains(t, c.query("INSERT INTO kept (u) VALUES (CONCAT(_utf8mb4'a', N'b', '\xe9'))"), "error")
+	judge.expect("SELECT * FROM kept", "ü,abé,a")
+}
