@@ -182,8 +182,8 @@ func (p past) changedTables() *computedTable {
 					return nil, err
 				}
 				return sql.Row{
-					at.toName, diff.Name(), c.Committer.Name, c.Committer.Email, c.Committer.Time.UTC(), c.Message,
-					flags[0], flags[1], c.Author.Name, c.Author.Email, c.Author.Time.UTC(),
+					at.toName, diff.Name(), c.Committer.Name, c.Committer.Email, onSessionClock(ctx, c.Committer.Time), c.Message,
+					flags[0], flags[1], c.Author.Name, c.Author.Email, onSessionClock(ctx, c.Author.Time),
 				}, nil
 			}, emit)
 		}
@@ -295,7 +295,7 @@ func (p past) history() (*computedTable, error) {
 		return p.eachCommit(ctx, commits, peek, func(ctx *sql.Context, c *commit.Commit) error {
 			hash := c.Addr.String()
 			return p.eachRow(ctx, c, limits, p.presentColumns, func(row sql.Row) error {
-				return emit(append(row, hash, c.Committer.Name, c.Committer.Time.UTC()))
+				return emit(append(row, hash, c.Committer.Name, onSessionClock(ctx, c.Committer.Time)))
 			})
 		})
 	}
@@ -325,7 +325,7 @@ func (p past) blame() (*computedTable, error) {
 				return io.EOF
 			}
 			by := at.to.Committer
-			cause := sql.Row{at.toName, by.Time.UTC(), by.Name, by.Email, at.to.Message}
+			cause := sql.Row{at.toName, onSessionClock(ctx, by.Time), by.Name, by.Email, at.to.Message}
 			return p.eachWritten(ctx, at.from.Root, at.to.Root, limits, p.presentKey, func(row sql.Row) error {
 				id := identify(row)
 				if i, open := unexplained[id]; open {

@@ -157,7 +157,7 @@ func (t *systemTable) PartitionRows(ctx *sql.Context, partition sql.Partition) (
 	if err != nil {
 		return nil, err
 	}
-	pulled := pull(ctx, t.rows(s))
+	pulled := pull(ctx, inSessionZone(ctx, t.rows(s)))
 	pulled.excluded, pulled.positions = excluded, t.positions()
 	return pulled, nil
 }

@@ -94,7 +94,7 @@ func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Re
 			return nil, ErrDeclined
 		}
 		session.SetMinPosition(position)
-		noteRows(ctx, 1)
+		ctx.GetLastQueryInfo().RowCount.Store(-1)
 		return done, nil
 	}
 	last, count, err := s.runSelect(ctx, session, send)
@@ -105,7 +105,7 @@ func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Re
 	return last, err
 }
 
-// noteRows sets ROW_COUNT() and FOUND_ROWS(). To the engine, a SET is a query with one row.
+// noteRows sets ROW_COUNT() and FOUND_ROWS().
 func noteRows(ctx *sql.Context, count int64) {
 	last := ctx.GetLastQueryInfo()
 	last.RowCount.Store(-1)

@@ -16,6 +16,9 @@ import (
 // FitNumber gives a value as an integer, DECIMAL, FLOAT or DOUBLE column holds it. Beside an error it gives the nearest
 // value that the column holds, if there is one.
 func FitNumber(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
+	if types.IsInteger(to) {
+		value = ToWholeSeconds(value)
+	}
 	n, isWhole, err := writtenNumber(ctx, value, from)
 	if err != nil {
 		return nil, err

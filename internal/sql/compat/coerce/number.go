@@ -94,6 +94,18 @@ func NumberOf(ctx *sql.Context, value any, typ sql.Type) (Number, error) {
 	return Number{text}, err
 }
 
+// ToWholeSeconds rounds a date or a TIME, and leaves any other value. It comes before the digits of one are read as an
+// integer, so that no minute has a 60th second.
+func ToWholeSeconds(value any) any {
+	switch v := value.(type) {
+	case time.Time:
+		return v.Round(time.Second)
+	case types.Timespan:
+		return types.Timespan(v.AsTimeDuration().Round(time.Second).Microseconds())
+	}
+	return value
+}
+
 var separators = strings.NewReplacer("-", "", ":", "", " ", "")
 
 // wholeNumber gives an int64 or a uint64 for a boolean or an integer of any size.

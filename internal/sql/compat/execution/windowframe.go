@@ -3,8 +3,8 @@ package execution
 import (
 	"cmp"
 	"errors"
+	"math"
 	"strings"
-	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
@@ -12,7 +12,11 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 var errFrameOffset = errors.New("a frame's offset must not be negative, and that of ROWS must be an integer")
@@ -110,10 +114,8 @@ func (s *sorted) shifted(
 		operator = "-"
 	}
 	shift := expression.NewArithmetic(expression.NewGetField(last, typ, "", true), offset, operator).Eval
-	if interval, ok := offset.(*expression.Interval); ok && types.IsTime(typ) {
-		shift = func(ctx *sql.Context, row sql.Row) (any, error) {
-			return shiftTime(ctx, row[last], interval, operator)
-		}
+	if interval, ok := offset.(*expression.Interval); ok && (types.IsTime(typ) || coerce.IsTimespan(typ)) {
+		return s.shiftedInTime(ctx, interval, sign*direction)
 	}
 	return func(row int) (func(sql.Row) (int, error), error) {
 		own := s.entries[row].sortedBy
@@ -125,18 +127,44 @@ func (s *sorted) shifted(
 	}
 }
 
-// shiftTime keeps the fraction of a second, which the engine's arithmetic drops.
-func shiftTime(ctx *sql.Context, value any, interval *expression.Interval, operator string) (any, error) {
-	converted, _, err := types.DatetimeMaxPrecision.Convert(ctx, value)
-	if converted == nil || err != nil {
-		return nil, err
+// shiftedInTime is shifted for an INTERVAL, which it adds or subtracts by the sign. An edge may lie outside the range of
+// the type, so it goes by microseconds.
+func (s *sorted) shiftedInTime(
+	ctx *sql.Context, offset *expression.Interval, sign int,
+) func(row int) (func(sql.Row) (int, error), error) {
+	last := len(s.order.exprs) - 1
+	interval, valid, err := functions.ConstantInterval(ctx, offset)
+	if !valid || interval.Months < 0 || interval.Microseconds < 0 {
+		err = cmp.Or(err, errFrameOffset)
 	}
-	delta, err := interval.EvalDelta(ctx, nil)
-	if delta == nil || err != nil {
-		return nil, cmp.Or(err, errFrameOffset)
+	if sign < 0 {
+		interval = interval.Negated()
 	}
-	if operator == "-" {
-		return delta.Sub(converted.(time.Time)), nil
+	place := func(row sql.Row, shift calendar.Interval) int64 {
+		value := scalar.Operand{Value: row[last], Typ: s.order.types[last]}
+		if value.Value == nil {
+			return math.MinInt64
+		}
+		if coerce.IsTimespan(value.Typ) {
+			clock, _ := value.ParseTime(ctx)
+			return clock.Time.Microseconds() + shift.Microseconds
+		}
+		date, _ := value.ParseDate(ctx)
+		if shift == (calendar.Interval{}) || date.Date.Equal(calendar.Zero) {
+			return date.Date.UnixMicro()
+		}
+		if sum, fits := calendar.Add(date.Date, shift); fits {
+			return sum.UnixMicro()
+		}
+		return int64(sign) * math.MaxInt64
 	}
-	return delta.Add(converted.(time.Time)), nil
+	if interval.Months != 0 && coerce.IsTimespan(s.order.types[last]) {
+		err = hook.Unsupported("a frame over a TIME cannot be measured in months or years")
+	}
+	return func(row int) (func(sql.Row) (int, error), error) {
+		target := place(s.entries[row].sortedBy, interval)
+		return func(other sql.Row) (int, error) {
+			return cmp.Compare(place(other, calendar.Interval{}), target) * s.order.signs[last], nil
+		}, err
+	}
 }

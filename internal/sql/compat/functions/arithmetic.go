@@ -23,6 +23,7 @@ func Arithmetic() hook.Correction {
 	definitions := []Formula{
 		{Names: NegationFunction, Fewest: 1, Most: 1, Result: negatedType, compute: negate, format: prefixed("-")},
 		{Names: inversionFunction, Fewest: 1, Most: 1, Result: bitsType, compute: invert, format: prefixed("~")},
+		{Names: bitsFunction, Fewest: 1, Most: 1, Result: bitsType, compute: asBits, format: laidOut("%s")},
 		{Names: "mod", Fewest: 2, Most: 2, Result: remainderType, compute: remainder},
 	}
 	for symbol, definition := range Operators {
@@ -38,6 +39,7 @@ func Arithmetic() hook.Correction {
 const (
 	NegationFunction  = "relaychain_negate"
 	inversionFunction = "relaychain_invert"
+	bitsFunction      = "relaychain_as_bits"
 )
 
 var Operators = map[string]Formula{
@@ -70,6 +72,12 @@ func callOperators(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		if operator, ok := Operators[strings.ToLower(n.Operator)]; ok && !syntax.IsIntervalSyntax(n.Left) &&
 			!syntax.IsIntervalSyntax(n.Right) {
 			return syntax.Apply(operator.Names, HexAsNumber(n.Left), HexAsNumber(n.Right)), nil
+		}
+	case *sqlparser.FuncExpr:
+		if name := n.Name.Lowered(); len(n.Exprs) == 1 && (name == "bit_and" || name == "bit_or" || name == "bit_xor") {
+			if argument, ok := n.Exprs[0].(*sqlparser.AliasedExpr); ok {
+				argument.Expr = syntax.Apply(bitsFunction, HexAsNumber(argument.Expr))
+			}
 		}
 	case *sqlparser.UnaryExpr:
 		// The planner knows a negative literal, as in a default, only in its own form.
@@ -307,6 +315,14 @@ func negate(a *formulaArgs) any {
 }
 
 var errBitsOfBytes = hook.Unsupported("bit operators take numbers, not binary strings")
+
+// asBits reads the argument of BIT_AND, BIT_OR or BIT_XOR as the operators do.
+func asBits(a *formulaArgs) any {
+	if a.isByteString(0) {
+		return a.fail(errBitsOfBytes)
+	}
+	return a.bits(0)
+}
 
 func invert(a *formulaArgs) any {
 	if a.isByteString(0) {

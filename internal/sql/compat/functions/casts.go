@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -179,20 +178,11 @@ func (t castTarget) conversion(ctx *sql.Context) (sql.Type, func(*formulaArgs) a
 	return types.CreateLongText(charset.DefaultCollation()), t.toText, nil
 }
 
-// roundDate comes before a date's digits are taken, so that no minute has a 60th second.
-func roundDate(a *formulaArgs) {
-	if date, ok := a.values[0].(time.Time); ok {
-		a.values[0] = date.Round(time.Second)
-	}
-}
-
 func toSigned(a *formulaArgs) any {
-	roundDate(a)
 	return int64(a.bits(0))
 }
 
 func toUnsigned(a *formulaArgs) any {
-	roundDate(a)
 	if types.IsDecimal(a.call.argTypes[0]) && a.decimal(0).Sign() > 0 {
 		if n, fits := coerce.IntegerOf(coerce.Round(a.decimal(0), 0, apd.RoundHalfUp), true); fits {
 			return n

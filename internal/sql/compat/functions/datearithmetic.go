@@ -145,6 +145,17 @@ func (s intervalSum) interval(ctx *sql.Context, count scalar.Operand) (interval 
 	return interval, ok
 }
 
+// ConstantInterval reads an INTERVAL as DATE_ADD does. It reports false for one that is NULL or not valid.
+func ConstantInterval(ctx *sql.Context, e *expression.Interval) (interval calendar.Interval, ok bool, _ error) {
+	units, ok := calendar.ParseUnits(e.Unit)
+	count, err := e.Child.Eval(ctx, nil)
+	if !ok || count == nil || err != nil {
+		return interval, false, err
+	}
+	interval, ok = intervalSum{units: units}.interval(ctx, scalar.Operand{Value: count, Typ: e.Child.Type(ctx)})
+	return interval, ok, nil
+}
+
 func (s intervalSum) eval(c *Evaluation) (any, error) {
 	interval, ok := s.interval(c.Ctx, c.Args[1])
 	if coerce.IsTimespan(c.typ) {

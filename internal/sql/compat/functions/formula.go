@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -400,11 +399,9 @@ func (a *formulaArgs) float(i int) float64 { return a.number(i).Float(a.ctx) }
 
 func (a *formulaArgs) decimal(i int) *apd.Decimal { return a.number(i).Decimal(a.ctx) }
 
-// bits takes a negative number in two's complement. It rounds a date first, so that no minute has a 60th second.
+// bits takes a negative number in two's complement.
 func (a *formulaArgs) bits(i int) uint64 {
-	if moment, ok := a.values[i].(time.Time); ok {
-		a.values[i] = moment.Round(time.Second)
-	}
+	a.values[i] = coerce.ToWholeSeconds(a.values[i])
 	bits, _ := a.number(i).Integer(a.ctx)
 	return uint64(bits)
 }

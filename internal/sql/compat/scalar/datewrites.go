@@ -41,6 +41,9 @@ func ForColumn(ctx *sql.Context, value any, from, column sql.Type) (any, error) 
 	case types.IsText(column):
 		return o.Text(ctx), nil
 	case types.IsNumber(column) && !types.IsYear(column) && IsMoment(from):
+		if types.IsInteger(column) {
+			o.Value = coerce.ToWholeSeconds(o.Value)
+		}
 		return o.Number(ctx), nil
 	}
 	return o.Scalar(ctx).Value, nil

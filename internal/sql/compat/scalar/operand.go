@@ -167,6 +167,7 @@ func (o Operand) Integer(ctx *sql.Context) int64 {
 	if o.IsText() {
 		return o.scaled(ctx, 0, apd.RoundDown)
 	}
+	o.Value = coerce.ToWholeSeconds(o.Value)
 	return o.scaled(ctx, 0, apd.RoundHalfUp)
 }
 

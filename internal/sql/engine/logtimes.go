@@ -1,0 +1,28 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/dolthub/go-mysql-server/sql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+)
+
+// onSessionClock gives the time of a commit or an entry in the zone that NOW() and AS OF use.
+func onSessionClock(ctx *sql.Context, instant time.Time) time.Time {
+	return calendar.Wall(instant, calendar.ViewOf(ctx).Zone())
+}
+
+// inSessionZone is for rows whose times are all instants.
+func inSessionZone(ctx *sql.Context, all rows) rows {
+	return func(yield func(sql.Row, error) bool) {
+		all(func(row sql.Row, err error) bool {
+			for i, value := range row {
+				if instant, ok := value.(time.Time); ok {
+					row[i] = onSessionClock(ctx, instant)
+				}
+			}
+			return yield(row, err)
+		})
+	}
+}
