@@ -31,8 +31,9 @@ type records struct {
 	line int
 
 	// takesEither holds until a line that is not blank is known to end in lineEnd. newline ended the last one.
-	takesEither bool
-	newline     string
+	takesEither    bool
+	newline        string
+	hasLookedAhead bool
 
 	size    int
 	special [256]bool
@@ -78,23 +79,33 @@ func newRecords(in io.Reader, f format) (*records, error) {
 	r.ordinary = f.endsInNewline() && len(f.fieldEnd) == 1 &&
 		!strings.ContainsAny(f.fieldEnd, "\r\n"+f.quote+f.escape) &&
 		!strings.ContainsAny(f.quote+f.escape, "\r\n")
-	r.lookAhead()
 	return r, nil
 }
 
-// lookAhead lets the lines in the first buffer decide on takesEither, before any is given out.
+// lookAhead lets the lines in the first buffer decide on takesEither, before any is given out. It waits for more of the
+// file only while those that have come leave that open.
 func (r *records) lookAhead() {
-	head, _ := r.in.Peek(r.in.Size())
-	trial := *r
-	trial.in = bufio.NewReader(bytes.NewReader(head))
-	for err := error(nil); err == nil && trial.takesEither; {
-		err = trial.next(&sheet{})
+	if r.hasLookedAhead {
+		return
 	}
-	r.takesEither = trial.takesEither
+	r.hasLookedAhead = true
+	for wanted := 1; r.takesEither; wanted = min(2*r.in.Buffered(), r.in.Size()) {
+		_, ended := r.in.Peek(wanted)
+		head, _ := r.in.Peek(r.in.Buffered())
+		trial := *r
+		trial.in = bufio.NewReader(bytes.NewReader(head))
+		for err := error(nil); err == nil && trial.takesEither; {
+			err = trial.next(&sheet{})
+		}
+		if r.takesEither = trial.takesEither; ended != nil || len(head) == r.in.Size() {
+			return
+		}
+	}
 }
 
 // next appends the fields of a record. It returns io.EOF after the last.
 func (r *records) next(s *sheet) error {
+	r.lookAhead()
 	for r.lineStart != "" && !r.skip(r.lineStart) {
 		if _, err := r.in.ReadByte(); err != nil {
 			return err
@@ -126,6 +137,7 @@ func (r *records) next(s *sheet) error {
 // skipLine passes over a line that is ignored, and counts its carriage returns. As in MySQL, an escape hides the line's
 // end, while quotes and LINES STARTING BY mean nothing there.
 func (r *records) skipLine() (returns int, _ error) {
+	r.lookAhead()
 	r.line++
 	for !r.skipLineEnd(r.takesEither) {
 		r.skip(r.escape)

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
+	"github.com/dolthub/go-mysql-server/sql/iters"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -64,6 +65,12 @@ func countSkippedRows(
 	ctx *sql.Context, executor sql.NodeExecBuilder, node sql.Node, row sql.Row,
 ) (sql.RowIter, error) {
 	limit, ok := node.(*plan.Limit)
+	if ok && sortsAndCounts(limit.Child) {
+		// The sort has the limit too, and counts only if it is asked for a row.
+		if n, err := iters.GetInt64Value(ctx, limit.Limit); n == 0 && err == nil {
+			return executor.Build(ctx, limit.Child, row)
+		}
+	}
 	if !ok || !limit.CalcFoundRows {
 		return nil, nil
 	}
@@ -88,6 +95,18 @@ func countSkippedRows(
 		return nil, err
 	}
 	return counter, nil
+}
+
+func sortsAndCounts(node sql.Node) bool {
+	switch n := node.(type) {
+	case *plan.Project, *plan.Offset:
+		return sortsAndCounts(n.Children()[0])
+	case *plan.TopN:
+		return n.CalcFoundRows
+	case *plan.Limit: // of firstOfTwo
+		return sortsAndCounts(n.Child)
+	}
+	return false
 }
 
 // foundRows tells the session how many rows came to an OFFSET.

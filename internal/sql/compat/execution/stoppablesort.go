@@ -29,15 +29,15 @@ func sortUntilStopped(ctx *sql.Context, executor sql.NodeExecBuilder, node sql.N
 		return iters.NewSortIter(stoppableOrder(n.SortConditions), counted(input, math.MaxInt64)), nil
 	case *plan.TopN:
 		limit, err := iters.GetInt64Value(ctx, n.Limit)
-		if err == nil && limit == 0 && n.CalcFoundRows { // the engine would read no row, and so count none
-			return executor.Build(ctx, plan.NewLimit(n.Limit, n.Child).WithCalcFoundRows(true), row)
-		}
-		if err != nil || limit <= 1 {
+		if err != nil || limit == 1 || limit == 0 && !n.CalcFoundRows {
 			return nil, err
 		}
 		input, err := executor.Build(ctx, n.Child, row)
 		if err != nil {
 			return nil, err
+		}
+		if limit == 0 { // for which the engine would read no row, and so count none
+			return &iters.LimitIter{CalcFoundRows: true, ChildIter: input}, nil
 		}
 		return iters.NewTopRowsIter(
 			stoppableOrder(n.SortConditions),
