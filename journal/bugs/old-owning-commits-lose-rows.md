@@ -1,7 +1,7 @@
 # `dolt rebase` and a forced push lose the rows of a named commit that db34dfc made
 
 - **Grade:** 1
-- **State:** fixed
+- **State:** open
 
 **Found by** a model-run reading of what the journal and the documents admit, at 49fb151c.
 

@@ -23,3 +23,24 @@ they name are not in the history.
 - [Starved voters](starved-voters.md)
 - [Reading the past by time](the-past-by-time.md)
 - [What a command costs the state machine](what-a-command-costs.md)
+
+## After 49fb151c
+
+More work on speed and features followed `49fb151c`, and two runs of CI failed on it. Its tree is commit `81774e5b`, which is in the history
+without its effect. [Its new pages](81774e5b/) are kept as they were, so their links hold only in that tree. These of its bugs were also in `49fb151c`:
+
+| Grade | Bug | Now |
+|--:|---|---|
+| 1 | A mirror follows a restore that is collected at once | brought over |
+| 1 | [A unique text takes equal values](81774e5b/bugs/unique-text-takes-equal-values.md) | brought over |
+| 2 | [A `DELETE` counts cascaded rows](81774e5b/bugs/delete-counts-cascaded-rows.md) | brought over |
+| 2 | A read lock takes a container of the same process id back | brought over; [a part is open](../bugs/dump-program-by-pid.md) |
+| 2 | [A lost entry and a leftover cancel](81774e5b/bugs/lost-entry-and-leftover-cancel.md) | brought over |
+| 2 | [A fraction matches a member](../bugs/fraction-matches-a-member.md); [types differ by statement](../bugs/types-differ-by-statement.md) | open; not brought over |
+| 3 | [A big commit chases its branch](81774e5b/bugs/a-big-commit-chases-its-branch.md); [a voter rests though it has room](81774e5b/bugs/a-voter-rests-though-it-has-room.md); [a damaged node drains for long](81774e5b/bugs/damaged-node-drains-for-ten-seconds.md) | brought over |
+| 3 | [The same migration](81774e5b/bugs/same-migration-refuses-merge.md), or [a wider column](81774e5b/bugs/wider-column-strands-branches.md), refuses a merge | mended |
+| 3 | A flood over many branches | [open](../bugs/flood-over-many-branches.md) |
+| 3 | Probably, by reading: [unnamed keys refuse a merge](81774e5b/bugs/merge-refuses-unnamed-keys-and-documents.md), [a backlog is never detached](81774e5b/bugs/backlog-in-the-log-is-never-detached.md), [a near replica's always is](81774e5b/bugs/near-replica-gets-its-bundles-detached.md), [a shipment hangs](81774e5b/bugs/download-ends-another-upstreams-detour.md), [a relay shuns its upstream](81774e5b/bugs/relay-shuns-a-blameless-upstream.md) | not yet tried or brought over |
+
+The storm's failure in CI is best explained by [a bug of writes at followers](81774e5b/bugs/followers-write-is-refused-for-one-voters-trouble.md), which only that tree has.
+Its logs were lost, so that is not proved.
