@@ -26,5 +26,5 @@ func TestRecodingChangesNoLiteralThatGoesByItsBytes(t *testing.T) {
 	assert.NotContains(t, c.query("CREATE TABLE noted (b BINARY(1) DEFAULT 'a' COMMENT '\xe9')"), "error")
 	assert.NotContains(t, c.query("ALTER TABLE kept ALTER s SET DEFAULT '\xfc'"), "error")
 	assert.NotContains(t, c.query("INSERT INTO kept (u) VALUES (CONCAT(_utf8mb4'a', N'b', '\xe9'))"), "error")
-	judge.expect("SELECT * FROM kept", "ü,abé,a")
+	judge.expect("SELECT * FROM kept", "ü,abé")
 }

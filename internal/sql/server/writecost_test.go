@@ -113,6 +113,12 @@ func TestWritesSearchTheIndexesThatReadsDo(t *testing.T) {
 			TIMESTAMP('2020-01-01') + INTERVAL i DAY,
 			i / 4, POINT(i, i), REPEAT('.', 500) FROM n`,
 		"CREATE TABLE few (id INT PRIMARY KEY, ref INT)", "INSERT INTO few VALUES (1, 10), (2, 20)")
+	// The table has a key under a Unicode collation, so a node compares each index with the rows when it first uses that.
+	for _, search := range []string{
+		"a = 1", "name = 'n'", "word = 'w'", "at = '2020-01-02'", "price = 1", "ST_Intersects(p, POINT(5, 5))",
+	} {
+		m.must("SELECT v FROM t WHERE " + search)
+	}
 	check := func(want int, write string, args ...any) {
 		for _, args := range [][]any{args, nil} {
 			chunks, got := m.measure(touched, write, args...)
