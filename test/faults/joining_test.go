@@ -52,7 +52,8 @@ func (r *rig) visit(host *localcluster.Node, upstreams []string, random *rand.Ra
 	web, voters := r.newGuest(host), r.Nodes(status.Primary)
 	anyVoter := func() *httpapi.Client { return voters[random.IntN(len(voters))].Client }
 	require.NoError(r.t, r.eventually(func(ctx context.Context) error {
-		issued, err := anyVoter().Token(ctx, httpapi.TokenRequest{Lifetime: time.Hour, Upstreams: upstreams})
+		// This may be the first token, while a fault keeps a relay down.
+		issued, err := anyVoter().Token(ctx, httpapi.TokenRequest{Lifetime: time.Hour, Upstreams: upstreams, Force: true})
 		if err != nil {
 			return err
 		}
