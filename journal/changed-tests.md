@@ -706,3 +706,6 @@ made six first uses read about 630 chunks, where 120 are allowed. That is the co
 `TestEachRareOperation` failed once it drew "join below a dead relay" before any other join. It killed the relay, and then waited for a first token,
 which [is now refused in just that case](bugs/promotion-before-first-token.md). The storms now ask with `force`, as the refusal tells an operator to.
 Their faults, seeds, limits and checks are unchanged, and a token is given exactly when it was before.
+
+A model-run second reading found both of these changes justified, but neither as strict. No storm now makes a first token the default way, and no
+write is the first to use an index. It would be better to force only after the refusal, and to keep a cold run on a table without such a key.
