@@ -192,3 +192,4 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [deltas-at-admission](deltas-at-admission.md): deltas at admission
 - [typed-parameters](typed-parameters.md): typed parameters
 - [which-column-is-which](which-column-is-which.md): which table or column is which
+- [what-mending-the-roots-cost](what-mending-the-roots-cost.md): what mending the roots cost
