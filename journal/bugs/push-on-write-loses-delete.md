@@ -10,10 +10,14 @@
 **Cause.** Dolt drops a push that fails, and [no later one names that branch](q32-push-on-write-loses-delete.md).
 
 **Fix.** The route is [refused](push-on-write-overwrites-confirmed.md), so it creates and moves no branch, and the
-status says to use a mirror. Its deletes and tags have the bytes of a push by hand, and are taken until its connection's
-first refusal.
+status says to use a mirror. Its deletes and tags have the bytes of a push by hand. But `dolt push` reads the root once more
+after it has opened the remote, as it has since May 2025, and this route never does (`remote/rereads.go`). So they are refused too.
+Two cases have the very calls of a push by hand, and pass as one: a Dolt older than that, and a delete from a root that its user has
+read in that way within ten minutes, since a push may go on over another connection.
 
 **Test.** `TestPushOnWriteIsRefused`, and with the real Dolt
-`TestADoltServerThatPushesOnWriteChangesNothingAndOutlivesCollection`, in `internal/dolt/remote`.
+`TestADoltServerThatPushesOnWriteChangesNothingAndOutlivesCollection`, in `internal/dolt/remote`. `pushonwrite_test.go`
+there has the deletes and tags, and was seen to fail.
 
-**Cost.** A cluster that was fed in this way must follow that server with a mirror.
+**Cost.** A cluster that was fed in this way must follow that server with a mirror. A `dolt push` of a delete or a tag is refused
+if its node restarts between its first read and its `Commit`, and must be run again.

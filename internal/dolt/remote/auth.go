@@ -24,6 +24,8 @@ type caller struct {
 	address, origin string
 	// follows marks another cluster's mirror.
 	follows bool
+	// rereads marks a release of Dolt whose pushes read the root again.
+	rereads bool
 }
 
 type callerKey struct{}
@@ -38,6 +40,7 @@ func (s *Server) identify(r *http.Request) *caller {
 	}
 	c := &caller{user: user, address: r.RemoteAddr, origin: "http://" + r.Host}
 	c.follows = r.Header.Get(ingest.FollowerHeader) != ""
+	c.rereads = rereadingDolt.MatchString(r.UserAgent())
 	if r.TLS != nil {
 		c.origin = "https://" + r.Host
 	}

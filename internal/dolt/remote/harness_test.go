@@ -140,8 +140,8 @@ type client struct {
 	pack func([]byte) chunk.Packed
 }
 
-func (w *world) dial(user, password string) *client {
-	conn, err := grpc.NewClient("passthrough:///"+w.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func (w *world) dial(user, password string, options ...grpc.DialOption) *client {
+	conn, err := grpc.NewClient("passthrough:///"+w.Address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { _ = conn.Close() })
 	login := "Basic " + base64.StdEncoding.EncodeToString([]byte(user+":"+password))

@@ -39,6 +39,7 @@ func (s *Server) GetRepoMetadata(
 	}
 	view.Release()
 	s.pushersOnWrite.forget(c.on(request.Path))
+	s.rereads.noteOpen(c, request.Path)
 	reply := &remotesapi.Metadata{
 		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion,
 		PushMode: remotesapi.PushMode_PUSH_MODE_WRITE_WORKING_SETS, // which tells a push from a push on write
@@ -100,6 +101,7 @@ func (s *Server) Root(ctx context.Context, request *remotesapi.RootRequest) (*re
 	if err != nil {
 		return nil, err
 	}
+	s.rereads.noteRead(c, request.Path, root)
 	return &remotesapi.RootReply{Root: root[:]}, nil
 }
 

@@ -85,6 +85,7 @@ func (s *Server) Commit(ctx context.Context, request *remotesapi.CommitRequest) 
 		return nil, err
 	}
 	s.sessions.noteCommit(c.on(request.Path), err == nil)
+	s.rereads.noteCommit(c, request.Path)
 	return &remotesapi.Outcome{Success: err == nil}, nil
 }
 
@@ -194,7 +195,7 @@ func (p *push) moves(ctx context.Context, old tree.Tree) ([]ingest.Move, error) 
 	if err != nil {
 		return nil, err
 	}
-	return moves, p.server.pushersOnWrite.check(ctx, p.caller.on(p.database), pushed, moves)
+	return moves, p.refuseOnWrite(ctx, pushed, moves)
 }
 
 func (p *push) read(_ context.Context, addr chunk.Addr) (tablefile.Record, error) {

@@ -16,7 +16,7 @@ import (
 
 // With @@dolt_replicate_to_remote, Dolt forces the branch at each commit, and drops a push that fails. So that route
 // would overwrite confirmed writes, and lose deletes. It shows by what it leaves out: `dolt push` writes a working set
-// beside the branch, as the metadata asks, and `dolt backup` brings those of its database.
+// beside the branch, as the metadata asks, and `dolt backup` brings those of its database. For deletes and tags see rereads.
 
 var errPushOnWrite = fmt.Errorf("%w: a cluster takes no push by @@dolt_replicate_to_remote, which overwrites its writes "+
 	"and loses deletes; use `relaychain mirror --follow`, or `dolt push`", reflog.ErrInvalid)
@@ -34,22 +34,32 @@ type pushersOnWrite struct {
 	refusedAt map[connection]time.Time
 }
 
-// check refuses the moves that lead to pushed, if they came by that route. A delete or a tag does not show it. But a rename
-// comes as a creation and then a delete, so one refusal holds for the rest of its connection.
-func (w *pushersOnWrite) check(ctx context.Context, from connection, pushed tree.Tree, moves []ingest.Move) error {
-	isBare := len(moves) == 1 && !moves[0].To.IsZero() && strings.HasPrefix(moves[0].Ref, reflog.BranchPrefix)
-	if isBare {
+// refuseOnWrite refuses the moves that lead to pushed, if they came by that route.
+func (p *push) refuseOnWrite(ctx context.Context, pushed tree.Tree, moves []ingest.Move) error {
+	isOnWrite := len(moves) == 1
+	if isOnWrite {
 		first, err := pushed.SeekKey(ctx, []byte(workingSetPrefix))
 		if err != nil {
 			return err
 		}
-		isBare = !first.Valid()
+		isOnWrite = !first.Valid()
 	}
+	if isOnWrite && (moves[0].To.IsZero() || !strings.HasPrefix(moves[0].Ref, reflog.BranchPrefix)) {
+		var isSure bool
+		if isOnWrite, isSure = p.server.rereads.lacks(p.caller, p.database, p.oldRoot); isOnWrite && !isSure {
+			return fmt.Errorf("%w. If this was `dolt push`, it has lost its node on the way: run it again", errPushOnWrite)
+		}
+	}
+	return p.server.pushersOnWrite.check(p.caller.on(p.database), isOnWrite)
+}
+
+// check makes one refusal hold for the rest of its connection, since a rename comes as a creation and then a delete.
+func (w *pushersOnWrite) check(from connection, isOnWrite bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.expire()
 	_, isKnown := w.refusedAt[from]
-	if !isBare && !isKnown {
+	if !isOnWrite && !isKnown {
 		return nil
 	}
 	if isKnown || len(w.refusedAt) < maxSessions {

@@ -63,6 +63,7 @@ type Server struct {
 	mirrorFetches mirrorFetches
 
 	pushersOnWrite pushersOnWrite
+	rereads        *rereads
 
 	// closing ends every request. Each holds running, shared, so that Close can wait for them.
 	closing   context.Context
@@ -76,7 +77,7 @@ type Server struct {
 func NewServer(opts Options) *Server {
 	s := &Server{
 		opts: opts, data: http.NewServeMux(), signer: newSigner(), rootStore: newRootStore(opts.Dir),
-		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(),
+		sessions: newSessions(), uploads: newUploads(opts.Dir), clones: newClones(), rereads: newRereads(),
 		reaches: &reaches{byScope: map[scope]*reach{}},
 	}
 	s.pushersOnWrite.refusedAt = map[connection]time.Time{}
@@ -180,6 +181,7 @@ func (s *Server) tidy(ctx context.Context, now time.Time) error {
 	s.sessions.expire(now)
 	s.uploads.expire(now)
 	s.reaches.expire(now)
+	s.rereads.expire(now)
 	return s.roots.sweep(ctx, now, s.sessions.roots())
 }
 

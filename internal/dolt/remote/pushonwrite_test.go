@@ -1,0 +1,79 @@
+package remote_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/dolt/remotesapi"
+)
+
+func (w *world) dialAsDolt(version string) *client {
+	return w.dial("writer", remotetest.Password, grpc.WithUserAgent("dolt_cli "+version+" linux amd64"))
+}
+
+func (w *world) openAsDolt(version string) *client {
+	c := w.dialAsDolt(version)
+	format := &remotesapi.StorageFormat{Name: serial.FormatName, StoreVersion: serial.StoreVersion}
+	_, err := c.GetRepoMetadata(c.ctx, &remotesapi.MetadataRequest{Path: c.path, Format: format})
+	require.NoError(w.t, err)
+	require.NoError(w.t, c.rebase())
+	return c
+}
+
+func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
+	for name, tc := range map[string]struct {
+		version                        string
+		rereads, reconnects, isRefused bool
+	}{
+		"on write":                        {version: "2.3.0", isRefused: true},
+		"on write, after an outage":       {version: "2.3.0", reconnects: true, isRefused: true},
+		"by hand":                         {version: "2.3.0", rereads: true},
+		"by hand, over a new connection":  {version: "2.3.0", rereads: true, reconnects: true},
+		"by a Dolt that does not show it": {version: "1.50.0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			w.commit(topic, "confirmed by the cluster")
+			c := w.openAsDolt(tc.version)
+			if tc.rereads {
+				require.NoError(t, c.rebase())
+			}
+			if tc.reconnects {
+				c.ChunkStoreServiceClient = w.dialAsDolt(tc.version).ChunkStoreServiceClient
+			}
+			if tc.isRefused {
+				_, err := c.prepareBare(targets{topic: {}})()
+				require.ErrorContains(t, err, "dolt_replicate_to_remote")
+				require.Contains(t, w.refs(), topic)
+				return
+			}
+			w.commit(topic, "a race, after which Dolt tries again")
+			c.expect(false, c.prepareBare(targets{topic: {}}))
+			require.NoError(t, c.rebase())
+			c.expect(true, c.prepareBare(targets{topic: {}}))
+		})
+	}
+}
+
+func TestADoltServerThatPushesOnWriteCannotBeginWithADeleteOrATag(t *testing.T) {
+	t.Parallel()
+	dolt, w := dolttest.NewDolt(t), newWorld(t, 0)
+	ours := clone(w, dolt, atlas)
+	ours.Run("sql", "-q", "CALL dolt_branch('a'); CALL dolt_push('origin', 'a')")
+	ours.Run("config", "--local", "--add", "sqlserver.global.dolt_replicate_to_remote", "origin")
+	before := w.refs()
+	ours.Run("sql", "-q", "CALL dolt_branch('-D', 'a')")
+	ours.Run("sql", "-q", "CALL dolt_tag('fresh')")
+	require.Equal(t, before, w.refs())
+	require.Equal(t, []string{atlas}, w.Server().PushedOnWrite())
+
+	ours.Run("push", "origin", ":a")
+	ours.Run("push", "origin", "fresh")
+	require.NotContains(t, w.refs(), "refs/heads/a")
+	require.Contains(t, w.refs(), "refs/tags/fresh")
+}

@@ -1,0 +1,98 @@
+package remote
+
+import (
+	"maps"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/access"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+)
+
+// Dolt reads the root once when it opens a remote, and once after each Commit. `dolt push` begins with one more read, and
+// a push on write never makes any. Nothing else tells their deletes and tags apart.
+
+// rereadingDolt matches the user agents of Dolt 2 and later. Most releases before that push without such a read.
+var rereadingDolt = regexp.MustCompile(`^dolt_cli ([2-9]|\d\d)\d*\.`)
+
+const (
+	// maxRereads bounds each map of rereads. Once one was full, nobody is refused for the lack of an entry.
+	maxRereads  = 1 << 16
+	longestPush = 6 * time.Hour
+)
+
+// rereads remembers what the writers among those releases have read.
+type rereads struct {
+	mu      sync.Mutex
+	readers map[connection]reader
+	// roots serves a push that goes on over another connection, as after a cut or through a proxy.
+	roots      map[rereadRoot]time.Time
+	overflowed time.Time
+}
+
+type reader struct {
+	// owesRead says that the next read is one that every client makes.
+	owesRead, hasOpened, byHand bool
+	seen                        time.Time
+}
+
+type rereadRoot struct {
+	user string
+	root chunk.Addr
+}
+
+func newRereads() *rereads {
+	return &rereads{readers: map[connection]reader{}, roots: map[rereadRoot]time.Time{}}
+}
+
+// update runs change under the lock, unless the caller is one of whom nothing can be told.
+func (r *rereads) update(c *caller, database string, change func(*reader)) {
+	if !c.rereads || c.rights().Within(database) < access.ReadWrite {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if max(len(r.readers), len(r.roots)) >= maxRereads {
+		r.overflowed = time.Now()
+		return
+	}
+	state := r.readers[c.on(database)]
+	change(&state)
+	state.seen = time.Now()
+	r.readers[c.on(database)] = state
+}
+
+func (r *rereads) noteOpen(c *caller, database string) {
+	r.update(c, database, func(state *reader) { *state = reader{owesRead: true, hasOpened: true} })
+}
+
+func (r *rereads) noteCommit(c *caller, database string) {
+	r.update(c, database, func(state *reader) { state.owesRead = true })
+}
+
+func (r *rereads) noteRead(c *caller, database string, root chunk.Addr) {
+	r.update(c, database, func(state *reader) {
+		if state.byHand, state.owesRead = state.byHand || !state.owesRead, false; state.byHand {
+			r.roots[rereadRoot{c.user, root}] = time.Now()
+		}
+	})
+}
+
+// lacks reports whether a Commit from a root has come without such a read. That is not sure of a connection which did not
+// open the remote: the read may have gone to another node, or to this one before it started again.
+func (r *rereads) lacks(c *caller, database string, root chunk.Addr) (lacks, isSure bool) {
+	r.update(c, database, func(state *reader) {
+		_, wasReread := r.roots[rereadRoot{c.user, root}]
+		state.byHand = state.byHand || wasReread || time.Since(r.overflowed) < longestPush
+		lacks, isSure = !state.byHand, state.hasOpened
+	})
+	return lacks, isSure
+}
+
+func (r *rereads) expire(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.readers, func(_ connection, state reader) bool { return now.Sub(state.seen) > longestPush })
+	maps.DeleteFunc(r.roots, func(_ rereadRoot, at time.Time) bool { return now.Sub(at) > cloneIdle })
+}
