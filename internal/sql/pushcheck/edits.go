@@ -5,7 +5,7 @@ import (
 	"context"
 	"hash/maphash"
 	"iter"
-	"maps"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -22,11 +22,14 @@ import (
 type step struct{ from, to chunk.Addr }
 
 // edit names what a step changes, and the state in which it found that. It leaves out the new value, so that it is the
-// same edit after others have changed that value again.
+// same edit after others have changed that value again. Tables and columns go by the names that they have at the end.
 type edit struct {
 	kind                    editKind
 	table, row, column, was string
 }
+
+// vague stands for an edit of any row, where a later schema spells keys or values otherwise.
+func (e edit) vague() edit { return edit{kind: e.kind, table: e.table, column: e.column} }
 
 type editKind int
 
@@ -34,6 +37,8 @@ const (
 	addsRow editKind = iota
 	deletesRow
 	setsCell
+	// changesRows stands for all three, where a table without a key may show one as another.
+	changesRows
 	addsDefinition
 	dropsDefinition
 )
@@ -41,98 +46,113 @@ const (
 // maxHeldEdits bounds memory. A step with more is compared in several passes.
 const maxHeldEdits = 1 << 20
 
-func (p push) haveCommonEdit(ctx context.Context, a, b step) (bool, error) {
-	seed, held := maphash.MakeSeed(), make(map[uint64]struct{})
+// haveCommonEdit reports whether last repeats an edit of some earlier steps on the way to its end.
+func (p push) haveCommonEdit(ctx context.Context, earlier []step, last step) (bool, error) {
+	seed, held := maphash.MakeSeed(), make(map[uint64]bool)
+	isHeld := func(e edit) bool { return held[maphash.Comparable(seed, e)] }
 	search := func() (bool, error) {
 		defer clear(held)
-		for e, err := range p.edits(ctx, b) {
-			if _, found := held[maphash.Comparable(seed, e)]; found || err != nil {
+		for e, err := range p.edits(ctx, last, last.to) {
+			if err != nil || isHeld(e) || e.kind < changesRows && (isHeld(e.vague()) || isHeld(edit{kind: changesRows, table: e.table})) {
 				return err == nil, err
 			}
 		}
 		return false, nil
 	}
-	for e, err := range p.edits(ctx, a) {
-		if err != nil {
-			return false, err
-		}
-		if held[maphash.Comparable(seed, e)] = struct{}{}; len(held) == maxHeldEdits {
-			if found, err := search(); found || err != nil {
-				return found, err
+	for _, s := range earlier {
+		for e, err := range p.edits(ctx, s, last.to) {
+			if err != nil {
+				return false, err
+			}
+			if held[maphash.Comparable(seed, e)] = true; len(held) == maxHeldEdits {
+				if found, err := search(); found || err != nil {
+					return found, err
+				}
 			}
 		}
 	}
 	return search()
 }
 
-func (p push) edits(ctx context.Context, s step) iter.Seq2[edit, error] {
+// edits yields those of a step, in the names of a later root value.
+func (p push) edits(ctx context.Context, s step, end chunk.Addr) iter.Seq2[edit, error] {
 	return func(yield func(edit, error) bool) {
 		ctx := sql.NewContext(ctx)
-		for name, err := range table.ChangedTables(ctx, p.store, s.from, s.to) {
-			yieldAll := func(edits []edit, err error) bool {
-				if err != nil {
-					yield(edit{}, err)
+		yieldAll := func(name string, edits []edit, err error) bool {
+			if err != nil {
+				yield(edit{}, err)
+				return false
+			}
+			for _, e := range edits {
+				if e.table = name; !yield(e, nil) {
 					return false
 				}
-				for _, e := range edits {
-					if e.table = name; !yield(e, nil) {
-						return false
-					}
-				}
-				return true
 			}
-			var diff *table.Diff
-			if err == nil {
-				diff, err = table.DiffTable(ctx, p.store, s.from, s.to, name, name)
-			}
-			if !yieldAll(nil, err) || !yieldAll(definitionEdits(diff), nil) {
-				return
-			}
+			return true
+		}
+		diffs, err := table.DiffTables(ctx, p.store, s.from, s.to, nil)
+		since, sinceErr := table.DiffTables(ctx, p.store, s.to, end, nil)
+		before, beforeErr := p.databaseParts(ctx, s.from)
+		after, afterErr := p.databaseParts(ctx, s.to)
+		if !yieldAll("", definitionEdits(before, after), cmp.Or(err, sinceErr, beforeErr, afterErr)) {
+			return
+		}
+		for _, diff := range diffs {
 			diff.ExcusesFormulas = true
-			for row, err := range diff.Rows(ctx, tree.Progress{}) {
-				if !yieldAll(nil, err) || !yieldAll(rowEdits(ctx, diff, row)) {
+			for _, later := range laterVersions(diff, since) {
+				if !yieldAll(later.Name, definitionEdits(tableParts(diff.From, later), tableParts(diff.To, later)), nil) {
 					return
 				}
+				for row, err := range diff.Rows(ctx, tree.Progress{}) {
+					var edits []edit
+					if err == nil {
+						edits, err = rowEdits(ctx, diff, row, later.Layout)
+					}
+					if !yieldAll(later.Name, edits, err) {
+						return
+					}
+				}
 			}
 		}
 	}
 }
 
-func definitionEdits(diff *table.Diff) (edits []edit) {
-	before, after := definitionsIn(diff.From.Layout), definitionsIn(diff.To.Layout)
-	for part := range before {
-		if !after[part] {
-			edits = append(edits, edit{kind: dropsDefinition, was: part})
+// laterVersions lists the tables that the one of a diff may have become.
+func laterVersions(diff *table.Diff, since []*table.Diff) (versions []table.DiffSide) {
+	if diff.To.Layout == nil {
+		return []table.DiffSide{diff.From}
+	}
+	hadTag := func(c layout.Column) bool { return diff.To.Layout.ColumnByTag(c.Tag) >= 0 }
+	for _, d := range since {
+		if d.To.Layout != nil && (d.To.Name == diff.To.Name || slices.ContainsFunc(d.To.Layout.Columns, hadTag)) {
+			versions = append(versions, d.To)
 		}
 	}
-	for part := range after {
-		if !before[part] {
-			edits = append(edits, edit{kind: addsDefinition, was: part})
-		}
+	if !slices.ContainsFunc(since, func(d *table.Diff) bool { return d.From.Name == diff.To.Name }) {
+		versions = append(versions, diff.To)
 	}
-	return edits
+	return versions
 }
 
-func definitionsIn(l *layout.Layout) map[string]bool {
-	if l == nil {
-		return nil
+// laterColumn is c itself if a later layout lacks it.
+func laterColumn(c layout.Column, later *layout.Layout) layout.Column {
+	if at := later.ColumnByTag(c.Tag); at >= 0 {
+		return later.Columns[at]
 	}
-	parts := make(map[string]bool)
+	return c
+}
+
+// keyOf describes what tells the rows of a layout apart.
+func keyOf(l, later *layout.Layout) (key []string) {
 	for _, c := range l.Columns {
-		parts["column "+c.Name], parts["type "+c.Name+" "+c.SQLType] = true, true
-		parts["default "+c.Name], parts["required "+c.Name] = c.Default != "", !c.Nullable
+		if l.Keyless || c.Place.InKey {
+			key = append(key, laterColumn(c, later).Name, c.SQLType)
+		}
 	}
-	for _, index := range l.Indexes {
-		parts["index "+index.Name] = true
-	}
-	for _, check := range l.Message.Checks {
-		parts["check "+check.Name] = true
-	}
-	maps.DeleteFunc(parts, func(_ string, has bool) bool { return !has })
-	return parts
+	return key
 }
 
-func rowEdits(ctx *sql.Context, diff *table.Diff, row table.RowDiff) (edits []edit, failure error) {
+func rowEdits(ctx *sql.Context, diff *table.Diff, row table.RowDiff, later *layout.Layout) (edits []edit, failure error) {
 	keyer := scalar.KeyerOfSchema(sql.Schema{{Type: types.LongBlob}})
 	spell := func(value any) string {
 		key, err := keyer.Of(ctx, sql.Row{value})
@@ -149,18 +169,31 @@ func rowEdits(ctx *sql.Context, diff *table.Diff, row table.RowDiff) (edits []ed
 		return key.String()
 	}
 	from, to := diff.From.Layout, diff.To.Layout
+	keyed := from
 	switch {
 	case row.Before == nil:
-		edits = []edit{{kind: addsRow, row: identify(to, row.After)}}
+		edits, keyed = []edit{{kind: addsRow, row: identify(to, row.After)}}, to
 	case row.After == nil:
 		edits = []edit{{kind: deletesRow, row: identify(from, row.Before)}}
 	default:
 		key := identify(from, row.Before)
 		for i, c := range from.Columns {
-			if was, at := spell(row.Before[i]), to.ColumnByName(c.Name); at >= 0 && was != spell(row.After[at]) {
-				edits = append(edits, edit{kind: setsCell, row: key, column: c.Name, was: was})
+			if was, at := spell(row.Before[i]), to.ColumnByName(laterColumn(c, to).Name); at >= 0 && was != spell(row.After[at]) {
+				last := laterColumn(to.Columns[at], later)
+				e := edit{kind: setsCell, row: key, column: last.Name, was: was}
+				if edits = append(edits, e); last.SQLType != c.SQLType {
+					edits = append(edits, e.vague())
+				}
 			}
 		}
+	}
+	if slices.Equal(keyOf(keyed, later), keyOf(later, later)) {
+		return edits, failure
+	} else if keyed.Keyless != later.Keyless {
+		return append(edits, edit{kind: changesRows}), failure
+	}
+	for _, e := range edits {
+		edits = append(edits, e.vague())
 	}
 	return edits, failure
 }

@@ -10,16 +10,20 @@ import (
 )
 
 // checkRebase refuses a move that loses the edits of a commit which Dolt's rebase has taken for a merge and left out.
-// A reset drops commits on purpose, and passes, since it copies none.
+// A reset drops commits on purpose, and passes, since it copies none. But nor does a rebase whose commits all come out empty,
+// so a move is in doubt also if head has every edit of the other commits.
 func (p push) checkRebase(ctx context.Context, old, head *commit.Commit) error {
 	type edited struct{ before, after *commit.Commit }
 	var skipped []edited
+	var plain []*commit.Commit
 	dropped := make(map[authorship]bool)
 	for c, err := range commit.LogExcept(ctx, p.source(), []*commit.Commit{old}, []*commit.Commit{head}) {
 		if err != nil {
 			return err
 		}
-		dropped[authorshipOf(c)] = true
+		if dropped[authorshipOf(c)] = true; len(c.Parents) == 1 {
+			plain = append(plain, c)
+		}
 		if before, err := vcs.BeforeOwnEdits(ctx, p.source(), c); err != nil {
 			return err
 		} else if before != nil {
@@ -28,11 +32,11 @@ func (p push) checkRebase(ctx context.Context, old, head *commit.Commit) error {
 	}
 	if len(skipped) == 0 {
 		return nil
-	} else if rebased, err := p.copiesAny(ctx, old, head, dropped); !rebased {
+	} else if rebased, err := p.mayBeRebase(ctx, old, head, dropped, plain); !rebased {
 		return err
 	}
 	for _, e := range skipped {
-		lost, err := p.haveCommonEdit(ctx, step{e.before.Root, e.after.Root}, step{head.Root, old.Root})
+		lost, err := p.haveCommonEdit(ctx, []step{{e.before.Root, e.after.Root}}, step{head.Root, old.Root})
 		if unlessUnreadable(err) != nil {
 			return err
 		} else if lost {
@@ -54,12 +58,24 @@ func authorshipOf(c *commit.Commit) authorship {
 	return authorship{c.Author.Name, c.Author.Time.UnixMilli()}
 }
 
-// copiesAny reports whether head brings a copy of a dropped commit.
-func (p push) copiesAny(ctx context.Context, old, head *commit.Commit, dropped map[authorship]bool) (bool, error) {
+// mayBeRebase reports whether head brings a copy of a dropped commit, or needs none of those with one parent.
+func (p push) mayBeRebase(ctx context.Context, old, head *commit.Commit, dropped map[authorship]bool, plain []*commit.Commit) (bool, error) {
 	for c, err := range commit.LogExcept(ctx, p.source(), []*commit.Commit{head}, []*commit.Commit{old}) {
 		if err != nil || dropped[authorshipOf(c)] {
 			return err == nil, err
 		}
 	}
-	return false, nil
+	if goesBack, err := commit.IsAncestor(ctx, p.source(), head, old); goesBack || err != nil {
+		return false, err
+	}
+	steps := make([]step, len(plain))
+	for i, c := range plain {
+		parent, err := commit.Load(ctx, p.store.Chunks, c.Parents[0])
+		if err != nil {
+			return false, err
+		}
+		steps[i] = step{parent.Root, c.Root}
+	}
+	lacksSome, err := p.haveCommonEdit(ctx, steps, step{head.Root, old.Root})
+	return !lacksSome && err == nil, unlessUnreadable(err)
 }
