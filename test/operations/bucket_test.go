@@ -27,7 +27,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/bucket"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
@@ -338,8 +337,8 @@ func (s objectStore) noticesRot(t *testing.T) {
 	}
 	front := httptest.NewServer(proxy)
 	defer front.Close()
-	again := s.with("AWS_ENDPOINT_URL="+front.URL).seed(t, primary, place)
-	knownbug.Open(t, "bucket-rot-unnoticed", "sent again", func(t require.TestingT) {
-		require.Equal(t, again.Bytes, again.SentBytes, "the rotten files are sent again")
-	})
+	rotting := s.with("AWS_ENDPOINT_URL=" + front.URL)
+	again := rotting.seed(t, primary, place)
+	require.Equal(t, again.Bytes, again.SentBytes, "the rotten files are sent again")
+	rotting.requireRestores(t, place, again.Position)
 }

@@ -2,7 +2,7 @@
 //
 //	files/SHA256            the content of one file of a data directory, for all backups that have it
 //	backups/TIME-POSITION   the list of one backup's files, as JSON
-//	latest                  the tags of all files, with a copy of the highest list that its writer saw
+//	latest                  a copy of the highest list that its writer saw
 //
 // A list is written only once all its files are there, and an object appears whole or not at all. So an upload that is
 // interrupted leaves no backup, and the next one goes on with what it did leave. Nothing is ever removed.
@@ -47,8 +47,6 @@ const (
 type list struct {
 	Format int `json:"format"`
 	httpapi.Export
-	// Tags has, by hash, the tag that each file under the path had when it was sound.
-	Tags map[string]string `json:"tags,omitempty"`
 }
 
 // IsURL reports whether a text is meant as a place in a bucket.
@@ -102,18 +100,18 @@ func (p place) url(name string) string { return scheme + path.Join(p.bucket, p.k
 
 func objectOf(f httpapi.File) string { return path.Join(filesDir, f.SHA256) }
 
-func (p place) put(ctx context.Context, name string, content io.Reader, size int64) (tag string, _ error) {
-	object, err := p.client.PutObject(ctx, p.bucket, p.key(name), content, size, minio.PutObjectOptions{SendContentMd5: true})
+func (p place) put(ctx context.Context, name string, content io.Reader, size int64) error {
+	_, err := p.client.PutObject(ctx, p.bucket, p.key(name), content, size, minio.PutObjectOptions{SendContentMd5: true})
 	if err != nil {
-		return "", fmt.Errorf("write %s: %w", p.url(name), err)
+		return fmt.Errorf("write %s: %w", p.url(name), err)
 	}
-	return object.ETag, nil
+	return nil
 }
 
 func (p place) putList(ctx context.Context, name string, l list) error {
 	text, err := json.MarshalIndent(l, "", "\t")
 	if err == nil {
-		_, err = p.put(ctx, name, bytes.NewReader(text), int64(len(text)))
+		err = p.put(ctx, name, bytes.NewReader(text), int64(len(text)))
 	}
 	return err
 }

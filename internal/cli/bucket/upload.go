@@ -8,7 +8,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -37,24 +36,11 @@ func Upload(
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
-	sizes, tags, err := p.soundFiles(ctx, last.Tags)
-	if err != nil {
-		return done, err
-	}
-	request := httpapi.ExportRequest{Moment: at, Have: slices.Collect(maps.Keys(sizes))}
-	export, err := node.Export(ctx, request, progress, func(f httpapi.File, content io.Reader) (err error) {
-		sizes[f.SHA256] = f.Size
-		done.SentBytes += f.Size
-		tags[f.SHA256], err = p.put(ctx, objectOf(f), check(f, content), f.Size)
-		return err
-	})
+	export, err := p.putFiles(ctx, node, at, progress, &done.SentBytes)
 	if err != nil {
 		return done, fmt.Errorf("no backup was made: %w", err)
 	}
 	for _, f := range export.Files {
-		if sizes[f.SHA256] != f.Size {
-			return done, fmt.Errorf("no backup was made: %s is damaged; remove it, and try again", p.url(objectOf(f)))
-		}
 		done.Bytes += f.Size
 	}
 	if last.Cluster != "" && last.Cluster != export.Cluster {
@@ -71,7 +57,7 @@ func Upload(
 	if last.Position > export.Position || !export.IsBackup() {
 		furthest = last.Export
 	}
-	if err := p.putList(ctx, latestName, list{Format: listFormat, Export: furthest, Tags: tags}); err != nil {
+	if err := p.putList(ctx, latestName, list{Format: listFormat, Export: furthest}); err != nil {
 		return done, err
 	}
 	done.Seeded = export.Seeded
@@ -103,27 +89,50 @@ func (p place) unusedName(ctx context.Context, position reflog.Position) (string
 	return nameOf(made, position), err
 }
 
-// tagOf changes when an object is overwritten, and when it moves to a class of storage that may not be readable.
-func tagOf(object minio.ObjectInfo) string {
-	return object.ETag + strings.TrimPrefix(object.StorageClass, "STANDARD")
-}
-
-// soundFiles is by hash. It reads only the files without a known tag: those that have changed, or that an interrupted
-// upload left.
-func (p place) soundFiles(
-	ctx context.Context, known map[string]string,
-) (sizes map[string]int64, tags map[string]string, _ error) {
-	sizes, tags = map[string]int64{}, map[string]string{}
-	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(filesDir) + "/"}) {
-		if object.Err != nil {
-			return nil, nil, fmt.Errorf("list %s: %w", p.url(""), object.Err)
-		}
-		f := httpapi.File{SHA256: path.Base(object.Key), Size: object.Size}
-		if tag, has := known[f.SHA256]; has && tag == tagOf(object) || p.isSound(ctx, f) {
-			sizes[f.SHA256], tags[f.SHA256] = f.Size, tagOf(object)
+// putFiles returns a seed whose files are all whole in the bucket. Nothing that a server lists proves that of an object,
+// so those that the seed shares with earlier ones are read. If one is unsound, a second seed shares only proven ones.
+func (p place) putFiles(
+	ctx context.Context, node *httpapi.Client, at httpapi.Moment, progress func(httpapi.Progress), sentBytes *int64,
+) (export httpapi.Export, err error) {
+	proven := map[string]bool{}
+	seed := func(shared []string) (httpapi.Export, error) {
+		request := httpapi.ExportRequest{Moment: at, Have: shared}
+		return node.Export(ctx, request, progress, func(f httpapi.File, content io.Reader) error {
+			proven[f.SHA256] = true
+			*sentBytes += f.Size
+			return p.put(ctx, objectOf(f), check(f, content), f.Size)
+		})
+	}
+	listed, err := p.hashes(ctx)
+	if err == nil {
+		export, err = seed(listed)
+	}
+	if err != nil {
+		return export, err
+	}
+	isWhole := true
+	for _, f := range export.Files {
+		if proven[f.SHA256] || p.isSound(ctx, f) {
+			proven[f.SHA256] = true
+		} else {
+			isWhole = false
 		}
 	}
-	return sizes, tags, ctx.Err()
+	if isWhole {
+		return export, nil
+	}
+	return seed(slices.Collect(maps.Keys(proven)))
+}
+
+// hashes lists the files under the path.
+func (p place) hashes(ctx context.Context) (hashes []string, _ error) {
+	for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key(filesDir) + "/"}) {
+		if object.Err != nil {
+			return nil, fmt.Errorf("list %s: %w", p.url(""), object.Err)
+		}
+		hashes = append(hashes, path.Base(object.Key))
+	}
+	return hashes, ctx.Err()
 }
 
 // isSound is false for a file that cannot be read, too: that costs only its upload.
