@@ -97,15 +97,26 @@ func spelledOut(statement string, args []any) string {
 }
 
 func TestWritesSearchTheIndexesThatReadsDo(t *testing.T) {
-	const (
-		// A scan reads over 400 chunks.
-		mostChunks = 120
-		// The sum of the ids that a write has marked or removed.
-		touched = "SELECT 8002000 - SUM(id) FROM t WHERE v = 0"
-	)
-	m := newMeter(t, "SET cte_max_recursion_depth = 10000",
+	t.Run("from the first use", func(t *testing.T) { requireWritesSearch(t, newIndexedMeter(t, "utf8mb4_general_ci")) })
+	// With a key under a Unicode collation, a node compares each index with the rows when it first uses that.
+	t.Run("once the indexes are compared with the rows", func(t *testing.T) {
+		const oneScanAndOneIndex = 750
+		m := newIndexedMeter(t, "utf8mb4_0900_ai_ci")
+		for _, search := range []string{
+			"a = 1", "name = 'n'", "word = 'w'", "at = '2020-01-02'", "price = 1", "ST_Intersects(p, POINT(5, 5))",
+		} {
+			chunks, answer := m.measure("SELECT 1", "UPDATE t SET v = 1 WHERE "+search)
+			assert.Equal(t, "1", answer, search)
+			assert.Less(t, chunks, int64(oneScanAndOneIndex), search)
+		}
+		requireWritesSearch(t, m)
+	})
+}
+
+func newIndexedMeter(t *testing.T, collation string) meter {
+	return newMeter(t, "SET cte_max_recursion_depth = 10000",
 		`CREATE TABLE t (id INT PRIMARY KEY, v INT, a INT, b INT, name VARCHAR(20),
-			word VARCHAR(20) COLLATE utf8mb4_0900_ai_ci,
+			word VARCHAR(20) COLLATE `+collation+`,
 			at DATETIME, price DECIMAL(9,2), p POINT NOT NULL SRID 0, pad VARCHAR(500),
 			UNIQUE (a, b), KEY (name), KEY (word), KEY (at), KEY (price), SPATIAL KEY (p))`,
 		`INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
@@ -113,12 +124,15 @@ func TestWritesSearchTheIndexesThatReadsDo(t *testing.T) {
 			TIMESTAMP('2020-01-01') + INTERVAL i DAY,
 			i / 4, POINT(i, i), REPEAT('.', 500) FROM n`,
 		"CREATE TABLE few (id INT PRIMARY KEY, ref INT)", "INSERT INTO few VALUES (1, 10), (2, 20)")
-	// The table has a key under a Unicode collation, so a node compares each index with the rows when it first uses that.
-	for _, search := range []string{
-		"a = 1", "name = 'n'", "word = 'w'", "at = '2020-01-02'", "price = 1", "ST_Intersects(p, POINT(5, 5))",
-	} {
-		m.must("SELECT v FROM t WHERE " + search)
-	}
+}
+
+func requireWritesSearch(t *testing.T, m meter) {
+	const (
+		// A scan reads over 400 chunks.
+		mostChunks = 120
+		// The sum of the ids that a write has marked or removed.
+		touched = "SELECT 8002000 - SUM(id) FROM t WHERE v = 0"
+	)
 	check := func(want int, write string, args ...any) {
 		for _, args := range [][]any{args, nil} {
 			chunks, got := m.measure(touched, write, args...)
