@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
@@ -17,7 +18,7 @@ import (
 
 // outgrown returns a follower whose disk the branch "work" has filled, and which lacks that branch's latest commit.
 func outgrown(t *testing.T, isRelay bool) (f *fixture, present chunk.Addr) {
-	opts := testOptions(smallDisk{vfs.NewMem(), 1 << 20})
+	opts := testOptions(disktest.Small(vfs.NewMem(), 1<<20))
 	opts.KeepHistory = isRelay
 	f = newFixture(t, opts, roomyLimits())
 	f.origin.mayLack = true

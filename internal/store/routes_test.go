@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 )
@@ -103,7 +104,7 @@ func TestBranchesOfAnAmendedCommitStaySmallOnceItIsCollected(t *testing.T) {
 func TestAPassFreesWhatItCanWhenNewBasesWouldNotFit(t *testing.T) {
 	limits := roomyLimits()
 	limits.packBytes = 128 << 10
-	f := newFixture(t, testOptions(smallDisk{vfs.NewMem(), 4 << 20}), limits)
+	f := newFixture(t, testOptions(disktest.Small(vfs.NewMem(), 4<<20)), limits)
 	loaded := f.stageTree("main", chunktest.Shape{Depth: 2, Fanout: 30, LeafSize: 4000})
 	f.push("main", f.origin.Scatter(loaded))
 	require.NoError(t, f.Sync(t.Context()))

@@ -187,47 +187,12 @@ func TestASampleOfStakesIsRightForAnyLargeShare(t *testing.T) {
 	require.InEpsilon(t, all.total(), sample.total(), 0.3)
 }
 
-// smallDisk holds so many bytes, and fails a write that would take more.
-type smallDisk struct {
-	vfs.FS
-	size int64
-}
-
-func (d smallDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
-	names, err := d.List(dir)
-	var used int64
-	for _, name := range names {
-		if info, err := d.Stat(d.PathJoin(dir, name)); err == nil {
-			used += info.Size()
-		}
-	}
-	return vfs.DiskUsage{AvailBytes: uint64(max(d.size-used, 0)), TotalBytes: uint64(d.size)}, err
-}
-
-func (d smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := d.FS.Create(name, category)
-	return smallDiskFile{file, d, d.PathDir(name)}, err
-}
-
-type smallDiskFile struct {
-	vfs.File
-	disk smallDisk
-	dir  string
-}
-
-func (f smallDiskFile) Write(p []byte) (int, error) {
-	if usage, _ := f.disk.GetDiskUsage(f.dir); usage.AvailBytes < uint64(len(p)) {
-		return 0, syscall.ENOSPC
-	}
-	return f.File.Write(p)
-}
-
 func TestCollectionMendsAFullDisk(t *testing.T) {
 	shape := chunktest.Shape{Depth: 1, Fanout: 10, LeafSize: 4000}
 	onEachRole(t, func(t *testing.T, opts Options) {
 		limits := roomyLimits()
 		limits.packBytes = 512 << 10
-		opts.FS = disktest.Over(smallDisk{disktest.Under(opts.FS), 8 << 20})
+		opts.FS = disktest.Over(disktest.Small(disktest.Under(opts.FS), 8<<20))
 		f := newFixture(t, opts, limits)
 		count := 0
 		for ; f.spareBytesAtLeast(60 << 10); count++ {
@@ -261,7 +226,7 @@ func (f *fixture) spareBytesAtLeast(bytes int64) bool {
 }
 
 func TestAFullRelayPrunesItsLogPastAGap(t *testing.T) {
-	opts := testOptions(smallDisk{vfs.NewMem(), 1 << 20})
+	opts := testOptions(disktest.Small(vfs.NewMem(), 1<<20))
 	opts.KeepHistory = true
 	f := newFixture(t, opts, roomyLimits())
 	dead := f.stageTree("dead", importTree)

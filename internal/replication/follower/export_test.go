@@ -2,7 +2,10 @@ package follower
 
 import (
 	"context"
+	"testing"
+	"time"
 
+	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -11,4 +14,11 @@ import (
 func (f *Follower) TakeSnapshot(ctx context.Context, address string, from reflog.Position) error {
 	_, err := f.do(ctx, protocol.Job{Kind: protocol.Snapshot, Address: address, From: from})
 	return err
+}
+
+// PauseForGoodWhenFull leaves a fill that did not fit to be woken by an event, until the test ends.
+func PauseForGoodWhenFull(t testing.TB) {
+	usual := diskPauses
+	diskPauses = backoff.Range{Shortest: time.Hour, Longest: time.Hour}
+	t.Cleanup(func() { diskPauses = usual })
 }

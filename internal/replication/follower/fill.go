@@ -55,7 +55,7 @@ func (f *Follower) fillGaps(ctx context.Context) {
 			// What was read through may be taking the room that the same data needs in the store.
 			f.opts.Cache.Clear()
 		}
-		_, rerouted := f.Route()
+		route, rerouted := f.Route()
 		err := f.fill(attempt)
 		var wait time.Duration
 		switch {
@@ -65,6 +65,11 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		case transfer.IsOwnFault(err):
 			f.makeRoom(ctx, err)
 			wait, rerouted = diskPause.AfterWaste(time.Since(began), diskPauses), nil
+			watching.Go(func() {
+				if f.awaitRelease(attempt, route.Rules.Floor) {
+					interrupt()
+				}
+			})
 		default:
 			wait = pause.Next(fillPauses)
 		}
@@ -77,6 +82,20 @@ func (f *Follower) fillGaps(ctx context.Context) {
 		case <-attempt.Done():
 		}
 		interrupt()
+	}
+}
+
+// awaitRelease returns true once the floor, from where it was, has passed the latest delete or force. A relay then no
+// longer needs what that ref had, so what did not fit may. It returns false once ctx has ended.
+func (f *Follower) awaitRelease(ctx context.Context, floorWas reflog.Position) bool {
+	for {
+		route, changed := f.Route()
+		if dropped := reflog.Position(f.lastDropped.Load()); floorWas < dropped && dropped <= route.Rules.Floor {
+			return true
+		}
+		if parallel.Await(ctx, changed) != nil {
+			return false
+		}
 	}
 }
 

@@ -21,6 +21,8 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/follower"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -351,4 +353,31 @@ func TestAReadOfTheLogDoesNotWaitForAReplicasFirstCopy(t *testing.T) {
 	defer view.Release()
 	require.Zero(t, view.OldestEvent())
 	require.Zero(t, leaf.store.WholeAt())
+}
+
+func TestAFullRelayTriesAgainOnceItNeedsLess(t *testing.T) {
+	follower.PauseForGoodWhenFull(t)
+	o := newOrigin(t)
+	relay := &node{origin: o, credentials: o.cluster.Node(t, "relay", status.Relay)}
+	st, err := store.Open(store.Options{
+		Dir: "/node", FS: disktest.Over(disktest.Small(vfs.NewMem(), 2<<20)), Cluster: "test", Format: chunktest.Format{},
+		KeepHistory: true, SyncInterval: 20 * time.Millisecond, Logger: quiet,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, st.Close()) })
+	relay.store = st
+	relay.run(o.address)
+	o.create("small", 1)
+	relay.requireCurrent()
+
+	commit, notice := o.graph.Tree(big), o.notice(1, "import")
+	o.ship(notice, commit)
+	o.set("import", commit.Root, nil, notice.Reference)
+	eventually(t, func() bool { return relay.has(status.Disk) }, "the import does not fit")
+	o.set("import", chunk.Addr{}, nil)
+	eventually(t, func() bool { return st.Head().Position == 3 }, "the relay shows the delete")
+	require.True(t, st.HasGap(), "its followers may still need the import")
+
+	o.steer(func(r *protocol.Route) { r.Rules.Floor = 3 })
+	relay.requireCurrent()
 }

@@ -68,7 +68,9 @@ type Follower struct {
 	// fillFailure is why the gap cannot be filled.
 	fillFailure   atomic.Pointer[status.Problem]
 	interruptFill atomic.Pointer[context.CancelFunc]
-	abandonment   abandonment
+	// lastDropped is the position of the latest entry that deleted or forced a kept ref.
+	lastDropped atomic.Uint64
+	abandonment abandonment
 	// complaints keeps a failure that repeats from filling the log.
 	complaints rate.Sometimes
 	// currentUntil is the uptime until which the latest proof satisfies max_staleness, so that reads need no lock.
