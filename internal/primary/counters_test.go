@@ -7,12 +7,11 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 func TestReservationsOutlastRestartsASnapshotAndPromotion(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
+	r := newRig(t, 3, keepNoHistory)
 	name, next := repo.CounterName{Database: database, Table: "places"}, uint64(1)
 	reserve := func(nodes ...*node) {
 		t.Helper()
@@ -42,16 +41,7 @@ func TestReservationsOutlastRestartsASnapshotAndPromotion(t *testing.T) {
 	require.NoError(t, leader.set(leader.create("import", big), chunktest.Commit{}))
 	reserve(leader, others[0])
 	leader.edit(main, 1)
-	r.agree(main)
-	for _, n := range []*node{leader, others[0]} {
-		r.await("the shipment's lease to end", func() bool {
-			options := store.CollectOptions{Floor: n.store.Head().Position, Full: true}
-			collected, err := n.store.Collect(t.Context(), options)
-			return err == nil && collected.ChunksRemoved > 0
-		})
-	}
-	laggard.start()
-	r.agree(main)
+	r.returnBySnapshot(laggard, main, leader, others[0])
 	reserve(laggard)
 
 	laggard.edit(main, 1)

@@ -156,23 +156,32 @@ func TestALoneVoterFromBeforeTheGroupGrewWaitsForTheOthers(t *testing.T) {
 // The others have pruned what the entries in their Raft logs need, so the laggard cannot go entry by entry.
 func TestAVoterBehindTheFloorTakesASnapshot(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3, nil)
+	r := newRig(t, 3, keepNoHistory)
 	leader, others := r.roles()
 	main := leader.create("main", small)
 	others[1].stop()
 	require.NoError(t, leader.set(leader.create("import", big), chunktest.Commit{}))
 	leader.edit(main, 1)
+	r.returnBySnapshot(others[1], main, leader, others[0])
+}
+
+func keepNoHistory(o *Options) { o.Hold, o.MinHistory = time.Millisecond, time.Millisecond }
+
+// returnBySnapshot starts a voter once the others have pruned their logs, and the chunks of some entry that it lacks.
+func (r *rig) returnBySnapshot(laggard *node, main *branch, others ...*node) {
 	r.agree(main)
-	for _, n := range []*node{leader, others[0]} {
+	floor := others[0].store.Head().Position
+	for _, n := range others {
+		// Above the group's floor, the backfill would bring back the log and its chunks.
+		r.await("the floor to reach the head", func() bool { return n.seat.roster().Rules.Floor == floor })
 		r.await("the shipment's lease to end", func() bool {
-			collected, err := n.store.Collect(t.Context(), store.CollectOptions{
-				Floor: n.store.Head().Position, Full: true,
-			})
+			collected, err := n.store.Collect(r.Context(), store.CollectOptions{Floor: floor, Full: true})
 			return err == nil && collected.ChunksRemoved > 0
 		})
 	}
-	others[1].start()
+	laggard.start()
 	r.agree(main)
+	require.Equal(r, floor, laggard.store.Oldest(), "a snapshot brings no log")
 }
 
 // Each copy takes so long that the group meanwhile writes several times the Raft log that it keeps.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -126,7 +125,7 @@ func TestAVoterFetchesWhatItPruned(t *testing.T) {
 	for _, pruner := range []string{"leader", "follower"} {
 		t.Run(pruner, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 3, func(o *Options) { o.Hold, o.MinHistory = time.Millisecond, time.Millisecond })
+			r := newRig(t, 3, keepNoHistory)
 			leader, others := r.roles()
 			origin, pruned := leader, others[0]
 			if pruner == "leader" {
