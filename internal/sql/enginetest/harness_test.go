@@ -80,7 +80,7 @@ var _ interface {
 } = (*harness)(nil)
 
 func (h *harness) SupportsNativeIndexCreation() bool { return true }
-func (h *harness) SupportsForeignKeys() bool         { return false }
+func (h *harness) SupportsForeignKeys() bool         { return true }
 func (h *harness) SupportsKeylessTables() bool       { return true }
 
 func (h *harness) Setup(lists ...[]setup.SetupScript) {
@@ -101,7 +101,7 @@ func (h *harness) NewEngine(t *testing.T) (suite.QueryEngine, error) {
 	}
 	for _, script := range h.scripts {
 		for _, statement := range script {
-			if _, _, _, err := h.Query(h.NewContext(), withoutForeignKeys(statement)); err != nil &&
+			if _, _, _, err := h.Query(h.NewContext(), statement); err != nil &&
 				!isUnsupported(statement) {
 				return nil, err
 			}
@@ -150,7 +150,7 @@ func (h *harness) QueryWithBindings(
 	if sumOrAverage.MatchString(query) {
 		schema = sumsAsFloats(schema, rows)
 	}
-	return schema, sql.RowsToRowIter(rows...), nil, err
+	return schema, sql.RowsToRowIter(rows...), nil, withEnginesKind(err)
 }
 
 var zeroDate = regexp.MustCompile(`(?i)'0000-00-00|(timestamp|datetime)(\(\d\))? default 0\b`)

@@ -9,23 +9,14 @@ import (
 )
 
 // unsupported matches the statements that make something which RelayChain refuses.
-var unsupported = regexp.MustCompile(`(?is)^\s*(create|alter)\s.*\b(foreign\s+key|references|trigger|procedure|event|fulltext|vector\s+(index|key)|temporary)\b|^\s*(create|drop)\s+(user|role)|^\s*grant\s`)
+var unsupported = regexp.MustCompile(`(?is)^\s*(create|alter)\s.*\b(trigger|procedure|event|fulltext|vector\s+(index|key)|temporary)\b|^\s*(create|drop)\s+(user|role)|^\s*grant\s`)
 
 func isUnsupported(statement string) bool { return unsupported.MatchString(statement) }
-
-var inlineForeignKey = regexp.MustCompile(
-	`(?is),\s*(constraint\s+\S+\s+)?foreign key\s*\([^)]*\)\s*references\s+\S+\s*\([^)]*\)`)
-
-// withoutForeignKeys lets the shared fixtures load, whose tests do not depend on their keys.
-func withoutForeignKeys(statement string) string {
-	return inlineForeignKey.ReplaceAllString(statement, "")
-}
 
 // skipped has, for each reason, parts of the queries or of the names of the scripts that it rules out.
 //
 // These parts of the suite are not run at all:
-//   - foreign keys, triggers, procedures, events, full-text and vector indexes, users and privileges: not supported;
-//   - Truncate: it builds on foreign keys and triggers without asking;
+//   - triggers, procedures, events, full-text and vector indexes, users and privileges: not supported;
 //   - query plans, join planning and statistics: they expect histograms, or the plans of the in-memory tables;
 //   - LOAD DATA and INTO OUTFILE: they use the server's files;
 //   - transactions, AS OF, variables and the wire protocol: these are tested in package server, under its own rules.
@@ -64,10 +55,6 @@ var skipped = map[string][]string{
 	},
 	"it expects UTC_TIMESTAMP() to have a fraction":                    {"NOW(6) = UTC_TIMESTAMP()"},
 	"it expects the plan of a LIKE to read on to the end of the index": {"SELECT id FROM pad WHERE txt LIKE 'ap%'"},
-	"the fixture's foreign key is left out": {
-		"fk_TBL", "fk_tbl", "information_schema.table_constraints ORDER", "information_schema.key_column_usage ORDER",
-		"referential_constraints",
-	},
 	"it expects SUM or AVG of integers to be a DOUBLE, where MySQL has a DECIMAL": {
 		"CREATE TABLE t1 as select s, sum(i)", "create table columns from aggregate functions", "show create table t11",
 		"SUM( DISTINCT CAST(i AS DECIMAL))", "avg(v2) over (partition by v1 order by pk)",
@@ -76,7 +63,9 @@ var skipped = map[string][]string{
 		"order by k desc limit 1) union select", "order by k desc limit 2) union select",
 		"order by j desc limit 1) union select",
 	},
-	"it expects GeoJSON in Go arrays, which no other JSON function can read": {"ST_ASGEOJSON("},
+	"it begins with a foreign key between columns of different members, which is refused": {
+		"enums with foreign keys and joins", "enums with foreign keys and cascade", "set with foreign keys and cascade",
+	},
 	"it expects 0 where MySQL has NULL for an empty shape": {"st_intersects(st_srid(g, 0), " +
 		"point(1,2))"},
 	"it expects an empty shape where MySQL has an error": {
@@ -92,9 +81,6 @@ var skipped = map[string][]string{
 	"it expects a collation in the Type of SHOW COLUMNS": {"DESCRIBE enumtest1"},
 	"it expects the engine's wording of an error": {
 		"axis-order=blah-blah", "0, 123))", "4326, 123))",
-	},
-	"it expects a scan where we use the spatial index": {
-		"st_intersects with Equals", "st_intersects with ANDs and ORs",
 	},
 	"it expects a join, where the subquery's value is looked up":     {"subqueries: scalar subquery RHS"},
 	"a FULL JOIN, which MySQL lacks, cannot refer to an outer query": {"full outer join ab ab3 on ab2.a = ab1.a"},

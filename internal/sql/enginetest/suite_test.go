@@ -30,6 +30,10 @@ func TestSuite(t *testing.T) {
 		"ComplexIndexQueries":        suite.TestComplexIndexQueries,
 		"Convert":                    suite.TestConvert,
 		"CreateCheckConstraints":     suite.TestCreateCheckConstraints,
+		"CreateForeignKeys":          suite.TestCreateForeignKeys,
+		"DropForeignKeys":            suite.TestDropForeignKeys,
+		"ForeignKeys":                suite.TestForeignKeys,
+		"Truncate":                   suite.TestTruncate,
 		"CreateTable":                suite.TestCreateTable,
 		"Delete":                     suite.TestDelete,
 		"DeleteErrors":               suite.TestDeleteErrors,
@@ -98,6 +102,10 @@ func TestSuite(t *testing.T) {
 	expectWhatMySQLShows()
 	expectRoundedQuotients()
 	expectOurJoins()
+	expectPlainGeoJSON(t)
+	expectMoreSpatialSearches()
+	expectMySQLsOrphans()
+	skipRefusedKeys()
 	expectSpeltOutViews()
 	expectViewsToNeedNoMode()
 	expectNullToKeepAUnionsType()
