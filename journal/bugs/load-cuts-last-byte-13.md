@@ -16,4 +16,4 @@ value so far ends in CR cannot be told from one with CRLF.
 
 **Test.** `TestLoadDataKeepsTheBytesOfValues` in `internal/sql/server`, partly seeded.
 
-**Cost.** A file that mixes both endings keeps its CRs, as in MySQL.
+**Cost.** A file that mixes both endings keeps the CRs [after a text](mixed-line-ends-fail-load.md), as in MySQL.

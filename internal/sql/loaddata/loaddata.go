@@ -91,10 +91,12 @@ func Open(ctx *sql.Context, node *plan.LoadData, ast *sqlparser.Load) (*Rows, er
 }
 
 func (r *Rows) format() format {
+	last := r.targets[len(r.targets)-1]
 	f := format{
 		fieldEnd: r.node.FieldsTerminatedBy, lineStart: r.node.LinesStartingBy, lineEnd: r.node.LinesTerminatedBy,
 		quote: r.node.FieldsEnclosedBy, escape: r.node.FieldsEscapedBy,
-		endsInBytes: strings.EqualFold(r.node.Charset, "binary") || r.takesBytes(r.targets[len(r.targets)-1]),
+		endsInBytes:   strings.EqualFold(r.node.Charset, "binary") || r.takesBytes(last),
+		endsWithoutCR: last.variable == "" && hasNoUseForCR(r.node.DestSch[last.column].Type),
 	}
 	for _, mark := range []*string{&f.fieldEnd, &f.lineStart, &f.lineEnd} {
 		if r.isLatin1 && utf8.ValidString(*mark) {
@@ -102,6 +104,12 @@ func (r *Rows) format() format {
 		}
 	}
 	return f
+}
+
+// hasNoUseForCR picks the types whose values cannot differ by a CR at their end.
+func hasNoUseForCR(typ sql.Type) bool {
+	return isNumeric(typ) || types.IsYear(typ) || scalar.IsMoment(typ) || types.IsJSON(typ) ||
+		coerce.IsMember(typ) && !strings.Contains(typ.String(), "\r")
 }
 
 func (r *Rows) takesBytes(t target) bool {

@@ -18,12 +18,16 @@ type format struct {
 	quote, escape                string
 	// endsInBytes says that the last field of a line is no text, so that a CR there is as likely as any other byte.
 	endsInBytes bool
+	// endsWithoutCR says that a CR before a line's LF cannot be part of its last value, which is a number or the like.
+	endsWithoutCR bool
 }
 
 func (f format) endsInNewline() bool { return f.lineEnd == "\n" || f.lineEnd == "\r\n" }
 
+func (f format) alwaysTakesEither() bool { return f.lineEnd == "\n" && f.endsWithoutCR }
+
 // records splits a file by MySQL's rules, but for one thing: LF and CRLF stand for each other after a closing quote,
-// and in a file of text whose lines do not end as the statement says.
+// and in a file of text whose lines do not end as the statement says. CRLF also stands for LF where the CR cannot be data.
 type records struct {
 	format
 	in *bufio.Reader
@@ -70,7 +74,8 @@ func newRecords(in io.Reader, f format) (*records, error) {
 	if f.escape == f.quote {
 		f.escape = "" // doubling the quote is always understood
 	}
-	r := &records{format: f, in: bufio.NewReaderSize(in, 64<<10), takesEither: f.endsInNewline() && !f.endsInBytes}
+	r := &records{format: f, in: bufio.NewReaderSize(in, 64<<10)}
+	r.takesEither = f.alwaysTakesEither() || f.endsInNewline() && !f.endsInBytes
 	for _, mark := range []string{f.fieldEnd, f.lineEnd, f.quote, f.escape, "\r", "\n"} {
 		if mark != "" {
 			r.special[mark[0]] = true
@@ -85,7 +90,7 @@ func newRecords(in io.Reader, f format) (*records, error) {
 // lookAhead lets the lines in the first buffer decide on takesEither, before any is given out. It waits for more of the
 // file only while those that have come leave that open.
 func (r *records) lookAhead() {
-	if r.hasLookedAhead {
+	if r.hasLookedAhead || r.alwaysTakesEither() {
 		return
 	}
 	r.hasLookedAhead = true
@@ -128,7 +133,7 @@ func (r *records) next(s *sheet) error {
 		s.fields = append(s.fields, field{int32(start), int32(len(s.text)), null})
 		if last {
 			blank := len(s.fields) == first+1 && len(s.text) == start
-			r.takesEither = r.takesEither && (blank || r.newline != r.lineEnd)
+			r.takesEither = r.takesEither && (blank || r.newline != r.lineEnd || r.alwaysTakesEither())
 			return nil
 		}
 	}
@@ -169,8 +174,8 @@ func (r *records) splitLine(s *sheet) bool {
 	if bytes.HasSuffix(line, []byte{'\r'}) && (r.takesEither || r.lineEnd != newline) {
 		line, newline = line[:length-1], "\r\n"
 	}
-	if r.takesEither == (newline == r.lineEnd) { // the line decides on takesEither, or does not end here
-		return false
+	if !r.alwaysTakesEither() && r.takesEither == (newline == r.lineEnd) {
+		return false // the line decides on takesEither, or does not end here
 	}
 	if r.escape != "" && bytes.IndexByte(line, r.escape[0]) >= 0 {
 		return false

@@ -20,6 +20,8 @@ func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
 		{"TEXT", "1\ta\r\n2\tb\r\n\n", "", "61; 62"},
 		{"TEXT", "1\ta\n2\t'b'\r\n3\t'c'\n", `FIELDS ENCLOSED BY "'"`, "61; 62; 63"},
 		{"TEXT", "1\ta\nb\r\n2\tc\r\n", `LINES TERMINATED BY '\r\n'`, "610A62; 63"},
+		{"INT", "1\t1\n2\t\\N\r\n\r\n3\t3\r\n", "", "1; NULL; 3"},
+		{"ENUM('a')", "1\ta\n2\ta\r\n3\t\r\n", "", "61; 61; NULL"},
 		{"BLOB", "1\t\xe9\x81\n", "CHARACTER SET latin1", "E981"},
 		{"VARCHAR(9)", "1\t\xc3\x81\x80\n2\t\xc3\xa9\n", "CHARACTER SET latin1", "C383C281E282AC; C383C2A9"},
 		{"TEXT", "1\xa7\xe9\n", "CHARACTER SET latin1 FIELDS TERMINATED BY '§' (id, @v) SET v = @v", "C3A9"},
