@@ -98,7 +98,7 @@ func (h *entryHasher) ofRow(stored tree.Entry) (_ []byte, err error) {
 		return nil, err
 	}
 	if len(h.computed) > 0 {
-		if h.values, err = h.coder.decodeForKeys(h.ctx, row); err != nil {
+		if h.values, err = h.coder.decodeForKeys(h.ctx, row, h.computed); err != nil {
 			return nil, err
 		}
 	}

@@ -402,3 +402,21 @@ func TestWhatDoltWroteAfterMissingAKeyGivesNoWrongAnswer(t *testing.T) {
 	s.must("DELETE FROM t WHERE name = 'n0007'")
 	require.Empty(t, s.ask("SELECT id FROM t WHERE id IN (7, 2000)"))
 }
+
+// Dolt adds a virtual column without computing it for the rows that are there.
+func TestAnIndexIsAuditedWithoutTheFormulasOfOtherColumns(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(f.commit(chunk.Addr{},
+		"CREATE TABLE t (name VARCHAR(9) COLLATE utf8mb4_0900_ai_ci PRIMARY KEY, n BIGINT, next BIGINT AS (n + 1), other BIGINT AS (n), KEY (next))",
+		"INSERT INTO t (name, n) VALUES ('a', 1), ('b', 9000000000)"))
+	table, err := s.table("t").writable(s.ctx)
+	require.NoError(t, err)
+	definition, relabelled := table.layout.Definition(), table.copy()
+	definition.Columns[3].Default = "(n * n)"
+	relabelled.layout, err = definition.Build()
+	require.NoError(t, err)
+	s.set("t", relabelled)
+	root := s.flush()
+	f.restart()
+	require.Equal(t, "a", f.open(root).ask("SELECT name FROM t WHERE next = 2"))
+}

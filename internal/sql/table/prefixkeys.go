@@ -40,7 +40,7 @@ func (c *coder) textOf(ctx *sql.Context, field layout.KeyField, row layout.Row, 
 	column := &c.layout.Columns[field.Column]
 	var content []byte
 	if column.Virtual {
-		values, err := c.decodeForKeys(ctx, row)
+		values, err := c.decodeForKeys(ctx, row, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -31,7 +31,7 @@ func (c *coder) IndexKey(
 	}
 	// An entry must be found again by a session in another time zone.
 	ctx = ctx.WithContext(calendar.WithView(ctx.Context, nil))
-	values, err := c.decodeForKeys(ctx, row)
+	values, err := c.decodeForKeys(ctx, row, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -47,15 +47,15 @@ func (c *coder) IndexKey(
 	return key, nil
 }
 
-// decodeForKeys is Decode by the formulas that the indexes go by.
-func (c *coder) decodeForKeys(ctx *sql.Context, row layout.Row) (sql.Row, error) {
+// decodeForKeys is Decode by the formulas that the indexes go by. It computes only some virtual columns, or with nil all.
+func (c *coder) decodeForKeys(ctx *sql.Context, row layout.Row, only []int) (sql.Row, error) {
 	r, err := c.loadRules(ctx)
 	if err != nil {
 		return nil, err
 	}
 	values, err := c.DecodeStored(ctx, row)
 	for i := 0; i < len(values) && err == nil; i++ {
-		if c.layout.Columns[i].Virtual {
+		if c.layout.Columns[i].Virtual && (only == nil || slices.Contains(only, i)) {
 			values[i], err = c.virtualBy(ctx, r.keyed[i], i, values)
 		}
 	}
