@@ -12,7 +12,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -29,12 +29,13 @@ func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings
 	if err != nil {
 		return nil, nil, err
 	}
-	var bounds []coerce.Bounds
-	s.current.resultBounds = &bounds
+	var notes hook.ResultNotes
+	s.current.resultNotes = &notes
 	schema, rows, _, err := s.engine.gms.QueryWithBindings(ctx, statement.Text, statement.AST, bindings, nil)
 	if _, calls := statement.AST.(*sqlparser.Call); !calls { // whose result is that of a query which has passed here
-		schema = withBounds(schema, bounds)
+		schema = withBounds(schema, notes.Bounds)
 	}
+	s.current.columnsBehind = notes.Behind
 	return schema, rows, err
 }
 

@@ -145,6 +145,7 @@ func DeclareVariables() {
 	})
 	declareInnoDBVariables()
 	declareSQLMode()
+	declareDiagnostics()
 	functions.DeclareTextVariables()
 	// No file lies under a device, which closes any way to the server's files that the gatekeeper does not know.
 	values := map[string]any{"local_infile": 1, "secure_file_priv": "/dev/null/none", "lc_time_names": "en_US"}

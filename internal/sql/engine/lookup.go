@@ -12,7 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/model/reflog"
-	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
@@ -232,13 +232,14 @@ func (l lookupSource) Describe(ctx *sql.Context) ([]*querypb.Field, error) {
 	builder := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil)
 	builder.SetBindings(bindings)
 	node, _, _, flags, err := builder.Parse(s.current.text, nil, false)
-	var bounds []coerce.Bounds
+	var notes hook.ResultNotes
 	if err == nil {
-		s.current.resultBounds = &bounds
+		s.current.resultNotes = &notes
 		node, err = s.engine.gms.Analyzer.Analyze(ctx, node, nil, flags)
 	}
 	if err != nil || len(s.Warnings()) != warnings {
 		return nil, fastpath.ErrDeclined
 	}
-	return s.current.fields(ctx, withBounds(node.Schema(ctx), bounds)), nil
+	s.current.columnsBehind = notes.Behind
+	return s.current.fields(ctx, withBounds(node.Schema(ctx), notes.Bounds)), nil
 }

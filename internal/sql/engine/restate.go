@@ -16,7 +16,13 @@ func (s executor) restate(ctx *sql.Context, statement Statement, bindings Bindin
 		return unpin, err
 	}
 	unshare, err := naming.ResolveNames(statement.AST, s.columnNames(ctx, bindings))
-	return func() { unshare(); unpin() }, err
+	unresolve := naming.ResolveNewValues(statement.AST, func(name sqlparser.TableName) sql.Schema {
+		if t, _ := s.tableNamed(ctx, name); t != nil { // the engine reports a table that it cannot find or read
+			return t.Schema(ctx)
+		}
+		return nil
+	})
+	return func() { unresolve(); unshare(); unpin() }, err
 }
 
 // columnNames plans each table once for a query, however many views name it.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/fastpath"
 )
@@ -125,10 +126,10 @@ func (st *statementState) okResult(ctx *sql.Context, ok types.OkResult) *sqltype
 	return result
 }
 
-// TakeResultBounds implements hook.Session.
-func (s *Session) TakeResultBounds() (bounds *[]coerce.Bounds) {
-	bounds, s.current.resultBounds = s.current.resultBounds, nil
-	return bounds
+// TakeResultNotes implements hook.Session.
+func (s *Session) TakeResultNotes() (notes *hook.ResultNotes) {
+	notes, s.current.resultNotes = s.current.resultNotes, nil
+	return notes
 }
 
 // withBounds gives the schema of a result the bounds that its planning found, and no others.
@@ -152,16 +153,20 @@ func withBounds(schema sql.Schema, bounds []coerce.Bounds) sql.Schema {
 func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	fields, origins := make([]*querypb.Field, len(schema)), st.origins()
 	for i, column := range schema {
+		origin := column
+		if len(st.columnsBehind) == len(schema) && st.columnsBehind[i] != nil {
+			origin = st.columnsBehind[i]
+		}
 		field := &querypb.Field{
-			Name: column.Name, OrgName: column.Name,
-			Table: column.Source, OrgTable: origins.of(column.Source),
-			Database:     st.shownSpelling(column.DatabaseSource),
+			Name: column.Name, OrgName: origin.Name,
+			Table: origin.Source, OrgTable: origins.of(origin.Source),
+			Database:     st.shownSpelling(origin.DatabaseSource),
 			Type:         column.Type.Type(),
 			Charset:      charsetOf(ctx, column.Type),
 			ColumnLength: column.Type.MaxTextResponseByteLength(ctx),
 			Flags: flag(!column.Nullable, querypb.MySqlFlag_NOT_NULL_FLAG) |
-				flag(column.AutoIncrement, querypb.MySqlFlag_AUTO_INCREMENT_FLAG) |
-				flag(column.PrimaryKey, querypb.MySqlFlag_PRI_KEY_FLAG) |
+				flag(origin.AutoIncrement, querypb.MySqlFlag_AUTO_INCREMENT_FLAG) |
+				flag(origin.PrimaryKey, querypb.MySqlFlag_PRI_KEY_FLAG) |
 				flag(types.IsUnsigned(column.Type), querypb.MySqlFlag_UNSIGNED_FLAG) |
 				flag(types.IsTextBlob(column.Type), querypb.MySqlFlag_BLOB_FLAG),
 		}

@@ -79,6 +79,8 @@ type Session struct {
 	prepared preparedStatements
 	// usedDatabase is the one that USE chose, while a prepared statement runs in another. Otherwise it is nil.
 	usedDatabase *string
+	// unlistedWarnings counts those beyond maxWarnings.
+	unlistedWarnings uint64
 	// variables has the sizes of the user variables.
 	variables   holdings
 	lookups     lookups
@@ -97,8 +99,12 @@ func (s *Session) Warn(warning *sql.Warning) {
 	if s.settings.mode.failsStatement(s.Statement(), warning) {
 		s.current.failLater(mysql.NewSQLError(warning.Code, "22012", "%s", warning.Message))
 	}
-	if s.WarningCount() < maxWarnings && (s.settings.notes || warning.Level != "Note") {
+	switch {
+	case !s.settings.notes && warning.Level == "Note":
+	case s.WarningCount() < maxWarnings:
 		s.BaseSession.Warn(warning)
+	default:
+		s.unlistedWarnings++
 	}
 }
 

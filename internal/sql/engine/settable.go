@@ -16,6 +16,7 @@ var effectiveVariables = setOf(
 	"foreign_key_checks", "max_execution_time", "max_join_size", "sql_big_selects",
 	"sql_mode", "sql_notes", "sql_safe_updates", "sql_select_limit", "strict_mysql_compatibility",
 	"time_zone", "transaction_isolation", "transaction_read_only", "tx_isolation", "tx_read_only",
+	varLastInsertID, varIdentity,
 )
 
 const ownPrefix = "relaychain_"

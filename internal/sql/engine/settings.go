@@ -46,6 +46,11 @@ func (s *Session) SetSessionVariable(ctx *sql.Context, name string, value any) e
 		s.settings.minPosition = reflog.Position(position.(int64))
 		return nil
 	}
+	if strings.EqualFold(name, varLastInsertID) || strings.EqualFold(name, varIdentity) {
+		key, _ := s.BaseSession.GetSessionVariable(ctx, name)
+		s.GetLastQueryInfo().LastInsertId.Store(int64(key.(uint64))) //nolint:gosec // the bits are wanted
+		return nil
+	}
 	if !strings.EqualFold(name, sql.AutoCommitSessionVar) { // which some drivers set for each transaction
 		s.writeShapes = writeShapes{}
 	}
@@ -61,6 +66,9 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 	if strings.EqualFold(name, varMinPosition) {
 		return int64(s.settings.minPosition), nil
 	}
+	if value, found := s.diagnostic(strings.ToLower(name)); found {
+		return value, nil
+	}
 	value, err := s.BaseSession.GetSessionVariable(ctx, name)
 	// One byte over the limit is enough for GROUP_CONCAT to be refused rather than cut.
 	if length, ok := value.(uint64); ok && name == "group_concat_max_len" {
@@ -73,6 +81,9 @@ func (s *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error)
 func (s *Session) GetAllSessionVariables() map[string]any {
 	values := s.BaseSession.GetAllSessionVariables()
 	values[varMinPosition], values[varLastWrite] = int64(s.settings.minPosition), int64(s.lastWrite)
+	for _, name := range diagnosticVariables {
+		values[name], _ = s.diagnostic(name)
+	}
 	return values
 }
 

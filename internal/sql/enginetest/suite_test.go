@@ -229,8 +229,15 @@ func expectNullToKeepAUnionsType() {
 	}
 }
 
-// expectWhatMySQLShows restates two details that the suite has from the engine, so that their queries need no skip.
+// expectWhatMySQLShows restates some details that the suite has from the engine, so that their queries need no skip.
 func expectWhatMySQLShows() {
+	warningCount := sql.Row{"warning_count", uint64(0)}
+	for i, test := range queries.QueryTests {
+		if strings.HasPrefix(test.Query, "SHOW VARIABLES WHERE Variable_name > 'version'") &&
+			!slices.ContainsFunc(test.Expected, func(row sql.Row) bool { return row[0] == warningCount[0] }) {
+			queries.QueryTests[i].Expected = append(queries.QueryTests[i].Expected, warningCount)
+		}
+	}
 	for _, script := range slices.Concat(queries.IndexedExpressionsScriptTests, queries.InsertIgnoreScripts) {
 		for i, assertion := range script.Assertions {
 			if strings.Contains(assertion.Query, "'adsda'") {

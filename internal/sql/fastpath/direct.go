@@ -94,6 +94,7 @@ func (s Statement) Run(ctx *sql.Context, session Session, send func(*sqltypes.Re
 			return nil, ErrDeclined
 		}
 		session.SetMinPosition(position)
+		ctx.ClearWarnings()
 		ctx.GetLastQueryInfo().RowCount.Store(-1)
 		return done, nil
 	}

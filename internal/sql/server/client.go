@@ -192,6 +192,7 @@ func (c *client) acknowledge(err error) error {
 func (c *client) writeError(err error) {
 	refusal := *engine.MySQLError(err)
 	if c.session != nil {
+		c.session.NoteError(&refusal)
 		refusal.Message = c.session.Recoder().ForClient(refusal.Message)
 	}
 	c.conn.WriteError(&refusal)

@@ -265,7 +265,7 @@ func (p *pass) insert(insert *plan.InsertInto) (r relation, err error) {
 	source := relation{Node: insert.Source}
 	if values, ok := insert.Source.(*plan.Values); !ok {
 		source, err = p.node(insert.Source)
-	} else if computesAny(values) {
+	} else if ComputesAny(values) {
 		_, err = p.expressions(&source, false)
 	}
 	if r.Node = insert; err != nil {
@@ -300,7 +300,8 @@ func (p *pass) noteReadBy(assignments []sql.Expression, query relation) {
 	})
 }
 
-func computesAny(values *plan.Values) bool {
+// ComputesAny is false for rows of nothing but literals and defaults.
+func ComputesAny(values *plan.Values) bool {
 	return slices.ContainsFunc(values.ExpressionTuples, func(row []sql.Expression) bool {
 		return slices.ContainsFunc(row, func(e sql.Expression) bool {
 			return !plantree.IsOfType[*expression.Literal](e) && !plantree.IsOfType[*expression.Wrapper](e)

@@ -1,11 +1,13 @@
 package execution
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
@@ -48,7 +50,7 @@ func starterOf(ctx *sql.Context, e sql.Expression) functions.Starter {
 		return a.Starter(ctx)
 	case *aggregation.Count:
 		return func() (functions.Tally, error) { return &count{of: a.Child}, nil }
-	case *aggregation.JsonArray, *aggregation.JSONObjectAgg:
+	case *aggregation.JsonArray, *aggregation.JSONObjectAgg, functions.WindowedObject:
 		return func() (functions.Tally, error) {
 			buffer, err := a.NewBuffer(ctx)
 			return &document{Tally: buffer}, err
@@ -145,6 +147,11 @@ func (d *document) Eval(ctx *sql.Context) (any, error) {
 	value, err := d.Tally.Eval(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if document, ok := value.(types.JSONDocument); ok {
+		if members, isObject := document.Val.(map[string]any); isObject { // which the next row of a window changes
+			value = types.JSONDocument{Val: maps.Clone(members)}
+		}
 	}
 	return value, limits.CheckAggregate(ctx, value)
 }

@@ -123,11 +123,19 @@ type Session interface {
 	Statement() sqlparser.Statement
 	// RestateView is given each stored view that the planner parses. It may change the syntax, which is used once.
 	RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error
-	// TakeResultBounds returns the place for the bounds of the result's columns, once for each query. The first plan that a
+	// TakeResultNotes returns the place for the notes on the result's columns, once for each query. The first plan that a
 	// hook sees is the whole query's, and the later ones are its subqueries'.
-	TakeResultBounds() *[]coerce.Bounds
+	TakeResultNotes() *ResultNotes
 	// ViewMentions reports whether a view that the statement reads has some lower-case text in its definition.
 	ViewMentions(text string) bool
+}
+
+// ResultNotes say what the engine's schema does not of each column of a result. Either list may be empty.
+type ResultNotes struct {
+	// Bounds has the places of computed floats.
+	Bounds []coerce.Bounds
+	// Behind has the columns of tables that the results are: see naming.ColumnsBehind.
+	Behind []*sql.Column
 }
 
 // Unsupported is the error that refuses a construct.

@@ -156,7 +156,7 @@ func IsMoment(typ sql.Type) bool { return types.IsTime(typ) || coerce.IsTimespan
 func IsConstant(ctx *sql.Context, e sql.Expression) bool {
 	return !transform.InspectExpr(ctx, e, func(_ *sql.Context, e sql.Expression) bool {
 		switch e.(type) {
-		case *expression.GetField, *plan.Subquery, *expression.BindVar:
+		case *expression.GetField, *plan.Subquery, *expression.BindVar, NewValue:
 			return true
 		}
 		return false

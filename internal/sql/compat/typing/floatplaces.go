@@ -18,6 +18,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/derive"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
@@ -51,13 +52,15 @@ func storedColumn(places int, typ sql.Type) placedColumn {
 
 func heedFloatPlaces(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	p := floatPlaces{}
-	root, same, err := transform.NodeWithOpaque(ctx, root, p.mendNode)
+	mended, same, err := transform.NodeWithOpaque(ctx, root, p.mendNode)
 	if session, ours := ctx.Session.(hook.Session); ours && err == nil {
-		if bounds := session.TakeResultBounds(); bounds != nil && len(p) > 0 {
-			*bounds, err = BoundsOfResults(ctx, root, false)
+		if notes := session.TakeResultNotes(); notes != nil {
+			if notes.Behind = naming.ColumnsBehind(ctx, root); len(p) > 0 {
+				notes.Bounds, err = BoundsOfResults(ctx, mended, false)
+			}
 		}
 	}
-	return root, same, err
+	return mended, same, err
 }
 
 func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -75,13 +78,16 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 			p.noteDerived(ctx, n, p.resultsOf(ctx, n.Child))
 		}
 	case *plan.InsertInto:
-		if err := p.noteSelected(ctx, n); err != nil {
-			return nil, transform.SameTree, err
+		if values, ok := n.Source.(*plan.Values); ok && derive.ComputesAny(values) {
+			source, same, err := p.mendValues(ctx, values)
+			if err != nil {
+				return nil, same, err
+			} else if same == transform.NewTree {
+				mended, _, err := p.mendUpsert(ctx, n.WithSource(source))
+				return mended, same, err
+			}
 		}
-		if len(p) > 0 && len(n.OnDupExprs.AllExpressions()) > 0 {
-			p.noteUpserted(ctx, n)
-			return p.mendExpressions(ctx, n)
-		}
+		return p.mendUpsert(ctx, n)
 	case *plan.SetOp:
 		if len(p) > 0 {
 			return p.roundSides(ctx, n)
@@ -91,7 +97,7 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 			return p.roundRecursion(ctx, n)
 		}
 	case *plan.Project, *plan.Filter, *plan.JoinNode, *plan.Having, *plan.GroupBy, *plan.Window, *plan.Sort,
-		*plan.UpdateSource:
+		*plan.UpdateSource, *plan.Set:
 		if len(p) > 0 || slices.ContainsFunc(plantree.ExpressionsOf(n), func(e sql.Expression) bool {
 			return plantree.HasPart(ctx, e, plantree.IsOfType[*plan.Subquery])
 		}) {
@@ -99,6 +105,22 @@ func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transf
 		}
 	}
 	return node, transform.SameTree, nil
+}
+
+// mendValues is for the rows of an INSERT.
+func (p floatPlaces) mendValues(ctx *sql.Context, values *plan.Values) (sql.Node, transform.TreeIdentity, error) {
+	if plantree.HasExpression(ctx, values, plantree.IsOfType[scalar.NewValue]) {
+		p[math.MaxUint16] = placedColumn{} // such a column has no id, and nothing is mended while p is empty
+	}
+	return p.mendExpressions(ctx, values)
+}
+
+func (p floatPlaces) mendUpsert(ctx *sql.Context, insert *plan.InsertInto) (sql.Node, transform.TreeIdentity, error) {
+	if err := p.noteSelected(ctx, insert); err != nil || len(p) == 0 || len(insert.OnDupExprs.AllExpressions()) == 0 {
+		return insert, transform.SameTree, err
+	}
+	p.noteUpserted(ctx, insert)
+	return p.mendExpressions(ctx, insert)
 }
 
 func (p floatPlaces) mendExpressions(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
@@ -276,6 +298,9 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 		}
 	case placedResult:
 		return e.places, true
+	case scalar.NewValue:
+		_, places, known = coerce.BoundsOf(e.Column).Places()
+		return places, known
 	}
 	operands, further := placeGivers(e)
 	for _, operand := range operands {
