@@ -21,10 +21,7 @@ import (
 // It is the first copy that a follower would have taken then: the refs and what they reach, with no log and
 // nothing that came later. So it shares no files with this store.
 func (v *View) SeedAt(ctx context.Context, dir string, position reflog.Position) (head reflog.Head, err error) {
-	live, err := v.refsAt(ctx, position)
-	if err == nil {
-		head, err = v.headAt(position, live)
-	}
+	head, live, err := v.StateAt(ctx, position)
 	if err != nil {
 		return head, err
 	}
@@ -78,6 +75,16 @@ func (v *View) supply(ctx context.Context, addrs []chunk.Addr, take func(chunk.C
 		}
 	}
 	return nil
+}
+
+// StateAt returns the head and the live refs of a position that the view's log has.
+func (v *View) StateAt(ctx context.Context, position reflog.Position) (reflog.Head, iter.Seq2[reflog.LiveRef, error], error) {
+	live, err := v.refsAt(ctx, position)
+	if err != nil {
+		return reflog.Head{}, nil, err
+	}
+	head, err := v.headAt(position, live)
+	return head, live, err
 }
 
 // refsAt returns the refs that were live at a position. A ref's first change after that says what it was until then.

@@ -14,13 +14,14 @@ import (
 //
 //	version(1) epoch-number epoch-start [epoch-parent] position prev(32) digest(16) unix-microseconds(8) request(16)
 //	[earlier later] [position minus ordered-from] [locks]
-//	[user] count change... [count lost(20)... [lost-since]] MAC(8)
+//	[user] count change... [count lost(20)... [lost-since]] [signature(64)] MAC(8)
 //	change: database name incarnation kind(1) old(20, not in a create) new(20, not in a delete)
 //
 // An epoch whose number is 2^32 or more has a parent, and its first entry has the list of lost targets.
 // An entry has a user if its version is 2 or 3. Version 3 is for an epoch that starts at its own number, and has the
 // position of the entry before that in the place of epoch-start. The bits withMargin, withOrder and withLocks of the
-// version say that it has those fields. A margin is in nanoseconds.
+// version say that it has those fields. A margin is in nanoseconds. Only the length shows a signature, so that a
+// write which is replayed after an upgrade keeps its hash.
 const (
 	versionPlain  = 1
 	versionOfUser = 2
@@ -31,7 +32,7 @@ const (
 	minChangeSize = 6 + chunk.AddrSize
 )
 
-// Bytes returns the encoding. e.Hash is the hash of all of it but the MAC. Callers must not change it.
+// Bytes returns the encoding. e.Hash is the hash of all before the signature and the MAC. Callers must not change it.
 func (e *Entry) Bytes() []byte { return e.encoded }
 
 // finish places e after head, and encodes it. The caller has set its epoch and its contents.
@@ -47,7 +48,7 @@ func (e *Entry) finish(head Head, now time.Time) *Entry {
 	} else if e.User != "" {
 		version = versionOfUser
 	}
-	b := append(make([]byte, 0, 144+96*len(e.Changes)+macSize), version)
+	b := append(make([]byte, 0, 144+96*len(e.Changes)+signatureSize+macSize), version)
 	b = binary.AppendUvarint(b, e.Epoch.Number)
 	b = binary.AppendUvarint(b, uint64(start))
 	if e.Epoch.isDated() {
@@ -141,15 +142,18 @@ func Decode(data []byte) (*Entry, error) {
 			r.Fill(addr[:])
 			e.Lost = append(e.Lost, addr)
 		}
-		if version == versionOfLeap && r.Len() > macSize {
+		if version == versionOfLeap && r.Len()%signatureSize > macSize {
 			e.LostSince = Position(r.Uvarint())
 		}
+	}
+	if e.isSigned = r.Len() == signatureSize+macSize; e.isSigned {
+		r.Fill(make([]byte, signatureSize))
 	}
 	e.MAC = MAC(r.Uint64())
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
-	e.Hash = sha256.Sum256(data[:len(data)-macSize])
+	e.Hash = sha256.Sum256(e.hashed())
 	return e, nil
 }
 

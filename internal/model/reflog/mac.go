@@ -1,6 +1,7 @@
 package reflog
 
 import (
+	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,15 +15,16 @@ type MAC uint64
 
 const macSize = 8
 
-// Signer makes MACs. It is not safe for concurrent use.
+// Signer makes MACs and signatures. It is not safe for concurrent use.
 type Signer struct {
 	mac    hash.Hash
 	buffer []byte
+	key    ed25519.PrivateKey
 }
 
 // NewSigner takes the secret that the voters of all epochs share.
 func NewSigner(secret []byte) *Signer {
-	return &Signer{mac: hmac.New(sha256.New, slices.Concat(secret, []byte("entry seal")))}
+	return &Signer{mac: hmac.New(sha256.New, slices.Concat(secret, []byte("entry seal"))), key: signingKey(secret)}
 }
 
 // Of returns the MAC of a mark, which is never zero.
@@ -38,8 +40,9 @@ func (s *Signer) Of(m Mark) MAC {
 	return MAC(binary.LittleEndian.Uint64(s.buffer) | 1)
 }
 
-// Sign sets the MAC of an entry that Next or BeginEpoch has just made. The entry's hash stays the same.
+// Sign sets the signature and the MAC of an entry that Next or BeginEpoch has just made. Its hash stays the same.
 func (s *Signer) Sign(e *Entry) {
 	e.MAC = s.Of(e.Mark)
-	binary.LittleEndian.PutUint64(e.encoded[len(e.encoded)-macSize:], uint64(e.MAC))
+	signed := append(e.hashed(), s.SignClaim(e.claim())...)
+	e.encoded, e.isSigned = binary.LittleEndian.AppendUint64(signed, uint64(e.MAC)), true
 }

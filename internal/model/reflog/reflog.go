@@ -15,7 +15,7 @@ import (
 // promotion leaves a Hole.
 type Position uint64
 
-// Hash is the SHA-256 of an encoded entry without its MAC. The encoding includes the hash of the entry before it.
+// Hash is the SHA-256 of an encoded entry without its signature and MAC. That includes the hash of the entry before it.
 type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:6]) }
@@ -170,7 +170,8 @@ type Entry struct {
 	LostSince Position
 	MAC       MAC
 
-	encoded []byte
+	encoded  []byte
+	isSigned bool
 }
 
 // Event is what the change feed shows: an entry, or a resync that skipped from After to Position.

@@ -3,6 +3,7 @@ package reflog_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -202,5 +203,43 @@ func FuzzDecode(f *testing.F) {
 		}
 		_, err = reflog.Decode(data[:len(data)-1])
 		require.Error(t, err)
+	})
+}
+
+func TestOnlyThePrimariesSignatureShowsThatTheyMadeAnEntry(t *testing.T) {
+	signer, now := reflog.NewSigner([]byte("secret")), time.Now()
+	for _, loss := range []reflog.Loss{{}, {Targets: []chunk.Addr{first}, Since: 1}, {Since: 1 << 50}} {
+		e := reflog.BeginEpoch(reflog.Head{}, reflog.NextEpoch(0, now), loss, now)
+		hash := e.Hash
+		require.False(t, signer.Key().Made(e))
+		reflog.NewSigner([]byte("guess")).Sign(e)
+		require.False(t, signer.Key().Made(e))
+
+		signer.Sign(e)
+		decoded, err := reflog.Decode(e.Bytes())
+		require.NoError(t, err)
+		require.True(t, signer.Key().Made(decoded))
+		require.Equal(t, hash, decoded.Hash)
+		require.Equal(t, loss.Since, decoded.LostSince)
+		for i := range len(e.Bytes()) - 8 { // only the primaries check the MAC
+			changed := slices.Clone(e.Bytes())
+			changed[i] ^= 1
+			decoded, err := reflog.Decode(changed)
+			require.False(t, err == nil && signer.Key().Made(decoded), "byte %d", i)
+		}
+	}
+}
+
+func BenchmarkSignature(b *testing.B) {
+	e, signer := reflog.BeginEpoch(reflog.Head{}, 1, reflog.Loss{}, time.Now()), reflog.NewSigner([]byte("secret"))
+	b.Run("sign", func(b *testing.B) {
+		for b.Loop() {
+			signer.Sign(e)
+		}
+	})
+	b.Run("check", func(b *testing.B) {
+		for key := signer.Key(); b.Loop(); {
+			key.Made(e)
+		}
 	})
 }

@@ -48,5 +48,5 @@ func (o *origin) setLacking(name string, target chunk.Addr) {
 	p := &reflog.Proposal{Database: "db", Scope: reflog.AnyDatabase, Updates: o.update(name, target)}
 	entry, err := reflog.Next(view.Head(), view, p, time.Now())
 	require.NoError(o.t, err)
-	require.NoError(o.t, o.store.Apply(o.t.Context(), store.Batch{Record: store.Record{Entry: entry}, MayLack: true}))
+	require.NoError(o.t, o.store.Apply(o.t.Context(), store.Batch{Record: store.Record{Entry: o.signed(entry)}, MayLack: true}))
 }

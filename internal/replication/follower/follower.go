@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
 	"maps"
@@ -80,9 +81,10 @@ type Follower struct {
 	// held is the record that waits for its shipments, or nil. The turn guards it.
 	held *heldRecord
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
-	lateJoins int
-	decisions decision.Records
-	landings  repo.Landings
+	lateJoins    int
+	decisions    decision.Records
+	landings     repo.Landings
+	authenticity authenticity
 
 	mu   sync.Mutex
 	core *protocol.Follower
@@ -124,6 +126,7 @@ func NewFollower(opts Options) *Follower {
 		Self: opts.Self, Instance: rand.Uint64(), Place: opts.Place, Settings: opts.Settings,
 		SiblingAddress: opts.Exchange.SiblingAddress(), IsOwnHost: opts.Exchange.IsOwnHost,
 	}
+	_, _ = cryptorand.Read(config.Secret[:]) // it never fails
 	if config.Distributors = knownDistributors(opts.Store, opts.Self.Name, opts.Upstreams); len(config.Distributors) == 0 {
 		config.Distributors = opts.Fallbacks
 	}

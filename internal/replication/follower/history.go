@@ -59,12 +59,13 @@ func (v historyView) Events(after reflog.Position) iter.Seq2[reflog.Event, error
 	}
 }
 
-// Floor implements repo.Node. One from another epoch counts positions in another history.
+// Floor implements repo.Node. One from another epoch counts positions in another history, and one from before the
+// first join is unchecked.
 func (f *Follower) Floor() reflog.Position {
 	epoch := f.store.Head().Epoch.Number
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.route.Rules.Epoch != epoch {
+	if f.route.Rules.Epoch != epoch || f.authenticity.key.Load() == nil {
 		return 0
 	}
 	if f.store.KeepsHistory() {

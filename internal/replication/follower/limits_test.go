@@ -113,6 +113,18 @@ func (emptyHost) Needed() reflog.Position                      { return 0 }
 func (emptyHost) Stored() reflog.Position                      { return 0 }
 func (emptyHost) Copied() uint64                               { return 0 }
 
+// challengeSeen notes the challenge of the node's latest ask.
+type challengeSeen struct {
+	emptyHost
+	challenge *protocol.Challenge
+}
+
+func (h challengeSeen) Send(_ string, m protocol.Up) {
+	if m.Ask != nil {
+		*h.challenge = m.Ask.Challenge
+	}
+}
+
 // Whatever comes down a link, a node is ready only on a proof of the head that it has.
 func FuzzDown(f *testing.F) {
 	offer, err := cbor.Marshal(protocol.Offer{
@@ -126,7 +138,7 @@ func FuzzDown(f *testing.F) {
 		offer, _ := peer.Decode[protocol.Offer](offerBody)
 		proof, _ := peer.Decode[protocol.Proof](proofBody)
 		config := protocol.Config{Self: status.Self{Name: "leaf"}, Settings: settings("up")}
-		core := protocol.NewFollower(0, config, emptyHost{})
+		core := protocol.NewFollower(0, config, challengeSeen{challenge: &proof.Ask.Challenge})
 		core.Connected(0, "up", "origin")
 		core.Finished(0, protocol.Job{Kind: protocol.JoinCluster}, 1, nil)
 		core.Offered(0, "up", offer)
@@ -152,7 +164,7 @@ func TestHugeEntriesCrossLinksSnapshotsAndBackfills(t *testing.T) {
 		defer view.Release()
 		entry, err := reflog.Next(view.Head(), view, p, time.Now())
 		require.NoError(t, err)
-		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Record: store.Record{Entry: entry}}))
+		require.NoError(t, o.store.Apply(t.Context(), store.Batch{Record: store.Record{Entry: o.signed(entry)}}))
 	}
 	push := &reflog.Proposal{Database: "many", Scope: reflog.CreateDatabase}
 	for i := range *hugeRefs {

@@ -132,6 +132,10 @@ func (l *link) problem(err error) status.Problem {
 	if forgotten, ok := errors.AsType[forgottenUpstreamError](err); ok {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s lists %v, as an upstream", self, forgotten)}
 	}
+	if errors.Is(err, errForged) {
+		return status.Problem{Kind: status.Fork, Detail: fmt.Sprintf(
+			"%s does not follow %s: %v; if that relay's key may be lost, forget it", self, l.address, err)}
+	}
 	if errors.Is(err, protocol.ErrForgotten) {
 		return status.Problem{Kind: status.Forgotten, Detail: fmt.Sprintf("%s: %v", self, protocol.ErrForgotten)}
 	}
@@ -161,11 +165,13 @@ func (l *link) dial(ctx context.Context) (*peer.Conn, error) {
 // askIfReadmitted gets the rules through a forgotten relay, which may be the only way up that is left. Whoever has its
 // key can neither forge them nor pass off older ones.
 func (l *link) askIfReadmitted(ctx context.Context, relay string) {
-	signed, err := rulesMethod.Call(ctx, l.f.opts.Credentials, l.address, rulesCall{})
+	call := upward[nonce]{Request: newNonce()}
+	signed, err := rulesQuestion.method().Call(ctx, l.f.opts.Credentials, l.address, call)
 	if err != nil {
 		return // as long as it is forgotten, it has no way to ask
 	}
-	if rules, err := signed.Verify(l.f.opts.Credentials, rulesMethod.Name); err == nil && !rules.Forgets(relay) {
+	rules, err := signed.Verify(l.f.opts.Credentials, rulesQuestion.topic(call.Request))
+	if err == nil && !rules.Forgets(relay) {
 		l.f.tell(func(now time.Duration) { l.f.core.Ruled(now, rules) })
 	}
 }
@@ -293,21 +299,21 @@ func (l *link) send(ctx context.Context, conn *peer.Conn) {
 }
 
 func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
-	f := l.f
+	f, isVoter := l.f, conn.Peer.Role == status.Primary
 	switch kind {
 	case kindRecord:
 		record, err := transfer.DecodeRecord(body)
 		if err != nil {
 			return err
 		}
-		return f.receive(ctx, arrival{Record: record, address: l.address})
+		return f.receive(ctx, arrival{Record: record, address: l.address, isFirstHand: isVoter})
 	case kindSignedRecord:
 		record, err := signedRecord(body).decode()
 		if err != nil {
 			return err
 		}
 		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
-		return f.receive(ctx, arrival{Record: record, address: l.address})
+		return f.receive(ctx, arrival{Record: record, address: l.address, isFirstHand: isVoter})
 	case kindOffer:
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {
@@ -316,10 +322,10 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		return err
 	case kindProof:
 		proof, err := peer.Decode[protocol.Proof](body)
-		if err == nil {
-			f.tell(func(now time.Duration) { f.core.Proved(now, l.address, proof) })
+		if err != nil {
+			return err
 		}
-		return err
+		return f.takeProof(l.address, proof)
 	}
 	return conn.Unexpected(kind)
 }

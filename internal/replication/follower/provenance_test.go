@@ -7,8 +7,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
-	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/replication/peer"
@@ -101,22 +99,4 @@ func TestACertificateCrossesALinkOnce(t *testing.T) {
 
 	leaf = o.cluster.Node(t, "leaf", status.Replica) // with a renewed certificate
 	pass(1 + reports)
-}
-
-func TestAFollowerTakesNoEntryThatOnlyItsRelayMade(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	relay := o.start("relay", status.Relay, o.address)
-	leaf := o.start("leaf", status.Replica, relay.address)
-	o.create("main", 1)
-	leaf.requireCurrent()
-
-	commit := o.graph.Tree(chunktest.Shape{})
-	(&origin{t: t, store: relay.store}).set("forged", commit.Root, commit.Chunks)
-	eventually(t, func() bool {
-		return leaf.store.Head().Mark == relay.store.Head().Mark || leaf.has(status.Fork)
-	}, "the leaf judges the entry")
-	knownbug.Open(t, "relay-key-forges-history", "the leaf has", func(t require.TestingT) {
-		require.Equal(t, o.store.Head().Position, leaf.store.Head().Position, "the leaf has the relay's own entry")
-	})
 }

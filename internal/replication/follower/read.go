@@ -9,7 +9,6 @@ import (
 	"github.com/relaychain/relaychain/internal/base/drain"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // This file opens views for reads, within the bounds on staleness that they ask for.
@@ -134,11 +133,13 @@ func (f *Follower) awaitLatest(ctx context.Context) error {
 
 // awaitSettled returns once the node has applied a new proof, and gives its Pending.
 func (f *Follower) awaitSettled(ctx context.Context) (pending bool, _ error) {
-	proved, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Settled })
-	if err != nil {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	ticket := f.core.WantProof(f.opts.Clock())
+	if err := f.awaitProof(ctx, func() bool { return f.freshness.Settled >= ticket }); err != nil {
 		return false, fmt.Errorf("%w: %s got no new proof from the primary: %w", repo.ErrStale, f.opts.Self.Name, err)
 	}
-	return proved.SettledPending, nil
+	return f.freshness.SettledPending, nil
 }
 
 func markUnproven(view repo.View) repo.View {

@@ -18,6 +18,8 @@ type arrival struct {
 	at      time.Duration
 	// wasHeld says that it has waited for its shipments already.
 	wasHeld bool
+	// isFirstHand says that a voter itself has handed it over.
+	isFirstHand bool
 }
 
 // earlyRecords are those that arrived ahead of their turn, each at its predecessor's position modulo the length.
@@ -44,6 +46,11 @@ func (e *earlyRecords) keep(a arrival) bool {
 // runs on the goroutine that read the record and waits for no disk write. The links take turns, so that two copies of
 // an entry that arrive together are not both unpacked.
 func (f *Follower) receive(ctx context.Context, next arrival) error {
+	if !next.isFirstHand {
+		if ok, err := f.mayReceive(ctx, next.Entry); !ok {
+			return err
+		}
+	}
 	next.at = f.opts.Clock()
 	if err := f.takeTurn(ctx); err != nil {
 		return err

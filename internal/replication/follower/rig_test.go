@@ -58,6 +58,7 @@ type origin struct {
 	stillLanding atomic.Bool
 	t            testing.TB
 	cluster      peertest.Cluster
+	secret       []byte
 	graph        *chunktest.Graph
 	store        *store.Store
 	exchange     *transfer.Exchange
@@ -82,6 +83,7 @@ func newOriginIn(t testing.TB, cluster peertest.Cluster, seed uint64) *origin {
 		reports: map[string]protocol.Report{},
 	}
 	credentials := cluster.Node(t, "origin", status.Primary)
+	o.secret = credentials.GroupSecret
 	o.exchange = transfer.New(transfer.Options{Credentials: credentials, Store: o.store, Format: chunktest.Format{}})
 	t.Cleanup(o.exchange.Close)
 	server := peer.NewServer(credentials, quiet)
@@ -155,11 +157,19 @@ func (o *origin) set(name string, target chunk.Addr, chunks []chunk.Chunk, shipp
 	packed, fits, err := bundletest.Commit(view, p.Updates, chunks).Pack(ctx)
 	require.NoError(o.t, err)
 	require.True(o.t, fits)
-	record := store.Record{Entry: entry, Bundle: bundle.Refer(packed, shipped...)}
+	record := store.Record{Entry: o.signed(entry), Bundle: bundle.Refer(packed, shipped...)}
 	require.NoError(o.t, o.store.Apply(ctx, store.Batch{Record: record, Chunks: chunks}))
 	for _, shipment := range shipped {
 		o.exchange.Landed(shipment.ID, entry.Position)
 	}
+}
+
+// signed signs an entry, unless the origin has no secret, like a relay or an earlier release.
+func (o *origin) signed(entry *reflog.Entry) *reflog.Entry {
+	if o.secret != nil {
+		reflog.NewSigner(o.secret).Sign(entry)
+	}
+	return entry
 }
 
 func (o *origin) update(name string, target chunk.Addr) []reflog.Update {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/relaychain/relaychain/internal/model/decision"
-	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -22,6 +21,13 @@ import (
 func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, source Source) {
 	shutOutForgotten(server, source)
 	exchange.Serve(server)
+	var admitJoin func(context.Context, protocol.Join) (signedAdmission, error)
+	if f, follows := source.(*Follower); follows {
+		admitJoin = f.passJoin
+	} else {
+		voter := newNotary(source, st, server.Credentials())
+		source, admitJoin = voter, voter.admit
+	}
 	key, secret, _ := ed25519.GenerateKey(nil) // the system's source of randomness does not fail
 	couriers, began := protocol.NewCouriers([ed25519.PublicKeySize]byte(key)), time.Now()
 	server.Handle(followService, func(ctx context.Context, conn *peer.Conn) error {
@@ -36,29 +42,17 @@ func Serve(server *peer.Server, st *store.Store, exchange *transfer.Exchange, so
 		defer s.downstream.Close()
 		return s.run(ctx)
 	})
-	joinMethod.Handle(server, func(ctx context.Context, caller peer.Identity, call joinCall) (uint64, error) {
+	joinMethod.Handle(server, func(ctx context.Context, caller peer.Identity, call joinCall) (signedAdmission, error) {
 		join := call.Request
 		if err := join.ComesFrom(caller.Name, caller.Role, join.Name); err != nil {
-			return 0, err
+			return signedAdmission{}, err
 		}
 		if join.Role == status.Primary || join.Name == caller.Name && join.Role != caller.Role {
-			return 0, fmt.Errorf("%s may not join %q as a %s", caller.Name, join.Name, join.Role)
+			return signedAdmission{}, fmt.Errorf("%s may not join %q as a %s", caller.Name, join.Name, join.Role)
 		}
-		return source.Join(withHops(ctx, call.Hops), join)
+		return admitJoin(withHops(ctx, call.Hops), join)
 	})
-	rulesMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call rulesCall) (signedRules, error) {
-		if f, follows := source.(*Follower); follows {
-			return callUp(withHops(ctx, call.Hops), f, rulesMethod, struct{}{})
-		}
-		route, _ := source.Route()
-		return peer.Sign(server.Credentials(), rulesMethod.Name, route.Rules)
-	})
-	landingMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call landingCall) (repo.Landing, error) {
-		return source.AwaitLanding(withHops(ctx, call.Hops))
-	})
-	clusterMethod.Handle(server, func(ctx context.Context, _ peer.Identity, call clusterCall) (status.Cluster, error) {
-		return source.Cluster(withHops(ctx, call.Hops))
-	})
+	serveQuestions(server, source)
 }
 
 // Share is Serve for a replica, which serves only other replicas, and only what they can verify.

@@ -42,26 +42,26 @@ func (f *Follower) Route() (protocol.Route, <-chan struct{}) {
 
 // Answer passes on the answer to an ask that this node made after the call began.
 func (f *Follower) Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error) {
-	freshness, err := f.awaitProof(ctx, func(f protocol.Freshness) protocol.Ticket { return f.Answered })
-	return protocol.Proof{Ask: ask, Head: freshness.Head, Pending: freshness.AnswerPending}, err
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	relayed := f.core.RelayAsk(f.opts.Clock(), ask)
+	if err := f.awaitProof(ctx, func() bool { return relayed.Ended }); err != nil {
+		return protocol.Proof{}, err
+	} else if relayed.Proof == nil {
+		return protocol.Proof{}, errors.New("too many asks wait for a proof")
+	}
+	return *relayed.Proof, nil
 }
 
-// awaitProof asks for a new proof, and waits until the ticket that reached picks from the node's freshness covers it.
-func (f *Follower) awaitProof(
-	ctx context.Context, reached func(protocol.Freshness) protocol.Ticket,
-) (protocol.Freshness, error) {
-	f.mu.Lock()
-	ticket := f.core.WantProof(f.opts.Clock())
-	for reached(f.freshness) < ticket {
+// awaitProof waits until a proof has made hasCome true. The caller holds the lock, which is released meanwhile.
+func (f *Follower) awaitProof(ctx context.Context, hasCome func() bool) (err error) {
+	for err == nil && !hasCome() {
 		proved := f.proved.Next()
 		f.mu.Unlock()
-		if err := parallel.Await(ctx, proved); err != nil {
-			return protocol.Freshness{}, err
-		}
+		err = parallel.Await(ctx, proved)
 		f.mu.Lock()
 	}
-	defer f.mu.Unlock()
-	return f.freshness, nil
+	return err
 }
 
 // Report passes reports up.
@@ -73,12 +73,12 @@ func (f *Follower) Report(reports []protocol.Report) {
 
 // Cluster asks the leader for its picture of the cluster.
 func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
-	return askUp(ctx, f, clusterMethod)
+	return clusterQuestion.put(ctx, f, newNonce())
 }
 
 // AwaitLanding passes the question up.
 func (f *Follower) AwaitLanding(ctx context.Context) (repo.Landing, error) {
-	return askUp(ctx, f, landingMethod)
+	return landingQuestion.put(ctx, f, newNonce())
 }
 
 type hopsKey struct{}
@@ -89,7 +89,9 @@ func withHops(ctx context.Context, hops int) context.Context {
 
 // askUp puts a question that changes nothing, and puts it again to each new parent, since the old one may have fallen
 // silent. The earlier calls go on, so that a node whose parent keeps changing still gets an answer.
-func askUp[Reply any](ctx context.Context, f *Follower, method peer.Method[upward[struct{}], Reply]) (Reply, error) {
+func askUp[Request, Reply any](
+	ctx context.Context, f *Follower, method peer.Method[upward[Request], Reply], request Request,
+) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -107,7 +109,7 @@ func askUp[Reply any](ctx context.Context, f *Follower, method peer.Method[upwar
 			asked[address] = true
 			waiting++
 			go func() {
-				reply, err := callUp(ctx, f, method, struct{}{})
+				reply, err := callUp(ctx, f, method, request)
 				select {
 				case outcomes <- outcome{reply, err}:
 				case <-returned:

@@ -18,6 +18,9 @@ type Statement[T any] struct{ Value, Certificate, Signature []byte }
 
 var errNoKeys = errors.New("the node has no keys")
 
+// isSimulated reports that the node is one of the simulator, which has no certificates.
+func (c *Credentials) isSimulated() bool { return c.Connect != nil && c.Keys() == nil }
+
 // signedText keeps a statement from passing for one on another topic, or for a step of TLS.
 func signedText(topic string, value []byte) []byte {
 	return append(fmt.Appendf(nil, "relaychain statement %q", topic), value...)
@@ -25,12 +28,12 @@ func signedText(topic string, value []byte) []byte {
 
 // Sign makes a statement with the node's own key.
 func Sign[T any](c *Credentials, topic string, value T) (s Statement[T], err error) {
+	if s.Value, err = cbor.Marshal(value); err != nil || c.isSimulated() {
+		return s, err
+	}
 	keys := c.Keys()
 	if keys == nil {
 		return s, errNoKeys
-	}
-	if s.Value, err = cbor.Marshal(value); err != nil {
-		return s, err
 	}
 	digest := sha256.Sum256(signedText(topic, s.Value))
 	s.Certificate = keys.Certificate.Certificate[0]
@@ -40,6 +43,9 @@ func Sign[T any](c *Credentials, topic string, value T) (s Statement[T], err err
 
 // Verify returns the value, if a primary of this cluster has signed it for this topic.
 func (s Statement[T]) Verify(c *Credentials, topic string) (value T, _ error) {
+	if c.isSimulated() {
+		return Decode[T](s.Value)
+	}
 	if c.Keys() == nil {
 		return value, errNoKeys
 	}

@@ -50,7 +50,8 @@ func (f *Follower) useOf(u *upstream) use {
 		return useless
 	}
 	position := f.position()
-	hasLog := u.offer.Oldest <= position
+	isCutOff := f.uncheckable != nil && *f.uncheckable == position && position < max(f.rules.Floor, u.offer.Route.Lost)
+	hasLog := u.offer.Oldest <= position && !isCutOff
 	switch {
 	case !u.routed(f.now) && u.offer.Route.Forked != "":
 		return useless // its last entries may be ones that a promotion gave up

@@ -3,8 +3,6 @@ package protocol
 import (
 	"slices"
 	"time"
-
-	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 const (
@@ -26,16 +24,14 @@ type Ticket uint64
 
 // Freshness is what a follower has proved.
 type Freshness struct {
-	// Answered is the latest ticket that has an answer, and Head is that answer. A relay may pass it on before it has
-	// the entries up to Head.
+	// Answered is the latest ticket that has an answer. A relay passes that on before it has the entries.
 	Answered Ticket
-	Head     reflog.Mark
 	// Settled is the latest ticket whose answer the node has applied, and CurrentAt the time of its ask.
 	// Settled is zero while the node must answer no read.
 	Settled   Ticket
 	CurrentAt time.Duration
-	// AnswerPending and SettledPending are the Proof.Pending of those two answers.
-	AnswerPending, SettledPending bool
+	// SettledPending is the Proof.Pending of that answer.
+	SettledPending bool
 }
 
 // Within reports whether the node was provably current no longer than bound ago.
@@ -46,6 +42,10 @@ func (f Freshness) Within(now, bound time.Duration) bool {
 type freshness struct {
 	Freshness
 	last Ask
+	// sent has the asks after Answered, and waiting those from below, oldest first. Elements of waiting never move, since
+	// those of sent share its memory.
+	sent    []sentAsk
+	waiting []*RelayedAsk
 	// askedOf is the link that carried the last ask, or nil if the way up has been lost since.
 	askedOf *upstream
 	// waitingSince is when the node began to wait for its next answer.
@@ -76,10 +76,11 @@ func (f *Follower) WantProof(now time.Duration) Ticket {
 	return ticket
 }
 
-// Proved takes the answer to an ask.
+// Proved takes the answer to an ask. The host has checked its signature.
 func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 	u, state := f.upstream(address), &f.freshness
-	if u == nil || !u.connected || Ticket(proof.Ask.ID) <= state.Answered || proof.Ask.ID > state.last.ID {
+	asked := slices.IndexFunc(state.sent, func(sent sentAsk) bool { return sent.Ask == proof.Ask })
+	if u == nil || !u.connected || asked < 0 {
 		return
 	}
 	defer f.step(now)()
@@ -89,8 +90,8 @@ func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 	if u.fork != "" || proof.Head.Position < proof.Ask.Shown {
 		return
 	}
-	state.Answered, state.Head, state.waitingSince = Ticket(proof.Ask.ID), proof.Head, now
-	state.AnswerPending, f.lapse.contactAt = proof.Pending, now
+	state.Answered, state.waitingSince, f.lapse.contactAt = Ticket(proof.Ask.ID), now, now
+	f.answerRelayed(asked, proof)
 	// Earlier proofs of a higher position are dropped. This one is both newer and easier to reach, and they may be of a
 	// history that never arrives.
 	state.unsettled = slices.DeleteFunc(state.unsettled, func(earlier Proof) bool {
@@ -138,7 +139,7 @@ func (f *Follower) ask() {
 	if !state.unanswered() || state.askedOf == nil {
 		state.waitingSince = f.now
 	}
-	ask := Ask{ID: state.last.ID + 1, At: f.now, Shown: f.position()}
+	ask := f.nextAsk()
 	state.last, state.askedOf, state.wanted = ask, u, false
 	f.host.Send(u.address, Up{Ask: &ask})
 	if f.now-f.receiptAt >= HeartbeatInterval {

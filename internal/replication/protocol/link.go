@@ -36,42 +36,47 @@ type Up struct {
 	Far bool `cbor:",omitempty"`
 }
 
-// Ask requests a proof. It comes back unchanged in the answer, so the asker keeps no record of it.
+// Ask requests a proof. It comes back unchanged in the answer.
 type Ask struct {
 	// ID rises with each ask of a process.
-	ID uint64
+	ID uint64 `cbor:"1,keyasint"`
 	// At and Shown are the asker's clock and position when it asked.
-	At    time.Duration
-	Shown reflog.Position
+	At        time.Duration   `cbor:"2,keyasint"`
+	Shown     reflog.Position `cbor:"3,keyasint"`
+	Challenge Challenge       `cbor:"4,keyasint"`
 }
 
 // Proof answers an Ask with a head that the leader had after the ask was made.
 type Proof struct {
-	Ask  Ask
-	Head reflog.Mark
+	Ask  Ask         `cbor:"1,keyasint"`
+	Head reflog.Mark `cbor:"2,keyasint"`
 	// Pending says that Head may lack a write that the leader had taken by then, and was still saving.
-	Pending bool `cbor:",omitempty"`
+	Pending bool `cbor:"3,keyasint,omitempty"`
+	// Path leads from the Challenge of Ask to the one that a primary was given. Signature is that primary's, over Claim.
+	Path      []Challenge `cbor:"4,keyasint,omitempty"`
+	Signature []byte      `cbor:"5,keyasint"`
 }
 
 // Offer is an upstream's heartbeat. It is all that a follower hears from an upstream that is not a feed.
 type Offer struct {
 	// Sequence rises with each offer on a link.
-	Sequence uint64
+	Sequence uint64 `cbor:"1,keyasint"`
 	// At is a reading of the sender's clock. The follower compares it only with earlier ones, to see how much later
 	// than usual the offer has arrived.
-	At time.Duration `cbor:",omitempty"`
+	At time.Duration `cbor:"2,keyasint,omitempty"`
 	// Echo is the latest Probe, and EchoHeld how long the sender has had it.
-	Echo, EchoHeld time.Duration `cbor:",omitempty"`
-	Head           reflog.Mark
-	Oldest         reflog.Position
+	Echo     time.Duration   `cbor:"3,keyasint,omitempty"`
+	EchoHeld time.Duration   `cbor:"4,keyasint,omitempty"`
+	Head     reflog.Mark     `cbor:"5,keyasint"`
+	Oldest   reflog.Position `cbor:"6,keyasint"`
 	// Earlier is that of the sender's head. It shows a fork that lies behind any number of promotions.
-	Earlier []reflog.Epoch `cbor:",omitempty"`
+	Earlier []reflog.Epoch `cbor:"7,keyasint,omitempty"`
 	// Subscription is the number of the subscription in force, and Sent is the last position sent under it.
-	Subscription uint64          `cbor:",omitempty"`
-	Sent         reflog.Position `cbor:",omitempty"`
+	Subscription uint64          `cbor:"8,keyasint,omitempty"`
+	Sent         reflog.Position `cbor:"9,keyasint,omitempty"`
 	// Referral, if not zero, says that the subscription's records come from a sibling. CourierRetired says that it gets
 	// no more of them, so the follower must subscribe again.
-	Referral       Referral `cbor:",omitzero"`
-	CourierRetired bool     `cbor:",omitempty"`
-	Route          Route
+	Referral       Referral `cbor:"10,keyasint,omitzero"`
+	CourierRetired bool     `cbor:"11,keyasint,omitempty"`
+	Route          Route    `cbor:"12,keyasint"`
 }

@@ -6,6 +6,7 @@ package protocol
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,35 +32,35 @@ const TooDeep status.ProblemKind = "too_deep"
 // Route is what flows down from the primary besides entries. Each relay adds its name to Path and passes it on.
 type Route struct {
 	// Path runs from a primary down to the sender. It is empty while the sender has no way to a leader.
-	Path []string
+	Path []string `cbor:"1,keyasint"`
 	// Writers says where SQL writes go, for error messages.
-	Writers       string
-	Rules         Rules
-	NameConflicts NameConflicts `cbor:"Claims"`
+	Writers       string        `cbor:"2,keyasint"`
+	Rules         Rules         `cbor:"3,keyasint"`
+	NameConflicts NameConflicts `cbor:"4,keyasint"`
 	// Distributors lists the voters and then the relays, in order of name. An offer has it only if it has changed.
-	Distributors []Distributor `cbor:"Feeders,omitempty"`
+	Distributors []Distributor `cbor:"5,keyasint,omitempty"`
 	// Lagging says that changes reach the sender late.
-	Lagging bool `cbor:",omitempty"`
+	Lagging bool `cbor:"6,keyasint,omitempty"`
 	// Receiving says that the sender's parent is sending it something, even if that has brought no new entry yet.
-	Receiving bool `cbor:",omitempty"`
+	Receiving bool `cbor:"7,keyasint,omitempty"`
 	// Delay estimates how long a small entry takes from a voter to the sender, by its quickest feed.
-	Delay time.Duration `cbor:",omitempty"`
+	Delay time.Duration `cbor:"8,keyasint,omitempty"`
 	// Lacking says that the sender does not hold all the data, and would pass requests for chunks on.
-	Lacking bool `cbor:",omitempty"`
+	Lacking bool `cbor:"9,keyasint,omitempty"`
 	// Refilling says that the sender is still fetching what it missed while it was empty or away.
-	Refilling bool `cbor:",omitempty"`
+	Refilling bool `cbor:"10,keyasint,omitempty"`
 	// Lost, if not zero, says that the entries between the floor and this position are gone. The voter at the start of
 	// Path lacks them, and so does every voter that it is in touch with.
-	Lost reflog.Position `cbor:",omitempty"`
+	Lost reflog.Position `cbor:"11,keyasint,omitempty"`
 	// Borrowed says that some node on Path follows an upstream that it does not list.
-	Borrowed bool `cbor:",omitempty"`
+	Borrowed bool `cbor:"12,keyasint,omitempty"`
 	// Forked names a relay that has stopped at a fork, if that leaves the sender without a Path.
-	Forked string `cbor:",omitempty"`
+	Forked string `cbor:"13,keyasint,omitempty"`
 	// Chain ends with the sender, and each node in it lists only the one before. It is sent while Path is empty or
 	// borrowed, to show a ring that no path runs through.
-	Chain []string `cbor:",omitempty"`
+	Chain []string `cbor:"14,keyasint,omitempty"`
 	// Announced lists the shipments that wait for their entries, oldest first.
-	Announced []bundle.Notice `cbor:"Staging"`
+	Announced []bundle.Notice `cbor:"15,keyasint"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.
@@ -88,6 +89,13 @@ type Rules struct {
 	// Floor is the position up to which the log may be pruned. Within an epoch it only rises.
 	Floor     reflog.Position
 	Forgotten decision.Forgotten
+	// Signature is the primaries', over Claim. It is added as the rules leave a voter.
+	Signature []byte `json:"-" cbor:",omitempty"`
+}
+
+// Claim is the text that a primary signs.
+func (r Rules) Claim() []byte {
+	return fmt.Appendf(nil, "rules %d %d %d %q", r.Epoch, r.Version, r.Floor, []string(r.Forgotten))
 }
 
 // Newer reports whether r replaces old.

@@ -18,7 +18,7 @@ import (
 )
 
 // backfillRequest begins a backfill. The answer is a frame for each record from Last down to just above Floor, and then
-// kindEnd with a logStart. In that order, each entry is verified by the hash in the one that came before it.
+// kindEnd with a LogStart. In that order, each entry is verified by the hash in the one that came before it.
 type backfillRequest struct {
 	Floor, Last reflog.Position
 	WithBundle  bool `cbor:"WithCargo"`
@@ -64,7 +64,7 @@ func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
 		last = records[0].Entry.After()
 	}
 	view := x.store.View()
-	start := startAfter(view, last)
+	start := StartAfter(view, last)
 	view.Release()
 	return peer.SendValue(conn, kindEnd, start)
 }
@@ -94,6 +94,12 @@ func (x *Exchange) HurryBackfill() { x.logWanted.Store(true) }
 
 // Backfill extends the store's log back to floor, or as far as the node at address has it.
 func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Position) error {
+	return x.BackfillCheckedBy(ctx, noPrimaries{}, address, floor)
+}
+
+// BackfillCheckedBy is Backfill that asks the primaries for the date of the log's start, which no hash covers, if the node
+// at address is a relay.
+func (x *Exchange) BackfillCheckedBy(ctx context.Context, primaries Primaries, address string, floor reflog.Position) error {
 	// On a replica only a few reads need the old log. Siblings do not share it, so it would slow their first copy.
 	for until := time.Now().Add(backfillDelay); x.role() == status.Replica && x.store.WholeAt() == 0; {
 		if x.logWanted.Load() || time.Now().After(until) || !parallel.Sleep(ctx, retryInterval) {
@@ -119,6 +125,11 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 	if err != nil {
 		return err
 	}
+	if start.isHearsay && start.After != 0 {
+		if start, err = primaries.DateLog(ctx, start.After); err != nil {
+			return err
+		}
+	}
 	// The date comes first, since a read that waits for the log goes on as soon as the last records are in it.
 	x.noteStart(ctx, start)
 	return x.prepend(ctx, address, records)
@@ -135,7 +146,7 @@ func (x *Exchange) requireRoomForLog() error {
 // readBackwards gives take the records that the node at address sends for a request.
 func (x *Exchange) readBackwards(
 	ctx context.Context, address string, request backfillRequest, take func(store.Record) error,
-) (start logStart, _ error) {
+) (start LogStart, _ error) {
 	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, backfillService, request)
 	if err != nil {
 		return start, err
@@ -147,7 +158,8 @@ func (x *Exchange) readBackwards(
 			return start, err
 		}
 		if kind == kindEnd {
-			start, _ = peer.Decode[logStart](body) // the records are of use without their date
+			start, _ = peer.Decode[LogStart](body) // the records are of use without their date
+			start.isHearsay = conn.Peer.Role != status.Primary
 			return start, nil
 		}
 		x.received.Add(uint64(len(body)))

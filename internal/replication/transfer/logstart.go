@@ -8,22 +8,25 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-// logStart dates the entry before a copy's log. Without it the copy could not tell that nothing changed from then until
+// LogStart dates the entry before a copy's log. Without it the copy could not tell that nothing changed from then until
 // its first entry, which may be days later. It is zero if the sender does not know.
-type logStart struct {
+type LogStart struct {
 	After     reflog.Position
 	UnixMicro int64
+	// isHearsay says that only a relay has said so.
+	isHearsay bool
 }
 
-func startAfter(view *store.View, position reflog.Position) logStart {
+// StartAfter dates the entry at a position.
+func StartAfter(view *store.View, position reflog.Position) LogStart {
 	at := view.TimeAt(position)
 	if at.IsZero() {
-		return logStart{}
+		return LogStart{}
 	}
-	return logStart{After: position, UnixMicro: at.UnixMicro()}
+	return LogStart{After: position, UnixMicro: at.UnixMicro()}
 }
 
-func (s logStart) time() time.Time {
+func (s LogStart) time() time.Time {
 	if s.After == 0 {
 		return time.Time{}
 	}
@@ -31,7 +34,7 @@ func (s logStart) time() time.Time {
 }
 
 // noteStart does not fail the copy: without the date, only more times are refused.
-func (x *Exchange) noteStart(ctx context.Context, start logStart) {
+func (x *Exchange) noteStart(ctx context.Context, start LogStart) {
 	if start.After != 0 {
 		_ = x.store.DateStart(ctx, start.After, start.time())
 	}

@@ -23,7 +23,7 @@ type snapshotRequest struct {
 type snapshotHeader struct {
 	Head  reflog.Head
 	Notes map[string][]byte
-	Start logStart `cbor:",omitzero"`
+	Start LogStart `cbor:",omitzero"`
 }
 
 // maxSnapshotTime bounds how long a caller can hold a snapshot. TCP's keep-alive notices a dead caller sooner.
@@ -51,7 +51,7 @@ func (x *Exchange) serveSnapshot(_ context.Context, conn *peer.Conn) error {
 	}
 	defer view.Release()
 	header := snapshotHeader{Head: view.Head(), Notes: map[string][]byte{}}
-	header.Start = startAfter(view, header.Head.Position)
+	header.Start = StartAfter(view, header.Head.Position)
 	for _, name := range request.Notes {
 		if note := view.Note(name); note != nil {
 			header.Notes[name] = note
@@ -85,8 +85,15 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 
 // Snapshot durably replaces the store's refs, and the named notes, with those of the node at address. accept sees the
 // head first, and may refuse it. A follower is left with a gap to fill. A voter first fetches the missing chunks, going
-// on from where an earlier call was interrupted.
+// on from where an earlier call was interrupted. The node at address must be a voter.
 func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string, accept func(reflog.Head) error) error {
+	return x.SnapshotCheckedBy(ctx, noPrimaries{}, address, notes, accept)
+}
+
+// SnapshotCheckedBy is Snapshot from a node that may be a relay.
+func (x *Exchange) SnapshotCheckedBy(
+	ctx context.Context, primaries Primaries, address string, notes []string, accept func(reflog.Head) error,
+) error {
 	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, snapshotService, snapshotRequest{Notes: notes})
 	if err != nil {
 		return err
@@ -96,6 +103,12 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	if err != nil {
 		return err
 	}
+	live := x.receiveRefs(conn)
+	if conn.Peer.Role != status.Primary {
+		if header, live, err = attested(ctx, primaries, header.Head, live); err != nil {
+			return err
+		}
+	}
 	if err := accept(header.Head); err != nil {
 		return err
 	}
@@ -103,7 +116,7 @@ func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string,
 	if x.role() == status.Primary {
 		obtain = fetcher{Exchange: x, addresses: []string{address}}.obtain
 	}
-	err = x.store.Replace(ctx, header.Head, header.Start.time(), x.receiveRefs(conn), header.Notes, obtain)
+	err = x.store.Replace(ctx, header.Head, header.Start.time(), live, header.Notes, obtain)
 	if err != nil {
 		return err
 	}

@@ -114,6 +114,7 @@ func (p *primary) propose(chunks []chunk.Chunk, shipped *bundle.Reference, updat
 	if err != nil {
 		return false // a rename onto a live name, a move to where the branch is, or one from where it was
 	}
+	p.signer.Sign(entry)
 	record := store.Record{Entry: entry}
 	if shipped != nil {
 		record.Bundle = bundle.Refer(nil, *shipped)

@@ -9,17 +9,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
+const groupSecret = "known to the voters"
+
 // primary is the group as its followers see it.
 type primary struct {
 	w      *world
 	disk   *vfs.MemFS
 	store  *store.Store
+	signer *reflog.Signer
 	voters []*voter
 	roster roster.Roster
 	// tracker is the leader's, and nil while there is none.
@@ -37,6 +41,7 @@ type primary struct {
 
 func newPrimary(w *world) *primary {
 	p := &primary{w: w, disk: vfs.NewCrashableMem(), truth: newTruth(), holds: holdWatch{}}
+	p.signer = reflog.NewSigner([]byte(groupSecret))
 	p.store = w.openStore("the primary", p.disk, true)
 	for i := range w.Voters {
 		v := &voter{primary: p, name: fmt.Sprint("voter", i)}

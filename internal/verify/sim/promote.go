@@ -20,6 +20,7 @@ func (p *primary) promote() {
 	head := p.store.Head()
 	number := reflog.NextEpoch(uint64(head.Position), time.Now())
 	entry := reflog.BeginEpoch(head, number, reflog.Loss{}, time.Now())
+	p.signer.Sign(entry)
 	p.w.must(p.store.Apply(ctx, store.Batch{Record: store.Record{Entry: entry}}), "the primary", "begin an epoch")
 	p.record(entry)
 	p.roster.BeginEpoch(number, min(p.roster.Rules.Floor, head.Position))

@@ -34,6 +34,7 @@ func (v *voter) start() {
 		return
 	}
 	v.program = v.w.newProgram(v.name, status.Primary)
+	v.program.credentials.GroupSecret = []byte(groupSecret)
 	v.exchange = transfer.New(transfer.Options{
 		Credentials: v.program.credentials, Store: v.store, Format: chunktest.Format{},
 	})

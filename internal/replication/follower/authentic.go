@@ -1,0 +1,134 @@
+package follower
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/peer"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
+)
+
+// This file tells the primaries' word from a relay's. The notary is the other side.
+
+// errForged ends the link to a relay.
+var errForged = errors.New("it sent an entry or a proof that the primaries did not make")
+
+// question names a call that is handed up to a voter, which signs the reply together with the request.
+type question[Request, Reply any] string
+
+func (q question[Request, Reply]) method() peer.Method[upward[Request], peer.Statement[Reply]] {
+	return peer.Method[upward[Request], peer.Statement[Reply]]{
+		Name: string(q), Servers: peer.Distributors, Callers: followService.Callers,
+	}
+}
+
+func (q question[Request, Reply]) topic(request Request) string {
+	return fmt.Sprintf("%s %v", string(q), request)
+}
+
+func (q question[Request, Reply]) put(ctx context.Context, f *Follower, request Request) (reply Reply, _ error) {
+	signed, err := askUp(ctx, f, q.method(), request)
+	if err != nil {
+		return reply, err
+	}
+	return signed.Verify(f.opts.Credentials, q.topic(request))
+}
+
+// nonce is the request of a question whose reply must be made after it.
+type nonce string
+
+func newNonce() nonce { return nonce(rand.Text()) }
+
+// primaries implements transfer.Primaries.
+type primaries struct{ f *Follower }
+
+func (p primaries) Attest(ctx context.Context, position reflog.Position) (transfer.Attestation, error) {
+	return attestQuestion.put(ctx, p.f, position)
+}
+
+func (p primaries) DateLog(ctx context.Context, after reflog.Position) (transfer.LogStart, error) {
+	return dateQuestion.put(ctx, p.f, after)
+}
+
+// authenticity knows which entries the primaries made.
+type authenticity struct {
+	// key comes with the first admission, before which the node takes no entry or proof.
+	key atomic.Pointer[reflog.GroupKey]
+
+	// mu is held during a check, so that an entry which several feeds bring is checked once.
+	mu sync.Mutex
+	// checked has the latest entries, each at its position modulo the length.
+	checked [protocol.MaxEarly]reflog.Hash
+	// listed has the entries in the latest answer to hashesQuestion.
+	listed map[reflog.Hash]bool
+}
+
+func (a *authenticity) knows(key *reflog.GroupKey, e *reflog.Entry) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	checked := &a.checked[e.Position%protocol.MaxEarly]
+	if *checked != e.Hash && !a.listed[e.Hash] && !key.Made(e) {
+		return false
+	}
+	*checked = e.Hash
+	return true
+}
+
+func (a *authenticity) list(hashes []reflog.Hash) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.listed = make(map[reflog.Hash]bool, len(hashes))
+	for _, hash := range hashes {
+		a.listed[hash] = true
+	}
+}
+
+// mayReceive reports whether an entry that no voter has handed over may go to the core. One that is dropped without an
+// error is asked for again.
+func (f *Follower) mayReceive(ctx context.Context, e *reflog.Entry) (bool, error) {
+	key := f.authenticity.key.Load()
+	if key == nil {
+		return false, nil
+	}
+	if e.Position <= f.store.Head().Position || f.authenticity.knows(key, e) { // the first kind is never applied
+		return true, nil
+	}
+	// Earlier releases signed nothing, so the primaries are asked about such an entry when its turn has come.
+	f.mu.Lock()
+	isNext := e.After() == f.core.Received()
+	f.mu.Unlock()
+	if !isNext {
+		return false, nil
+	}
+	listed, err := hashesQuestion.put(ctx, f, e.After())
+	if err != nil {
+		f.complaints.Do(func() {
+			f.opts.Logger.Warn("cannot check an entry; will try again", "position", e.Position, "error", err)
+		})
+		return false, nil
+	}
+	if listed.Pruned {
+		f.tell(func(now time.Duration) { f.core.Uncheckable(now, e.After()) })
+		return false, nil
+	}
+	if f.authenticity.list(listed.Hashes); len(listed.Hashes) == 0 || listed.Hashes[0] != e.Hash {
+		return false, errForged
+	}
+	return true, nil
+}
+
+// takeProof checks a proof's signature, and the core then that it answers an ask of this process.
+func (f *Follower) takeProof(address string, proof protocol.Proof) error {
+	if key := f.authenticity.key.Load(); key == nil || !key.Signed(proof.Claim(), proof.Signature) {
+		return errForged
+	}
+	f.tell(func(now time.Duration) { f.core.Proved(now, address, proof) })
+	return nil
+}
