@@ -129,8 +129,9 @@ func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error
 }
 
 func (n *Node) reloadForBackup(stamps fileStamps) {
+	err := errors.Join(n.reloadUsers(stamps.users), n.readCertificates())
 	n.read = stamps
-	if err := errors.Join(n.users.Reload(), n.readCertificates()); err != nil {
+	if err != nil {
 		n.logger.Error("a changed file was not taken up", "error", err)
 	}
 }

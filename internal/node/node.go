@@ -61,16 +61,18 @@ type Node struct {
 	voter atomic.Pointer[primary.Group]
 	// read is the state of the files when they were last read. Only one goroutine at a time uses it.
 	read fileStamps
+	// usersMisread is what is wrong with that version of the users file.
+	usersMisread error
 }
 
 // Open reads and checks all that the configuration names, but for the data directory.
 func Open(opts Options) (*Node, error) {
-	configStamp := stamp(opts.Config)
+	configStamp := fileStamp{}.next(opts.Config)
 	cfg, err := config.Load(opts.Config)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{opts: opts, logger: opts.Logger.With("node", cfg.Name), read: stampsOf(configStamp, cfg)}
+	n := &Node{opts: opts, logger: opts.Logger.With("node", cfg.Name), read: fileStamps{}.next(configStamp, cfg)}
 	n.config.Store(&cfg)
 	if n.users, err = access.Open(cfg.Users, cfg.Exposed()); err != nil {
 		return nil, fmt.Errorf("%s: users: %w", opts.Config, err)

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,8 +16,29 @@ func TestAFileOfTheSameSizeAndTimeHasAnotherStamp(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "users.toml")
 	deploy := func(text string) fileStamp {
 		require.NoError(t, errors.Join(os.WriteFile(path, []byte(text), 0o600), os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))))
-		return stamp(path)
+		return fileStamp{}.next(path)
 	}
 	require.NotEqual(t, deploy("old"), deploy("new"))
-	require.Equal(t, stamp(path), stamp(path))
+	require.Equal(t, fileStamp{}.next(path), fileStamp{}.next(path))
+}
+
+// It lowers a limit of the whole process, and so is not parallel.
+func TestALackOfDescriptorsShutsAccountsOutOnlyIfTheirFileHasChanged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users.toml")
+	require.NoError(t, os.WriteFile(path, []byte("[users.root]\nrole = 'admin'\n"), 0o600))
+	users, err := access.Open(path, false)
+	require.NoError(t, err)
+	n := &Node{users: users, read: fileStamps{users: fileStamp{}.next(path)}}
+
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: usual.Max}))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) }()
+
+	require.NoError(t, n.reloadUsers(n.read.users.next(path)))
+	require.False(t, users.ShutOut())
+
+	require.NoError(t, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+	require.ErrorIs(t, n.reloadUsers(n.read.users.next(path)), syscall.EMFILE)
+	require.True(t, users.ShutOut())
 }
