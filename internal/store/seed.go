@@ -67,7 +67,9 @@ func (s *Store) OpenSeed(dir string) (*Store, error) {
 		defer view.Release()
 		return view.GetPacked(ctx, addr)
 	}
-	return open(opts, s.limits)
+	limits := s.limits
+	limits.openFiles /= 16 // this store has most of the process's descriptors, and several seeds may be open
+	return open(opts, limits)
 }
 
 // Discard closes the store, and removes its files.

@@ -76,6 +76,17 @@ func TestADirectoryWithTooManyPacksStartsAndJoinsThem(t *testing.T) {
 	limits.openFiles = 40
 	f.open(opts, limits)
 	f.requireSound()
+	var seeds []*Store
+	for _, dir := range []string{"/seed-1", "/seed-2"} {
+		seed, err := f.Clone(t.Context(), dir)
+		require.NoError(t, err, "a seed is checked beside its store")
+		_, err = seed.VerifyBackup(t.Context(), nil)
+		require.NoError(t, err)
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		require.NoError(t, seed.Discard())
+	}
 	require.True(t, f.FullPassDue())
 	f.collectAll()
 	require.Less(t, f.packCount(), 30)
