@@ -126,6 +126,13 @@ func TestANewLeaderKnowsTheAddressOfARelayThatItHasNotHeard(t *testing.T) {
 	members, _ := NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
 	require.Equal(t, self.Peer, members[0].Peer)
 
+	l.Members[0].Durable = 7
+	heir := NewTracker(l.now)
+	heir.Inherit([]Absence{{Name: "relay", Age: time.Minute}}, l.now)
+	members, _ = heir.Describe(&l.Roster, l.Limits, l.now)
+	require.Equal(t, self.Peer, members[0].Peer, "the last leader had found it silent")
+	require.EqualValues(t, 7, members[0].Durable)
+
 	l.BeginEpoch(1, 0)
 	members, _ = NewTracker(l.now).Describe(&l.Roster, l.Limits, l.now)
 	require.Empty(t, members[0].Peer, "a backup on trial would send a replica to the living cluster")

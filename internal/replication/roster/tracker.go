@@ -283,11 +283,13 @@ func (t *Tracker) Describe(
 		if last, ok := t.lastReport(m.Name); ok {
 			member.Node, member.Age = last.Status, now-last.at
 		} else {
-			member.Node = status.Node{State: status.Joining, Position: m.Durable, Durable: m.Durable, Staleness: -1}
-			member.Peer = r.Traits[m.Name].Peer
+			member.Node = status.Node{State: status.Joining, Position: m.Durable, Staleness: -1}
 			if home := r.Traits[m.Name].Home; home != "" {
 				member.Upstreams = []status.Upstream{{Name: home}}
 			}
+		}
+		if _, hasReported := t.latest[m.Name]; !hasReported {
+			member.Peer, member.Durable = r.Traits[m.Name].Peer, m.Durable
 		}
 		member.Name, member.Role = m.Name, m.Role
 		// A joined replica acts on these, so they must be committed, and no later report may have taken them back.
