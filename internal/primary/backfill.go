@@ -42,6 +42,7 @@ func (h *history) backfill(ctx context.Context) {
 	var relays sync.WaitGroup
 	defer relays.Wait()
 	relays.Go(func() { h.backfillFromRelays(ctx) })
+	relays.Go(func() { h.reclaim(ctx) })
 	const shortest = 100 * time.Millisecond
 	waits := backoff.Range{Shortest: shortest, Longest: 30 * time.Second}
 	// The last try asked these voters, and left the log starting at tried.

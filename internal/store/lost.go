@@ -43,6 +43,33 @@ func (v *View) lostTargets() (givenUp, error) {
 	return lost, nil
 }
 
+// LackedOfGivenUp lists the commits that promotions have given up, that the log still names, and that the store lacks.
+func (s *Store) LackedOfGivenUp() (lacked []chunk.Addr, _ error) {
+	view := s.View()
+	defer view.Release()
+	lost, err := view.lostTargets()
+	if err != nil || len(lost) == 0 {
+		return nil, err
+	}
+	for logged, err := range view.changesAfter(view.state.saved.oldest(), s.Keeps()) {
+		if err != nil || logged.position > view.Head().Epoch.Start {
+			return lacked, err
+		}
+		for _, target := range []chunk.Addr{logged.Old, logged.New} {
+			if !lost.excuses(target, logged.position) {
+				continue
+			}
+			delete(lost, target)
+			if present, err := view.Has(target); err != nil {
+				return nil, err
+			} else if !present {
+				lacked = append(lacked, target)
+			}
+		}
+	}
+	return lacked, nil
+}
+
 // entryAt reads an entry that the view's log has.
 func (v *View) entryAt(position reflog.Position) (*reflog.Entry, error) {
 	for item, err := range whileOpen(v, v.state.entries(position-1)) {

@@ -1,7 +1,7 @@
 # A replica's promotion resyncs a lagging relay that missed a short-lived branch
 
 - **Grade:** 1
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of promotions, at 49fb151c.
 
@@ -11,13 +11,15 @@ collected its commit. The relay was resynced, and lost all earlier history too.
 **Cause.** The promoted node pruned its log through the last entry whose commit it lacked, and so could not serve the
 relay.
 
-**Fix.** If a relay answers `promote`, the new epoch gives up the missing commits of the entries that no relay has, so
-those entries stay. It is open if all relays are down then, or if the search for those commits takes over 30 s.
+**Fix.** The new epoch gives up the missing commits of all entries that no relay in touch has, so those entries stay.
+To give a commit up means only that no node waits for it. A relay that was away keeps its own copies, and each voter asks
+it for them when it returns (`primary/reclaim.go`).
 
-**Test.** `TestAPromotedReplicaLeavesTheRelaysTheirHistory` in `test/operations`.
-`TestAPromotedReplicaCanServeARelayThatWasDownThroughout` is an expected failure.
+**Test.** `TestAPromotedReplicaLeavesTheRelaysTheirHistory` and
+`TestAPromotedReplicaCanServeARelayThatWasDownThroughout` in `test/operations`, both seen to fail without the fix.
 
-**Cost.** The plan and the promotion each ask the survivors for those commits.
+**Cost.** The plan and the promotion each ask the survivors for those commits. While the log names a commit that a voter
+lacks, it asks each run of each relay for that once.
 
-**Tried and failed.** Giving up all missing commits when no relay answers was weighed. That would give up the very
-history which the absent relay has.
+**Tried and failed.** The first fix worked only if a relay answered `promote`, and if the search took under 30 s. Giving
+up all missing commits seemed to give up the absent relay's history, which it does only if nobody asks that relay later.

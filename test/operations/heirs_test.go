@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -174,8 +173,9 @@ func TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone(t *testing.T) {
 	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
 	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
 	primary.Kill()
-	require.NoError(t, errors.Join(relay.Wipe(), heir.Stop(), relay.Follow(heir.Name)))
+	require.NoError(t, heir.Stop())
 	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	require.NoError(t, errors.Join(relay.Wipe(), relay.Follow(heir.Name)))
 	start(t, c, heir, relay)
 	for _, address := range []string{heir.HTTP, relay.HTTP, replica.HTTP} {
 		eventually(t, func(c *assert.CollectT) {
@@ -194,19 +194,36 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 	c := localtest.Up(t, topology)
 	primary, relay, heir := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1")
 	addPlaces(t, primary, 1, 1)
-	awaitPlaces(t, "1", relay)
-	reached := statusOf(t, relay).Position
+	db := connect(t, primary.DSN("atlas"))
+	execAll(t, db, "CALL dolt_branch('survey')", "INSERT INTO `atlas/survey`.places VALUES (7, 'a week of work')")
+	moment := statusOf(t, primary).Position
+	execAll(t, db, "CALL dolt_branch('-D', 'survey')")
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
 	require.NoError(t, relay.Stop())
-	execAll(t, connect(t, primary.DSN("atlas")), passingBranch...)
+	execAll(t, db, passingBranch...)
 	addPlaces(t, primary, 2, 2)
 	awaitPlaces(t, "1,2", heir)
 	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
 	primary.Kill()
-	require.NoError(t, heir.Stop())
+	require.NoError(t, errors.Join(heir.Stop(), relay.Follow(heir.Name)))
 	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
 	start(t, c, heir)
-	oldest := statusOf(t, heir).Oldest
-	knownbug.Open(t, "lagging-relay-loses-history-in-promotion", "must be resynced", func(t require.TestingT) {
-		require.LessOrEqual(t, oldest, reached, "the relay must be resynced")
-	})
+	require.Zero(t, statusOf(t, heir).Oldest, "the relay must be resynced")
+	undo := []string{"undo", "--node", heir.HTTP, "atlas/survey", "--to", fmt.Sprint(moment), "--yes"}
+	exits(t, 1, undo...)
+
+	start(t, c, relay)
+	awaitPlaces(t, "1,2", relay)
+	exits(t, 0, "wait", "--node", heir.HTTP, "--whole")
+	exits(t, 0, "gc", "--node", relay.HTTP, "--full")
+	require.Zero(t, statusOf(t, relay).Oldest)
+	eventually(t, func(c *assert.CollectT) { assert.Zero(c, runWith(t, "", undo...).code) })
+	assert.Equal(t, "a week of work", valueOf(t, connect(t, heir.DSN("")), "SELECT name FROM `atlas/survey`.places WHERE id = 7"))
+	exits(t, 0, "verify", "--node", heir.HTTP)
+	for _, address := range []string{heir.HTTP, relay.HTTP} { // nobody has the passing branch's commit
+		answer, err := http.Get(fmt.Sprintf("http://%s/v1/log?after=%d&rows=true", address, moment+2))
+		require.NoError(t, err)
+		assert.Equal(t, http.StatusConflict, answer.StatusCode)
+		require.NoError(t, answer.Body.Close())
+	}
 }

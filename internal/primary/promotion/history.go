@@ -63,11 +63,18 @@ func earliestHistory(opts Options) reflog.Position {
 // bridgePatience bounds how long a promotion is put off for the sake of old commits.
 const bridgePatience = 30 * time.Second
 
-// bridge fetches what a replica has collected of the entries after a position, which no relay has. It returns the targets
-// that nobody can give, for the new epoch to give up. A relay that could not be served those entries would be resynced, and
-// lose its history.
-func (s *salvage) bridge(ctx context.Context, fetch Fetch, after reflog.Position) (gone []chunk.Addr, _ error) {
-	began, tried := time.Now(), map[chunk.Addr]bool{}
+// collectedCommits fetches what a replica has collected of the entries that no relay in touch has. It returns the targets
+// that it did not get, for the new epoch to give up. A relay that could not be served those entries would be resynced, and
+// lose its history. If one that is away has such a commit, it keeps that, and the voters get it when it returns.
+func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ error) {
+	if opts.Store.KeepsHistory() {
+		return nil, nil
+	}
+	after := newFloor(opts)
+	if opts.OnRelays.After <= after {
+		after = max(after, opts.OnRelays.Last)
+	}
+	s, began, tried := &salvage{store: opts.Store, format: opts.Format}, time.Now(), map[chunk.Addr]bool{}
 	for record := range s.recordsAfter(after) {
 		for _, c := range record.Entry.Changes {
 			for _, target := range []chunk.Addr{c.Old, c.New} {
@@ -76,8 +83,8 @@ func (s *salvage) bridge(ctx context.Context, fetch Fetch, after reflog.Position
 				}
 				tried[target] = true
 				buildsOnGone := target == c.New && c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old)
-				if !buildsOnGone {
-					if err := fetch(ctx, []chunk.Addr{target}, nil); err != nil || time.Since(began) > bridgePatience {
+				if !buildsOnGone && opts.Fetch != nil && time.Since(began) < bridgePatience {
+					if err := opts.Fetch(ctx, []chunk.Addr{target}, nil); err != nil {
 						return nil, err
 					}
 				}
@@ -87,5 +94,6 @@ func (s *salvage) bridge(ctx context.Context, fetch Fetch, after reflog.Position
 			}
 		}
 	}
-	return gone, s.failure
+	const mostInAnEntry = reflog.MaxEntrySize / 2 / len(chunk.Addr{})
+	return gone[max(0, len(gone)-mostInAnEntry):], s.failure
 }

@@ -65,7 +65,7 @@ type Plan struct {
 
 	// tail's commit also covers the writes that another node shows.
 	tail machine.Tail
-	// collected is the result of salvage.bridge.
+	// collected is the result of collectedCommits.
 	collected []chunk.Addr
 }
 
@@ -151,13 +151,13 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 	plan.Dropped = slices.Concat(opts.Peers, namesOfMembers(m.Checkpoint().Members))
 	plan.Electorates = electorates(m.Checkpoint(), plan.tail)
 	if opts.Fetch != nil {
-		err := gather(ctx, opts, plan.tail)
-		if err == nil && !st.KeepsHistory() && opts.OnRelays.Last > 0 {
-			plan.collected, err = (&salvage{store: st, format: opts.Format}).bridge(ctx, opts.Fetch, opts.OnRelays.Last)
-		}
-		if err != nil {
-			return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
-		}
+		err = gather(ctx, opts, plan.tail)
+	}
+	if err == nil {
+		plan.collected, err = collectedCommits(ctx, opts)
+	}
+	if err != nil {
+		return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)
 	}
 	if plan.tail.HasWrites() {
 		err = plan.rehearse(ctx, opts, read)
