@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/volatile"
 	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -119,7 +120,7 @@ func (i *instance) assembleFollower(
 	}
 	follower := follower.NewFollower(follower.Options{
 		Settings: followerSettings(cfg, false), Self: self, Credentials: i.credentials, Store: i.store, Exchange: exchange,
-		Cache: cache, Format: serial.Format{}, Place: place, Fallbacks: fallbacks,
+		Cache: cache, Format: serial.Format{}, Place: place, DirBirth: disk.Birth(cfg.Data), Fallbacks: fallbacks,
 		Logger: i.logger, Describe: i.describe,
 	})
 	i.replicator = follower

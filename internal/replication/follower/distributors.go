@@ -1,14 +1,15 @@
 package follower
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -17,21 +18,37 @@ const (
 	// noteDistributors names the store's note with the latest list of distributors. It lets a node borrow an upstream
 	// even if it starts while its own are down.
 	noteDistributors = "follower.feeders"
-	// noteUpstreams has the upstreams that the node listed then, and noteSaver its name.
+	// noteUpstreams has the upstreams that the node listed then, and noteSaver who and where it was.
 	noteUpstreams = "follower.upstreams"
 	noteSaver     = "follower.name"
 )
 
+// saver differs for a plain copy of the node's files, and for a snapshot of its disk that runs at another address.
+func (opts Options) saver() string {
+	return fmt.Sprint(opts.Self.Name, " ", opts.Self.Peer, " ", opts.DirBirth.UnixMicro())
+}
+
 // knownDistributors reads the saved list. It returns nil if the note is unreadable, and the next list then replaces it.
 //
-// In a seed or another node's data, the list counts only beside one of the upstreams by which it came. Without any, this may
-// be a backup on trial, which must not find the living cluster.
-func knownDistributors(st *store.Store, name string, upstreams []string) (distributors []protocol.Distributor) {
-	isOwn := !st.IsSeed() && cmp.Or(string(st.Note(noteSaver)), name) == name
-	if then := []string(nil); !isOwn && cbor.Unmarshal(st.Note(noteUpstreams), &then) == nil {
-		isOwn = slices.ContainsFunc(then, func(address string) bool { return slices.Contains(upstreams, address) })
+// In a seed or any other copy, the list counts only beside one of the upstreams by which it came. Without any, this may be a
+// backup on trial, which must not find the living cluster.
+func knownDistributors(opts Options) (distributors []protocol.Distributor) {
+	st, saver := opts.Store, string(opts.Store.Note(noteSaver))
+	if cbor.Unmarshal(st.Note(noteDistributors), &distributors) != nil {
+		return nil
 	}
-	if !isOwn || cbor.Unmarshal(st.Note(noteDistributors), &distributors) != nil {
+	var cameBy []string
+	_ = cbor.Unmarshal(st.Note(noteUpstreams), &cameBy) // earlier releases noted none
+	switch {
+	case st.IsSeed():
+	case saver == opts.saver(), saver == "" && opts.Self.Role != status.Relay:
+		return distributors
+	case saver == "": // an earlier release's data may be a copy, and the living cluster would send followers to a relay
+		for _, d := range distributors {
+			cameBy = append(cameBy, d.Address)
+		}
+	}
+	if !slices.ContainsFunc(cameBy, func(address string) bool { return slices.Contains(opts.Upstreams, address) }) {
 		return nil
 	}
 	return distributors
@@ -61,6 +78,6 @@ func (f *Follower) writeDistributors(ctx context.Context, distributors []protoco
 		return err
 	}
 	return f.store.Apply(ctx, store.Batch{Notes: map[string][]byte{
-		noteDistributors: list, noteUpstreams: listed, noteSaver: []byte(f.opts.Self.Name),
+		noteDistributors: list, noteUpstreams: listed, noteSaver: []byte(f.opts.saver()),
 	}})
 }

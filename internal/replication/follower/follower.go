@@ -43,6 +43,8 @@ type Options struct {
 	Format chunk.Format
 	// Place identifies the data directory, and comes from PlaceOf.
 	Place string
+	// DirBirth is when that directory was made, if its filesystem knows.
+	DirBirth time.Time
 	// Fallbacks may be borrowed until the node has learnt the cluster's list of distributors.
 	Fallbacks []protocol.Distributor
 	Logger    *slog.Logger
@@ -127,7 +129,7 @@ func NewFollower(opts Options) *Follower {
 		SiblingAddress: opts.Exchange.SiblingAddress(), IsOwnHost: opts.Exchange.IsOwnHost,
 	}
 	_, _ = cryptorand.Read(config.Secret[:]) // it never fails
-	if config.Distributors = knownDistributors(opts.Store, opts.Self.Name, opts.Upstreams); len(config.Distributors) == 0 {
+	if config.Distributors = knownDistributors(opts); len(config.Distributors) == 0 {
 		config.Distributors = opts.Fallbacks
 	}
 	f.core = protocol.NewFollower(f.opts.Clock(), config, host{opts.Store, f})

@@ -214,6 +214,8 @@ func collect(t testing.TB, st *store.Store, floor reflog.Position) {
 
 // node is a follower with a store that outlives its runs.
 type node struct {
+	advertised string
+	dirBirth   time.Time
 	*follower.Follower
 	origin      *origin
 	credentials *peer.Credentials
@@ -247,9 +249,9 @@ func (n *node) run(upstreams ...string) {
 		CheckpointInterval: n.checkpointInterval,
 	})
 	running := follower.NewFollower(follower.Options{
-		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role},
+		Settings: settings(upstreams...), Self: status.Self{Name: n.credentials.Name, Role: n.credentials.Role, Peer: n.advertised},
 		Credentials: n.credentials, Store: n.store, Exchange: exchange, Cache: cache, Format: chunktest.Format{},
-		Logger: quiet,
+		Logger: quiet, DirBirth: n.dirBirth,
 	})
 	server := peer.NewServer(n.credentials, quiet)
 	follower.Serve(server, n.store, exchange, running)
