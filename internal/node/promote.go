@@ -218,9 +218,25 @@ func (i *instance) orderPromotion(ctx context.Context, request httpapi.PromoteRe
 		return Promotion{}, fmt.Errorf("above_epoch must be at least the node's own epoch, %d", epoch)
 	case *request.AboveEpoch >= reflog.MaxEpoch:
 		return Promotion{}, fmt.Errorf("above_epoch is %d, which no epoch can have been", *request.AboveEpoch)
+	case !request.Force && len(request.Shown) == 0:
+		if err := i.objectToBareOrder(ctx, request); err != nil {
+			return Promotion{}, fmt.Errorf("%w; use `relaychain promote`, which asks the other nodes, or send force", err)
+		}
 	}
 	i.stop(&promotionOrder{request})
 	return Promotion{}, nil
+}
+
+// objectToBareOrder refuses what the command refuses when it is given no other node to ask.
+func (i *instance) objectToBareOrder(ctx context.Context, request httpapi.PromoteRequest) error {
+	plan, err := i.planWith(ctx, i.store, request, i.group.PlanPromotion)
+	switch {
+	case err != nil:
+		return err
+	case plan.Others:
+		return errors.New("no other node was asked, and one may have more")
+	}
+	return plan.Flaw(i.Config().Name)
 }
 
 func (o *promotionOrder) carryOut(ctx context.Context, n *Node) error {

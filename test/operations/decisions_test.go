@@ -295,7 +295,7 @@ func TestACutOffVoterIsNotPromotedByAnAccountThatTheClusterCanEnd(t *testing.T) 
 
 	promoteAs := func(user string) error {
 		_, err := httpapi.Operate[httpapi.PromoteRequest](t.Context(), clientAs(t, user, late), "/v1/promote",
-			httpapi.PromoteRequest{AboveEpoch: &self.Epoch}, nil)
+			httpapi.PromoteRequest{AboveEpoch: &self.Epoch, Force: true}, nil)
 		return err
 	}
 	require.ErrorContains(t, promoteAs("ex"), "cannot tell whether ex is still an admin")

@@ -227,3 +227,22 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 		require.NoError(t, answer.Body.Close())
 	}
 }
+
+func TestABareOrderDoesNotPromoteAVoterThatMayLackConfirmedWrites(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	ahead, late := c.Node("primary-1"), c.Node("primary-3")
+	addPlaces(t, ahead, 1, 1)
+	awaitPlaces(t, "1", c.Nodes()...)
+	require.NoError(t, late.Stop())
+	addPlaces(t, ahead, 2, 2)
+	c.Node("primary-2").Kill()
+	require.NoError(t, errors.Join(ahead.Stop(), late.Start()))
+	eventually(t, func(c *assert.CollectT) { statusOf(c, late) })
+
+	_, err := httpapi.Operate[httpapi.PromoteRequest](t.Context(), late.Client, "/v1/promote",
+		httpapi.PromoteRequest{AboveEpoch: new(uint64(0))}, nil)
+	require.ErrorContains(t, err, "no other node was asked")
+	start(t, c, c.Nodes()...)
+	awaitPlaces(t, "1,2", late)
+}

@@ -201,6 +201,9 @@ type PromoteRequest struct {
 	AboveEpoch *uint64 `json:"above_epoch"`
 	// Plan asks only what the order would keep and lose.
 	Plan bool `json:"plan,omitempty"`
+	// Force carries out an order for which no other node was asked. One that has Shown needs none, since its sender has asked
+	// them, and has judged the plan.
+	Force bool `json:"force,omitempty"`
 	// Sources are the peer addresses of the other nodes that answer, the most likely first. Shown has their last entries.
 	Sources []string      `json:"sources,omitempty"`
 	Shown   []reflog.Mark `json:"shown,omitempty"`
