@@ -19,13 +19,10 @@ import (
 //
 // Such a rollback needs a reboot, or else a voter's memory shows it. So if most of the voters have no memory, the time
 // does not suffice. The group then waits for most of its witnesses, or for an admin's word. If the voters' files are
-// copies too, a rollback is likely, and it waits for every follower.
-const (
-	// hearingPatience is enough for a follower to dial again, and then for its next report.
-	hearingPatience = 2 * protocol.ReportInterval
-	// startedName is a file among the Raft log's, so a promotion takes it away with those.
-	startedName = "STARTED"
-)
+// copies too, a rollback is likely, and it waits for every follower. If it knows none, the copy may be older than the first.
+
+// hearingPatience is enough for a follower to dial again, and then for its next report.
+const hearingPatience = 2 * protocol.ReportInterval
 
 // Unvouched is the problem of a voter whose group is waiting for its witnesses.
 const Unvouched status.ProblemKind = "unvouched"
@@ -109,8 +106,11 @@ func (h *hearing) awaitsFollowers(timeIsUp bool) bool {
 }
 
 func (l *leadership) missingWitnesses(t *term) []string {
-	if l.writer.rooms.HalfAreOriginal(t.Voters()) {
+	switch rooms := l.writer.rooms; {
+	case rooms.HalfAreOriginal(t.Voters()):
 		return t.tracker.MissingWitnesses(t.roster)
+	case len(t.roster.Members) == 0 && rooms.MostKnownAreCopies(t.Voters()):
+		return []string{"any follower"}
 	}
 	return t.tracker.Unheard(t.roster)
 }

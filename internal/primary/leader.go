@@ -262,6 +262,9 @@ func (l *leadership) keepFloor(ctx context.Context) {
 				}
 				progress, due = t.tracker.Progress(t.roster, limits, l.store.Head().Position, t.now)
 				progress.Limits = voters.untilComplete(limits)
+				if !l.seat.hasHeard() { // a joined replica that is silent may be the one that has more
+					progress.Departures = nil
+				}
 				last, t.hasNewRelay = t.now, false
 			}
 		})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
-	"github.com/relaychain/relaychain/internal/primary/wal"
 )
 
 // milestoneInterval is how far the file may lag after a crash. A change of members is recorded at once.
@@ -90,7 +88,8 @@ func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
 		k.file.Milestone = milestone.Milestone{}
 	}
 	k.memory.Milestone, k.isCopy = k.places.Recall(), milestone.IsCopy(k.startedPath())
-	if k.places.Memory == nil || k.memory.Group == own || log.Sound && k.isFirstStart() {
+	hasOwnMemory := k.memory.Group == own && (!k.isCopy || !k.places.HasLaterMemory(k.startedPath()))
+	if k.places.Memory == nil || hasOwnMemory || log.Sound && k.isFirstStart() {
 		k.remembers.Store(true)
 	} else {
 		k.seat.waiting.Store(new(whyWaiting(nil)))
@@ -136,9 +135,7 @@ func (g *Group) Epoch() (_ uint64, known bool) {
 // Size counts the voters of the group.
 func (g *Group) Size() milestone.Size { return milestone.SizeOf(g.seat.standing().Membership, g.name) }
 
-func (k *milestoneKeeper) startedPath() string {
-	return filepath.Join(wal.DirIn(k.opts.Dir), startedName)
-}
+func (k *milestoneKeeper) startedPath() string { return milestone.MarkIn(k.opts.Dir) }
 
 // isFirstStart reports whether the voter cannot have a memory yet, since its group has just been founded or promoted, or
 // has run only under a release that kept none.

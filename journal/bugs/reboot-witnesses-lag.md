@@ -21,3 +21,6 @@ neither, and waiting lets one dead follower of hundreds stop the cluster after e
 
 **Checked.** An independent, model-run test of the fix restored the files over the old ones, which keeps their times of birth. The marked file is now made anew at each start
 (`TestAMarkOfAnEarlierRunThatIsCopiedOverTheFileIsACopy`, seen to fail without that). Such a copy still passes if it was taken in the primary's last run.
+
+A second, model-run reading found that the argument holds for disk snapshots, also where the follower joined by a token: such a replica
+often dies in the same power loss, and never returns under its name. For copies it found [a hole](copied-primary-stops-waiting.md), which is closed.

@@ -9,7 +9,8 @@
 
 **Cause.** The group waits only 2 s if half of the voters have their memory, or if it knows no follower.
 
-**Fix.** None. The relay stops the group when it returns, and keeps its own history.
+**Fix.** In part: [copies of files now wait](copied-primary-stops-waiting.md), so the case that showed the bug passes. It stays open for the
+snapshot of a whole machine or disk, and for a copy whose known followers all lag behind one that came later. The relay stops the group when it returns, and keeps its own history.
 
 **Test.** `TestARolledBackPrimaryAnswersNobody` in `internal/primary`, as an expected failure.
 
@@ -19,7 +20,11 @@
 
 | Evidence or rule | Why it fails |
 |---|---|
-| [The files' times of birth](reboot-witnesses-lag.md) | The snapshot of a machine keeps them. Where they show a copy, a group that knows no follower has nobody to wait for, and every move of it would need an admin |
+| [The files' times of birth](reboot-witnesses-lag.md) | The snapshot of a machine keeps them |
 | A wall clock that has gained on the boot clock | It is corrected at any time after the restore, or never. A step of the clock, or a paused machine, looks the same |
 | Waiting for every follower at each start | One dead follower would stop each restart, and it does not help where none is known |
 | A new epoch at each start | No position would be used twice, but the only whole copy would become the fork, and nobody would be told |
+
+**Checked.** A second, model-run reading found that the argument holds for snapshots. No addition to a format helps: whatever the voters
+write after the snapshot goes back with it, and whatever they wrote before is in both histories. Only a counter outside all of their
+machines would differ, and waiting for that at each start is the third row.

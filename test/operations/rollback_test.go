@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
@@ -101,10 +100,7 @@ func TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, config.Standard(1, 3, 0))
 	primary, relays, old := c.Node("primary-1"), c.Nodes(status.Relay), filepath.Join(t.TempDir(), "data")
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, primary.Data, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		t.Skip("this filesystem has no times of birth")
-	}
+	needTimesOfBirth(t, primary.Data)
 	addPlaces(t, primary, 1, 1)
 	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
 	require.NoError(t, errors.Join(relays[1].Stop(), relays[2].Stop(), primary.Stop(), os.CopyFS(old, os.DirFS(primary.Data))))

@@ -154,11 +154,18 @@ func (r *Record) Remove() {
 	_ = os.Remove(r.path) // there may be none
 }
 
+// Path is that of the record's file.
+func (r *Record) Path() string { return r.path }
+
+// PathsOf lists the files of an owner's records.
+func PathsOf(dir, owner string) []string {
+	paths, _ := filepath.Glob(prefixIn(dir, os.Geteuid()) + digest(resolve(owner)) + "-*")
+	return paths
+}
+
 // RemoveAll ends all records of an owner, as a restart of the machine would.
 func RemoveAll(dir, owner string) {
-	owner = resolve(owner)
-	paths, _ := filepath.Glob(prefixIn(dir, os.Geteuid()) + digest(owner) + "-*")
-	for _, path := range append(paths, formerPath(dir, owner, os.Geteuid())) {
+	for _, path := range append(PathsOf(dir, owner), formerPath(dir, resolve(owner), os.Geteuid())) {
 		_ = os.Remove(path) // there may be none
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -77,14 +78,25 @@ func Open(ctx context.Context, opts Options) (_ *Cluster, err error) {
 	} else {
 		err = c.create(ctx)
 	}
+	if err == nil {
+		err = c.vouchForFolder()
+	}
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	for _, n := range c.Nodes() {
-		n.ForgetBoot() // the folder may have been put back whole, and if only a part has, its followers show that
-	}
 	return c, nil
+}
+
+// vouchForFolder lets a folder resume that has been put back whole. If only a part has, its followers show that.
+func (c *Cluster) vouchForFolder() (err error) {
+	hasFollowers := len(c.Nodes(status.Primary)) < len(c.Nodes())
+	for _, n := range c.Nodes() {
+		if n.ForgetBoot(); !hasFollowers {
+			err = errors.Join(err, milestone.Unmark(milestone.MarkIn(n.Data)))
+		}
+	}
+	return err
 }
 
 func lockDir(dir string) (*os.File, error) {

@@ -159,6 +159,17 @@ func (r *Ledger) HalfAreOriginal(voters []string) bool {
 	return r.halfMeet(voters, func(found Report) bool { return !found.Copied })
 }
 
+// MostKnownAreCopies reports whether the files are copies at most of the voters that have reported.
+func (r *Ledger) MostKnownAreCopies(voters []string) bool {
+	var known []string
+	for _, name := range voters {
+		if _, isKnown := r.Of(name); isKnown {
+			known = append(known, name)
+		}
+	}
+	return len(known) == 0 || !r.HalfAreOriginal(known)
+}
+
 func (r *Ledger) halfMeet(voters []string, meets func(Report) bool) bool {
 	count := 0
 	for _, name := range voters {
