@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
@@ -59,4 +60,16 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 		}
 		assert.Equal(t, c.left, left, "%q", c.steps)
 	}
+}
+
+func TestAnUndoOfOneUserFindsACopyOfACommitThatOnlyAnArchiveHas(t *testing.T) {
+	a := upWithArchive(t, 1, "1h")
+	govern(t, a.first, "user add bot --role read-write")
+	good := a.after("CALL dolt_branch('work')")
+	execAll(t, connectAs(t, "bot", a.first, "atlas"), "INSERT INTO `atlas/work`.places VALUES (9, 'bad')")
+	a.after("CALL dolt_merge('--squash', 'work')", "CALL dolt_branch('-D', 'work')")
+	a.pruneAll()
+	plan := asJSON[undo.Plan](t, 0, "undo", "--node", a.first.HTTP, "atlas", "--by", "bot", "--to", fmt.Sprint(good.position))
+	require.Len(t, plan.Left, 1)
+	assert.Equal(t, "refs/heads/main", plan.Left[0].Ref)
 }

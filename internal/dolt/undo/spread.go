@@ -2,6 +2,7 @@ package undo
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -75,12 +76,20 @@ func (s *spread) givers(ctx context.Context, view repo.View, database string) (m
 	return givers, nil
 }
 
-// commitIfPresent returns nil for a target that the voter lacks, and that therefore no live ref reaches.
+// commitIfPresent returns nil for a target that the voter lacks, and its archive too. No live ref reaches such a one.
 func commitIfPresent(ctx context.Context, view repo.View, target chunk.Addr) (*commit.Commit, error) {
-	if present, err := view.Has(target); err != nil || !present {
+	_, hasArchive := view.(extendedView)
+	present, err := view.Has(target)
+	if err != nil || !present && !hasArchive {
 		return nil, err
 	}
-	return commit.Peel(ctx, view, target)
+	c, err := commit.Peel(ctx, view, target)
+	if present || err == nil {
+		return c, err
+	} else if chunk.IsMissing(err) {
+		return nil, nil
+	}
+	return nil, fmt.Errorf("%w: %w", ErrArchive, err)
 }
 
 func descendsFromAny(ctx context.Context, source tree.Source, c *commit.Commit, ancestors []*commit.Commit) (bool, error) {
