@@ -11,7 +11,8 @@
 **Cause.** Only reads of rows joined the footprint.
 
 **Fix.** Under protection, a read of history or of a list of refs watches those refs, and the entry of the commit
-carries the watches (`vcs/watches.go`). Rows of a tag or an ancestor stay unchecked, since they are those of one commit.
+carries the watches (`vcs/watches.go`). So does a read of the rows of a tag or of `main~1`, under a locking clause or `SERIALIZABLE`.
+The first fix left those out, though that name means another commit once its ref has moved.
 
 **Test.** `TestProtectedReadsOfRefsAndHistoryAreChecked` and `TestAStatementWhoseProtectedBranchHasMovedRunsAgain`.
 

@@ -1,6 +1,7 @@
 package vcs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,7 +47,7 @@ func (t *Tx) OpenAsOf(ctx context.Context, revision Revision) (*Checkout, error)
 		branch.readAsOf = true
 	}
 	c, err := t.OpenCommit(ctx, revision.Database, revision.Commit)
-	return t.standingIn(c), err
+	return t.standingIn(c), cmp.Or(err, t.watchFixed(revision))
 }
 
 // standingIn makes a bare commit, which may be nil, stand in for the branch that was read AS OF it.

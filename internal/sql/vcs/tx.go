@@ -288,7 +288,7 @@ func (t *Tx) Open(ctx context.Context, name Name) (*Checkout, error) {
 	for _, c := range t.checkouts {
 		for _, known := range c.names {
 			if known == name {
-				return t.standingIn(c), nil
+				return t.standingIn(c), t.watchFixed(c.Revision)
 			}
 		}
 	}
@@ -308,7 +308,7 @@ func (t *Tx) Open(ctx context.Context, name Name) (*Checkout, error) {
 	}
 	c.names = []Name{name}
 	t.checkouts = append(t.checkouts, c)
-	return t.standingIn(c), nil
+	return t.standingIn(c), t.watchFixed(revision)
 }
 
 // OpenCommit returns a read-only Checkout.

@@ -47,6 +47,14 @@ func (t *Tx) WatchSource(revision Revision) error {
 	return nil
 }
 
+// watchFixed protects the read of the rows of a tag or an ancestor, which are other rows once its ref has moved.
+func (t *Tx) watchFixed(revision Revision) error {
+	if revision.Branch != "" || !revision.Source.Exists() || t.readMode < table.SerializableReads {
+		return nil
+	}
+	return t.WatchSource(revision)
+}
+
 // ResolveHistory is Resolve for a caller that reads more of the commit than the rows that it has.
 func (t *Tx) ResolveHistory(ctx context.Context, name Name) (Revision, error) {
 	revision, err := t.Resolve(ctx, name)
