@@ -84,7 +84,7 @@ func originsIn(message string) (origins []table.Origin) {
 func foldedIn(message string) (origins []table.Origin, undoes bool) {
 	origins = originsIn(message)
 	for isRevert(message) {
-		undoes, message = !undoes, strings.TrimPrefix(message, revertPrefix)
+		undoes, message = !undoes, strings.TrimPrefix(inUsualWords(message), revertPrefix)
 		quoted, _, _ := strings.Cut(message, "\n")
 		inner, err := strconv.Unquote(quoted)
 		if err != nil { // Dolt quotes a message as it is

@@ -3,7 +3,6 @@ package vcs
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -29,16 +28,15 @@ type span struct {
 	isMerge  bool
 }
 
-// revertPrefix begins the usual message of a revert, here and in Dolt. A quoted message follows.
-const revertPrefix = "Revert "
-
 // Revert adds one commit for each revision or range, which undoes its change. It adds all or none.
 func (t *Tx) Revert(ctx *sql.Context, at Name, specs []string, options PickOptions) (chunk.Addr, error) {
 	return t.pickEach(ctx, at, specs, func(c *change, head *commit.Commit, picked span) (*commit.Commit, error) {
-		undoing := options
-		if undoing.Message == "" {
-			undoing.Message = revertPrefix + strconv.Quote(picked.to.Message)
+		message, err := c.merging().revertMessage(ctx, options.Message, picked)
+		if err != nil {
+			return nil, err
 		}
+		undoing := options
+		undoing.Message = message
 		return c.pick(ctx, head, picked.to, picked.from, undoing)
 	})
 }

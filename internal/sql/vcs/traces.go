@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -121,5 +120,3 @@ func ownTraces(
 func stepOf(c serial.Commit, parent *commit.Commit) table.Step {
 	return table.Step{From: parent.Root, To: c.Root, IsRevert: isRevert(c.Message)}
 }
-
-func isRevert(message string) bool { return strings.HasPrefix(message, revertPrefix+`"`) }
