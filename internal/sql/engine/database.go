@@ -134,6 +134,8 @@ func (informationSchema) GetTableInsensitive(ctx *sql.Context, name string) (sql
 		listing.Reader = func(*sql.Context, sql.Catalog) (sql.RowIter, error) { return sql.RowsToRowIter(), nil }
 	} else if ok && listing.Name() == information_schema.ViewsTableName {
 		listing.Reader = withBrokenViews(listing.Reader)
+	} else if ok && listing.Name() == information_schema.ReferentialConstraintsTableName {
+		listing.Reader = withParentKeys(listing.Reader)
 	} else if strings.EqualFold(name, information_schema.StatisticsTableName) {
 		t = show.NewStatistics()
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -89,4 +90,25 @@ func TestAnIndexIsComparedOnlyWhereItHasChanged(t *testing.T) {
 	counted.gets.Store(0)
 	require.Equal(t, "7", f.open(next).ask("SELECT id FROM t WHERE name = 'new'"))
 	require.Less(t, counted.gets.Load(), int64(30), "of about 500 nodes")
+}
+
+func TestForeignKeysPassOverTheLeftoversOfATableWithoutAKey(t *testing.T) {
+	t.Run("one is no parent in a merge", func(t *testing.T) {
+		f := newFixture(t)
+		base := f.commit(chunk.Addr{}, "CREATE TABLE t (k INT, KEY ix (k))", "INSERT INTO t VALUES (1)",
+			"CREATE TABLE c (id INT PRIMARY KEY, k INT, FOREIGN KEY (k) REFERENCES t (k))")
+		ours, theirs := f.withIndexOf(f.commit(base, "DELETE FROM t WHERE k = 1"), base, "ix"), f.commit(base, "INSERT INTO c VALUES (1, 1)")
+		_, err := RowChanges(nil).Merge(f.open(base).ctx, f.store, MergeBranches, base, ours, theirs)
+		require.ErrorContains(t, err, "which table t no longer has")
+	})
+	t.Run("one hides no child", func(t *testing.T) {
+		f := newFixture(t)
+		both := f.commit(chunk.Addr{}, "CREATE TABLE t (k INT, n INT, KEY ix (k))", "INSERT INTO t VALUES (1, 0), (1, 1)")
+		for n := range 2 { // the leftover comes first for one of them
+			one := f.commit(chunk.Addr{}, "CREATE TABLE p (k INT PRIMARY KEY)", "INSERT INTO p VALUES (1)",
+				"CREATE TABLE t (k INT, n INT, UNIQUE ix (k), FOREIGN KEY (k) REFERENCES p (k))",
+				fmt.Sprintf("INSERT INTO t VALUES (1, %d)", n))
+			require.Contains(t, f.open(f.withIndexOf(one, both, "ix")).ask("DELETE FROM p WHERE k = 1"), "a parent row")
+		}
+	})
 }

@@ -92,6 +92,15 @@ func (f *finder) find(ctx *sql.Context, position int, key tuple.Tuple) (layout.R
 	return f.end.table.maps[position].Find(ctx, &root.storage, f.end.table.index(position), key)
 }
 
+// isLeftover reports whether the row of an entry is missing. Another entry may then have the same unique key.
+func (f *finder) isLeftover(ctx *sql.Context, rowKey tuple.Tuple) (bool, error) {
+	if !f.end.mayHaveLeftovers() {
+		return false, nil
+	}
+	row, err := f.find(ctx, 0, rowKey)
+	return err == nil && !row.Exists(), err
+}
+
 // candidates lists the keys of all rows that have a reference, and of some that no longer have it.
 func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[tuple.Tuple, error] {
 	return func(yield func(tuple.Tuple, error) bool) {
@@ -101,8 +110,11 @@ func (f *finder) candidates(ctx *sql.Context, reference tuple.Tuple) iter.Seq2[t
 				yield(nil, err)
 				return
 			case entry.Exists() && f.end.order().Compare(f.end.referenceOf(entry.Key), reference) == 0: // and not a look-alike
-				yield(slices.Clone(f.end.rowKey(entry.Key)), nil)
-				return
+				key := slices.Clone(f.end.rowKey(entry.Key))
+				if hides, err := f.isLeftover(ctx, key); !hides {
+					yield(key, err)
+					return
+				}
 			case !edits.MayHaveTwins(f.end.index()): // or else the key may be stored in another spelling
 				return
 			}
@@ -155,6 +167,9 @@ func (f *finder) belongsToTwin(ctx *sql.Context, child layout.Row, sought tuple.
 	twin, err := f.parents.find(ctx, f.parents.end.position, spelt)
 	if err != nil || !twin.Exists() {
 		return false, err
+	}
+	if isLeftover, err := f.parents.isLeftover(ctx, f.parents.end.rowKey(twin.Key)); isLeftover || err != nil {
+		return false, cmp.Or(err, errDanglingEntry(f.parents.end.name, f.parents.end.index()))
 	}
 	isItself, err := f.parents.wasRespelt(ctx, twin, sought)
 	return !isItself, err

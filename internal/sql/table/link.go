@@ -215,6 +215,9 @@ func (e *end) rowKey(entry tuple.Tuple) tuple.Tuple {
 	return e.index().AppendRowKey(nil, entry)
 }
 
+// mayHaveLeftovers reports whether Dolt may have left entries without a row, which no agreement has ruled out.
+func (e *end) mayHaveLeftovers() bool { return e.table.layout.Keyless }
+
 // search lists the entries that start with a reference, in a settled version of the end's index.
 func (e *end) search(
 	ctx context.Context, storage *edits.Storage, entries edits.Map, reference tuple.Tuple,
