@@ -17,6 +17,11 @@ statement or an `UPDATE` gives, and so does a new table with the old keys. Those
 rows, if only the other side changed the schema, or once the table
 was renamed.
 
+**No fix exists for the rest.** With Dolt 2.3.0 and a fixed date, three branches from `t = (1, NULL), (2, 5)` each made one commit: `UPDATE t SET w = 6
+WHERE id = 2`; the same after `DROP w` and `ADD w`; and a `DROP TABLE`, `CREATE TABLE` and `INSERT` of those rows. All three had one hash. An edit of
+row 1 must merge into the first, since different rows merge, and must clash with the others. Tags of our own for new columns would not do either:
+they would miss each table that Dolt has created, and a migration that ran both here and in Dolt would give two different schemas.
+
 **Test.** `TestWhatOneCommitOfDoltsDropsAndAddsGetsNoOldEdit`, and the expected failure
 `TestAColumnThatOneCommitOfDoltsAddsAgainAndFillsGetsNoOldEdit`.
 

@@ -2,7 +2,7 @@
 
 - **Root:** 4
 - **Grade:** 2
-- **State:** no fault
+- **State:** fixed
 
 **Found by** a reading of the manual, and then an independent, model-run test of the Dolt connector, at 9cc68fa.
 
@@ -10,7 +10,7 @@
 
 **Cause.** Dolt drops a push that fails. Each later push is the remote's own map of refs with one ref changed.
 
-**Fix.** None is possible on this route: no request ever names the deleted branch, or lists Dolt's refs. A mirror has no such
+**Fix.** The delete cannot be made to arrive on this route: no request ever names the deleted branch, or lists Dolt's refs. A mirror has no such
 loss.
 
 That was shown with Dolt 2.3.0. Two copies of a server each lost their remote for a while, and then made the same commit. Only one
@@ -18,8 +18,8 @@ deleted a branch during the outage. What they had written to their remotes was t
 remote that deleted the branch for the one would also delete the other's live branch.
 
 Dolt 2.9.1 was read again for this, and still only logs a failed push. It also forces the branch at each commit, and so overwrites the cluster's own writes.
-[The guide](../../docs/guides/dolt.md#dolt_replicate_to_remote) said of this route "That works", and now calls it unsupported.
+So a cluster [refuses the route](push-on-write-loses-delete.md), and its status says to use a mirror.
 
-**Test.** `TestAPushLeavesTheBranchesThatItDoesNotName` in `internal/dolt/remote/push_test.go` asserts what happens.
+**Test.** `TestPushOnWriteIsRefused` and `pushonwrite_test.go` in `internal/dolt/remote`.
 
-**Cost.** None.
+**Cost.** A cluster that was fed in this way must follow that server with a mirror.

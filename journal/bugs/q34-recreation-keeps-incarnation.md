@@ -32,4 +32,9 @@ source then has the root and the chunks of a forced move.
 **What is left** gives the right refs and rows, in an entry that is marked as a gap. [The guide](../../docs/guides/dolt.md#every-change-or-a-marked-gap)
 and the promise say so.
 
+**Checked again** by a second model-run reading, with Dolt 2.3.0, and the argument holds. A `file://` remote whose branch was deleted and pushed
+again at the same commit had the same files, byte for byte, as one that nobody touched. So had one with a delete and a force, beside one with only
+the force. To renew there invents a delete in one history, and not to renew misses it in the other. Only Dolt writes those files, so no addition to
+our formats can tell them apart, and a mirror that is down meanwhile sees nothing else.
+
 **Still open.** The brief promises every change, so a documented limit is no fix. That test ends in an expected failure.

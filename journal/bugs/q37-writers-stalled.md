@@ -12,7 +12,8 @@
 `lock-on-busy-branch-starves-commit`.
 
 **Fix.** None. On three voters and a shared machine, 32 writers made 3,200 writes in 3.2 s, and six made 600 named
-commits in 2.4 s. No statement took over 0.14 s.
+commits in 2.4 s. No statement took over 0.14 s. At d7880a28, five nodes shared three cores with up to 48 busy loops. The same loads, and 32
+writers of one row, then took at most 3.2 s each. No statement took over 0.21 s, and none failed or was lost.
 
 **Test.** None, as it did not repeat.
 
