@@ -23,8 +23,8 @@ type origins struct {
 	// arrivals are those that have yet to be traced, in order.
 	arrivals []arrival
 
-	// old is nil until it is needed. It has the commits of all refs at the position.
-	old   []*commit.Commit
+	// old is nil until it is needed. It has what the refs reached at the position.
+	old   *ancestry
 	seen  map[chunk.Addr]bool
 	edits edits
 	// firsts are those from which the rest descend: about one for each ref. latest has the last of each ref.
@@ -120,21 +120,17 @@ func (t tracing) isOld(ctx context.Context, c *commit.Commit) (bool, error) {
 				targets[live.Target] = true
 			}
 		}
-		t.old = []*commit.Commit{}
+		var heads []*commit.Commit
 		for target := range targets {
 			if head, err := commitIfPresent(ctx, t.view, target); err != nil {
 				return false, err
 			} else if head != nil {
-				t.old = append(t.old, head)
+				heads = append(heads, head)
 			}
 		}
+		t.old = newAncestry(heads)
 	}
-	for _, head := range t.old {
-		if reaches, err := commit.IsAncestor(ctx, t.source, c, head); reaches || err != nil {
-			return reaches, err
-		}
-	}
-	return false, ctx.Err()
+	return t.old.has(ctx, t.source, c)
 }
 
 // judge counts a new commit if it is the user's, or a copy of one.
