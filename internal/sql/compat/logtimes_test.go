@@ -14,6 +14,7 @@ func TestTheTimesOfHistoryAreInTheSessionsZone(t *testing.T) {
 	for table, column := range map[string]string{
 		"dolt_branches": "latest_commit_date", "dolt_log": "date", "relaychain_log": "time", "dolt_diff": "date",
 		"dolt_diff_t": "to_commit_date", "dolt_history_t": "commit_date", "dolt_blame_t": "commit_date",
+		"dolt_log('main')": "author_date", "dolt_log()": "date", "dolt_diff('HEAD~', 'HEAD', 't')": "to_commit_date",
 	} {
 		latest := "(SELECT MAX(" + column + ") FROM " + table + ")"
 		c.Must(t, "SET time_zone = '+00:00'", "SET @utc = CONCAT("+latest+")", "SET time_zone = '+02:00'")

@@ -119,7 +119,7 @@ func (c *call) log() (*computedTable, error) {
 				wanted, err = touches(ctx, c.session.tx.Tx, entry, *tables)
 			}
 			if wanted && err == nil {
-				row := logRow(entry)
+				row := rowInSessionZone(ctx, logRow(entry))
 				if decorates {
 					row[refsColumn] = strings.Join(labels[entry.Addr], ", ")
 				}

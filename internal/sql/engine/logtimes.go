@@ -16,13 +16,15 @@ func onSessionClock(ctx *sql.Context, instant time.Time) time.Time {
 // inSessionZone is for rows whose times are all instants.
 func inSessionZone(ctx *sql.Context, all rows) rows {
 	return func(yield func(sql.Row, error) bool) {
-		all(func(row sql.Row, err error) bool {
-			for i, value := range row {
-				if instant, ok := value.(time.Time); ok {
-					row[i] = onSessionClock(ctx, instant)
-				}
-			}
-			return yield(row, err)
-		})
+		all(func(row sql.Row, err error) bool { return yield(rowInSessionZone(ctx, row), err) })
 	}
+}
+
+func rowInSessionZone(ctx *sql.Context, row sql.Row) sql.Row {
+	for i, value := range row {
+		if instant, ok := value.(time.Time); ok {
+			row[i] = onSessionClock(ctx, instant)
+		}
+	}
+	return row
 }
