@@ -1,17 +1,17 @@
 # A time that Dolt has narrowed is shown a second later
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of clients and connectors, at 49fb151c.
 
-**How it showed.** After Dolt makes a `DATETIME` of a `DATETIME(6)`, 23:59:59.7 is shown as the next midnight. Dolt
-shows 23:59:59.
+**How it showed.** After Dolt makes a `DATETIME` of a `DATETIME(6)`, 23:59:59.7 is shown as the next midnight. Dolt shows 23:59:59.
 
-**Cause.** Dolt leaves the stored fractions and cuts them when it prints. We round them.
+**Cause.** Dolt leaves the stored fractions and cuts them when it prints. We rounded them.
 
-**Fix.** None yet. Cutting on decoding would make values disagree with the stored keys that searches and edits go by.
+**Fix.** They are cut where a time is spelt. Comparisons go by the stored fraction, as in Dolt: cutting on decoding would make values
+disagree with the stored keys.
 
-**Test.** An expected failure in `internal/sql/table/narrowedtime_test.go`.
+**Test.** `internal/sql/table/narrowedtime_test.go`.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 - **Root:** 7
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to SQL.
 
@@ -21,15 +21,11 @@ their rows in a table (`compat/floatresults.go`). The engine dropped a projectio
 not `IN (SELECT price * 3 ...)` either.
 
 A `UNION` with a plain `DOUBLE` has no places. MySQL still finds 19.99 there if its optimizer moves the condition into the
-`UNION`, and not if that has a `LIMIT`, or with `derived_condition_pushdown=off`. We always give the second answer. Two ways to
-give the first were worked through. To accept the `FLOAT` nearest to the constant too would find rows of the other queries that
-MySQL does not. Our own moving of conditions needs each query to pass a column on, which a constant such as `1.5e0` does not, and
-a join above the `UNION` would need MySQL's whole rule.
+`UNION`. So a condition on that one column is moved there too (`typing/floatunions.go`), unless there is a `LIMIT` or a hint against
+it. MySQL's optimizer declines in some further cases, such as a `WITH` that is read twice, and then misses the row that we find.
+To accept the `FLOAT` nearest to the constant instead would find rows of the other queries that MySQL does not.
 
 **Test.** `TestAFloatWithPlacesIsRoundedAsACount` in `internal/sql/compat/fit_test.go`, and
-`TestAFloatsPlacesHoldInAggregatesAndSetOperations` in `internal/sql/compat/floatresults_test.go`, whose last case has
-MySQL agree once a hint keeps the condition out of the `UNION`.
+`TestAFloatsPlacesHoldInAggregatesAndSetOperations` in `internal/sql/compat/floatresults_test.go`.
 
 **Cost.** None.
-
-**Still open.** The `UNION` without a hint is an expected failure in that test.

@@ -59,13 +59,11 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 			"exact = (t.price = 19.99) + (n.price = 0.1) + LENGTH(t.lng)", "SELECT exact FROM t WHERE id = 1", "12.00"),
 		afterWrite("CREATE TABLE c AS SELECT price * 3 AS total, lng AS x FROM t",
 			"SELECT total * 1e0, CONCAT(x) FROM c WHERE total = 59.97", "59.97,151.209290"),
-		// Without the hint MySQL finds one, since it then tests the condition inside the UNION.
 		asked("SELECT /*+ NO_DERIVED_CONDITION_PUSHDOWN(q) */ COUNT(*) "+
 			"FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", "0"),
-		compattest.Case{
-			Query: "SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", Want: "1",
-			OpenBug: "float-places-count-truncated", Wrong: "0",
-		},
+		asked("SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", "1"),
+		asked("SELECT COUNT(*) FROM (SELECT * FROM (SELECT DISTINCT price FROM t UNION SELECT 99e0) p) q WHERE price < 19.99", "1"),
+		asked("SELECT t.id FROM t JOIN (SELECT id, price FROM t UNION SELECT 2, 1e0) q USING (id) WHERE q.price >= 19.99", "1"),
 	)
 }
 

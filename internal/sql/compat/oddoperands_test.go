@@ -69,9 +69,9 @@ func TestAViewsPatternIgnoresItsReadersMode(t *testing.T) {
 }
 
 func TestLiteralsOfTwoCollationsAreAnIllegalMix(t *testing.T) {
-	compattest.Run(t, []string{"SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"}, compattest.Case{
-		Query: "SELECT _utf8mb4'a' = 'A'", Want: "error: 1267", OpenBug: "collations-still-differ", Wrong: "1",
-	})
+	compattest.Run(t, []string{"SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"},
+		asked("SELECT _utf8mb4'a' = 'A'", "error: 1267"),
+		asked("SELECT CONCAT(_utf8mb4'a', 'A') = 'aa', N'a' = 'A', 'A' IN (_utf8mb4'a', 'b' COLLATE utf8mb4_bin)", "1,1,0"))
 }
 
 func TestATimeAmongDatesOrBesideAMember(t *testing.T) {
@@ -87,8 +87,10 @@ func TestATimeAmongDatesOrBesideAMember(t *testing.T) {
 }
 
 func TestAnIndexHasNoRowForBytesThatAreNoText(t *testing.T) {
-	compattest.Run(t, []string{"CREATE TABLE t (s VARCHAR(9), KEY (s))", "INSERT INTO t VALUES ('a')"}, compattest.Case{
-		Query: "SELECT s FROM t WHERE s = X'FF'", OpenBug: "nontext-bytes-and-utf16",
-		Wrong: `error 3854: Cannot convert string "\xff" from binary to utf8mb4`,
-	})
+	compattest.Run(t, []string{"CREATE TABLE t (s VARCHAR(9), KEY (s))", "INSERT INTO t VALUES ('a')"},
+		asked("SELECT s FROM t WHERE s = X'FF'", ""),
+		asked("SELECT COUNT(*) FROM t x WHERE X'FF' = x.s", "0"),
+		compattest.Case{Query: "SELECT COUNT(*) FROM t WHERE s = ?", Args: []any{[]byte{0xff}}, Want: "0"},
+		afterWrite("DELETE FROM t WHERE s = X'FF'", "SELECT s FROM t", "a"),
+		asked("SELECT s FROM t WHERE s <> X'FF'", "error: 3854"))
 }

@@ -142,6 +142,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		typing.DocumentRows(),
 		typing.InList(),
 		functions.TurkishCases(),
+		typing.MemberFractions(),
 		typing.Kinds(),
 		typing.DecimalDigits(),
 		tabledef.Definitions(),

@@ -12,6 +12,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/execution"
 )
 
 const erTraitsInTransaction = 1568
@@ -31,7 +33,7 @@ func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIte
 		field, _ := assignment.(*expression.SetField)
 		variable, isSystem := field.LeftChild.(*expression.SystemVar)
 		if !isSystem {
-			value, err := field.RightChild.Eval(ctx, row)
+			value, err := evaluate(ctx, field.RightChild, row)
 			if err != nil {
 				return nil, err
 			}
@@ -84,6 +86,15 @@ func (s setter) runSet(ctx *sql.Context, set *plan.Set, row sql.Row) (sql.RowIte
 	return rows, err
 }
 
+// evaluate is for a value of a SET, which has not passed the corrections of a node that is about to run.
+func evaluate(ctx *sql.Context, e sql.Expression, row sql.Row) (any, error) {
+	e, err := execution.AsItRuns(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	return e.Eval(ctx, row)
+}
+
 func literalOf(value any) sql.Expression {
 	return expression.NewLiteral(value, types.ApproximateTypeFromValue(value))
 }
@@ -97,7 +108,7 @@ func (s setter) checkedValue(
 			return nil, err
 		}
 	}
-	value, err := source.Eval(ctx, row)
+	value, err := evaluate(ctx, source, row)
 	if err != nil {
 		return nil, err
 	}

@@ -231,6 +231,11 @@ func expectNullToKeepAUnionsType() {
 
 // expectWhatMySQLShows restates some details that the suite has from the engine, so that their queries need no skip.
 func expectWhatMySQLShows() {
+	for _, script := range queries.JsonScripts { // MySQL takes no bare number for a document
+		if i := slices.Index(script.SetUpScript, "insert into t values (4, 0);"); i >= 0 {
+			script.SetUpScript[i] = "insert into t values (4, '0');"
+		}
+	}
 	warningCount := sql.Row{"warning_count", uint64(0)}
 	for i, test := range queries.QueryTests {
 		if strings.HasPrefix(test.Query, "SHOW VARIABLES WHERE Variable_name > 'version'") &&

@@ -8,7 +8,6 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -23,7 +22,5 @@ func TestAFractionThatDoltLeftInANarrowedColumnIsCut(t *testing.T) {
 	require.NoError(t, err)
 	shown, err := scalar.WireValue(s.ctx, codec.Type, nil, value)
 	require.NoError(t, err)
-	knownbug.Open(t, "dolt-narrowed-time-shows-next-day", "2025-01-01 00:00:00", func(t require.TestingT) {
-		require.Equal(t, "2024-12-31 23:59:59", shown.ToString())
-	})
+	require.Equal(t, "2024-12-31 23:59:59", shown.ToString())
 }

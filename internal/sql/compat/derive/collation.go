@@ -2,10 +2,13 @@ package derive
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 )
 
 // coercibility says how readily a text gives up its collation. The numbers are MySQL's, and the lower one wins.
@@ -102,8 +105,9 @@ func (p *pass) settle(operation string, compares bool, operands []*operand) (cla
 		if !legal && next.coercibility == explicit {
 			return next, illegalMix(operation, operands)
 		}
-		if next.coercibility == undecided && o.coercibility == coercible && common.coercibility == coercible {
-			// MySQL refuses this too. But the texts of a view would then fail beside those of any reader who is not like its maker.
+		if next.coercibility == undecided && o.coercibility == coercible && common.coercibility == coercible &&
+			(p.mayReadView() || slices.ContainsFunc(operands, func(o *operand) bool { return o.coercibility < coercible })) {
+			// MySQL refuses this unless another operand decides. But the texts of a view would then fail beside those of any reader who is not like its maker.
 			if next = common; common.collation == p.connection {
 				next = o.claim
 			}
@@ -115,6 +119,12 @@ func (p *pass) settle(operation string, compares bool, operands []*operand) (cla
 		return common, illegalMix(operation, operands)
 	}
 	return common, nil
+}
+
+// mayReadView is true for a table's definition too, whose texts have been stored with their ties.
+func (p *pass) mayReadView() bool {
+	session, ofStatement := p.ctx.Session.(hook.Session)
+	return !ofStatement || p.inView || session.ViewMentions("")
 }
 
 func illegalMix(operation string, operands []*operand) error {

@@ -133,6 +133,7 @@ func (p *pass) node(node sql.Node) (relation, error) {
 	case *plan.Project, *plan.GroupBy, *plan.Window:
 		return p.computing(r)
 	case *plan.Filter, *plan.Having, *plan.Sort, *plan.JoinNode, *plan.UpdateSource, *plan.Set:
+		p.dropNontextSearch(&r)
 		_, err = p.expressions(&r, true)
 	case *plan.TableAlias:
 		return p.noted(r), nil

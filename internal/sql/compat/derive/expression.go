@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
@@ -28,6 +29,12 @@ func (p *pass) expression(e sql.Expression, input []facts) (operand, error) {
 		return p.subquery(e)
 	case *functions.ConcatClauses: // which is no value
 		return operand{Expression: e}, nil
+	case *function.Now: // whose type has six digits if it has any
+		now, _, err := functions.ReplaceNow(p.ctx, e)
+		if err != nil || len(e.Children()) == 0 || !now.Resolved() {
+			return operand{Expression: e, facts: p.ofType(e.Type(p.ctx), implicit)}, nil //nolint:nilerr // it fails when it runs
+		}
+		return operand{Expression: now, facts: p.ofType(now.Type(p.ctx), implicit), changed: true}, nil
 	case *pinned:
 		return operand{Expression: e, facts: p.ofType(e.typ, e.coercibility)}, nil
 	case *naming.HeldValue:
@@ -201,6 +208,9 @@ func (p *pass) pinAll(texts []*operand, common claim, compared bool) {
 	}
 }
 
+// SpeltNumber is a number that an earlier pass may have made a text. It yields to any other text, as a number does.
+type SpeltNumber interface{ SpellsNumber() }
+
 // ofResult derives the result of an operation. made is the claim of its sources, if it has some.
 func (p *pass) ofResult(e sql.Expression, operands []operand, made *claim) facts {
 	known := p.ofType(e.Type(p.ctx), implicit)
@@ -226,6 +236,8 @@ func (p *pass) ofResult(e sql.Expression, operands []operand, made *claim) facts
 		known.typ, known.claim = types.LongBlob, *made
 	case made != nil:
 		return known.under(*made)
+	case plantree.IsOfType[SpeltNumber](e):
+		return known.under(claim{p.connection, numeric})
 	case plantree.IsOfType[*expression.CollatedExpression](e):
 		known.coercibility = explicit
 	case isCall && scalar.IsBytes(known.typ) && call.FunctionName() != functions.ConvertFunction:

@@ -22,6 +22,7 @@ func (p *pass) prepare(e sql.Expression, operands []operand) {
 	case expression.Comparer, *expression.Like:
 		p.undoAdoption(e.Children(), operands)
 		p.timeAsText(e, operands)
+		p.bitsAsBytes(e, operands)
 	case *function.Collation, *function.Coercibility, *function.Charset:
 		operands[0].show(p.ctx)
 	case *expression.SetField:
@@ -39,6 +40,16 @@ func (p *pass) collate(clause *expression.CollatedExpression, o *operand) {
 		o.replace(pinnedTo(p.ctx, o.Expression, o.claim, false))
 	default:
 		o.replace(pinnedTo(p.ctx, o.Expression, claim{named, explicit}, false))
+	}
+}
+
+// bitsAsBytes is for a LIKE, which matches the bytes of a BIT whatever the other operand's collation is.
+func (p *pass) bitsAsBytes(comparison sql.Expression, operands []operand) {
+	for i := range operands {
+		if o := &operands[i]; plantree.IsOfType[*expression.Like](comparison) && o.typ != nil && types.IsBit(o.typ) {
+			o.replace(expression.NewBinary(scalar.CastTo(o.Expression, types.MediumBlob))) // a cast alone ranks as a number
+			o.facts = p.ofType(o.Type(p.ctx), implicit)
+		}
 	}
 }
 

@@ -3,7 +3,9 @@ package execution
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -159,6 +161,9 @@ func (s jsonSource) fit(ctx *sql.Context, value jsondoc.Value) (any, error) {
 	if types.IsJSON(s.Type) {
 		return jsondoc.Document{Value: value}, nil
 	}
+	if number, isDouble := value.(float64); isDouble && types.IsInteger(s.Type) {
+		value = math.RoundToEven(number)
+	}
 	var text string
 	switch v := value.(type) {
 	case jsondoc.Array, jsondoc.Object:
@@ -174,6 +179,9 @@ func (s jsonSource) fit(ctx *sql.Context, value jsondoc.Value) (any, error) {
 		if truth {
 			text = "1"
 		}
+	}
+	if _, isText := value.(string); isText && types.IsInteger(s.Type) && strings.ContainsAny(text, ".eE") {
+		return nil, sql.ErrInvalidValue.New(text, s.Type)
 	}
 	if scalar.IsMoment(s.Type) {
 		return scalar.ForColumn(ctx, text, types.LongText, s.Type)

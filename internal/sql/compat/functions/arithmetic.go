@@ -359,3 +359,16 @@ func OperatorOf(e sql.Expression) string {
 	}
 	return ""
 }
+
+// IsOperator recognises the name of a call that an operator of numbers has become.
+func IsOperator(name string) bool {
+	if !strings.HasPrefix(name, "relaychain_") {
+		return false
+	}
+	for _, operator := range Operators {
+		if operator.Names == name {
+			return true
+		}
+	}
+	return name == NegationFunction || name == inversionFunction
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
@@ -152,12 +153,17 @@ func OfOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 	if !expression.ExpressionsResolved(results...) {
 		return results
 	}
+	results = slices.Clone(results)
+	for i, e := range results {
+		if plantree.IsOfType[*function.Now](e) && len(e.Children()) > 0 {
+			results[i] = scalar.CastTo(e, scalar.DatetimeLike(ctx, results[i:i+1]))
+		}
+	}
 	typ := typeOfChoice(ctx, results)
 	i := slices.IndexFunc(results, func(e sql.Expression) bool { return changesBesideNull(e.Type(ctx)) })
 	if typ == nil && i >= 0 {
 		typ = results[i].Type(ctx)
 	}
-	results = slices.Clone(results)
 	for i, e := range results {
 		if own := e.Type(ctx); typ != nil && !own.Equals(typ) && !(types.IsTextOnly(own) && types.IsTextOnly(typ)) {
 			results[i] = scalar.CastTo(e, typ)

@@ -3,10 +3,12 @@ package functions
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -36,16 +38,16 @@ func extremeType(ctx *sql.Context, args []sql.Expression) sql.Type {
 
 func extremeArgument(sign int) func(*formulaArgs) any {
 	return func(a *formulaArgs) (best any) {
-		typ, comparedAs := a.call.typ, a.call.typ
-		if types.IsText(typ) && slices.ContainsFunc(a.call.argTypes, types.IsTime) && a.areAllMoments() {
-			comparedAs = types.DatetimeMaxPrecision
+		typ := a.call.typ
+		if dates := a.asDates(); dates != nil {
+			return a.spellDate(slices.MaxFunc(dates, func(x, y time.Time) int { return sign * x.Compare(y) }))
 		}
 		for i := range a.values {
 			value, err := scalar.CastValue(a.ctx, a.values[i], a.call.argTypes[i], typ)
 			if err != nil {
 				return a.fail(err)
 			}
-			order, err := scalar.Comparing(comparedAs).Compare(a.ctx, value, best)
+			order, err := scalar.Comparing(typ).Compare(a.ctx, value, best)
 			if a.fail(err); best == nil || order*sign > 0 || order == 0 && sign > 0 {
 				best = value
 			}
@@ -54,11 +56,26 @@ func extremeArgument(sign int) func(*formulaArgs) any {
 	}
 }
 
-func (a *formulaArgs) areAllMoments() bool {
-	for i := range a.values {
-		if _, _, err := types.DatetimeMaxPrecision.Convert(a.ctx, a.text(i)); err != nil {
-			return false
-		}
+// asDates is nil unless the arguments are dates, and texts that can all be read as such.
+func (a *formulaArgs) asDates() (dates []time.Time) {
+	if !types.IsText(a.call.typ) || !slices.ContainsFunc(a.call.argTypes, types.IsTime) {
+		return nil
 	}
-	return true
+	for i := range a.values {
+		r, ok := calendar.ParseDate(a.text(i))
+		if !ok || r.Truncated {
+			return nil
+		}
+		dates = append(dates, r.Date)
+	}
+	return dates
+}
+
+// spellDate gives a date the parts that those among the arguments have.
+func (a *formulaArgs) spellDate(date time.Time) string {
+	typ := sql.Type(types.Date)
+	if slices.ContainsFunc(a.call.argTypes, func(typ sql.Type) bool { return types.IsTime(typ) && !types.IsDateType(typ) }) {
+		typ = scalar.DatetimeLike(a.ctx, a.call.args)
+	}
+	return scalar.Operand{Value: date, Typ: typ}.Text(a.ctx)
 }

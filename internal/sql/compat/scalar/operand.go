@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/dolthub/vitess/go/sqltypes"
@@ -81,7 +82,8 @@ func appendDate(dst []byte, t time.Time, typ sql.Type) []byte {
 	if datetime, ok := typ.(sql.DatetimeType); ok {
 		digits = datetime.Precision()
 	}
-	return calendar.AppendDatetime(dst, t.Round(calendar.Unit(digits)), digits)
+	// Dolt leaves the further digits when it narrows a column, and cuts them when it prints.
+	return calendar.AppendDatetime(dst, t.Truncate(calendar.Unit(digits)), digits)
 }
 
 // digitsIfAny is for a value whose type does not say how long its fraction is.
@@ -306,6 +308,11 @@ func FractionDigits(ctx *sql.Context, e sql.Expression) int {
 		}
 		if date, ok := literal.ParseDate(ctx); ok {
 			return date.Digits
+		}
+	}
+	if now, ok := e.(*function.Now); ok && len(now.Children()) > 0 { // whose type has six digits if it has any
+		if digits, known := ConstantOperand(ctx, now.Children()[0]); known {
+			return int(min(max(digits.Integer(ctx), 0), calendar.MaxDigits))
 		}
 	}
 	switch typ := e.Type(ctx).(type) {

@@ -100,42 +100,10 @@ func inDefaultMode(text string, options sqlparser.ParserOptions) string {
 			}
 		}
 	}
-	for i := 1; options.PipesAsConcat && i+1 < len(tokens); i++ {
-		if tokens[i].Kind == sqlparser.STRING || !strings.HasSuffix(tokens[i].Source, "||") {
-			continue
-		}
-		first, last := operandEnd(tokens, i-1, -1), operandEnd(tokens, i+1, 1)
-		tokens[i], tokens[first].Source = lex.Token{Kind: ',', Source: ","}, strings.TrimLeft(tokens[first].Source, " ")
-		tokens = slices.Insert(tokens, last+1, lex.Token{Kind: ')', Source: ")"})
-		concat := lex.Token{Kind: sqlparser.ID, Value: "CONCAT", Source: " CONCAT"}
-		tokens = slices.Insert(tokens, first, concat, lex.Token{Kind: '(', Source: "("})
+	if options.PipesAsConcat {
+		tokens = lex.PipesAsCalls(tokens)
 	}
 	return naming.SourceOf(tokens) + rest
-}
-
-// operandEnd walks from one end of a name, literal, call, CASE or parenthesis to its other end.
-func operandEnd(tokens []lex.Token, at, step int) int {
-	for depth := 0; ; at += step {
-		switch tokens[at].Kind {
-		case '(', sqlparser.CASE:
-			depth += step
-		case ')', sqlparser.END:
-			depth -= step
-		}
-		next := at + step
-		if next < 0 || next == len(tokens) || depth <= 0 && !areJoined(tokens[min(at, next)], tokens[max(at, next)]) {
-			return at
-		}
-	}
-}
-
-// areJoined reports whether two neighbours are parts of one name, or a function and its parenthesis.
-func areJoined(left, right lex.Token) bool {
-	return left.Kind == '.' || right.Kind == '.' || right.Source == "(" && isWord(left.Value)
-}
-
-func isWord(text string) bool {
-	return text != "" && strings.Trim(strings.ToLower(text), "abcdefghijklmnopqrstuvwxyz_0123456789") == ""
 }
 
 // withoutHome leaves out the name of the view's own database, as MySQL does if the view names no other. Only the syntax

@@ -46,6 +46,10 @@ func showColumns(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.R
 	}
 	var rows []sql.Row
 	keys := columnKeys(show.TargetSchema(), show.Indexes)
+	var ofView sql.Schema
+	if plantree.IsOfNodeType[*plan.SubqueryAlias](show.Child) {
+		ofView = columnsOfQuery(ctx, show.Child)
+	}
 	for _, column := range show.TargetSchema() {
 		if column.HiddenSystem && !show.Extended {
 			continue
@@ -55,7 +59,7 @@ func showColumns(ctx *sql.Context, _ sql.NodeExecBuilder, node sql.Node, _ sql.R
 			typ, collation = text.StringWithTableCollation(text.Collation()), text.Collation().Name()
 		}
 		nullable := "NO"
-		if column.Nullable {
+		if column.Nullable || mayBeNull(ofView, column.Name) {
 			nullable = "YES"
 		}
 		row := sql.Row{column.Name, typ, nullable, keys[column.Name], shownDefault(ctx, column), shownExtra(column)}
@@ -75,11 +79,18 @@ func mendListedColumns(catalog sql.Catalog, listing, columns sql.Schema, rows sq
 		name := tableName{column.DatabaseSource, column.Source}
 		schemas[name] = append(schemas[name], column)
 	}
+	views := make(map[tableName]sql.Schema)
 	at := listing.IndexOfColName
 	return &plantree.Filtered{RowIter: rows, Keep: func(ctx *sql.Context, row sql.Row) (bool, error) {
 		name := tableName{row[at("table_schema")], row[at("table_name")]}
 		i := schemas[name].IndexOfColName(row[at("column_name")].(string))
 		if i < 0 { // as for a view
+			if _, known := views[name]; !known && schemas[name] == nil && row[at("is_nullable")] == "NO" {
+				views[name] = columnsOfView(ctx, catalog, name.database.(string), name.table.(string))
+			}
+			if mayBeNull(views[name], row[at("column_name")].(string)) {
+				row[at("is_nullable")] = "YES"
+			}
 			return true, nil
 		}
 		column := schemas[name][i]

@@ -27,7 +27,7 @@ import (
 //   - It takes the variable @id for the column `@id`, and @'id' for a variable without a name.
 func restateMisread(text string, options sqlparser.ParserOptions) (string, error) {
 	text, failure := splitFalseComments(text, options)
-	text = settleVersionComments(text, options)
+	text = rankPipes(settleVersionComments(text, options), options)
 	marksVariables := hasColumnLikeVariable(text, options)
 	if failure != nil || !marksVariables && !mayBeMisread(text) {
 		return text, failure
@@ -64,6 +64,17 @@ func restateMisread(text string, options sqlparser.ParserOptions) (string, error
 		earlier, before, last = before, last, token
 	})
 	return restated.String() + last.Source + rest, failure
+}
+
+// rankPipes lets || come before ^.
+func rankPipes(text string, options sqlparser.ParserOptions) string {
+	if !options.PipesAsConcat || len(text) > hook.MaxRestatedBytes || !strings.Contains(text, "^") || !strings.Contains(text, "||") {
+		return text
+	}
+	if tokens, rest := lex.Tokenize(text, options); lex.HasPipesBesideCaret(tokens) {
+		return lex.TextOf(lex.PipesAsCalls(tokens)) + rest
+	}
+	return text
 }
 
 // mayBeMisread spares most statements a second scan. Only their tokens decide what is changed.

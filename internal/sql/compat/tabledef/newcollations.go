@@ -25,6 +25,9 @@ var ErrTurkishCases = hook.Unsupported("a table's definition cannot have UPPER o
 var errTextAmongMoments = hook.Unsupported("a table's definition would compare these texts with dates or times otherwise than a query; " +
 	"CAST them all to one type")
 
+var errRoundsToMember = hook.Unsupported("in a table's definition, CASE and NULLIF would round a number to a member of an ENUM " +
+	"or a SET; compare them with =, as in CASE WHEN member = number")
+
 // CheckCollations refuses an expression that has another value in a table's definition than in a query. text is how it is
 // stored, and columns are its table's.
 func CheckCollations(ctx *sql.Context, columns sql.Schema, text string) (refusal error) {
@@ -45,6 +48,9 @@ func CheckCollations(ctx *sql.Context, columns sql.Schema, text string) (refusal
 	}
 	if _, same, err := transform.Expr(ctx, written, typing.ConvertTextsAndMoments); err == nil && same == transform.NewTree {
 		return errTextAmongMoments
+	}
+	if typing.RoundsToMember(ctx, written) {
+		return errRoundsToMember
 	}
 	return cmp.Or(err, refusal)
 }

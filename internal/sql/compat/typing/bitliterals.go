@@ -1,6 +1,7 @@
 package typing
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -21,9 +22,14 @@ var functionsOfTexts = []string{
 	"upper", "lower", "reverse", "replace", "quote",
 }
 
+var stringType = regexp.MustCompile(`(?i)char|text|binary|blob`)
+
 func bitsInTexts(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	if call, ok := node.(*sqlparser.FuncExpr); ok && slices.Contains(functionsOfTexts, call.Name.Lowered()) {
 		syntax.EachResult(call.Exprs, bitsAsBytes)
+	}
+	if column, ok := node.(*sqlparser.ColumnDefinition); ok && stringType.MatchString(column.Type.Type) {
+		column.Type.Default, column.Type.GeneratedExpr = bitsAsBytes(column.Type.Default), bitsAsBytes(column.Type.GeneratedExpr)
 	}
 	return node, nil
 }

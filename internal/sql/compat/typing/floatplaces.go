@@ -64,6 +64,14 @@ func heedFloatPlaces(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeI
 }
 
 func (p floatPlaces) mendNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
+	if filter, ok := node.(*plan.Filter); ok && len(p) > 0 {
+		if moved, err := p.intoUnions(ctx, filter); err != nil {
+			return nil, transform.SameTree, err
+		} else if moved != nil {
+			moved, _, err = p.mendNode(ctx, moved)
+			return moved, transform.NewTree, err
+		}
+	}
 	switch n := node.(type) {
 	case *plan.ResolvedTable, *plan.TableAlias:
 		for i, column := range n.Schema(ctx) {
@@ -316,7 +324,7 @@ func (p floatPlaces) of(ctx *sql.Context, e sql.Expression) (places int, known b
 // placeGivers are the operands whose most places a float has, and some further ones.
 func placeGivers(e sql.Expression) (operands []sql.Expression, further int) {
 	switch e := e.(type) {
-	case *expression.Alias, *expression.DistinctExpression, *scalar.Cast, plantree.Tagged, *functions.Inserted:
+	case *expression.Alias, *expression.DistinctExpression, *scalar.Cast, plantree.Tagged, *functions.Inserted, *aggregation.AnyValue:
 		operands = e.Children()
 	case functions.TypedAggregate:
 		if operands = e.Children()[:1]; plantree.IsOfType[*aggregation.Avg](e.Aggregation) {
@@ -419,9 +427,15 @@ func (p floatPlaces) mendExpression(
 		}
 	case *expression.Like:
 		return p.withTexts(ctx, e, 0)
+	case *aggregation.JSONObjectAgg, functions.WindowedObject:
+		return p.withTextsAt(ctx, e, func(i int) bool { return i == 0 })
 	case sql.WindowAdaptableExpression:
 	case sql.FunctionExpression:
-		if name := n.FunctionName(); types.IsText(e.Type(ctx)) && !slices.Contains(textsOfNumbers, name) ||
+		if name := n.FunctionName(); name == "json_object" {
+			return p.withTextsAt(ctx, e, func(i int) bool { return i%2 == 0 })
+		} else if name == "time" || name == "sec_to_time" {
+			return p.withSeconds(ctx, e)
+		} else if types.IsText(e.Type(ctx)) && !slices.Contains(textsOfNumbers, name) ||
 			slices.Contains(textMeasures, name) {
 			return p.withTexts(ctx, e, 0)
 		}
@@ -434,11 +448,27 @@ func (p floatPlaces) mendExpression(
 func (p floatPlaces) withTexts(
 	ctx *sql.Context, e sql.Expression, first int,
 ) (sql.Expression, transform.TreeIdentity, error) {
-	children, same := slices.Clone(e.Children()), transform.SameTree
 	call, isCall := e.(sql.FunctionExpression)
-	for i := first; i < len(children); i++ {
-		if places, known := p.ofFloat(ctx, children[i]); known && functions.AverageIn(children[i]) == nil &&
-			!(isCall && functions.TakesNumberAt(call.FunctionName(), i)) {
+	return p.withTextsAt(ctx, e, func(i int) bool { return i >= first && !(isCall && functions.TakesNumberAt(call.FunctionName(), i)) })
+}
+
+// withSeconds is for a function whose time has as many digits as its argument has places.
+func (p floatPlaces) withSeconds(ctx *sql.Context, call sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	places, known := p.ofFloat(ctx, call.Children()[0])
+	if !known {
+		return call, transform.SameTree, nil
+	}
+	exact := types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(places)) //nolint:gosec // at most 30
+	call, err := call.WithChildren(ctx, scalar.CastTo(p.rounded(ctx, call.Children()[0], places), exact))
+	return call, transform.NewTree, err
+}
+
+func (p floatPlaces) withTextsAt(
+	ctx *sql.Context, e sql.Expression, isText func(child int) bool,
+) (sql.Expression, transform.TreeIdentity, error) {
+	children, same := slices.Clone(e.Children()), transform.SameTree
+	for i := range children {
+		if places, known := p.ofFloat(ctx, children[i]); known && functions.AverageIn(children[i]) == nil && isText(i) {
 			text := p.rounded(ctx, children[i], places)
 			text.typ = types.LongText
 			children[i], same = text, transform.NewTree
@@ -605,6 +635,9 @@ func (t withPlaces) String() string {
 	}
 	return t.Expression.String()
 }
+
+// SpellsNumber implements derive.SpeltNumber.
+func (withPlaces) SpellsNumber() {}
 
 func (t withPlaces) Type(*sql.Context) sql.Type { return t.typ }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
@@ -196,7 +197,7 @@ func (p floatPlaces) roundRecursion(
 	later, same, err := transform.NodeWithOpaque(ctx, later,
 		func(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 			if read, _ := plantree.TableUnder(node); read == sql.Node(cte.Working) {
-				p.noteDerived(ctx, node.(plan.TableIdNode), results)
+				p.noteWorking(ctx, cte, plantree.NameOf(node), results)
 			}
 			return p.mendNode(ctx, node)
 		})
@@ -220,6 +221,19 @@ func (p floatPlaces) roundRecursion(
 	}
 	mended, err := cte.WithChildren(ctx, cte.Left(), later)
 	return mended, same, err
+}
+
+// noteWorking goes by the name that the later queries give a recursion's table, since their references have other ids.
+func (p floatPlaces) noteWorking(ctx *sql.Context, cte *plan.RecursiveCte, name string, results []sql.Expression) {
+	schema := cte.Working.Schema(ctx)
+	plantree.HasExpression(ctx, cte.Union().Right(), func(e sql.Expression) bool {
+		if field, ok := e.(*expression.GetField); ok && reflog.SameName(field.Table(), name) {
+			if i := schema.IndexOfColName(field.Name()); i >= 0 {
+				p.note(ctx, field.Id(), results[i])
+			}
+		}
+		return false
+	})
 }
 
 // BoundsOfResults has the places of each float that a query computes, and on request of those that it only reads. A

@@ -27,6 +27,8 @@ type nullIf struct {
 	typ sql.Type
 	// rounding is set if the two are compared to so many places, as floats that declare some are.
 	rounding *[2]withPlaces
+	// numbersMember is set by MemberFractions.
+	numbersMember bool
 }
 
 func newNullIf(ctx *sql.Context, value, unwanted sql.Expression) sql.Expression {
@@ -46,7 +48,7 @@ func (n nullIf) Type(ctx *sql.Context) sql.Type {
 
 func (n nullIf) WithChildren(ctx *sql.Context, children ...sql.Expression) (sql.Expression, error) {
 	changed := newNullIf(ctx, children[0], children[1]).(nullIf)
-	changed.rounding = n.rounding
+	changed.rounding, changed.numbersMember = n.rounding, n.numbersMember
 	return changed, nil
 }
 
@@ -63,6 +65,9 @@ func (n nullIf) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	if n.rounding != nil {
 		left, right = n.rounding[0].of(value), n.rounding[1].of(n.RightChild)
 		same = transform.NewTree
+	}
+	if same == transform.SameTree && n.numbersMember {
+		left, right, same = numberedPair(ctx, value, n.RightChild)
 	}
 	if same == transform.SameTree {
 		left, right, same = orderedPairs(ctx, value, n.RightChild)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -36,8 +37,19 @@ func testWholeConditions(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 			if len(conditions) != 1 {
 				return node, transform.SameTree, nil
 			}
-			parts := plantree.Conjuncts(ctx, conditions[0]) // of which the planner may make conditions of their own
-			if !slices.ContainsFunc(parts, needsTest) {
+			// The optimizer evaluates a constant IF before OperandKinds has seen it.
+			condition, changed, err := plantree.Replacer(func(e sql.Expression) (sql.Expression, error) {
+				if choice, ok := e.(*function.If); !ok || !needsTest(choice.Children()[0]) {
+					return nil, nil
+				}
+				cast, _, err := castOperands(ctx, e)
+				return cast, err
+			}).In(ctx, conditions[0])
+			if err != nil {
+				return nil, transform.SameTree, err
+			}
+			parts := plantree.Conjuncts(ctx, condition) // of which the planner may make conditions of their own
+			if !changed && !slices.ContainsFunc(parts, needsTest) {
 				return node, transform.SameTree, nil
 			}
 			for i, part := range parts {
@@ -53,7 +65,7 @@ func testWholeConditions(ctx *sql.Context, root sql.Node) (sql.Node, transform.T
 // isNotZero takes any document but the number 0 for true, as MySQL does, even false.
 func isNotZero(ctx *sql.Context, e sql.Expression) sql.Expression {
 	if !types.IsJSON(e.Type(ctx)) {
-		return expression.NewIsTrue(e)
+		return expression.NewIsTrue(scalar.CastTo(e, types.Float64))
 	}
 	return expression.NewNot(expression.NewEquals(e, expression.NewLiteral(int64(0), types.Int64)))
 }
