@@ -137,6 +137,9 @@ func (a *applier) applyEntry(
 		_ = a.store.Sync(ctx) // a failure shows in the store's own status
 		a.milestones.recordMilestone(a.machine.Checkpoint())
 	}
+	if errors.Is(err, store.ErrCorrupt) && a.skipDamage(ctx) {
+		return machine.Outcome{}, true, nil
+	}
 	if !chunk.IsMissing(err) {
 		return o, false, err
 	}

@@ -65,6 +65,9 @@ func (g *Group) watchRoom(ctx context.Context) {
 		g.seat.tell(func(core *consensus.Core) {
 			core.SitOut(v.SitOut)
 			core.AllowEntries(v.Credit, !v.Dispensable)
+			if v.Heir != "" {
+				core.GiveWay(v.Heir)
+			}
 			if v.TakeSnapshot {
 				core.CopyFromLeader()
 			}

@@ -67,6 +67,14 @@ func (a *applier) skipWhatDoesNotFit(ctx context.Context) bool {
 	return a.skipTo(ctx, slices.DeleteFunc(a.seat.standing().inDirectReach(), isTooBig))
 }
 
+// skipDamage replaces damaged refs with a snapshot. The voter keeps its vote meanwhile, so unlike a fresh copy this needs
+// no majority without it. A damaged chunk is no case for it, since a snapshot would take that for present.
+func (a *applier) skipDamage(ctx context.Context) bool {
+	return a.store.Stats().Damage != nil && slices.ContainsFunc(a.seat.standing().inDirectReach(), func(name string) bool {
+		return a.skipTo(ctx, []string{name})
+	})
+}
+
 // skipTo takes a snapshot from the first of some voters, if there is any.
 func (a *applier) skipTo(ctx context.Context, sources []string) bool {
 	if len(sources) == 0 {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -112,8 +113,10 @@ func (s *Store) pastAfterResync(
 		return nil, ErrClosed
 	}
 	changes, err := view.state.refs.Diff(later)
-	if err != nil {
-		return nil, s.noteDamage(err)
+	if errors.Is(s.noteDamage(err), ErrCorrupt) && !s.IsArchive() {
+		return nil, nil // what has changed cannot be told, so the past ends at the snapshot
+	} else if err != nil {
+		return nil, err
 	}
 	past, log := view.state.saved.Resynced, view.state.saved.Log
 	if s.IsArchive() {

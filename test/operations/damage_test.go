@@ -27,8 +27,10 @@ func spoilText(t *testing.T, pattern, text string) {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if at := bytes.Index(data, []byte(text)); at >= 0 {
-			data[at] ^= 1
-			require.NoError(t, os.WriteFile(path, data, 0o600))
+			file, err := os.OpenFile(path, os.O_WRONLY, 0) // a running node may have it mapped
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+			require.NoError(t, errors.Join(err, file.Close()))
 			return
 		}
 	}

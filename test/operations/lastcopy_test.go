@@ -1,7 +1,9 @@
 package operations_test
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -103,4 +105,58 @@ func TestAnOnlyPrimaryRepairsWhatItsRaftLogBuildsOnOnceItsRelayIsBack(t *testing
 	var updated int
 	require.NoError(t, connect(t, voter.DSN("atlas")).QueryRow("SELECT id FROM t WHERE v = 'new'").Scan(&updated))
 	require.Equal(t, 4, updated)
+}
+
+// withRefsInAFile starts three voters. The first has many branches in a file that it has not read since its start, and the
+// last is dead.
+func withRefsInAFile(t *testing.T) (c *localcluster.Cluster, branch string) {
+	c = localtest.Up(t, config.Standard(3, 0, 0))
+	first := c.Node("primary-1")
+	addPlaces(t, first, 1, 1)
+	db, name := connect(t, first.DSN("atlas")), func(i int) string { return fmt.Sprintf("b%04d-%x", i, sha256.Sum224(fmt.Append(nil, i))) }
+	for i := range 300 {
+		execAll(t, db, "CALL dolt_branch('"+name(i)+"')")
+	}
+	require.NoError(t, first.Stop())
+	start(t, c, first)
+	exits(t, 0, "gc", "--full", "--node", first.HTTP)
+	c.Node("primary-3").Kill()
+	time.Sleep(4 * time.Second) // until then the others take its disk for sound
+	return c, name(100)
+}
+
+func makeLead(t *testing.T, voter *localcluster.Node) {
+	eventually(t, func(c *assert.CollectT) {
+		assert.Zero(c, runWith(t, "", "voter", "lead", "--node", voter.HTTP, voter.Name).code)
+	})
+}
+
+func TestADamagedLeaderLetsAnEmptyVoterCopyFromASoundOne(t *testing.T) {
+	t.Parallel()
+	c, branch := withRefsInAFile(t)
+	damaged, empty := c.Node("primary-1"), c.Node("primary-3")
+	makeLead(t, damaged)
+	spoilText(t, filepath.Join(damaged.Data, "*.refs"), branch[6:])
+	require.NoError(t, errors.Join(empty.Wipe(), empty.Start()))
+	awaitPlaces(t, "1", empty)
+	eventually(t, func(c *assert.CollectT) { assert.Zero(c, runWith(t, "", "verify", "--node", damaged.HTTP).code) })
+}
+
+func TestAVoterThatTheGroupNeedsGoesOnPastItsDamagedRefs(t *testing.T) {
+	t.Parallel()
+	c, branch := withRefsInAFile(t)
+	damaged, sound := c.Node("primary-1"), c.Node("primary-2")
+	makeLead(t, sound)
+	spoilText(t, filepath.Join(damaged.Data, "*.refs"), branch[6:])
+	execAll(t, connect(t, sound.DSN("atlas%2F"+branch)), "INSERT INTO places VALUES (2, 'confirmed')")
+	addPlaces(t, sound, 3, 3)
+	awaitPlaces(t, "1,3", damaged)
+	require.Contains(t, damaged.LogTail(50), "must be copied afresh")
+	require.Equal(t, "1,2", valueOf(t, connect(t, damaged.DSN("atlas%2F"+branch)), allPlaces))
+
+	heir := startNewPrimary(t, c)
+	exits(t, 0, "voter", "replace", "--node", sound.HTTP, "primary-3", heir.Name, heir.Peer)
+	eventually(t, func(c *assert.CollectT) { assert.Contains(c, damaged.LogTail(50), "copying the data afresh") })
+	addPlaces(t, sound, 4, 4)
+	awaitPlaces(t, "1,3,4", damaged, sound, heir)
 }

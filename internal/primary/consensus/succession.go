@@ -142,6 +142,13 @@ func (c *Core) HandOver(heir string) error {
 	return nil
 }
 
+// GiveWay offers the lead to a voter, if this one has it.
+func (c *Core) GiveWay(heir string) {
+	if c.reign != nil {
+		c.handOver(heir)
+	}
+}
+
 // handOver passes over an heir that is far behind, since no write is taken while it catches up.
 func (c *Core) handOver(heir string) {
 	match, owesReads := c.matches()[idOf(heir)], c.owesReads()

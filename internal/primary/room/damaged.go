@@ -26,6 +26,22 @@ func (w *Watch) withdraw(f Facts) (recopy, nudge bool) {
 	return recopy, !recopy && w.withdrawn%nudgeLooks == 2
 }
 
+// heir names, now and then, a sound voter that a damaged leader should give way to, even while the group needs its vote.
+// Snapshots come from the leader, and the voter that would make a sound majority may be waiting for one.
+func (w *Watch) heir(f Facts) string {
+	if !f.Damaged || f.Leader != w.Self {
+		return ""
+	}
+	sound := slices.DeleteFunc(f.Voters(), func(name string) bool {
+		found, known := w.Of(name)
+		return name == w.Self || !known || !found.isSound()
+	})
+	if w.ledDamaged++; w.ledDamaged%nudgeLooks != 0 || len(sound) == 0 {
+		return ""
+	}
+	return sound[w.ledDamaged/nudgeLooks%len(sound)]
+}
+
 func (r *Ledger) anyDamaged(members []consensus.Member) bool {
 	return slices.ContainsFunc(members, func(m consensus.Member) bool {
 		found, known := r.Of(m.Name)

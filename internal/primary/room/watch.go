@@ -50,6 +50,8 @@ type Verdict struct {
 	Collect bool
 	// SitOut has the voter take no entries, and give up the lead.
 	SitOut bool
+	// Heir, unless it is empty, is to be given the lead.
+	Heir string
 	// Credit is how many bytes of entries fit until the next look, since a backlog can come faster than that.
 	Credit int64
 	// Dispensable says that a majority goes on without the voter.
@@ -70,6 +72,8 @@ type Watch struct {
 	saved  savedLog
 	// These count the looks since the voter began to sit out for room, to sit out for damage, and to be needed.
 	satOut, withdrawn, needed int
+	// ledDamaged counts the looks at which it has led with damage.
+	ledDamaged int
 	// lowAt is when this voter last lacked ample room, and shortAt when any voter had next to none.
 	lowAt, shortAt time.Time
 }
@@ -101,6 +105,7 @@ func (w *Watch) Observe(f Facts) Verdict {
 	}
 	w.Allowance.limit.Store(f.Charged + w.allowance(f, own, v.Dispensable))
 	v.Recopy, v.Nudge = w.withdraw(f)
+	v.Heir = w.heir(f)
 	v.Sync = f.Durable < f.Head && w.anyDamaged(f.Members)
 	v.Collect, v.Problem = w.satOut > 0 || lasting.Spare-own.Margin < own.nextToNothing(), w.problem(own, voters)
 
