@@ -111,8 +111,8 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 	}
 }
 
-// open opens the files of a catalog that was read from a manifest. If there are more than most, the smallest packs are
-// opened only for each read. So a node with too many packs can still start, and then join them.
+// open opens the files of a catalog that was read from a manifest. If there are more than most, the smallest packs and
+// then the oldest log are opened only for each read. So a node with too many packs can still start, and then join them.
 func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 	for range c.files() {
 		most--
@@ -121,6 +121,9 @@ func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 	surplus := map[*files.File]bool{}
 	for _, p := range bySize[:min(max(-most, 0), len(bySize))] {
 		surplus[p.File] = true
+	}
+	for _, old := range c.Log[:max(min(-most-len(surplus), len(c.Log)-1), 0)] {
+		surplus[old.File] = true
 	}
 	for f, size := range c.files() {
 		open := dir.Open

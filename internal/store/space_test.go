@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -92,6 +93,20 @@ func TestADirectoryWithTooManyPacksStartsAndJoinsThem(t *testing.T) {
 	require.Less(t, f.packCount(), 30)
 	require.False(t, f.FullPassDue())
 	f.requireSound()
+}
+
+func TestASeedWithManyFilesOfLogOpensBesideItsStore(t *testing.T) {
+	opts, limits := testOptions(&fewDescriptors{FS: vfs.NewMem(), most: 160}), roomyLimits()
+	limits.openFiles = 80
+	f := newFixture(t, opts, limits)
+	tip := f.stageTree("main", smallTree)
+	for range 100 { // each seed seals a file
+		tip = f.push("main", f.origin.Edit(tip))
+		seed, err := f.Clone(t.Context(), "/seed")
+		require.NoError(t, err)
+		_, err = seed.VerifyBackup(t.Context(), nil)
+		require.NoError(t, errors.Join(err, seed.Discard()))
+	}
 }
 
 // fewDescriptors refuses to have more than so many files open for reading.

@@ -9,8 +9,8 @@
 
 **Cause.** The copy is now checked in the node's process, and took half of the descriptors, as the node's own store does.
 
-**Fix.** A copy keeps a sixteenth as many files open, and opens its other packs for each read.
+**Fix.** A copy keeps a sixteenth as many files open, and opens its other packs and old log for each read.
 
-**Test.** `TestADirectoryWithTooManyPacksStartsAndJoinsThem` in `internal/store`.
+**Test.** `TestADirectoryWithTooManyPacksStartsAndJoinsThem` and `TestASeedWithManyFilesOfLogOpensBesideItsStore` in `internal/store`.
 
-**Cost.** The check is slower for those packs. That was not measured.
+**Cost.** The check is slower for those files. That was not measured.

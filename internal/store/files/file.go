@@ -89,7 +89,7 @@ func (f *File) count(bytes int64) {
 	f.dir.bytes.Add(bytes)
 }
 
-// OpenOnDemand is Open for a file that should take a descriptor only during a read. Only ReadAt and Fill work on it.
+// OpenOnDemand is Open for a file that should take a descriptor only during a read. Only ReadAt, Fill and Size work on it.
 func (d *Dir) OpenOnDemand(f *File) error {
 	if err := d.Open(f); err != nil {
 		return err
@@ -183,11 +183,18 @@ func (f *File) FillAround(p []byte, offset int64) error {
 
 // Size is the present length of the file.
 func (f *File) Size() (int64, error) {
-	info, err := f.handle.Stat()
+	info, err := f.stat()
 	if err != nil {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f *File) stat() (fs.FileInfo, error) {
+	if f.handle == nil {
+		return f.dir.fs.Stat(f.dir.join(f.String()))
+	}
+	return f.handle.Stat()
 }
 
 // Damaged returns an ErrCorrupt that names the file.
