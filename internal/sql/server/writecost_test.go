@@ -248,3 +248,25 @@ func TestWritesLeaveAloneTheBlobsThatTheyDoNotMention(t *testing.T) {
 		assert.Equal(t, want, got, write)
 	}
 }
+
+func TestAUniqueKeyOnAComputedTextWithOneSpellingIsSought(t *testing.T) {
+	const mostChunks = 40 // a scan reads over 70
+	for _, key := range []string{
+		"(SHA2(url, 256))", "url, (SHA1(url))", "url, (IF(gone IS NULL, 'x', NULL))", "url(150), (IF(gone IS NULL, 'x', NULL))",
+		"url, (CASE WHEN gone IS NULL THEN 'live' END)", "url, (IFNULL(gone, '1970-01-01'))", "url, (COALESCE(gone, ''))",
+		"url, (DATE_FORMAT(made, '%Y-%m'))",
+	} {
+		m := newMeter(t, "SET cte_max_recursion_depth = 10000",
+			"CREATE TABLE t (id INT PRIMARY KEY, url VARCHAR(200), gone DATETIME, made DATE DEFAULT '2020-01-01', UNIQUE ("+key+
+				")) COLLATE utf8mb4_general_ci",
+			`INSERT INTO t (id, url) WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)
+				SELECT i, RPAD(i, 80, 'u') FROM n`)
+		chunks, count := m.measure("SELECT COUNT(*) FROM t", "INSERT INTO t (id, url) VALUES (0, 'new')")
+		assert.Equal(t, "4001", count, key)
+		assert.Less(t, chunks, int64(mostChunks), key)
+		m.refused("INSERT INTO t (id, url) VALUES (0, RPAD(7, 80, 'u'))", 1062, "")
+		if strings.Contains(key, "gone") {
+			m.refused("INSERT INTO t (id, url) VALUES (0, CONCAT(RPAD(7, 80, 'U'), ' '))", 1062, "")
+		}
+	}
+}

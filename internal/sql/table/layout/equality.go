@@ -25,6 +25,10 @@ func (l *Layout) describeEquality(index *Index) {
 				onlyPads := stored == sql.Collation_utf8mb4_0900_bin && asked == sql.Collation_utf8mb4_bin
 				isInOrder = isInOrder && onlyPads && index.Directions == nil
 			}
+			if !isInOrder && tabledef.HasOneSpelling(l.PlainColumns(), column.Default) {
+				field.Compared, index.Searchable = types.CreateLongText(sql.Collation_utf8mb4_0900_bin), false
+				continue
+			}
 		}
 		isLenient := scalar.IsLenient(field.Compared) || scalar.IsLenient(field.Codec.Type)
 		index.ScattersEquals = index.ScattersEquals || isLenient && !isInOrder
