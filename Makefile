@@ -15,7 +15,7 @@ CLUSTERS = $(call packages,./test/faults)
 CORE     = $(filter-out $(BUSY),$(call packages,$(patsubst %,./internal/%/...,base model store replication primary)))
 export CGO_ENABLED ?= 0
 
-.PHONY: build test test-timed test-busy test-faults race planted lint demo release clean
+.PHONY: build test test-timed test-busy test-faults test-clocks race planted lint demo release clean
 
 build:
 	go build $(TAGS) -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -31,6 +31,10 @@ test-busy:
 
 test-faults:
 	@$(GO_TEST) $(TAGS) -timeout 30m $(CLUSTERS)
+
+# This builds the program again, with a wall clock that the tests can move.
+test-clocks:
+	@$(GO_TEST) $(TAGS) -timeout 30m $(CLUSTERS) -run 'Clock|TestNemesis$$' -clocks
 
 # The race detector needs a C compiler. By default it maps its shadow of each big allocation afresh, and with many tests
 # at once the page faults stall the whole process for seconds.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -51,10 +52,12 @@ func waitForCutOff(r *rig, n *localcluster.Node, random *rand.Rand, during func(
 func (r *rig) visit(host *localcluster.Node, upstreams []string, random *rand.Rand, stay func(name string)) {
 	web, voters := r.newGuest(host), r.Nodes(status.Primary)
 	anyVoter := func() *httpapi.Client { return voters[random.IntN(len(voters))].Client }
+	request := httpapi.TokenRequest{Lifetime: time.Hour, Upstreams: upstreams}
 	require.NoError(r.t, r.eventually(func(ctx context.Context) error {
-		// This may be the first token, while a fault keeps a relay down.
-		issued, err := anyVoter().Token(ctx, httpapi.TokenRequest{Lifetime: time.Hour, Upstreams: upstreams, Force: true})
+		issued, err := anyVoter().Token(ctx, request)
 		if err != nil {
+			// A first token is refused while a fault keeps a relay down. The operator then insists, as it is told to.
+			request.Force = request.Force || strings.Contains(err.Error(), "news of the first token")
 			return err
 		}
 		return r.relaychainOn(ctx, host, "join", "--no-serve", "--dir", web.home, "--name", "web", "--host", web.Host,

@@ -240,6 +240,9 @@ func (r *rig) leader(ctx context.Context, voter *localcluster.Node) *localcluste
 	return nil
 }
 
+// recoveryLimit is the longest that a victim stays excused once its fault has ended, ready or not.
+const recoveryLimit = 30 * time.Second
+
 // strike returns false if the victim cannot take the fault now.
 func (n *nemesis) strike(f fault, b blow) bool {
 	victim := n.Node(b.Victim)
@@ -257,6 +260,9 @@ func (n *nemesis) strike(f fault, b blow) bool {
 		return false
 	}
 	defer n.busy.Delete(victim)
+	if victim.Role == status.Primary {
+		defer func() { n.voterSpared.Store(new(time.Now())) }()
+	}
 
 	n.t.Logf("%s %s: %s for %v", time.Now().Format("15:04:05.000"), victim.Name, f.name,
 		b.Length.Round(time.Millisecond))
@@ -278,6 +284,8 @@ func (n *nemesis) strike(f fault, b blow) bool {
 		}
 		<-ctx.Done()
 	})
+	endOutage = sync.OnceFunc(endOutage)
+	defer time.AfterFunc(recoveryLimit, endOutage).Stop()
 	err := n.revive(victim)
 	if err == nil && losesVoter {
 		err = n.eventually(func(ctx context.Context) error { return whole(ctx, victim) })

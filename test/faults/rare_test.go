@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
-	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 )
@@ -48,19 +46,26 @@ var rareOperations = []fault{
 	cutFromLeader("unheard by the leader", Harm{Out: silence.Out}),
 	{name: "voter removed and added", role: status.Primary, losesData: true, strike: removeAndAdd},
 	{name: "restored copy", role: status.Primary, harmless: true, atLeast: 3 * time.Second, strike: tryBackup},
-	{name: "handovers", role: status.Primary, harmless: true, atLeast: 3 * time.Second, strike: passTheLeadRound},
+	handovers,
 	{name: "join", role: status.Replica, harmless: true, atLeast: pastARefusal, strike: joinBeside},
 	{name: "join below a dead relay", role: status.Relay, strike: joinBelowDead},
 	{name: "wait for a joined replica", role: status.Replica, harmless: true, strike: waitForCutOff},
 }
 
-// passTheLeadRound asks at one voter for each to lead in turn. An heir that is under another fault may not.
+var handovers = fault{
+	name: "handovers", role: status.Primary, harmless: true, atLeast: 3 * time.Second, strike: passTheLeadRound,
+}
+
+// passTheLeadRound asks at one voter for each to lead in turn.
 func passTheLeadRound(r *rig, n *localcluster.Node, _ *rand.Rand, during func()) {
 	r.note(n.Name, "handovers")
 	defer r.meanwhile(func(ctx context.Context) {
 		for _, heir := range r.Nodes(status.Primary) {
-			_ = exec.CommandContext(ctx, localtest.Binary(r.t), "voter", "lead", "--node", n.HTTP, heir.Name).Run()
-			parallel.Sleep(ctx, 300*time.Millisecond)
+			ended := r.run.Handover(n.Name, heir.Name)
+			ended(r.relaychainOn(r.ctx, n, "voter", "lead", "--node", n.HTTP, heir.Name))
+			if !parallel.Sleep(ctx, 300*time.Millisecond) {
+				return
+			}
 		}
 	})()
 	during()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,6 +67,8 @@ type rig struct {
 
 	// busy has the nodes that a fault is working on.
 	busy sync.Map
+	// voterSpared is when the last fault on a voter ended.
+	voterSpared atomic.Pointer[time.Time]
 
 	// board has the proxies of the links that the topology lists. harm spoils links there, or wherever else they run.
 	board *Switchboard

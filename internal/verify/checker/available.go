@@ -84,6 +84,24 @@ func (j *judge) checkWritable(e *Event, failed bool) {
 	}
 }
 
+// checkHandover excuses what a write is excused, and an heir that is not sound yet. The record does not say who had the
+// lead to give, so the outage of any voter excuses too, but only while it lasts.
+func (j *judge) checkHandover(e *Event) {
+	var struck []period
+	for _, voter := range j.header.Voters {
+		for _, o := range j.outages[voter] {
+			if voter == e.Handover.Heir || voter == e.Node {
+				o.until += grace
+			}
+			struck = append(struck, o.period)
+		}
+	}
+	if !(period{e.Call, e.Return}).meets(struck) {
+		j.Steps["handover"]++
+		j.checkWritable(e, e.Handover.Failure != "")
+	}
+}
+
 func (j *judge) outageExcuses(e *Event, kind requestKind) bool {
 	asked := request{e.Node, kind}
 	if _, known := j.excuses[asked]; !known {

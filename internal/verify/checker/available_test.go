@@ -48,8 +48,10 @@ func TestARefusedReadNeedsAnExcuse(t *testing.T) {
 	}
 }
 
+// unexcusedWrites are those of the lawful story, which has no outages of its own.
+const unexcusedWrites = 3
+
 func TestDamageExcusesOneRestartFromWhenItIsFound(t *testing.T) {
-	const unexcusedWrites = 3 // of the lawful story, which has no outages of its own
 	for name, c := range map[string]struct {
 		flips, findings       []int // seconds
 		unavailable, needless int
@@ -109,4 +111,25 @@ func TestASessionsOwnBoundOnStalenessIsJudged(t *testing.T) {
 	s := lawful()
 	s["lagging"].Read.MaxStaleness = time.Second
 	require.Equal(t, 1, Judge(header, slices.Values(s.events())).Verdicts[BoundedStaleness].Violations)
+}
+
+func TestAFailedHandoverNeedsAnExcuse(t *testing.T) {
+	for name, c := range map[string]struct {
+		struck            string
+		until, violations int
+	}{
+		"the heir, within grace": {"p2", 96, 0},
+		"the heir, past grace":   {"p2", 94, 1},
+		"the voter that's asked": {"p1", 96, 0},
+		"a third voter":          {"p3", 110, 0},
+		"a third voter, before":  {"p3", 99, 1},
+		"a relay":                {"relay", 110, 1},
+	} {
+		h := header
+		h.Voters, h.HasOutages = []string{"p1", "p2", "p3"}, true
+		events := append(lawful().events(),
+			Event{Node: c.struck, Call: 90 * time.Second, Return: Time(c.until) * time.Second, Outage: &Outage{}},
+			Event{Node: "p1", Call: 100 * time.Second, Return: 101 * time.Second, Handover: &Handover{Heir: "p2", Failure: "no"}})
+		require.Equal(t, unexcusedWrites+c.violations, Judge(h, slices.Values(events)).Verdicts[Writable].Violations, name)
+	}
 }

@@ -61,10 +61,17 @@ type Event struct {
 	Fault    *Fault    `json:"fault,omitempty"`
 	Final    *Final    `json:"final,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
+	Handover *Handover `json:"handover,omitempty"`
 	// Waited is a position for which the command wait has just succeeded.
 	Waited Position `json:"waited,omitempty"`
 	// Queries counts reads that their client knew to be right, and so did not record one by one.
 	Queries int `json:"queries,omitempty"`
+}
+
+// Handover is an operator's request, at the event's node, that a voter lead.
+type Handover struct {
+	Heir    string `json:"heir"`
+	Failure string `json:"failure,omitempty"`
 }
 
 // Outcome is what a client was told.

@@ -67,6 +67,8 @@ func Judge(header Header, events iter.Seq[Event]) *Report {
 			j.checkWritable(&e, e.Write.Outcome == Unknown || e.Write.Outcome == Refused && !e.Write.Declined)
 		case e.Attempt != nil:
 			j.checkWritable(&e, e.Attempt.Failure != "")
+		case e.Handover != nil:
+			j.checkHandover(&e)
 		case e.Queries > 0:
 			j.Queries += e.Queries
 			j.checkAvailable(&e, false, e.Queries)

@@ -209,6 +209,18 @@ func (r *Run) Note(node, name string, promise checker.Promise, violation error) 
 	r.recorder.Add(checker.Event{Node: node, Call: r.recorder.Now(), Step: s})
 }
 
+// Handover notes that a node is being asked to have heir lead. The caller passes its answer to ended.
+func (r *Run) Handover(node, heir string) (ended func(failure error)) {
+	call := r.recorder.Now()
+	return func(failure error) {
+		h := &checker.Handover{Heir: heir}
+		if failure != nil {
+			h.Failure = failure.Error()
+		}
+		r.recorder.Add(checker.Event{Node: node, Call: call, Handover: h})
+	}
+}
+
 // Waited notes that the command wait has just succeeded for a position, at a node.
 func (r *Run) Waited(node string, at checker.Position) {
 	r.recorder.Add(checker.Event{Node: node, Call: r.recorder.Now(), Waited: at})
