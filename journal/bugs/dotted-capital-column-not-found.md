@@ -10,9 +10,10 @@
 **Cause.** That of [dotted-capital-is-not-dropped](dotted-capital-is-not-dropped.md). go-mysql-server has the same fault
 in its own scopes.
 
-**Fix.** In part. All those work now, and so does an index of such a name. What the engine resolves by itself still
-fails, and changes nothing: an `UPDATE` or an upsert of a table with such a generated column, such an alias that is read
-by its name, a column that is qualified by such a database, and such a target of a joined `DELETE`.
+**Fix.** In part. All those work now, and so do an index of such a name, such an alias in a query, and such a target of a joined
+`DELETE`. In a database whose own name has an İ, the engine still fails, and changes nothing, on a column that is qualified by the
+database, and on an `UPDATE` of a table with a generated column. To plan with that name in small letters could reach another database.
+Such an alias is also still missed inside a view or a write.
 
 **Test.** `TestADottedCapitalIsALetterLikeAnyOther` in `internal/sql/server/dottednames_test.go`.
 `TestTheEnginesOwnScopesKnowADottedCapital` beside it is the expected failure.

@@ -25,20 +25,14 @@ func TestANameThatHavingDoesNotKnowIsAnOuterQuerys(t *testing.T) {
 			"SELECT id FROM u", "2"),
 		asked("SELECT id FROM a WHERE EXISTS (SELECT 1 FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)", "2"),
 		compattest.Case{
-			Query: "SELECT id FROM a WHERE EXISTS (SELECT (SELECT 1) FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)",
+			Query: "SELECT id FROM a WHERE EXISTS (SELECT (SELECT MAX(id) FROM a) FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)",
 			Want:  "error: give that an alias", Refused: true,
 		})
 }
 
 func TestHavingFindsAHiddenOuterTableAndACapitalAlias(t *testing.T) {
-	const bug = "having-refuses-two-names"
 	compattest.Run(t, []string{"CREATE TABLE a (id INT PRIMARY KEY, x INT)", "INSERT INTO a VALUES (1, 10), (2, 20)"},
-		compattest.Case{
-			Query: "SELECT id FROM a WHERE EXISTS (SELECT (SELECT 1) FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)", Want: "2",
-			OpenBug: bug, Wrong: "error 1235: x in HAVING is a column of the outer table a; give that an alias",
-		},
-		compattest.Case{
-			Query: "SELECT FLOOR(RAND()) AS R FROM a JOIN a b GROUP BY a.id HAVING MIN(b.x + 1) > R", Want: "0; 0",
-			OpenBug: bug, Wrong: "error 1146: table not found: b",
-		})
+		asked("SELECT id FROM a WHERE EXISTS (SELECT (SELECT 1) FROM a GROUP BY a.id HAVING MIN(a.x) < x - 5)", "2"),
+		asked("SELECT id FROM a WHERE EXISTS (SELECT 1 FROM a WHERE (SELECT a.id) = 1 GROUP BY a.id HAVING MIN(a.x) < x - 5)", "2"),
+		asked("SELECT FLOOR(RAND()) AS R FROM a JOIN a b GROUP BY a.id HAVING MIN(b.x + 1) > R", "0; 0"))
 }

@@ -15,6 +15,8 @@ func (s executor) restate(ctx *sql.Context, statement Statement, bindings Bindin
 	if err != nil || statement.AST == nil {
 		return unpin, err
 	}
+	var raise func()
+	s.current.lowered, raise = naming.LowerAliases(statement.AST)
 	unshare, err := naming.ResolveNames(statement.AST, s.columnNames(ctx, bindings))
 	unresolve := naming.ResolveNewValues(statement.AST, func(name sqlparser.TableName) sql.Schema {
 		if t, _ := s.tableNamed(ctx, name); t != nil { // the engine reports a table that it cannot find or read
@@ -22,7 +24,7 @@ func (s executor) restate(ctx *sql.Context, statement Statement, bindings Bindin
 		}
 		return nil
 	})
-	return func() { unresolve(); unshare(); unpin() }, err
+	return func() { unresolve(); unshare(); raise(); unpin() }, err
 }
 
 // columnNames plans each table once for a query, however many views name it.

@@ -152,7 +152,7 @@ func withBounds(schema sql.Schema, bounds []coerce.Bounds) sql.Schema {
 // fields describes columns as the protocol does.
 func (st *statementState) fields(ctx *sql.Context, schema sql.Schema) []*querypb.Field {
 	fields, origins := make([]*querypb.Field, len(schema)), st.origins()
-	for i, column := range schema {
+	for i, column := range st.lowered.AsWritten(schema) {
 		origin := column
 		if len(st.columnsBehind) == len(schema) && st.columnsBehind[i] != nil {
 			origin = st.columnsBehind[i]

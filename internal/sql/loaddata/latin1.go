@@ -10,6 +10,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // noteBytes remembers the variables of an assignment that could tell that they have been recoded.
@@ -33,4 +35,18 @@ func (r *Rows) recode(t target, field string) (string, error) {
 			"load the field into a binary column, or use CHARACTER SET binary", t.variable)
 	}
 	return text, nil
+}
+
+// isReadInCharsetOf reports whether the bytes of a binary file mean other characters in a column than in UTF-8.
+func (r *Rows) isReadInCharsetOf(column *sql.Column) bool {
+	if !strings.EqualFold(r.node.Charset, "binary") || !scalar.HasCollation(column.Type) {
+		return false
+	}
+	charset := scalar.TextCollation(column.Type).CharacterSet()
+	return charset != sql.CharacterSet_utf8mb4 && charset != sql.CharacterSet_utf8mb3
+}
+
+// passesVariableOn reports whether a value has the bytes of a field, which no CONVERT has made a text of.
+func passesVariableOn(ctx *sql.Context, value sql.Expression) bool {
+	return plantree.HasPart(ctx, value, plantree.IsOfType[*expression.UserVar]) && !plantree.HasPart(ctx, value, functions.IsCast)
 }

@@ -284,8 +284,11 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole sql.R
 		if err != nil {
 			return err
 		}
-		if whole[set.column], err = convert(ctx, schema[set.column], value,
-			scalar.SourceType(ctx, set.value)); err != nil {
+		from := scalar.SourceType(ctx, set.value)
+		if text, isText := value.(string); isText && r.isReadInCharsetOf(schema[set.column]) && passesVariableOn(ctx, set.value) {
+			value, from = []byte(text), types.MediumBlob
+		}
+		if whole[set.column], err = convert(ctx, schema[set.column], value, from); err != nil {
 			return err
 		}
 	}
@@ -304,6 +307,12 @@ func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole
 	}
 	if r.node.DestSch[target.column].Generated != nil {
 		return nil
+	}
+	if column := r.node.DestSch[target.column]; r.isReadInCharsetOf(column) && !f.null && f.end > f.start {
+		whole[target.column], err = convert(ctx, column, []byte(text[f.start:f.end]), types.MediumBlob)
+		if err == nil || !target.assigned {
+			return err
+		}
 	}
 	if target.shortcut != nil && !f.null {
 		if whole[target.column] = target.shortcut(text[f.start:f.end]); whole[target.column] != nil {

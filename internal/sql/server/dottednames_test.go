@@ -31,6 +31,8 @@ func TestADottedCapitalIsALetterLikeAnyOther(t *testing.T) {
 		"CREATE TABLE §copy AS SELECT * FROM §t", "SELECT * FROM §copy ORDER BY 1", "SELECT COUNT(*) FROM dolt_history_§t",
 		"ALTER TABLE §t ADD n INT DEFAULT (§id + 1) AFTER §id", "SHOW CREATE TABLE §t",
 		"SELECT index_name FROM information_schema.statistics WHERE table_name = '§t' AND non_unique",
+		"SELECT §z FROM (SELECT §l AS §z FROM §t) AS d", "SELECT §l AS §z FROM §t ORDER BY §z DESC",
+		"DELETE §t FROM §t JOIN §t AS other USING (§id) WHERE §t.§l = 'b'", "SELECT §l FROM §t",
 		"DROP TABLE IF EXISTS §t, §copy", "SHOW TABLES", "DROP DATABASE IF EXISTS §db", "SHOW DATABASES",
 	}
 	want := answersWith(t, "Ş", statements...)
@@ -40,9 +42,7 @@ func TestADottedCapitalIsALetterLikeAnyOther(t *testing.T) {
 
 func TestTheEnginesOwnScopesKnowADottedCapital(t *testing.T) {
 	statements := []string{
-		"SELECT §db.§t.§id FROM §t", "SELECT §z FROM (SELECT §l AS §z FROM §t) AS d",
-		"ALTER TABLE §t ADD §g INT AS (§id + 1)", "UPDATE §t SET §l = 'c'",
-		"DELETE §t FROM §t JOIN §t AS other USING (§id)",
+		"SELECT §db.§t.§id FROM §t", "ALTER TABLE §t ADD §g INT AS (§id + 1)", "UPDATE §t SET §l = 'c'",
 	}
 	want, got := answersWith(t, "Ş", statements...), answersWith(t, "İ", statements...)
 	knownbug.Open(t, "dotted-capital-column-not-found", "error 1054", func(t require.TestingT) { assert.Equal(t, want, got) })

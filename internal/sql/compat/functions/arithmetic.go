@@ -155,6 +155,9 @@ const QuotientPlaces = 4
 
 func quotientType(ctx *sql.Context, args []sql.Expression) sql.Type {
 	class := max(greaterClass(ctx, args), coerce.Exact)
+	if class == coerce.Exact && hasOpenPlaces(ctx, args[0]) {
+		return types.InternalDecimalType
+	}
 	return typeOfClass(ctx, class, args, func(x, y digitCount) digitCount {
 		return digitCount{x.whole + y.places + 1, x.places + QuotientPlaces}
 	})
@@ -271,7 +274,7 @@ func quotient(a *formulaArgs) any {
 	xPlaces, yPlaces := max(-x.Exponent, 0), max(-y.Exponent, 0)
 	result := truncatedQuotient(x, y,
 		max(inGroups(xPlaces)+inGroups(yPlaces), inGroups(xPlaces+yPlaces+QuotientPlaces)))
-	if _, known := coerce.Places(a.call.typ); !known {
+	if _, known := coerce.Places(a.call.typ); !known && !hasOpenPlaces(a.ctx, a.call.args[0]) {
 		return coerce.Round(result, xPlaces+QuotientPlaces, apd.RoundHalfUp)
 	}
 	return result

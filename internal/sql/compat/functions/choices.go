@@ -174,7 +174,7 @@ func OfOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 
 // changesBesideNull picks the types that the engine would give up for another, if a NULL is among the results.
 func changesBesideNull(typ sql.Type) bool {
-	return scalar.IsMoment(typ) || types.IsYear(typ) || types.IsBit(typ) || types.IsJSON(typ) ||
+	return scalar.IsMoment(typ) || types.IsYear(typ) || types.IsBit(typ) || types.IsJSON(typ) || typ == types.Float32 ||
 		coerce.IsBinary(typ) && !types.IsGeometry(typ)
 }
 

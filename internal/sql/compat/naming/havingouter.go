@@ -102,21 +102,23 @@ func (r *columnResolver) unhideOuterTables(query *sqlparser.Select, scope *nameS
 	})
 }
 
-// aliasPrivately leaves a query as it is if it has no table of that name, or has subqueries, where the name may mean
-// another.
+// aliasPrivately leaves a query as it is if it has no table of that name, or if a subquery has one too.
 func (r *columnResolver) aliasPrivately(query *sqlparser.Select, from *fromColumns, table string) {
 	isIt := func(name sqlparser.TableIdent) bool { return reflog.SameName(name.String(), table) }
 	var declared []*sqlparser.AliasedTableExpr
 	var qualifiers []*sqlparser.TableName
-	nested := false
+	nested, closed := false, fromClauseOf(query).closed
 	syntax.WalkSyntax(query, func(node sqlparser.SQLNode) bool {
 		switch n := node.(type) {
-		case *sqlparser.Subquery:
-			nested = true
+		case *sqlparser.With:
+			return n != query.With // which cannot see the query's tables
+		case *sqlparser.Select:
+			nested = nested || slices.ContainsFunc(fromClauseOf(n).labels, func(l tableLabel) bool { return reflog.SameName(l.name, table) })
 		case *sqlparser.AliasedTableExpr:
 			if name, _ := n.Expr.(sqlparser.TableName); isIt(n.As) || n.As.IsEmpty() && isIt(name.Name) {
 				declared = append(declared, n)
 			}
+			return !slices.Contains(closed, n)
 		case *sqlparser.StarExpr:
 			qualifiers = append(qualifiers, &n.TableName)
 		case *sqlparser.ColName:

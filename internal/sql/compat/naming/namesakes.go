@@ -27,6 +27,7 @@ func aliasNamesakes(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	case *sqlparser.Update:
 		tables = unaliasedTables(n.TableExprs...)
 	case *sqlparser.Delete:
+		aliasDottedTargets(n)
 		tables = unaliasedTables(n.TableExprs...)
 	case *sqlparser.Insert:
 		if query, selects := n.Rows.(*sqlparser.Select); selects && len(n.OnDup) > 0 {
@@ -53,6 +54,21 @@ func aliasNamesakes(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 		aliasTarget(n.Rows, n.Table.Name)
 	}
 	return node, nil
+}
+
+// aliasDottedTargets is for the tables of a joined DELETE, among which the engine finds none whose name has an İ.
+func aliasDottedTargets(deletion *sqlparser.Delete) {
+	tables := unaliasedTables(deletion.TableExprs...)
+	for _, table := range tables {
+		name := table.Expr.(sqlparser.TableName)
+		isNamesake := func(other *sqlparser.AliasedTableExpr) bool {
+			return other != table && isSameName(other.Expr.(sqlparser.TableName).Name, name.Name)
+		}
+		if len(deletion.Targets) > 0 && strings.Contains(name.Name.String(), "İ") && !slices.ContainsFunc(tables, isNamesake) {
+			table.As = sqlparser.NewTableIdent(strings.ToLower(name.Name.String()) + "#0")
+			referByAlias(deletion, name, table.As, true)
+		}
+	}
 }
 
 // aliasTarget gives an alias to an upsert's own table where its query reads that.

@@ -27,7 +27,8 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 	if err != nil {
 		return nil, err
 	}
-	open, mayConvert := maps.Clone(bindings), false
+	deciding := decidingPlaces(statement)
+	open, mayConvert := maps.Clone(bindings), len(deciding) > 0
 	for name, binding := range bindings {
 		if !needed[name] {
 			_, _, found := contentOf(binding)
@@ -43,7 +44,8 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 	if err != nil {
 		return nil, err
 	}
-	for name, place := range Places(ctx, root) {
+	places := Places(ctx, root)
+	for name, place := range places {
 		if content, isBytes, found := contentOf(bindings[name]); found {
 			if converted := place.convert(string(content), isBytes); converted != nil {
 				bindings[name] = converted
@@ -55,6 +57,11 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 			bindings[name] = moment(text, place.Type)
 		case scalar.HasCollation(place.Type) && !place.IsCompared:
 			bindings[name] = sqlparser.NewStrVal([]byte(text))
+		}
+	}
+	for name, isAlone := range deciding {
+		if bindings[name] != nil && !needed[name] {
+			bindings[name] = withOpenPlaces(bindings[name], places[name], isAlone)
 		}
 	}
 	return bindings, nil

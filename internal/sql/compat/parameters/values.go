@@ -35,6 +35,8 @@ type Typed struct {
 	// literal has that type, or else is a text that is to be cast to it.
 	literal *expression.Literal
 	isCast  bool
+	// hasOpenPlaces is set by withOpenPlaces.
+	hasOpenPlaces bool
 }
 
 func typed(value any, typ sql.Type) sqlparser.Expr {
@@ -58,6 +60,8 @@ func TypedOf(binding sqlparser.Expr) *Typed {
 func (t *Typed) Planned(ctx *sql.Context) (sql.Expression, error) {
 	if t.isCast {
 		return functions.Cast(ctx, t.literal, t.Type)
+	} else if t.hasOpenPlaces {
+		return functions.WithOpenPlaces(t.literal.Value()), nil
 	}
 	return t.literal, nil
 }

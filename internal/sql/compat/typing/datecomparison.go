@@ -102,6 +102,9 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 		!slices.ContainsFunc(slices.Concat(row, list), special) {
 		return in, transform.SameTree, nil
 	}
+	if dates := asLongDatetimes(ctx, in.Left(), list); dates != nil {
+		return expression.NewInTuple(in.Left(), dates), transform.NewTree, nil
+	}
 	typ, same := in.Left().Type(ctx), transform.SameTree
 	equalities, converted, hashable := make([]sql.Expression, len(list)), slices.Clone(list), scalar.IsMoment(typ)
 	for i, item := range list {
@@ -120,6 +123,29 @@ func compareListAsDates(ctx *sql.Context, in *expression.InTuple) (sql.Expressio
 		return anyOf(equalities...), transform.NewTree, nil
 	}
 	return expression.NewInTuple(in.Left(), converted), same, nil
+}
+
+// asLongDatetimes gives constant dates the type of a text that is sought among them, so that the list is hashed and the text
+// read once. It is nil for any other list, and for one that has that form.
+func asLongDatetimes(ctx *sql.Context, sought sql.Expression, list expression.Tuple) (dates expression.Tuple) {
+	typ := types.DatetimeMaxPrecision
+	needsChange := func(e sql.Expression) bool {
+		return !plantree.IsOfType[*expression.Literal](e) || !e.Type(ctx).Equals(typ)
+	}
+	if call, ok := sought.(*functions.FormulaCall); !ok || call.Name != operandAsDate.Names || !slices.ContainsFunc(list, needsChange) {
+		return nil
+	}
+	for _, item := range list {
+		if !types.IsTime(item.Type(ctx)) && !types.IsNull(ctx, item) || !isFixed(ctx, item) {
+			return nil
+		}
+		date, err := scalar.CastTo(item, typ).Eval(ctx, nil)
+		if err != nil {
+			return nil
+		}
+		dates = append(dates, expression.NewLiteral(date, typ))
+	}
+	return dates
 }
 
 // compareCasesAsDates spells out the comparisons of CASE date WHEN ....
