@@ -148,7 +148,7 @@ func New(config Config, host Host) *Core {
 	}
 	c.noteOpenings(c.log.after(c.checkpoint.Applied.Index))
 	c.doubt()
-	c.recovery.note = config.Note
+	c.inheritNote(config.Note)
 	return c
 }
 

@@ -58,9 +58,10 @@ type Answer struct {
 	Vouch Point
 	// Farewell is that of the last run to take part before Run.
 	Farewell *Farewell `cbor:",omitempty"`
-	// Third names the remaining voter, if the sender could be the witness of a Note. Opening is for such a note.
+	// Third names the remaining voter, if the sender could be the witness of a Note. Opening and Askers are for such a note.
 	Third   string `cbor:",omitempty"`
 	Opening Point  `cbor:",omitzero"`
+	Askers  Runs   `cbor:",omitzero"`
 }
 
 // Proposal asks the leader of Term for an entry.

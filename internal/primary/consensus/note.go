@@ -14,8 +14,9 @@ import (
 // Such a run would have needed one of these:
 //
 //   - An answer from the witness. So the witness keeps a Tally of the runs that ask, and the note has what that was.
+//     A run that starts adds itself to the note's Idle until it takes part, and the witness's answers to those do not count.
 //   - An empty entry that the third voter has committed with the witness, or other members. So the witness names the latest
-//     such entry that it has taken, which must be no later than the note's log.
+//     such entry that it has taken, which must be no later than the note's log. The first of a term vouches for nobody.
 //   - A farewell at another witness. So a voter that leaves one names the same witness in its note.
 
 // Tally counts how often one run of a voter has been asked by another run of some other voter than before.
@@ -28,6 +29,17 @@ type Note struct {
 	Tally                         Tally
 	Term                          uint64
 	Last                          Point
+	// Idle have started since, and had taken no part when they last wrote the note.
+	Idle Runs
+}
+
+// Runs are the latest few, the latest first.
+type Runs [8]uint64
+
+func (r Runs) with(run uint64) Runs {
+	copy(r[1:], r[:])
+	r[0] = run
+	return r
 }
 
 // Encode always gives the same number of bytes.
@@ -52,6 +64,8 @@ type notes struct {
 	// saved has the Term and Last of what is on the disk, and saving those of the write in progress.
 	saved, saving Note
 	witness       string
+	// inherited is the last run's note, until this run takes part. bequest has the bounds of the farewell on which it then did.
+	inherited, bequest Note
 	// told has each voter's latest tally of this one's runs, until its connection is lost.
 	told map[string]heardTally
 	// lastChange is the index of the latest change of members that has entered the log.
@@ -62,11 +76,14 @@ type notes struct {
 	opening Point
 }
 
-type askers struct{ latest, count uint64 }
+type askers struct {
+	latest Runs
+	count  uint64
+}
 
 func (n *notes) countAsker(name string, run uint64) {
-	if known := n.askers[name]; known.latest != run {
-		n.askers[name] = askers{latest: run, count: known.count + 1}
+	if known := n.askers[name]; known.latest[0] != run {
+		n.askers[name] = askers{latest: known.latest.with(run), count: known.count + 1}
 	}
 }
 
@@ -92,22 +109,50 @@ func (c *Core) hearTally(from string, t Tally) {
 
 // noteOpenings looks at entries as they enter the log.
 func (c *Core) noteOpenings(entries []*pb.Entry) {
-	for _, e := range entries {
+	for i, e := range entries {
+		termBefore, err := c.log.term(e.GetIndex() - 1)
+		if i > 0 {
+			termBefore, err = entries[i-1].GetTerm(), nil
+		}
+		beginsTerm := err == nil && termBefore < e.GetTerm()
 		if e.GetType() != pb.EntryNormal {
 			c.notes.lastChange = e.GetIndex()
-		} else if len(e.Data) > 0 || c.node == nil || c.node.BasicStatus().RaftState == raft.StateLeader {
+		} else if len(e.Data) > 0 || beginsTerm || c.node == nil || c.node.BasicStatus().RaftState == raft.StateLeader {
 			continue
 		}
 		c.notes.opening = later(c.notes.opening, pointOf(e))
 	}
 }
 
-// bounds is zero unless the voter has caught up since its start.
+// bounds is zero unless the voter has caught up since its start, or knows the bounds of its earlier runs.
 func (c *Core) bounds() Note {
-	if c.node == nil || !c.state.Sound || c.recovery.bound != (Point{}) {
-		return Note{}
+	switch {
+	case c.node == nil || !c.state.Sound:
+	case c.recovery.bound == Point{}:
+		return Note{Term: c.state.Term, Last: c.log.last()}
+	case c.notes.bequest != Note{}:
+		return Note{Term: c.state.Term, Last: later(c.log.last(), c.notes.bequest.Last)}
 	}
-	return Note{Term: c.state.Term, Last: c.log.last()}
+	return Note{}
+}
+
+// inheritNote keeps the last run's note for the next, in case this run is killed before it takes part.
+func (c *Core) inheritNote(note Note) {
+	if note != (Note{}) {
+		note.Idle = note.Idle.with(c.run)
+		c.notes.inherited = note
+		c.keepNote(Note{})
+	}
+	c.recovery.note = note
+}
+
+// takePart precedes the run's first word to Raft. last is nil unless it stands in for an answer.
+func (c *Core) takePart(last *Farewell) {
+	c.notes.inherited, c.notes.bequest = Note{}, Note{}
+	if last != nil {
+		c.notes.bequest = Note{Term: last.Term, Last: last.Last}
+	}
+	c.keepNote(c.notes.bequest)
 }
 
 // chooseWitness keeps the witness unless it is gone or silent, and another voter is not.
@@ -137,7 +182,7 @@ func (c *Core) keepNote(saved Note) {
 	if n.saved = saved; n.keep == nil {
 		return
 	}
-	var note Note
+	note := n.inherited
 	voters := c.checkpoint.Voters()
 	rest := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == c.name || name == n.witness })
 	if n.saved != (Note{}) && len(voters) == 3 && len(rest) == 1 && n.lastChange <= c.checkpoint.Applied.Index {
@@ -151,11 +196,20 @@ func (c *Core) keepNote(saved Note) {
 	}
 }
 
+// knowsAll reports whether only idle runs have asked the witness since the note, beside the one that it has just answered.
+func (n Note) knowsAll(tally Tally, askers Runs) bool {
+	since := tally.Askers - n.Tally.Askers
+	if tally.Run != n.Tally.Run || since == 0 || since > uint64(len(askers)) {
+		return false
+	}
+	return !slices.ContainsFunc(askers[1:since], func(run uint64) bool { return run == 0 || !slices.Contains(n.Idle[:], run) })
+}
+
 // withNote gives an answer the last run's note as its farewell, if it bears that out.
 func (c *Core) withNote(from string, tally Tally, a *Answer) *Answer {
 	n := c.recovery.note
 	if a.Farewell != nil || n.Group != c.checkpoint.Group.ID || n.Voter != c.id || n.Witness != idOf(from) ||
-		n.Absent != idOf(a.Third) || tally != (Tally{Run: n.Tally.Run, Askers: n.Tally.Askers + 1}) || n.Last.Before(a.Opening) {
+		n.Absent != idOf(a.Third) || !n.knowsAll(tally, a.Askers) || n.Last.Before(a.Opening) {
 		return a
 	}
 	borneOut := *a

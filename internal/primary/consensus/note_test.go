@@ -129,3 +129,57 @@ func TestANoteNamesTheWitnessOfTheFarewell(t *testing.T) {
 		require.Equal(w.t, idOf(w.witness.name), w.leaver.note.Witness)
 	})
 }
+
+func TestANoteOutlastsRunsThatAreKilledAsTheyStart(t *testing.T) {
+	eachTrioWithNotes(t, func(w trio) {
+		w.third.crash()
+		w.run(5 * time.Second)
+		for round := range 20 {
+			w.leaver.crash()
+			w.witness.swap(false)
+			for range 3 {
+				w.run(time.Second)
+				w.leaver.start()
+				w.run(time.Duration(round*round) * w.latency / 3)
+				w.leaver.crash()
+			}
+			w.leaver.start()
+			w.run(5 * time.Second)
+			w.write(w.leaver)
+		}
+		w.checkLinearizable()
+	})
+}
+
+func TestANoteOfAShortRunServesOnlyOneRunToo(t *testing.T) {
+	eachTrioWithNotes(t, func(w trio) {
+		w.cutOff(w.third)
+		w.leaver.crash()
+		w.leaver.unheardBy = w.witness.name
+		w.leaver.start()
+		w.run(time.Second)
+		w.leaver.crash()
+		old := w.leaver.copyMachine()
+		w.leaver.unheardBy = ""
+		w.leaver.start()
+		require.True(w.t, w.runUntil(time.Second, func() bool { return w.leaver.core.node != nil }))
+		w.comeBackAndForget(old)
+	})
+}
+
+func TestANoteOutlastsTheElectionOfTheThirdVoter(t *testing.T) {
+	eachTrioWithNotes(t, func(w trio) {
+		w.cutOff(w.third)
+		w.leaver.crash()
+		clear(w.cut)
+		w.run(10 * time.Second)
+		w.witness.core.Abdicate()
+		w.run(5 * time.Second)
+		w.write(w.third)
+		w.third.crash()
+		w.leaver.start()
+		w.run(5 * time.Second)
+		w.write(w.leaver)
+		w.checkLinearizable()
+	})
+}

@@ -80,7 +80,7 @@ func (c *Core) answer(to string, run uint64) {
 	}
 	c.notes.countAsker(to, run)
 	if rest := allBut(c.otherTwo(), to); len(rest) == 1 {
-		a.Third, a.Opening = rest[0], c.notes.opening
+		a.Third, a.Opening, a.Askers = rest[0], c.notes.opening, c.notes.askers[to].latest
 	}
 	c.send(to, Message{Answer: a, Tally: c.tallyOf(to)})
 }
@@ -185,6 +185,7 @@ func (c *Core) weighAnswers() {
 func (c *Core) trust(term uint64, bound Point) {
 	c.recovery.bound = bound
 	if c.node == nil {
+		c.takePart(c.recovery.lastFarewell())
 		c.abstainThrough(max(term, c.state.Term))
 		c.start()
 	}
