@@ -142,7 +142,11 @@ type frozen struct{ store *store.Store }
 var errFrozen = &repo.ReadOnlyError{Primary: "this is a backup, which has none"}
 
 func (f frozen) Read(_ context.Context, need repo.Need) (repo.View, error) {
-	if at := f.store.Head().Position; need.Latest || need.MinPosition > at || !need.TakenBy.IsZero() {
+	needsMore := need.Latest
+	if !need.TakenBy.IsZero() { // the read is of a past time, and wants the latest position only to be sure of that
+		needsMore = need.TakenBy.After(f.store.CompleteUntil().Add(repo.LandingTime))
+	}
+	if at := f.store.Head().Position; needsMore || need.MinPosition > at {
 		return nil, fmt.Errorf("%w: it serves a backup, which ends at position %d", repo.ErrStale, at)
 	}
 	return need.Checked(f.store.View(), nil)

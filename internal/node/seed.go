@@ -57,6 +57,7 @@ func (i *instance) exporter() httpapi.Exporter {
 func (i *instance) seedInto(
 	ctx context.Context, dir string, at httpapi.Moment, progress func(httpapi.Progress),
 ) (httpapi.Seeded, error) {
+	provenAt := i.provenAt(ctx)
 	seeded, err := i.copyInto(ctx, dir, at)
 	if err != nil {
 		return seeded, err
@@ -69,11 +70,48 @@ func (i *instance) seedInto(
 	if err == nil {
 		err = promotion.NoteOldDecisions(ctx, seed, i.store, i.group == nil && !isUpgraded(i.store))
 	}
+	if err == nil {
+		err = seed.NoteComplete(ctx, i.lastShown(seeded.Position, at, provenAt))
+	}
 	if err != nil {
 		return seeded, errors.Join(err, seed.Discard())
 	}
 	seeded.Judge(verified)
 	return seeded, seed.Close()
+}
+
+// provenAt is the latest time at which the node is known to have been current, or zero.
+func (i *instance) provenAt(ctx context.Context) time.Time {
+	const patience = time.Second
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	asked, self := time.Now(), i.Status()
+	if self.State == status.Ready {
+		if latest, err := i.Read(brief, repo.Need{Latest: true}); err == nil {
+			latest.Release()
+			return asked
+		}
+	}
+	if self.Staleness < 0 {
+		return time.Time{}
+	}
+	return asked.Add(-self.Staleness)
+}
+
+// lastShown is the latest time by which no read is known to have shown more than the position of a seed.
+func (i *instance) lastShown(position reflog.Position, at httpapi.Moment, provenAt time.Time) time.Time {
+	if at.Position == 0 && !at.Time.IsZero() {
+		return at.Time
+	}
+	view := i.store.View()
+	defer view.Release()
+	for next, err := range view.Events(position) {
+		if err != nil || next.Resync {
+			return time.Time{}
+		}
+		return next.Time.Add(-next.Margin.Earlier - time.Microsecond)
+	}
+	return provenAt
 }
 
 func (i *instance) copyInto(ctx context.Context, dir string, at httpapi.Moment) (httpapi.Seeded, error) {

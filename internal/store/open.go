@@ -79,9 +79,12 @@ func (s *Store) recover() error {
 	}
 	if s.opts.KeepHistory && !saved.History {
 		// The directory did not keep the chunks that its log reaches, so followers cannot be served from that log.
-		floor := s.historyStart(now)
+		floor, view := s.historyStart(now), s.View()
+		last := view.eventAt(floor)
+		view.Release()
 		return s.flusher.commit(s.life, func(next *catalog) {
 			next.prune(floor)
+			next.LastPruned = last
 			if now.hasGap() {
 				next.Notes = withNotes(next.Notes, map[string][]byte{noteGap: encodePosition(0)})
 			}

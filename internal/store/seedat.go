@@ -60,8 +60,10 @@ func (v *View) copyInto(ctx context.Context, seeded *Store, head reflog.Head, li
 		return err
 	}
 	// Every version of a chunk has been stored whole. A full pass makes deltas of them again.
-	_, err := seeded.Collect(ctx, CollectOptions{Floor: head.Position, Full: true, Hurry: true})
-	return err
+	if _, err := seeded.Collect(ctx, CollectOptions{Floor: head.Position, Full: true, Hurry: true}); err != nil {
+		return err
+	}
+	return seeded.DateStart(ctx, head.Position, v.TimeAt(head.Position))
 }
 
 func (v *View) supply(ctx context.Context, addrs []chunk.Addr, take func(chunk.Chunk, chunk.Packed) error) error {

@@ -86,6 +86,8 @@ type Loss struct {
 	Targets []chunk.Addr
 	// Since is at or before the position of the first change that Changes undo. It is zero if there are none.
 	Since Position
+	// EntriesAfter, unless it is zero, is a time after which the old primaries may have made entries that are not kept.
+	EntriesAfter time.Time
 }
 
 // BeginEpoch makes the entry with which an operator starts an epoch after head. The number is from NextEpoch.
@@ -100,6 +102,9 @@ func BeginEpoch(head Head, number uint64, loss Loss, now time.Time) *Entry {
 	if e.Epoch.isDated() {
 		e.Epoch.Parent, e.Epoch.After = head.Epoch.Number, head.Position
 		e.Lost, e.LostSince = loss.Targets, loss.Since
+		if !loss.EntriesAfter.IsZero() {
+			e.Margin.Earlier = max(0, time.UnixMicro(now.UnixMicro()).Sub(loss.EntriesAfter))
+		}
 	}
 	return e.finish(head, now)
 }

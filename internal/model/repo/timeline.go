@@ -18,6 +18,7 @@ var (
 	ErrTimeInDoubt     = errors.New("the log cannot tell which changes came before it")
 	ErrClocksDisagreed = fmt.Errorf("a primary's clock was wrong around that time, so %w", ErrTimeInDoubt)
 	ErrUndated         = fmt.Errorf("a resync of unknown date may have skipped that time, so %w", ErrTimeInDoubt)
+	ErrLostStretch     = fmt.Errorf("the changes of that time were lost in a promotion, so %w", ErrTimeInDoubt)
 )
 
 // maxOverlaps bounds a Timeline. Past it the oldest two become one, which refuses the times between them too.
@@ -60,8 +61,13 @@ func (t *Timeline) Check(ctx context.Context, view View, when time.Time) error {
 	if err != nil {
 		return err
 	}
+	if lost := next.LostStretch(); lost > 0 && when.After(next.Time.Add(-lost)) {
+		return fmt.Errorf("%w (the last position that was kept is %d)", ErrLostStretch, next.After)
+	}
 	// Nobody knows when an entry that is out of order was made, so the quiet times beside it are in doubt too.
-	touches := func(p period) bool { return !last.Time.After(p.to) && (next.IsZero() || !next.Before(p.from)) }
+	touches := func(p period) bool {
+		return !last.Time.After(p.to) && (next.Time.IsZero() || !next.Time.Before(p.from))
+	}
 	if last.Time.Add(last.Margin.Later).After(when) || slices.ContainsFunc(t.overlaps, touches) {
 		return ErrClocksDisagreed
 	}
@@ -85,15 +91,15 @@ func checkJumps(view View, last reflog.Event, when time.Time) error {
 	return nil
 }
 
-// around returns an entry that is dated up to a time, and the time of the next, which is later. Either may be zero.
-func around(view View, when time.Time) (last reflog.Event, next time.Time, _ error) {
+// around returns an entry that is dated up to a time, and the next, which is later. Either may be zero.
+func around(view View, when time.Time) (last, next reflog.Event, _ error) {
 	start, _, err := LogBefore(view, when)
 	if err != nil {
 		return last, next, err
 	}
 	for event, err := range view.Events(start) {
 		if err != nil || event.Time.After(when) {
-			return last, event.Time, err
+			return last, event, err
 		}
 		last = event
 	}
@@ -153,7 +159,7 @@ func (f *findings) note(event reflog.Event) {
 	if !event.Time.Before(f.peak) {
 		f.peak, f.peakAt = event.Time, event.Position
 	}
-	overlap := period{event.Time.Add(-event.Margin.Earlier), f.peak}
+	overlap := period{event.Time.Add(event.LostStretch() - event.Margin.Earlier), f.peak}
 	if overlap.to.Sub(overlap.from) <= reflog.ClockTolerance {
 		return
 	}

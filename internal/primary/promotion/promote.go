@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
@@ -131,10 +130,15 @@ func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 	}
 	inDoubt := partInDoubt(plan.tail)
 	hasWrites := inDoubt.HasWrites()
+	var lostAfter time.Time
+	if plan.isRestored(opts) || len(plan.Foreign) > 0 {
+		lostAfter = st.CompleteUntil()
+	}
 	if hasWrites {
-		if err := beginEpoch(ctx, m, opts, reflog.Loss{}); err != nil {
+		if err := beginEpoch(ctx, m, opts, reflog.Loss{EntriesAfter: lostAfter}); err != nil {
 			return err
 		}
+		lostAfter = time.Time{}
 	}
 	if opts.InDoubt == SetInDoubtAside {
 		err = replayAside(ctx, m, inDoubt)
@@ -146,7 +150,7 @@ func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 	}
 	// Only the first entry of an epoch can give up commits, so that may take a second one.
 	if !hasWrites || st.HasGap() {
-		if err := giveUpLost(ctx, m, opts, plan.collected); err != nil {
+		if err := giveUpLost(ctx, m, opts, reflog.Loss{Targets: plan.collected, EntriesAfter: lostAfter}); err != nil {
 			return err
 		}
 	}
@@ -160,16 +164,16 @@ func (plan Plan) carryOut(ctx context.Context, opts Options) error {
 }
 
 // giveUpLost begins an epoch with the changes that make the store whole.
-func giveUpLost(ctx context.Context, m *machine.Machine, opts Options, collected []chunk.Addr) error {
+func giveUpLost(ctx context.Context, m *machine.Machine, opts Options, known reflog.Loss) error {
 	st := m.Store()
 	if !st.HasGap() {
-		return beginEpoch(ctx, m, opts, reflog.Loss{Targets: collected})
+		return beginEpoch(ctx, m, opts, known)
 	}
 	loss, _, err := (&salvage{store: st, format: opts.Format}).loss()
 	if err != nil {
 		return err
 	}
-	loss.Targets = append(loss.Targets, collected...)
+	loss.Targets, loss.EntriesAfter = append(loss.Targets, known.Targets...), known.EntriesAfter
 	if opts.Amend != nil {
 		view, stage := st.View(), st.NewStage()
 		defer view.Release()
