@@ -18,6 +18,9 @@ func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, e
 	if err := i.needGroup(); err != nil {
 		return undo.Plan{}, err
 	}
+	if err := i.group.AwaitHistory(ctx); err != nil && request.By != "" { // it follows a user's work through old commits
+		return undo.Plan{}, err
+	}
 	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)
 	if isTooOld(err) {
 		plan, err = i.undoWithArchives(ctx, request, err)

@@ -29,6 +29,8 @@ type history struct {
 
 	// historyEnd is a position below which no voter in touch had the log.
 	historyEnd atomic.Uint64
+	// hasSought says that no relay is being asked for more, or is about to be.
+	hasSought atomic.Bool
 }
 
 // lacksHistory reports whether the voter has yet to copy some of the log that it should keep.
@@ -41,8 +43,7 @@ func (h *history) lacksHistory() bool {
 func (h *history) backfill(ctx context.Context) {
 	var relays sync.WaitGroup
 	defer relays.Wait()
-	relays.Go(func() { h.backfillFromRelays(ctx) })
-	relays.Go(func() { h.reclaim(ctx) })
+	relays.Go(func() { h.copyFromKeepers(ctx) })
 	const shortest = 100 * time.Millisecond
 	waits := backoff.Range{Shortest: shortest, Longest: 30 * time.Second}
 	// The last try asked these voters, and left the log starting at tried.

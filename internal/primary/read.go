@@ -11,7 +11,10 @@ import (
 
 // Read implements repo.Node. While the voter has a majority, every read is of the latest position.
 func (g *Group) Read(ctx context.Context, need repo.Need) (repo.View, error) {
-	awaits := func(after reflog.Position) bool { return g.store.Oldest() > after && g.history.lacksHistory() }
+	awaits := func(after reflog.Position) bool {
+		oldest := g.store.Oldest()
+		return oldest > after && (g.history.lacksHistory() || g.history.seeksHistory() && oldest > g.seat.roster().Rules.Floor)
+	}
 	if err := need.AwaitLog(ctx, awaits); err != nil {
 		return nil, err
 	}

@@ -2,47 +2,110 @@ package primary
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-// backfillFromRelays copies the log that no voter has, as after the promotion of a replica. The voter is ready meanwhile,
-// since a relay may be gone for good.
-func (h *history) backfillFromRelays(ctx context.Context) {
-	const shortest = 100 * time.Millisecond
-	waits := backoff.Range{Shortest: shortest, Longest: 30 * time.Second}
-	var asked []string
+// After the promotion of a replica or a new relay, only the relays have the history. The voter copies it as far as it has
+// room, and is ready meanwhile, since a relay may be gone for good.
+
+// relayPatience is how long after its start a voter expects a relay that has yet to report.
+const relayPatience = 10 * time.Second
+
+// keeper is a node that keeps old commits. A relay that has restarted, perhaps on another disk, is another keeper.
+type keeper struct {
+	protocol.Process
+	// address is empty for a relay that has not reported in this epoch.
+	address string
+	isRelay bool
+}
+
+func (h *history) keepers() (keepers []keeper) {
+	followers := h.seat.roster()
+	for _, m := range followers.Members {
+		if m.Role == status.Relay {
+			keepers = append(keepers, keeper{protocol.Process{Name: m.Name, Start: m.Start}, followers.Traits[m.Name].Peer, true})
+		}
+	}
+	for _, name := range slices.DeleteFunc(h.seat.standing().others(), h.links.isDown) {
+		keepers = append(keepers, keeper{Process: protocol.Process{Name: name}, address: h.links.address(name)})
+	}
+	return keepers
+}
+
+// copyFromKeepers asks each until that has answered once.
+func (h *history) copyFromKeepers(ctx context.Context) {
+	waits := backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute}
+	var answered, failed []keeper
 	var notBefore time.Time
-	for wait := shortest; parallel.Sleep(ctx, shortest); {
-		followers := h.seat.roster()
-		if h.store.Oldest() <= followers.Rules.Floor || h.lacksHistory() {
+	for began, wait := time.Now(), waits.Shortest; parallel.Sleep(ctx, waits.Shortest); {
+		floor := h.seat.roster().Rules.Floor
+		if max(h.store.Oldest(), h.store.Head().Epoch.Start) <= floor || h.lacksHistory() {
+			answered = nil // the log that is to come may name more
+			h.seat.troubles.set(troubleOldCommits, status.Resynced, nil)
 			continue
 		}
-		var relays []string
-		for _, m := range followers.Members {
-			if m.Role == status.Relay && followers.Traits[m.Name].Peer != "" {
-				relays = append(relays, m.Name)
-			}
+		keepers := h.keepers()
+		answered = slices.DeleteFunc(answered, func(k keeper) bool { return !slices.Contains(keepers, k) })
+		isUnheard := func(k keeper) bool { return k.address == "" }
+		expectsMore := slices.ContainsFunc(keepers, isUnheard) && time.Since(began) < relayPatience
+		keepers = slices.DeleteFunc(keepers, func(k keeper) bool { return isUnheard(k) || slices.Contains(answered, k) })
+		if !slices.Equal(keepers, failed) {
+			wait, notBefore = waits.Shortest, time.Time{}
 		}
-		if !slices.Equal(relays, asked) {
-			wait = shortest
-		} else if time.Now().Before(notBefore) {
+		isDue := len(keepers) > 0 && time.Now().After(notBefore)
+		if h.hasSought.Store(!isDue && !expectsMore); !isDue {
 			continue
 		}
-		for _, name := range relays {
-			if h.store.Oldest() <= followers.Rules.Floor {
-				break
+		failed = nil
+		for _, k := range keepers {
+			switch err := h.copyFrom(ctx, k, floor); {
+			case errors.Is(err, transfer.ErrNoRoomForHistory): // another try would download the same in vain
+				h.seat.troubles.set(troubleOldCommits, status.Resynced, fmt.Errorf("%s leaves some history from before the promotion "+
+					"to %s, since %w. Ask that node for the past, or restart this one with more room", h.name, k.Name, err))
+			case err != nil:
+				h.opts.Logger.Debug("cannot copy the history", "from", k.Name, "error", err)
+				failed = append(failed, k)
+				continue
 			}
-			copyLog := func() error { return h.transfer.Backfill(ctx, followers.Traits[name].Peer, followers.Rules.Floor) }
-			if err := h.rooms.Backfilling.Run(name, copyLog); err != nil {
-				h.opts.Logger.Debug("cannot copy the old log", "relay", name, "error", err)
-			}
+			answered = append(answered, k)
 		}
-		asked, wait = relays, waits.After(wait)
+		wait = waits.After(wait)
 		notBefore = time.Now().Add(wait)
 	}
+}
+
+func (h *history) copyFrom(ctx context.Context, k keeper, floor reflog.Position) error {
+	if err := h.transfer.Reclaim(ctx, []string{k.address}, floor); err != nil || !k.isRelay || h.store.Oldest() <= floor {
+		return err
+	}
+	return h.transfer.WithinRoomForHistory(ctx, func(ctx context.Context) error {
+		return h.transfer.Backfill(ctx, k.address, floor)
+	})
+}
+
+// seeksHistory reports whether the voter may soon get more of the log above the floor, or of its commits.
+func (h *history) seeksHistory() bool {
+	return !h.hasSought.Load() && max(h.store.Oldest(), h.store.Head().Epoch.Start) > h.seat.roster().Rules.Floor
+}
+
+// AwaitHistory waits a while for the voter to get what the relays in touch have of the history.
+func (g *Group) AwaitHistory(ctx context.Context) error {
+	floor := g.seat.roster().Rules.Floor
+	if !g.history.seeksHistory() {
+		return nil
+	} else if lacked, err := g.store.LackedOfGivenUp(floor); err != nil || len(lacked) == 0 && g.store.Oldest() <= floor {
+		return err
+	}
+	return repo.Need{Log: true, LogAfter: floor}.AwaitLog(ctx, func(reflog.Position) bool { return g.history.seeksHistory() })
 }

@@ -17,7 +17,7 @@ func (g *Group) Status() status.Node {
 		Durable: g.store.Durable().Position, Oldest: g.store.Oldest(), Floor: g.seat.roster().Rules.Floor,
 		Staleness: -1, Refs: stats.Refs, DiskBytes: stats.DiskBytes, BytesReceived: g.transfer.Received(),
 	}
-	node.Retention = new(g.settings.Load().Retention())
+	node.Retention, node.SeeksHistory = new(g.settings.Load().Retention()), g.history.seeksHistory()
 	s, refusal, lacksHistory := g.seat.standing(), g.seat.refusal(), g.history.lacksHistory()
 	if !s.provenAt.IsZero() {
 		node.Staleness = time.Since(s.provenAt)

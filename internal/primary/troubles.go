@@ -19,13 +19,14 @@ import (
 type trouble string
 
 const (
-	troubleClock   trouble = "clock"
-	troubleLog     trouble = "log"
-	troubleTidy    trouble = "tidy"
-	troubleApply   trouble = "apply"
-	troubleRoom    trouble = "room"
-	troubleHistory trouble = "history"
-	troubleFiles   trouble = "files"
+	troubleClock      trouble = "clock"
+	troubleLog        trouble = "log"
+	troubleTidy       trouble = "tidy"
+	troubleApply      trouble = "apply"
+	troubleRoom       trouble = "room"
+	troubleHistory    trouble = "history"
+	troubleOldCommits trouble = "old commits"
+	troubleFiles      trouble = "files"
 )
 
 // troubles has the parts that are failing now. No other lock is taken under its own.

@@ -43,15 +43,15 @@ func (v *View) lostTargets() (givenUp, error) {
 	return lost, nil
 }
 
-// LackedOfGivenUp lists the commits that promotions have given up, that the log still names, and that the store lacks.
-func (s *Store) LackedOfGivenUp() (lacked []chunk.Addr, _ error) {
+// LackedOfGivenUp lists the commits that promotions have given up, that the log names after a position, and that the store lacks.
+func (s *Store) LackedOfGivenUp(after reflog.Position) (lacked []chunk.Addr, _ error) {
 	view := s.View()
 	defer view.Release()
 	lost, err := view.lostTargets()
 	if err != nil || len(lost) == 0 {
 		return nil, err
 	}
-	for logged, err := range view.changesAfter(view.state.saved.oldest(), s.Keeps()) {
+	for logged, err := range view.changesAfter(max(after, view.state.saved.oldest()), s.Keeps()) {
 		if err != nil || logged.position > view.Head().Epoch.Start {
 			return lacked, err
 		}

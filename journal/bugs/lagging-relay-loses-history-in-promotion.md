@@ -11,9 +11,9 @@ collected its commit. The relay was resynced, and lost all earlier history too.
 **Cause.** The promoted node pruned its log through the last entry whose commit it lacked, and so could not serve the
 relay.
 
-**Fix.** The new epoch gives up the missing commits of all entries that no relay in touch has, so those entries stay.
+**Fix.** The new epoch gives up all commits that the replica's log lacks, so the whole log stays.
 To give a commit up means only that no node waits for it. A relay that was away keeps its own copies, and each voter asks
-it for them when it returns (`primary/reclaim.go`).
+it for them when it returns (`primary/relayhistory.go`).
 
 **Test.** `TestAPromotedReplicaLeavesTheRelaysTheirHistory` and
 `TestAPromotedReplicaCanServeARelayThatWasDownThroughout` in `test/operations`, both seen to fail without the fix.

@@ -10,9 +10,8 @@ seconds before was out of the reach of `undo`, and a replica that had been away 
 
 **Cause.** The promotion set the cluster's floor to the replica's head, since a replica keeps no old commits.
 
-**Fix.** The floor stays as low as any relay may have the history. The replica keeps the end of its log for which it has
-the commits, and fetches those of the entries that no relay has, so a relay that lags goes on without a resync. While it
-serves, it copies the rest from the relays.
+**Fix.** The floor stays as low as any relay may have the history. The replica [keeps its log](promoted-replica-strands-relay.md),
+so a relay that lags goes on without a resync. While it serves, it copies the old commits from the relays.
 
 **Test.** `TestAPromotedReplicaLeavesTheRelaysTheirHistory` in `test/operations`.
 

@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/volatile"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
@@ -164,27 +167,60 @@ func TestThePromotionOfAnArchiveDoesNotTakeTheFloorBack(t *testing.T) {
 	}
 }
 
+// feedAnswer is the status with which a node answers for the rows after a position.
+func feedAnswer(t require.TestingT, n *localcluster.Node, after reflog.Position) int {
+	answer, err := http.Get(fmt.Sprintf("http://%s/v1/log?after=%d&rows=true", n.HTTP, after))
+	require.NoError(t, err)
+	require.NoError(t, answer.Body.Close())
+	return answer.StatusCode
+}
+
 func TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone(t *testing.T) {
 	t.Parallel()
-	c := localtest.Up(t, config.Standard(1, 1, 2))
-	primary, relay, heir, replica := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1"), c.Node("replica-2")
-	addPlaces(t, primary, 1, 1)
-	execAll(t, connect(t, primary.DSN("atlas")), passingBranch...)
-	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
-	exits(t, 0, "gc", "--node", heir.HTTP, "--full")
-	primary.Kill()
-	require.NoError(t, heir.Stop())
-	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
-	require.NoError(t, errors.Join(relay.Wipe(), relay.Follow(heir.Name)))
-	start(t, c, heir, relay)
-	for _, address := range []string{heir.HTTP, relay.HTTP, replica.HTTP} {
-		eventually(t, func(c *assert.CollectT) {
-			answer, err := http.Get("http://" + address + "/v1/log?after=1&rows=true")
-			require.NoError(c, err)
-			defer answer.Body.Close()
-			assert.Equal(c, http.StatusGone, answer.StatusCode)
+	for lost, want := range map[string]int{"entries": http.StatusGone, "commits": http.StatusConflict} {
+		t.Run(lost, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Up(t, config.Standard(1, 1, 2))
+			primary, relay, heir, replica := c.Node("primary-1"), c.Node("relay-1"), c.Node("replica-1"), c.Node("replica-2")
+			addPlaces(t, primary, 1, 1)
+			branched := statusOf(t, primary).Position + 1
+			execAll(t, connect(t, primary.DSN("atlas")), passingBranch...)
+			exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+			exits(t, 0, "gc", "--node", heir.HTTP, "--full")
+			exits(t, 0, "gc", "--node", replica.HTTP, "--full")
+			require.NoError(t, heir.Stop())
+			if lost == "entries" {
+				require.NoError(t, heir.Wipe())
+				exits(t, 0, "seed", "--node", primary.HTTP, "--at", fmt.Sprint(branched+2), heir.Data)
+			}
+			primary.Kill()
+			exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+			require.NoError(t, errors.Join(relay.Wipe(), relay.Follow(heir.Name)))
+			start(t, c, heir, relay)
+			for _, n := range []*localcluster.Node{heir, relay, replica} {
+				eventually(t, func(c *assert.CollectT) { assert.Equal(c, want, feedAnswer(c, n, branched), n.Name) })
+			}
 		})
 	}
+}
+
+func TestAPromotionDoesNotTakeTheFloorBackToTheStartOfARestartedArchive(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(1, 2, 0)
+	topology.Settings = config.Overrides{"min_history": "1s"}
+	topology.Nodes[1].Settings = config.Overrides{"history": "forever"}
+	c := localtest.Up(t, topology)
+	primary, archive, heir := c.Node("primary-1"), c.Node("relay-1"), c.Node("relay-2")
+	addPlaces(t, primary, 1, 3)
+	floor := statusOf(t, primary).Position
+	eventually(t, func(c *assert.CollectT) { assert.GreaterOrEqual(c, statusOf(c, heir).Floor, floor) })
+	exits(t, 0, "gc", "--node", heir.HTTP)
+	primary.Kill()
+	require.NoError(t, errors.Join(heir.Stop(), heir.Set(config.Overrides{"min_history": "1h"}), archive.Stop(), archive.Start()))
+	eventually(t, func(c *assert.CollectT) { statusOf(c, archive) })
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	start(t, c, heir)
+	assert.GreaterOrEqual(t, statusOf(t, heir).Floor, floor)
 }
 
 func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
@@ -207,9 +243,14 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 	primary.Kill()
 	require.NoError(t, errors.Join(heir.Stop(), relay.Follow(heir.Name)))
 	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes")
+	started := time.Now()
 	start(t, c, heir)
 	require.Zero(t, statusOf(t, heir).Oldest, "the relay must be resynced")
 	undo := []string{"undo", "--node", heir.HTTP, "atlas/survey", "--to", fmt.Sprint(moment), "--yes"}
+	answer := feedAnswer(t, heir, moment-1)
+	if time.Since(started) < 10*time.Second { // for so long it expects the relay
+		assert.Equal(t, http.StatusServiceUnavailable, answer)
+	}
 	exits(t, 1, undo...)
 
 	start(t, c, relay)
@@ -220,12 +261,9 @@ func TestAPromotedReplicaCanServeARelayThatWasDownThroughout(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) { assert.Zero(c, runWith(t, "", undo...).code) })
 	assert.Equal(t, "a week of work", valueOf(t, connect(t, heir.DSN("")), "SELECT name FROM `atlas/survey`.places WHERE id = 7"))
 	exits(t, 0, "verify", "--node", heir.HTTP)
-	for _, address := range []string{heir.HTTP, relay.HTTP} { // nobody has the passing branch's commit
-		answer, err := http.Get(fmt.Sprintf("http://%s/v1/log?after=%d&rows=true", address, moment+2))
-		require.NoError(t, err)
-		assert.Equal(t, http.StatusConflict, answer.StatusCode)
-		require.NoError(t, answer.Body.Close())
-	}
+	eventually(t, func(c *assert.CollectT) { // nobody has the passing branch's commit
+		assert.Equal(c, http.StatusConflict, feedAnswer(c, heir, moment+2))
+	})
 }
 
 func TestABareOrderDoesNotPromoteAVoterThatMayLackConfirmedWrites(t *testing.T) {

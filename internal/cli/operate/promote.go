@@ -201,10 +201,14 @@ func historyAmong(survivors []Survivor) (kept promotion.Stretch) {
 		if s.role != status.Relay || s.Lacking || s.Position == 0 {
 			continue
 		}
-		if kept.Last == 0 || s.oldest < kept.After {
-			kept.After = s.oldest
+		oldest := s.oldest
+		if s.isArchive { // its log begins far below the floor, which it does not know after a restart
+			oldest = max(oldest, cmp.Or(s.floor, s.Position))
 		}
-		kept.Last = max(kept.Last, s.Position)
+		if kept.Last == 0 || oldest < kept.After {
+			kept.After = oldest
+		}
+		kept.Last = max(kept.Last, s.Whole, 1)
 	}
 	return kept
 }

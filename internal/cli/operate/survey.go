@@ -63,6 +63,7 @@ type Survivor struct {
 	electorates [][]string
 	// oldest and floor are those of its status.
 	oldest, floor reflog.Position
+	isArchive     bool
 	// followers are those in a voter's roster.
 	followers map[string]string
 	// upstreams are the peer addresses that a follower lists. running is node.Promotion.Running of a voter's plan.
@@ -207,7 +208,7 @@ func survivorOf(answer httpapi.Status) Survivor {
 	s := Survivor{
 		Name: n.Name, Epoch: n.Epoch, Position: n.Position, Whole: n.Whole, Lacking: n.Partial,
 		peer: n.Peer, role: n.Role, head: answer.Head, doubtful: answer.Head, keeps: answer.Keeps, unbounded: n.Unbounded,
-		oldest: n.Oldest, floor: n.Floor,
+		oldest: n.Oldest, floor: n.Floor, isArchive: n.Archive != nil,
 	}
 	for _, upstream := range n.Upstreams {
 		s.upstreams = append(s.upstreams, upstream.Address)

@@ -162,7 +162,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 		// The entry that added the user cannot have come in the middle of that user's reading.
 		shown.RightsChanged = event.Position != rights.Account && slices.ContainsFunc(event.Changes, rights.ChangedBy)
 		if q.Rows {
-			if err := addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
+			if err := s.addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
 				return page, err
 			}
 			rowBytes = rows.Bytes()
@@ -201,7 +201,7 @@ func (e Event) size() int {
 // only once it has all of the log that the voters in touch can give.
 func (s *Server) lacksLog(pruned *reflog.PrunedError) *Error {
 	node := s.opts.Node.Status()
-	soughtInVain := node.Role == status.Primary && node.State == status.Ready && pruned.After < node.Oldest
+	soughtInVain := node.Role == status.Primary && node.State == status.Ready && !node.SeeksHistory && pruned.After < node.Oldest
 	if pruned.After >= max(node.Floor, node.Lost) && !soughtInVain {
 		return refusal(http.StatusServiceUnavailable, "this node has yet to fill in its log from position %d to %d",
 			pruned.After, pruned.Oldest)

@@ -41,7 +41,7 @@ func parseResume(token string) (change string, at rowfeed.Place, err error) {
 }
 
 // addRows gives an event's changes their rows. It drops the changes before resume, and those that do not fit the page.
-func addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) error {
+func (s *Server) addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) error {
 	var from rowfeed.Place
 	if resume != "" {
 		change, at, err := parseResume(resume)
@@ -61,7 +61,9 @@ func addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) 
 			continue
 		}
 		tables, rest, err := page.List(c.Old, c.New, from)
-		if err != nil {
+		if chunk.IsMissing(err) && !event.Resync && s.opts.Node.Status().SeeksHistory {
+			return refusal(http.StatusServiceUnavailable, "this node has yet to copy the commit at position %d from a relay", event.Position)
+		} else if err != nil {
 			return rowsError(*event, *c, now, err)
 		}
 		c.Tables, from = tables, rowfeed.Place{}

@@ -13,7 +13,8 @@ import (
 )
 
 // A replica keeps no old commits, and a new relay may not have them yet. Other relays then have the only copy of the
-// history. So the floor stays where it is, and the promoted node copies the rest from them while it serves.
+// history. So the floor stays where it is, and the promoted node copies the rest from them while it serves, as far
+// as it has room.
 
 // Stretch is the part of the log in (After, Last].
 type Stretch struct {
@@ -63,19 +64,19 @@ func earliestHistory(opts Options) reflog.Position {
 // bridgePatience bounds how long a promotion is put off for the sake of old commits.
 const bridgePatience = 30 * time.Second
 
-// collectedCommits fetches what a replica has collected of the entries that no relay in touch has. It returns the targets
-// that it did not get, for the new epoch to give up. A relay that could not be served those entries would be resynced, and
-// lose its history. If one that is away has such a commit, it keeps that, and the voters get it when it returns.
+// mostGivenUp keeps the new epoch's first entry within some megabytes. The log before those commits is copied from the relays.
+const mostGivenUp = 1 << 18
+
+// collectedCommits returns the targets in a replica's log that it lacks, for the new epoch to give up. It can then keep that
+// log, and serve a relay that lags, which would otherwise be resynced and lose its history. Whoever has such a commit keeps it,
+// and the others reclaim it later. Those that came too late for every relay in touch are first asked of the replicas.
 func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ error) {
 	if opts.Store.KeepsHistory() {
 		return nil, nil
 	}
-	after := newFloor(opts)
-	if opts.OnRelays.After <= after {
-		after = max(after, opts.OnRelays.Last)
-	}
 	s, began, tried := &salvage{store: opts.Store, format: opts.Format}, time.Now(), map[chunk.Addr]bool{}
-	for record := range s.recordsAfter(after) {
+	for record := range s.recordsAfter(newFloor(opts)) {
+		isOnNoRelay := opts.OnRelays.Last > 0 && record.Entry.Position > opts.OnRelays.Last
 		for _, c := range record.Entry.Changes {
 			for _, target := range []chunk.Addr{c.Old, c.New} {
 				if tried[target] || !s.lacks(target) {
@@ -83,7 +84,7 @@ func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ e
 				}
 				tried[target] = true
 				buildsOnGone := target == c.New && c.Kind == reflog.Move && !c.Ref.IsProperty() && s.lacks(c.Old)
-				if !buildsOnGone && opts.Fetch != nil && time.Since(began) < bridgePatience {
+				if isOnNoRelay && !buildsOnGone && opts.Fetch != nil && time.Since(began) < bridgePatience {
 					if err := opts.Fetch(ctx, []chunk.Addr{target}, nil); err != nil {
 						return nil, err
 					}
@@ -94,6 +95,5 @@ func collectedCommits(ctx context.Context, opts Options) (gone []chunk.Addr, _ e
 			}
 		}
 	}
-	const mostInAnEntry = reflog.MaxEntrySize / 2 / len(chunk.Addr{})
-	return gone[max(0, len(gone)-mostInAnEntry):], s.failure
+	return gone[max(0, len(gone)-mostGivenUp):], s.failure
 }

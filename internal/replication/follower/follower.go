@@ -144,6 +144,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.tell(func(time.Duration) {
 		f.running, f.fail = running, fail
 		f.spawn(f.fillGaps)
+		f.spawn(f.reclaim)
 		f.spawn(f.saveDistributors)
 		f.spawn(f.keepWarm)
 	})

@@ -51,6 +51,8 @@ type Exchange struct {
 	life  context.Context
 	end   context.CancelFunc
 	tasks sync.WaitGroup
+	// spareBeforeHistory is the room at the first call of WithinRoomForHistory.
+	spareBeforeHistory atomic.Int64
 
 	// steering is held to replace the sources.
 	steering sync.Mutex
