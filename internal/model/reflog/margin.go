@@ -12,7 +12,7 @@ type Margin struct{ Earlier, Later time.Duration }
 
 // LostStretch is how long before the event a promotion has lost entries.
 func (e Event) LostStretch() time.Duration {
-	if e.Resync || e.Position == e.After+1 {
+	if e.Resync || e.After == 0 || e.Position == e.After+1 {
 		return 0
 	}
 	return e.Margin.Earlier

@@ -162,7 +162,7 @@ func (s *Server) readPage(ctx context.Context, q LogQuery, need repo.Need, fromO
 		// The entry that added the user cannot have come in the middle of that user's reading.
 		shown.RightsChanged = event.Position != rights.Account && slices.ContainsFunc(event.Changes, rights.ChangedBy)
 		if q.Rows {
-			if err := s.addRows(rows, &shown, page.Resume, head.Epoch); err != nil {
+			if err := s.addRows(rows, &shown, page.Resume, head); err != nil {
 				return page, err
 			}
 			rowBytes = rows.Bytes()

@@ -41,7 +41,7 @@ func parseResume(token string) (change string, at rowfeed.Place, err error) {
 }
 
 // addRows gives an event's changes their rows. It drops the changes before resume, and those that do not fit the page.
-func (s *Server) addRows(page *rowfeed.Page, event *Event, resume string, now reflog.Epoch) error {
+func (s *Server) addRows(page *rowfeed.Page, event *Event, resume string, head reflog.Head) error {
 	var from rowfeed.Place
 	if resume != "" {
 		change, at, err := parseResume(resume)
@@ -61,10 +61,11 @@ func (s *Server) addRows(page *rowfeed.Page, event *Event, resume string, now re
 			continue
 		}
 		tables, rest, err := page.List(c.Old, c.New, from)
-		if chunk.IsMissing(err) && !event.Resync && s.opts.Node.Status().SeeksHistory {
+		mayBeOnARelay := !event.Resync && event.Position < head.Epoch.Start && head.Setbacks.Check(event.Position) == nil
+		if chunk.IsMissing(err) && mayBeOnARelay && s.opts.Node.Status().SeeksHistory {
 			return refusal(http.StatusServiceUnavailable, "this node has yet to copy the commit at position %d from a relay", event.Position)
 		} else if err != nil {
-			return rowsError(*event, *c, now, err)
+			return rowsError(*event, *c, head.Epoch, err)
 		}
 		c.Tables, from = tables, rowfeed.Place{}
 		if rest != nil {
