@@ -21,4 +21,4 @@ upstream but not its siblings.
 Its first version wrote a fifth of the link's rate, and failed after the fix too: a paused courier is sent its copy until its
 buffers are full, so five of them filled the link.
 
-**Left.** A third slow courier in a row, each within a minute of the last, is borne for longer than `max_staleness`.
+**Left.** Slow couriers, which were [mended later](slow-couriers-add-up.md).

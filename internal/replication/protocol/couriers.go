@@ -24,6 +24,8 @@ const (
 	// refusalLasts is how long a replica is not referred to a courier that has failed it, and maxRefusals bounds those.
 	refusalLasts = time.Minute
 	maxRefusals  = 16
+	// maxContenders bounds the couriers that begin at once because their siblings have found the others late before.
+	maxContenders = 3
 	// maxNameSize has room for any name or address.
 	maxNameSize = 300
 )
@@ -82,10 +84,10 @@ type courier struct {
 	address string
 	wants   Entries
 	lacking bool
-	// It has been sent the entries in (from, sent].
-	from, sent     reflog.Position
-	since, heardAt time.Duration
-	retired        bool
+	// It has been sent the entries in (from, sent], and has reported those up to has.
+	from, sent, has reflog.Position
+	since, heardAt  time.Duration
+	retired         bool
 	// takers counts the siblings that are referred to it.
 	takers int
 }
@@ -103,9 +105,7 @@ type refusal struct {
 	during *courier
 }
 
-func (r refusal) isOver(now time.Duration) bool {
-	return now-r.at >= refusalLasts || r.during != nil && r.during.retired
-}
+func (r refusal) binds() bool { return r.during == nil || !r.during.retired }
 
 // seat is the place of one subscription among its siblings. The lock of the Couriers guards the couriers in it.
 type seat struct {
@@ -129,6 +129,11 @@ func (s *seat) take(now time.Duration, sharing *Sharing) {
 	}
 	if !sharing.Refuses.ForDelay {
 		last = nil
+	}
+	if len(s.refused) >= maxRefusals {
+		s.mu.Lock()
+		maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return !r.binds() })
+		s.mu.Unlock()
 	}
 	if sharing.Refuses.Address != "" && len(s.refused) < maxRefusals {
 		s.refused[sharing.Refuses.Address] = refusal{at: now, during: last}
@@ -180,7 +185,7 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 	if s.own != nil {
 		s.own.sent, s.own.heardAt = cursor, heardAt
 	}
-	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return r.isOver(now) })
+	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return now-r.at >= refusalLasts })
 	var next *courier
 	if s.sharing.Near {
 		// A near courier keeps only what comes while it has takers, so a replica must first have caught up.
@@ -209,9 +214,16 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 func (s *seat) farCourier(now time.Duration, wants Entries, cursor reflog.Position) *courier {
 	family, precedes := s.families[s.family()], true
 	slices.SortStableFunc(family, byPrecedence)
+	if s.own == nil {
+		family = slices.SortedStableFunc(slices.Values(family), func(a, b *courier) int {
+			return cmp.Or(byPrecedence(a, b), falseFirst(s.hasRefused(a), s.hasRefused(b)))
+		})
+	}
 	for _, c := range family {
 		precedes = precedes && c != s.own
-		suits := c.wants == wants && s.mayUse(now, c) && (!c.lacking || s.sharing.Lacking)
+		// One that was late in an earlier term gets a rival, to which the siblings then go.
+		rivalled := s.hasRefused(c) && s.own == nil && s.sharing.Address != "" && c.takers == 0 && len(family) < maxContenders
+		suits := c.wants == wants && s.mayUse(now, c) && !rivalled && (!c.lacking || s.sharing.Lacking)
 		if suits && c.from <= cursor && (precedes && cursor <= c.sent+MaxEarly || cursor+MaxEarly < c.sent) {
 			return c
 		}
@@ -219,9 +231,33 @@ func (s *seat) farCourier(now time.Duration, wants Entries, cursor reflog.Positi
 	return nil
 }
 
-func (s *seat) mayUse(now time.Duration, c *courier) bool {
+func (s *seat) hasRefused(c *courier) bool {
 	_, refused := s.refused[c.address]
-	return !refused && now-c.heardAt < courierSilence
+	return refused
+}
+
+func (s *seat) mayUse(now time.Duration, c *courier) bool {
+	r, refused := s.refused[c.address]
+	return (!refused || !r.binds()) && now-c.heardAt < courierSilence
+}
+
+// noteReported takes the position of a replica, which may be a courier.
+func (s *seat) noteReported(position reflog.Position) {
+	if s.own != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.own.has = position
+	}
+}
+
+// courierHas is the position of the replica's far courier, or zero.
+func (s *seat) courierHas() reflog.Position {
+	if s.referredTo == nil || !s.isFar() {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.referredTo.has
 }
 
 // referral returns the replica's courier, if any, and whether that has retired.

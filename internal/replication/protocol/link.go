@@ -79,4 +79,6 @@ type Offer struct {
 	Referral       Referral `cbor:"10,keyasint,omitzero"`
 	CourierRetired bool     `cbor:"11,keyasint,omitempty"`
 	Route          Route    `cbor:"12,keyasint"`
+	// CourierHas is the last position that the courier has reported.
+	CourierHas reflog.Position `cbor:"13,keyasint,omitempty"`
 }

@@ -16,8 +16,12 @@ const (
 	// sixth of max_staleness, or else a few couriers that hang in turn would make all their siblings stale.
 	courierPatience     = 700 * time.Millisecond
 	maxCourierDoublings = 5
-	// A replica that cannot reach maxUnreached couriers in a row is cut off from its siblings, and takes its own copy for
-	// a while.
+	// slowPatience is how far behind a courier may keep its siblings. It doubles with each slowPerDoubling that were
+	// behind themselves, since the cause is then likely to be the region's link, on which each change wastes a window.
+	slowPatience    = 2 * time.Second
+	slowPerDoubling = 3
+	// A replica that cannot reach maxUnreached couriers in a row, or gets late what they have, is cut off from its
+	// siblings, and takes its own copy for a while.
 	maxUnreached = 3
 )
 
@@ -35,6 +39,8 @@ type pickup struct {
 	Pickup
 	since   time.Duration
 	reached bool
+	// applying is the time that the node has spent on applying entries since it last lacked none, at levelAt.
+	applying, levelAt time.Duration
 }
 
 // courierRecord is how couriers have lately failed this node.
@@ -43,10 +49,10 @@ type courierRecord struct {
 	alone     backoff.Backoff
 	// direct keeps the node from sharing with near siblings.
 	direct backoff.Backoff
-	// left counts those that were left for any delay. wasSlow says that one of them did bring something.
-	left    uint
-	wasSlow bool
-	leftAt  time.Duration
+	// Of those that were left for a delay, stalled counts the ones that brought nothing, behind those that got their entries
+	// late, and withheld those that passed them on late. The last was left at leftAt.
+	stalled, behind, withheld uint
+	leftAt                    time.Duration
 }
 
 // Pickup says what the host should take from a courier on behalf of a link, if anything.
@@ -139,7 +145,7 @@ func (f *Follower) takeReferral(u *upstream) {
 		u.pickup, u.carries = pickup{}, u.subscription.wants == AllEntries
 	case to != u.pickup.Referral || u.pickup.subscription != u.subscription.number:
 		u.carries = false
-		u.pickup = pickup{since: f.now, Pickup: Pickup{
+		u.pickup = pickup{since: f.now, levelAt: f.now, Pickup: Pickup{
 			Referral: to, Upstream: u.name, After: f.position(), subscription: u.subscription.number,
 		}}
 	}
@@ -150,7 +156,7 @@ func (f *Follower) takeReferral(u *upstream) {
 func (f *Follower) watchCourier() {
 	u, record := f.parent.upstream, &f.couriers
 	if f.now-record.leftAt > refusalLasts {
-		record.left, record.wasSlow = 0, false
+		record.stalled, record.behind, record.withheld = 0, 0, 0
 	}
 	if u == nil || !u.hasCourier() || u.subscription.wants != AllEntries {
 		return
@@ -160,22 +166,44 @@ func (f *Follower) watchCourier() {
 		return
 	}
 	waited := min(u.waited(f.now, f.Received()), f.now-u.pickup.since)
-	maxStaleness := f.config.Settings.MaxStaleness
-	stalled := min(waited, f.now-f.advancedAt) >= min(courierPatience<<record.left, max(courierPatience, maxStaleness/6))
-	// A further slow one gets longer, since the cause may be a link that all share, but never so long that the node goes stale.
-	patience := maxStaleness / 3
-	if record.wasSlow {
-		patience *= 2
+	if waited == 0 {
+		u.pickup.applying, u.pickup.levelAt = 0, f.now
 	}
-	if !stalled && waited < patience {
+	forNothing, forLittle := f.courierPatiences(u.pickup)
+	forDelay := true
+	switch stalled := min(waited, f.now-f.advancedAt) >= forNothing; {
+	case !stalled && waited < forLittle:
 		return
+	case !u.pickup.reached:
+		f.refuseCourier(u, false)
+		return
+	case stalled:
+		record.stalled++
+	case u.offer.CourierHas <= f.Received() || f.isBusyWith(u.pickup):
+		record.behind++
+	default:
+		forDelay = false
+		if record.withheld++; record.withheld >= maxUnreached {
+			record.alone.Begin(f.now, pausesUpTo(longestAvoided))
+		}
 	}
-	if u.pickup.reached {
-		record.left, record.leftAt = min(record.left+1, maxCourierDoublings), f.now
-		record.wasSlow = record.wasSlow || !stalled
-	}
-	f.refuseCourier(u, u.pickup.reached)
+	record.leftAt = f.now
+	f.refuseCourier(u, forDelay)
 }
+
+// courierPatiences says how long a courier may bring nothing, and how far behind it may keep the node.
+func (f *Follower) courierPatiences(p pickup) (forNothing, forLittle time.Duration) {
+	record, maxStaleness := f.couriers, f.config.Settings.MaxStaleness
+	brief := max(courierPatience, maxStaleness/6)
+	forLittle = min(slowPatience, brief, maxStaleness/3) << min(record.behind/slowPerDoubling, maxCourierDoublings)
+	if f.isBusyWith(p) {
+		forLittle = max(forLittle, maxStaleness/3)
+	}
+	return min(courierPatience<<min(record.stalled, maxCourierDoublings), brief), min(forLittle, maxStaleness*2/3)
+}
+
+// isBusyWith reports whether the node may itself be too slow for what its courier brings.
+func (f *Follower) isBusyWith(p pickup) bool { return p.applying > (f.now-p.levelAt)/4 }
 
 func (f *Follower) refuseCourier(u *upstream, forDelay bool) {
 	if u.subscription.shared == sharedNear {

@@ -5,25 +5,40 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
 func TestNoSlowCourierIsBorneUntilTheNodeIsStale(t *testing.T) {
 	const maxStaleness = 30 * time.Second
-	f := NewFollower(0, Config{Settings: Settings{Upstreams: []string{"far"}, MaxStaleness: maxStaleness}}, &idleHost{})
-	u := f.upstream("far")
-	f.parent.upstream, u.subscription.wants = u, AllEntries
-	var seconds []float64
-	for range 4 {
-		began := f.now
-		u.pickup = pickup{Pickup: Pickup{Referral: Referral{Address: "sibling"}}, since: began, reached: true}
-		u.pickup.subscription = u.subscription.number
-		u.ahead = []sighting{{head: 1, at: began}}
-		for u.hasCourier() {
-			f.now += TickInterval
-			u.heardAt, f.advancedAt = f.now, f.now // it brings something, but never catches up
-			f.watchCourier()
+	for name, c := range map[string]struct {
+		courierHas reflog.Position
+		applying   time.Duration
+		seconds    []float64
+		alone      bool
+	}{
+		"the couriers are behind too": {seconds: []float64{2, 2, 2, 4, 4, 4, 8, 8, 8, 16, 16, 16, 20, 20, 20, 20}},
+		"they pass entries on late":   {courierHas: 1, seconds: []float64{2, 2, 2}, alone: true},
+		"the node itself is slow":     {courierHas: 1, applying: TickInterval, seconds: []float64{10, 10, 10, 10}},
+	} {
+		f := NewFollower(0, Config{Settings: Settings{Upstreams: []string{"far"}, MaxStaleness: maxStaleness}}, &idleHost{})
+		u := f.upstream("far")
+		f.parent.upstream, u.subscription.wants, u.offer.CourierHas = u, AllEntries, c.courierHas
+		var seconds []float64
+		for range c.seconds {
+			began := f.now
+			u.pickup = pickup{Pickup: Pickup{Referral: Referral{Address: "sibling"}}, since: began, levelAt: began, reached: true}
+			u.pickup.subscription = u.subscription.number
+			u.ahead = []sighting{{head: 1, at: began}}
+			for u.hasCourier() {
+				now := f.now + TickInterval
+				u.heardAt, f.admittedAt = now, now-c.applying
+				f.Applied(now) // it brings something, but never catches up
+				f.watchCourier()
+			}
+			seconds = append(seconds, (f.now - began).Seconds())
 		}
-		seconds = append(seconds, (f.now - began).Seconds())
+		assert.Equal(t, c.seconds, seconds, name)
+		assert.Equal(t, c.alone, f.couriers.alone.Until() > 0, name)
 	}
-	assert.Equal(t, []float64{10, 20, 20, 20}, seconds)
 }

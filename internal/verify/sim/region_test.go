@@ -320,10 +320,8 @@ var (
 func (r *region) trickle(d time.Duration) { r.write(tinyCommit, 0.1, d) }
 
 func TestReplicasThatAreAllSlowCouriersTakeTheirOwnCopiesInTime(t *testing.T) {
-	var lag, limit time.Duration
 	inRegion(t, nil, func(r *region) {
 		r.relay.crash(false)
-		r.mayRefuse = true
 		for _, n := range r.replicas {
 			for _, sibling := range r.replicas {
 				r.wire(r.dice, sibling.Name, n.Name)
@@ -331,11 +329,49 @@ func TestReplicasThatAreAllSlowCouriersTakeTheirOwnCopiesInTime(t *testing.T) {
 			slowed(n)
 		}
 		r.trickle(80 * time.Second)
-		lag, limit = r.worstLag, r.MaxStaleness
+		r.requireLagWithin(3 * slowCourierCosts)
 	})
-	knownbug.Open(t, "slow-couriers-add-up", "goes stale", func(t require.TestingT) {
-		require.Less(t, lag, limit, "a replica goes stale")
-	})
+}
+
+// slowCourierCosts is the most lag that one slow courier may cause.
+const slowCourierCosts = 3 * time.Second
+
+// throttle gives each link that a node has dialled a slow line of its own, until release.
+func throttle(n *node) (release func()) {
+	rates := map[*wire]float64{}
+	for _, l := range n.w.network.wires {
+		if l.from == n.Name {
+			rates[l] = l.rate
+			l.rate, l.up.line, l.down.line = regionRate/20, &line{}, &line{}
+		}
+	}
+	return func() {
+		for l, rate := range rates {
+			l.rate = rate
+		}
+	}
+}
+
+func TestOneSlowCourierAfterAnotherCostsItsSiblingsAMomentEach(t *testing.T) {
+	for name, fault := range map[string]func(*node){"in sending": slowed, "in receiving": func(n *node) { throttle(n) }} {
+		t.Run(name, func(t *testing.T) {
+			inRegion(t, nil, func(r *region) {
+				r.relay.crash(false)
+				r.trickle(5 * time.Second)
+				for range 3 {
+					for _, l := range r.network.wires {
+						l.records = 0
+					}
+					r.trickle(time.Second)
+					courier := r.courier()
+					r.replicas = slices.DeleteFunc(slices.Clone(r.replicas), func(n *node) bool { return n == courier })
+					fault(courier)
+					r.trickle(8 * time.Second)
+					r.requireLagWithin(slowCourierCosts)
+				}
+			})
+		})
+	}
 }
 
 func TestReplicasThatCannotReachEachOtherTakeTheirOwnCopies(t *testing.T) {
@@ -369,11 +405,7 @@ func TestReplicasGoBackToARelayThatTheyStarve(t *testing.T) {
 
 func TestReplicasLeaveARelayThatAdvancesTooLateForThem(t *testing.T) {
 	inRegion(t, nil, func(r *region) {
-		for _, l := range r.network.wires {
-			if l.from == r.relay.Name {
-				l.rate, l.up.line, l.down.line = regionRate/20, &line{}, &line{}
-			}
-		}
+		throttle(r.relay)
 		r.write(smallCommit, 0.2, time.Minute)
 	})
 }
