@@ -74,6 +74,8 @@ type connection struct {
 	pickup       pickup
 	// carries says that the upstream has answered a subscription to all entries without a referral.
 	carries bool
+	// receipted says that it has opened its window, and so counts on receipts.
+	receipted bool
 	// refused is the last courier that failed.
 	refused Refusal
 }

@@ -23,7 +23,7 @@ const (
 	maxDetached = 1024
 	// receiptAfter is how many bytes of bundles a follower takes before it sends a Receipt.
 	receiptAfter = leastWindow / 4
-	// A replica with a round trip under localTrip sends no receipts. If it falls behind the cause is hardly its link, and
+	// A replica with a round trip under localTrip has no window. If it falls behind the cause is hardly its link, and
 	// shipments would give it more work.
 	localTrip = 5 * time.Millisecond
 	// A node that catches up gets its bundles with their entries, which costs the least. But if after slowCatchUp it needs
@@ -37,6 +37,8 @@ type Receipt struct {
 	Received reflog.Position
 	// Stored is the position up to which no bundle is awaited.
 	Stored reflog.Position
+	// Local closes the window that earlier receipts have opened: the link has turned out to be shorter than localTrip.
+	Local bool `cbor:",omitempty"`
 }
 
 // window is the upstream's account of one link.
@@ -45,6 +47,8 @@ type window struct {
 	open, entriesFirst bool
 	// shut says that no long bundle goes with its entry. Siblings that catch up would each fill a window on one link.
 	shut bool
+	// waiting is a head that has yet to be sent, and since when. Its head is zero if all are sent.
+	waiting sighting
 	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
 	since       time.Duration
 	from        reflog.Position
@@ -95,12 +99,17 @@ func (w *window) restart(now time.Duration, after reflog.Position, isSibling boo
 	had := Receipt{Received: after, Stored: after}
 	w.long.take(now, had)
 	w.small.take(now, had)
-	w.open, w.since, w.from = w.open || isSibling, now, after
+	w.open, w.since, w.from, w.waiting = w.open || isSibling, now, after, sighting{}
 	w.entriesFirst = w.entriesFirst && w.long.owed+w.small.owed > 0
 }
 
 // review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
 func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling bool) {
+	if sent >= head {
+		w.waiting = sighting{}
+	} else if sent >= w.waiting.head {
+		w.waiting = sighting{head, now}
+	}
 	w.shut = isSibling && head > sent+levelWithin
 	switch {
 	case sent >= head:
@@ -118,7 +127,7 @@ func (w *window) pace(now time.Duration, sent reflog.Position) float64 {
 }
 
 func (w *window) take(now time.Duration, r Receipt) {
-	w.open = true
+	w.open = !r.Local
 	w.long.take(now, r)
 	w.small.take(now, r)
 }
@@ -137,6 +146,11 @@ func (f *flow) take(now time.Duration, r Receipt) {
 			f.delivered = append(f.delivered, sent)
 		}
 	}
+}
+
+// hasBacklog reports whether entries wait in the log. A link that buffers little holds too few bytes to fill the window.
+func (w *window) hasBacklog(now time.Duration) bool {
+	return w.waiting.head != 0 && now-w.waiting.at >= crowdedAfter
 }
 
 func (f *flow) isFull(now time.Duration) bool {
@@ -174,7 +188,7 @@ func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) 
 	if size <= MaxSmallRecord {
 		kind, mayDetach = &w.small, w.lately.add(entry.Changes[0].Ref, size) >= floodBytes
 	}
-	full := kind.isFull(now) || w.shut && size > MaxSmallRecord
+	full := kind.isFull(now) || w.hasBacklog(now) || w.shut && size > MaxSmallRecord
 	if !full || mayDetach {
 		kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
 	}
@@ -197,7 +211,13 @@ func (f *Follower) Took(size int) {
 
 func (f *Follower) sendReceipt() {
 	f.unreceipted, f.receiptAt = 0, f.now
-	if u := f.supplier(); u != nil && (f.isRelay() || u.shortestTrip >= localTrip) && !u.hasCourier() {
-		f.host.Send(u.address, Up{Receipt: &Receipt{Received: f.Received(), Stored: f.host.Stored()}})
+	u := f.supplier()
+	if u == nil {
+		return
+	}
+	local := !f.isRelay() && u.shortestTrip < localTrip
+	if local && u.receipted || !local && !u.hasCourier() {
+		u.receipted = true
+		f.host.Send(u.address, Up{Receipt: &Receipt{Received: f.Received(), Stored: f.host.Stored(), Local: local}})
 	}
 }

@@ -28,3 +28,56 @@ func TestASecondSubscriptionGetsNoSecondWindow(t *testing.T) {
 	require.Zero(t, attachedAfter(1), "the first ones are still on the link")
 	require.Equal(t, 4, attachedAfter(1+entries))
 }
+
+func TestABacklogThatWaitsInTheLogIsDetachedThoughTheWindowHasRoom(t *testing.T) {
+	const head = 100
+	d, position := NewDownstream("relay", status.Relay, NewCouriers([32]byte{})), reflog.Position(1)
+	require.NoError(t, d.Receive(time.Second, Up{Subscription: 1, Subscribe: new(position), Receipt: &Receipt{}}))
+	d.Cursor(time.Second, position)
+	detaches := func(waited time.Duration) bool {
+		d.Cursor(time.Second+waited, head)
+		d.Sent(position, position+1)
+		position++
+		return d.Detaches(time.Second+waited, &reflog.Entry{Mark: reflog.Mark{Position: position}}, 2*MaxSmallRecord)
+	}
+	require.False(t, detaches(0))
+	require.False(t, detaches(windowTime))
+	require.True(t, detaches(crowdedAfter))
+}
+
+// linkedHost hands what its follower sends to the upstream's end of the link.
+type linkedHost struct {
+	idleHost
+	receive func(Up)
+}
+
+func (h *linkedHost) Send(_ string, m Up) { h.receive(m) }
+
+func TestANearReplicaWhoseFirstProbeWasSlowKeepsItsBundles(t *testing.T) {
+	now, d := time.Second, NewDownstream("replica", status.Replica, NewCouriers([32]byte{}))
+	host := &linkedHost{receive: func(m Up) { require.NoError(t, d.Receive(now, m)) }}
+	host.head.Position = 1
+	f := NewFollower(now, Config{
+		Self:     status.Self{Name: "replica", Role: status.Replica},
+		Settings: Settings{Upstreams: []string{"relay"}, MaxStaleness: time.Minute},
+	}, host)
+	offerAfter := func(trip time.Duration) {
+		offer := d.Offer(now, host, Route{Path: []string{"primary", "relay"}})
+		now += trip
+		f.Offered(now, "relay", offer)
+	}
+	f.Connected(now, "relay", "relay")
+	offerAfter(0)
+	f.Finished(now, host.jobs[0], 1, nil)
+	offerAfter(2 * localTrip)
+	f.Took(receiptAfter)
+	require.True(t, d.window.open)
+	offerAfter(localTrip / 10)
+
+	d.Cursor(now, 1)
+	for range 100 {
+		host.head.Position++
+		require.False(t, d.Detaches(now, &reflog.Entry{Mark: host.head.Mark}, receiptAfter))
+		f.Took(receiptAfter)
+	}
+}

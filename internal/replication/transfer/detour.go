@@ -68,12 +68,13 @@ func (s *session) takeReferral(ctx context.Context, body []byte) error {
 	return nil
 }
 
-// endDetour stops following the referral of an upstream that the download has left.
-func (s *Shipment) endDetour() {
+// endDetour stops following the referral of an upstream that the download has left. That of another goes on, since that one
+// would send nothing when it was asked.
+func (s *Shipment) endDetour(left *session) {
 	s.x.depot.mu.Lock()
 	d := s.detour
 	s.x.depot.mu.Unlock()
-	if d != nil {
+	if d != nil && d.upstream == left {
 		d.stop()
 		_ = parallel.Await(s.x.life, d.done) // a closed exchange may never have started it
 	}

@@ -179,7 +179,7 @@ func (s *Shipment) downloadFrom(source *session, rerouted <-chan struct{}, times
 	source.answered(leave)
 	now := s.spool.extent()
 	if now.failure != nil || !now.ended {
-		s.endDetour()
+		s.endDetour(source)
 		_ = source.send(s.x.life, kindDrop, appendNumbers(nil, s.ID)) // without the session there is nothing to stop
 	}
 	if now.ended {

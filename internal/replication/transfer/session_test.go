@@ -3,10 +3,12 @@ package transfer
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
@@ -35,4 +37,21 @@ func TestARelayDoesNotRefuseAShipmentThatItPassesOn(t *testing.T) {
 		require.NoError(t, source.takeNotice(t.Context(), encoded(t, notice)))
 		require.Empty(t, source.outbox)
 	})
+}
+
+func TestADownloadEndsOnlyTheDetourOfTheSourceThatItLeaves(t *testing.T) {
+	for referrer, goesOn := range map[string]bool{"source": false, "next": true} {
+		onARelay(t, func(t *testing.T, x *Exchange) {
+			shipment := x.Receive(bundle.Notice{Reference: bundle.Reference{ID: fuzzedShipment}}, "")
+			defer shipment.Release()
+			synctest.Wait()
+			to := encoded(t, referral{Sources: []string{"sibling"}, Patience: time.Second})
+			body := append(appendNumbers(nil, fuzzedShipment), to...)
+			require.NoError(t, x.session(referrer, bulkService).takeReferral(t.Context(), body))
+
+			x.SetSources([]string{"next"})
+			synctest.Wait()
+			require.Equal(t, goesOn, !parallel.IsClosed(shipment.detour.done), referrer)
+		})
+	}
 }
