@@ -29,9 +29,13 @@ type parent struct {
 	from reflog.Position
 	// busyUntil is when the parent stops counting as busy, unless a new entry or more of a long record comes.
 	busyUntil time.Duration
+	// strainedAt is when it last had a backlog, or had lately been unsound.
+	strainedAt time.Duration
 	// unread is what the host last had of an unfinished record.
 	unread    uint64
 	failedJob bool
+	// shipping is parentIsShipping, as of the latest decision.
+	shipping bool
 }
 
 // use ranks what an upstream is good for.
@@ -143,6 +147,10 @@ func (f *Follower) follow(u *upstream) {
 	if (f.parentHasBacklog() || f.parent.unread > longMessage) && f.parent.fork == "" {
 		f.host.HangUp(f.parent.address) // its sockets may hold megabytes that the new parent will send too
 	}
+	if p := f.parent.upstream; p != nil && !f.isSound(p) && f.host.IsShipping(p.address) {
+		f.shippersLeft++
+	}
+	f.changes++
 	// It cannot have sent anything yet. A node that took that for idleness would ask one upstream after another for the
 	// same backlog.
 	f.parent = parent{upstream: u, since: f.now, from: f.position(), busyUntil: f.now + busyFor}

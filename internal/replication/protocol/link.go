@@ -26,6 +26,8 @@ type Up struct {
 	// ShippedToo adds to those the entries whose chunks are in shipments. This upstream can be asked for them.
 	ShippedToo bool     `cbor:",omitempty"`
 	Sharing    *Sharing `cbor:",omitempty"`
+	// Narrow says that the follower's line is likely to be full, so that entries should go first from the start.
+	Narrow bool `cbor:",omitempty"`
 
 	Ask     *Ask     `cbor:",omitempty"`
 	Reports []Report `cbor:",omitempty"`

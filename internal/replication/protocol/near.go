@@ -69,9 +69,10 @@ func (f *Follower) nearOneServes() bool {
 	return false
 }
 
-// blameRegionLink keeps the node at home for a while, if the parent that it is leaving for being slow is far.
+// blameRegionLink keeps the node at home for a while, if the parent that it is leaving for being slow is far. One that says
+// that it has no route, as during an election, shows nothing about the link.
 func (f *Follower) blameRegionLink() {
-	if u := f.parent.upstream; u != nil && f.isFar(u) && f.now >= f.farWasSlow.Until() {
+	if u := f.parent.upstream; u != nil && f.isFar(u) && len(u.offer.Route.Path) > 0 && f.now >= f.farWasSlow.Until() {
 		f.farWasSlow.Begin(f.now, backoff.Range{Shortest: f.config.Settings.MaxStaleness / 2, Longest: longestAvoided})
 	}
 }

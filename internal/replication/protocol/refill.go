@@ -18,6 +18,7 @@ type refill struct {
 	// staleAt is the position at which the node was last stale, or first current after that.
 	staleAt  reflog.Position
 	wasStale bool
+	hasGap   bool
 }
 
 // NoteWhole says at which position the node last had all the data that it keeps. It reports whether the node is
@@ -28,7 +29,7 @@ func (f *Follower) NoteWhole(now time.Duration, wholeAt reflog.Position) (refill
 	if stale || state.wasStale {
 		state.staleAt = position
 	}
-	state.wholeAt, state.wasStale = wholeAt, stale
+	state.wholeAt, state.wasStale, state.hasGap = wholeAt, stale, wholeAt < position
 	return wholeAt < state.staleAt
 }
 

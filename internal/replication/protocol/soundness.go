@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"github.com/relaychain/relaychain/internal/base/backoff"
+)
 
 // Small entries race down several feeds, so no timer here decides how soon a change shows. These rules only find a
 // parent that no longer brings the rest: big entries, backlogs, chunks and proofs.
@@ -15,6 +19,8 @@ const (
 	longMessage = 2 << 10
 	// steadyFor is how long a preferred upstream must have been sound before the node goes back to it.
 	steadyFor = 2 * time.Second
+	// manyChanges of parent in a row are more than the fault of one or two upstreams explains.
+	manyChanges = 5
 )
 
 // isSound reports whether u reaches the leader and, as far as can be told, passes on its changes without delay.
@@ -26,7 +32,7 @@ func (f *Follower) isSound(u *upstream) bool {
 		return false
 	}
 	if u == f.parent.upstream {
-		return !f.isLetDown() && (u.lateness < lateAfter || f.parentIsBusy())
+		return !f.isLetDown() && (u.lateness < lateAfter || f.parentIsBusy() || f.parent.shipping)
 	}
 	return u.lateness < lateAfter && u.roundTrip() < unprovenAfter
 }
@@ -43,9 +49,13 @@ func (f *Follower) isSteady(u *upstream) bool {
 
 func (f *Follower) parentIsBusy() bool { return f.parent.upstream != nil && f.now < f.parent.busyUntil }
 
-// parentHasBacklog reports whether entries are queued for this node, at the parent or on the way from it.
+// parentHasBacklog reports whether entries are queued for this node, at the parent or on the way from it. Shipments
+// on a full line count too, unless the parent is far: a replica that stayed for those would starve its relay for ever.
 func (f *Follower) parentHasBacklog() bool {
 	p := f.parent
+	if p.shipping && !f.isFar(p.upstream) {
+		return true
+	}
 	return f.parentIsBusy() && (p.unread > longMessage || p.offer.Head.Position > f.position() ||
 		max(p.lateness, f.behindFor()) >= crowdedAfter)
 }
@@ -76,14 +86,14 @@ func (f *Follower) isLetDown() bool {
 	if f.freshness.unanswered() {
 		forProof = f.now - max(f.freshness.waitingSince, f.parent.since)
 	}
-	busy, parentUse := f.parentIsBusy(), f.useOf(f.parent.upstream)
+	busy, parentUse := f.parentIsBusy() || f.parent.shipping, f.useOf(f.parent.upstream)
 	for _, u := range f.upstreams {
 		// A short cut is ahead of the listed tree by design.
 		if u != f.parent.upstream && f.useOf(u) >= parentUse && (busy || f.mayBeParent(u)) {
 			forEntry = max(forEntry, min(u.waited(f.now, f.Received()), f.now-f.parent.since))
 		}
 	}
-	if forProof >= unprovenAfter && !f.parentHasBacklog() {
+	if forProof >= unprovenAfter && !f.parentHasBacklog() && !f.parent.shipping {
 		return true
 	}
 	if busy {
@@ -127,10 +137,29 @@ func (f *Follower) watchParent() {
 		p.heardAt, p.busyUntil = f.now, f.now+busyFor
 	}
 	p.unread = unread
+	if p.shipping = f.parentIsShipping(); p.shipping {
+		p.heardAt = f.now
+	}
 	if f.lag() < crowdedAfter {
 		p.from = f.position()
 	}
 	if f.now-p.since > longestAvoided && !f.parentHasBacklog() {
-		f.busyParentsLeft = 0
+		f.busyParentsLeft, f.shippersLeft = 0, 0
 	}
+	if f.parentHasBacklog() || f.now-p.unsoundAt < steadyFor {
+		p.strainedAt = f.now
+	} else if f.changes > 0 && f.now-max(p.strainedAt, p.since) >= steadyFor {
+		f.settleDown()
+	}
+}
+
+// settleDown ends a search for a parent. If many in a row were too slow, the node's own line was, so it avoids none of them
+// any longer, and may go back to the one that it prefers.
+func (f *Follower) settleDown() {
+	if f.changes >= manyChanges {
+		for _, u := range f.upstreams {
+			u.avoided = backoff.Backoff{}
+		}
+	}
+	f.changes = 0
 }

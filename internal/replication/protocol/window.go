@@ -8,13 +8,18 @@ import (
 )
 
 // Entries apply in order, so on a link that records have filled, every later change would wait for all of them. A
-// link therefore carries only a window of long records, and another of small ones. Beyond that the upstream detaches their bundles: the entry goes
+// link therefore carries only a window of each kind of bundle. Beyond that the upstream detaches them: the entry goes
 // at once, and the bundle follows as a shipment, which gives way to the log.
 const (
 	// The window is leastWindow bytes, and as many more as the link has lately delivered within windowTime.
 	leastWindow = 256 << 10
 	windowTime  = 150 * time.Millisecond
 	peakLasts   = 10 * time.Second
+	// lateWindow takes the place of leastWindow while entries are late. Beside much bulk, the log may have a tenth of its
+	// link, and a full window then takes many seconds.
+	lateWindow = 16 << 10
+	// maxTiny is the longest bundle that is likely to be of one row.
+	maxTiny = 2 << 10
 	// A ref floods a link if it has had floodBytes of the small bundles lately.
 	floodBytes = leastWindow / 8
 	// FloodPause is how long a link rests after it has detached small bundles, so that many make one shipment.
@@ -39,6 +44,8 @@ type Receipt struct {
 	Stored reflog.Position
 	// Local closes the window that earlier receipts have opened: the link has turned out to be shorter than localTrip.
 	Local bool `cbor:",omitempty"`
+	// Late says that entries take over lateAfter to reach the follower.
+	Late bool `cbor:",omitempty"`
 }
 
 // window is the upstream's account of one link.
@@ -47,13 +54,39 @@ type window struct {
 	open, entriesFirst bool
 	// shut says that no long bundle goes with its entry. Siblings that catch up would each fill a window on one link.
 	shut bool
+	// narrow is that of the subscription, until the head has been sent. late is that of the last receipt.
+	narrow, late bool
+	// least is the part of the window that does not depend on the link's rate.
+	least int
 	// waiting is a head that has yet to be sent, and since when. Its head is zero if all are sent.
 	waiting sighting
 	// The follower subscribed, or was last sent the head, at since, and its cursor was then at from.
-	since       time.Duration
-	from        reflog.Position
-	long, small flow
-	lately      shares
+	since  time.Duration
+	from   reflog.Position
+	flows  [bundleKinds]flow
+	lately shares
+}
+
+// Each kind of bundle has a window of its own, so that a writer which fills one leaves the others' commits whole.
+const (
+	longBundles = iota
+	// floodingBundles are the small ones of the refs that flood the link.
+	floodingBundles
+	smallBundles
+	tinyBundles
+	bundleKinds
+)
+
+func (w *window) flowFor(entry *reflog.Entry, size int) *flow {
+	switch {
+	case size > MaxSmallRecord:
+		return &w.flows[longBundles]
+	case w.lately.add(entry.Changes[0].Ref, size) >= floodBytes:
+		return &w.flows[floodingBundles]
+	case size > maxTiny:
+		return &w.flows[smallBundles]
+	}
+	return &w.flows[tinyBundles]
 }
 
 // flow counts the bundles of one kind.
@@ -95,28 +128,31 @@ func (s *shares) add(ref reflog.Ref, size int) (share int) {
 }
 
 // restart begins a subscription. What an earlier one sent beyond the follower's position is still on the link, and counts.
-func (w *window) restart(now time.Duration, after reflog.Position, isSibling bool) {
-	had := Receipt{Received: after, Stored: after}
-	w.long.take(now, had)
-	w.small.take(now, had)
-	w.open, w.since, w.from, w.waiting = w.open || isSibling, now, after, sighting{}
-	w.entriesFirst = w.entriesFirst && w.long.owed+w.small.owed > 0
+func (w *window) restart(now time.Duration, after reflog.Position, isSibling, narrow bool) {
+	w.settle(now, Receipt{Received: after, Stored: after})
+	w.open, w.narrow, w.late = w.open || isSibling || narrow, narrow, false
+	w.since, w.from, w.waiting = now, after, sighting{}
+	w.entriesFirst = w.entriesFirst && slices.ContainsFunc(w.flows[:], func(f flow) bool { return f.owed > 0 })
 }
 
-// review decides whether entries go first. They do at once for a sibling, whose courier may have the bundles already.
+// review decides whether entries go first. They do at once on a narrow line, and for a sibling, whose courier may have the
+// bundles already.
 func (w *window) review(now time.Duration, sent, head reflog.Position, isSibling bool) {
 	if sent >= head {
 		w.waiting = sighting{}
 	} else if sent >= w.waiting.head {
 		w.waiting = sighting{head, now}
 	}
-	w.shut = isSibling && head > sent+levelWithin
+	w.shut, w.least = (isSibling || w.narrow) && head > sent+levelWithin, leastWindow
+	if w.late || w.narrow && w.shut {
+		w.least = lateWindow
+	}
 	switch {
 	case sent >= head:
-		w.entriesFirst, w.since, w.from = true, now, sent
+		w.entriesFirst, w.narrow, w.since, w.from = true, false, now, sent
 	case head-sent > maxHurried:
 		w.entriesFirst = false
-	case isSibling, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
+	case isSibling, w.narrow, now-w.since >= slowCatchUp && float64(head-sent)/slowCatchUp.Seconds() > w.pace(now, sent):
 		w.entriesFirst = true
 	}
 }
@@ -127,9 +163,14 @@ func (w *window) pace(now time.Duration, sent reflog.Position) float64 {
 }
 
 func (w *window) take(now time.Duration, r Receipt) {
-	w.open = !r.Local
-	w.long.take(now, r)
-	w.small.take(now, r)
+	w.open, w.late = !r.Local, r.Late
+	w.settle(now, r)
+}
+
+func (w *window) settle(now time.Duration, r Receipt) {
+	for i := range w.flows {
+		w.flows[i].take(now, r)
+	}
 }
 
 func (f *flow) take(now time.Duration, r Receipt) {
@@ -153,7 +194,7 @@ func (w *window) hasBacklog(now time.Duration) bool {
 	return w.waiting.head != 0 && now-w.waiting.at >= crowdedAfter
 }
 
-func (f *flow) isFull(now time.Duration) bool {
+func (f *flow) isFull(now time.Duration, least int) bool {
 	f.delivered = slices.DeleteFunc(f.delivered, func(b sentBundle) bool { return now-b.deliveredAt > windowTime })
 	var delivered int
 	for _, b := range f.delivered {
@@ -162,7 +203,7 @@ func (f *flow) isFull(now time.Duration) bool {
 	if delivered >= f.peak || now-f.peakAt >= peakLasts {
 		f.peak, f.peakAt = delivered, now
 	}
-	return f.owed >= leastWindow+f.peak
+	return f.owed >= least+f.peak
 }
 
 func (f *flow) count(sent sentBundle, detached bool) {
@@ -178,21 +219,16 @@ func (f *flow) count(sent sentBundle, detached bool) {
 }
 
 // Detaches must be called for each record that is sent with size bytes of chunks inline. It reports whether they are to
-// follow as a shipment. Small ones do only if their ref floods the link.
+// follow as a shipment.
 func (d *Downstream) Detaches(now time.Duration, entry *reflog.Entry, size int) bool {
 	w := &d.window
 	if !w.open || !w.entriesFirst || d.wants != AllEntries {
 		return false
 	}
-	kind, mayDetach := &w.long, true
-	if size <= MaxSmallRecord {
-		kind, mayDetach = &w.small, w.lately.add(entry.Changes[0].Ref, size) >= floodBytes
-	}
-	full := kind.isFull(now) || w.hasBacklog(now) || w.shut && size > MaxSmallRecord
-	if !full || mayDetach {
-		kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
-	}
-	return full && mayDetach
+	kind := w.flowFor(entry, size)
+	full := kind.isFull(now, w.least) || w.hasBacklog(now) || w.shut && size > MaxSmallRecord
+	kind.count(sentBundle{position: entry.Position, size: size, sentAt: now}, full)
+	return full
 }
 
 // MetDetached says that an entry has come without its bundle. So a link is full, and the extra feeds would bring such
@@ -218,6 +254,7 @@ func (f *Follower) sendReceipt() {
 	local := !f.isRelay() && u.shortestTrip < localTrip
 	if local && u.receipted || !local && !u.hasCourier() {
 		u.receipted = true
-		f.host.Send(u.address, Up{Receipt: &Receipt{Received: f.Received(), Stored: f.host.Stored(), Local: local}})
+		receipt := Receipt{Received: f.Received(), Stored: f.host.Stored(), Local: local, Late: f.isLate()}
+		f.host.Send(u.address, Up{Receipt: &receipt})
 	}
 }

@@ -110,6 +110,9 @@ func (x *Exchange) open(notice bundle.Notice) (s *Shipment, isNew bool) {
 // add creates a shipment with one hold on it. The caller holds the depot's lock.
 func (x *Exchange) add(notice bundle.Notice) *Shipment {
 	d := &x.depot
+	if isMixed(notice.Reference) {
+		notice.Refs = nil // the entry that tells of it names only its own
+	}
 	s := &Shipment{Notice: notice, x: x, spool: newSpool(x.store.NewSpool()), fanOuts: map[bool]*fanOut{}, holds: 1}
 	s.life, s.drop = context.WithCancel(x.life)
 	context.AfterFunc(s.life, s.spool.close)

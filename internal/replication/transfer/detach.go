@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/relaychain/relaychain/internal/model/bundle"
@@ -12,12 +13,16 @@ import (
 )
 
 // Detached bundles are a shipment like any other to the node that takes them. One shipment has all the inline bundles of
-// one ref in a span of the log. It has no origin: it is named after the span's last entry, so any upstream that has the
-// bundles in its log can make it when it is asked for. See protocol/window.go.
+// one ref, or of all refs, in a span of the log. It has no origin: it is named after the span's last entry, so any upstream
+// that has the bundles in its log can make it when it is asked for. See protocol/window.go.
 
 const (
 	// detachedMark is the top two bits of such a shipment's ID. The ID of any other has the top bit set.
 	detachedMark = 1
+	// mixedBit is set in the ID of one that is for all refs. That takes the place of over mostUnmixed shipments, since each
+	// costs every node a file and a stage.
+	mixedBit    = 1 << 61
+	mostUnmixed = 4
 	// MaxSpan bounds the bytes of the records that Detach is given, unless there is only one.
 	MaxSpan = 256 << 10
 )
@@ -29,15 +34,20 @@ func Detach(records []store.Record, detaches func(store.Record) bool) {
 		defer Detach(records[at+1:], detaches) // no span reaches across another shipment, which it may build on
 		records = records[:at]
 	}
-	spans := map[reflog.Ref][]int{}
+	byRef := map[reflog.Ref][]int{}
+	var all []int
 	for i, record := range records {
-		if ref, ok := refOf(record); ok && (detaches(record) || spans[ref] != nil) {
-			spans[ref] = append(spans[ref], i)
+		if ref, ok := refOf(record); ok && (detaches(record) || byRef[ref] != nil) {
+			byRef[ref], all = append(byRef[ref], i), append(all, i)
 		}
+	}
+	spans, mixed := slices.Collect(maps.Values(byRef)), uint64(0)
+	if len(spans) > mostUnmixed {
+		spans, mixed = [][]int{all}, mixedBit
 	}
 	for _, span := range spans {
 		first, last := records[span[0]].Entry, records[span[len(span)-1]].Entry
-		reference := bundle.Refer(nil, bundle.Reference{ID: detachedID(first.After(), last), After: first.After()})
+		reference := bundle.Refer(nil, bundle.Reference{ID: detachedID(first.After(), last) | mixed, After: first.After()})
 		for _, i := range span {
 			records[i].Bundle = reference
 		}
@@ -53,11 +63,15 @@ func refOf(record store.Record) (ref reflog.Ref, ok bool) {
 }
 
 func detachedID(after reflog.Position, last *reflog.Entry) uint64 {
-	return (binary.LittleEndian.Uint64(last.Hash[:])+uint64(after))<<2>>2 | detachedMark<<62
+	return (binary.LittleEndian.Uint64(last.Hash[:])+uint64(after))<<3>>3 | detachedMark<<62
 }
 
 // IsDetached reports whether a shipment is of detached bundles.
 func IsDetached(shipment bundle.Reference) bool { return shipment.ID>>62 == detachedMark }
+
+func isMixed(shipment bundle.Reference) bool {
+	return IsDetached(shipment) && shipment.ID&mixedBit != 0
+}
 
 // A follower asks for a detached bundle when its turn is near: among the first fetchAhead of its refs, and the first
 // maxFetching of all. So a backlog of any length takes no more shipments, and none of them waits until it is given up.
@@ -116,14 +130,16 @@ func (x *Exchange) detachedIn(shipment bundle.Reference) (span []store.Record) {
 			after, size = record.Entry.Position, size+len(record.Entry.Bytes())+len(record.Bundle)
 		}
 		records = append(records, more...)
-		end = slices.IndexFunc(records, func(r store.Record) bool { return detachedID(shipment.After, r.Entry) == shipment.ID })
+		end = slices.IndexFunc(records, func(r store.Record) bool {
+			return detachedID(shipment.After, r.Entry) == shipment.ID&^mixedBit
+		})
 	}
 	if end < 0 {
 		return nil
 	}
 	ref, _ := refOf(records[end])
 	for _, record := range records[:end+1] {
-		if its, ok := refOf(record); ok && its == ref {
+		if its, ok := refOf(record); ok && (its == ref || isMixed(shipment)) {
 			span = append(span, record)
 		}
 	}

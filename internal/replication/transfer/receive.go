@@ -205,7 +205,11 @@ func (s *Shipment) ask(ctx context.Context, source *session) error {
 }
 
 func (s *Shipment) rest() want {
-	return want{Notice: s.Notice, Position: s.landedPosition(), Offset: s.spool.extent().size}
+	position := s.landedPosition()
+	if position == 0 && IsDetached(s.Reference) {
+		position = s.After + 1 // it was pushed, and a courier that has the commit must not fetch it again
+	}
+	return want{Notice: s.Notice, Position: position, Offset: s.spool.extent().size}
 }
 
 // takePart gives a part to its spool. It ignores those of a shipment that is not wanted here.

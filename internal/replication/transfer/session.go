@@ -231,7 +231,11 @@ func (s *session) takeNotice(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	shipment := s.x.Receive(notice, "")
+	var shipment *Shipment
+	// A relay that catches up pushes old bundles. A replica that has them would ask for them afar once it had left that relay.
+	if !IsDetached(notice.Reference) || s.x.store == nil || s.x.store.WholeAt() <= notice.After {
+		shipment = s.x.Receive(notice, "")
+	}
 	// A relay may have no use for it, and yet have asked for it on behalf of a follower.
 	if shipment == nil && s.x.depot.find(notice.ID) == nil {
 		return s.send(ctx, kindDrop, appendNumbers(nil, notice.ID))

@@ -59,6 +59,9 @@ func (x *Exchange) SetWays(addresses []string, ways Ways) (former Ways) {
 	x.steering.Lock()
 	defer x.steering.Unlock()
 	old := x.sources.Load()
+	if ways.Entrance != old.Entrance {
+		x.stalls.forgive(ways.Entrance) // or each sibling would go on asking afar, although its relay is back
+	}
 	if ways != old.Ways || !slices.Equal(addresses, old.addresses) {
 		x.replaceSources(newSources(addresses, ways))
 	}

@@ -59,6 +59,24 @@ func (s *session) idleSince(began time.Time) time.Duration {
 	return max(0, min(s.aliveAt.Sub(began), s.aliveAt.Sub(s.fedAt))) - s.slack()
 }
 
+// longestSegment is how long a piece of a frame takes on the slowest line that is catered for, which has 11 kB a second.
+const longestSegment = 1500 * time.Millisecond
+
+// IsArrivingFrom reports whether a source owes this node bulk, and is sending it.
+func (x *Exchange) IsArrivingFrom(address string) bool {
+	x.sessions.mu.Lock()
+	s := x.sessions.open[sessionKey{address, bulkService.Name}]
+	x.sessions.mu.Unlock()
+	if s == nil || !s.connected.Load() {
+		return false
+	}
+	idle := s.idleSince(s.dialledAt)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	inFrame := s.owedSince.After(s.aliveAt)
+	return len(s.calls) > 0 && time.Since(s.owedSince) < longestSegment && (inFrame || idle < longestSegment)
+}
+
 // stalled records that the server was given up, and returns the error for that.
 func (s *session) stalled() error {
 	s.x.stalls.note(s.sessionKey)
@@ -78,6 +96,13 @@ func (st *stalls) note(source sessionKey) {
 		st.at = map[sessionKey]time.Time{}
 	}
 	st.at[source] = time.Now()
+}
+
+// forgive forgets the stalls of a node.
+func (st *stalls) forgive(address string) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	maps.DeleteFunc(st.at, func(source sessionKey, _ time.Time) bool { return source.address == address })
 }
 
 // recent returns the stalls that still count. The caller holds the lock.

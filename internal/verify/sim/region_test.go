@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -112,6 +111,15 @@ func (r *region) requireLagWithin(limit time.Duration) {
 	r.worstLag = 0
 }
 
+func (r *region) requireOnReplicas(root chunk.Addr) {
+	for _, n := range r.replicas {
+		view := n.process.store.View()
+		_, err := chunktest.Walk(ctx, view, root)
+		view.Release()
+		r.must(err, n.Name, "read a commit that came after the burst")
+	}
+}
+
 // requireWell demands that the replicas follow their relay, and get a commit and its data at once.
 func (r *region) requireWell(commit chunktest.Shape) {
 	r.worstLag = 0
@@ -178,12 +186,7 @@ func TestABurstDelaysNoOtherBranch(t *testing.T) {
 				edit := r.graph.Tree(middlingCommit)
 				r.primary.set("main", edit)
 				r.runFor(2500 * time.Millisecond) // in its turn, and not after the bot's backlog
-				for _, n := range r.replicas {
-					view := n.process.store.View()
-					_, err := chunktest.Walk(ctx, view, edit.Root)
-					view.Release()
-					r.must(err, n.Name, "read a commit that came after the burst")
-				}
+				r.requireOnReplicas(edit.Root)
 				r.runFor(12500 * time.Millisecond) // that backlog needs 10 s
 				if i := slices.IndexFunc(r.replicas, func(n *node) bool { return !n.isCurrent() }); i >= 0 {
 					r.fail("%s is not whole", r.replicas[i].Name)
@@ -562,15 +565,21 @@ func TestAFloodOfSmallCommitsDelaysNoOtherBranch(t *testing.T) {
 }
 
 func TestAFloodOverManyBranchesDelaysNoOtherBranch(t *testing.T) {
-	var lag time.Duration
-	inRegion(t, nil, func(r *region) {
-		r.otherBots = 1000
-		r.write(smallCommit, 2, 5*time.Second)
-		r.worstLag = 0
-		r.write(smallCommit, 2, 5*time.Second)
-		lag = r.worstLag
-	})
-	knownbug.Open(t, "flood-over-many-branches", "a replica lags", func(t require.TestingT) {
-		require.LessOrEqual(t, lag, time.Second, "a replica lags")
-	})
+	for _, branches := range []int{20, 1000} {
+		t.Run(fmt.Sprint(branches), func(t *testing.T) {
+			inRegion(t, nil, func(r *region) {
+				r.otherBots = branches
+				r.write(smallCommit, 2, 5*time.Second)
+				r.worstLag = 0
+				r.write(smallCommit, 2, 4*time.Second)
+				edit := r.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 200})
+				r.primary.set("main", edit)
+				r.write(smallCommit, 2, time.Second)
+				r.requireLagWithin(time.Second)
+				r.requireOnReplicas(edit.Root)
+				r.write(smallCommit, 0.1, 16*time.Second) // the backlog needs 11 s, if it crosses once
+				r.requireWell(smallCommit)
+			})
+		})
+	}
 }

@@ -1,0 +1,30 @@
+package protocol
+
+// A follower knows better than any upstream that its own line is full, since each of those sees only its own link, and only
+// from the latest subscription on. To change parent does not help then, and wastes all that was on its way.
+
+// manyShippersLeft are more than faults of their own explain.
+const manyShippersLeft = 3
+
+// lineIsFull reports whether bundles come detached, or parents were left in vain. A short link is hardly the narrow place.
+func (f *Follower) lineIsFull(to *upstream) bool {
+	return to.shortestTrip >= localTrip &&
+		(f.feeds.detached != 0 || f.busyParentsLeft > 0 || f.shippersLeft >= manyShippersLeft)
+}
+
+// isNarrow reports whether entries should go first from the start of a subscription. By the time that u saw the need, its
+// sockets could hold megabytes ahead of the next proof. A node that lacks data shares a long link with its own fill, and
+// one that has been away with those that stood in for it.
+func (f *Follower) isNarrow(u *upstream) bool {
+	wasAway := f.freshness.Settled != 0 && !f.freshness.Within(f.now, maxAskInterval+behindAfter)
+	return f.lineIsFull(u) || u.shortestTrip >= localTrip && (wasAway || f.isLate() || f.freshness.refill.hasGap)
+}
+
+// isLate reports whether entries are reaching the node too late to wait for any bundles.
+func (f *Follower) isLate() bool { return f.lag() >= lateAfter }
+
+// parentIsShipping reports whether the parent's own shipments fill the line. Its offers and proofs wait behind those, so
+// their delay is no fault.
+func (f *Follower) parentIsShipping() bool {
+	return f.lineIsFull(f.parent.upstream) && f.host.IsShipping(f.parent.address)
+}
