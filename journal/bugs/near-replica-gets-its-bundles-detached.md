@@ -14,4 +14,4 @@ window, and none followed, so after 256 KiB the link counted as full for good.
 
 **Test.** `TestANearReplicaWhoseFirstProbeWasSlowKeepsItsBundles` in `internal/replication/protocol`, seen to fail without the fix.
 
-**Cost.** One more field in a receipt, which an older node ignores.
+**Cost.** One more field in a receipt.

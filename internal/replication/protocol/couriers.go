@@ -24,8 +24,6 @@ const (
 	// refusalLasts is how long a replica is not referred to a courier that has failed it, and maxRefusals bounds those.
 	refusalLasts = time.Minute
 	maxRefusals  = 16
-	// maxContenders bounds the couriers that begin at once because their siblings have found the others late before.
-	maxContenders = 3
 	// maxNameSize has room for any name or address.
 	maxNameSize = 300
 )
@@ -67,6 +65,8 @@ type Couriers struct {
 	// families has the couriers of each family of siblings, in order of precedence. There is one for each kind of
 	// subscription, and more only while some siblings refuse it, or are too far behind it.
 	families map[family][]*courier
+	// refusedAt says when a sibling last refused each courier, by address.
+	refusedAt map[string]time.Duration
 }
 
 // family is the siblings of one home behind a far link, or else all that are near.
@@ -77,13 +77,15 @@ type family struct {
 
 // NewCouriers takes the public key for the signatures of the upstream's records.
 func NewCouriers(key [32]byte) *Couriers {
-	return &Couriers{key: key, families: map[family][]*courier{}}
+	return &Couriers{key: key, families: map[family][]*courier{}, refusedAt: map[string]time.Duration{}}
 }
 
 type courier struct {
 	address string
 	wants   Entries
 	lacking bool
+	// suspect says that it was refused shortly before this term.
+	suspect bool
 	// It has been sent the entries in (from, sent], and has reported those up to has.
 	from, sent, has reflog.Position
 	since, heardAt  time.Duration
@@ -95,7 +97,7 @@ type courier struct {
 // byPrecedence puts first the courier that most siblings are content with. One that they have all left then takes from
 // its successor, so refusals replace a courier and do not add to them.
 func byPrecedence(a, b *courier) int {
-	return cmp.Or(falseFirst(a.lacking, b.lacking), cmp.Compare(b.takers, a.takers))
+	return cmp.Or(falseFirst(a.lacking, b.lacking), falseFirst(a.suspect, b.suspect), cmp.Compare(b.takers, a.takers))
 }
 
 // refusal is a Refusal as its upstream remembers it.
@@ -105,7 +107,9 @@ type refusal struct {
 	during *courier
 }
 
-func (r refusal) binds() bool { return r.during == nil || !r.during.retired }
+func (r refusal) isOver(now time.Duration) bool {
+	return now-r.at >= refusalLasts || r.during != nil && r.during.retired
+}
 
 // seat is the place of one subscription among its siblings. The lock of the Couriers guards the couriers in it.
 type seat struct {
@@ -127,17 +131,32 @@ func (s *seat) take(now time.Duration, sharing *Sharing) {
 	if s.refused == nil {
 		s.refused = map[string]refusal{}
 	}
+	if last != nil && last.address == sharing.Refuses.Address {
+		s.noteRefused(now, last.address)
+	}
 	if !sharing.Refuses.ForDelay {
 		last = nil
-	}
-	if len(s.refused) >= maxRefusals {
-		s.mu.Lock()
-		maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return !r.binds() })
-		s.mu.Unlock()
 	}
 	if sharing.Refuses.Address != "" && len(s.refused) < maxRefusals {
 		s.refused[sharing.Refuses.Address] = refusal{at: now, during: last}
 	}
+}
+
+func (c *Couriers) noteRefused(now time.Duration, address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.refusedAt, func(_ string, at time.Duration) bool { return now-at >= refusalLasts })
+	c.refusedAt[address] = now
+}
+
+func (s *seat) isSuspect(now time.Duration) bool {
+	at, refused := s.refusedAt[s.sharing.Address]
+	return refused && now-at < refusalLasts
+}
+
+// supplants reports whether the replica should be the courier in the place of a suspect one that has just begun.
+func (s *seat) supplants(now time.Duration, c *courier) bool {
+	return c.suspect && now-c.since < leastTerm && s.sharing.Address != "" && !s.sharing.Lacking && !s.isSuspect(now)
 }
 
 func (s *seat) isShared() bool { return s.sharing.Home != "" }
@@ -185,7 +204,7 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 	if s.own != nil {
 		s.own.sent, s.own.heardAt = cursor, heardAt
 	}
-	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return now-r.at >= refusalLasts })
+	maps.DeleteFunc(s.refused, func(_ string, r refusal) bool { return r.isOver(now) })
 	var next *courier
 	if s.sharing.Near {
 		// A near courier keeps only what comes while it has takers, so a replica must first have caught up.
@@ -202,7 +221,7 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 		next.takers++
 	} else if s.own == nil && s.sharing.Address != "" {
 		s.own = &courier{
-			address: s.sharing.Address, wants: wants, lacking: s.sharing.Lacking,
+			address: s.sharing.Address, wants: wants, lacking: s.sharing.Lacking, suspect: s.isSuspect(now),
 			from: cursor, sent: cursor, since: now, heardAt: heardAt,
 		}
 		s.families[s.family()] = append(s.families[s.family()], s.own)
@@ -214,16 +233,9 @@ func (s *seat) update(now, heardAt time.Duration, wants Entries, cursor, head re
 func (s *seat) farCourier(now time.Duration, wants Entries, cursor reflog.Position) *courier {
 	family, precedes := s.families[s.family()], true
 	slices.SortStableFunc(family, byPrecedence)
-	if s.own == nil {
-		family = slices.SortedStableFunc(slices.Values(family), func(a, b *courier) int {
-			return cmp.Or(byPrecedence(a, b), falseFirst(s.hasRefused(a), s.hasRefused(b)))
-		})
-	}
 	for _, c := range family {
 		precedes = precedes && c != s.own
-		// One that was late in an earlier term gets a rival, to which the siblings then go.
-		rivalled := s.hasRefused(c) && s.own == nil && s.sharing.Address != "" && c.takers == 0 && len(family) < maxContenders
-		suits := c.wants == wants && s.mayUse(now, c) && !rivalled && (!c.lacking || s.sharing.Lacking)
+		suits := c.wants == wants && s.mayUse(now, c) && (!c.lacking || s.sharing.Lacking) && !s.supplants(now, c)
 		if suits && c.from <= cursor && (precedes && cursor <= c.sent+MaxEarly || cursor+MaxEarly < c.sent) {
 			return c
 		}
@@ -231,14 +243,9 @@ func (s *seat) farCourier(now time.Duration, wants Entries, cursor reflog.Positi
 	return nil
 }
 
-func (s *seat) hasRefused(c *courier) bool {
-	_, refused := s.refused[c.address]
-	return refused
-}
-
 func (s *seat) mayUse(now time.Duration, c *courier) bool {
-	r, refused := s.refused[c.address]
-	return (!refused || !r.binds()) && now-c.heardAt < courierSilence
+	_, refused := s.refused[c.address]
+	return !refused && now-c.heardAt < courierSilence
 }
 
 // noteReported takes the position of a replica, which may be a courier.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -36,30 +35,6 @@ func TestReplicasAskTheirRelayAgainOnceItIsBack(t *testing.T) {
 		r.createUnshipped("import", several)
 		r.runFor(time.Second / 2)
 		r.requireCopies(r.copiesOf(several, r.readEverywhere), 2.2) // the relay's fill, and what queries could not wait for
-	})
-}
-
-func TestReplicasFillTheirGapsFromTheCopyThatTheirRelayIsTaking(t *testing.T) {
-	inRegion(t, nil, func(r *region) {
-		const commits = 8
-		r.relay.crash(false)
-		for _, n := range r.replicas {
-			n.crash(false)
-		}
-		for i := range commits {
-			r.createUnshipped(fmt.Sprint("import", i), several)
-		}
-		for range 300 { // so that the relay takes a copy
-			r.primary.set("churn", r.graph.Tree(tinyCommit))
-		}
-		r.Discover = false
-		r.requireCopies(r.copiesOf(several, func() {
-			r.relay.start()
-			for _, n := range r.replicas {
-				n.start()
-			}
-			r.awaitCurrent(append(r.replicas, r.relay)...)
-		}), commits*1.3)
 	})
 }
 

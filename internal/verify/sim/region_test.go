@@ -446,12 +446,7 @@ func TestColdReadsEnterARegionOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRegion(t, []string{"east"}, func(r *region) {
-				for _, n := range r.replicas {
-					n.crash(false)
-					n.Keeps, n.cacheSize = only(), 1<<30
-					n.start()
-				}
-				r.runFor(5 * time.Second)
+				r.keepNothing()
 				fault(r.relay)
 				r.write(smallCommit, 0.1, 3*time.Second)
 				r.createUnshipped("import", several)
