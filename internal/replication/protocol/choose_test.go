@@ -188,3 +188,31 @@ func TestAForkInABacklogIsNotForgottenWithItsConnection(t *testing.T) {
 	require.False(t, host.hungUp)
 	require.Equal(t, status.Fork, f.Problems(0)[0].Kind)
 }
+
+func TestANodeThatFoundEveryParentSlowShunsNoneOnceItKeepsUp(t *testing.T) {
+	for changes, parent := range map[int]string{1: "standby", manyChanges: "preferred"} {
+		relays := []string{"preferred", "standby"}
+		f := NewFollower(0, Config{
+			Self:     status.Self{Name: "relay", Role: status.Relay},
+			Settings: Settings{Upstreams: relays, MaxStaleness: time.Minute},
+		}, &idleHost{})
+		offerAll := func(now time.Duration) {
+			for _, relay := range relays {
+				f.Offered(now, relay, Offer{Sequence: 1 + uint64(now), Route: Route{Path: []string{"primary", relay}}})
+			}
+		}
+		for _, relay := range relays {
+			f.Connected(0, relay, relay)
+		}
+		offerAll(0)
+		for range changes {
+			f.parent.failedJob = true
+			f.Tick(0)
+		}
+		require.Equal(t, "standby", f.parent.address)
+		for now := TickInterval; now < steadyFor+time.Second; now += TickInterval {
+			offerAll(now)
+		}
+		require.Equal(t, parent, f.parent.address, "after %d changes", changes)
+	}
+}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,5 +80,31 @@ func TestANearReplicaWhoseFirstProbeWasSlowKeepsItsBundles(t *testing.T) {
 		host.head.Position++
 		require.False(t, d.Detaches(now, &reflog.Entry{Mark: host.head.Mark}, receiptAfter))
 		f.Took(receiptAfter)
+	}
+}
+
+func TestAFollowerThatIsLateGetsFewBundlesWithItsEntries(t *testing.T) {
+	const size, head = 1 << 10, 1000
+	for name, c := range map[string]struct {
+		says   Up
+		window int
+	}{
+		"on time": {Up{Receipt: &Receipt{}}, leastWindow},
+		"late":    {Up{Receipt: &Receipt{Late: true}}, lateWindow},
+		"narrow":  {Up{Subscription: 2, Subscribe: new(reflog.Position), Narrow: true}, lateWindow},
+	} {
+		d := NewDownstream("relay", status.Relay, NewCouriers([32]byte{}))
+		require.NoError(t, d.Receive(time.Second, Up{Subscription: 1, Subscribe: new(reflog.Position)}))
+		d.Cursor(time.Second, 0)
+		require.NoError(t, d.Receive(time.Second, c.says))
+		d.Cursor(time.Second, head)
+		var attached int
+		for i := range reflog.Position(head) {
+			changes := []reflog.Change{{Ref: reflog.Ref{Name: fmt.Sprint(i)}}}
+			if !d.Detaches(time.Second, &reflog.Entry{Mark: reflog.Mark{Position: i + 1}, Changes: changes}, size) {
+				attached += size
+			}
+		}
+		require.Equal(t, c.window, attached, name)
 	}
 }
