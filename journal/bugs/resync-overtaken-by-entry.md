@@ -5,7 +5,7 @@
 - **State:** fixed
 
 **Found by** the simulator, once, in a full run of CI at a2eff72: "replica40 was resynced from position 5, although the floor is 5".
-It did not repeat in a few dozen further runs, so the cause is from reading, and is not proved.
+It did not repeat in a few dozen further runs. The cause was found by reading, and was later shown by forcing that order.
 
 **How it showed.** A node that could have gone on entry by entry took a snapshot. Its feed would show one marked resync in place of
 those entries. Nothing is lost.
@@ -19,6 +19,7 @@ a gap: the node read its position once to decide, and again to note where it had
 **Test.** `TestASnapshotIsRefusedOnceAnEntryHasOvertakenTheWishForIt` in `internal/replication/follower` holds an entry between
 the two steps while the snapshot's job runs, and was seen to fail without the wait and without the check of the position.
 `TestNoSnapshotIsTakenOnceAnEntryInHandReachesTheFloor` in `internal/replication/protocol` lands the entry after each
-reading in turn, and failed for that gap. `TestManyReplicas` is unchanged.
+reading in turn, and failed for that gap. `TestANodeIsNotResyncedIfTheEntryInItsHandsReachesTheFloor` forces the order
+in the simulator. Without the check of the position it fails with the very message that was first seen, in three runs of three.
 
 **Cost.** Such a node waits half a second before it tries another snapshot.

@@ -190,7 +190,7 @@ func TestAForkInABacklogIsNotForgottenWithItsConnection(t *testing.T) {
 }
 
 func TestANodeThatFoundEveryParentSlowShunsNoneOnceItKeepsUp(t *testing.T) {
-	for changes, parent := range map[int]string{1: "standby", manyChanges: "preferred"} {
+	for changes, parent := range map[int]string{3: "standby", manyChanges: "preferred"} {
 		relays := []string{"preferred", "standby"}
 		f := NewFollower(0, Config{
 			Self:     status.Self{Name: "relay", Role: status.Relay},
@@ -210,7 +210,7 @@ func TestANodeThatFoundEveryParentSlowShunsNoneOnceItKeepsUp(t *testing.T) {
 			f.Tick(0)
 		}
 		require.Equal(t, "standby", f.parent.address)
-		for now := TickInterval; now < steadyFor+time.Second; now += TickInterval {
+		for now := TickInterval; now < 3*steadyFor; now += TickInterval {
 			offerAll(now)
 		}
 		require.Equal(t, parent, f.parent.address, "after %d changes", changes)

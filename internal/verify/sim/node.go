@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -30,6 +31,8 @@ type node struct {
 	// cacheDir is real. Each process gets a copy, since a killed one takes a moment to let go of its own.
 	cacheDir  string
 	cacheSize int64
+	// format is that of the chunks which it receives.
+	format chunk.Format
 	// offset makes its clock unlike any other.
 	offset  atomic.Int64
 	process *process
@@ -43,7 +46,7 @@ type node struct {
 }
 
 func (w *world) addNode(placement Placement) *node {
-	n := &node{Placement: placement, w: w, disk: vfs.NewCrashableMem(),
+	n := &node{Placement: placement, w: w, disk: vfs.NewCrashableMem(), format: chunktest.Format{},
 		cacheSize: pick(w.plan, []int64{16 << 10, 1 << 30})}
 	for _, address := range n.Upstreams {
 		n.wires = append(n.wires, w.wire(w.plan, n.Name, address))
@@ -91,7 +94,7 @@ func (n *node) start() {
 	p.store = w.openStore(n.Name, n.disk, n.Role == status.Relay)
 	cache := diskcache.New(n.cacheDir, n.cacheSize)
 	opts := transfer.Options{
-		Credentials: p.credentials, Store: p.store, Format: chunktest.Format{}, Cache: cache,
+		Credentials: p.credentials, Store: p.store, Format: n.format, Cache: cache,
 	}
 	if n.Role == status.Replica {
 		opts.SiblingAddress = n.Name

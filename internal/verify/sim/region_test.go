@@ -336,8 +336,9 @@ func TestReplicasThatAreAllSlowCouriersTakeTheirOwnCopiesInTime(t *testing.T) {
 	})
 }
 
-// slowCourierCosts is the most lag that one slow courier may cause.
-const slowCourierCosts = 3 * time.Second
+// slowCourierCosts is the most lag that one slow courier may cause: a heartbeat, the patience of 2 s, and the least term of
+// a successor that was refused before.
+const slowCourierCosts = 4 * time.Second
 
 // throttle gives each link that a node has dialled a slow line of its own, until release.
 func throttle(n *node) (release func()) {
