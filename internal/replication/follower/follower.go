@@ -82,6 +82,8 @@ type Follower struct {
 	turn chan struct{}
 	// held is the record that waits for its shipments, or nil. The turn guards it.
 	held *heldRecord
+	// callOffs end the latest job of each kind. The lock guards them.
+	callOffs [protocol.JobKinds]context.CancelFunc
 	// lateJoins counts the joins in a row that timed out. It needs no lock, since one join runs at a time.
 	lateJoins    int
 	decisions    decision.Records

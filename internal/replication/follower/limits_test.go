@@ -107,6 +107,8 @@ func (emptyHost) HashAt(p reflog.Position) (reflog.Hash, bool) { return reflog.H
 func (emptyHost) Send(string, protocol.Up)                     {}
 func (emptyHost) Unread(string) uint64                         { return 0 }
 func (emptyHost) HangUp(string)                                {}
+func (emptyHost) CallOff(protocol.JobKind)                     {}
+func (emptyHost) IsShipping(string) bool                       { return false }
 func (emptyHost) Start(protocol.Job)                           {}
 func (emptyHost) Describe(*status.Node)                        {}
 func (emptyHost) Needed() reflog.Position                      { return 0 }

@@ -22,6 +22,7 @@ func (h *idleHost) Oldest() reflog.Position                  { return 0 }
 func (*idleHost) HashAt(reflog.Position) (reflog.Hash, bool) { return reflog.Hash{}, false }
 func (*idleHost) Unread(string) uint64                       { return 0 }
 func (*idleHost) IsShipping(string) bool                     { return false }
+func (*idleHost) CallOff(JobKind)                            {}
 func (*idleHost) HangUp(string)                              {}
 func (*idleHost) Send(string, Up)                            {}
 func (h *idleHost) Start(job Job)                            { h.jobs = append(h.jobs, job) }

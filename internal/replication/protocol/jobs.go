@@ -22,7 +22,8 @@ const (
 	Snapshot
 	// Backfill extends the node's log back to the floor.
 	Backfill
-	jobKinds
+	// JobKinds counts the kinds.
+	JobKinds
 )
 
 func (k JobKind) String() string { return [...]string{"join", "snapshot", "backfill"}[k] }
@@ -42,6 +43,24 @@ type Job struct {
 type jobState struct {
 	running   bool
 	notBefore time.Duration
+	// with is the upstream of the running job, until that is called off.
+	with *upstream
+	// calledOff counts such jobs in a row.
+	calledOff uint
+}
+
+// callOffJobs ends the jobs whose upstream has fallen silent, if another can do them. Each in a row is borne twice as long,
+// since a job's own bytes may be what delays the offers.
+func (f *Follower) callOffJobs() {
+	for kind := range JobKinds {
+		state, parent := &f.jobs[kind], f.wayUp()
+		if u := state.with; u != nil && parent != nil && u != parent && u.heard() && slices.Contains(f.upstreams, u) &&
+			f.now-u.heardAt >= silentAfter<<state.calledOff && f.isSound(parent) {
+			state.with = nil
+			state.calledOff++
+			f.host.CallOff(kind)
+		}
+	}
 }
 
 func (f *Follower) startJobs() {
@@ -76,7 +95,7 @@ func (f *Follower) startJob(kind JobKind, u *upstream, head reflog.Head) {
 	if state.running || f.now < state.notBefore {
 		return
 	}
-	state.running = true
+	state.running, state.with = true, u
 	self := f.config.Self
 	var described status.Node
 	if kind == JoinCluster {
@@ -113,7 +132,10 @@ func AcceptSnapshot(log Log, wantedAt reflog.Position, snapshot reflog.Head) err
 // Finished says how a job ended. start is the result of a JoinCluster.
 func (f *Follower) Finished(now time.Duration, job Job, start uint64, err error) {
 	defer f.step(now)()
-	f.jobs[job.Kind] = jobState{}
+	f.jobs[job.Kind] = jobState{calledOff: f.jobs[job.Kind].calledOff}
+	if err == nil {
+		f.jobs[job.Kind].calledOff = 0
+	}
 	if err != nil || job.Kind == Backfill {
 		f.jobs[job.Kind].notBefore = now + retryJobAfter
 	}
