@@ -39,7 +39,7 @@ func (s *Server) GetRepoMetadata(
 	}
 	view.Release()
 	s.pushersOnWrite.forget(c.on(request.Path))
-	s.rereads.noteOpen(c, request.Path)
+	s.rereads.noteMetadata(c, request.Path)
 	reply := &remotesapi.Metadata{
 		FormatName: serial.FormatName, StoreVersion: serial.StoreVersion,
 		PushMode: remotesapi.PushMode_PUSH_MODE_WRITE_WORKING_SETS, // which tells a push from a push on write

@@ -18,11 +18,21 @@ func (w *world) dialAsDolt(version string) *client {
 
 func (w *world) openAsDolt(version string) *client {
 	c := w.dialAsDolt(version)
-	format := &remotesapi.StorageFormat{Name: serial.FormatName, StoreVersion: serial.StoreVersion}
-	_, err := c.GetRepoMetadata(c.ctx, &remotesapi.MetadataRequest{Path: c.path, Format: format})
-	require.NoError(w.t, err)
+	c.askMetadata()
 	require.NoError(w.t, c.rebase())
 	return c
+}
+
+func (c *client) askMetadata() {
+	format := &remotesapi.StorageFormat{Name: serial.FormatName, StoreVersion: serial.StoreVersion}
+	_, err := c.GetRepoMetadata(c.ctx, &remotesapi.MetadataRequest{Path: c.path, Format: format})
+	require.NoError(c.t, err)
+}
+
+// reread is what Dolt does before a push by hand, and after each Commit.
+func (c *client) reread() {
+	require.NoError(c.t, c.rebase())
+	c.askMetadata()
 }
 
 func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
@@ -41,7 +51,7 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 			w.commit(topic, "confirmed by the cluster")
 			c := w.openAsDolt(tc.version)
 			if tc.rereads {
-				require.NoError(t, c.rebase())
+				c.reread()
 			}
 			if tc.reconnects {
 				c.ChunkStoreServiceClient = w.dialAsDolt(tc.version).ChunkStoreServiceClient
@@ -54,7 +64,12 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 			}
 			w.commit(topic, "a race, after which Dolt tries again")
 			c.expect(false, c.prepareBare(targets{topic: {}}))
-			require.NoError(t, c.rebase())
+			c.reread()
+			c.expect(true, c.prepareBare(targets{topic: {}}))
+			c.reread()
+
+			w.commit(topic, "for another push over the same connection")
+			c.reread()
 			c.expect(true, c.prepareBare(targets{topic: {}}))
 		})
 	}
@@ -76,4 +91,19 @@ func TestADoltServerThatPushesOnWriteCannotBeginWithADeleteOrATag(t *testing.T) 
 	ours.Run("push", "origin", "fresh")
 	require.NotContains(t, w.refs(), "refs/heads/a")
 	require.Contains(t, w.refs(), "refs/tags/fresh")
+}
+
+func TestADoltServerPushesTagsAndDeletesByHand(t *testing.T) {
+	t.Parallel()
+	dolt, w := dolttest.NewDolt(t), newWorld(t, 0)
+	server := clone(w, dolt, atlas).Serve()
+	for _, call := range []string{
+		"branch('a')", "tag('one')", "tag('two')", "push('origin', 'a')", "push('origin', 'one')", "push('origin', ':a')", "push('origin', 'two')",
+	} {
+		w.commit(topic, "before "+call)
+		_, err := server.Exec("CALL dolt_" + call)
+		require.NoError(t, err, call)
+	}
+	require.Contains(t, w.refs(), "refs/tags/two")
+	require.Empty(t, w.Server().PushedOnWrite())
 }

@@ -32,10 +32,21 @@ type rereads struct {
 }
 
 type reader struct {
-	// owesRead says that the next read is one that every client makes.
-	owesRead, hasOpened, byHand bool
-	seen                        time.Time
+	last              call
+	hasOpened, byHand bool
+	seen              time.Time
 }
+
+// call is one after which a client is bound to make another. It opens with GetRepoMetadata and Root. Each later Root, be it
+// that after a Commit or a reread, is followed by GetRepoMetadata.
+type call uint8
+
+const (
+	otherCall call = iota
+	openingMetadata
+	commitCall
+	laterRoot
+)
 
 type rereadRoot struct {
 	user string
@@ -63,17 +74,29 @@ func (r *rereads) update(c *caller, database string, change func(*reader)) {
 	r.readers[c.on(database)] = state
 }
 
-func (r *rereads) noteOpen(c *caller, database string) {
-	r.update(c, database, func(state *reader) { *state = reader{owesRead: true, hasOpened: true} })
+func (r *rereads) noteMetadata(c *caller, database string) {
+	r.update(c, database, func(state *reader) {
+		if state.last == laterRoot {
+			state.last = otherCall
+		} else {
+			*state = reader{last: openingMetadata, hasOpened: true}
+		}
+	})
 }
 
 func (r *rereads) noteCommit(c *caller, database string) {
-	r.update(c, database, func(state *reader) { state.owesRead = true })
+	r.update(c, database, func(state *reader) { state.last = commitCall })
 }
 
 func (r *rereads) noteRead(c *caller, database string, root chunk.Addr) {
 	r.update(c, database, func(state *reader) {
-		if state.byHand, state.owesRead = state.byHand || !state.owesRead, false; state.byHand {
+		switch state.last {
+		case openingMetadata:
+			state.last = otherCall
+		case commitCall:
+			state.last = laterRoot
+		default:
+			state.last, state.byHand = laterRoot, true
 			r.roots[rereadRoot{c.user, root}] = time.Now()
 		}
 	})
