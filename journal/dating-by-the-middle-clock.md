@@ -45,7 +45,16 @@ the minute before its time.
 **The reader's clock.** A node remembered by its own clock when it had last asked the leader about writes in flight. With
 a fast clock it took a time for settled that had not come. The answer now has the primaries' time.
 
-**What no design can see.** A clock that was wrong and left no disorder: a lone voter's that was wrong from its start,
+**A lone voter and its followers.** Each report has the follower's clock, and repeats a stamp of the voter's boot clock from its
+last proof. That is a round trip, both halves of which are signed, so a relay has one vote and no more.
+
+| Followers' clocks | One wrong machine | Verdict |
+|---|---|---|
+| Vote as voters' do | With two followers on it, it dates every write wrongly, in silence | No |
+| Only those of direct followers count | A lone relay is always in a tie with its voter | No |
+| All count, but only for the margin | Costs refused times and a finding, and only if it has half of the nodes | Taken |
+
+**What no design can see.** A clock that was wrong and left no disorder: that of a node with no other in touch, if it was wrong from its start,
 or under an earlier release one that erred by less than the gap to the next entry. A commit's date is still that of its own
 voter, as in Dolt. Neither `undo` nor `AS OF` a time at which a branch existed goes by it, except to mean the commit that has
 exactly that date.

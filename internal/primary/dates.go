@@ -1,8 +1,12 @@
 package primary
 
 import (
+	"time"
+
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // The leader reads the voters' clocks as it takes a write into its log, and every voter makes the entry's time of that.
@@ -13,6 +17,26 @@ func (g *Group) date(data []byte) (isWrite bool) {
 		command.PutReading(data, g.clocks.Read())
 	}
 	return isWrite
+}
+
+// stamp is zero unless the voter is alone, and so wants to hear its followers' clocks.
+func (g *Group) stamp() protocol.Stamp {
+	if s := g.seat.standing(); len(s.others()) > 0 {
+		return protocol.Stamp{}
+	}
+	return protocol.Stamp(g.clocks.Stamp())
+}
+
+// noteClocks takes the clocks in reports whose provenance was checked.
+func (l *leadership) noteClocks(reports []protocol.Report) {
+	if s := l.seat.standing(); len(s.others()) > 0 {
+		return
+	}
+	for _, r := range reports {
+		if r.UnixMicro != 0 && !l.seat.roster().Rules.Forgets(r.Name) {
+			l.clocks.NoteFollower(r.Name, !status.Transient(r.Name), time.UnixMicro(r.UnixMicro), clocks.Stamp(r.NotBefore))
+		}
+	}
 }
 
 // checkClock keeps the voter's status up to date.

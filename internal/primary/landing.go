@@ -55,12 +55,12 @@ func (v *seat) proveLanded(ctx context.Context, patience time.Duration) (pending
 // Answer implements follower.Source.
 func (g *Group) Answer(ctx context.Context, ask protocol.Ask) (protocol.Proof, error) {
 	pending, err := g.seat.proveLanded(ctx, repo.LandingTime)
-	return protocol.Proof{Ask: ask, Head: g.store.Head().Mark, Pending: pending}, err
+	return protocol.Proof{Ask: ask, Head: g.store.Head().Mark, Pending: pending, Stamp: g.stamp()}, err
 }
 
 // AwaitLanding implements follower.Source.
 func (g *Group) AwaitLanding(ctx context.Context) (repo.Landing, error) {
-	began := g.clocks.Read().Earliest
+	began := g.clocks.Read().Time()
 	pending, err := g.seat.proveLanded(ctx, readPatience)
 	return repo.Landing{UnixMicro: began.UnixMicro(), Pending: pending}, err
 }

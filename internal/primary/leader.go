@@ -231,6 +231,7 @@ func (l *leadership) observe(ctx context.Context, reports []protocol.Report) {
 			l.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
 	}
 	reports = slices.DeleteFunc(reports, isFalse)
+	l.noteClocks(reports)
 	_ = l.leading(func(t *term) {
 		for _, report := range reports {
 			// What an earlier epoch's follower has beyond the fork is no progress in this history.

@@ -13,23 +13,49 @@ import (
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-func TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime(t *testing.T) {
-	t.Parallel()
-	n := newRig(t, 1, func(o *Options) {
+func withClockOff(by time.Duration) func(*Options) {
+	return func(o *Options) {
 		right := o.Clock
 		o.Clock = func() (time.Time, time.Duration) {
 			wall, uptime := right()
-			return wall.Add(-time.Hour), uptime
+			return wall.Add(by), uptime
 		}
-	}).nodes[0]
-	main := n.create("main", small)
+	}
+}
+
+// writesAfter makes a write, and reports whether that does not pass for one from before the present.
+func (n *node) writesAfter(main *branch) bool {
 	before := time.Now()
 	n.edit(main, 1)
 	view := n.store.View()
 	defer view.Release()
-	refused, datedLater := repo.NewTimeline().Check(t.Context(), view, before) != nil, n.lastEvent().Time.After(before)
+	return repo.NewTimeline().Check(n.rig.Context(), view, before) != nil || n.lastEvent().Time.After(before)
+}
+
+func TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, withClockOff(-time.Hour))
+	n := r.nodes[0]
+	main := n.create("main", small)
+	follower, err := n.join("replica-1", 1, "")
+	require.NoError(t, err)
+	r.await("the follower's report", func() bool {
+		follower.UnixMicro = time.Now().UnixMicro()
+		follower.tell(n)
+		cluster, _ := n.Cluster(t.Context())
+		return slices.ContainsFunc(cluster.Nodes, func(m status.Member) bool {
+			return m.Name == follower.Name && m.State == status.Ready
+		})
+	})
+	require.True(t, n.writesAfter(main), "the write counts as made before a time that it followed")
+}
+
+func TestTheSlowClockOfAClustersOnlyNodePutsNoWriteBeforeAnEarlierTime(t *testing.T) {
+	t.Parallel()
+	n := newRig(t, 1, withClockOff(-time.Hour)).nodes[0]
+	isAfter := n.writesAfter(n.create("main", small))
 	knownbug.Open(t, "lone-clock-misleads-undo", "counts as made before", func(t require.TestingT) {
-		require.True(t, refused || datedLater, "the write counts as made before a time that it followed")
+		require.True(t, isAfter, "the write counts as made before a time that it followed")
 	})
 }
 

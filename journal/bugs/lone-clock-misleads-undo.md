@@ -1,19 +1,25 @@
-# A lone primary whose clock is wrong from its start makes `undo` and `AS OF` take the wrong state
+# A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state
 
 - **Grade:** 1
 - **State:** open
 
 **Found by** a model-run reading of what the journal and the documents admit, at 49fb151c.
 
-**How it showed.** With a clock that is an hour slow, a write is dated before a time that it followed, and that time is not
+**How it showed.** With a lone primary's clock an hour slow, a write was dated before a time that it followed, and that time was not
 refused as doubtful.
 
-**Cause.** Entries are dated by [the middle one of the voters' clocks](../dating-by-the-middle-clock.md), and a lone voter's is
-the only one. Disorder under 0.25 s in the logs of earlier releases passes too.
+**Cause.** Entries are dated by [the middle one of the voters' clocks](../dating-by-the-middle-clock.md), and a lone voter's was
+the only one.
 
-**Fix.** None, and none was tried. A node without peers has nothing to compare its clock with. Relays' clocks could vote, which
-needs round trips to them in the protocol. Until then, run three primaries, or name a commit in place of a time.
+**Fix.** A lone voter now compares its clock with its followers'. Where they disagree it reports `clock`, and its entries get margins, so the
+times in doubt are refused. What is left is a voter that has heard from no other node since its start, or for 10 minutes.
 
-**Test.** `TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime` in `internal/primary` is an expected failure.
+**Test.** `TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime`, and the seeded `TestALoneVotersReadingHasTheTrueTimeWhicheverClockIsWrong`.
+`TestTheSlowClockOfAClustersOnlyNodePutsNoWriteBeforeAnEarlierTime` is an expected failure.
 
-**Cost.** None.
+**Cost.** If half of a lone voter's cluster has wrong clocks, times are refused although the voter's is right.
+
+**Tried and failed.** No fix exists for the rest. Take a node with a right clock, a write at 11:00 and a read `AS OF` 11:30, made at 13:00. Now let all
+that happen an hour later, on a node whose clock is an hour slow. Both nodes see the same bytes and the same readings of their clocks. The
+first must show the write, and the second must not. Only refusing every time on every such node would be right for both, and that takes
+back the promise. Disorder under 0.25 s in old logs is within the tolerance that clocks are promised to.

@@ -7,6 +7,7 @@ package clocks
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -38,7 +39,19 @@ func System() (wall time.Time, uptime time.Duration) {
 }
 
 // Reading has the true time between its ends, unless several clocks are wrong. They are equal if the clocks agree.
-type Reading struct{ Earliest, Latest time.Time }
+type Reading struct {
+	Earliest, Latest time.Time
+	// TakesLatest says that only followers' clocks speak for Earliest.
+	TakesLatest bool
+}
+
+// Time is the end that dates a write.
+func (r Reading) Time() time.Time {
+	if r.TakesLatest {
+		return r.Latest
+	}
+	return r.Earliest
+}
 
 // Set is the clocks that one voter knows. It is safe for concurrent use.
 //
@@ -52,7 +65,8 @@ type Set struct {
 	// trusted is this voter's clock, or during a probation that clock as it was before its jump.
 	trusted time.Time
 	// jumpedAt is the uptime at which the probation began, or zero.
-	jumpedAt time.Duration
+	jumpedAt  time.Duration
+	followers followers
 }
 
 // bounds has another voter's clock between its ends, as of an uptime. It was read at some point of a round trip.
@@ -69,7 +83,10 @@ func (b bounds) widened(uptime time.Duration) bounds {
 // New returns the set of a voter that has yet to hear from any other.
 func New(self string, source Source) *Set {
 	wall, uptime := source()
-	return &Set{self: self, source: source, others: map[string]bounds{}, trusted: wall.Add(-uptime)}
+	return &Set{
+		self: self, source: source, others: map[string]bounds{}, trusted: wall.Add(-uptime),
+		followers: followers{run: rand.Uint64() | 1, listed: map[string]bounds{}, joined: map[string]bounds{}},
+	}
 }
 
 // Question asks another voter for the time.
@@ -97,15 +114,19 @@ func (s *Set) Answer(q Question) Answer {
 func (s *Set) Note(from string, a Answer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.noteIn(s.others, from, time.UnixMicro(a.UnixMicro), a.Sent)
+}
+
+// noteIn takes a clock that was read since an uptime.
+func (s *Set) noteIn(clocks map[string]bounds, from string, wall time.Time, since time.Duration) {
 	_, uptime := s.source()
-	wall := time.UnixMicro(a.UnixMicro)
-	b := bounds{wall.Add(-uptime), wall.Add(time.Microsecond - a.Sent), uptime}
-	if old, known := s.others[from]; known {
+	b := bounds{wall.Add(-uptime), wall.Add(time.Microsecond - since), uptime}
+	if old, known := clocks[from]; known {
 		if old = old.widened(uptime); !old.low.After(b.high) && !b.low.After(old.high) {
 			b.low, b.high = clamp(b.low, old.low, old.high), clamp(b.high, old.low, old.high)
 		}
 	}
-	s.others[from] = b
+	clocks[from] = b
 }
 
 // Keep forgets the clocks of all but the named voters.
@@ -141,6 +162,8 @@ func (s *Set) Skew() error {
 	switch {
 	case group.Earliest.Equal(group.Latest):
 		return fmt.Errorf("%s those of the other primaries, which date the changes meanwhile; set it right", lead)
+	case len(s.others) == 0 && s.jumpedAt == 0:
+		return fmt.Errorf("%s those of its followers, so %s; set the wrong ones", lead, refused)
 	case len(s.others) == 0:
 		return fmt.Errorf("%s where it would be without its jump. It is believed after %s, and %s", lead, probation, refused)
 	}
@@ -153,32 +176,46 @@ func (s *Set) read() (wall time.Time, _ Reading) {
 	wall, uptime := s.source()
 	own := wall.Add(-uptime)
 	s.watchOwn(own, uptime)
-	all := append(make([]time.Time, 0, 10), own)
-	for name, b := range s.others {
-		if uptime-b.at > memory {
-			delete(s.others, name)
-		} else {
-			b = b.widened(uptime)
-			all = append(all, clamp(own, b.low, b.high))
-		}
-	}
+	all := append(nearest(s.others, own, uptime), own)
 	if len(all) == 1 {
 		all = append(all, s.trusted)
 	}
-	slices.SortFunc(all, time.Time.Compare)
-	low, high := all[(len(all)-1)/2], all[len(all)/2]
+	low, high := middle(all)
 	if high.Sub(low) <= reflog.ClockTolerance {
 		low = clamp(own, low, high)
 		high = low
 	}
-	return wall, Reading{low.Add(uptime), high.Add(uptime)}
+	reading := Reading{Earliest: low.Add(uptime), Latest: high.Add(uptime)}
+	if len(s.others) == 0 {
+		reading = s.followers.widen(reading, own, uptime)
+	}
+	return wall, reading
+}
+
+// nearest gives for each clock the possible value that is nearest to own. It forgets those that have long been silent.
+func nearest(clocks map[string]bounds, own time.Time, uptime time.Duration) []time.Time {
+	values := make([]time.Time, 0, len(clocks)+2)
+	for name, b := range clocks {
+		if uptime-b.at > memory {
+			delete(clocks, name)
+		} else {
+			b = b.widened(uptime)
+			values = append(values, clamp(own, b.low, b.high))
+		}
+	}
+	return values
+}
+
+func middle(clocks []time.Time) (low, high time.Time) {
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
 }
 
 func (s *Set) watchOwn(own time.Time, uptime time.Duration) {
 	if s.jumpedAt == 0 {
 		s.jumpedAt = uptime
 	}
-	if own.Sub(s.trusted).Abs() <= reflog.ClockTolerance || uptime-s.jumpedAt > probation {
+	if agree(own, s.trusted) || uptime-s.jumpedAt > probation {
 		s.trusted, s.jumpedAt = own, 0
 	}
 }

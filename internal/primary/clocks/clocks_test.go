@@ -73,7 +73,7 @@ func TestOnlyTheWrongClockIsNamed(t *testing.T) {
 	g.exchangeAll(time.Millisecond)
 	require.NoError(t, g.sets[0].Skew())
 	require.ErrorContains(t, g.sets[1].Skew(), "the clock of p1 is 40s behind those of the other primaries")
-	require.Equal(t, Reading{g.now, g.now}, g.sets[2].Read())
+	require.Equal(t, Reading{Earliest: g.now, Latest: g.now}, g.sets[2].Read())
 }
 
 func TestAnAnswerThatWaitedInAQueueChangesNothing(t *testing.T) {
@@ -101,13 +101,13 @@ func TestTwoClocksThatDisagreeLeaveTheTimeOpen(t *testing.T) {
 func TestALoneClockIsDoubtedForAWhileAfterAJump(t *testing.T) {
 	g := newGroup(1)
 	g.skews[0] = time.Hour
-	require.Equal(t, Reading{g.now, g.now.Add(time.Hour)}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now, Latest: g.now.Add(time.Hour)}, g.sets[0].Read())
 	require.ErrorContains(t, g.sets[0].Skew(), "1h0m0s ahead of where it would be without its jump")
 	g.skews[0] = 0
-	require.Equal(t, Reading{g.now, g.now}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now, Latest: g.now}, g.sets[0].Read())
 	g.pass(2 * probation)
 	g.skews[0] = -time.Hour
-	require.Equal(t, Reading{g.now.Add(-time.Hour), g.now}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now.Add(-time.Hour), Latest: g.now}, g.sets[0].Read())
 	g.pass(probation + time.Second)
-	require.Equal(t, Reading{g.now.Add(-time.Hour), g.now.Add(-time.Hour)}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now.Add(-time.Hour), Latest: g.now.Add(-time.Hour)}, g.sets[0].Read())
 }

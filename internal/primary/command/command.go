@@ -223,16 +223,24 @@ func IsIntact(data []byte) bool {
 		len(data) >= checkedAt && binary.LittleEndian.Uint64(data[checksumAt:]) == checksumOf(data)
 }
 
-// PutReading dates a write that HasFencing.
+// PutReading dates a write that HasFencing. The end that dates it comes first.
 func PutReading(data []byte, reading clocks.Reading) {
-	binary.LittleEndian.PutUint64(data[earliestAt:], uint64(reading.Earliest.UnixMicro()))
-	binary.LittleEndian.PutUint64(data[latestAt:], uint64(reading.Latest.UnixMicro()))
+	first, second := reading.Earliest, reading.Latest
+	if reading.TakesLatest {
+		first, second = second, first
+	}
+	binary.LittleEndian.PutUint64(data[earliestAt:], uint64(first.UnixMicro()))
+	binary.LittleEndian.PutUint64(data[latestAt:], uint64(second.UnixMicro()))
 }
 
 // ReadingOf returns what PutReading put.
 func ReadingOf(data []byte) clocks.Reading {
 	timeAt := func(offset int) time.Time { return time.UnixMicro(int64(binary.LittleEndian.Uint64(data[offset:]))) }
-	return clocks.Reading{Earliest: timeAt(earliestAt), Latest: timeAt(latestAt)}
+	first, second := timeAt(earliestAt), timeAt(latestAt)
+	if first.After(second) {
+		return clocks.Reading{Earliest: second, Latest: first, TakesLatest: true}
+	}
+	return clocks.Reading{Earliest: first, Latest: second}
 }
 
 func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing) }

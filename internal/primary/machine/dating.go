@@ -19,10 +19,10 @@ type dating struct {
 	orderedFrom reflog.Position
 }
 
-// next dates the entry at a position. It takes the earliest time that the reading allows, so that a clock which is in
+// next dates the entry at a position. It takes the earliest time that a voter's clock gives, so that a clock which is in
 // doubt cannot hold up the times of later entries.
 func (d dating) next(reading clocks.Reading, position reflog.Position) (_ dating, margin reflog.Margin) {
-	at := reading.Earliest
+	at := reading.Time()
 	if at.Before(d.last) && d.last.Sub(reading.Latest) <= maxHold {
 		at = d.last
 	}

@@ -74,5 +74,6 @@ func (p *Proof) Claim() []byte {
 	for _, sibling := range p.Path[:min(len(p.Path), maxPath)] {
 		root = root.with(sibling)
 	}
-	return fmt.Appendf(nil, "proof %x %d %d %x %t", root[:], p.Head.Epoch, p.Head.Position, p.Head.Hash[:], p.Pending)
+	return fmt.Appendf(nil, "proof %x %d %d %x %t %d",
+		root[:], p.Head.Epoch, p.Head.Position, p.Head.Hash[:], p.Pending, p.Stamp)
 }

@@ -54,6 +54,18 @@ type freshness struct {
 	// unsettled are proofs of entries that the node has yet to apply, oldest first.
 	unsettled []Proof
 	refill    refill
+	// stamp is that of the latest proof, which came at stampedAt.
+	stamp     Stamp
+	stampedAt time.Duration
+}
+
+// stampAt is what the voter's boot clock shows at least, at a time of this node's.
+func (f *freshness) stampAt(now time.Duration) Stamp {
+	if f.stamp.Run == 0 {
+		return Stamp{}
+	}
+	held := now - f.stampedAt
+	return Stamp{f.stamp.Run, f.stamp.Uptime + held - held/clockDrift}
 }
 
 func (f *freshness) unanswered() bool { return Ticket(f.last.ID) > f.Answered }
@@ -91,6 +103,7 @@ func (f *Follower) Proved(now time.Duration, address string, proof Proof) {
 		return
 	}
 	state.Answered, state.waitingSince, f.lapse.contactAt = Ticket(proof.Ask.ID), now, now
+	state.stamp, state.stampedAt = proof.Stamp, now
 	f.answerRelayed(asked, proof)
 	// Earlier proofs of a higher position are dropped. This one is both newer and easier to reach, and they may be of a
 	// history that never arrives.

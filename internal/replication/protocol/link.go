@@ -57,6 +57,13 @@ type Proof struct {
 	// Path leads from the Challenge of Ask to the one that a primary was given. Signature is that primary's, over Claim.
 	Path      []Challenge `cbor:"4,keyasint,omitempty"`
 	Signature []byte      `cbor:"5,keyasint"`
+	Stamp     Stamp       `cbor:"6,keyasint,omitzero"`
+}
+
+// Stamp is a reading of the boot clock of a lone voter's process. Followers repeat it, which dates their reports.
+type Stamp struct {
+	Run    uint64
+	Uptime time.Duration
 }
 
 // Offer is an upstream's heartbeat. It is all that a follower hears from an upstream that is not a feed.

@@ -172,6 +172,9 @@ type Report struct {
 	Rivals []uint64 `cbor:",omitempty"`
 	// Leaving marks the last report of a process that is stopping, so that its successor need not wait.
 	Leaving bool
-	Status  status.Node
+	// UnixMicro is the node's wall clock, which it read when the voter's boot clock was at NotBefore or later.
+	UnixMicro int64 `cbor:"1,keyasint,omitempty"`
+	NotBefore Stamp `cbor:"2,keyasint,omitzero"`
+	Status    status.Node
 	Provenance
 }

@@ -105,7 +105,7 @@ func (f *Follower) ownReport(via *upstream) Report {
 	report := Report{
 		Process: Process{Name: f.config.Self.Name, Start: f.start}, Counter: state.counter,
 		Durable: state.durable, Shown: head.Mark, MAC: head.MAC, Copied: copied - state.copiedBefore,
-		Stored: f.host.Stored(), Prefetched: state.prefetched, Status: f.Status(f.now),
+		Stored: f.host.Stored(), Prefetched: state.prefetched, Status: f.Status(f.now), NotBefore: f.freshness.stampAt(f.now),
 	}
 	for _, rival := range via.offer.Route.NameConflicts.Rivals {
 		if rival.Name == report.Name && len(report.Rivals) < maxRivals {
@@ -122,7 +122,7 @@ func (f *Follower) ownReport(via *upstream) Report {
 
 // size is an upper bound on the report's encoded size.
 func (r *Report) size() int {
-	const fixed, perItem = 768, 80
+	const fixed, perItem = 816, 80
 	node := &r.Status
 	size := fixed + perItem*(len(r.Prefetched)+len(r.Rivals)+len(node.Upstreams)+len(node.Problems)) +
 		len(r.Signature) + len(r.Name) + len(node.Name) + len(node.Role) + len(node.Version) +
