@@ -14,6 +14,9 @@ func listenForDatagrams(a config.Address, logger *slog.Logger) *datagram.Endpoin
 		logger.Warn("cannot listen for UDP on peer_port, so this node will send by TCP alone", "error", err)
 		endpoint, _ = datagram.Listen(a.Local(0), datagram.Near) // without one it also receives by TCP
 	}
+	if endpoint != nil {
+		endpoint.Logger = logger
+	}
 	return endpoint
 }
 
