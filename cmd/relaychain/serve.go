@@ -32,8 +32,8 @@ func (*serveCmd) Help() string {
 the configuration, the users file and the certificates are taken up within about a second, or on SIGHUP. SIGTERM gives
 load balancers notice and drains the node, and SIGINT only drains it.
 
-A backup is served on 127.0.0.1:3306, to its own users and to root. With --config, the host, the port, the users
-file and the certificate are that node's.
+A backup is served on 127.0.0.1:3306, to its own users and to root. Other accounts of the machine cannot log in without
+a password. With --config, the host, the port, the users file and the certificate are that node's.
 
 Examples:
 

@@ -74,6 +74,9 @@ func (n *Node) serveBackup(ctx context.Context, st *store.Store, b Backup) error
 	over, end := context.WithCancel(ctx)
 	end()
 	n.users.Follow(st.Head, func() repo.View { return st.View() })
+	n.users.MayOmitPassword = func(client string) bool {
+		return isOwnAccount(client, cmp.Or(b.SQLPort, cfg.SQLPort), b.HTTPPort)
+	}
 
 	listener, err := net.Listen("tcp", cfg.Local(cmp.Or(b.SQLPort, cfg.SQLPort)))
 	if err != nil {

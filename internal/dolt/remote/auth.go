@@ -44,7 +44,7 @@ func (s *Server) identify(r *http.Request) *caller {
 	if r.TLS != nil {
 		c.origin = "https://" + r.Host
 	}
-	c.rights, c.refusal = s.opts.Users.Login(user, password)
+	c.rights, c.refusal = access.LoginFrom(s.opts.Users, r.RemoteAddr, user, password)
 	return c
 }
 

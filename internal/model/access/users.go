@@ -43,6 +43,14 @@ type Authenticator interface {
 	Login(name, password string) (rights func() *Rights, _ error)
 }
 
+// LoginFrom is Login for the client at an address.
+func LoginFrom(users Authenticator, client, name, password string) (rights func() *Rights, _ error) {
+	if u, ok := users.(*Users); ok && password == "" && u.MayOmitPassword != nil && !u.MayOmitPassword(client) {
+		return nil, ErrWrongLogin
+	}
+	return users.Login(name, password)
+}
+
 // The reasons for which a login fails.
 var (
 	ErrWrongLogin = errors.New("the user or the password is wrong or missing")
@@ -51,6 +59,9 @@ var (
 
 // Users checks logins against the cluster's policy and the node's own users file. It is safe for concurrent use.
 type Users struct {
+	// MayOmitPassword, unless nil, picks the addresses from which LoginFrom takes an empty password. Set it before any login.
+	MayOmitPassword func(client string) bool
+
 	path     string
 	exposed  bool
 	accounts atomic.Pointer[map[string]*account]

@@ -69,7 +69,7 @@ func (s *Server) require(role access.Role, next http.Handler) http.Handler {
 		if !given {
 			name = access.Root
 		}
-		rights, err := s.opts.Users.Login(name, password)
+		rights, err := access.LoginFrom(s.opts.Users, r.RemoteAddr, name, password)
 		switch {
 		case errors.Is(err, access.ErrBusy):
 			refuse(w, refusal(http.StatusServiceUnavailable, "%v", err))

@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
 
 // isAboutUsers picks the tables of information_schema that go-mysql-server would fill from its database "mysql".
@@ -30,6 +31,18 @@ var errUsers = hook.Unsupported("users are managed with `relaychain user`, not i
 
 // CheckAccess fails once the session's user has been removed.
 func (s *Session) CheckAccess() error { return unlessPresent(s.client.Rights(), s.client.User) }
+
+// Rights are those of the session's user at this moment.
+func (s *Session) Rights() *access.Rights { return s.client.Rights() }
+
+// CheckStillReadable fails if rows that were read with earlier rights may be hidden from the user by now.
+func (s *Session) CheckStillReadable(earlier *access.Rights) error {
+	if err := vcs.CheckStillReadable(earlier, s.Rights()); err != nil {
+		return mysql.NewSQLError(mysql.ERLockDeadlock, mysql.SSLockDeadlock,
+			"the cursor was closed, since the rights of user '%s' have changed", s.client.User)
+	}
+	return nil
+}
 
 func unlessPresent(rights *access.Rights, user string) error {
 	if rights.Role == access.None {

@@ -93,7 +93,7 @@ func (c *client) authenticate(login wire.Login) (rights func() *access.Rights, e
 	case err != nil:
 		return nil, refuse(mysql.ERAccessDeniedError, ": "+err.Error())
 	}
-	rights, err = options.Users.Login(login.User, password)
+	rights, err = access.LoginFrom(options.Users, c.socket.RemoteAddr().String(), login.User, password)
 	if errors.Is(err, access.ErrBusy) {
 		return nil, mysql.NewSQLError(mysql.ERConCount, "08004", "Too many connections: %v", err)
 	} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 
 	"github.com/relaychain/relaychain/internal/base/memory"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/sql/engine"
 	"github.com/relaychain/relaychain/internal/sql/limits"
 	"github.com/relaychain/relaychain/internal/sql/wire"
@@ -34,6 +35,8 @@ type prepared struct {
 	// failure comes from a piece of a parameter. Such a command has no answer, so the next execution reports it.
 	failure error
 	cursor  *wire.Cursor
+	// cursorRights are the user's from when the cursor was opened.
+	cursorRights *access.Rights
 }
 
 // preparedStatements are those of one connection. The zero value has none.
@@ -203,7 +206,7 @@ func (c *client) execute(p *wire.Parser) error {
 		if c.prepared.cursors >= maxCursors {
 			return mysql.NewSQLError(erMaxPreparedStmts, "", "a connection may have %d open cursors", maxCursors)
 		}
-		statement.cursor = c.server.cursors.Open()
+		statement.cursor, statement.cursorRights = c.server.cursors.Open(), c.session.Rights()
 		c.prepared.cursors++
 		r.cursor = statement.cursor
 	}
@@ -242,6 +245,10 @@ func (c *client) fetch(id, count uint32) error {
 		return mysql.NewSQLError(erNoOpenCursor, "", "statement %d has no cursor to fetch from", id)
 	}
 	if err := c.session.CheckAccess(); err != nil {
+		return err
+	}
+	if err := c.session.CheckStillReadable(statement.cursorRights); err != nil {
+		c.prepared.closeCursor(statement)
 		return err
 	}
 	c.setStatus(false)

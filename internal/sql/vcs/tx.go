@@ -265,7 +265,15 @@ func (t *Tx) admit(view repo.View, err error) (repo.View, error) {
 
 // CheckRights fails if the transaction may have opened what its user, with these rights, may no longer read.
 func (t *Tx) CheckRights(rights *access.Rights) error {
-	if t.view != nil && rights.Role < access.ReadOnly && !rights.Equal(t.rights) {
+	if t.view == nil {
+		return nil
+	}
+	return CheckStillReadable(t.rights, rights)
+}
+
+// CheckStillReadable fails if what was read with earlier rights may be hidden from the present ones.
+func CheckStillReadable(earlier, rights *access.Rights) error {
+	if rights.Role < access.ReadOnly && !rights.Equal(earlier) {
 		return fmt.Errorf("%w, since the rights of user '%s' have changed", ErrRightsChanged, rights.Name)
 	}
 	return nil
