@@ -118,6 +118,7 @@ var bugs = []struct {
 	}, "TestSiblingsFillTheirGaps", ""},
 	{"trust a courier", []edit{
 		{"replication/follower/courier.go", "case !signedRecord(body).isSignedBy(p.Key):", "case false:"},
+		{"replication/follower/receive.go", "if !next.isFirstHand {", "if false {"},
 	}, "TestAFaultyCourier", ""},
 	{"trust a source", []edit{
 		{"replication/transfer/load.go", "chunk.Verify(l.opts.Format, l.addrs[i], l.data)",
