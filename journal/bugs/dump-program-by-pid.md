@@ -19,3 +19,8 @@ still taken for one. A token for workers would tell them apart, but no dump tool
 `TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection`.
 
 **Cost.** A namesake's query can make the dump fail.
+
+**Tried and failed.** No fix keeps all promises. `TestTheWorkersOfADumpReadOneStateUnderWrites` and the expected failure send the same bytes: a lock, a
+write, and a consistent snapshot, all under one name. The first needs the lock's position, and the second must not get it. Were the write
+made at another primary, the node could not even see its name, so refusing would fail every parallel dump under writes. Only a
+lock that stops writers avoids the choice, and [that breaks others](parallel-dump-still-torn.md).

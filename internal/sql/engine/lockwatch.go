@@ -18,7 +18,7 @@ import (
 // sessions. Otherwise a global lock was taken for somebody else, who may be any reader on the node.
 
 var errPassedLock = &table.ClashError{Clashes: []string{
-	"the lock is released, but it stops no writer, and another connection has read past it; " +
+	"the lock is released, but it stops no writer, and a connection has read past it; " +
 		"the workers of a dump must be connections of the locking process, and START TRANSACTION WITH CONSISTENT SNAPSHOT",
 }}
 
@@ -33,6 +33,8 @@ type lockWatch struct {
 	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
 	// seenPast says that the program has had an answer from a later position, in a session that may be no worker.
 	seenPast atomic.Bool
+	// unlocked is set by UNLOCK TABLES, and abandoned if the lock ends without that.
+	unlocked, abandoned atomic.Bool
 }
 
 // lockWatches are those of all sessions. Each statement reads the list, which is replaced and never changed.
@@ -52,6 +54,9 @@ func (ws *lockWatches) all() []*lockWatch {
 func (s *Session) setLockWatch(w *lockWatch) {
 	if w == s.lockWatch {
 		return
+	}
+	if old := s.lockWatch; old != nil && !old.unlocked.Load() {
+		old.abandoned.Store(true)
 	}
 	ws := &s.engine.lockWatches
 	ws.mu.Lock()
@@ -83,6 +88,9 @@ func (s *Session) tellLockWatches() {
 		case !mayBeWorker, s.lastWrite > w.position: // in MySQL no worker could have written
 		case s.tx.Position() > w.position && isOwn && !s.tx.sharesLocks:
 			w.passedByProgram.Store(true)
+			if w.tables == nil {
+				s.tx.passedLock = w
+			}
 		case s.tx.Position() > w.position && !isOwn:
 			w.passedByOthers.Store(true)
 		case w == s.lockWatch:
@@ -91,6 +99,15 @@ func (s *Session) tellLockWatches() {
 			w.usedByProgram.Store(true)
 		}
 	}
+}
+
+// checkPassedLock tells a worker what UNLOCK TABLES would have told the holder, if that has left without it.
+func (s admission) checkPassedLock() error {
+	if w := s.tx.passedLock; w != nil && w.abandoned.Load() {
+		s.tx.Finish()
+		return errPassedLock
+	}
+	return nil
 }
 
 // checkWorkers follows the release of a read lock. w may be nil.

@@ -178,6 +178,9 @@ func (s boundaries) dropLocks() {
 // unlockEverything runs UNLOCK TABLES.
 func (s boundaries) unlockEverything(ctx *sql.Context) error {
 	watch := s.lockWatch
+	if watch != nil {
+		watch.unlocked.Store(true)
+	}
 	s.readLock.withdraw()
 	s.setLockWatch(nil)
 	if s.locks != nil {

@@ -37,6 +37,8 @@ type transaction struct {
 	joined time.Time
 	// sharesLocks marks one that reads the locked tables as its program's read locks have them.
 	sharesLocks bool
+	// passedLock, unless nil, is a global read lock of its program whose position it does not share.
+	passedLock *lockWatch
 	// timer is set once the transaction outlives a statement.
 	timer *time.Timer
 }
@@ -258,7 +260,7 @@ func (t *transaction) findSavepoint(name string) int {
 // that does not have it, or for a user of whose removal the node might not know.
 func (s admission) checkPosition(ctx context.Context) error {
 	if s.tx.Started() {
-		if err := s.checkUsers(); err != nil {
+		if err := cmp.Or(s.checkUsers(), s.checkPassedLock()); err != nil {
 			return err
 		}
 	}

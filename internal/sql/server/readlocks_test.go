@@ -145,6 +145,22 @@ func TestUnlockingFailsIfAWorkerHasReadPastTheLock(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	writer := server.withTable()
+	for _, next := range []string{sumOfT, "SELECT v FROM t WHERE id = 1"} {
+		holder, early, late := server.connect("db"), server.connect("db"), server.connect("db")
+		holder.must("FLUSH TABLES WITH READ LOCK")
+		early.must("BEGIN")
+		writer.must("UPDATE t SET v = v + 1")
+		late.must("BEGIN")
+		holder.must("COMMIT RELEASE")
+		eventually(t, func() bool { return strings.HasPrefix(late.ask(next), "error 1213") })
+		early.must(next)
+		late.must(next)
+	}
+}
+
 func TestAWorkerOnAnotherNodeReadsThePositionOfTheLock(t *testing.T) {
 	node := newNode(t)
 	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
