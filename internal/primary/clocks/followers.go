@@ -69,12 +69,13 @@ func (f *followers) widen(r Reading, own time.Time, uptime time.Duration) Readin
 	if f.doubt.at == 0 {
 		return r
 	}
+	// A report's time on the way makes a clock seem nearer than it is, so the doubt reaches a little further.
 	earliest, latest := f.doubt.low.Add(uptime), f.doubt.high.Add(uptime)
 	if earliest.Before(r.Earliest.Add(-reflog.ClockTolerance)) {
-		r.Earliest, r.TakesLatest = earliest, r.Earliest.Equal(r.Latest)
+		r.Earliest, r.TakesLatest = earliest.Add(-reflog.ClockTolerance), r.Earliest.Equal(r.Latest)
 	}
 	if latest.After(r.Latest.Add(reflog.ClockTolerance)) {
-		r.Latest = latest
+		r.Latest = latest.Add(reflog.ClockTolerance)
 	}
 	return r
 }
