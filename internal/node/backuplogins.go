@@ -17,6 +17,7 @@ func isOwnAccount(address string, ports ...int) bool {
 		return false
 	}
 	const readings = 5 // the kernel may skip a socket while others are closed
+	//nolint:staticcheck // these are deprecated as slow, and only a backup's logins use them
 	for _, read := range slices.Repeat([]func() (procfs.NetTCP, error){proc.NetTCP, proc.NetTCP6}, readings) {
 		sockets, _ := read() // a machine may lack IPv6
 		for _, s := range sockets {
