@@ -96,7 +96,7 @@ func TestADirectoryWithTooManyPacksStartsAndJoinsThem(t *testing.T) {
 }
 
 func TestASeedWithManyFilesOfLogOpensBesideItsStore(t *testing.T) {
-	opts, limits := testOptions(&fewDescriptors{FS: vfs.NewMem(), most: 160}), roomyLimits()
+	opts, limits := testOptions(&fewDescriptors{FS: vfs.NewMem(), most: 60}), roomyLimits()
 	limits.openFiles = 80
 	f := newFixture(t, opts, limits)
 	tip := f.stageTree("main", smallTree)
