@@ -194,7 +194,12 @@ type copier struct {
 	failures int
 }
 
+// obtain serves one caller at a time, since the store saves one stage and one note.
 func (f fetcher) obtain(ctx context.Context, roots []chunk.Addr) (*store.Lease, error) {
+	if err := f.obtaining.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer f.obtaining.Release(1)
 	c := &copier{fetcher: f, taken: f.store.NewLease(), tips: map[chunk.Addr]bool{}}
 	defer c.taken.Release()
 	copied := addrsIn(c.store.Note(noteCopied))
@@ -274,16 +279,20 @@ func (c *copier) entriesAfter(position reflog.Position) uint64 {
 // none, but it is one to have no source.
 func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, err error) {
 	wants, from, head := c.lacking(roots), c.from(), c.store.Head().Position
-	// A copy cannot be checked against what was asked for, so a courier gives none.
-	if len(wants) == 0 || len(from) > 0 && from[0] == c.couriering().Address {
+	// A copy cannot be checked against what was asked for, so a courier gives none. It spares the region's link, so it is
+	// passed over only if its chunks did not fit.
+	byCourier := len(from) > 0 && from[0] == c.couriering().Address
+	if len(wants) == 0 || byCourier && !c.loadOverflowed.Load() {
 		return false, nil
+	} else if byCourier {
+		from = from[1:]
 	}
 	if len(from) == 0 {
 		return false, errOutage // a load by hash that began now would go on once there is a source, in place of the copy
 	}
 	var s *Shipment
 	isFirst := c.store.Note(noteCopied) == nil && c.store.Stats().Chunks < nearlyEmpty && !c.store.Keeps().Partial &&
-		!c.store.HasSavedStage()
+		!c.store.HasSavedStage() && !c.ofThePast
 	if isFirst {
 		begin := func(ctx context.Context) (*Shipment, error) { return c.requestCopy(ctx, from[0], copyRequest{}) }
 		s, _ = c.firstCopy(ctx, begin)

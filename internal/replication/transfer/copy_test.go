@@ -2,15 +2,20 @@ package transfer_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk/disktest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/diskcache"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -82,13 +87,7 @@ func (p *pair) saveStage(t *testing.T, chunks []chunk.Chunk) {
 func TestWhatWasSavedOfADeletedImportDoesNotPreventACopy(t *testing.T) {
 	p := newPair(t)
 	p.saveStage(t, p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 8, LeafSize: 500}).Chunks[4:])
-	commit := p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 20, LeafSize: 4000})
-	for range 100 {
-		p.point(t, commit)
-		commit = p.graph.Scatter(commit.Root, commit.Root)
-	}
-	p.point(t, commit)
-	require.Less(t, p.resync(t, commit.Root), 1<<20, "by hash it takes 4 MB")
+	require.Less(t, p.resync(t, p.scatter(t)), 1<<20, "by hash it takes 4 MB")
 }
 
 func TestAResyncAfterAnAmendBringsOnlyThatCommit(t *testing.T) {
@@ -121,4 +120,51 @@ func TestACopyLeavesOffABigCommitThatIsMostlyHere(t *testing.T) {
 		p.resync(t, last.Root)
 		require.Less(t, p.client.Copied()-before, uint64(10<<20), "all of it has 22 MB")
 	}
+}
+
+// scatter gives the source a history that takes 4 MB by hash, and under 1 MB as a copy.
+func (p *pair) scatter(t *testing.T) (tip chunk.Addr) {
+	commit := p.graph.Tree(chunktest.Shape{Depth: 1, Fanout: 20, LeafSize: 4000})
+	for range 100 {
+		p.point(t, commit)
+		commit = p.graph.Scatter(commit.Root, commit.Root)
+	}
+	p.point(t, commit)
+	return commit.Root
+}
+
+func TestAVoterTakesTheCommitsOfItsOldLogAsACopy(t *testing.T) {
+	p := newPair(t)
+	p.to = openStoreWith(t, store.Options{FS: disktest.Memory(), Format: chunktest.Format{}, KeepHistory: true})
+	p.client = newExchange(t, p.credentials, p.to, chunktest.Format{})
+	old, other := p.scatter(t), p.graph.Tree(chunktest.Shape{LeafSize: 100})
+	p.point(t, other)
+	p.resync(t, other.Root)
+
+	require.NoError(t, p.client.Backfill(t.Context(), p.address, 0))
+	p.requireWhole(t, old)
+	require.Less(t, p.client.Received(), uint64(1<<20))
+}
+
+func TestAReplicaWithNoRoomToLoadFromItsCourierTakesACopyFromItsUpstream(t *testing.T) {
+	p, disk := newPair(t), disktest.Over(disktest.Small(vfs.NewMem(), 16<<20))
+	p.to = openStoreWith(t, store.Options{FS: disk, Format: chunktest.Format{}})
+	filler, err := disk.Create("data/filler")
+	require.NoError(t, err)
+	_, err = filler.Write(make([]byte, 12<<20))
+	require.NoError(t, errors.Join(err, filler.Close()))
+	replica := newExchange(t, p.cluster.Node(t, "replica", status.Replica), p.to, chunktest.Format{})
+	courier := serve(t, p.cluster.Node(t, "courier", status.Replica), p.from)
+	replica.SetWays([]string{p.address}, transfer.Ways{Courier: transfer.Courier{Address: courier}})
+	tip := p.scatter(t)
+
+	_, err = replica.Fill(t.Context(), []chunk.Addr{tip})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.NoError(t, disk.Remove("data/filler")) // the tests' chunks are stored whole, even from a copy
+	byHash := replica.Received()
+	lease, err := replica.Fill(t.Context(), []chunk.Addr{tip})
+	require.NoError(t, err)
+	defer lease.Release()
+	p.requireWhole(t, tip)
+	require.Less(t, replica.Received()-byHash, uint64(1<<20))
 }

@@ -58,6 +58,8 @@ type fetcher struct {
 	// addresses are nil for the node's sources, as they are at each moment.
 	addresses []string
 	hops      byte
+	// ofThePast is for commits that no ref may reach, and so no first copy.
+	ofThePast bool
 }
 
 // from lists the nodes to ask, the best first.

@@ -73,6 +73,7 @@ type Exchange struct {
 	logWanted atomic.Bool
 	// loadOverflowed says that the latest load by hash of a gap found the disk full.
 	loadOverflowed atomic.Bool
+	obtaining      *semaphore.Weighted
 	// repairing has the addresses of the damaged chunks that voters and relays are waiting for.
 	repairing   sync.Map
 	diskReaders diskReaders
@@ -81,6 +82,7 @@ type Exchange struct {
 // New returns an Exchange without sources, which must be closed before its store.
 func New(opts Options) *Exchange {
 	x := &Exchange{opts: opts, store: opts.Store, nearby: nearby{store: opts.Store, cache: opts.Cache}}
+	x.obtaining = semaphore.NewWeighted(1)
 	x.life, x.end = context.WithCancel(context.Background())
 	x.depot.arriving, x.depot.arrived = make(chan struct{}, maxUnloading), make(chan struct{}, maxUnloading)
 	x.depot.packing, x.depot.beginning = semaphore.NewWeighted(maxPacking), semaphore.NewWeighted(1)

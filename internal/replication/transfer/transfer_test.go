@@ -33,9 +33,12 @@ type pair struct {
 }
 
 func openStore(t *testing.T, format chunk.Format) *store.Store {
-	st, err := store.Open(store.Options{
-		Dir: "data", FS: disktest.Memory(), Cluster: "test", Format: format, Logger: quiet,
-	})
+	return openStoreWith(t, store.Options{FS: disktest.Memory(), Format: format})
+}
+
+func openStoreWith(t *testing.T, opts store.Options) *store.Store {
+	opts.Dir, opts.Cluster, opts.Logger = "data", "test", quiet
+	st, err := store.Open(opts)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, st.Close()) })
 	return st
