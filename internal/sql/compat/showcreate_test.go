@@ -130,3 +130,11 @@ func TestWhatShowCreateTablePrintsMakesTheSameTable(t *testing.T) {
 		}
 	}
 }
+
+func TestATableWithAVirtualColumnShowsItsComment(t *testing.T) {
+	ours := compattest.Ours(t).Fresh(t)
+	for name, part := range map[string]string{"computed": "b INT AS (a + 1)", "indexed": "KEY ((a + 1))"} {
+		assert.Empty(t, ours.Ask("CREATE TABLE "+name+" (id INT PRIMARY KEY AUTO_INCREMENT, a INT, "+part+") AUTO_INCREMENT 7 COMMENT 'kept'"))
+		assert.Regexp(t, "AUTO_INCREMENT=7 .* COMMENT='kept'", ours.Ask("SHOW CREATE TABLE "+name))
+	}
+}

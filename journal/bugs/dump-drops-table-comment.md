@@ -1,0 +1,16 @@
+# A dump loses the comment of a table with a virtual column
+
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of clients and SQL. 49fb151c has it.
+
+**How it showed.** `SHOW CREATE TABLE` omitted it, also with an index on an expression.
+
+**Cause.** The engine wraps such a table, and asks only the wrapper for a comment.
+
+**Fix.** That statement gets a wrapper which passes it on.
+
+**Test.** `TestATableWithAVirtualColumnShowsItsComment` in `internal/sql/compat`.
+
+**Cost.** None.
