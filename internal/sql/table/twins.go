@@ -15,11 +15,15 @@ import (
 // refuseLookAlike is for a new key that the stored order takes for an old one, although SQL does not. Under unicode_ci
 // it gives a combining accent the weight of a space, and under a Danish collation it takes 'aá' for 'aa', which is 'å'.
 func (w *writer) refuseLookAlike(ctx *sql.Context, entries *edits.Writer, index *layout.Index, key, stored tuple.Tuple) error {
-	if index.HasPrefix || index.ScattersEquals || !edits.MayHaveTwins(index) {
+	if index.HasPrefix || !index.ConflatesUnequals && (index.ScattersEquals || !edits.MayHaveTwins(index)) {
 		return nil
 	}
 	if equal, err := entries.AreEqual(ctx, key, stored); equal || err != nil {
 		return err
+	}
+	if index.ConflatesUnequals {
+		return hook.Unsupported("key %s of %s has another collation than its expression, and cannot tell this text from "+
+			"another row's; drop the key and make it again", index.Name, w.name)
 	}
 	return hook.Unsupported(
 		"key %s of %s cannot tell this text from another row's, which differs only by an accent or a "+

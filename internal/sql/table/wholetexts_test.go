@@ -116,3 +116,16 @@ func TestATwinIsFoundThatDoltKeepsInABlob(t *testing.T) {
 		s.must("INSERT INTO t VALUES (2, 'a b'), (3, '')")
 	}
 }
+
+func TestAnOldUniqueExpressionThatIgnoresCaseByMistakeReplacesNoOtherRow(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(storedAs(f, func(d *layout.Definition) {
+		d.Columns[len(d.Columns)-1].SQLType = "varchar(9) COLLATE utf8mb4_general_ci"
+	},
+		"CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(9))", "CREATE UNIQUE INDEX k ON t ((COALESCE(s, s)))"))
+	s.must("INSERT INTO t VALUES (1, 'ab')")
+	require.Contains(t, s.ask("REPLACE INTO t VALUES (2, 'AB')"), "make it again")
+	require.Contains(t, s.ask("INSERT INTO t VALUES (2, 'ab')"), "duplicate")
+	s.must("UPDATE t SET s = 'AB'", "ALTER TABLE t DROP INDEX k", "CREATE UNIQUE INDEX k ON t ((COALESCE(s, s)))",
+		"INSERT INTO t VALUES (2, 'ab')")
+}

@@ -32,15 +32,20 @@ func StoredCollations() hook.Correction {
 
 // ForDefinitions gives the context in which a table's stored expressions are built. Their literals have the default
 // collation, and not the connection's.
-func ForDefinitions(ctx *sql.Context) *sql.Context {
+func ForDefinitions(ctx *sql.Context) *sql.Context { return definingUnder(ctx, sql.Collation_Default) }
+
+func definingUnder(ctx *sql.Context, ofLiterals sql.CollationID) *sql.Context {
 	copied := *ctx
-	copied.Session = definingSession{ctx.Session}
+	copied.Session = definingSession{ctx.Session, ofLiterals}
 	return &copied
 }
 
-type definingSession struct{ sql.Session }
+type definingSession struct {
+	sql.Session
+	collation sql.CollationID
+}
 
-func (definingSession) GetCollation() sql.CollationID { return sql.Collation_Default }
+func (s definingSession) GetCollation() sql.CollationID { return s.collation }
 
 // inheritCollation gives a choice the collation of its results, and another of the engine's functions the one that it
 // reports, if a column or a COLLATE clause decides that.
@@ -76,6 +81,23 @@ func sourcesOfText(ctx *sql.Context, e sql.Expression) []sql.Expression {
 		}
 	}
 	return nil
+}
+
+// spellOutCase makes CASE WHEN a = b of a new CASE a WHEN b of texts, if a result is no literal. Once inheritCollation has
+// wrapped the short form, its texts are compared in the order of keys, which misses some that are equal.
+func spellOutCase(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	short, ok := e.(*expression.Case)
+	isComputed := func(e sql.Expression) bool { return !plantree.IsOfType[*expression.Literal](bare(e)) }
+	isNoText := func(b expression.CaseBranch) bool { return !scalar.IsText(ctx, b.Cond) }
+	if !ok || short.Expr == nil || !scalar.IsText(ctx, short.Expr) || !scalar.IsText(ctx, short) ||
+		slices.ContainsFunc(short.Branches, isNoText) || !slices.ContainsFunc(functions.ResultsOfCase(short), isComputed) {
+		return e, transform.SameTree, nil
+	}
+	branches := slices.Clone(short.Branches)
+	for i, branch := range branches {
+		branches[i].Cond = asDefinedComparison(ctx, expression.NewEquals(short.Expr, branch.Cond))
+	}
+	return expression.NewCase(nil, branches, short.Else), transform.NewTree, nil
 }
 
 // underListedCollation lets a COLLATE on one item of an IN, or on one end of a BETWEEN, hold for the others too.

@@ -232,6 +232,9 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 		return args[0], nil
 	}
 	defined, err := padDocuments(ctx, args[0])
+	if err == nil {
+		defined, _, err = transform.Expr(ctx, defined, spellOutCase)
+	}
 	if err != nil {
 		return nil, err
 	}

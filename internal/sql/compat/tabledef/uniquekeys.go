@@ -17,9 +17,10 @@ import (
 // longestKey is the most characters that MySQL's indexes hold.
 const longestKey = 3072
 
-// CollationInQuery gives the collation under which a query compares the texts that a stored expression computes.
-func CollationInQuery(columns sql.Schema, text string) (collation sql.CollationID, known bool) {
-	ctx := ForDefinitions(sql.NewEmptyContext())
+// CollationInQuery gives the collation under which a query compares the texts that a stored expression computes, on a
+// connection that has the given one.
+func CollationInQuery(columns sql.Schema, text string, ofConnection sql.CollationID) (collation sql.CollationID, known bool) {
+	ctx := definingUnder(sql.NewEmptyContext(), ofConnection)
 	key := reread(ctx, columns, text)
 	if key == nil || !key.Resolved() || !scalar.IsText(ctx, key) {
 		return collation, false
@@ -57,13 +58,15 @@ func asUniqueKey(ctx *sql.Context, key sql.Expression) sql.Expression {
 	if err != nil {
 		return key
 	}
-	if typ := derived.Type(ctx); types.IsTextBlob(typ) && scalar.IsLenient(typ) {
+	typ := derived.Type(ctx)
+	if types.IsTextBlob(typ) && scalar.IsLenient(typ) {
 		if length := max(mostCharacters(ctx, key), 1); length <= longestKey {
 			typ = types.MustCreateString(sqltypes.VarChar, length, scalar.TextCollation(typ))
 		}
-		return collated{key, typ, scalar.OfColumn}
+	} else if scalar.TextCollation(typ) == scalar.TextCollation(key.Type(ctx)) {
+		return key
 	}
-	return key
+	return collated{key, typ, scalar.OfColumn}
 }
 
 // mostCharacters bounds the length of a value as a text. It is above longestKey if no bound is known.

@@ -34,7 +34,7 @@ func (w *Writer) read(ctx context.Context, key tuple.Tuple) (r reading, _ error)
 			return r, err
 		}
 		r.place = w.index.Order[i].AppendSortKey(r.place, field)
-		if field == nil || !scalar.IsLenient(part.Compared) {
+		if field == nil || !scalar.IsLenient(part.Compared) && !scalar.IsLenient(part.Codec.Type) {
 			r.value = w.index.Order[i].AppendSortKey(r.value, field)
 			continue
 		}
@@ -50,7 +50,7 @@ func (w *Writer) read(ctx context.Context, key tuple.Tuple) (r reading, _ error)
 
 // AreEqual reports whether SQL calls the declared fields of two keys equal.
 func (w *Writer) AreEqual(ctx context.Context, a, b tuple.Tuple) (bool, error) {
-	if count := identifying(w.index); !w.index.HasLargeField && !w.index.ScattersEquals {
+	if count := identifying(w.index); !w.index.HasLargeField && !w.index.ScattersEquals && !w.index.ConflatesUnequals {
 		return w.index.Order[:count].Compare(Plain(w.index, count, a), Plain(w.index, count, b)) == 0, nil
 	}
 	left, leftErr := w.read(ctx, a)

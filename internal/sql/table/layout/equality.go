@@ -19,9 +19,11 @@ func (l *Layout) describeEquality(index *Index) {
 		}
 		isInOrder := field.Codec.Encoding != tuple.TextAddr
 		if column.SystemHidden {
+			// Where the connection decides, the hidden column has the collation of the one that made it.
 			stored := scalar.TextCollation(field.Compared)
-			if asked, known := tabledef.CollationInQuery(l.PlainColumns(), column.Default); known && asked != stored {
+			if asked, known := tabledef.CollationInQuery(l.PlainColumns(), column.Default, stored); known && asked != stored {
 				field.Compared, index.Searchable = types.CreateLongText(asked), false
+				index.ConflatesUnequals = index.ConflatesUnequals || scalar.IsLenient(field.Codec.Type)
 				onlyPads := stored == sql.Collation_utf8mb4_0900_bin && asked == sql.Collation_utf8mb4_bin
 				isInOrder = isInOrder && onlyPads && index.Directions == nil
 			}
@@ -30,8 +32,7 @@ func (l *Layout) describeEquality(index *Index) {
 				continue
 			}
 		}
-		isLenient := scalar.IsLenient(field.Compared) || scalar.IsLenient(field.Codec.Type)
-		index.ScattersEquals = index.ScattersEquals || isLenient && !isInOrder
+		index.ScattersEquals = index.ScattersEquals || scalar.IsLenient(field.Compared) && !isInOrder
 	}
 }
 

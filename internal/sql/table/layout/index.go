@@ -40,6 +40,8 @@ type Index struct {
 	HasLargeField bool
 	// ScattersEquals reports that the order of a unique index does not lead to the keys that SQL calls equal to a given one.
 	ScattersEquals bool
+	// ConflatesUnequals reports that it is in the order of a collation which takes for equal some keys that SQL does not.
+	ConflatesUnequals bool
 	// AgreedFields is how many leading fields all releases of Dolt order alike. A search or an edit that goes by more must
 	// use tree.Tree.Sorted.
 	AgreedFields int
