@@ -26,6 +26,8 @@ type CollectOptions struct {
 	DryRun bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
 	Hurry bool
+	// asArchive keeps what the log from before a resync reaches, whatever the store is now.
+	asArchive bool
 }
 
 // Collected says what a pass removed, or would remove.
@@ -140,7 +142,7 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	if !opts.Full && tail.first == saved.Old && (stamp == c.lastPass || !c.isRoutinePassDue(result.Floor)) {
 		return result, nil
 	}
-	p := &pass{store: s, result: &result, pacer: pacer}
+	p := &pass{store: s, result: &result, pacer: pacer, asArchive: opts.asArchive}
 	p.firstOf = func(saved *catalog) int { return c.dueTail(saved).first }
 	started := time.Now()
 	err := p.run(ctx)

@@ -243,7 +243,7 @@ func TestVerifyReportsALostChunkOnlyIfItIsNeeded(t *testing.T) {
 		verified, err := f.VerifyBackup(t.Context(), nil)
 		require.NoError(t, err)
 		require.Equal(t, needed, len(verified.Problems) > 0, verified.Problems)
-		require.True(t, f.has(tree.Root), "a backup loses nothing")
+		require.Equal(t, needed, f.has(tree.Chunks[0].Addr), "a later write must not take damaged garbage for present")
 		verified, err = f.Verify(t.Context(), nil)
 		require.NoError(t, err)
 		require.Equal(t, needed, len(verified.Problems) > 0, verified.Problems)

@@ -20,8 +20,9 @@ import (
 // chunk in an older run points into them. It marks what the roots reach in those runs, hides the rest from writers, and
 // then replaces the runs by their marked entries.
 type pass struct {
-	store  *Store
-	result *Collected
+	store     *Store
+	result    *Collected
+	asArchive bool
 	// view was opened after a checkpoint, so its runs hold all that the durable refs need.
 	view *View
 	// runs are the view's runs from index first on. stakes has, for each of them, the bytes that each ref has marked.
@@ -153,7 +154,7 @@ func (p *pass) markRoots(ctx context.Context) error {
 			return err
 		}
 	}
-	if p.store.IsArchive() {
+	if p.asArchive || p.store.IsArchive() {
 		if err := p.markResynced(ctx); err != nil {
 			return err
 		}

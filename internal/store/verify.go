@@ -40,19 +40,16 @@ func (v *Verified) Add(problem error) {
 // Verify checks every hash, completeness, the log's chain, the ref digest and the files' names and lengths, and
 // repairs chunks if it can. progress, which may be nil, is told the chunks done and the total.
 func (s *Store) Verify(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
-	return s.verify(ctx, progress, (*verifier).collectLost)
+	return s.verify(ctx, progress, false)
 }
 
-// VerifyBackup is Verify for a directory that no node runs on. It removes nothing, and counts all of the past that the
-// directory has as needed, since its node may have been an archive.
+// VerifyBackup is Verify for a directory that no node runs on. It counts all of the past that the directory has as
+// needed, since its node may have been an archive.
 func (s *Store) VerifyBackup(ctx context.Context, progress func(done, total uint64)) (Verified, error) {
-	return s.verify(ctx, progress, (*verifier).markLost)
+	return s.verify(ctx, progress, true)
 }
 
-// judgeLost reports those of a verifier's lost chunks that are no garbage.
-type judgeLost func(*verifier, context.Context)
-
-func (s *Store) verify(ctx context.Context, progress func(done, total uint64), judge judgeLost) (Verified, error) {
+func (s *Store) verify(ctx context.Context, progress func(done, total uint64), isBackup bool) (Verified, error) {
 	ctx, cancel := s.untilClosed(ctx)
 	defer cancel()
 	repairs := s.repairer.count.Load()
@@ -67,8 +64,11 @@ func (s *Store) verify(ctx context.Context, progress func(done, total uint64), j
 	v.checkRefs(ctx)
 	v.checkLog(ctx)
 	v.checkChunks(ctx)
-	if len(v.lost) > 0 {
-		judge(v, ctx)
+	if len(v.lost) > 0 && isBackup { // one that is damaged stays as it is
+		v.markLost(ctx)
+	}
+	if len(v.lost) > 0 && (!isBackup || len(v.result.Problems) == 0) {
+		v.collectLost(ctx, CollectOptions{Full: true, asArchive: isBackup})
 	}
 	if err := ctx.Err(); err != nil {
 		return v.result, err
@@ -79,7 +79,7 @@ func (s *Store) verify(ctx context.Context, progress func(done, total uint64), j
 		v.report(s.Sync(ctx))
 	}
 	if s.opts.Repair != nil && len(v.result.Problems) == 0 && s.hasPackCutShort() {
-		_, err := s.Collect(ctx, CollectOptions{Full: true})
+		_, err := s.Collect(ctx, CollectOptions{Full: true, asArchive: isBackup})
 		v.report(err)
 	}
 	v.report(s.CheckLengths())
@@ -261,10 +261,9 @@ func (v *verifier) markLost(ctx context.Context) {
 		return
 	}
 	defer s.collector.turn.Release(1)
-	p := &pass{store: s, result: &Collected{Full: true, DryRun: true}}
+	p := &pass{store: s, result: &Collected{Full: true, DryRun: true}, asArchive: true}
 	defer p.end()
-	isMarked := s.collector.spared.Load() == nil &&
-		p.begin(ctx) == nil && p.markRoots(ctx) == nil && p.markResynced(ctx) == nil
+	isMarked := s.collector.spared.Load() == nil && p.begin(ctx) == nil && p.markRoots(ctx) == nil
 	for addr, problem := range v.lost {
 		if !isMarked || !p.marks.Omits(addr) {
 			v.report(problem)
@@ -274,9 +273,9 @@ func (v *verifier) markLost(ctx context.Context) {
 
 // collectLost runs a full pass, and reports the lost chunks that survive it. The others were garbage, which must go
 // before a write can come to need it.
-func (v *verifier) collectLost(ctx context.Context) {
+func (v *verifier) collectLost(ctx context.Context, opts CollectOptions) {
 	s := v.view.store
-	if _, err := s.Collect(ctx, CollectOptions{Full: true}); err != nil && !errors.Is(err, ErrCorrupt) {
+	if _, err := s.Collect(ctx, opts); err != nil && !errors.Is(err, ErrCorrupt) {
 		v.report(fmt.Errorf("cannot tell whether the damaged chunks are garbage: %w", err))
 	}
 	after := s.View()

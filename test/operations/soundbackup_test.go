@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -62,6 +63,15 @@ func TestASeedIsMendedOrElseFails(t *testing.T) {
 	assert.Equal(t, "1", valueOf(t, db, allPlaces+" AS OF 'main~2'"), "what is sound is saved all the same")
 }
 
+// cutPackAt takes the last byte off the pack that has a text.
+func cutPackAt(t *testing.T, dir, text string) {
+	packs, _ := filepath.Glob(filepath.Join(dir, "*.pack"))
+	pack := packs[slices.IndexFunc(packs, func(path string) bool { return anyFileHas(path, text) })]
+	info, err := os.Stat(pack)
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(pack, info.Size()-1))
+}
+
 func TestVerifyTakesNothingFromTheBackupOfAnArchive(t *testing.T) {
 	a := upWithArchive(t, 1, "1s")
 	a.after("CALL dolt_branch('rotting')", "CALL dolt_branch('draft')")
@@ -75,6 +85,16 @@ func TestVerifyTakesNothingFromTheBackupOfAnArchive(t *testing.T) {
 	a.after()
 	backup := filepath.Join(t.TempDir(), "copy")
 	require.NoError(t, os.CopyFS(backup, os.DirFS(backUp(t, a.archive))))
+
+	cut := filepath.Join(t.TempDir(), "cut")
+	latest := addMark(t, a.first, "main")
+	a.after()
+	require.NoError(t, os.CopyFS(cut, os.DirFS(backUp(t, a.archive))))
+	cutPackAt(t, cut, latest[10:30])
+	exits(t, 0, "verify", "--config", a.Node("replica-1").Config, "--data", cut)
+	mended, stopMended := serveBackup(t, cut)
+	assert.Equal(t, sound, valueOf(t, mended, theMark+" AS OF '"+draft+"'"))
+	stopMended()
 
 	rot(t, backup, rotting)
 	assert.Contains(t, exits(t, 2, "verify", "--config", a.first.Config, "--data", backup), "checksum")
