@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -30,6 +31,27 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 		{[]string{"main"}, []string{"bot bots DELETE FROM t", squash}},
 		{[]string{"main"}, []string{"bot bots DROP TABLE t", squash}},
 		{[]string{"main"}, []string{"bot bots CREATE INDEX i ON t (a)", squash}},
+		{[]string{"main"}, []string{mistake, "root main ALTER TABLE t ADD c INT AFTER id", squash}},
+		{[]string{"main"}, []string{mistake, "root main ALTER TABLE t MODIFY a BIGINT", squash}},
+		{[]string{"main"}, []string{mistake, "root main ALTER TABLE t RENAME COLUMN a TO z, DROP b", squash}},
+		{[]string{"bots", "main"}, []string{mistake, "root bots ALTER TABLE t MODIFY id BIGINT", squash}},
+		{[]string{"bots", "main"}, []string{mistake, "root bots ALTER TABLE t DROP PRIMARY KEY", squash}},
+		{[]string{"bots", "main"}, []string{"bot bots DELETE FROM t", "root bots RENAME TABLE t TO u", squash}},
+		{[]string{"main"}, []string{
+			"root main CALL dolt_branch('x')", "root x UPDATE t SET a = 9", "root bots UPDATE t SET b = 5", "bot bots CALL dolt_merge('x')", squash,
+		}},
+		{nil, []string{
+			mistake, "root main CALL dolt_branch('x')", "root x ALTER TABLE t ADD c INT DEFAULT 9 AFTER id", "root x UPDATE t SET b = 9, a = 8",
+			"root main CALL dolt_merge('x', '--squash', '-m', 'of its own')",
+		}},
+		{[]string{"bots", "main"}, []string{
+			"bot bots INSERT INTO t WITH RECURSIVE n (i) AS (SELECT 2 UNION ALL SELECT i + 1 FROM n WHERE i < 9000) SELECT i, i, i FROM n",
+			"root bots DELETE FROM t WHERE id BETWEEN 2 AND 8999", squash,
+		}},
+		{[]string{"main"}, []string{
+			"root main ALTER TABLE t DROP PRIMARY KEY", "root bots CALL dolt_merge('main')", "bot bots INSERT INTO t VALUES (2, 9, 9)",
+			"root main ALTER TABLE t ADD c INT FIRST", squash,
+		}},
 		{[]string{"copy", "main"}, []string{
 			"bot bots INSERT INTO t VALUES (2, 2, 2)", "root main CALL dolt_cherry_pick('bots')", "root main CALL dolt_branch('copy')",
 		}},
@@ -72,4 +94,21 @@ func TestAnUndoOfOneUserFindsACopyOfACommitThatOnlyAnArchiveHas(t *testing.T) {
 	plan := asJSON[undo.Plan](t, 0, "undo", "--node", a.first.HTTP, "atlas", "--by", "bot", "--to", fmt.Sprint(good.position))
 	require.Len(t, plan.Left, 1)
 	assert.Equal(t, "refs/heads/main", plan.Left[0].Ref)
+}
+
+func TestAnUndoOfOneUserFindsACopyOfOnlyTheEndOfABigCommit(t *testing.T) {
+	t.Parallel()
+	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
+	govern(t, primary, "user add bot --role read-write")
+	execAll(t, connect(t, primary.DSN("")), "CREATE DATABASE atlas")
+	root := connect(t, primary.DSN("atlas"))
+	execAll(t, root, "CREATE TABLE t (id INT PRIMARY KEY, v VARCHAR(500))", "CALL dolt_branch('bots')")
+	position := valueOf(t, root, "SELECT relaychain_position()")
+	execAll(t, connectAs(t, "bot", primary, "atlas"), "INSERT INTO `atlas/bots`.t WITH RECURSIVE n (i) AS "+
+		"(SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000) SELECT i, REPEAT('x', 500) FROM n")
+	execAll(t, root, "DELETE FROM `atlas/bots`.t WHERE id < 6000", "CALL dolt_merge('bots', '--squash')")
+	plan := asJSON[undo.Plan](t, 0, "undo", "--node", primary.HTTP, "atlas", "--by", "bot", "--to", position)
+	knownbug.Open(t, "undo-by-samples-big-commits", "does not contain", func(t require.TestingT) {
+		assert.Contains(t, fmt.Sprint(plan.Left), "refs/heads/main")
+	})
 }

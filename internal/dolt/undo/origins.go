@@ -138,7 +138,7 @@ func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
 	counts := a.undone
 	isPlainWrite := c.Message == commit.UnnamedMessage && c.Author.Name == c.Committer.Name &&
 		slices.Equal(c.Parents, []chunk.Addr{a.from})
-	if len(c.Parents) == 1 && (a.undone || !isPlainWrite && len(t.firsts) > 0) {
+	if a.undone && len(c.Parents) > 0 || len(c.Parents) == 1 && !isPlainWrite && len(t.firsts) > 0 {
 		parent, err := commit.Load(ctx, t.view, c.Parents[0])
 		if err == nil && a.undone {
 			err = t.edits.learn(ctx, t.source, parent.Root, c.Root)
