@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
+	"github.com/relaychain/relaychain/internal/primary/room"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 )
 
@@ -138,7 +140,13 @@ func (a *applier) applySpool(ctx context.Context, s *spool) error {
 			if batch.Group != at.Group || e.GetIndex() != at.Applied.Index+1 {
 				return fmt.Errorf("spooled Raft entry %d does not follow the snapshot", e.GetIndex())
 			}
-			if _, _, err := a.applyEntry(ctx, consensus.Decode(e), donors); err != nil {
+			committed := consensus.Decode(e)
+			for waits := 0; !a.hasRoomFor(committed); waits++ {
+				if waits == waitsPerSnapshot || !parallel.Sleep(ctx, room.Interval) {
+					return fmt.Errorf("%w for what was written during the snapshot", syscall.ENOSPC)
+				}
+			}
+			if _, _, err := a.applyEntry(ctx, committed, donors); err != nil {
 				return err
 			}
 		}
