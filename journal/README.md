@@ -193,3 +193,6 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [typed-parameters](typed-parameters.md): typed parameters
 - [which-column-is-which](which-column-is-which.md): which table or column is which
 - [what-mending-the-roots-cost](what-mending-the-roots-cost.md): what mending the roots cost
+- [leads-history](leads-history.md): leads on transactions, merges and history
+- [leads-trust](leads-trust.md): leads about rights, datagrams and patches
+- [signing-the-log](signing-the-log.md): signing the log

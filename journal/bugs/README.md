@@ -816,34 +816,23 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
-| 1 | open | [A lone primary whose clock is wrong from its start makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
+| 1 | open | [A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
 | 1 | open | [A parallel dump is torn if a worker is on another node than the lock](parallel-dump-still-torn.md) |
-| 1 | open | [A replica's promotion resyncs a lagging relay that missed a short-lived branch](lagging-relay-loses-history-in-promotion.md) |
 | 1 | open | [An old edit merges into a column that one commit of Dolt's dropped and added again](dolt-drop-add-merges-silently.md) |
 | 1 | open | [Followers that lag vouch for a primary whose disk was rolled back](reboot-witnesses-lag.md) |
 | 1 | open | [Shapes that db34dfc or an earlier release loaded as MySQL's raw bytes stay mirrored](raw-shapes-stay-mirrored.md) |
 | 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
-| 1 | open | [Whoever has a relay's key can give its followers a false history](relay-key-forges-history.md) |
-| 1 | open | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
 | 2 | open | [A container that passes for a dump's process is shown the old position of its read lock](dump-program-by-pid.md) |
-| 2 | open | [A fraction matches a member in CASE and NULLIF](fraction-matches-a-member.md) |
 | 2 | open | [A replica with room for one import stays full when its branch is forced to another](forced-branch-keeps-replica-full.md) |
-| 2 | open | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
 | 2 | open | [A voter whose machine crashes while another is down stops the group](crash-while-one-down.md) |
 | 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
 | 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
 | 2 | open | [An abandoned promotion with a fast clock stops the later one](skewed-promotions-stop-newer.md) |
-| 2 | open | [An expression's type depends on the statement around it](types-differ-by-statement.md) |
-| 2 | open | [Beside a text column, a literal's bytes that are no text are treated otherwise than in MySQL](nontext-bytes-and-utf16.md) |
-| 2 | open | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
 | 2 | open | [In an older table, a generated `UPPER(name)` under a Turkish collation differs from a query's](turkish-generated-column.md) |
-| 2 | open | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
 | 2 | open | [Two promotions with wrong clocks both go on taking writes](skewed-promotions-both-write.md) |
-| 3 | open | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
-| 3 | open | [Rot in a bucket is shared by every later backup](bucket-rot-unnoticed.md) |
+| 2 | open | [`undo --by` misses a copy of only the end of a big commit](undo-by-samples-big-commits.md) |
+| 3 | open | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
 | 3 | open | [Some statements miss a column whose name has an İ](dotted-capital-column-not-found.md) |
-| 3 | open | [The delays of slow couriers in a row add up](slow-couriers-add-up.md) |
-| 3 | open | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
 | 1 | fixed | [A BLOB parameter is a text or a number, by the bytes that it has](bytes-parameter-changes-type.md) |
 | 1 | fixed | [A DECIMAL parameter that is spelt with an exponent goes through a DOUBLE](decimal-with-exponent-loses-digits.md) |
 | 1 | fixed | [A TIME parameter is stored in a DATETIME as a date](time-parameter-is-stored-as-date.md) |
@@ -864,15 +853,20 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A grant on a database opens its dropped namesake](grant-opens-dropped-database.md) |
 | 1 | fixed | [A large id that is sent as a text matches its neighbours in a computed BIGINT](text-id-deletes-its-neighbours.md) |
 | 1 | fixed | [A latin1 client's introduced text was recoded twice](latin1-client-recodes-introduced-text.md) |
+| 1 | fixed | [A leader with damaged refs and a voter with an empty disk wait for each other](damaged-leader-blocks-rebuild.md) |
 | 1 | fixed | [A load skips rows as duplicates although they are deleted before it lands](load-skips-rows-deleted-meanwhile.md) |
+| 1 | fixed | [A load with `CHARACTER SET binary` reads the bytes for a `latin1` column as UTF-8](binary-load-recodes-latin1.md) |
 | 1 | fixed | [A loaded dump has lost the CR of a formula or a default](dump-drops-carriage-return.md) |
 | 1 | fixed | [A loaded dump has other checks and views, or stops at a zero byte](dump-changes-carriage-returns.md) |
 | 1 | fixed | [A merge lost the values of a column that was rebuilt and then renamed](renamed-copy-loses-merged-values.md) |
 | 1 | fixed | [A merge lost the values of a column that was renamed and then reloaded](rename-then-reload-loses-merged-values.md) |
 | 1 | fixed | [A mirror follows a restore that its source collects at once](restore-then-gc-followed.md) |
 | 1 | fixed | [A monitor sees and ends the connections of an admin of its name](namesake-reads-and-kills-admin.md) |
+| 1 | fixed | [A new voter needs ten times the room for the log of a deleted branch, and never gets ready](deleted-branch-outgrows-new-voter.md) |
 | 1 | fixed | [A pattern does not forget a listed replica that was readmitted while it was down](forget-pattern-misses-readmitted.md) |
 | 1 | fixed | [A picked rename of a scratch table discarded that table](picked-swap-loses-column.md) |
+| 1 | fixed | [A primary that is put back from a copy serves without the follower that has more](copied-primary-stops-waiting.md) |
+| 1 | fixed | [A promoted replica fills its disk with the relays' history, and refuses every write](promoted-replica-fills-its-disk.md) |
 | 1 | fixed | [A push brings rows that break a CHECK](pushed-rows-skip-checks.md) |
 | 1 | fixed | [A pushed commit could hide a dropped column from later merges](pushed-landmark-hides-drop.md) |
 | 1 | fixed | [A query that reads rows and takes a named lock lets its transaction move on, and an update is lost](named-lock-moves-snapshot.md) |
@@ -881,11 +875,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A relay that a branch had outgrown stayed full and stale after its delete](full-relay-never-recovers.md) |
 | 1 | fixed | [A relay that has served from a seed is promoted as if it were a backup](seeded-relay-passes-for-backup.md) |
 | 1 | fixed | [A removed admin takes all data from a node that is cut off](removed-admin-exports-stale-node.md) |
+| 1 | fixed | [A replica's promotion resyncs a lagging relay that missed a short-lived branch](lagging-relay-loses-history-in-promotion.md) |
 | 1 | fixed | [A second resync dropped the past that an archive had filled in after the first](second-resync-drops-archived-past.md) |
 | 1 | fixed | [A shape was said to be stored in a `VARCHAR` that is too short](shape-in-varchar-unmeasured.md) |
 | 1 | fixed | [A stopped replica's partial copy takes the place of a path's backup](partial-seed-becomes-latest.md) |
+| 1 | fixed | [A stored `CASE kind WHEN 'strasse'` does not match 'straße'](stored-case-misses-equal-text.md) |
 | 1 | fixed | [A subquery's alias took the references to an outer one in another case](alias-case-captures-outer-table.md) |
 | 1 | fixed | [A token outlives its maker's password, if that changes in a restart](token-outlives-new-password.md) |
+| 1 | fixed | [A unique index on `IFNULL(code, '')` ignores case, so `REPLACE` deletes another row](unique-ifnull-ignores-case.md) |
 | 1 | fixed | [A unique index on a whole TEXT, an expression or a prefix takes equal values](unique-text-takes-twins.md) |
 | 1 | fixed | [A voter that awaits an import runs out of memory](patches-exhaust-voters-memory.md) |
 | 1 | fixed | [A voter that repairs a chunk while its links stall hangs for good](repair-deadlocks-voter.md) |
@@ -915,12 +912,20 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [Promoting a replica that had been full deleted main, although it had the data](promote-ignores-footholds.md) |
 | 1 | fixed | [Replacing a lost voter stops the group if another has a wrong byte in its old log](replace-empties-second-voter.md) |
 | 1 | fixed | [Run as root, `promote` takes a service account's restored volume for a survivor](root-promotion-keeps-revoked-token.md) |
+| 1 | fixed | [The quotient of a decimal parameter is rounded by how that was spelt](divided-parameter-loses-places.md) |
 | 1 | fixed | [Two seeds overlap, and `restore` gives the older](overlapping-seeds-take-restore-back.md) |
+| 1 | fixed | [Whoever has a relay's key can give its followers a false history](relay-key-forges-history.md) |
 | 1 | fixed | [With Dolt's push on write, a delete during an outage never arrives](push-on-write-loses-delete.md) |
+| 1 | fixed | [With one primary lost and another's refs damaged, `voter replace` never ends and writes stop](damaged-voter-blocks-replace.md) |
+| 1 | fixed | [`POST /v1/promote` promotes a voter that lacks confirmed writes](bare-order-promotes-unasked.md) |
 | 1 | fixed | [`SERIALIZABLE` readers kill a replica](serializable-readers-kill-replica.md) |
+| 1 | fixed | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
 | 1 | fixed | [`seed` passes a rotten pack off as a backup](seed-uploads-damage-as-good.md) |
 | 1 | fixed | [`verify` removes the past from an archive's backup](verify-collects-archives-backup.md) |
+| 1 | fixed, and never released | [A backup that `verify` calls whole keeps a rotten chunk, and a write after the restore is lost to it](verified-backup-loses-later-write.md) |
+| 1 | fixed, and never released | [A unique index on a `CAST` to text takes equal texts](unique-cast-takes-twins.md) |
 | 1 | fixed, and never released | [A voter that restarts in its backlog never catches up](restart-in-backlog-strands-voter.md) |
+| 1 | fixed, and never released | [`verify --data` removes the past from an archive's backup whose pack was cut short](verify-still-collects-archives-backup.md) |
 | 2 | fixed | [A DATETIME parameter matches no computed TIME, and a DATE fails in a row or a call](date-parameter-regressions.md) |
 | 2 | fixed | [A `DELETE` counts rows that its own cascade has deleted first](delete-counts-cascaded-rows.md) |
 | 2 | fixed | [A `GET_LOCK` that is killed fails, and yet holds its lock](killed-get-lock-keeps-lock.md) |
@@ -928,6 +933,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A counter went back to a key that a racing voter had generated](racing-voters-repeat-generated-key.md) |
 | 2 | fixed | [A diff missed an edit within a repeated hour](diff-misses-edit-in-repeated-hour.md) |
 | 2 | fixed | [A diff took an unrelated table for a renamed one](diff-calls-unrelated-table-renamed.md) |
+| 2 | fixed | [A fraction matches a member in CASE and NULLIF](fraction-matches-a-member.md) |
 | 2 | fixed | [A frame of an INTERVAL over a TIME was empty](time-frame-is-empty.md) |
 | 2 | fixed | [A full replica kept a deleted branch whose name another had taken](replaced-branch-keeps-replica-full.md) |
 | 2 | fixed | [A lost entry and a leftover cancelled in an index's count](index-compared-by-count.md) |
@@ -936,58 +942,96 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A new replica answered the feed from its start with no events](new-replica-gives-short-feed.md) |
 | 2 | fixed | [A prepared statement's literals take the collation of each run](prepared-literal-follows-set-names.md) |
 | 2 | fixed | [A preview showed values under the wrong columns](preview-shifts-columns.md) |
+| 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
 | 2 | fixed | [A reader's `NO_BACKSLASH_ESCAPES` was said to change the rows of a view with `LIKE`](view-like-follows-reader.md) |
 | 2 | fixed | [A replica that caught up late stored its backlog at five times the size](late-backlog-outgrows-replica.md) |
+| 2 | fixed | [A replica that fills in from a courier needs ten times the room, and never gets whole](courier-copy-outgrows-replica.md) |
 | 2 | fixed | [A second run that waits for a named lock stops all writers of its branch](lock-wait-stops-branch.md) |
 | 2 | fixed | [A serializable statement that read all branches ran 64 times while writers waited](watched-branch-list-stalls-writers.md) |
 | 2 | fixed | [A small number beside a BOOLEAN is described as one](number-beside-boolean-reads-true.md) |
 | 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
 | 2 | fixed | [A time as an integer had a second 60](time-as-integer-has-second-60.md) |
+| 2 | fixed | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
 | 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
+| 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
+| 2 | fixed | [After a restore, `AS OF` and `seed --at` a time in the lost stretch give the older state](as-of-answers-for-lost-time.md) |
 | 2 | fixed | [An `ENUM` or a `SET` is compared with a constant date or time by its number](member-beside-date-goes-by-number.md) |
 | 2 | fixed | [An archive that had been full lacked data without saying so, and undo reached nothing before it](full-archive-hides-its-gap.md) |
+| 2 | fixed | [An expression's type depends on the statement around it](types-differ-by-statement.md) |
 | 2 | fixed | [An indexed integer is not found by a DATE parameter](date-parameter-misses-indexed-integer.md) |
+| 2 | fixed | [Any account on the machine can read a served backup as `root`](served-backup-open-to-all.md) |
 | 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
+| 2 | fixed | [Beside a text column, a literal's bytes that are no text are treated otherwise than in MySQL](nontext-bytes-and-utf16.md) |
 | 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
 | 2 | fixed | [DROP leaves a table or a database whose name has an İ](dotted-capital-is-not-dropped.md) |
 | 2 | fixed | [Diffs did not show a change of foreign keys](diff-hides-foreign-key-change.md) |
 | 2 | fixed | [Edits of a retired column went into its namesake](retired-column-merges-into-namesake.md) |
 | 2 | fixed | [FOUND_ROWS() was 0 after LIMIT 0 or a COMMIT](found-rows-is-zero.md) |
 | 2 | fixed | [Fast-forwards keep an `ALTER TABLE`, and all other writers of its branch, waiting](fast-forwards-hang-alter-and-writers.md) |
+| 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
 | 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
 | 2 | fixed | [History showed another value after a change of type](history-shows-other-enum-member.md) |
+| 2 | fixed | [In a table without a primary key, a foreign key takes a leftover entry of an index for a row](foreign-keys-trust-leftovers.md) |
 | 2 | fixed | [JSON is compared with a DATE parameter as with a text](json-compares-with-date-parameter.md) |
 | 2 | fixed | [The feed missed a formula whose input got other places](feed-misses-new-places.md) |
 | 2 | fixed | [The feed missed a formula whose names had come to mean other columns](feed-misses-repointed-formula.md) |
+| 2 | fixed | [The function `dolt_log` gives its dates in UTC](log-function-ignores-zone.md) |
 | 2 | fixed | [The second run of a statement repeats its calls of `GET_LOCK` and `RELEASE_LOCK`](second-run-repeats-named-lock.md) |
 | 2 | fixed | [The times of commits and entries ignored the session's zone](log-times-ignore-zone.md) |
+| 2 | fixed | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
+| 2 | fixed | [What was written during a voter's snapshot fills its disk, and it stays stuck](spool-fills-voter-for-good.md) |
+| 2 | fixed | [`@@last_insert_id` is always 0, and `@@warning_count` is unknown](diagnostics-are-missing.md) |
 | 2 | fixed | [`IN`, `BETWEEN` and `CASE` compare a `TIME` with dates otherwise than MySQL](time-among-dates-differs.md) |
 | 2 | fixed | [`LAST_INSERT_ID(value)` in a query or a condition tells the driver 0](insert-id-of-query-is-zero.md) |
 | 2 | fixed | [`SERIALIZABLE` and `FOR UPDATE` do not protect reads of diffs, logs and branches](serializable-misses-diff-reads.md) |
 | 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
+| 2 | fixed | [`price = COALESCE(NULL, price)` is false for a `FLOAT`](optional-filter-loses-floats.md) |
+| 2 | fixed | [`referential_constraints` names the wrong key of the parent](foreign-key-listed-with-wrong-key.md) |
 | 2 | fixed | [`restore` waits for ever for a bucket that stalls](stalled-bucket-hangs-restore.md) |
 | 2 | fixed | [`undo --by` does not list a branch into which another has squashed or picked the user's commit](undo-by-misses-squash.md) |
 | 2 | fixed | [`undo --by` loses track of a branch that another renames or rewords](undo-by-misses-renamed-reset.md) |
+| 2 | fixed | [`undo --by` misses a squash or a pick into a table that was altered](undo-by-misses-copy-after-alter.md) |
 | 2 | fixed | [`undo --by` overlooks the commits of a branch's first push](undo-by-misses-pushed-branch.md) |
 | 2 | fixed | [`undo --by` restores a branch of a dropped database inside its namesake](undo-by-revives-dropped-database.md) |
+| 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
 | 2 | fixed | [`wait` passes without a joined replica whose `max_staleness` was raised while it was cut off](wait-misses-loosened-replica.md) |
+| 3 | fixed | [A UDP socket that keeps failing takes a whole core, in silence](udp-read-spins.md) |
+| 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
 | 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
+| 3 | fixed | [A column that `dolt_revert -m` brings back counts as a new one](revert-with-message-makes-new-column.md) |
 | 3 | fixed | [A column that was picked, reverted and picked again refused picked edits](repicked-column-refuses-edits.md) |
+| 3 | fixed | [A column under an alias names no table, so a driver cannot write it back](aliased-result-has-no-origin.md) |
 | 3 | fixed | [A damaged node waits ten seconds before it copies afresh](damaged-node-drains-for-ten-seconds.md) |
+| 3 | fixed | [A dump loses the comment of a table with a virtual column](dump-drops-table-comment.md) |
+| 3 | fixed | [A far link that closes with a packet missing seems to end cleanly](datagram-close-drops-tail.md) |
+| 3 | fixed | [A file that mixes LF and CRLF is refused, where the CR cannot be data](mixed-line-ends-fail-load.md) |
+| 3 | fixed | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
 | 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
+| 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
+| 3 | fixed | [A merge is refused if each side has added another foreign key without a name](merge-refuses-unnamed-keys.md) |
 | 3 | fixed | [A mirror pauses when its source deletes a merged branch and collects during a cut](needless-mirror-pauses.md) |
+| 3 | fixed | [A near replica gets its bundles detached for ever](near-replica-gets-its-bundles-detached.md) |
 | 3 | fixed | [A pack that had lost its end failed verify for ever, although its chunks were repaired](mended-pack-spoils-backups.md) |
+| 3 | fixed | [A panic in the work for one far link would end the node](datagrams-no-recover.md) |
+| 3 | fixed | [A peer's acks could set any rate for its datagrams](acks-trusted.md) |
 | 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
 | 3 | fixed | [A primary's start removes the record of one in another container](other-container-sweeps-memory.md) |
+| 3 | fixed | [A promoted replica answers 410 for the log that it is copying](promoted-replica-says-pruned.md) |
 | 3 | fixed | [A query that times out just after `BEGIN` at a distant leader ends the transaction](timeout-ends-distant-transaction.md) |
+| 3 | fixed | [A relay behind a slow line leaves one sound parent after another, and shuns them afterwards](relay-shuns-a-blameless-upstream.md) |
 | 3 | fixed | [A reloaded child table of Dolt's refused a branch that had changed its schema](reloaded-child-table-refuses-merges.md) |
 | 3 | fixed | [A reloaded table refused every merge if Dolt had created it](reloaded-dolt-table-refuses-merges.md) |
 | 3 | fixed | [A replica that kept only main needed more disk than one that kept everything](merge-inflates-keep-replica.md) |
+| 3 | fixed | [A replica that starts waits for a paused relay, although its other relay runs](slow-restart-unexplained.md) |
 | 3 | fixed | [A replica that was stopped during an import took no copy at its resync](stopped-import-spoils-resync.md) |
+| 3 | fixed | [A search fails over a virtual column that it does not read](audit-computes-other-columns.md) |
 | 3 | fixed | [A served backup does not read its users file again](served-backup-keeps-removed-account.md) |
+| 3 | fixed | [A served backup refuses `AS OF` its own moment](served-backup-refuses-its-moment.md) |
 | 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
 | 3 | fixed | [A session that is shut out keeps its read lock](shut-out-session-keeps-read-lock.md) |
+| 3 | fixed | [A shipment hangs half way after a change of parent](download-ends-another-upstreams-detour.md) |
 | 3 | fixed | [A stuck consumer of the feed used up its replica's hold](consumer-uses-up-replicas-hold.md) |
+| 3 | fixed | [A text column is parsed again for each date in a list](date-parameters-scan-text-index.md) |
 | 3 | fixed | [A third slow courier makes sound replicas stale](third-slow-courier.md) |
 | 3 | fixed | [A transaction commits into a table that has replaced the one that it wrote](commit-lands-in-recreated-table.md) |
 | 3 | fixed | [A users file with the same size and time is not taken up](same-stamp-users-file-ignored.md) |
@@ -999,7 +1043,8 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
 | 3 | fixed | [After a replica's promotion, followers tell a consumer to wait for a log that nobody has](promotion-leaves-feed-at-503.md) |
 | 3 | fixed | [After an amend, a resync downloaded the whole database](amend-makes-resync-copy-all.md) |
-| 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
+| 3 | fixed | [After an election, no replica can join with a token that names only a relay which is down](new-leader-forgets-silent-relay.md) |
+| 3 | fixed | [An open cursor goes on giving rows after their grant is revoked](cursor-outlives-grant.md) |
 | 3 | fixed | [Clients that try again lock the admin out of a full node](retrying-clients-lock-admin-out.md) |
 | 3 | fixed | [Dropping a column of a table without a primary key refused every merge](keyless-drop-column-refuses-merge.md) |
 | 3 | fixed | [Idle connections keep their last statements](idle-pool-keeps-statements.md) |
@@ -1007,11 +1052,21 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
 | 3 | fixed | [One moment with a tight disk drops six of seven days of history](undo-window-collapses.md) |
 | 3 | fixed | [One scan at a relay shortened the whole cluster's history](cache-cuts-clusters-history.md) |
+| 3 | fixed | [Rot in a bucket is shared by every later backup](bucket-rot-unnoticed.md) |
+| 3 | fixed | [The delays of slow couriers in a row add up](slow-couriers-add-up.md) |
+| 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
 | 3 | fixed | [The first run of a statement uses up the keys and bytes that its second needs](second-run-uses-up-keys-and-bytes.md) |
 | 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
 | 3 | fixed | [Two racing statements both add, or both drop, one foreign key](racing-drops-of-a-foreign-key-both-succeed.md) |
 | 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
+| 3 | fixed | [`BIT_OR`, `BIT_AND`, `BIT_XOR` and `JSON_OBJECTAGG` fail with `OVER`](bit-aggregates-refuse-windows.md) |
 | 3 | fixed | [`CREATE TABLE ... LIKE` copies a schema that an earlier entry has changed](racing-copy-uses-old-schema.md) |
+| 3 | fixed | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
+| 3 | fixed | [`INSERT ... SET k = 20, v = k + 1` is refused](insert-cannot-read-its-row.md) |
+| 3 | fixed | [`undo --by` searches all branches for each new one](undo-by-scans-all-branches.md) |
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
+| 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
 | 3 | fixed, and never released | [A replica that was given a new upstream cannot borrow another](repointed-replica-cannot-borrow.md) |
+| 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
 | 3 | fixed, and never released | [Two loads at once are refused for memory](two-loads-get-3170.md) |
+| 3 | fixed, and never released | [`seed` fails on a node with many files, and calls the copy damaged](seed-runs-out-of-descriptors.md) |
