@@ -37,4 +37,11 @@ To round only in queries would make `pct = a / b * 100` false for the row's own 
 
 **Cost.** None.
 
-**Still open.** MySQL 9.6 is the judge, so the quotients are the expected failure `TestAQuotientIsRoundedAsInMySQL9`.
+**Still open.** MySQL 9.6 is the judge, so the quotients are the expected failure `TestAQuotientIsRoundedAsInMySQL9`. Those of
+[decimal parameters and variables](divided-parameter-loses-places.md) do agree with it.
+
+**Why no fix is whole.** Take a table from Dolt or 49fb151c with `pct AS (a / b * 100) STORED` and the row (1, 3, 33.3333). Three things are
+promised: that the row stays as it is, that `a / b * 100` is 9.6's 33.3300, and that `pct = a / b * 100` holds, as it does in 9.6. Any two
+rule out the third. To give up the first changes stored data, and a mirror would differ from its source. To give up the third makes
+`DELETE ... WHERE pct <> a / b * 100` delete sound rows, and silently costs every running program's percentages two digits. So the second is
+given up.

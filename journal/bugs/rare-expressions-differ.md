@@ -10,6 +10,8 @@
 these: a member from a subquery was tested and computed with by its number, `LIKE` on a `BIT` ignored case, a double was rounded to a
 `YEAR`, a bit literal as a text's default gave its digits, and a constant `TIME` as a condition got error 1105.
 
+A double of 2.5 in an `INTERVAL` counted as 3, and two aggregates whose subqueries differ only in their database got an internal error.
+
 **Cause.** `JSON_TABLE` went through a text. The parser ranks `^` above `||`. `GREATEST` gave the text that won as it was. The engine makes
 a document of any number. It also evaluates a `SET`, and a constant condition, before our corrections of expressions.
 

@@ -10,8 +10,9 @@ is.
 
 **Cause.** Dolt and earlier releases compute the ordinary capitals, and stored values and keys must agree with them.
 
-**Fix.** None. [Changing the stored values was tried](turkish-capital-of-i.md), and broke indexes. Still to try: `SHOW CREATE
-TABLE` could print the formula with the `COLLATE` that says what it computes.
+**Fix.** None is whole. The stored row is (`iz`, `IZ`). It must stay so, `UPPER(name)` must be MySQL's `İZ`, and the two must be equal: any two of
+these rule out the third. [Changing the stored values was tried](turkish-capital-of-i.md), and broke indexes. Only the dump could still be
+mended, by printing the formula with the `COLLATE` that says what it computes. That was not tried.
 
 **Test.** `TestAnOlderTurkishFormulaAgreesWithAQuery` in `internal/sql/table` is an expected failure.
 

@@ -31,6 +31,13 @@ func (a *activity) begin(query, database string, cancel context.CancelFunc) {
 	a.query, a.database, a.cancel, a.since = query, database, cancel, time.Now()
 }
 
+// Announce lists a statement that has arrived, until end is called. A KILL before it runs calls cancel.
+func (s *Session) Announce(text string, cancel context.CancelFunc) (end func()) {
+	const shown = 1024
+	s.activity.begin(strings.ToValidUTF8(strings.Clone(text[:min(len(text), shown)]), "?"), s.GetCurrentDatabase(), cancel)
+	return func() { s.activity.begin("", s.GetCurrentDatabase(), nil) }
+}
+
 // processList is the connections as one session sees them: its user's, or all for an admin.
 type processList struct {
 	sql.EmptyProcessList

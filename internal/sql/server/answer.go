@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -103,10 +104,14 @@ func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, res
 	defer cancel()
 	c.unwatch = c.watch(cancel)
 	defer c.unwatch()
+	defer c.session.Announce(r.text, cancel)()
 	var statement engine.Statement
 	if r.prepared != nil {
 		statement = *r.prepared
-	} else if statement, rest, err = c.parse(r); err != nil {
+	} else {
+		statement, rest, err = c.parse(r)
+	}
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, "", err
 	}
 	if kind, counted := counterOf(statement.AST); counted {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -121,4 +122,22 @@ func TestALoopThatEvaluatesNothingCanBeKilled(t *testing.T) {
 		require.Contains(t, <-answer, "error 1317", name)
 	}
 	c.expect("CALL adds_odd()", "25")
+}
+
+// The statement ends in a syntax error, so it can be killed only while it is parsed.
+func TestAKillReachesAStatementThatIsBeingParsed(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	victim, killer := server.withTable(), server.connect("db")
+	id, statement := victim.ask("SELECT CONNECTION_ID()"), "SELECT 1 IN ("+strings.Repeat("1 + 1, ", 30_000)+")"
+	var answer string
+	for try := 0; try < 50 && !strings.Contains(answer, "1317"); try++ {
+		answered := make(chan string, 1)
+		go func() { answered <- victim.ask(statement) }()
+		for len(answered) == 0 {
+			killer.must("KILL QUERY " + id)
+		}
+		answer = <-answered
+	}
+	assert.Contains(t, answer, "1317")
+	assert.Equal(t, "1", victim.ask("SELECT 1"))
 }

@@ -54,7 +54,7 @@ func tagAlikeCalls(statement sqlparser.Statement) (sqlparser.Statement, error) {
 			arguments = append(arguments, n.Exprs)
 		case *sqlparser.FuncExpr:
 			aggregate, _ := planbuilder.IsMySQLAggregateFuncName(nil, n.Name.Lowered())
-			if len(n.Exprs) > 0 && (n.Over != nil || aggregate && hasText(n.Exprs)) {
+			if len(n.Exprs) > 0 && (n.Over != nil || aggregate && (hasText(n.Exprs) || namesDatabase(n.Exprs))) {
 				arguments = append(arguments, n.Exprs)
 			}
 		}
@@ -77,6 +77,12 @@ func hasText(root sqlparser.SQLNode) bool {
 	return hasValue(root, func(value *sqlparser.SQLVal) bool {
 		return value.Type == sqlparser.StrVal || value.Type == sqlparser.ValArg || isDouble(value)
 	})
+}
+
+// namesDatabase looks for a table of a subquery, which prints without its database.
+func namesDatabase(root sqlparser.SQLNode) (found bool) {
+	syntax.EachSyntaxNode(root, func(table sqlparser.TableName) { found = found || !table.DbQualifier.IsEmpty() })
+	return found
 }
 
 // isDouble picks a number such as 3e0, which prints as 3 does.

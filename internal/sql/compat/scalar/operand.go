@@ -169,6 +169,9 @@ func (o Operand) Integer(ctx *sql.Context) int64 {
 	if o.IsText() {
 		return o.scaled(ctx, 0, apd.RoundDown)
 	}
+	if types.IsFloat(o.Typ) {
+		return o.scaled(ctx, 0, apd.RoundHalfEven)
+	}
 	o.Value = coerce.ToWholeSeconds(o.Value)
 	return o.scaled(ctx, 0, apd.RoundHalfUp)
 }

@@ -443,44 +443,6 @@ func (p floatPlaces) mendExpression(
 	return e, transform.SameTree, nil
 }
 
-// withTexts makes texts of the children that have places, from one of them on. A count or a position stays a number.
-// MySQL spells an average with all its digits.
-func (p floatPlaces) withTexts(
-	ctx *sql.Context, e sql.Expression, first int,
-) (sql.Expression, transform.TreeIdentity, error) {
-	call, isCall := e.(sql.FunctionExpression)
-	return p.withTextsAt(ctx, e, func(i int) bool { return i >= first && !(isCall && functions.TakesNumberAt(call.FunctionName(), i)) })
-}
-
-// withSeconds is for a function whose time has as many digits as its argument has places.
-func (p floatPlaces) withSeconds(ctx *sql.Context, call sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-	places, known := p.ofFloat(ctx, call.Children()[0])
-	if !known {
-		return call, transform.SameTree, nil
-	}
-	exact := types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(places)) //nolint:gosec // at most 30
-	call, err := call.WithChildren(ctx, scalar.CastTo(p.rounded(ctx, call.Children()[0], places), exact))
-	return call, transform.NewTree, err
-}
-
-func (p floatPlaces) withTextsAt(
-	ctx *sql.Context, e sql.Expression, isText func(child int) bool,
-) (sql.Expression, transform.TreeIdentity, error) {
-	children, same := slices.Clone(e.Children()), transform.SameTree
-	for i := range children {
-		if places, known := p.ofFloat(ctx, children[i]); known && functions.AverageIn(children[i]) == nil && isText(i) {
-			text := p.rounded(ctx, children[i], places)
-			text.typ = types.LongText
-			children[i], same = text, transform.NewTree
-		}
-	}
-	if same == transform.SameTree {
-		return e, same, nil
-	}
-	e, err := e.WithChildren(ctx, children...)
-	return e, same, err
-}
-
 func (p floatPlaces) comparedPair(ctx *sql.Context) pairChange {
 	return func(left, right sql.Expression) (_, _ sql.Expression, same transform.TreeIdentity) {
 		if _, known := p.ofFloat(ctx, left); known {

@@ -16,6 +16,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 // The places of floats among the results of a query. MySQL rounds to them wherever it keeps rows in a table: in a set
@@ -211,6 +212,9 @@ func (p floatPlaces) roundRecursion(
 			own := sideColumn{ColumnAt: naming.ColumnAt{Place: i, Column: column}}
 			if result, placed := results[i].(placedResult); placed {
 				own.rounding = p.rounded(ctx, given[i], result.places).of(own.ColumnAt)
+				if sideOf(ctx, cte.Left()).columns[i] == types.Float32 { // which may not have room for all its places
+					own.rounding = scalar.CastTo(scalar.CastTo(own.rounding, types.Float32), types.Float64)
+				}
 			}
 			columns = append(columns, own)
 		}
