@@ -17,3 +17,4 @@ Each was tried, model-run, on the program of d7880a28, beside MySQL 9.6 where th
 | `dolt_blame_T` with a key called `email` | Queries | `*` works. The name itself is refused as ambiguous, since the table has it twice |
 | `KILL` during a parse | A `DELETE` of 2 MB | [A bug](bugs/parse-not-interruptible.md) |
 | Generated SQL | 32,135 judged statements, after these fixes | One difference, in which MySQL misorders `IN` with `ORDER BY ... DESC LIMIT` |
+| Seeds 500057, 500194 and 600137 | Again, with 200 s for a statement in place of 5 | Each ends within 41 s, with MySQL's answers. They are slow, not stuck: a view joined to itself twice, a lateral join in a correlated subquery, and a join of six tables with a `NOT IN` |

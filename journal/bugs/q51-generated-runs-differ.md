@@ -33,7 +33,7 @@ and misorders groups by a key with an `EXISTS`.
 [an internal error](case-of-member-from-union.md), which is mended, and in seeds 600304 and 600486 a `HAVING` that gets
 error 1146. That condition was left to the engine, since it named a subquery with a `HAVING` of its own. Such a subquery
 is now written out if it is small, and an `AND` in parentheses is split. The spatial runs were not repeated. Seeds 500057, 500194, 600137 and one of the last run each
-have a statement that was stopped after 5 s on loaded cores. They were not traced.
+have a statement that was stopped after 5 s on loaded cores. The first three [end with the right answers](../leads-values.md).
 
 Error 1146 was left in two cases, in which the engine still resolved the condition:
 
