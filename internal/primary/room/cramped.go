@@ -58,9 +58,10 @@ func (r *Ledger) haveSaved(voters []string, except string, log consensus.LogEnd)
 	return !slices.ContainsFunc(voters, isSilent) && r.mostHaveSaved(voters, except, log)
 }
 
-// mostHaveSaved is what lets a voter give up its data, for whatever reason.
 func (r *Ledger) mostHaveSaved(voters []string, except string, log consensus.LogEnd) bool {
-	return r.haveMajority(voters, except, func(other Report) bool {
-		return other.isSound() && (other.Saved == log || log.Yields(other.Saved))
-	})
+	return r.haveMajority(voters, except, func(other Report) bool { return covers(other.Saved, log) })
+}
+
+func covers(saved, log consensus.LogEnd) bool {
+	return saved != consensus.LogEnd{} && (saved == log || log.Yields(saved))
 }

@@ -9,21 +9,32 @@ import (
 
 const nudgeLooks = int(time.Second / Interval)
 
-// withdraw takes a damaged voter towards a fresh copy. While the group needs it, it goes on with what still works. Once a
-// majority without it is sound, it sits out, so that its log ends. It may go when that majority has saved more than that log.
+// withdraw takes a damaged voter towards a fresh copy. While the group needs it, it goes on with what still works. Once the
+// others can carry on, it sits out, so that its log ends. It may go when they have saved more than that log.
 func (w *Watch) withdraw(f Facts) (recopy, nudge bool) {
 	voters, follows := f.Voters(), f.Leader != "" && f.Leader != w.Self
 	if f.Damaged && len(voters) == 0 { // its first copy has not ended, so it has nothing of its own
 		return follows, false
 	}
-	if w.withdrawn++; !f.Damaged || !w.haveMajority(voters, w.Self, Report.isSound) {
+	if w.withdrawn++; !f.Damaged || !w.othersCarryOn(voters, func(saved consensus.LogEnd) bool { return saved != consensus.LogEnd{} }) {
 		w.withdrawn = 0
 	}
 	if w.withdrawn < 2 { // the facts are from before it sat out
 		return false, false
 	}
-	recopy = follows && w.mostHaveSaved(voters, w.Self, f.toBeSavedByOthers())
+	recopy = follows && w.othersCarryOn(voters, func(saved consensus.LogEnd) bool { return covers(saved, f.toBeSavedByOthers()) })
 	return recopy, !recopy && w.withdrawn%nudgeLooks == 2
+}
+
+// othersCarryOn reports whether a majority without this voter has saved enough, and one of them is sound. Damaged voters
+// go in the order of their names, so those that come later count.
+func (w *Watch) othersCarryOn(voters []string, isEnough func(consensus.LogEnd) bool) bool {
+	anyIsSound := false
+	isMajority := w.haveMajority(voters, w.Self, func(other Report) bool {
+		anyIsSound = anyIsSound || isEnough(other.Saved)
+		return isEnough(other.Saved) || other.name > w.Self && isEnough(other.Holds)
+	})
+	return isMajority && anyIsSound
 }
 
 // heir names, now and then, a sound voter that a damaged leader should give way to, even while the group needs its vote.

@@ -71,3 +71,26 @@ func TestADamagedVoterGivesUpOnlyWhatAMajorityHasAndAtLastDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoDamagedVotersOfThreeOneCopiesAfreshIfTheThirdIsSound(t *testing.T) {
+	for _, thirdIsDamaged := range []bool{false, true} {
+		watches, recopies := []*Watch{NewWatch("v0"), NewWatch("v1"), NewWatch("v2")}, map[string]bool{}
+		facts, sitsOut := []Facts{factsOf(3), factsOf(3), factsOf(3)}, make([]bool, 3)
+		for index := range uint64(20) {
+			for i, w := range watches {
+				f := &facts[i]
+				f.Damaged = i > 0 || thirdIsDamaged
+				if f.Whole = !f.Damaged; !sitsOut[i] {
+					f.Applied, f.Last = f.Last, consensus.Point{Term: 1, Index: index}
+				}
+				verdict := w.Observe(*f)
+				sitsOut[i], recopies[w.Self] = verdict.SitOut, recopies[w.Self] || verdict.Recopy
+				for _, other := range watches {
+					other.Note(w.Self, verdict.Own)
+				}
+			}
+		}
+		require.Equal(t, map[string]bool{"v0": false, "v1": !thirdIsDamaged, "v2": false}, recopies)
+		require.Equal(t, []bool{false, !thirdIsDamaged, false}, sitsOut)
+	}
+}

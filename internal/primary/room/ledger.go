@@ -52,8 +52,11 @@ type Report struct {
 	Copied bool `cbor:",omitempty"`
 	// Damaged says that the voter waits for the others to save what it has.
 	Damaged bool `cbor:",omitempty"`
+	// Holds is Saved for a damaged voter that still keeps up. It can make a majority, but is not to be copied from.
+	Holds consensus.LogEnd `cbor:",omitzero"`
 
-	at time.Time
+	name string
+	at   time.Time
 }
 
 // isSound reports whether the voter is current, and could be copied from.
@@ -75,7 +78,7 @@ func (r *Ledger) Note(name string, news Report) {
 	if r.byName == nil {
 		r.byName = map[string]Report{}
 	}
-	news.at = time.Now()
+	news.name, news.at = name, time.Now()
 	r.byName[name] = news
 	r.noted.Raise()
 }

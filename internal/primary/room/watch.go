@@ -127,6 +127,9 @@ func (w *Watch) report(f Facts) Report {
 		SitsOut: w.satOut > 0, Saved: w.saved.observe(f), Floor: f.Floor,
 		Remembers: f.Remembers, Copied: f.Copied && !f.Remembers, Damaged: f.Damaged,
 	}
+	if f.Damaged && f.Current && !f.Blank {
+		own.Holds = w.saved.saved
+	}
 	if f.CannotWrite {
 		own.Spare, own.Capacity = min(own.Spare, 0), min(own.Capacity, own.Used)
 	}
