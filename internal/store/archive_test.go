@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -93,4 +94,31 @@ func TestAnArchiveKeepsEveryMomentThatItHasHadAndNamesTheOthers(t *testing.T) {
 			f.requireSound()
 		})
 	}
+}
+
+func TestAnArchiveOutlastsDamageToItsManifest(t *testing.T) {
+	fs := vfs.NewMem()
+	opts, isArchive := testOptions(fs), true
+	opts.KeepHistory, opts.Archives = true, func() bool { return isArchive }
+	f := newFixture(t, opts, roomyLimits())
+	require.NoError(t, f.Apply(t.Context(), Batch{Record: f.origin.set(t, branch("import"), f.origin.Tree(smallTree).Root), MayLack: true}))
+	st, head := f.Store, f.Head()
+	reopenDamaged := func() (err error) {
+		require.NoError(t, st.Close())
+		file, err := fs.OpenReadWrite(fs.PathJoin(opts.Dir, manifestName), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("rot"), 40)
+		require.NoError(t, errors.Join(err, file.Close()))
+		st, err = Open(opts)
+		return err
+	}
+	for range 2 {
+		require.NoError(t, reopenDamaged())
+		require.Equal(t, head, st.Head())
+	}
+
+	isArchive = false
+	_, err := st.Collect(t.Context(), CollectOptions{Full: true})
+	require.NoError(t, err)
+	require.ErrorIs(t, reopenDamaged(), ErrCorrupt, "an outdated spare was used")
 }

@@ -350,7 +350,11 @@ func (f *flusher) writeCatalog(saved *catalog, edit func(*catalog)) (*state, err
 		saved.openPack = t.pack.ID
 	}
 	held := saved.hold()
-	if swapped, err := writeManifest(f.store.dir, saved); err != nil && swapped {
+	swapped, err := writeManifest(f.store.dir, saved)
+	if err == nil {
+		err = f.store.keepSpare(saved)
+	}
+	if err != nil && swapped {
 		t.doubtful = append(t.doubtful, held)
 		return nil, err
 	} else if err != nil {

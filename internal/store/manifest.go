@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,20 +20,59 @@ import (
 const (
 	manifestName  = "MANIFEST"
 	manifestTitle = "relaychain store "
+	// spareName is an archive's second manifest, since no other node could give its past back.
+	spareName = manifestName + ".spare"
 )
 
 // writeManifest replaces the manifest. If it fails with swapped set, a crash may leave either the old one or the new.
 func writeManifest(dir *files.Dir, c *catalog) (swapped bool, err error) {
+	return writeManifestAs(manifestName, dir, c)
+}
+
+func writeManifestAs(name string, dir *files.Dir, c *catalog) (swapped bool, err error) {
 	body, err := json.Marshal(c)
 	if err != nil {
 		return false, err
 	}
-	return dir.Swap(manifestName, fmt.Appendf(nil, "%s%d\n%s\n%s\n", manifestTitle, files.Version, body,
+	return dir.Swap(name, fmt.Appendf(nil, "%s%d\n%s\n%s\n", manifestTitle, files.Version, body,
 		checksumLine(body)))
 }
 
-func readManifest(dir *files.Dir) (*catalog, error) {
-	content, err := dir.ReadAll(manifestName)
+// keepSpare follows each new manifest, before any file is removed that the old one named. If it succeeds, the spare is that
+// manifest or absent.
+func (s *Store) keepSpare(c *catalog) error {
+	if s.IsArchive() {
+		if _, err := writeManifestAs(spareName, s.dir, c); err == nil { // a full disk must go on to prune
+			s.hasSpare = true
+			return nil
+		}
+	} else if !s.hasSpare {
+		return nil
+	}
+	err := errors.Join(s.dir.Remove(spareName), s.dir.Sync())
+	s.hasSpare = err != nil
+	return err
+}
+
+// readManifestOrSpare mends a damaged manifest, unless the store is read-only.
+func (s *Store) readManifestOrSpare() (*catalog, error) {
+	saved, err := readManifest(manifestName, s.dir)
+	spare, spareErr := readManifest(spareName, s.dir)
+	s.hasSpare = !errors.Is(spareErr, fs.ErrNotExist)
+	if errors.Is(err, ErrCorrupt) && spareErr == nil {
+		if saved, err = spare, nil; !s.opts.ReadOnly {
+			s.opts.Logger.Warn("the manifest is damaged, so its spare takes its place")
+			_, err = writeManifest(s.dir, saved)
+		}
+	}
+	if err == nil && !s.opts.ReadOnly {
+		err = s.keepSpare(saved)
+	}
+	return saved, err
+}
+
+func readManifest(name string, dir *files.Dir) (*catalog, error) {
+	content, err := dir.ReadAll(name)
 	if err != nil {
 		return nil, err
 	}

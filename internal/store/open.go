@@ -97,7 +97,7 @@ func (s *Store) recover() error {
 }
 
 func (s *Store) loadCatalog() (*catalog, error) {
-	saved, err := readManifest(s.dir)
+	saved, err := s.readManifestOrSpare()
 	if s.opts.ReadOnly {
 		return saved, err
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -212,7 +212,7 @@ func empty(dir *files.Dir) error {
 	if err != nil {
 		return err
 	}
-	if err := dir.Remove(manifestName); err != nil {
+	if err := errors.Join(dir.Remove(spareName), dir.Remove(manifestName)); err != nil {
 		return err
 	}
 	for _, name := range found {

@@ -135,6 +135,8 @@ type Store struct {
 	damage atomic.Pointer[error]
 	// displaced is the failure of the latest CheckFiles, or nil.
 	displaced atomic.Pointer[error]
+	// hasSpare says that the file spareName may exist. Once the store is open, only a flush uses it.
+	hasSpare bool
 }
 
 // Head is the end of the prefix of the log that readers see.
