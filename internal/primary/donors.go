@@ -49,16 +49,44 @@ func (d *donors) having(index uint64) []string {
 
 // fetch gets the chunks of a write, beginning at one voter.
 func (d *donors) fetch(ctx context.Context, first string, e consensus.Committed) (*store.Lease, error) {
-	var turns sync.WaitGroup
-	defer turns.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	turns.Go(func() { d.last = d.takeTurns(ctx, first, e) })
-	return d.supply.fetch(ctx, first, e.Command, true)
+	byHash := &sidePull{done: cancel, stop: func() {}}
+	byHash.running.Go(func() { d.last = d.takeTurns(ctx, first, e, byHash) })
+	lease, err := d.supply.fetch(ctx, first, e.Command, true)
+	cancel()
+	if byHash.running.Wait(); byHash.lease == nil {
+		return lease, err
+	}
+	lease.Release()
+	return byHash.lease, nil
+}
+
+// sidePull loads a commit by hash beside its shipment, from a donor that has lost that, as in a restart. It cannot use the
+// shipment's deltas, so it goes on only if its first turn has brought sideGain times as much as the turn before.
+type sidePull struct {
+	running sync.WaitGroup
+	// stop ends the pull, and done the whole fetch.
+	stop, done context.CancelFunc
+	hasBegun   bool
+	// lease is set if it has brought all.
+	lease *store.Lease
+}
+
+const sideGain = 8
+
+func (p *sidePull) begin(ctx context.Context, pull func(context.Context) (*store.Lease, error)) {
+	ctx, p.stop = context.WithCancel(ctx)
+	p.hasBegun = true
+	p.running.Go(func() {
+		if lease, err := pull(ctx); err == nil { // the shipment is still on its way otherwise
+			p.lease = lease
+			p.done()
+		}
+	})
 }
 
 // takeTurns returns when ctx ends, with the voter whose turn it was.
-func (d *donors) takeTurns(ctx context.Context, donor string, e consensus.Committed) string {
+func (d *donors) takeTurns(ctx context.Context, donor string, e consensus.Committed, byHash *sidePull) string {
 	w, err := command.DecodeWrite(e.Data)
 	if err != nil {
 		return donor
@@ -66,12 +94,27 @@ func (d *donors) takeTurns(ctx context.Context, donor string, e consensus.Commit
 	contents, _ := d.prepared.unpack(ctx, w) // it names the shipments even if it lacks the bases of deltas
 	cargo := transfer.Cargo{Shipments: contents.Shipments, Roots: slices.Concat(w.Targets(), w.OldTargets(), w.External)}
 	var toBeat int64
-	for turns := 1; ; turns++ {
+	takeTurn := func() (brought int64) {
 		before := d.transfer.Steer(cargo, d.links.address(donor))
 		if !parallel.Sleep(ctx, donorTurn) {
+			return 0
+		}
+		return d.transfer.Steer(cargo, d.links.address(donor)) - before
+	}
+	for turns := 1; ; turns++ {
+		brought := takeTurn()
+		if from := donor; !byHash.hasBegun && ctx.Err() == nil && d.transfer.IsGoneAt(cargo, d.links.address(from)) {
+			byHash.begin(ctx, func(ctx context.Context) (*store.Lease, error) {
+				return d.pull(ctx, from, append(w.Targets(), w.OldTargets()...), contents.Chunks)
+			})
+			without := brought
+			if brought = takeTurn(); brought < sideGain*without {
+				byHash.stop()
+			}
+		}
+		if ctx.Err() != nil {
 			return donor
 		}
-		brought := d.transfer.Steer(cargo, d.links.address(donor)) - before
 		if toBeat > 0 && brought > toBeat && turns < maxTurnsInARow {
 			continue
 		}

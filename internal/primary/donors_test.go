@@ -14,7 +14,7 @@ import (
 func TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow(t *testing.T) {
 	t.Parallel()
 	big := chunktest.Shape{Depth: 3, Fanout: 24, LeafSize: 4096}
-	for _, way := range []string{"shipment", "pull"} {
+	for _, way := range []string{"shipment", "pull", "shipment that the other has lost"} {
 		t.Run(way, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 3, nil)
@@ -26,19 +26,22 @@ func TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow(t *testing.T)
 			narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
 			r.configure = func(opts *Options) {
 				for i, voter := range opts.Peers {
-					if voter == leader.voter {
+					if voter == leader.voter && opts.Self.Name == straggler.voter.Name {
 						opts.Peers[i].Address = narrow.Addr()
 					}
 				}
 			}
 			straggler.stop()
-			if way == "shipment" {
+			if way != "pull" {
 				straggler.start()
 				r.awaitReady(straggler)
 			}
 			first, second := leader.create("first", big), leader.create("second", big)
 			if way == "pull" {
 				straggler.start()
+			} else if way != "shipment" {
+				others[1].stop()
+				others[1].start()
 			}
 			r.await("the commits", func() bool { return straggler.store.Head().Position == leader.store.Head().Position })
 			r.agree(first, second)

@@ -34,4 +34,4 @@ that came back to it took that late answer for the truth. It now asks again.
 
 **Cost.** A fetch of over a second changes its source now and then, for a round trip and the bytes in flight. Beside a
 narrow link it loses one second in nine. A voter that has applied the write but no longer has its shipment, as after a
-restart, is of no help with that shipment.
+restart, [gives the commit by hash](straggler-without-shipment.md).

@@ -89,6 +89,8 @@ type Shipment struct {
 	fanOuts map[bool]*fanOut
 	// detour is the latest, on a replica that was referred to its siblings.
 	detour *detour
+	// goneAt is the last source that lacked it, while there was another to ask.
+	goneAt atomic.Pointer[string]
 }
 
 // open finds or creates a shipment, takes a hold on it, and reports whether it is new. The caller holds the depot's

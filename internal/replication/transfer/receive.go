@@ -106,6 +106,7 @@ func (s *Shipment) download() error {
 		// It was steered to a node that lacks it, or was detached by another of a relay's upstreams.
 		mayBeElsewhere := own != nil || IsDetached(s.Reference) && s.x.role() == status.Relay
 		if errors.Is(err, errGone) && mayBeElsewhere && len(untried) > 1 {
+			s.goneAt.Store(&untried[0])
 			stalled = append(stalled, untried[0])
 			continue
 		}

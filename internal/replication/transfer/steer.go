@@ -37,6 +37,16 @@ func (x *Exchange) Steer(cargo Cargo, address string) (brought int64) {
 	return brought
 }
 
+// IsGoneAt reports whether the node at an address was the last to say that it lacks a shipment of the cargo.
+func (x *Exchange) IsGoneAt(cargo Cargo, address string) bool {
+	x.depot.mu.Lock()
+	defer x.depot.mu.Unlock()
+	return slices.ContainsFunc(cargo.Shipments, func(reference bundle.Reference) bool {
+		s := x.depot.shipments[reference.ID]
+		return s != nil && s.goneAt.Load() != nil && *s.goneAt.Load() == address
+	})
+}
+
 // letSteer shows a pull to Steer, until it is done.
 func (d *depot) letSteer(p *pull, roots []chunk.Addr) (done func()) {
 	d.mu.Lock()
