@@ -66,11 +66,19 @@ func (s standing) isCutFrom(name string) bool { return slices.Contains(s.Cut, na
 // inDirectReach lists the others whose links are not cut, since chunks can take no detour.
 func (s standing) inDirectReach() []string { return slices.DeleteFunc(s.others(), s.isCutFrom) }
 
-// needsLeaderToReach reports whether a commit must go to a voter by way of the leader, since this voter's direct links
-// reach no majority.
-func (s standing) needsLeaderToReach(name string) bool {
-	direct := slices.DeleteFunc(s.Voters(), s.isCutFrom)
-	return s.isCutFrom(name) && len(direct) <= len(s.Voters())/2 && slices.Contains(s.inDirectReach(), s.Leader)
+// needsLeaderToReach reports whether a commit must go to a voter along the way to the leader, since this voter's direct
+// links reach no majority.
+func (s standing) needsLeaderToReach(name string, isDown func(string) bool) bool {
+	direct := slices.DeleteFunc(s.Voters(), func(voter string) bool { return voter != s.name && (s.isCutFrom(voter) || isDown(voter)) })
+	return s.isCutFrom(name) && len(direct) <= len(s.Voters())/2 && slices.Contains(s.inDirectReach(), s.towardsLeader())
+}
+
+// towardsLeader is the leader, or the voter in between if the link to it is cut.
+func (s standing) towardsLeader() string {
+	if s.isCutFrom(s.Leader) {
+		return s.WayToLeader
+	}
+	return s.Leader
 }
 
 func (s standing) whyNotCurrent() string {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func TestABigCommitLandsFromAVoterThatReachesOnlyTheLeader(t *testing.T) {
@@ -28,5 +30,33 @@ func TestABigCommitLandsFromAVoterThatReachesOnlyTheLeader(t *testing.T) {
 	})
 	imported := &branch{name: "import"}
 	require.NoError(t, spoke.set(imported, r.graph.Tree(big)))
+	r.agree(imported)
+}
+
+func TestABigCommitLandsFromAVoterThatReachesTheLeaderOnlyByADetour(t *testing.T) {
+	t.Parallel()
+	const far, between = "p5", "p4"
+	var cuttable []*faultnet.Proxy
+	r := newRig(t, 5, func(opts *Options) {
+		for i, other := range opts.Peers {
+			low, high := min(opts.Self.Name, other.Name), max(opts.Self.Name, other.Name)
+			if high == far && low < between || high == between && (low == "p2" || low == "p3") {
+				link, err := faultnet.Listen(other.Address)
+				require.NoError(t, err)
+				t.Cleanup(func() { link.Close() })
+				cuttable, opts.Peers[i].Address = append(cuttable, link), link.Addr()
+			}
+		}
+	})
+	for _, link := range cuttable {
+		link.Cut()
+	}
+	writer := r.nodes[4]
+	r.await("the voter with the most links to lead", func() bool {
+		s := writer.seat.standing()
+		return s.current && s.Leader == "p1" && s.isCutFrom(s.Leader)
+	})
+	imported := &branch{name: "import"}
+	require.NoError(t, writer.set(imported, r.graph.Tree(big)))
 	r.agree(imported)
 }

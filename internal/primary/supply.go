@@ -76,12 +76,12 @@ func (sp *supply) request(ctx context.Context, way, name string, w wanted) error
 	return nil
 }
 
-// requestRoots has a voter pull some roots. Chunks take no detour, so one that only the leader reaches pulls them from the
-// leader, once that has them.
+// requestRoots has a voter pull some roots. Chunks take no detour, so one that is out of reach pulls them from the
+// next voter towards the leader, once that has them.
 func (sp *supply) requestRoots(ctx context.Context, name string, roots []chunk.Addr) error {
 	way, takers := name, []string{name}
-	if now := sp.seat.standing(); now.needsLeaderToReach(name) {
-		way, takers = now.Leader, []string{now.Leader, name}
+	if now := sp.seat.standing(); now.needsLeaderToReach(name, sp.links.isDown) {
+		way, takers = now.towardsLeader(), []string{now.towardsLeader(), name}
 	}
 	for some := range slices.Chunk(roots, repo.MaxSpread) {
 		for _, taker := range takers {
@@ -108,7 +108,7 @@ func (sp *supply) spread(ctx context.Context, roots []chunk.Addr) error {
 // hash once admitted is closed.
 func (sp *supply) offer(notice bundle.Notice, roots []chunk.Addr, admitted <-chan struct{}) *askedVoters {
 	return sp.askVoters(func(ctx context.Context, name string) error {
-		if !sp.seat.standing().needsLeaderToReach(name) {
+		if !sp.seat.standing().needsLeaderToReach(name, sp.links.isDown) {
 			if err := sp.request(ctx, name, name, wanted{Shipment: &notice}); !errors.Is(err, errNoShipment) {
 				return err
 			}

@@ -16,4 +16,4 @@ weighed, but all writes would then wait for the transfer.
 **Test.** `TestABigCommitLandsFromAVoterThatReachesOnlyTheLeader` in `internal/primary`, seen to fail without the fix.
 
 **Cost.** A new service, `relaychain.onward.1`. In such a group a commit crosses two links one after the other, and the first perhaps
-twice. A voter that reaches neither a majority nor the leader directly still refuses big commits.
+twice. [A later fix](detoured-voter-refuses-big-commits.md) covers a voter that does not reach the leader directly.
