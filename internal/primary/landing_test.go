@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/command"
@@ -90,4 +91,17 @@ func TestReadsGoOnWhileStalledDisksHoldNoWrite(t *testing.T) {
 	found, err := n.finds("main", repo.Need{Latest: true}, patience)
 	require.NoError(t, err)
 	require.True(t, found)
+}
+
+func TestAVoterAnswersWhileStalledDisksHoldAWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	r.stall(n)
+	n.giveUpLogged(main)
+	_, err := n.finds("main", repo.Need{Latest: true}, patience)
+	knownbug.Open(t, "stalled-disks-refuse-reads", "cannot prove that it is current", func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }

@@ -12,8 +12,8 @@ that replica read and the token worked.
 never met upgraded primaries was trusted too.
 
 **Fix.** A seed without decisions gets the names that the log's first decision took over, and its restore forgets them. One whose node could
-not know them is marked, and its restore shuts out all but `--admit`. Mirrors that `relaychain mirror` began under that release are not
-carried over, as with that release's own backups of followers: the log cannot tell them from one that was begun later, which would overwrite
+not know them is marked, and its restore shuts out all but `--admit`. Mirrors that `relaychain mirror` began under that release are
+[not carried over](past-seed-drops-old-mirror.md), as with that release's own backups of followers: the log cannot tell them from one that was begun later, which would overwrite
 the restored data.
 
 **Test.** `TestABackupOfAMomentBeforeTheUpgradeKnowsWhoWasForgotten` and

@@ -12,7 +12,8 @@ returned.
 as in a cluster without any.
 
 **Fix.** Before its first token the cluster records that replicas may join, and waits until every node that could be
-promoted has saved that. If one is out of touch, `token` fails and names it. `--force` is the admin's word to go on.
+promoted has saved that. If one is out of touch, `token` fails and names it. `--force` is the admin's word to go on,
+and [leaves the risk](forced-token-hides-joined-replicas.md).
 
 **Test.** `TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted` in `test/operations`.
 

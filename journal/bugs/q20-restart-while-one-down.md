@@ -2,7 +2,7 @@
 
 - **Root:** 10
 - **Grade:** 3
-- **State:** no fault
+- **State:** fixed
 
 **Found by** a model-run review of the design, and then a script, at 9cc68fa.
 
@@ -21,11 +21,10 @@ witness, and gains a vote only by an entry that the witness commits with one of 
 
 **Test.** `TestTwoPrimariesOfThreeAreRestartedInTurnWhileTheThirdIsDown` in `test/operations`, and `farewell_test.go` in
 `internal/primary/consensus`, of which `TestAFarewellOutlastsTheProbesOfAPrimaryWithoutAVote` was seen to fail without that part.
-`TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird` in `restart_test.go` beside it asserts the
-stop, and the recovery.
+`TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird` in `restart_test.go` beside it has the
+crash as an expected failure.
 
 **Cost.** Two new messages between voters, which an earlier release ignores. A primary's stop takes two round trips more, and
 3 s more if the others are connected and do not reply.
 
-**Limit.** A voter that has crashed looks the same as one whose disk was put back, and the write that it has forgotten may be only on the voter that is
-down. So the stop is the price of surviving an old disk. It stands beside the promise "Recovers".
+A crash in place of the restart is [another bug, which is open](crash-while-one-down.md).

@@ -2,7 +2,7 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** no fault
+- **State:** open
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
@@ -36,7 +36,8 @@ It confirms the cause, but gains nothing, and no run caught up. The stalls are l
 shed. A window for each follower that fits its link would avoid both. Raft's library has one size for all, and a change there touches
 every election and detour, so it was not built.
 
-**Test.** `TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEase` in `test/faults`.
+**Test.** `TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEase` in `test/faults` has it as an
+expected failure.
 
 **Cost.** None.
 

@@ -2,7 +2,7 @@
 
 - **Root:** 2
 - **Grade:** 2
-- **State:** no fault
+- **State:** fixed
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
@@ -13,7 +13,7 @@
 **Fix.** A new epoch exceeds the one in the node's milestone, every position that the survey met, and the last epoch
 that was begun with the same `--dir`, which records it.
 
-What is left has no fix. A and B are promoted with `--config` while both are stopped, with no node, file or clock in common:
+Promotions that have nothing in common are [another bug, which is open](skewed-promotions-stop-newer.md), and has no fix. A and B are promoted with `--config` while both are stopped, with no node, file or clock in common:
 
 | True time | One run | Another |
 |---|---|---|
@@ -38,9 +38,6 @@ The group that stops loses nothing and answers nothing, and a second promotion k
 **Test.** `TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock` in `test/operations`,
 `TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock` in `internal/primary` and
 `TestANewEpochBeginsAboveEveryPositionThatASurvivorHas` in `internal/cli/operate`, each seen to fail without its bound.
-`TestAClockOrdersOnlyPromotionsThatKnowNothingOfEachOther` in `internal/model/reflog` has the limit and its cure.
+`TestAClockOrdersOnlyPromotionsThatKnowNothingOfEachOther` in `internal/model/reflog` has the rest as an expected failure.
 
 **Cost.** None.
-
-**Limit.** The argument above was checked again, and holds. Nothing is lost and no answer is wrong, so it is a step of the runbook and no
-known issue.

@@ -15,3 +15,8 @@ witness](../a-milestone-in-memory.md).
 **Test.** `TestRebootedVotersServeWhileTheirFollowersAreAway` in `internal/primary` is an expected failure.
 
 **Cost.** None.
+
+**Tried and failed.** No fix exists. In one history the voters lose power, and their followers are down. In the other their disks are
+copied block by block at that moment, they go on to confirm a write that only those followers get, and the copies are then put back and booted. The
+voters have the same bytes and messages in both, in any format. To serve at once breaks "Confirmed is saved" in the second, and to wait breaks
+"Recovers" in the first. A time limit only delays the same choice.

@@ -20,3 +20,7 @@ failure.
 
 **Tried and failed.** Passing the higher epoch on would stop the living group, and leave only the abandoned one to take
 writes. It was not built.
+
+**Checked.** A second, model-run reading found that passing the epoch on is possible, and is no cure: it only turns this bug into
+[the other](skewed-promotions-stop-newer.md). It would also let a follower that lists a backup on trial stop the living primaries. And two
+groups that exchange no message cannot know of each other, whatever their clocks.

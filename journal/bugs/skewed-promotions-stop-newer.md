@@ -21,3 +21,7 @@ failure.
 production. Stopping a group whose epoch is ahead of its own clock misses a clock that is still fast, or a return after
 that time has passed. It also hits the cure, since a promotion above the abandoned epoch is ahead of the clock too, and
 any stray follower would stop it. Preferring the group with the later writes favours whichever a client reached last.
+
+**Checked.** A second, model-run reading found that no fix exists. [Two runs](q41-skewed-clocks-order-epochs.md) give both nodes the same
+inputs, so the same bytes in any format, with the promotions in opposite orders. To stop one group is wrong in one of them. To stop both
+lets any abandoned node stop a living group whose clocks are all right, and to stop neither leaves a replaced primary writing.

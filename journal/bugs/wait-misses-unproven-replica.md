@@ -19,3 +19,7 @@ failure.
 **Tried and failed.** The backup has the same bytes whether or not such a replica joined later, even if it is from
 before the first token. So the only sound rule fails `wait` after every restore until an admin vouches, which breaks the
 runbook's restore for the clusters that have no such replica. It was not built.
+
+**Checked.** A second, model-run reading found that the argument holds. The replica sends nothing, all who knew of it are lost, and the backup
+was written before it joined, so no format helps. `wait` must pass where no replica joined, and so it passes here. To make the waiver expire would
+break `serve_without_proof`. To ask for `--all-named` where the backup shows a token would miss the backups from before the first.

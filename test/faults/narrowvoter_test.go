@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
@@ -27,11 +29,15 @@ func TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEas
 	_, err := a.addRows("busy", 0)
 	require.NoError(t, err)
 	require.NoError(t, wiped.Start())
-	for round := 1; round <= 20; round++ {
+	for round, began := 1, time.Now(); time.Since(began) < 15*time.Second; round++ {
 		_, err := a.addRows("busy", round)
 		require.NoError(t, err)
 		time.Sleep(writeInterval)
 	}
+	state := r.status(wiped).State
+	knownbug.Open(t, "q28-voter-never-catches-up", "has not caught up", func(t require.TestingT) {
+		require.Equal(t, status.Ready, state, "the voter has not caught up")
+	})
 
 	heal()
 	r.awaitRecovered(a.exec("CALL dolt_branch('eased')"), wiped)

@@ -19,6 +19,7 @@ func TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted(t *testing.T) {
 	c := localtest.Up(t, config.Standard(1, 2, 0))
 	primary, relay, away := c.Node("primary-1"), c.Node("relay-1"), c.Node("relay-2")
 	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
 	require.NoError(t, away.Stop())
 	for range 2 {
 		require.Contains(t, exits(t, 1, "token", "--node", primary.HTTP), away.Name)
@@ -29,6 +30,10 @@ func TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted(t *testing.T) {
 	primary.Kill()
 	require.NoError(t, relay.Stop())
 	assert.Contains(t, exits(t, 1, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"), "--all-named")
+	unaware := runWith(t, "", "promote", "--config", away.Config, "--dir", string(c.Dir()), "--yes")
+	knownbug.Open(t, "forced-token-hides-joined-replicas", "without a question", func(t require.TestingT) {
+		require.NotZero(t, unaware.code, "the node that missed the token is promoted without a question")
+	})
 }
 
 func TestAJoinedReplicaHeedsNoLooserBoundOfWhichTheLeaderCannotKnow(t *testing.T) {

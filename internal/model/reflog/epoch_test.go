@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
@@ -48,6 +49,8 @@ func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 func TestAClockOrdersOnlyPromotionsThatKnowNothingOfEachOther(t *testing.T) {
 	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 	first, slowClock := reflog.NextEpoch(0, now), now.Add(time.Minute-time.Hour)
-	require.Less(t, reflog.NextEpoch(0, slowClock), first)
+	knownbug.Open(t, "skewed-promotions-stop-newer", "lower number", func(t require.TestingT) {
+		require.Greater(t, reflog.NextEpoch(0, slowClock), first, "the later promotion has the lower number")
+	})
 	require.Greater(t, reflog.NextEpoch(first, slowClock), first, "promoting it again, with --dir, is the cure")
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird(t *testing.T) {
@@ -16,7 +18,10 @@ func TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird(t *testing.T) {
 	w.restart(others[1], time.Second)
 	w.run(time.Minute)
 	swap := leader.swap(false)
-	require.False(t, w.runUntil(10*time.Second, func() bool { return swap.index != 0 }), "its disk may be an old one")
+	written := w.runUntil(10*time.Second, func() bool { return swap.index != 0 })
+	knownbug.Open(t, "crash-while-one-down", "take no write", func(t require.TestingT) {
+		require.True(t, written, "two voters with sound disks take no write")
+	})
 	require.Equal(t, []string{others[0].name}, others[1].core.Status().Unheard)
 	w.run(3 * time.Minute)
 	w.demandService("third that is back", false, append(others, leader))
