@@ -339,6 +339,6 @@ func (s objectStore) noticesRot(t *testing.T) {
 	defer front.Close()
 	rotting := s.with("AWS_ENDPOINT_URL=" + front.URL)
 	again := rotting.seed(t, primary, place)
-	require.Equal(t, again.Bytes, again.SentBytes, "the rotten files are sent again")
+	require.GreaterOrEqual(t, again.SentBytes, again.Bytes, "the rotten files are sent again, and each try's own manifest")
 	rotting.requireRestores(t, place, again.Position)
 }
