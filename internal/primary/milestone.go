@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/machine"
 	"github.com/relaychain/relaychain/internal/primary/milestone"
+	"github.com/relaychain/relaychain/internal/primary/wal"
 )
 
 // milestoneInterval is how far the file may lag after a crash. A change of members is recorded at once.
@@ -153,5 +154,5 @@ func (k *milestoneKeeper) noteStart() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(file.Sync(), file.Close(), wal.SyncDir(k.opts.FS, wal.DirIn(k.opts.Dir)))
 }

@@ -273,3 +273,17 @@ func TestAVoterThatHasStoppedForItsOldDataDoesNotLead(t *testing.T) {
 	require.Error(t, other.HandOver(brief, stopped.name))
 	require.NotEqual(t, stopped.name, stopped.seat.standing().Leader)
 }
+
+func TestAPowerLossDoesNotMakeTheNextStartAFirstOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	r.keepMilestones()
+	n := r.nodes[0]
+	n.create("main", small)
+	mark := milestone.MarkIn(n.dir)
+	dir, err := n.disk.OpenDir(filepath.Dir(mark))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(n.disk.Remove(mark), dir.Sync(), dir.Close(), n.milestones.noteStart()))
+	_, err = n.copyDisk().Stat(mark)
+	require.NoError(t, err)
+}

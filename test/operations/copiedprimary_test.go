@@ -99,15 +99,15 @@ func TestAPrimaryWithoutFollowersCanBeMoved(t *testing.T) {
 
 func TestACopyOfAPrimaryAndItsMemoryWaitsForAJoinedReplicaThatIsSilent(t *testing.T) {
 	t.Parallel()
-	topology := config.Standard(1, 0, 0)
+	topology := config.Standard(1, 0, 1)
 	topology.Settings = config.Overrides{"max_staleness": "3s", "min_history": "4s"}
 	c := localtest.Up(t, topology)
-	primary := c.Node("primary-1")
+	primary, lagging := c.Node("primary-1"), c.Node("replica-1")
 	needTimesOfBirth(t, primary.Data, volatile.Dir)
 	addPlaces(t, primary, 1, 1)
 	replica, cut := joinThroughProxy(t, primary)
 	awaitPlaces(t, "1", replica.Node)
-	require.NoError(t, primary.Stop())
+	require.NoError(t, errors.Join(lagging.Stop(), primary.Stop()))
 	putBack := copyFiles(t, primary)
 	start(t, c, primary)
 	addPlaces(t, primary, 2, 2)
@@ -115,7 +115,7 @@ func TestACopyOfAPrimaryAndItsMemoryWaitsForAJoinedReplicaThatIsSilent(t *testin
 	cut()
 
 	putBack()
-	require.NoError(t, primary.Start())
+	require.NoError(t, errors.Join(primary.Start(), lagging.Start()))
 	db := connect(t, primary.DSN(""))
 	for began := time.Now(); time.Since(began) < protocol.TransientSilence+protocol.Silence; time.Sleep(100 * time.Millisecond) {
 		_, err := db.Exec("CREATE DATABASE lost")

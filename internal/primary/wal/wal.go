@@ -63,7 +63,7 @@ func SetAside(filesystem disk.FS, dir string) error {
 	if err := filesystem.Rename(dir, Aside(dir)); err != nil {
 		return err
 	}
-	return syncDir(filesystem, filepath.Dir(dir))
+	return SyncDir(filesystem, filepath.Dir(dir))
 }
 
 // Create starts a log with one record, and sets aside any that is in dir.
@@ -183,7 +183,7 @@ func (l *Log) startSegment() error {
 		err = l.fs.Rename(source, l.path(next.number))
 	}
 	if err == nil {
-		err = syncDir(l.fs, l.dir)
+		err = SyncDir(l.fs, l.dir)
 	}
 	if err != nil {
 		return errors.Join(err, file.Close())
@@ -196,10 +196,11 @@ func (l *Log) makeDir() error {
 	if err := l.fs.MkdirAll(l.dir, 0o750); err != nil {
 		return err
 	}
-	return syncDir(l.fs, filepath.Dir(l.dir))
+	return SyncDir(l.fs, filepath.Dir(l.dir))
 }
 
-func syncDir(filesystem disk.FS, dir string) error {
+// SyncDir makes the names in a directory durable.
+func SyncDir(filesystem disk.FS, dir string) error {
 	handle, err := filesystem.OpenDir(dir)
 	if err != nil {
 		return err
@@ -233,7 +234,7 @@ func (l *Log) Tidy(index uint64) error {
 			return err
 		}
 		// Segments must vanish in order, and a recycled file must be no segment by the time that it is overwritten.
-		err = syncDir(l.fs, l.dir)
+		err = SyncDir(l.fs, l.dir)
 		l.mu.Lock()
 		l.hasRecycled = l.hasRecycled || !hasRecycled && err == nil
 		if drop {
