@@ -18,3 +18,4 @@ Each was tried on the real program at d7880a28, in a model-run test.
 | A `SERIALIZABLE` statement that reads `dolt_branches` gets 1213 | 135 short reads and writes on three voters, beside a bot at up to full speed | None failed. [A long write](bugs/watched-branch-list-stalls-writers.md) does, if branches move during each run |
 | A lone `FLUSH TABLES WITH READ LOCK` gets 1213 at `UNLOCK TABLES` | One session writes meanwhile, and another reads | It does, where 49fb151c was silent. A script that locks for other processes' dumps sends the same, and [its dump would be torn](bugs/parallel-dump-still-torn.md) |
 | Writers of one branch stall | Three loads beside up to 48 busy loops | [Not repeated](bugs/q37-writers-stalled.md) |
+| A push is refused for a row that Dolt's own check took | About 75 checks and rows | 13 are, such as 0.1 in a `FLOAT` under `f <= 0.1`. The check is false of them here, so [the refusal](bugs/pushed-rows-skip-checks.md) stays |

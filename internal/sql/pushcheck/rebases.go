@@ -3,6 +3,7 @@ package pushcheck
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -35,7 +36,15 @@ func (p push) checkRebase(ctx context.Context, old, head *commit.Commit) error {
 	} else if rebased, err := p.mayBeRebase(ctx, old, head, dropped, plain); !rebased {
 		return err
 	}
-	for _, e := range skipped {
+	kept := make(map[authorship]bool) // `dolt filter-branch` copies such commits too
+	for c, err := range commit.LogExcept(ctx, p.source(), []*commit.Commit{head}, []*commit.Commit{old}) {
+		if err != nil {
+			return err
+		} else if len(c.Parents) > 1 {
+			kept[authorshipOf(c)] = true
+		}
+	}
+	for _, e := range slices.DeleteFunc(skipped, func(e edited) bool { return kept[authorshipOf(e.after)] }) {
 		lost, err := p.haveCommonEdit(ctx, []step{{e.before.Root, e.after.Root}}, step{head.Root, old.Root})
 		if unlessUnreadable(err) != nil {
 			return err

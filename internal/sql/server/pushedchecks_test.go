@@ -57,3 +57,15 @@ func TestNoOrderOfPushesBringsAMisfitOntoABranch(t *testing.T) {
 	require.ErrorIs(t, moveMain(base, f.commit("prices", base, bad, wrong)), reflog.ErrInvalid)
 	require.NoError(t, moveMain(wrong, f.commit("prices", base, bad, wrong)), "the branch had it before")
 }
+
+func TestAFormulaThatFailsNeitherRefusesAPushNorHidesABreach(t *testing.T) {
+	f := newFakeClone(t, "v INT UNSIGNED, rest INT AS (v - 5) VIRTUAL, CONSTRAINT rule CHECK (v <> 2), "+
+		"CONSTRAINT known CHECK (v IS NULL OR rest IS NOT NULL)")
+	base := f.edit()
+	push := func(value string) error {
+		rows := f.edit("ALTER TABLE prices DROP CHECK rule, DROP CHECK known", "ALTER TABLE prices DROP rest", "UPDATE prices SET v = "+value)
+		return f.check(f.commit("prices", base, rows, base))
+	}
+	require.NoError(t, push("1"))
+	require.ErrorContains(t, push("2"), "breaks its check rule")
+}

@@ -93,3 +93,14 @@ func (f *fakeClone) force(old, head *commit.Commit) error {
 	update.Expect.Target = old.Addr
 	return pushcheck.Check(f.Context(), f.made, had, []reflog.Update{update})
 }
+
+func TestAHistoryThatKeepsItsOwningCommitMayPurgeItsRows(t *testing.T) {
+	const earlier = "INSERT INTO prices (id) VALUES (2)"
+	f := newFakeClone(t, "v INT")
+	base := f.edit()
+	unnamed := f.writeAt(1, vcs.DefaultMessage, f.edit(earlier), base)
+	owner := f.writeAt(2, "roads", f.edit(earlier, "INSERT INTO prices (id) VALUES (3), (4)"), base, unnamed)
+	purged := f.edit(earlier, "INSERT INTO prices (id) VALUES (3)")
+	assert.NoError(t, f.force(owner, f.writeAt(2, "roads", purged, base, unnamed)))
+	assert.ErrorContains(t, f.force(owner, f.writeAt(2, "of the same instant", purged, unnamed)), "left out the edits")
+}
