@@ -9,8 +9,10 @@
 
 **Cause.** The engine wraps such a table, and asks only the wrapper for a comment.
 
-**Fix.** That statement gets a wrapper which passes it on.
+**Fix.** That statement gets the table itself.
 
 **Test.** `TestATableWithAVirtualColumnShowsItsComment` in `internal/sql/compat`.
 
 **Cost.** None.
+
+**Tried and failed.** A second wrapper that passed the comment on hid the table's checks and the order of its key. Three existing tests caught that.

@@ -24,10 +24,10 @@ import (
 // as a text that means 2000, empty bytes as no literal at all, and an index's comment without escapes. It puts the NOT
 // NULL of a generated column where MySQL refuses it. And it reads '0000', as MySQL prints that year, as 2000. It leaves
 // line ends raw in literals, and backquotes single in the names that a check reads. It prints the default of a JSON or
-// a VECTOR as Go does, and refuses that of the greatest FLOAT. It omits the comment of a table with a virtual column.
+// a VECTOR as Go does, and refuses that of the greatest FLOAT.
 func Create() hook.Correction {
 	return hook.Correction{
-		Name: "showcreate", Syntax: readZeroYear, Plan: hook.OverPlan(showChecksAndComment), Node: showGreatestFloat,
+		Name: "showcreate", Syntax: readZeroYear, Plan: hook.OverPlan(quoteNamesInChecks), Node: showGreatestFloat,
 	}
 }
 
@@ -56,7 +56,7 @@ func showGreatestFloat(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tre
 	return node, transform.SameTree, nil
 }
 
-func showChecksAndComment(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
+func quoteNamesInChecks(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	show, ok := root.(*plan.ShowCreateTable)
 	if !ok {
 		return root, transform.SameTree, nil
@@ -77,22 +77,7 @@ func showChecksAndComment(ctx *sql.Context, root sql.Node) (sql.Node, transform.
 			checks[i].Expr = condition
 		}
 	}
-	if table, ok := show.Child.(*plan.ResolvedTable); ok {
-		if wrapper, ok := table.Table.(*plan.VirtualColumnTable); ok {
-			table, show, same = new(*table), new(*show), transform.NewTree
-			table.Table, show.UnaryNode = commented{wrapper}, &plan.UnaryNode{Child: table}
-		}
-	}
 	return show.WithChecks(checks), same, nil
-}
-
-type commented struct{ *plan.VirtualColumnTable }
-
-func (t commented) Comment() string {
-	if table, ok := sql.GetUnderlyingTable(t).(sql.CommentedTable); ok {
-		return table.Comment()
-	}
-	return ""
 }
 
 // controlEscapes keeps the pairs that a backslash begins, so that it is not taken for the start of another.

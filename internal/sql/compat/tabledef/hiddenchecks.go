@@ -9,8 +9,8 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
 
-// The engine wraps a table that has a virtual column, or an index on an expression, and then sees neither its checks
-// nor the order of its primary key. The table tests the checks itself.
+// The engine wraps a table that has a virtual column, or an index on an expression, and then sees neither its checks,
+// its comment nor the order of its primary key. The table tests the checks itself.
 func HiddenChecks() hook.Correction {
 	return hook.Correction{Name: "hiddenchecks", Plan: hook.OverPlan(revealChecks), Node: showHiddenChecks}
 }
@@ -27,6 +27,10 @@ func showHiddenChecks(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tree
 	}
 	whole := *show
 	whole.PrimaryKeySchema = keyed.PrimaryKeySchema(ctx)
+	if wrapped, ok := show.Child.(*plan.ResolvedTable); ok {
+		bare := *wrapped
+		bare.Table, whole.UnaryNode = table, &plan.UnaryNode{Child: &bare}
+	}
 	return whole.WithChecks(table.HiddenChecks()), transform.NewTree, nil
 }
 
