@@ -52,6 +52,9 @@ The signed entry has a digest of all refs, but that is two 64-bit sums, and a fo
 | Only voters give snapshots | All refs cross every far link for each replica, and some replicas reach no voter |
 | **A voter attests the relay's position** | It works out the refs at that position from its log, and signs their SHA-256 with the head and its time. That is one more call up the tree, as for a join |
 
+That call first had the usual limit of 30 s. Below a relay whose link was 10 s late each way, a new replica then never started. With 10 minutes it
+is ready after 117 s, against 98 s at 49fb151c.
+
 ## The upgrade
 
 Any way to follow an older relay is a way for a stolen key to pose as one. So the protocol has [a new version](one-protocol-version.md), and the

@@ -20,17 +20,20 @@ import (
 // errForged ends the link to a relay.
 var errForged = errors.New("it sent an entry or a proof that the primaries did not make")
 
-// question names a call that is handed up to a voter, which signs the reply together with the request.
-type question[Request, Reply any] string
+// question is a call that is handed up to a voter, which signs the reply together with the request.
+type question[Request, Reply any] struct {
+	name        string
+	replyWithin time.Duration
+}
 
 func (q question[Request, Reply]) method() peer.Method[upward[Request], peer.Statement[Reply]] {
 	return peer.Method[upward[Request], peer.Statement[Reply]]{
-		Name: string(q), Servers: peer.Distributors, Callers: followService.Callers,
+		Name: q.name, Servers: peer.Distributors, Callers: followService.Callers, ReplyWithin: q.replyWithin,
 	}
 }
 
 func (q question[Request, Reply]) topic(request Request) string {
-	return fmt.Sprintf("%s %v", string(q), request)
+	return fmt.Sprintf("%s %v", q.name, request)
 }
 
 func (q question[Request, Reply]) put(ctx context.Context, f *Follower, request Request) (reply Reply, _ error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -87,6 +88,9 @@ func withHops(ctx context.Context, hops int) context.Context {
 	return context.WithValue(ctx, hopsKey{}, hops)
 }
 
+// afterFailure is how long askUp waits for its other calls once one has failed.
+const afterFailure = 30 * time.Second
+
 // askUp puts a question that changes nothing, and puts it again to each new parent, since the old one may have fallen
 // silent. The earlier calls go on, so that a node whose parent keeps changing still gets an answer.
 func askUp[Request, Reply any](
@@ -100,6 +104,8 @@ func askUp[Request, Reply any](
 	}
 	outcomes, returned := make(chan outcome), make(chan struct{})
 	defer close(returned)
+	var failed outcome
+	var giveUp <-chan time.Time
 	for asked, waiting := map[string]bool{}, 0; ; {
 		f.mu.Lock()
 		address, ok := f.core.WayUp()
@@ -122,6 +128,9 @@ func askUp[Request, Reply any](
 			if waiting--; got.err == nil || waiting == 0 {
 				return got.reply, got.err
 			}
+			failed, giveUp = got, time.After(afterFailure)
+		case <-giveUp:
+			return failed.reply, failed.err
 		}
 	}
 }
