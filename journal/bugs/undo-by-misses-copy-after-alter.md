@@ -12,7 +12,7 @@ missed a squash of the user's merge, and one of a big commit whose first rows ha
 table.
 
 **Fix.** Tables and columns are known by their tags and names. Where a type or the key is spelt otherwise, any value or any row counts.
-Merges are learnt too, and 256 leaves. A copy that keeps none of those is [still missed](undo-by-samples-big-commits.md).
+Merges are learnt too, and 256 leaves. A copy that keeps none of those needed [another fix](undo-by-samples-big-commits.md).
 
 **Test.** `TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem`, of which seven cases were seen to fail.
 

@@ -1,20 +1,21 @@
-# `undo --by` misses a copy of only the end of a big commit
+# `undo --by` misses a copy of only the end of a big commit, or of a very busy user
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the operator's tools, at d7880a28.
 
 **How it showed.** A bot wrote over a megabyte of a table in one commit. Another user took back all but its last rows, and squashed the rest
-into main. The plan did not list main.
+into main. The plan did not list main. Nor did it after the bot had imported 160,000 rows elsewhere.
 
-**Cause.** Only the beginning of a big commit is remembered, to bound the plan's memory.
+**Cause.** Only so many edits are remembered, to bound the plan's memory.
 
-**Fix.** In part: [256 leaves in place of 8](undo-by-misses-copy-after-alter.md).
+**Fix.** If others' named commits have changed such a table, the partly learnt commits are read again, for just the rows that those have
+changed.
 
-**Test.** The expected failure `TestAnUndoOfOneUserFindsACopyOfOnlyTheEndOfABigCommit`.
+**Test.** `TestAnUndoOfOneUserFindsACopyOfOnlyTheEndOfABigCommit`, seen to fail.
 
-**Cost.** None.
+**Cost.** The plan then reads all that the user changed.
 
 **Weighed, or tried and failed.** To compare each later commit with the whole big one costs their product. To count any commit in that table
-would list thousands of innocent branches. Neither was built.
+would list thousands of innocent branches.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/dolt/undo"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -24,6 +23,7 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 		db.SetMaxOpenConns(1)
 	}
 	const mistake, squash = "bot bots UPDATE t SET a = 9", "root main CALL dolt_merge('bots', '--squash', '-m', 'all')"
+	const follow = "root bots CALL dolt_merge('main')"
 	// A step is a user, a branch and a statement.
 	for i, c := range []struct{ left, steps []string }{
 		{[]string{"main"}, []string{mistake, squash}},
@@ -51,6 +51,18 @@ func TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem(t *testing
 		{[]string{"main"}, []string{
 			"root main ALTER TABLE t DROP PRIMARY KEY", "root bots CALL dolt_merge('main')", "bot bots INSERT INTO t VALUES (2, 9, 9)",
 			"root main ALTER TABLE t ADD c INT FIRST", squash,
+		}},
+		{[]string{"main"}, []string{
+			"root main CREATE TABLE p (a INT)", "root main INSERT INTO p VALUES (1), (1)", follow,
+			"bot bots DELETE FROM p LIMIT 1", "root main ALTER TABLE p ADD w INT", squash,
+		}},
+		{[]string{"main"}, []string{
+			"root main CREATE TABLE p (a INT PRIMARY KEY)", follow,
+			"bot bots INSERT INTO p VALUES (1)", "root main ALTER TABLE p ADD w INT DEFAULT 1", squash,
+		}},
+		{[]string{"main"}, []string{
+			"root main ALTER TABLE t ADD j JSON", "root main UPDATE t SET j = '{}'", follow,
+			"bot bots UPDATE t SET j = JSON_OBJECT('a', 1)", "root main UPDATE t SET j = JSON_OBJECT('b', 2)", squash,
 		}},
 		{[]string{"copy", "main"}, []string{
 			"bot bots INSERT INTO t VALUES (2, 2, 2)", "root main CALL dolt_cherry_pick('bots')", "root main CALL dolt_branch('copy')",
@@ -106,9 +118,10 @@ func TestAnUndoOfOneUserFindsACopyOfOnlyTheEndOfABigCommit(t *testing.T) {
 	position := valueOf(t, root, "SELECT relaychain_position()")
 	execAll(t, connectAs(t, "bot", primary, "atlas"), "INSERT INTO `atlas/bots`.t WITH RECURSIVE n (i) AS "+
 		"(SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000) SELECT i, REPEAT('x', 500) FROM n")
-	execAll(t, root, "DELETE FROM `atlas/bots`.t WHERE id < 6000", "CALL dolt_merge('bots', '--squash')")
+	execAll(t, root, "UPDATE `atlas/bots`.t SET id = -id WHERE id < 6000", // so the copy is big too
+		"CALL dolt_branch('own')", "INSERT INTO `atlas/own`.t VALUES (5999, 'y')",
+		"CALL `atlas/own`.dolt_commit('--amend', '-m', 'no copy')", "CALL dolt_merge('bots', '--squash')")
 	plan := asJSON[undo.Plan](t, 0, "undo", "--node", primary.HTTP, "atlas", "--by", "bot", "--to", position)
-	knownbug.Open(t, "undo-by-samples-big-commits", "does not contain", func(t require.TestingT) {
-		assert.Contains(t, fmt.Sprint(plan.Left), "refs/heads/main")
-	})
+	assert.Contains(t, fmt.Sprint(plan.Left), "refs/heads/main")
+	assert.NotContains(t, fmt.Sprint(plan.Left), "refs/heads/own")
 }

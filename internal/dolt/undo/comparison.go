@@ -25,6 +25,8 @@ type comparison struct {
 type visitor struct {
 	matters func(key string) bool
 	found   func(edit)
+	// skips is told when maxLeaves leaves some out.
+	skips func()
 }
 
 // version is a table in one root value, or nothing.
@@ -110,23 +112,26 @@ func (c comparison) table(ctx context.Context, was, is version) error {
 	if was.table.Schema != is.table.Schema {
 		v.found(edit{kind: addsDefinition, value: string(is.table.Schema[:])})
 	}
-	rows, err := c.changedRows(ctx, [2]serial.Table{was.table, is.table}, v.matters)
+	rows, err := c.changedRows(ctx, [2]serial.Table{was.table, is.table}, v)
 	sources := is.shape.sourcesIn(was.shape)
 	for key, values := range rows {
 		switch before, after := values[0], values[1]; {
 		case after == nil:
 			v.found(edit{kind: removesRow, key: key})
-		case before == nil && after.Count() == 0:
-			v.found(edit{kind: addsEmptyRow, key: key})
 		default:
+			added := edit{kind: addsRow, key: key}
 			for i, source := range sources {
 				var old []byte
 				if source >= 0 {
 					old = before.Field(source)
 				}
-				if !bytes.Equal(old, after.Field(i)) {
+				if !bytes.Equal(old, after.Field(i)) && (before != nil || !is.shape.fields[i].isCount) {
 					v.found(edit{kind: setsField, key: key, field: i, value: string(after.Field(i))})
+					added.value = "with fields"
 				}
+			}
+			if before == nil {
+				v.found(added)
 			}
 		}
 	}
@@ -134,9 +139,7 @@ func (c comparison) table(ctx context.Context, was, is version) error {
 }
 
 // changedRows has, by key, both values of the rows in the leaves that two tables do not share.
-func (c comparison) changedRows(
-	ctx context.Context, tables [2]serial.Table, matters func(key string) bool,
-) (map[string][2]tuple.Tuple, error) {
+func (c comparison) changedRows(ctx context.Context, tables [2]serial.Table, v *visitor) (map[string][2]tuple.Tuple, error) {
 	layout, rows := tree.Tuples(nil, nil), map[string][2]tuple.Tuple{}
 	// below has the nodes that are still to be read, by level and side.
 	below := map[int][2][]chunk.Addr{}
@@ -151,7 +154,7 @@ func (c comparison) changedRows(
 			if err != nil {
 				return err
 			}
-			if key := string(entry.Key); matters(key) {
+			if key := string(entry.Key); v.matters(key) {
 				values := rows[key]
 				values[side] = bytes.Clone(entry.Value)
 				rows[key] = values
@@ -170,7 +173,7 @@ func (c comparison) changedRows(
 		}
 	}
 	for level := top - 1; level >= 0; level-- {
-		for side, addrs := range c.unshared(below[level]) {
+		for side, addrs := range c.unshared(below[level], v) {
 			for _, addr := range addrs {
 				node, err := c.source.Load(ctx, layout, addr)
 				if err == nil {
@@ -185,15 +188,16 @@ func (c comparison) changedRows(
 	return rows, nil
 }
 
-func (c comparison) unshared(sides [2][]chunk.Addr) [2][]chunk.Addr {
+func (c comparison) unshared(sides [2][]chunk.Addr, v *visitor) [2][]chunk.Addr {
 	counts := map[chunk.Addr]int{}
 	for _, addr := range slices.Concat(sides[:]...) {
 		counts[addr]++
 	}
 	for side, addrs := range sides {
 		sides[side] = slices.DeleteFunc(addrs, func(addr chunk.Addr) bool { return counts[addr] > 1 })
-		if c.maxLeaves > 0 {
-			sides[side] = sides[side][:min(len(sides[side]), c.maxLeaves)]
+		if c.maxLeaves > 0 && len(sides[side]) > c.maxLeaves {
+			sides[side] = sides[side][:c.maxLeaves]
+			v.skips()
 		}
 	}
 	return sides

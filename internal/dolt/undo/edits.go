@@ -3,6 +3,7 @@ package undo
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/maphash"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -11,7 +12,7 @@ import (
 
 // A squash, a cherry-pick or a rewritten commit does not name the commits that it copies, here or in Dolt. It shows by
 // repeating their edits. One is enough to tell, so only the beginning of a big commit is remembered: about a megabyte of
-// each table, and less once a quarter of the room is used.
+// each table, and less once a quarter of the room is used. The rest is read again for the rows that others have edited.
 const (
 	manyLeaves, fewLeaves = 256, 8
 	maxHashes             = 1 << 22
@@ -31,7 +32,7 @@ type editKind uint8
 const (
 	setsField editKind = iota
 	removesRow
-	addsEmptyRow
+	addsRow
 	addsDefinition
 	dropsDefinition
 )
@@ -67,6 +68,10 @@ type edits struct {
 type editedTable struct {
 	spelling
 	columns *registry[spelling]
+	// fields is the spelling of all its values together.
+	fields spelling
+	// isPartial says that some of its edits were not remembered.
+	isPartial bool
 }
 
 // spelling has the first name of a table or a column, and the form in which the user wrote its keys or values.
@@ -107,22 +112,35 @@ func newEdits() edits {
 	return edits{seed: maphash.MakeSeed(), hashes: map[uint64]bool{}, tables: newRegistry[editedTable]()}
 }
 
-// learn adds the edits between two root values.
-func (known edits) learn(ctx context.Context, source tree.Source, from, to chunk.Addr) error {
+// step leads from one root value to another.
+type step struct{ from, to chunk.Addr }
+
+// learn adds the edits of a step, or some of them.
+func (known edits) learn(ctx context.Context, source tree.Source, s step) (isPartial bool, _ error) {
 	c, room := comparison{source: source, maxLeaves: fewLeaves}, maxHashes
 	if len(known.hashes) < maxHashes/4 {
 		c.maxLeaves, room = manyLeaves, maxHashes/2
 	}
+	return known.learnBy(ctx, c, s, room, func(string) bool { return true })
+}
+
+func (known edits) learnBy(ctx context.Context, c comparison, of step, room int, wanted func(key string) bool) (isPartial bool, _ error) {
 	c.begin = func(name string, s *shape) *visitor {
-		table := known.tables.add(&editedTable{spelling{name: name, form: s.keyForm}, newRegistry[spelling]()}, name, s.tags...)
+		fields := fmt.Sprint(s.fields)
+		table := known.tables.add(&editedTable{
+			spelling: spelling{name: name, form: s.keyForm}, columns: newRegistry[spelling](), fields: spelling{form: fields},
+		}, name, s.tags...)
 		table.note(s.keyForm)
+		table.fields.note(fields)
+		skips := func() { table.isPartial, isPartial = true, true }
 		columns := make([]*spelling, len(s.fields))
 		for i, field := range s.fields {
 			columns[i] = table.columns.add(&spelling{name: field.name, form: field.form}, field.name, field.tag)
 			columns[i].note(field.form)
 		}
-		return &visitor{func(string) bool { return len(known.hashes) < room }, func(e edit) {
+		return &visitor{matters: wanted, skips: skips, found: func(e edit) {
 			if len(known.hashes) >= room {
+				skips()
 				return
 			}
 			m := mark{kind: e.kind, table: table.name, key: e.key, value: e.value}
@@ -135,36 +153,85 @@ func (known edits) learn(ctx context.Context, source tree.Source, from, to chunk
 			known.hashes[maphash.Comparable(known.seed, editedRow{table.name, e.key})] = true
 		}}
 	}
-	return c.roots(ctx, from, to)
+	err := c.roots(ctx, of.from, of.to)
+	return isPartial, err
 }
 
-// recurIn reports whether one of them is among the edits between two root values.
-func (known edits) recurIn(ctx context.Context, source tree.Source, from, to chunk.Addr) (recurs bool, _ error) {
+// relearn returns those edits of the partly learnt steps that some others might repeat. It is nil if none could.
+func (known edits) relearn(ctx context.Context, source tree.Source, partial, others []step) (*edits, error) {
+	keys := map[uint64]bool{}
+	for _, s := range others {
+		if err := known.addPartialKeys(ctx, source, s, keys); err != nil {
+			return nil, err
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	rest, wanted := newEdits(), func(key string) bool { return keys[maphash.String(known.seed, key)] }
+	for _, s := range partial {
+		if _, err := rest.learnBy(ctx, comparison{source: source}, s, maxHashes, wanted); err != nil {
+			return nil, err
+		}
+	}
+	return &rest, nil
+}
+
+// addPartialKeys adds the hashes of the keys that a step edits in the partly learnt tables. Of a big step it takes all
+// keys in the changed leaves, which needs no room for their rows.
+func (known edits) addPartialKeys(ctx context.Context, source tree.Source, of step, keys map[uint64]bool) error {
+	add := func(key string) {
+		if len(keys) < maxHashes {
+			keys[maphash.String(known.seed, key)] = true
+		}
+	}
+	isBig := false
+	v := &visitor{matters: func(string) bool { return true }, found: func(e edit) { add(e.key) }, skips: func() { isBig = true }}
+	c := comparison{source: source, maxLeaves: manyLeaves, begin: func(name string, s *shape) *visitor {
+		if table := known.tables.find(name, s.tags...); table != nil && table.isPartial {
+			return v
+		}
+		return nil
+	}}
+	if err := c.roots(ctx, of.from, of.to); err != nil || !isBig {
+		return err
+	}
+	c.maxLeaves, v.matters = 0, func(key string) bool {
+		add(key)
+		return false
+	}
+	return c.roots(ctx, of.from, of.to)
+}
+
+// recurIn reports whether one of them is among the edits of a step.
+func (known edits) recurIn(ctx context.Context, source tree.Source, other step) (recurs bool, _ error) {
 	c := comparison{source: source}
 	c.begin = func(name string, s *shape) *visitor {
 		table := known.tables.find(name, s.tags...)
 		if table == nil || recurs {
 			return nil
 		}
-		anyKey := table.differs(s.keyForm)
+		anyKey, hasOtherFields := table.differs(s.keyForm), table.fields.differs(fmt.Sprint(s.fields))
 		matters := func(key string) bool { return known.hashes[maphash.Comparable(known.seed, editedRow{table.name, key})] }
 		if anyKey {
 			matters = firstKeys(maxUnkeyedRows)
 		}
-		return &visitor{matters, func(e edit) {
+		return &visitor{matters: matters, found: func(e edit) {
 			m, anyValue := mark{kind: e.kind, table: table.name, key: e.key, value: e.value}, false
 			if e.kind == setsField {
 				field := s.fields[e.field]
 				column := table.columns.find(field.name, field.tag)
-				if column == nil || anyKey && field.isCount {
+				if column == nil {
 					return
 				}
-				m.column, anyValue = column.name, column.differs(field.form)
+				m.column, anyValue = column.name, column.differs(field.form) || field.mergesInParts()
+			} else if e.kind == addsRow { // which has no other mark if it has no fields, or if its columns are gone
+				m.value, anyValue = "", hasOtherFields && !anyKey
 			}
 			recurs = recurs || known.hashes[maphash.Comparable(known.seed, m.without(anyKey, anyValue))]
 		}}
 	}
-	err := c.roots(ctx, from, to)
+	err := c.roots(ctx, other.from, other.to)
 	return recurs, err
 }
 

@@ -27,6 +27,9 @@ type origins struct {
 	old   *ancestry
 	seen  map[chunk.Addr]bool
 	edits edits
+	// partial has the user's commits of which edits lacks some, and undecided those of others that may repeat just these.
+	partial   []step
+	undecided map[*commit.Commit]step
 	// firsts are those from which the rest descend: about one for each ref. latest has the last of each ref.
 	firsts []*commit.Commit
 	latest map[string][]*commit.Commit
@@ -45,7 +48,7 @@ func (o *origins) note(c reflog.Change, at time.Time, undone bool) {
 	if o.before == nil {
 		*o = origins{
 			before: map[string]chunk.Addr{}, since: at, seen: map[chunk.Addr]bool{}, edits: newEdits(),
-			latest: map[string][]*commit.Commit{},
+			latest: map[string][]*commit.Commit{}, undecided: map[*commit.Commit]step{},
 		}
 	}
 	if _, changed := o.before[c.Ref.Name]; !changed {
@@ -77,7 +80,24 @@ func (t tracing) firstCommits(ctx context.Context) ([]*commit.Commit, error) {
 			}
 		}
 	}
-	return t.firsts, nil
+	err := t.decideRest(ctx)
+	return t.firsts, err
+}
+
+func (t tracing) decideRest(ctx context.Context) error {
+	rest, err := t.edits.relearn(ctx, t.source, t.partial, slices.Collect(maps.Values(t.undecided)))
+	if rest == nil {
+		return err
+	}
+	for c, s := range t.undecided {
+		if recurs, err := rest.recurIn(ctx, t.source, s); err != nil {
+			return err
+		} else if recurs {
+			t.firsts = append(t.firsts, c)
+		}
+	}
+	clear(t.undecided)
+	return nil
 }
 
 // newCommits returns those that an arrival has brought, the lowest first.
@@ -140,10 +160,17 @@ func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
 		slices.Equal(c.Parents, []chunk.Addr{a.from})
 	if a.undone && len(c.Parents) > 0 || len(c.Parents) == 1 && !isPlainWrite && len(t.firsts) > 0 {
 		parent, err := commit.Load(ctx, t.view, c.Parents[0])
-		if err == nil && a.undone {
-			err = t.edits.learn(ctx, t.source, parent.Root, c.Root)
-		} else if err == nil {
-			counts, err = t.edits.recurIn(ctx, t.source, parent.Root, c.Root)
+		if err != nil {
+			return err
+		}
+		own := step{parent.Root, c.Root}
+		if a.undone {
+			var isPartial bool
+			if isPartial, err = t.edits.learn(ctx, t.source, own); isPartial {
+				t.partial = append(t.partial, own)
+			}
+		} else if counts, err = t.edits.recurIn(ctx, t.source, own); !counts && len(t.partial) > 0 {
+			t.undecided[c] = own
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -28,6 +29,9 @@ type column struct {
 	// isCount marks the number of equal rows in a table without a key.
 	isCount bool
 }
+
+// mergesInParts holds for a document, of which a merge may take only some members.
+func (c column) mergesInParts() bool { return strings.HasPrefix(c.form, "json") }
 
 func loadShape(ctx context.Context, chunks chunk.Getter, addr chunk.Addr) (*shape, error) {
 	s := &shape{parts: map[string]bool{}}
