@@ -11,6 +11,6 @@
 
 **Fix.** A new row counts by its key if the columns differ, a changed count of equal rows counts, and so does any edit of the same document.
 
-**Test.** Three cases of `TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem`, seen to fail.
+**Test.** Three cases of `TestAnUndoOfOneUserFollowsThatUsersChangesWhereverOthersTookThem`. Two were seen to fail, and the third on the real program.
 
 **Cost.** Another's named commit that edits the same document is listed too.
