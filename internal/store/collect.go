@@ -26,6 +26,8 @@ type CollectOptions struct {
 	DryRun bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
 	Hurry bool
+	// WithoutFootholds has the refs whose footholds may go. Unless it is nil, the disk counts as short of room.
+	WithoutFootholds map[reflog.Ref]bool
 	// asArchive keeps what the log from before a resync reaches, whatever the store is now.
 	asArchive bool
 }
@@ -142,7 +144,7 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 	if !opts.Full && tail.first == saved.Old && (stamp == c.lastPass || !c.isRoutinePassDue(result.Floor)) {
 		return result, nil
 	}
-	p := &pass{store: s, result: &result, pacer: pacer, asArchive: opts.asArchive}
+	p := &pass{store: s, result: &result, pacer: pacer, opts: opts}
 	p.firstOf = func(saved *catalog) int { return c.dueTail(saved).first }
 	started := time.Now()
 	err := p.run(ctx)

@@ -10,7 +10,7 @@ import (
 )
 
 // A foothold is the latest present commit of a ref that has moved on within a gap. The ref's target probably shares most
-// of it, and a promotion goes back to it, so it stays however full the disk is. The catalog keeps the footholds that
+// of it, and a promotion goes back to it, so only CollectOptions.WithoutFootholds lets it go. The catalog keeps the footholds that
 // pruning takes out of the log, at most one for each ref.
 
 // Footholds returns those at the start of the log. There are none unless that was pruned across a gap.
@@ -19,6 +19,9 @@ func (s *Store) Footholds() ([]reflog.LiveRef, error) {
 	defer view.Release()
 	return view.footholdsAt(view.state.saved.oldest(), nil)
 }
+
+// Footholds returns those at the view's head.
+func (v *View) Footholds() ([]reflog.LiveRef, error) { return v.footholdsAt(v.Head().Position, nil) }
 
 // footholdsAt returns the footholds of the kept refs at a position that the log has.
 func (v *View) footholdsAt(position reflog.Position, pacer *pace.Pacer) ([]reflog.LiveRef, error) {
@@ -53,7 +56,7 @@ func (v *View) footholdsAt(position reflog.Position, pacer *pace.Pacer) ([]reflo
 		}
 		maps.Copy(held, renamed)
 	}
-	maps.DeleteFunc(held, func(ref reflog.Ref, _ reflog.LiveRef) bool { return !keeps.Has(ref) })
+	maps.DeleteFunc(held, func(ref reflog.Ref, old reflog.LiveRef) bool { return !keeps.Has(ref) || !now.surelyHas(old.Target) })
 	return slices.SortedFunc(maps.Values(held), func(a, b reflog.LiveRef) int {
 		return cmp.Or(cmp.Compare(a.Incarnation, b.Incarnation), a.Compare(b.Ref))
 	}), nil

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -134,13 +133,4 @@ func TestAFullReplicaKeepsABranchThatWasAmended(t *testing.T) {
 		f.mustCollect(CollectOptions{Floor: floor, Full: true})
 		require.True(t, f.has(present))
 	}
-}
-
-func TestAFullReplicaMakesRoomForABranchThatWasForcedToOtherData(t *testing.T) {
-	f, present := outgrown(t, false)
-	f.showLacking("work", f.origin.Tree(table).Root, 0)
-	f.mustCollect(CollectOptions{Full: true})
-	knownbug.Open(t, "forced-branch-keeps-replica-full", "the old data stays", func(t require.TestingT) {
-		require.False(t, f.has(present), "the old data stays")
-	})
 }

@@ -20,9 +20,9 @@ import (
 // chunk in an older run points into them. It marks what the roots reach in those runs, hides the rest from writers, and
 // then replaces the runs by their marked entries.
 type pass struct {
-	store     *Store
-	result    *Collected
-	asArchive bool
+	store  *Store
+	result *Collected
+	opts   CollectOptions
 	// view was opened after a checkpoint, so its runs hold all that the durable refs need.
 	view *View
 	// runs are the view's runs from index first on. stakes has, for each of them, the bytes that each ref has marked.
@@ -154,7 +154,7 @@ func (p *pass) markRoots(ctx context.Context) error {
 			return err
 		}
 	}
-	if p.asArchive || p.store.IsArchive() {
+	if p.opts.asArchive || p.store.IsArchive() {
 		if err := p.markResynced(ctx); err != nil {
 			return err
 		}
@@ -247,9 +247,11 @@ func (p *pass) markGap(ctx context.Context) error {
 	now := p.view.state
 	footholds, err := p.view.footholdsAt(now.head.Position, p.pacer)
 	for i := 0; err == nil && i < len(footholds); i++ {
-		err = p.mark(ctx, holderOf(footholds[i].Ref, footholds[i].Incarnation), footholds[i].Target)
+		if !p.opts.WithoutFootholds[footholds[i].Ref] {
+			err = p.mark(ctx, holderOf(footholds[i].Ref, footholds[i].Incarnation), footholds[i].Target)
+		}
 	}
-	if err != nil || p.store.space.isShort() {
+	if err != nil || p.store.space.isShort() || p.opts.WithoutFootholds != nil {
 		return err
 	}
 	after := max(now.wholeAt(), now.saved.oldest())

@@ -261,7 +261,7 @@ func (v *verifier) markLost(ctx context.Context) {
 		return
 	}
 	defer s.collector.turn.Release(1)
-	p := &pass{store: s, result: &Collected{Full: true, DryRun: true}, asArchive: true}
+	p := &pass{store: s, result: &Collected{Full: true, DryRun: true}, opts: CollectOptions{asArchive: true}}
 	defer p.end()
 	isMarked := s.collector.spared.Load() == nil && p.begin(ctx) == nil && p.markRoots(ctx) == nil
 	for addr, problem := range v.lost {

@@ -22,3 +22,5 @@ func PauseForGoodWhenFull(t testing.TB) {
 	diskPauses = backoff.Range{Shortest: time.Hour, Longest: time.Hour}
 	t.Cleanup(func() { diskPauses = usual })
 }
+
+func (f *Follower) TradeFootholds(ctx context.Context) error { return f.tradeFootholds(ctx) }

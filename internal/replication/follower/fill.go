@@ -209,5 +209,7 @@ func (f *Follower) makeRoom(ctx context.Context, cause error) {
 	f.transfer.MakeRoom()
 	if _, err := f.store.Collect(ctx, store.CollectOptions{Full: true}); err != nil {
 		f.opts.Logger.Debug("cannot collect to make room", "error", err)
+	} else if err := f.tradeFootholds(ctx); err != nil {
+		f.opts.Logger.Debug("cannot trade the old data of forced refs for the new", "error", err)
 	}
 }

@@ -355,18 +355,48 @@ func TestAReadOfTheLogDoesNotWaitForAReplicasFirstCopy(t *testing.T) {
 	require.Zero(t, leaf.store.WholeAt())
 }
 
+func (o *origin) startSmall(role status.Role, diskBytes int64) *node {
+	st, err := store.Open(store.Options{
+		Dir: "/node", FS: disktest.Over(disktest.Small(vfs.NewMem(), diskBytes)), Cluster: "test", Format: chunktest.Format{},
+		KeepHistory: role == status.Relay, SyncInterval: 20 * time.Millisecond, Logger: quiet,
+	})
+	require.NoError(o.t, err)
+	o.t.Cleanup(func() { assert.NoError(o.t, st.Close()) })
+	n := &node{origin: o, credentials: o.cluster.Node(o.t, "small", role), store: st}
+	n.run(o.address)
+	return n
+}
+
+func TestAReplicaWithRoomForOneImportFollowsAForceToAnother(t *testing.T) {
+	o, fourMB := newOrigin(t), chunktest.Shape{Depth: 2, Fanout: 45, LeafSize: 4000}
+	leaf := o.startSmall(status.Replica, 7<<20)
+	for id := range uint64(3) {
+		commit, notice := o.graph.Tree(fourMB), o.notice(id, "import")
+		o.ship(notice, commit)
+		o.set("import", commit.Root, nil, notice.Reference)
+		leaf.requireCurrent()
+		require.Greater(t, leaf.store.Room().Used, int64(7<<19), "two would fit")
+	}
+}
+
+func TestAFullReplicaKeepsAForcedBranchsDataIfTheNewDataWouldNotFitEither(t *testing.T) {
+	follower.PauseForGoodWhenFull(t)
+	o := newOrigin(t)
+	leaf, old := o.startSmall(status.Replica, 2<<20), o.create("import", 1)
+	leaf.requireCurrent()
+	commit, notice := o.graph.Tree(big), o.notice(1, "import")
+	o.ship(notice, commit)
+	o.set("import", commit.Root, nil, notice.Reference)
+	eventually(t, func() bool { return leaf.has(status.Disk) }, "the import does not fit")
+	require.ErrorContains(t, leaf.TradeFootholds(t.Context()), "too much is missing")
+	require.True(t, leaf.holds(old))
+}
+
 func TestAFullRelayTriesAgainOnceItNeedsLess(t *testing.T) {
 	follower.PauseForGoodWhenFull(t)
 	o := newOrigin(t)
-	relay := &node{origin: o, credentials: o.cluster.Node(t, "relay", status.Relay)}
-	st, err := store.Open(store.Options{
-		Dir: "/node", FS: disktest.Over(disktest.Small(vfs.NewMem(), 2<<20)), Cluster: "test", Format: chunktest.Format{},
-		KeepHistory: true, SyncInterval: 20 * time.Millisecond, Logger: quiet,
-	})
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, st.Close()) })
-	relay.store = st
-	relay.run(o.address)
+	relay := o.startSmall(status.Relay, 2<<20)
+	st := relay.store
 	o.create("small", 1)
 	relay.requireCurrent()
 
