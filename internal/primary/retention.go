@@ -77,6 +77,9 @@ func (l *leadership) roomyHistory() (longest time.Duration) {
 				longest = max(longest, node.RoomyHistory)
 			}
 		}
+		if wasShortened := t.roster.Rules.Floor > 0 && ageOfLog(t.roster) < longest-day/2; wasShortened && !t.shortening.begun {
+			t.shortening = shortening{at: t.now, left: longest, begun: true} // the last leader may have just done that
+		}
 		if tight {
 			longest = t.shortening.limit(min(longest, ageOfLog(t.roster)), urgent, t.now)
 		}
@@ -94,6 +97,8 @@ func ageOfLog(r *roster.Roster) time.Duration {
 	return r.Uptime - r.Samples[0].Uptime
 }
 
+const day = 24 * time.Hour
+
 // shortening gives up history a day at a time, since nothing brings it back.
 type shortening struct {
 	// The last step was at that time, if there was one, and left so much.
@@ -104,7 +109,6 @@ type shortening struct {
 // limit is for while a disk is tight. Between two steps it leaves time for a collection, which a disk that is nearly full
 // brings forward.
 func (s *shortening) limit(kept time.Duration, urgent bool, now time.Duration) time.Duration {
-	const day = 24 * time.Hour
 	pause := 15 * time.Minute
 	if urgent {
 		pause = time.Minute

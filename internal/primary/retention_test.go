@@ -47,7 +47,6 @@ func TestTheLongerHistoryGivesWayToATightDisk(t *testing.T) {
 
 func TestATightDiskTakesADayOfHistoryAtATime(t *testing.T) {
 	t.Parallel()
-	const day = 24 * time.Hour
 	var tight atomic.Bool
 	r := newRig(t, 1, func(opts *Options) {
 		opts.MinHistory = 0
@@ -68,6 +67,11 @@ func TestATightDiskTakesADayOfHistoryAtATime(t *testing.T) {
 	uptime := n.seat.roster().Uptime
 	r.await("time to pass", func() bool { return n.seat.roster().Uptime > uptime+time.Second/2 })
 	require.Equal(t, oldest, n.floor())
+
+	n.stop()
+	n.start()
+	r.await("time to pass in a new term", func() bool { return n.seat.roster().Uptime > uptime+2*time.Second })
+	require.Equal(t, oldest, n.floor(), "the last leader has just taken a step")
 }
 
 func TestHistoryShortensForAsLongAsADiskIsTight(t *testing.T) {
