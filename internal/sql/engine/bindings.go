@@ -59,7 +59,7 @@ func (s executor) bindVariables(ctx *sql.Context, statement Statement, bindings 
 
 // convertBindings gives the parameters of a statement the types of their places.
 func (s executor) convertBindings(ctx *sql.Context, statement Statement, bindings Bindings) (Bindings, error) {
-	defer func(views int) { s.current.views = views }(s.current.views) // which are counted once
+	defer s.PlanAgain()()
 	return parameters.Convert(ctx, statement.AST, bindings, func(open Bindings) (sql.Node, error) {
 		return s.planOnly(ctx, statement, open)
 	})

@@ -129,6 +129,12 @@ func (s *Session) ViewMentions(text string) bool {
 	return false
 }
 
+// PlanAgain implements hook.Session.
+func (s *Session) PlanAgain() (done func()) {
+	views := s.current.views
+	return func() { s.current.views = views }
+}
+
 // RestateView implements hook.Session. The query of a view is restated as a statement of its database is.
 func (s *Session) RestateView(ctx *sql.Context, text string, view *sqlparser.DDL) error {
 	name, stored := s.current.viewNames[text]

@@ -4,6 +4,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
@@ -11,6 +12,9 @@ import (
 // columnsOfView gives them as a query of the view has them. The engine describes a view before it knows that a column
 // beyond an outer join can be NULL. It is nil for a view that cannot be read.
 func columnsOfView(ctx *sql.Context, catalog sql.Catalog, database, view string) sql.Schema {
+	if session, ours := ctx.Session.(hook.Session); ours {
+		defer session.PlanAgain()()
+	}
 	query, _, _, _, err := planbuilder.New(ctx, catalog, nil).
 		Parse("SELECT * FROM "+naming.QuoteName(database)+"."+naming.QuoteName(view), nil, false)
 	if err != nil {
