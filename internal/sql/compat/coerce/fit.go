@@ -149,8 +149,6 @@ func WholePart(ctx *sql.Context, value any, from sql.Type) (any, error) {
 func FitYear(ctx *sql.Context, value any, from sql.Type) (any, error) {
 	if date, ok := value.(time.Time); ok {
 		value, from = int64(max(date.Year(), 0)), types.Int64
-	} else if double, ok := value.(float64); ok && double >= 0 { // which is cut, while a decimal is rounded
-		value = math.Trunc(double)
 	}
 	n, isWhole, err := writtenNumber(ctx, value, from)
 	if err != nil {

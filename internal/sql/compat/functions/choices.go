@@ -49,7 +49,7 @@ type firstKnown struct{ *function.Coalesce }
 
 func newCoalesce(ctx *sql.Context, args []sql.Expression) (sql.Expression, error) {
 	call, err := function.NewCoalesce(ctx, args...)
-	if err != nil || !expression.ExpressionsResolved(args...) || !changesBesideNull(args[0].Type(ctx)) ||
+	if err != nil || !expression.ExpressionsResolved(args...) || !changesBesideNull(ctx, args[0].Type(ctx)) ||
 		slices.ContainsFunc(args, func(e sql.Expression) bool { return !e.Type(ctx).Equals(args[0].Type(ctx)) }) {
 		return call, err
 	}
@@ -160,7 +160,7 @@ func OfOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 		}
 	}
 	typ := typeOfChoice(ctx, results)
-	i := slices.IndexFunc(results, func(e sql.Expression) bool { return changesBesideNull(e.Type(ctx)) })
+	i := slices.IndexFunc(results, func(e sql.Expression) bool { return changesBesideNull(ctx, e.Type(ctx)) })
 	if typ == nil && i >= 0 {
 		typ = results[i].Type(ctx)
 	}
@@ -173,8 +173,8 @@ func OfOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 }
 
 // changesBesideNull picks the types that the engine would give up for another, if a NULL is among the results.
-func changesBesideNull(typ sql.Type) bool {
-	return scalar.IsMoment(typ) || types.IsYear(typ) || types.IsBit(typ) || types.IsJSON(typ) || typ == types.Float32 ||
+func changesBesideNull(ctx *sql.Context, typ sql.Type) bool {
+	return scalar.IsMoment(typ) || types.IsYear(typ) || types.IsBit(typ) || types.IsJSON(typ) || typ == types.Float32 && !hook.IsDefining(ctx) ||
 		coerce.IsBinary(typ) && !types.IsGeometry(typ)
 }
 

@@ -157,7 +157,11 @@ func ConstantInterval(ctx *sql.Context, e *expression.Interval) (interval calend
 }
 
 func (s intervalSum) eval(c *Evaluation) (any, error) {
-	interval, ok := s.interval(c.Ctx, c.Args[1])
+	count := c.Args[1]
+	if len(s.units) == 1 && s.units[0] != "SECOND" {
+		count = c.whole(1)
+	}
+	interval, ok := s.interval(c.Ctx, count)
 	if coerce.IsTimespan(c.typ) {
 		clock, valid := c.Args[0].Time(c.Ctx)
 		sum, limit := clock.Microseconds()+interval.Microseconds, calendar.MaxTime.Microseconds()
@@ -285,14 +289,14 @@ func timestamp(c *Evaluation) (any, error) {
 }
 
 func fromDays(c *Evaluation) (any, error) {
-	if date, ok := calendar.FromDays(c.Args[0].Integer(c.Ctx)); ok {
+	if date, ok := calendar.FromDays(c.whole(0).Integer(c.Ctx)); ok {
 		return date, nil
 	}
 	return nil, nil
 }
 
 func makeDate(c *Evaluation) (any, error) {
-	year, day := c.Args[0].Integer(c.Ctx), c.Args[1].Integer(c.Ctx)
+	year, day := c.whole(0).Integer(c.Ctx), c.whole(1).Integer(c.Ctx)
 	if year >= 0 && year < 100 {
 		year = int64(calendar.FullYear(int(year)))
 	}
@@ -305,7 +309,7 @@ func makeDate(c *Evaluation) (any, error) {
 }
 
 func makeTime(c *Evaluation) (any, error) {
-	hours, minutes, rest := c.Args[0].Integer(c.Ctx), c.Args[1].Integer(c.Ctx), c.Args[2].Microseconds(c.Ctx)
+	hours, minutes, rest := c.whole(0).Integer(c.Ctx), c.whole(1).Integer(c.Ctx), c.Args[2].Microseconds(c.Ctx)
 	if minutes < 0 || minutes > 59 || rest < 0 || rest >= time.Minute.Microseconds() {
 		return nil, nil
 	}
@@ -332,7 +336,7 @@ func periods(c *Evaluation) (any, error) {
 		}
 		return year*12 + month - 1
 	}
-	result, second := monthsOf(c.Args[0].Integer(c.Ctx)), c.Args[1].Integer(c.Ctx)
+	result, second := monthsOf(c.whole(0).Integer(c.Ctx)), c.whole(1).Integer(c.Ctx)
 	if c.name == "period_diff" {
 		result -= monthsOf(second)
 	} else {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/turns"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/icu"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -84,7 +85,7 @@ func (f Formula) call(ctx *sql.Context, args ...sql.Expression) (sql.Expression,
 }
 
 func (f *Formula) callOf(ctx *sql.Context, name string, args []sql.Expression) sql.Expression {
-	call := &FormulaCall{Formula: f, Name: name, args: slices.Clone(args)}
+	call := &FormulaCall{Formula: f, Name: name, args: slices.Clone(args), isDefined: hook.IsDefining(ctx)}
 	if expression.ExpressionsResolved(args...) {
 		for _, arg := range args {
 			call.argTypes = append(call.argTypes, operandType(ctx, arg))
@@ -141,6 +142,8 @@ type FormulaCall struct {
 	argTypes []sql.Type
 	// operands are the arguments as they are evaluated.
 	operands []sql.Expression
+	// isDefined marks a call in a table's definition: see hook.IsDefining.
+	isDefined bool
 	// pattern is the regular expression of the last row, which the next need not compile again.
 	pattern atomic.Pointer[icu.Pattern]
 }
@@ -154,7 +157,11 @@ func (c *FormulaCall) WithChildren(ctx *sql.Context, args ...sql.Expression) (sq
 			return nil, sql.ErrInvalidOperandColumns.New(1, types.NumColumns(arg.Type(ctx)))
 		}
 	}
-	return c.callOf(ctx, c.Name, args), nil
+	rebuilt := c.callOf(ctx, c.Name, args)
+	if call, ok := rebuilt.(*FormulaCall); ok && c.isDefined {
+		call.isDefined = true
+	}
+	return rebuilt, nil
 }
 
 // operandType gives a decimal literal the places that it was written with.
@@ -319,12 +326,27 @@ type Evaluation struct {
 	Ctx  *sql.Context
 	name string
 	// typ is that of the result.
-	typ  sql.Type
-	Args []scalar.Operand
+	typ       sql.Type
+	Args      []scalar.Operand
+	isDefined bool
+}
+
+// whole is for an argument that is read as an integer. MySQL rounds a double to the even one, and Dolt away from zero.
+func (c *Evaluation) whole(i int) scalar.Operand {
+	o := c.Args[i]
+	if !c.isDefined {
+		switch v := o.Value.(type) {
+		case float64:
+			o.Value = math.RoundToEven(v)
+		case float32:
+			o.Value = float32(math.RoundToEven(float64(v)))
+		}
+	}
+	return o
 }
 
 func (c *FormulaCall) overOperands(ctx *sql.Context, values []any) (_ any, err error) {
-	call := &Evaluation{Ctx: ctx, name: c.Name, typ: c.typ, Args: make([]scalar.Operand, len(values))}
+	call := &Evaluation{Ctx: ctx, name: c.Name, typ: c.typ, isDefined: c.isDefined, Args: make([]scalar.Operand, len(values))}
 	for i, value := range values {
 		if call.Args[i], err = scalar.NewOperand(ctx, value, c.args[i].Type(ctx)); err != nil {
 			return nil, err

@@ -38,8 +38,12 @@ func extremeType(ctx *sql.Context, args []sql.Expression) sql.Type {
 
 func extremeArgument(sign int) func(*formulaArgs) any {
 	return func(a *formulaArgs) (best any) {
-		typ := a.call.typ
-		if dates := a.asDates(); dates != nil {
+		typ, comparedAs := a.call.typ, a.call.typ
+		if amongDates := types.IsText(typ) && slices.ContainsFunc(a.call.argTypes, types.IsTime); !amongDates || a.call.isDefined {
+			if amongDates && a.areAllMoments() {
+				comparedAs = types.DatetimeMaxPrecision
+			}
+		} else if dates := a.asDates(); dates != nil {
 			return a.spellDate(slices.MaxFunc(dates, func(x, y time.Time) int { return sign * x.Compare(y) }))
 		}
 		for i := range a.values {
@@ -47,7 +51,7 @@ func extremeArgument(sign int) func(*formulaArgs) any {
 			if err != nil {
 				return a.fail(err)
 			}
-			order, err := scalar.Comparing(typ).Compare(a.ctx, value, best)
+			order, err := scalar.Comparing(comparedAs).Compare(a.ctx, value, best)
 			if a.fail(err); best == nil || order*sign > 0 || order == 0 && sign > 0 {
 				best = value
 			}
@@ -56,11 +60,18 @@ func extremeArgument(sign int) func(*formulaArgs) any {
 	}
 }
 
-// asDates is nil unless the arguments are dates, and texts that can all be read as such.
-func (a *formulaArgs) asDates() (dates []time.Time) {
-	if !types.IsText(a.call.typ) || !slices.ContainsFunc(a.call.argTypes, types.IsTime) {
-		return nil
+// areAllMoments reads the arguments as a definition does, where the text that wins stays as it is.
+func (a *formulaArgs) areAllMoments() bool {
+	for i := range a.values {
+		if _, _, err := types.DatetimeMaxPrecision.Convert(a.ctx, a.text(i)); err != nil {
+			return false
+		}
 	}
+	return true
+}
+
+// asDates is nil unless all arguments can be read as dates.
+func (a *formulaArgs) asDates() (dates []time.Time) {
 	for i := range a.values {
 		r, ok := calendar.ParseDate(a.text(i))
 		if !ok || r.Truncated {

@@ -132,6 +132,18 @@ type Session interface {
 	PlanAgain() (done func())
 }
 
+// Defining is the session under which a table's checks, defaults and formulas are built.
+type Defining interface{ BuildsDefinitions() }
+
+// IsDefining tells a correction to leave an expression's value as it was. Rows and keys have been stored by that value.
+func IsDefining(ctx *sql.Context) bool {
+	if ctx == nil {
+		return false
+	}
+	_, defines := ctx.Session.(Defining)
+	return defines
+}
+
 // ResultNotes say what the engine's schema does not of each column of a result. Either list may be empty.
 type ResultNotes struct {
 	// Bounds has the places of computed floats.

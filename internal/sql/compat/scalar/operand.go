@@ -16,6 +16,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 )
@@ -169,9 +170,6 @@ func (o Operand) Integer(ctx *sql.Context) int64 {
 	if o.IsText() {
 		return o.scaled(ctx, 0, apd.RoundDown)
 	}
-	if types.IsFloat(o.Typ) {
-		return o.scaled(ctx, 0, apd.RoundHalfEven)
-	}
 	o.Value = coerce.ToWholeSeconds(o.Value)
 	return o.scaled(ctx, 0, apd.RoundHalfUp)
 }
@@ -313,7 +311,7 @@ func FractionDigits(ctx *sql.Context, e sql.Expression) int {
 			return date.Digits
 		}
 	}
-	if now, ok := e.(*function.Now); ok && len(now.Children()) > 0 { // whose type has six digits if it has any
+	if now, ok := e.(*function.Now); ok && len(now.Children()) > 0 && !hook.IsDefining(ctx) { // whose type has six digits if it has any
 		if digits, known := ConstantOperand(ctx, now.Children()[0]); known {
 			return int(min(max(digits.Integer(ctx), 0), calendar.MaxDigits))
 		}

@@ -47,6 +47,9 @@ type definingSession struct {
 
 func (s definingSession) GetCollation() sql.CollationID { return s.collation }
 
+// BuildsDefinitions implements hook.Defining.
+func (definingSession) BuildsDefinitions() {}
+
 // inheritCollation gives a choice the collation of its results, and another of the engine's functions the one that it
 // reports, if a column or a COLLATE clause decides that.
 func inheritCollation(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {

@@ -431,9 +431,9 @@ func (p floatPlaces) mendExpression(
 		return p.withTextsAt(ctx, e, func(i int) bool { return i == 0 })
 	case sql.WindowAdaptableExpression:
 	case sql.FunctionExpression:
-		if name := n.FunctionName(); name == "json_object" {
+		if name := n.FunctionName(); name == "json_object" && !hook.IsDefining(ctx) {
 			return p.withTextsAt(ctx, e, func(i int) bool { return i%2 == 0 })
-		} else if name == "time" || name == "sec_to_time" {
+		} else if (name == "time" || name == "sec_to_time") && !hook.IsDefining(ctx) {
 			return p.withSeconds(ctx, e)
 		} else if types.IsText(e.Type(ctx)) && !slices.Contains(textsOfNumbers, name) ||
 			slices.Contains(textMeasures, name) {

@@ -12,6 +12,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
@@ -45,7 +46,7 @@ func (p floatPlaces) withTextsAt(
 	for i := range children {
 		if places, known := p.ofFloat(ctx, children[i]); known && functions.AverageIn(children[i]) == nil && isText(i) {
 			text := p.spelt(ctx, children[i], places)
-			if !plantree.IsOfType[*aggregation.GroupConcat](e) {
+			if !plantree.IsOfType[*aggregation.GroupConcat](e) && !hook.IsDefining(ctx) {
 				text = cmp.Or(p.speltByBranches(ctx, children[i]), text)
 			}
 			children[i], same = text, transform.NewTree
