@@ -16,7 +16,7 @@ import (
 // ErrTimeInDoubt refuses a time that may stand for several positions. The others wrap it, and give the cause.
 var (
 	ErrTimeInDoubt     = errors.New("the log cannot tell which changes came before it")
-	ErrClocksDisagreed = fmt.Errorf("a primary's clock was wrong around that time, so %w", ErrTimeInDoubt)
+	ErrClocksDisagreed = fmt.Errorf("a node's clock was wrong around that time, so %w", ErrTimeInDoubt)
 	ErrUndated         = fmt.Errorf("a resync of unknown date may have skipped that time, so %w", ErrTimeInDoubt)
 	ErrLostStretch     = fmt.Errorf("the changes of that time were lost in a promotion, so %w", ErrTimeInDoubt)
 )

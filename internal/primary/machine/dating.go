@@ -29,6 +29,11 @@ func (d dating) next(reading clocks.Reading, position reflog.Position) (_ dating
 	if earlier := at.Sub(reading.Earliest); earlier > reflog.ClockTolerance {
 		margin.Earlier = earlier
 	}
+	// Followers' clocks say nothing against the entries that were dated before they disagreed. The least margin is one that
+	// readers still heed.
+	if reading.TakesLatest {
+		margin.Earlier = min(margin.Earlier, max(at.Sub(d.last)-time.Microsecond, reflog.ClockTolerance+time.Microsecond))
+	}
 	margin.Later = max(0, reading.Latest.Sub(at))
 	if d.orderedFrom == 0 || margin.Earlier > 0 || at.Before(d.last) {
 		d.orderedFrom = position

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
 )
 
@@ -14,4 +15,16 @@ func TestTimesGoBackRatherThanStandStillForDays(t *testing.T) {
 	next, margin := dating{now.Add(2 * maxHold), 1}.next(clocks.Reading{Earliest: now, Latest: now}, 7)
 	require.Equal(t, dating{now, 7}, next)
 	require.Zero(t, margin)
+}
+
+func TestAFollowersSlowClockPutsNoEarlierEntryInDoubt(t *testing.T) {
+	now := time.Now()
+	reading := clocks.Reading{Earliest: now.Add(-24 * time.Hour), Latest: now, TakesLatest: true}
+	next, margin := dating{now.Add(-time.Minute), 1}.next(reading, 7)
+	require.Equal(t, now, next.last)
+	require.Equal(t, time.Minute-time.Microsecond, margin.Earlier)
+
+	_, margin = next.next(reading, 8)
+	require.Greater(t, margin.Earlier, reflog.ClockTolerance, "an entry that follows at once is in doubt too")
+	require.Less(t, margin.Earlier, time.Second)
 }
