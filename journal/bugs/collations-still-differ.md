@@ -9,7 +9,7 @@
 
 **Cause.** The collation that is not the connection's won, so that a view would work for readers who are unlike its maker.
 
-**Fix.** Such a tie is an illegal mix, unless the statement reads a view. There the error would break every older view, whose maker's
+**Fix.** Such a tie is an illegal mix, unless the statement has parameters or reads a view. There the error would break every older view, whose maker's
 collation was not recorded. [An aggregate of literals](../one-rule-of-collations.md) has no single rank in MySQL to follow.
 
 **Test.** `TestLiteralsOfTwoCollationsAreAnIllegalMix` in `internal/sql/compat`.

@@ -63,6 +63,8 @@ func TestAFloatsPlacesHoldInAggregatesAndSetOperations(t *testing.T) {
 			"FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", "0"),
 		asked("SELECT COUNT(*) FROM (SELECT price FROM t UNION ALL SELECT 1.5e0) q WHERE price = 19.99", "1"),
 		asked("SELECT COUNT(*) FROM (SELECT * FROM (SELECT DISTINCT price FROM t UNION SELECT 99e0) p) q WHERE price < 19.99", "1"),
+		asked("SELECT COUNT(*) FROM (SELECT SUM(d * 0 + 5) x FROM t GROUP BY id UNION ALL SELECT MAX(5e0) FROM t GROUP BY id) q "+
+			"WHERE x LIKE '5' AND CONCAT(x) = '5' AND LENGTH(x) = 1", "4"),
 		asked("SELECT t.id FROM t JOIN (SELECT id, price FROM t UNION SELECT 2, 1e0) q USING (id) WHERE q.price >= 19.99", "1"),
 	)
 }

@@ -71,6 +71,7 @@ func TestAViewsPatternIgnoresItsReadersMode(t *testing.T) {
 func TestLiteralsOfTwoCollationsAreAnIllegalMix(t *testing.T) {
 	compattest.Run(t, []string{"SET NAMES utf8mb4 COLLATE utf8mb4_general_ci"},
 		asked("SELECT _utf8mb4'a' = 'A'", "error: 1267"),
+		compattest.Case{Query: "SELECT ? = _utf8mb4'all'", Args: []any{"all"}, Want: "1"},
 		asked("SELECT CONCAT(_utf8mb4'a', 'A') = 'aa', N'a' = 'A', 'A' IN (_utf8mb4'a', 'b' COLLATE utf8mb4_bin)", "1,1,0"))
 }
 

@@ -7,8 +7,10 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/mysql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
 // coercibility says how readily a text gives up its collation. The numbers are MySQL's, and the lower one wins.
@@ -106,7 +108,7 @@ func (p *pass) settle(operation string, compares bool, operands []*operand) (cla
 			return next, illegalMix(operation, operands)
 		}
 		if next.coercibility == undecided && o.coercibility == coercible && common.coercibility == coercible &&
-			(p.mayReadView() || slices.ContainsFunc(operands, func(o *operand) bool { return o.coercibility < coercible })) {
+			(p.mayReadView() || p.hasParameters() || slices.ContainsFunc(operands, func(o *operand) bool { return o.coercibility < coercible })) {
 			// MySQL refuses this unless another operand decides. But the texts of a view would then fail beside those of any reader who is not like its maker.
 			if next = common; common.collation == p.connection {
 				next = o.claim
@@ -125,6 +127,17 @@ func (p *pass) settle(operation string, compares bool, operands []*operand) (cla
 func (p *pass) mayReadView() bool {
 	session, ofStatement := p.ctx.Session.(hook.Session)
 	return !ofStatement || p.inView || session.ViewMentions("")
+}
+
+// hasParameters is needed since a bound text cannot be told from a literal, and in MySQL it yields to one.
+func (p *pass) hasParameters() (found bool) {
+	if session, ours := p.ctx.Session.(hook.Session); ours {
+		syntax.WalkWhole(session.Statement(), func(node sqlparser.SQLNode) bool {
+			found = found || syntax.ParameterName(node) != ""
+			return !found
+		})
+	}
+	return found
 }
 
 func illegalMix(operation string, operands []*operand) error {

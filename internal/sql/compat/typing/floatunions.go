@@ -12,6 +12,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 )
 
@@ -72,7 +73,7 @@ func (p floatPlaces) intoUnion(ctx *sql.Context, from sql.Node, condition sql.Ex
 	case *plan.SubqueryAlias:
 		used := plantree.ColumnsUsedBy(ctx, condition)
 		place := slices.IndexFunc(plantree.FieldsOf(ctx, n), func(e sql.Expression) bool { return used.Contains(plantree.ColumnID(e)) })
-		if place < 0 || used.Len() != 1 || !mayBeCopied(ctx, condition) {
+		if place < 0 || used.Len() != 1 || !mayBeCopied(ctx, condition) || spellsNumber(ctx, condition) {
 			break
 		}
 		if tested, err := p.intoQuery(ctx, n.Child, place, condition); err != nil {
@@ -82,6 +83,15 @@ func (p floatPlaces) intoUnion(ctx *sql.Context, from sql.Node, condition sql.Ex
 		}
 	}
 	return nil, nil
+}
+
+// spellsNumber picks a condition on the text of a value, which must be the text that the UNION shows.
+func spellsNumber(ctx *sql.Context, condition sql.Expression) bool {
+	return plantree.HasPart(ctx, condition, func(e sql.Expression) bool {
+		call, isCall := e.(sql.FunctionExpression)
+		return plantree.IsOfType[*expression.Like](e) || isCall && slices.Contains(textMeasures, call.FunctionName()) ||
+			e.Resolved() && types.IsText(e.Type(ctx)) && !scalar.IsConstant(ctx, e)
+	})
 }
 
 func mayBeCopied(ctx *sql.Context, e sql.Expression) bool {
