@@ -19,3 +19,6 @@ step.
 
 **Weighed, or tried and failed.** Mending the short form itself would change what old virtual columns compute, and their indexes would no
 longer match.
+
+The first version also spelt out a `CASE` with a `COLLATE` on one `WHEN`, which then held for that one alone. An independent, model-run test of the fix
+found that. Such a formula is refused again.

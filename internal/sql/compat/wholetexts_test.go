@@ -31,7 +31,8 @@ func TestAUniqueExpressionHasTheCollationThatItsMakersQueriesHave(t *testing.T) 
 
 func TestAStoredCaseMatchesEverySpellingOfAText(t *testing.T) {
 	const formula = "CASE s WHEN 'strasse' THEN 'street' WHEN 'weg' THEN 'way' ELSE s END"
-	var cases []compattest.Case
+	cases := []compattest.Case{refusedWrite("CREATE TABLE u (s VARCHAR(9) COLLATE utf8mb4_general_ci, " +
+		"g VARCHAR(9) AS (CASE s WHEN 'a' THEN 'x' WHEN 'z' COLLATE utf8mb4_bin THEN 'y' ELSE s END))")}
 	for collation, text := range map[string]string{"utf8mb4_0900_ai_ci": "'straße'", "utf8mb4_bin": "'strasse '"} {
 		insert := "INSERT INTO u (s) VALUES (" + text + "), ('platz')"
 		cases = append(cases,

@@ -98,6 +98,9 @@ func spellOutCase(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 	}
 	branches := slices.Clone(short.Branches)
 	for i, branch := range branches {
+		if storedCollation(ctx, short.Expr, branch.Cond) != storedCollation(ctx, short.Expr, short.Branches[0].Cond) {
+			return e, transform.SameTree, nil // a query has one collation for all, so CheckCollations must see it whole
+		}
 		branches[i].Cond = asDefinedComparison(ctx, expression.NewEquals(short.Expr, branch.Cond))
 	}
 	return expression.NewCase(nil, branches, short.Else), transform.NewTree, nil
