@@ -1,17 +1,19 @@
 # A merge is refused if each side has added another foreign key without a name
 
 - **Grade:** 3
-- **State:** fixed
+- **State:** open
 
 **Found by** a model-run trial of editors' tasks.
 
 **How it showed.** Both keys were called `roads_ibfk_1`, and the merge said that both sides had changed it.
 
-**Cause.** Keys were merged by name.
+**Cause.** Keys are merged by name.
 
-**Fix.** A generated name gives way to the next free number. If both keys also made an index, both sides have changed the table's schema,
-which [does not merge](../../docs/reference/tables.md#merges). Nor does an edit of a text that the other side has made JSON.
+**Fix.** None. Give one of them a name.
 
-**Test.** `TestUnnamedForeignKeysOfBothSidesAreKept`, seen to fail.
+**Test.** The expected failure `TestUnnamedForeignKeysOfBothSidesAreKept`.
 
-**Cost.** A renumbered key is tested on all rows. A script that drops a key by its generated name must look that up after the merge.
+**Cost.** None.
+
+**Weighed, or tried and failed.** Giving theirs the next free number [brought a dropped key back](renumbered-key-outlives-its-drop.md), and
+was undone. A fix must pair keys by more than their names.

@@ -1,9 +1,7 @@
 package table
 
 import (
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -70,9 +68,6 @@ func (m *merger) mergeKeyLists(base, ours, theirs []serial.ForeignKey) ([]serial
 			return ours, m.clash("foreign key %s: both sides changed it", key.Name)
 		}
 	}
-	if m.mode == MergeBranches {
-		theirs = renumbered(base, ours, theirs)
-	}
 	var merged []serial.ForeignKey
 	for _, key := range slices.Concat(ours, theirs) {
 		inBoth := hasForeignKey(ours, key) && hasForeignKey(theirs, key)
@@ -87,34 +82,6 @@ func (m *merger) mergeKeyLists(base, ours, theirs []serial.ForeignKey) ([]serial
 		merged = append(merged, key)
 	}
 	return merged, nil
-}
-
-var generatedKeyName = regexp.MustCompile(`^(.*_ibfk_)\d+$`)
-
-// renumbered gives another number to each new key of theirs whose generated name ours has used too. One that ours has
-// added as well, under any generated name, is left out.
-func renumbered(base, ours, theirs []serial.ForeignKey) (kept []serial.ForeignKey) {
-	isNew := func(key serial.ForeignKey) bool {
-		return foreignKeyNamed(base, key.Name) < 0 && generatedKeyName.MatchString(key.Name)
-	}
-	for _, key := range theirs {
-		isAlike := func(own serial.ForeignKey) bool {
-			other := key
-			other.Name, other.Child.Index, other.Parent.Index = own.Name, own.Child.Index, own.Parent.Index
-			return isNew(own) && sameForeignKey(own, other)
-		}
-		if isNew(key) && foreignKeyNamed(ours, key.Name) >= 0 {
-			if slices.ContainsFunc(ours, isAlike) {
-				continue
-			}
-			stem := generatedKeyName.FindStringSubmatch(key.Name)[1]
-			for number, all := 2, slices.Concat(base, ours, theirs, kept); foreignKeyNamed(all, key.Name) >= 0; number++ {
-				key.Name = stem + strconv.Itoa(number)
-			}
-		}
-		kept = append(kept, key)
-	}
-	return kept
 }
 
 func (m *merger) changesTablesOf(key serial.ForeignKey) bool {
