@@ -18,7 +18,8 @@ func (i *instance) undo(ctx context.Context, request undo.Request) (undo.Plan, e
 	if err := i.needGroup(); err != nil {
 		return undo.Plan{}, err
 	}
-	if err := i.group.AwaitHistory(ctx); err != nil && request.By != "" { // it follows a user's work through old commits
+	// Only the search for one user's work could go wrong without a commit. Any other undo names what it lacks.
+	if err := i.group.AwaitHistory(ctx, request.Position, request.Time); err != nil && request.By != "" {
 		return undo.Plan{}, err
 	}
 	plan, err := undo.Run(ctx, i.group, httpapi.RightsOf(ctx).Author, request)

@@ -1,12 +1,14 @@
 package primary
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -59,4 +61,25 @@ func TestTheOldLogIsCalledLostOnlyWhileNoVoterInTouchHasIt(t *testing.T) {
 	<-changed
 	requireNoLoss()
 	r.await("the whole log", func() bool { return wiped.store.Oldest() == 0 })
+}
+
+func TestOnlyAMomentBeforeAPromotionWaitsForTheRelaysHistory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	n.stop()
+	n.promoteAndStart()
+	r.awaitReady(n)
+	n.edit(main, 1)
+	promoted := n.store.Head().Epoch.Start
+	_, err := n.store.Collect(t.Context(), store.CollectOptions{Floor: promoted})
+	require.NoError(t, err)
+
+	seeking := &Group{surroundings: n.surroundings, seat: n.seat, history: &history{surroundings: n.surroundings, seat: n.seat}}
+	over, end := context.WithCancel(t.Context())
+	end()
+	require.ErrorIs(t, seeking.AwaitHistory(over, 1, time.Time{}), repo.ErrStale)
+	require.NoError(t, seeking.AwaitHistory(over, promoted, time.Time{}))
+	require.NoError(t, seeking.AwaitHistory(over, 0, time.Now()))
 }

@@ -99,10 +99,13 @@ func (h *history) seeksHistory() bool {
 	return !h.hasSought.Load() && max(h.store.Oldest(), h.store.Head().Epoch.Start) > h.seat.roster().Rules.Floor
 }
 
-// AwaitHistory waits a while for the voter to get what the relays in touch have of the history.
-func (g *Group) AwaitHistory(ctx context.Context) error {
-	floor := g.seat.roster().Rules.Floor
-	if !g.history.seeksHistory() {
+// AwaitHistory waits a while for the voter to get what the relays in touch have of the history, if a moment is
+// before the last promotion. The moment is a time if its position is zero.
+func (g *Group) AwaitHistory(ctx context.Context, position reflog.Position, when time.Time) error {
+	view, floor := g.store.View(), g.seat.roster().Rules.Floor
+	promoted := view.Head().Epoch.Start
+	isLater := position >= promoted || position == 0 && !when.Before(view.TimeAt(promoted))
+	if view.Release(); isLater || !g.history.seeksHistory() {
 		return nil
 	} else if lacked, err := g.store.LackedOfGivenUp(floor); err != nil || len(lacked) == 0 && g.store.Oldest() <= floor {
 		return err

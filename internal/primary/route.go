@@ -81,7 +81,7 @@ func (r *routing) reroute(edits ...func()) {
 	}
 	old := r.route
 	route := protocol.Route{Writers: r.settings.Load().Writers, Rules: r.seat.roster().Rules}
-	route.Distributors = r.bulletin.Distributors
+	route.Distributors, route.Reclaims = r.bulletin.Distributors, r.history.seeksHistory()
 	// The reports and joins of followers take no detour.
 	if s := r.seat.standing(); s.current && !s.isCutFrom(s.Leader) {
 		route.Path, route.Announced = []string{r.name}, r.announced
@@ -94,7 +94,7 @@ func (r *routing) reroute(edits ...func()) {
 	}
 	sameShipment := func(a, b bundle.Notice) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Lost != old.Lost ||
-		route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
+		route.Reclaims != old.Reclaims || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.NameConflicts.Equal(old.NameConflicts) || !slices.Equal(route.Distributors, old.Distributors) ||
 		!slices.EqualFunc(route.Announced, old.Announced, sameShipment) {
 		r.route = route

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -60,4 +61,39 @@ func TestARelayThatWasFetchingADeletedImportBecomesWholeAfterAReplicasPromotion(
 	r.promote(heir)
 	require.NoError(t, keeper.Follow(heir.Name))
 	r.awaitSound(dropped+1, keeper, heir)
+}
+
+func TestAnArchiveHoldsTheFloorUntilItHasWhatAPromotedReplicaGaveUp(t *testing.T) {
+	slow := relay("archive", "keeper")
+	slow.Settings = config.Overrides{"history": "forever"}
+	r := open(t, shape(config.Overrides{"min_history": "0s", "hold": "1h"},
+		voters("p1"), relay("keeper", "p1"), slow, replica("heir", "keeper")))
+	primary, keeper, archive, heir := r.Node("p1"), r.Node("keeper"), r.Node("archive"), r.Node("heir")
+	a := r.atlas(primary)
+	r.awaitSound(a.exec("CALL dolt_tag('before')"), archive)
+	require.NoError(t, archive.Stop())
+	var imports []places
+	var dropped checker.Position
+	for _, imported := range []places{{"a", 1, 4000}, {"b", 2, 4000}, {"c", 3, 4000}} {
+		a.load(imported)
+		imports = append(imports, places{a.head(imported), imported.seed, imported.rows})
+		dropped = a.drop(imported)
+	}
+	r.awaitSound(dropped, keeper, heir)
+	r.collect(heir)
+	primary.Kill()
+	r.promote(heir)
+	require.NoError(t, errors.Join(keeper.Stop(), keeper.Follow(heir.Name), keeper.Start())) // it loses its shipments
+	r.awaitRows(imports[0], heir)
+	heal := r.spoil(archive.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: 400 << 10}))
+	require.NoError(t, archive.Start())
+	r.awaitStatus(archive, "has the new epoch", func(s status.Node) bool { return s.Epoch > 0 })
+	require.NoError(t, errors.Join(archive.Stop(), archive.Start())) // which ends a fill that began before
+
+	r.awaitStatus(heir, "has pruned", func(s status.Node) bool { return checker.Position(s.Oldest) >= dropped })
+	r.collect(heir, keeper)
+	heal()
+	for _, imported := range imports {
+		require.NoError(t, imported.scan(r.ctx, r.sql(archive, "")))
+	}
 }

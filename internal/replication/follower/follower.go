@@ -113,6 +113,7 @@ type Follower struct {
 	freshness    protocol.Freshness
 	proved       parallel.Signal
 	logged       []status.Problem
+	reclaiming   reclaiming
 }
 
 // NewFollower returns a follower that does nothing until Run.
@@ -198,7 +199,7 @@ func (f *Follower) Status() status.Node {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	node := f.core.Status(f.opts.Clock())
-	node.Lost = f.route.Lost
+	node.Lost, node.SeeksHistory = f.route.Lost, f.route.Reclaims
 	return node
 }
 
@@ -223,6 +224,7 @@ func (f *Follower) tell(event func(now time.Duration)) {
 	f.publishFreshness()
 	route := f.core.Route()
 	route.Lacking, route.Refilling = f.ReadsThrough(), f.core.NoteWhole(now, f.store.WholeAt())
+	route.Reclaims = f.noteReclaims(route)
 	// A new route wakes every node below. These fields change often, so they travel with the next heartbeat instead.
 	f.route.Delay, f.route.Lacking, f.route.Receiving = route.Delay, route.Lacking, route.Receiving
 	if !reflect.DeepEqual(route, f.route) {

@@ -7,35 +7,57 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
-// reclaim gets a relay the commits that a promotion gave up. Its sources may get them at any time, or never, so it asks ever
-// more rarely, until the floor has passed them.
+// A relay asks its sources for the commits that a promotion gave up, whenever the nodes above it have got all that they can.
+// An archive holds the floor until then.
+
+// reclaiming is guarded by the follower's lock.
+type reclaiming struct {
+	// askedIn and answeredIn are the epochs of the relay's latest question and answer. Both are zero while the nodes above it
+	// are still asking, which isEarly says.
+	askedIn, answeredIn uint64
+	isEarly             bool
+}
+
+// noteReclaims takes a route with the upstream's Reclaims, and returns this node's. The caller holds the lock.
+func (f *Follower) noteReclaims(route protocol.Route) bool {
+	if f.reclaiming.isEarly = route.Reclaims; route.Reclaims {
+		f.reclaiming.askedIn, f.reclaiming.answeredIn = 0, 0
+	}
+	return route.Reclaims || f.owesReclaim(route)
+}
+
+func (f *Follower) owesReclaim(route protocol.Route) bool {
+	epoch := f.store.Head().Epoch
+	return f.store.KeepsHistory() && epoch.Start > route.Rules.Floor && f.reclaiming.answeredIn != epoch.Number
+}
+
 func (f *Follower) reclaim(ctx context.Context) {
-	waits := backoff.Range{Shortest: time.Second, Longest: 6 * time.Hour}
-	var epoch uint64
-	var notBefore time.Time
-	for wait := waits.Shortest; f.store.KeepsHistory() && parallel.Sleep(ctx, waits.Shortest); {
-		now := f.store.Head().Epoch
-		if now.Number != epoch {
-			epoch, wait, notBefore = now.Number, waits.Shortest, time.Time{}
-		}
-		if now.Start <= f.Floor() || f.store.WholeAt() < now.Start || time.Now().Before(notBefore) {
-			continue
-		}
+	waits := backoff.Range{Shortest: 250 * time.Millisecond, Longest: 10 * time.Minute}
+	for wait := waits.Shortest; f.store.KeepsHistory() && parallel.Sleep(ctx, wait); {
+		epoch := f.store.Head().Epoch
 		f.mu.Lock()
-		sources, isLed := f.core.Sources(), len(f.route.Path) > 0
+		sources, floor := f.core.Sources(), f.route.Rules.Floor
+		hasLog := f.store.WholeAt() >= epoch.Start && f.store.Oldest() <= max(floor, f.route.Lost)
+		isDue := f.owesReclaim(f.route) && !f.reclaiming.isEarly && hasLog && len(f.route.Path) > 0
+		if isDue {
+			f.reclaiming.askedIn = epoch.Number
+		}
 		f.mu.Unlock()
-		if !isLed {
+		if !isDue {
 			continue
 		}
-		if err := f.transfer.Reclaim(ctx, sources, f.Floor()); errors.Is(err, transfer.ErrNoRoomForHistory) {
-			wait = waits.Longest
+		if err := f.transfer.Reclaim(ctx, sources, floor); errors.Is(err, transfer.ErrNoRoomForHistory) {
+			f.opts.Logger.Warn("leaving some history from before the promotion to other nodes", "reason", err)
 		} else if err != nil {
 			f.opts.Logger.Debug("cannot get the commits that a promotion gave up", "error", err)
+			wait = waits.After(wait)
+			continue
 		}
-		wait = waits.After(wait)
-		notBefore = time.Now().Add(wait)
+		f.tell(func(time.Duration) { f.reclaiming.answeredIn = f.reclaiming.askedIn })
+		wait = waits.Shortest
 	}
 }

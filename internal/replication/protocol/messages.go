@@ -61,6 +61,8 @@ type Route struct {
 	Chain []string `cbor:"14,keyasint,omitempty"`
 	// Announced lists the shipments that wait for their entries, oldest first.
 	Announced []bundle.Notice `cbor:"15,keyasint"`
+	// Reclaims says that the sender may soon get commits that a promotion gave up.
+	Reclaims bool `cbor:"16,keyasint,omitempty"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.

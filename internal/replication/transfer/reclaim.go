@@ -44,34 +44,71 @@ func (x *Exchange) WithinRoomForHistory(ctx context.Context, copyIt func(context
 // Reclaim asks some nodes for the commits above the floor that a promotion gave up, the latest first. It returns nil once it
 // has all that they can give.
 func (x *Exchange) Reclaim(ctx context.Context, addresses []string, floor reflog.Position) error {
-	const maxBatch = 64
+	const maxBatch = 4096
 	lacked, err := x.store.LackedOfGivenUp(floor)
 	if err != nil || len(lacked) == 0 {
 		return err
 	}
 	slices.Reverse(lacked)
-	return x.WithinRoomForHistory(ctx, func(ctx context.Context) error {
-		for size := 1; len(lacked) > 0; size = min(size+1, maxBatch, len(lacked)) { // one that finds no room is lost whole
-			if err := x.salvageAny(ctx, addresses, lacked[:size]); err != nil {
+	from := fetcher{Exchange: x, addresses: append([]string{}, addresses...), hops: maxHops, ofThePast: true}
+	copyAll := func(ctx context.Context) error {
+		for size := 1; len(lacked) > 0; size = min(2*size, maxBatch, len(lacked)) {
+			if err := from.obtainAny(ctx, lacked[:size]); err != nil {
 				return err
 			}
 			lacked = lacked[size:]
 		}
 		return nil
-	})
+	}
+	if x.store.IsArchive() {
+		return copyAll(ctx)
+	}
+	return x.WithinRoomForHistory(ctx, copyAll)
 }
 
-// salvageAny leases nothing, so the log must name the targets.
-func (x *Exchange) salvageAny(ctx context.Context, addresses []string, targets []chunk.Addr) error {
-	lease, err := x.Salvage(ctx, addresses, targets, nil)
+// obtainAny passes over the targets that no source has. It leases nothing, so the log must name them.
+func (f fetcher) obtainAny(ctx context.Context, targets []chunk.Addr) error {
+	targets, err := f.offered(ctx, f.lacking(targets))
+	if err != nil || len(targets) == 0 {
+		return err
+	}
+	lease, err := f.obtain(ctx, targets)
 	lease.Release()
+	if err != nil {
+		f.dropUnfinished(context.WithoutCancel(ctx))
+	}
 	if !chunk.IsMissing(err) {
 		return err
 	}
-	for i := 0; len(targets) > 1 && i < len(targets); i++ {
-		if err := x.salvageAny(ctx, addresses, targets[i:i+1]); err != nil {
+	for _, target := range f.lacking(targets) {
+		lease, err := f.pull(ctx, []chunk.Addr{target}, nil)
+		if lease.Release(); err != nil && !chunk.IsMissing(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// offered lists the commits of which a source gives at least the root.
+func (f fetcher) offered(ctx context.Context, commits []chunk.Addr) (found []chunk.Addr, _ error) {
+	for batch := range slices.Chunk(commits, pullBatchSize) {
+		l := &load{Exchange: f.Exchange, urgency: background, from: f.from, hops: f.hops, patience: sessionPatience}
+		l.want(batch)
+		l.take = func(_ int, c chunk.Chunk, _ chunk.Packed) error {
+			found = append(found, c.Addr)
+			return nil
+		}
+		if err := l.run(ctx); err != nil && !chunk.IsMissing(err) {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// dropUnfinished frees what obtain has saved, unless the filling of a gap may need that. A failure costs only room.
+func (f fetcher) dropUnfinished(ctx context.Context) {
+	if !f.store.HasGap() && f.obtaining.TryAcquire(1) {
+		defer f.obtaining.Release(1)
+		_ = f.store.DropSavedStage(ctx)
+	}
 }
