@@ -241,6 +241,8 @@ func (f *Follower) steerTransfers() {
 		Entrance: f.core.Entrance(), ShortCut: f.core.ShortCut(), Aloof: !f.opts.Discover,
 		RoundTrip: f.core.ShortestTrip().Round(time.Millisecond),
 	}
+	late, near := f.core.LogIsLate()
+	f.transfer.GiveWay(late, f.received.Load(), near)
 	nearest, _ := f.core.Nearest()
 	f.transfer.SetNearest(nearest)
 	if f.transfer.SetWays(f.core.Sources(), ways).Courier != ways.Courier {

@@ -92,6 +92,8 @@ func (f *Follower) chooseParent() {
 	case currentUse == useless:
 		f.follow(nil)
 	case rivalUse < currentUse || f.jobs[Snapshot].running:
+	case !f.parent.failedJob && f.sharesFar(current) && !f.isSound(rival) && rival.offer.Head.Position < f.position():
+		// It has nothing to give, and one courier is not what keeps it behind.
 	case f.parent.failedJob || f.isLetDown() || f.leftInVain():
 		if f.parentHasBacklog() {
 			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
@@ -153,5 +155,5 @@ func (f *Follower) follow(u *upstream) {
 	f.changes++
 	// It cannot have sent anything yet. A node that took that for idleness would ask one upstream after another for the
 	// same backlog.
-	f.parent = parent{upstream: u, since: f.now, from: f.position(), busyUntil: f.now + busyFor}
+	f.parent = parent{upstream: u, since: f.now, from: f.position(), busyUntil: f.now + f.firstBytesWithin()}
 }

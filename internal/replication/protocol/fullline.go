@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // A follower knows better than any upstream that its own line is full, since each of those sees only its own link, and only
 // from the latest subscription on. To change parent does not help then, and wastes all that was on its way.
 
@@ -28,3 +30,23 @@ func (f *Follower) isLate() bool { return f.lag() >= lateAfter }
 func (f *Follower) parentIsShipping() bool {
 	return f.lineIsFull(f.parent.upstream) && f.host.IsShipping(f.parent.address)
 }
+
+// tricklesFor is how long after its last entry a node still takes its line for the reason why it is behind.
+const tricklesFor = 5 * time.Second
+
+// LogIsLate reports whether bulk should give way to the log. That from the near upstreams need not.
+func (f *Follower) LogIsLate() (late bool, near []string) {
+	if f.behindFor() < lateAfter || f.now-max(f.advancedAt, f.began) >= tricklesFor {
+		return false, nil
+	}
+	for _, u := range f.upstreams {
+		if 0 < u.shortestTrip && u.shortestTrip < localTrip {
+			near = append(near, u.address)
+		}
+	}
+	return true, near
+}
+
+// firstBytesWithin is the time that a new parent has to begin. It grows if several have not, since their bytes may be waiting
+// in the queue of this node's line, which each change lengthens.
+func (f *Follower) firstBytesWithin() time.Duration { return busyFor << min(max(f.changes-2, 0), 2) }

@@ -20,6 +20,8 @@ const (
 	// behind themselves, since the cause is then likely to be the region's link, on which each change wastes a window.
 	slowPatience    = 2 * time.Second
 	slowPerDoubling = 3
+	// On a crowded link a courier also gets queuesPerRecord times the link's queue, in which each piece of a record waits.
+	queuesPerRecord = 4
 	// A replica that cannot reach maxUnreached couriers in a row, or gets late what they have, is cut off from its
 	// siblings, and takes its own copy for a while.
 	maxUnreached = 3
@@ -41,6 +43,8 @@ type pickup struct {
 	reached bool
 	// applying is the time that the node has spent on applying entries since it last lacked none, at levelAt.
 	applying, levelAt time.Duration
+	// queue is the longest that the upstream's own offers have waited on their way since then.
+	queue time.Duration
 }
 
 // courierRecord is how couriers have lately failed this node.
@@ -167,7 +171,10 @@ func (f *Follower) watchCourier() {
 	}
 	waited := min(u.waited(f.now, f.Received()), f.now-u.pickup.since)
 	if waited == 0 {
-		u.pickup.applying, u.pickup.levelAt = 0, f.now
+		u.pickup.applying, u.pickup.queue, u.pickup.levelAt = 0, 0, f.now
+	}
+	if queue := u.lateness + u.measured - u.shortestTrip; queue >= crowdedAfter && u.offer.CourierHas <= f.Received() {
+		u.pickup.queue = max(u.pickup.queue, queue)
 	}
 	forNothing, forLittle := f.courierPatiences(u.pickup)
 	forDelay := true
@@ -199,7 +206,9 @@ func (f *Follower) courierPatiences(p pickup) (forNothing, forLittle time.Durati
 	if f.isBusyWith(p) {
 		forLittle = max(forLittle, maxStaleness/3)
 	}
-	return min(courierPatience<<min(record.stalled, maxCourierDoublings), brief), min(forLittle, maxStaleness*2/3)
+	forNothing = min(courierPatience<<min(record.stalled, maxCourierDoublings), brief)
+	inQueue := min(queuesPerRecord*p.queue, maxStaleness/3)
+	return forNothing + inQueue, min(forLittle+inQueue, maxStaleness*2/3)
 }
 
 // isBusyWith reports whether the node may itself be too slow for what its courier brings.

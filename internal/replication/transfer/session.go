@@ -323,9 +323,10 @@ func (s *session) heard() {
 	}
 }
 
-func (s *session) hearLink() {
+func (s *session) hearLink(size int) {
 	s.connected.Store(true)
 	s.heard()
+	s.giveWay(size)
 }
 
 func (s *session) slack() time.Duration { return s.x.opts.Credentials.Slack(s.address) }

@@ -55,17 +55,18 @@ type Exchange struct {
 	spareBeforeHistory atomic.Int64
 
 	// steering is held to replace the sources.
-	steering sync.Mutex
-	sources  atomic.Pointer[sources]
-	nearest  atomic.Pointer[string]
-	sessions sessions
-	nearby   nearby
-	flights  flights
-	stalls   stalls
-	depot    depot
-	backlog  backlog
-	progress progress
-	siblings siblings
+	steering   sync.Mutex
+	sources    atomic.Pointer[sources]
+	nearest    atomic.Pointer[string]
+	sessions   sessions
+	nearby     nearby
+	flights    flights
+	stalls     stalls
+	depot      depot
+	backlog    backlog
+	progress   progress
+	siblings   siblings
+	rightOfWay rightOfWay
 	// brought is raised when a shipment or the backlog has yielded chunks.
 	brought              parallel.Signal
 	received, shortBytes atomic.Uint64
