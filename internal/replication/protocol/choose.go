@@ -92,8 +92,10 @@ func (f *Follower) chooseParent() {
 	case currentUse == useless:
 		f.follow(nil)
 	case rivalUse < currentUse || f.jobs[Snapshot].running:
-	case !f.parent.failedJob && f.sharesFar(current) && !f.isSound(rival) && rival.offer.Head.Position < f.position():
-		// It has nothing to give, and one courier is not what keeps it behind.
+	case f.bearsWith(rival):
+		if f.mayMeetAt(rival) {
+			f.follow(rival)
+		}
 	case f.parent.failedJob || f.isLetDown() || f.leftInVain():
 		if f.parentHasBacklog() {
 			f.busyParentsLeft = min(f.busyParentsLeft+1, 10)
@@ -103,10 +105,14 @@ func (f *Follower) chooseParent() {
 		f.follow(f.bestRival())
 	case !f.isSound(current) && f.isSound(rival) && f.now >= rival.avoided.Until(),
 		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog(),
-		// Siblings share a courier only once they have all come to the same upstream.
-		f.isMeetingPlace(rival) && f.isSound(rival) && f.now >= rival.avoided.Until():
+		f.mayMeetAt(rival):
 		f.follow(rival)
 	}
+}
+
+// mayMeetAt reports whether the node should join its siblings at u. They share a courier only once all have come there.
+func (f *Follower) mayMeetAt(u *upstream) bool {
+	return f.isMeetingPlace(u) && f.isSound(u) && f.now >= u.avoided.Until()
 }
 
 // bestRival returns the upstream that would be the parent if the present one were gone, or nil.

@@ -50,3 +50,51 @@ func (f *Follower) LogIsLate() (late bool, near []string) {
 // firstBytesWithin is the time that a new parent has to begin. It grows if several have not, since their bytes may be waiting
 // in the queue of this node's line, which each change lengthens.
 func (f *Follower) firstBytesWithin() time.Duration { return busyFor << min(max(f.changes-2, 0), 2) }
+
+// crowding is the latest time in which all of the node's long links had a queue. That is then on its own line.
+type crowding struct{ since, until time.Duration }
+
+// crowdingLasts bridges the moments in which one link is lucky, or has yet to be measured.
+const crowdingLasts = 5 * time.Second
+
+// queue is how long the link's messages now wait on their way.
+func (u *upstream) queue() time.Duration { return u.lateness + u.measured - u.shortestTrip }
+
+func (f *Follower) watchLine() {
+	var crowded int
+	for _, u := range f.upstreams {
+		if u.measured == 0 || u.shortestTrip < localTrip || f.now-u.heardAt >= silentAfter {
+			continue
+		}
+		if u.queue() < crowdedAfter {
+			return
+		}
+		crowded++
+	}
+	if crowded < 2 {
+		return
+	}
+	if f.now >= f.crowding.until {
+		f.crowding.since = f.now
+	}
+	f.crowding.until = f.now + crowdingLasts
+}
+
+// bearsWith reports whether the node should keep a slow parent, since rival would be no better. Behind a crowded line, only a
+// sound one on this side of it is, or one at which the siblings meet. Any other is tried once in max_staleness.
+func (f *Follower) bearsWith(rival *upstream) bool {
+	p := f.parent
+	switch {
+	case p.failedJob:
+		return false
+	case f.sharesFar(p.upstream) && !f.isSound(rival) && rival.offer.Head.Position < f.position():
+		return true // it has nothing to give, and one courier is not what keeps it behind
+	case f.now >= f.crowding.until || p.offer.Route.Lagging || f.holdsUp(p.upstream):
+		return false
+	case rival.shortestTrip < localTrip && f.isSound(rival) && rival.measured != 0:
+		return false
+	case f.isFar(p.upstream) && !f.sharesFar(p.upstream):
+		return false // its own copy may be what crowds the line
+	}
+	return f.now-max(p.since, f.crowding.since) < f.config.Settings.MaxStaleness
+}

@@ -75,3 +75,15 @@ func TestBulkFromAfarGivesWayOnlyWhileEntriesTrickleIn(t *testing.T) {
 	late, _ = f.LogIsLate()
 	assert.False(t, late)
 }
+
+func TestAReplicaKeepsItsParentWhileAllFarLinksHaveAQueue(t *testing.T) {
+	for queue, parent := range map[time.Duration]string{0: "other", 2 * crowdedAfter: "far"} {
+		f, far := abroad(0)
+		other := *far
+		other.address, other.lateness, far.lateness = "other", queue, 2*crowdedAfter
+		f.upstreams = append(f.upstreams, &other)
+		f.watchLine()
+		f.chooseParent()
+		assert.Equal(t, parent, f.parent.address)
+	}
+}

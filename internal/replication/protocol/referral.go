@@ -173,7 +173,7 @@ func (f *Follower) watchCourier() {
 	if waited == 0 {
 		u.pickup.applying, u.pickup.queue, u.pickup.levelAt = 0, 0, f.now
 	}
-	if queue := u.lateness + u.measured - u.shortestTrip; queue >= crowdedAfter && u.offer.CourierHas <= f.Received() {
+	if queue := u.queue(); queue >= crowdedAfter && u.offer.CourierHas <= f.Received() {
 		u.pickup.queue = max(u.pickup.queue, queue)
 	}
 	forNothing, forLittle := f.courierPatiences(u.pickup)
