@@ -28,7 +28,7 @@ func TestAReplicaServesOnlySiblingsThatAreNotForgotten(t *testing.T) {
 		}
 		defer link.Close()
 		heard := make(chan error, 2)
-		link.Heard = func() { heard <- nil }
+		link.Heard = func(int) { heard <- nil }
 		go func() {
 			_, _, err := link.ReceiveInto(nil)
 			heard <- err
