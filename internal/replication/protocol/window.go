@@ -54,8 +54,10 @@ type window struct {
 	open, entriesFirst bool
 	// shut says that no long bundle goes with its entry. Siblings that catch up would each fill a window on one link.
 	shut bool
-	// narrow is that of the subscription, until the head has been sent. late is that of the last receipt.
+	// narrow is that of the subscription, until the head has been sent. late begins with that, or with a receipt that says
+	// so, and lasts until entries and detached bundles are both on time.
 	narrow, late bool
+	lateAt       time.Duration
 	// least is the part of the window that does not depend on the link's rate.
 	least int
 	// waiting is a head that has yet to be sent, and since when. Its head is zero if all are sent.
@@ -130,8 +132,8 @@ func (s *shares) add(ref reflog.Ref, size int) (share int) {
 // restart begins a subscription. What an earlier one sent beyond the follower's position is still on the link, and counts.
 func (w *window) restart(now time.Duration, after reflog.Position, isSibling, narrow bool) {
 	w.settle(now, Receipt{Received: after, Stored: after})
-	w.open, w.narrow, w.late = w.open || isSibling || narrow, narrow, false
-	w.since, w.from, w.waiting = now, after, sighting{}
+	w.open, w.narrow, w.late = w.open || isSibling || narrow, narrow, narrow
+	w.since, w.lateAt, w.from, w.waiting = now, now, after, sighting{}
 	w.entriesFirst = w.entriesFirst && slices.ContainsFunc(w.flows[:], func(f flow) bool { return f.owed > 0 })
 }
 
@@ -163,8 +165,12 @@ func (w *window) pace(now time.Duration, sent reflog.Position) float64 {
 }
 
 func (w *window) take(now time.Duration, r Receipt) {
-	w.open, w.late = !r.Local, r.Late
 	w.settle(now, r)
+	isOverdue := func(f flow) bool { return len(f.detached) > 0 && now-f.detached[0].sentAt >= lateAfter }
+	staysLate := w.late && (now-w.lateAt < slowCatchUp || slices.ContainsFunc(w.flows[:], isOverdue))
+	if w.open, w.late = !r.Local, r.Late || staysLate; r.Late {
+		w.lateAt = now
+	}
 }
 
 func (w *window) settle(now time.Duration, r Receipt) {

@@ -1,9 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestARelayKeepsAParentWhoseShipmentsDelayItsOffers(t *testing.T) {
@@ -97,5 +102,32 @@ func TestEntriesStillGoFirstWhenARelayBehindAFullLinkSubscribesAgain(t *testing.
 			r.write(middlingCommit, 2, 1900*time.Millisecond)
 		}
 		r.requireLagWithin(3 * time.Second) // each connection has a new window, for which the link needs a second
+	})
+}
+
+func TestReplicasFillTheirGapsFromTheCopyThatTheirRelayIsTaking(t *testing.T) {
+	const commits = 8
+	var copies float64
+	inRegion(t, nil, func(r *region) {
+		all := append([]*node{r.relay}, r.replicas...)
+		for _, n := range all {
+			n.crash(false)
+		}
+		for i := range commits {
+			r.createUnshipped(fmt.Sprint("import", i), several)
+		}
+		for range 300 { // so that the relay takes a copy
+			r.primary.set("churn", r.graph.Tree(tinyCommit))
+		}
+		r.Discover = false
+		copies = r.copiesOf(several, func() {
+			for _, n := range all {
+				n.start()
+			}
+			r.awaitCurrent(all...)
+		})
+	})
+	knownbug.Open(t, "cold-read-outlasts-full-link", "crosses again", func(t require.TestingT) {
+		require.LessOrEqual(t, copies, commits*1.3, "the data crosses again")
 	})
 }
