@@ -20,3 +20,6 @@ copies afresh once the group can spare it.
 
 **Weighed, or tried and failed.** The learner could get its vote when half of the four have applied. But the damaged voter soon acknowledges
 no more entries, so under load that change would never commit.
+
+The first version worked only in a nearly empty store, since any other reads its own refs to ask for a copy. An independent, model-run test of the fix
+found that. Such a voter now loads by hash, and the test has more data.

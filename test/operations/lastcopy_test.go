@@ -117,6 +117,10 @@ func withRefsInAFile(t *testing.T) (c *localcluster.Cluster, branch string) {
 	for i := range 300 {
 		execAll(t, db, "CALL dolt_branch('"+name(i)+"')")
 	}
+	// A store that is nearly empty would take a first copy, for which it reads none of its refs.
+	execAll(t, db, "CREATE TABLE tiles (id INT PRIMARY KEY, data VARBINARY(1000))",
+		"INSERT INTO tiles WITH RECURSIVE s (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 79) "+
+			"SELECT 80 * a.i + b.i, RANDOM_BYTES(1000) FROM s a, s b")
 	require.NoError(t, first.Stop())
 	start(t, c, first)
 	exits(t, 0, "gc", "--full", "--node", first.HTTP)

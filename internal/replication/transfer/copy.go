@@ -298,7 +298,9 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		s, _ = c.firstCopy(ctx, begin)
 	} else {
 		haves, err := c.haves(ctx)
-		if err != nil {
+		if errors.Is(err, store.ErrCorrupt) { // a load by hash needs no refs, and a snapshot is about to replace them
+			return false, nil
+		} else if err != nil {
 			return false, err
 		}
 		list := func(addrs []chunk.Addr) []byte { return appendAddrs(nil, addrs[:min(len(addrs), maxListed)]) }
