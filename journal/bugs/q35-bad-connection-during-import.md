@@ -16,4 +16,4 @@ nothing.
 
 **Fix.** None.
 
-**Test.** None: it needs many machines with full links, and was not tried again.
+**Test.** None. [A smaller rerun](../leads-links.md) on capped links did not show it.

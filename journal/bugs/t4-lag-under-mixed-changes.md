@@ -8,7 +8,8 @@
 
 **How it showed.** Only as a figure. It would be a bug if reads were refused or memory grew.
 
-**Cause.** Not known. The benchmark was not run again, for want of an idle machine.
+**Cause.** Probably too few cores. [A rerun](../leads-links.md) had a p99 of 0.26 s over one link. With 21 nodes on four cores it had 9.6 s, of which
+confirmations took 9.2, and no read failed.
 
 **Fix.** None.
 
