@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -104,27 +105,63 @@ func (f *Follower) mayReceive(ctx context.Context, e *reflog.Entry) (bool, error
 		return true, nil
 	}
 	// Earlier releases signed nothing, so the primaries are asked about such an entry when its turn has come.
+	asked, patience := f.inquire(e.After())
+	if asked == nil {
+		return false, nil
+	}
+	waiting, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	if parallel.Await(waiting, asked.ended) != nil {
+		return false, nil
+	}
 	f.mu.Lock()
-	isNext := e.After() == f.core.Received()
+	if f.inquiry == asked {
+		f.inquiry = nil
+	}
 	f.mu.Unlock()
-	if !isNext {
-		return false, nil
-	}
-	listed, err := hashesQuestion.put(ctx, f, e.After())
-	if err != nil {
-		f.complaints.Do(func() {
-			f.opts.Logger.Warn("cannot check an entry; will try again", "position", e.Position, "error", err)
-		})
-		return false, nil
-	}
-	if listed.Pruned {
-		f.tell(func(now time.Duration) { f.core.Uncheckable(now, e.After()) })
-		return false, nil
-	}
-	if f.authenticity.list(listed.Hashes); len(listed.Hashes) == 0 || listed.Hashes[0] != e.Hash {
+	isTrue := f.authenticity.knows(key, e)
+	if !isTrue && asked.isAnswered {
 		return false, errForged
 	}
-	return true, nil
+	return isTrue, nil
+}
+
+// inquiry is a hashesQuestion. It goes on without the link's reader, which must not wait so long that the link seems silent.
+type inquiry struct {
+	after reflog.Position
+	ended chan struct{}
+	// isAnswered may be read once it has ended.
+	isAnswered bool
+}
+
+// inquire returns the inquiry about the entry after a position, unless that is not the next, and how long to wait for it. A
+// dropped entry is sent again at once, so even a repeat waits a moment.
+func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if after != f.core.Received() {
+		return nil, 0
+	}
+	if f.inquiry != nil && f.inquiry.after == after {
+		return f.inquiry, protocol.TickInterval
+	}
+	asked := &inquiry{after: after, ended: make(chan struct{})}
+	f.inquiry = asked
+	f.spawn(func(ctx context.Context) {
+		defer close(asked.ended)
+		switch listed, err := hashesQuestion.put(ctx, f, after); {
+		case err != nil:
+			f.complaints.Do(func() { f.opts.Logger.Warn("cannot check an entry; will try again", "after", after, "error", err) })
+		case listed.Pruned:
+			f.tell(func(now time.Duration) { f.core.Uncheckable(now, after) })
+		default:
+			f.authenticity.list(listed.Hashes)
+			asked.isAnswered = true
+			return
+		}
+		parallel.Sleep(ctx, protocol.TickInterval)
+	})
+	return asked, protocol.HeartbeatInterval
 }
 
 // takeProof checks a proof's signature, and the core then that it answers an ask of this process.

@@ -106,6 +106,8 @@ type Follower struct {
 	// passing has the joins from below that are on their way over a late link.
 	passing map[lateJoinKey]*lateJoin
 	early   earlyRecords
+	// inquiry is the one whose outcome no link has seen yet, or nil.
+	inquiry *inquiry
 	// announced holds the shipments that the route lists. It has nil for one that this node does not take.
 	announced    map[uint64]*transfer.Shipment
 	route        protocol.Route

@@ -115,7 +115,7 @@ type meddler struct {
 func (m meddler) serve(o *origin) (address string) {
 	credentials := o.cluster.Node(o.t, "meddler", status.Relay)
 	server := peer.NewServer(credentials, quiet)
-	for _, name := range []string{"follow", "join", "landing", "cluster", "attest", "date", "bulk", "read", "snapshot"} {
+	for _, name := range []string{"follow", "join", "landing", "cluster", "attest", "date", "hashes", "bulk", "read", "snapshot"} {
 		service := peer.Service{Name: name, Servers: peer.Distributors, Callers: peer.Everyone}
 		server.Handle(service, func(ctx context.Context, below *peer.Conn) error {
 			above, err := credentials.Dial(ctx, o.address, service)
@@ -272,4 +272,29 @@ func TestTheTimeOfASnapshotIsThePrimaries(t *testing.T) {
 	defer origins.Release()
 	require.WithinDuration(t, origins.TimeAt(40), own.TimeAt(40), 0)
 	require.Nil(t, own.Note("planted"))
+}
+
+func TestALinkIsReadWhileThePrimariesAreAskedAboutAnUnsignedEntry(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	o.create("main", 1)
+	var asked atomic.Int32
+	withheld, answer := context.WithCancel(t.Context())
+	defer answer()
+	leaf := o.start("leaf", status.Replica, meddler{reply: func(service string, body []byte) []byte {
+		if service == "hashes" {
+			asked.Add(1)
+			<-withheld.Done()
+		}
+		return body
+	}}.serve(o))
+	leaf.requireCurrent()
+	o.secret = nil
+	o.create("old", 2)
+	eventually(t, func() bool { return asked.Load() > 0 }, "the leaf asks")
+	o.steer(func(r *protocol.Route) { r.Rules.Floor = 1 })
+	eventually(t, func() bool { return leaf.Floor() == 1 }, "the leaf hears an offer meanwhile")
+	answer()
+	leaf.requireCurrent()
+	require.EqualValues(t, 1, asked.Load(), "the first question was given up")
 }
