@@ -321,6 +321,7 @@ func TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite(t *testing.T) {
 		}
 		require.NoError(t, st.Close())
 		leader.promoteAndStart()
+		leader.rig.awaitReady(leader)
 		leader.shows(main)
 		require.Equal(t, committed, leader.store.Head().Holes()[0].After)
 		leader.stop()
