@@ -22,3 +22,6 @@ before the force. A survey gives up past 1,024 commits in a row or four million 
 
 **Weighed, or tried and failed.** Giving up the old commit of every forced ref [lost a branch that was only
 amended](full-replica-drops-amended-branch.md).
+
+The first version measured the room while the survey's chunks were still in the disk cache, and so seldom traded imports of one size. An independent, model-run
+test of the fix found that. `TestAFullReplicaTradesOneImportForAnother` in `test/faults` has both on one real disk.

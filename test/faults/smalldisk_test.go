@@ -64,3 +64,16 @@ func TestTemporaryFilesLeaveAVoterItsMargin(t *testing.T) {
 	require.ErrorContains(t, err, "kept for the node's data")
 	r.awaitWritable(only, "after")
 }
+
+func TestAFullReplicaTradesOneImportForAnother(t *testing.T) {
+	r := open(t, shape(nil, voters("p1"), replica("small", "p1")))
+	small := r.Node("small")
+	r.shrinkDisk(small, 100)
+	a := r.atlas(r.Node("p1"))
+	r.awaitRecovered(a.load(places{"live", 1, 220_000}), small)
+	a.load(places{"next", 2, 220_000})
+	r.awaitFinding(small, status.Disk, "cannot store all its data")
+
+	r.awaitRecovered(a.exec("CALL dolt_branch('-f', '-m', 'next', 'live')"), small)
+	require.NoError(t, places{"live", 2, 220_000}.scan(r.ctx, r.sql(small, "")))
+}

@@ -33,7 +33,8 @@ func (f *Follower) tradeFootholds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	view.Release() // it holds the files that are to go
+	view.Release()       // it holds the files that are to go
+	f.opts.Cache.Clear() // the survey has filled it, and its room counts
 	kept := f.store.NewLease()
 	defer kept.Release()
 	for addr := range shared {
@@ -46,7 +47,6 @@ func (f *Follower) tradeFootholds(ctx context.Context) error {
 		return err
 	}
 	trade.DryRun = false
-	f.opts.Cache.Clear()
 	if _, err := f.store.Collect(ctx, trade); err != nil {
 		return err
 	}
