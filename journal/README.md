@@ -196,3 +196,6 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-history](leads-history.md): leads on transactions, merges and history
 - [leads-trust](leads-trust.md): leads about rights, datagrams and patches
 - [signing-the-log](signing-the-log.md): signing the log
+- [leads-group](leads-group.md): leads about the primary group, promotions and restores
+- [leads-links](leads-links.md): leads on delivery between nodes
+- [leads-values](leads-values.md): leads about SQL's answers
