@@ -21,7 +21,8 @@ type waitCmd struct {
 
 func (*waitCmd) Help() string {
 	return `After a write, SELECT relaychain_position() gives the position to wait for. Every relay and replica that has
-joined, and was not forgotten, counts. With --whole, so does every voter, even one that is down.
+joined, and was not forgotten, counts, unless it has left and is too stale to answer.
+With --whole, so does every voter, even one that is down.
 
 Exit code: 0 once all have it, 2 if some still lack it at the timeout, 1 if the cluster could not be asked.
 
