@@ -1,7 +1,7 @@
 # A time that Dolt has narrowed is shown a second later
 
 - **Grade:** 2
-- **State:** fixed
+- **State:** open
 
 **Found by** an independent, model-run test of clients and connectors, at 49fb151c.
 
@@ -9,9 +9,12 @@
 
 **Cause.** Dolt leaves the stored fractions and cuts them when it prints. We rounded them.
 
-**Fix.** They are cut where a time is spelt. Comparisons go by the stored fraction, as in Dolt: cutting on decoding would make values
+**Fix.** In part. They are cut where a time is spelt. Comparisons go by the stored fraction, as in Dolt: cutting on decoding would make values
 disagree with the stored keys.
 
-**Test.** `internal/sql/table/narrowedtime_test.go`.
+A `UNION`, and a copy into another table, still round to the next second. They would have to cut by the type of the source, which the
+engine may understate for a computed value.
+
+**Test.** `internal/sql/table/narrowedtime_test.go`, in which the copy is an expected failure.
 
 **Cost.** None.

@@ -29,3 +29,9 @@ func TestAFormulaKeepsTheValueThatEarlierReleasesGave(t *testing.T) {
 		assert.Equal(t, want, answer+c.Ask("SELECT v FROM t")+c.Ask("DELETE FROM t WHERE d"), formula)
 	}
 }
+
+func TestANewFormulaComputesWhatAQueryDoes(t *testing.T) {
+	compattest.Run(t, []string{
+		"CREATE TABLE t (day DATE, d DOUBLE, v DATE AS (day + INTERVAL d DAY) STORED)", "INSERT INTO t (day, d) VALUES ('2024-01-01', 2.5)",
+	}, compattest.Case{Query: "SELECT v FROM t", Want: "2024-01-03", OpenBug: "new-formula-differs-from-query", Wrong: "2024-01-04"})
+}

@@ -132,7 +132,7 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 			continue
 		}
 		r.noteBytes(ctx, schema[column], r.node.SetExprs[column])
-		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
+		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema, strings.EqualFold(r.node.Charset, "binary"))
 		if err != nil {
 			return err
 		}
@@ -187,7 +187,8 @@ func (r *Rows) HasPages() bool {
 	return len(r.assignments) == 0 && !slices.ContainsFunc(r.targets, func(t target) bool { return t.variable != "" })
 }
 
-func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (sql.Expression, error) {
+// inSchemaOrder also has a CONVERT read a field of a binary file as bytes.
+func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema, isBinary bool) (sql.Expression, error) {
 	value, _, err := trees.Expr(ctx, value,
 		func(_ *sql.Context, e sql.Expression) (sql.Expression, trees.TreeIdentity, error) {
 			switch e := e.(type) {
@@ -195,6 +196,10 @@ func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (s
 				return e.WithIndex(schema.IndexOfColName(e.Name())), trees.NewTree, nil
 			case *plan.Subquery:
 				return nil, trees.SameTree, errors.New("the SET clause of LOAD DATA cannot have a subquery")
+			}
+			if isBinary && functions.NamesCharset(e) && passesVariableOn(ctx, e.Children()[0]) {
+				ofBytes, err := e.WithChildren(ctx, scalar.CastTo(e.Children()[0], types.MediumBlob))
+				return ofBytes, trees.NewTree, err
 			}
 			return e, trees.SameTree, nil
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/compat/jsondoc"
 )
 
@@ -49,6 +50,9 @@ func Text(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 	case *apd.Decimal:
 		return decimalText(v, typ)
 	case time.Time:
+		if datetime, ok := typ.(sql.DatetimeType); ok { // of which Dolt may have left further digits
+			v = v.Truncate(calendar.Unit(datetime.Precision()))
+		}
 		return momentText(ctx, v, typ)
 	case types.Timespan:
 		return string(AppendTime(nil, v, typ)), nil
