@@ -818,12 +818,15 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 |--:|---|---|
 | 1 | open | [A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
 | 1 | open | [A parallel dump is torn if a worker is on another node than the lock](parallel-dump-still-torn.md) |
+| 1 | open | [A variable of a binary load is a text, where MySQL's is bytes](binary-load-convert-loses-bytes.md) |
 | 1 | open | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
 | 1 | open | [An old edit merges into a column that one commit of Dolt's dropped and added again](dolt-drop-add-merges-silently.md) |
 | 1 | open | [Followers that lag vouch for a primary whose disk was rolled back](reboot-witnesses-lag.md) |
 | 1 | open | [Shapes that db34dfc or an earlier release loaded as MySQL's raw bytes stay mirrored](raw-shapes-stay-mirrored.md) |
 | 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
 | 2 | open | [A container that passes for a dump's process is shown the old position of its read lock](dump-program-by-pid.md) |
+| 2 | open | [A few formulas store another value than a query computes](new-formula-differs-from-query.md) |
+| 2 | open | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
 | 2 | open | [A voter whose machine crashes while another is down stops the group](crash-while-one-down.md) |
 | 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
 | 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
@@ -962,7 +965,6 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A small number beside a BOOLEAN is described as one](number-beside-boolean-reads-true.md) |
 | 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
 | 2 | fixed | [A time as an integer had a second 60](time-as-integer-has-second-60.md) |
-| 2 | fixed | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
 | 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
 | 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
 | 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
