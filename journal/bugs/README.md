@@ -829,6 +829,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | open | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
 | 2 | open | [A voter whose machine crashes while another is down stops the group](crash-while-one-down.md) |
 | 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
+| 2 | open | [After a replica's promotion, a lagging archive loses what a late relay brings](late-relay-ends-archives-hold.md) |
 | 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
 | 2 | open | [An abandoned promotion with a fast clock stops the later one](skewed-promotions-stop-newer.md) |
 | 2 | open | [In an older table, a generated `UPPER(name)` under a Turkish collation differs from a query's](turkish-generated-column.md) |
@@ -1013,6 +1014,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`undo --by` restores a branch of a dropped database inside its namesake](undo-by-revives-dropped-database.md) |
 | 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
 | 2 | fixed | [`wait` passes without a joined replica whose `max_staleness` was raised while it was cut off](wait-misses-loosened-replica.md) |
+| 2 | fixed, and never released | [An archive that was cut off for a moment never copies what a promotion gave up](cut-archive-never-reclaims.md) |
 | 3 | fixed | [A UDP socket that keeps failing takes a whole core, in silence](udp-read-spins.md) |
 | 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
 | 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
@@ -1096,6 +1098,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
 | 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
 | 3 | fixed, and never released | [A replica that was given a new upstream cannot borrow another](repointed-replica-cannot-borrow.md) |
+| 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
 | 3 | fixed, and never released | [Each change of leader gives up another day of history while a disk is tight](handover-shortens-history.md) |
 | 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
 | 3 | fixed, and never released | [Two loads at once are refused for memory](two-loads-get-3170.md) |

@@ -340,5 +340,6 @@ func (s objectStore) noticesRot(t *testing.T) {
 	rotting := s.with("AWS_ENDPOINT_URL=" + front.URL)
 	again := rotting.seed(t, primary, place)
 	require.GreaterOrEqual(t, again.SentBytes, again.Bytes, "the rotten files are sent again, and each try's own manifest")
+	require.Less(t, again.SentBytes, 2*again.Bytes)
 	rotting.requireRestores(t, place, again.Position)
 }

@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
@@ -24,7 +25,7 @@ type reclaiming struct {
 
 // noteReclaims takes a route with the upstream's Reclaims, and returns this node's. The caller holds the lock.
 func (f *Follower) noteReclaims(route protocol.Route) bool {
-	if f.reclaiming.isEarly = route.Reclaims; route.Reclaims {
+	if f.reclaiming.isEarly = route.Reclaims; route.Reclaims || len(route.Path) == 0 { // cut off, it may miss their asking
 		f.reclaiming.askedIn, f.reclaiming.answeredIn = 0, 0
 	}
 	return route.Reclaims || f.owesReclaim(route)
@@ -45,12 +46,15 @@ func (f *Follower) reclaim(ctx context.Context) {
 		isDue := f.owesReclaim(f.route) && !f.reclaiming.isEarly && hasLog && len(f.route.Path) > 0
 		if isDue {
 			f.reclaiming.askedIn = epoch.Number
+		} else if !f.owesReclaim(f.route) {
+			f.reclaimLacksRoom.Store(false)
 		}
 		f.mu.Unlock()
 		if !isDue {
 			continue
 		}
-		if err := f.transfer.Reclaim(ctx, sources, floor); errors.Is(err, transfer.ErrNoRoomForHistory) {
+		err := f.transfer.Reclaim(ctx, sources, floor)
+		if f.reclaimLacksRoom.Store(f.store.IsArchive() && errors.Is(err, syscall.ENOSPC)); errors.Is(err, transfer.ErrNoRoomForHistory) {
 			f.opts.Logger.Warn("leaving some history from before the promotion to other nodes", "reason", err)
 		} else if err != nil {
 			f.opts.Logger.Debug("cannot get the commits that a promotion gave up", "error", err)

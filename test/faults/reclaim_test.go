@@ -1,0 +1,71 @@
+package faults
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/verify/checker"
+)
+
+// withAnAbsentKeeper has promoted a replica that had collected a deleted import. Only the relay "keeper" has that, and is
+// down. The archive and its relay missed it, and have asked the new primary in vain.
+func withAnAbsentKeeper(t *testing.T, minHistory config.Value, rows int) (r *rig, imported places, dropped checker.Position) {
+	keepsAll := relay("archive", "hub")
+	keepsAll.Settings = config.Overrides{"history": "forever"}
+	r = open(t, shape(config.Overrides{"min_history": minHistory, "hold": "1h"},
+		voters("p1"), relay("keeper", "p1"), relay("hub", "p1"), keepsAll, replica("heir", "keeper")))
+	keeper, hub, archive, heir := r.Node("keeper"), r.Node("hub"), r.Node("archive"), r.Node("heir")
+	a, loaded := r.atlas(r.Node("p1")), places{"a", 1, rows}
+	r.awaitSound(a.exec("CALL dolt_tag('before')"), archive)
+	require.NoError(t, errors.Join(archive.Stop(), hub.Stop()))
+	a.load(loaded)
+	imported = places{a.head(loaded), loaded.seed, rows}
+	dropped = a.drop(loaded)
+	r.awaitSound(dropped, keeper, heir)
+	r.collect(heir)
+	r.Node("p1").Kill()
+	r.promote(heir)
+	require.NoError(t, errors.Join(keeper.Stop(), keeper.Follow(heir.Name), hub.Follow(heir.Name), hub.Start(), archive.Start()))
+	r.awaitStatus(archive, "has the new epoch", func(s status.Node) bool { return s.Epoch > 0 })
+	time.Sleep(12 * time.Second) // the primary expects the keeper for ten
+	return r, imported, dropped
+}
+
+func TestAnArchiveThatWasCutOffAsksAgainForWhatAPromotionGaveUp(t *testing.T) {
+	r, imported, _ := withAnAbsentKeeper(t, "1h", 20_000)
+	hasImport := func(s status.Node) bool { return s.DiskBytes > 2<<20 }
+	heal := r.spoil("archive", nil, Harm{Cut: true})
+	require.NoError(t, r.Node("keeper").Start())
+	r.awaitRows(imported, r.Node("heir"))
+	r.awaitStatus(r.Node("hub"), "has the import", hasImport)
+	time.Sleep(time.Second) // until it has stopped saying that it asks
+	heal()
+	r.awaitStatus(r.Node("archive"), "has the import", hasImport)
+}
+
+func TestAnArchiveSaysThatWhatAPromotionGaveUpDoesNotFit(t *testing.T) {
+	r, _, _ := withAnAbsentKeeper(t, "1h", 120_000)
+	r.shrinkDisk(r.Node("archive"), 20)
+	require.NoError(t, r.Node("keeper").Start())
+	r.awaitFinding(r.Node("archive"), status.Disk, "from before the promotion")
+}
+
+func TestAnArchiveGetsWhatALateRelayBringsBeforeTheFloorPasses(t *testing.T) {
+	r, _, dropped := withAnAbsentKeeper(t, "0s", 20_000)
+	defer r.spoil("archive", nil, Harm{Cut: true})()
+	require.NoError(t, r.Node("keeper").Start())
+	r.awaitStatus(r.Node("keeper"), "has the new epoch", func(s status.Node) bool { return s.Epoch > 0 })
+	hasPruned := func() bool { return checker.Position(r.status(r.Node("heir")).Oldest) >= dropped }
+	for deadline := time.Now().Add(*patience); !hasPruned() && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	knownbug.Open(t, "late-relay-ends-archives-hold", "the archive lacks", func(t require.TestingT) {
+		require.False(t, hasPruned(), "the archive lacks the import")
+	})
+}
