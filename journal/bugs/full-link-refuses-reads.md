@@ -28,7 +28,7 @@ written with the fix. The last row has no test. The storms below are single runs
 |---|---|
 | `-line 1 -relays 2 -replicas 10 -seed 2 -duration 70s` | 43 before, and 0 in a run with staleness of up to 10 s; 0 with the small windows |
 | `-line 2 -relays 1 -replicas 9 -seed 13092 -duration 80s -largest 12` | 0 with the small windows |
-| `-line 1 -relays 1 -replicas 9 -seed 3 -duration 70s -largest 12` | 2,145 with the small windows; 39 and 14,474 while parents were still left; 0 once they were kept |
+| `-line 1 -relays 1 -replicas 9 -seed 3 -duration 70s -largest 12` | 2,145 with the small windows; 39 and 14,474 while parents were still left; 0 and 7 once they were kept. The 0 had fewer writes, and the 7 were reads that took over 15 s, with no stale refusal |
 
 **Cost.** Behind a full line data comes later, since entries go first. A parent that is itself slow is borne for longer there.
 
