@@ -199,3 +199,4 @@ often from a busy machine. [docs/performance.md](../docs/performance.md) has the
 - [leads-group](leads-group.md): leads about the primary group, promotions and restores
 - [leads-links](leads-links.md): leads on delivery between nodes
 - [leads-values](leads-values.md): leads about SQL's answers
+- [what-is-left-to-try](what-is-left-to-try.md): what is left to try

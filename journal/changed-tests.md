@@ -709,3 +709,41 @@ Their faults, seeds, limits and checks are unchanged, and a token is given exact
 
 A model-run second reading found both of these changes justified, but neither as strict. No storm now makes a first token the default way, and no
 write is the first to use an index. It would be better to force only after the refusal, and to keep a cold run on a table without such a key.
+
+Both were then tightened in that way. The first run with the tighter storm found [a bug](bugs/new-leader-forgets-silent-relay.md).
+
+## From `d7880a28` to `85001238`
+
+A model-run reading, apart from the changes' authors.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The planted fault "trust a courier" | It also turns off the check of the primaries' signature | Weaker. The reason is true, as that check now stops the false entry. But with only the courier's own check removed, all tests of couriers and siblings pass. That check still guards the bundle, and needs a test |
+| `TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite` | After one failure under the race detector, it waits up to 30 s for readiness before a read that had 5 s | Weaker, and hides no slowdown: that first read takes 3.0 s, as at d7880a28, so a stall of 2 s failed it. The stall was inferred, not shown. No read now meets the voter while it starts. Repeating only a refused read would keep that |
+| `TestBackupsInObjectStorage`, the case of rot | A plain test now, with a restore. It wants at least the backup's bytes sent, and no longer exactly those | Stricter on the data. Weaker on the bytes: a second manifest justifies some more, but there is no upper bound |
+| `TestVerifyReportsALostChunkOnlyIfItIsNeeded` | Damaged garbage must go from a backup, where it had to stay | As strict. It had asserted a bug. A needed chunk must still stay |
+| `TestFollowersSayThatALogWhichWasLostWithTheRelaysIsGone` | Lost entries give 410, with a new setup. The old setup loses only commits, and gives 409 | As strict. The log now survives, and all three nodes must give the one error |
+| `TestAFullReplicaMakesRoomForABranchThatWasForcedToOtherData` | This expected failure of the store is gone. Tests of the follower and of a real disk replace it | Stricter. The replica must become whole on a disk that holds one import |
+| `TestAVoterBehindTheFloorTakesASnapshot`, `TestReservationsOutlastRestartsASnapshotAndPromotion` | The hold and the history are 1 ms. They collect once the floor is at the head, and demand a snapshot | Stricter. They could pass without one |
+| `TestAWipedVoterOnALinkSlowerThanTheWrites…` | 15 s of writes in place of 20 rounds, and an expected failure | Stricter |
+| `TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted` | It waits until the relay has data, and gains an expected failure | As strict. The new case needs a relay that can be promoted |
+| `TestACutOffVoterIsNotPromotedByAnAccountThatTheClusterCanEnd` | Both orders are forced | As strict. The account must be refused even so, and the bare order has its own test |
+| `TestNoSlowCourierIsBorneUntilTheNodeIsStale` | Three cases, with shorter patiences | Stricter |
+| `TestReplicasThatAreAllSlowCouriersTakeTheirOwnCopiesInTime` | A plain test now. The limit is 12 s in place of 30, and no read may be refused | Stricter |
+| `TestAFloodOverManyBranchesDelaysNoOtherBranch` | A plain test now, with the same limit. It adds 20 branches, an edit and the recovery | Stricter |
+| `TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime` | It has a follower, and passes | As strict. The old case stays an expected failure under another name |
+| The expected failures of forged entries, a relay's history, `HAVING`, floats, collations, bytes, rare expressions and narrowed times | Plain tests now, with more cases | Stricter. Each old demand is kept |
+| `TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird`, `TestAClockOrdersOnlyPromotionsThatKnowNothingOfEachOther` | The asserted fault became an expected failure | As strict. The same outcomes fail them. But if the first stops failing, an old disk has probably been trusted |
+| `TestANameThatHavingDoesNotKnowIsAnOuterQuerys` | The refused statement has a third table | As strict. The next test demands the old statement's answer |
+| The tests of a dotted capital | Two statements left the expected failure, and the `DELETE` gained a `WHERE` | Stricter. It passes without the `WHERE` too |
+| `protection.txt` | Under `SERIALIZABLE`, a read `AS OF 'e~1'` clashes if `e` moves. A read by hash commits | Stricter. It had asserted a bug, since that read would then give another value |
+| The engine's suite | Foreign keys, `TRUNCATE` and more spatial cases run, with narrower skips and restated errors | Stricter. All 11,877 cases that pass under the old harness still pass, among 12,553. One new skip is of a difference: a cascade round a ring of 15 rows is carried out, where the suite wants an error |
+| The same | `SHOW VARIABLES` has `warning_count`, and a JSON column gets `'0'` for `0` | As strict. Both follow MySQL, and the refusal of a bare number has a test |
+| `TestWritesSearchTheIndexesThatReadsDo` | It also runs without the warm-up, which now has a limit | Stricter |
+| `FuzzDown` | The proof gets the node's challenge | As strict. Its seed still makes the node ready |
+| The storms and the checker | A victim is excused for at most 30 s. Handovers are judged. A mirror may pause only after a voter's fault. A token is forced only after a refusal. CI moves clocks | Stricter |
+| `TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow` | A third case. Only the straggler gets the narrow link | Stricter. The old cases had the same links |
+| Tests of retention, distributors, the roster, seeds, backups, loads, history and undo | Cases and steps were added | Stricter |
+| Mechanical changes | Stand-in primaries sign their entries. Code and one skip moved into shared functions. Fakes and calls follow new signatures. `spoilText` flips its bit in place | As strict. No seed changed |
+
+After that reading, the test of power losses repeats only a refused read, and that of rot has an upper bound. The courier's own check still has no test.
