@@ -11,3 +11,23 @@ The benchmark of [real edits](../docs/performance.md#real-edits) ran for 20 s af
 | CPU of the whole run, s | 144, 139, 138 | 145, 152, 144 |
 
 The lag is unchanged up to p99. The slowest change and a merge take about a tenth longer, and the run takes 4% more CPU. Merges on a long history were not timed.
+
+## With signed entries
+
+The same benchmark, again three alternating runs. The machine was busier during the first pair.
+
+| | `49fb151c` | `17e09a4a` |
+|---|---|---|
+| p99 from the commit, ms | 232, 238, 210 | 221, 239, 226 |
+| Up to 10,000 rows until all have read them, p99 ms | 485, 413, 411 | 506, 481, 502 |
+| kB for each commit | 9.4 | 9.5 |
+| CPU of the whole run, s | 162, 140, 138 | 157, 153, 148 |
+
+For merges on a long history, a lone primary took 30,000 one-row commits and 20 changes of columns on `main`. Then it merged 100 one-row branches from before them.
+
+| | `49fb151c` | `17e09a4a` |
+|---|---|---|
+| Median merge, ms | 5.2, 2.8, 3.3 | 5.0, 4.5, 7.1 |
+| The worst, ms | 23, 7, 6 | 29, 8, 35 |
+
+The biggest edits take about a fifth longer, and the run 9% more CPU by the medians. Such merges take about half as long again, though the runs overlap.
