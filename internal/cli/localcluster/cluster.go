@@ -435,5 +435,6 @@ func (c *Cluster) Close() {
 	}
 	c.spawner.close()
 	c.ports.release()
+	_ = syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN) // a child that is being started shares the descriptor for a moment
 	_ = c.lock.Close()
 }
