@@ -1014,6 +1014,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`undo --by` restores a branch of a dropped database inside its namesake](undo-by-revives-dropped-database.md) |
 | 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
 | 2 | fixed | [`wait` passes without a joined replica whose `max_staleness` was raised while it was cut off](wait-misses-loosened-replica.md) |
+| 2 | fixed, and never released | [A replica's snapshot hangs if a cut swallows its question to the primaries](lost-question-stalls-snapshot.md) |
 | 2 | fixed, and never released | [An archive that was cut off for a moment never copies what a promotion gave up](cut-archive-never-reclaims.md) |
 | 3 | fixed | [A UDP socket that keeps failing takes a whole core, in silence](udp-read-spins.md) |
 | 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
@@ -1030,6 +1031,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A forced push after `dolt filter-branch` is refused as a rebase that lost edits](purge-taken-for-rebase.md) |
 | 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
 | 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
+| 3 | fixed | [A local cluster that was just closed can be refused as running already](closed-cluster-stays-locked.md) |
 | 3 | fixed | [A mirror pauses when its source deletes a merged branch and collects during a cut](needless-mirror-pauses.md) |
 | 3 | fixed | [A near replica gets its bundles detached for ever](near-replica-gets-its-bundles-detached.md) |
 | 3 | fixed | [A pack that had lost its end failed verify for ever, although its chunks were repaired](mended-pack-spoils-backups.md) |
