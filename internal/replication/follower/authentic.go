@@ -37,11 +37,11 @@ func (q question[Request, Reply]) topic(request Request) string {
 	return fmt.Sprintf("%s %v", q.name, request)
 }
 
-// repeatInterval is how long a question waits before it is put again.
-const repeatInterval = 30 * time.Second
+// firstRepeat is how long a question waits before it is put again. Each further wait is twice as long.
+const firstRepeat = 90 * time.Second
 
 // put repeats a question that gets no answer, since a cut may have swallowed it. The earlier ones stay open, as they may
-// only be slow, and any answer will do. Only the first one's failure ends them all.
+// only be slow, and the first to end decides.
 func (q question[Request, Reply]) put(ctx context.Context, f *Follower, request Request) (reply Reply, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -50,12 +50,9 @@ func (q question[Request, Reply]) put(ctx context.Context, f *Follower, request 
 		err    error
 	}
 	first := make(chan outcome, 1)
-	for isRepeat := false; ; isRepeat = true {
+	for wait := firstRepeat; ; wait *= 2 {
 		go func() {
 			signed, err := askUp(ctx, f, q.method(), request)
-			if err != nil && isRepeat {
-				return
-			}
 			select {
 			case first <- outcome{signed, err}:
 			default:
@@ -67,7 +64,7 @@ func (q question[Request, Reply]) put(ctx context.Context, f *Follower, request 
 				return reply, got.err
 			}
 			return got.signed.Verify(f.opts.Credentials, q.topic(request))
-		case <-time.After(repeatInterval):
+		case <-time.After(wait):
 		}
 	}
 }
