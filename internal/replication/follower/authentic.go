@@ -37,36 +37,12 @@ func (q question[Request, Reply]) topic(request Request) string {
 	return fmt.Sprintf("%s %v", q.name, request)
 }
 
-// firstRepeat is how long a question waits before it is put again. Each further wait is twice as long.
-const firstRepeat = 90 * time.Second
-
-// put repeats a question that gets no answer, since a cut may have swallowed it. The earlier ones stay open, as they may
-// only be slow, and the first to end decides.
 func (q question[Request, Reply]) put(ctx context.Context, f *Follower, request Request) (reply Reply, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type outcome struct {
-		signed peer.Statement[Reply]
-		err    error
+	signed, err := askUp(ctx, f, q.method(), request)
+	if err != nil {
+		return reply, err
 	}
-	first := make(chan outcome, 1)
-	for wait := firstRepeat; ; wait *= 2 {
-		go func() {
-			signed, err := askUp(ctx, f, q.method(), request)
-			select {
-			case first <- outcome{signed, err}:
-			default:
-			}
-		}()
-		select {
-		case got := <-first:
-			if got.err != nil {
-				return reply, got.err
-			}
-			return got.signed.Verify(f.opts.Credentials, q.topic(request))
-		case <-time.After(wait):
-		}
-	}
+	return signed.Verify(f.opts.Credentials, q.topic(request))
 }
 
 // nonce is the request of a question whose reply must be made after it.
