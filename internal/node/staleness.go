@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -23,6 +24,7 @@ type bounded struct {
 var _ interface {
 	repo.Bounded
 	repo.Described
+	repo.LockPoster
 	repo.Mirroring
 	repo.Timely
 } = bounded{}
@@ -47,6 +49,10 @@ func (b bounded) CheckUsers() error {
 
 func (b bounded) CheckSource(view repo.View, database string, need repo.Need) (unproven bool, _ error) {
 	return b.instance.CheckSource(view, database, need)
+}
+
+func (b bounded) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	return b.instance.replicator.PostLock(ctx, note)
 }
 
 func (b bounded) Status() status.Node { return b.instance.Status() }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -25,6 +26,7 @@ type leaderCalls struct {
 	join       leaderCall[protocol.Join, uint64]
 	cluster    leaderCall[struct{}, status.Cluster]
 	prefetched leaderCall[prefetchWait, prefetchCount]
+	lock       leaderCall[repo.LockNote, repo.LockNews]
 	vouch      leaderCall[struct{}, struct{}]
 }
 

@@ -190,6 +190,7 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 		join:       serveCall(g, server, "leader.join", g.leadership.admit),
 		cluster:    serveCall(g, server, "leader.cluster", g.leadership.describe),
 		prefetched: serveCall(g, server, "leader.staged", g.leadership.countPrefetched),
+		lock:       serveCall(g, server, "leader.lock", g.leadership.postLock),
 		vouch:      serveCall(g, server, "leader.vouch", g.hearing.takeVouch),
 	}
 	return g, nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/command"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
@@ -47,6 +48,7 @@ type term struct {
 	began   time.Time
 	tracker *roster.Tracker
 	voters  map[string]voterStatus
+	locks   repo.LockBoard
 	// duplicates have been logged.
 	duplicates []string
 	// hasNewRelay says that a relay has reported an address which the roster lacks. A repair may need that after any crash.

@@ -79,6 +79,7 @@ func serveQuestions(server *peer.Server, source Source) {
 	serveQuestion(server, source, clusterQuestion, func(n *notary, ctx context.Context, _ nonce) (status.Cluster, error) {
 		return n.Cluster(ctx)
 	})
+	serveQuestion(server, source, lockQuestion, (*notary).PostLock)
 	serveQuestion(server, source, attestQuestion, (*notary).attest)
 	serveQuestion(server, source, dateQuestion, (*notary).dateLog)
 	serveQuestion(server, source, hashesQuestion, (*notary).hashesAfter)

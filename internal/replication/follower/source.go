@@ -29,6 +29,7 @@ type Source interface {
 	Cluster(ctx context.Context) (status.Cluster, error)
 	// AwaitLanding has a primary wait a while for the writes that the leader has taken.
 	AwaitLanding(ctx context.Context) (repo.Landing, error)
+	repo.LockPoster
 }
 
 // A Follower is the Source of the nodes below it.
@@ -80,6 +81,11 @@ func (f *Follower) Cluster(ctx context.Context) (status.Cluster, error) {
 // AwaitLanding passes the question up.
 func (f *Follower) AwaitLanding(ctx context.Context) (repo.Landing, error) {
 	return landingQuestion.put(ctx, f, newNonce())
+}
+
+// PostLock passes the note up.
+func (f *Follower) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	return lockQuestion.put(ctx, f, note)
 }
 
 type hopsKey struct{}

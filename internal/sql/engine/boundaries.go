@@ -121,6 +121,9 @@ func (s boundaries) startTransaction(ctx *sql.Context, access string, snapshot b
 		if err := s.joinReadLocks(ctx); err != nil {
 			return err
 		}
+		if err := s.matchLocksElsewhere(ctx); err != nil {
+			return err
+		}
 	} else if !s.tx.ReadEarly(ctx, repo.ForTransaction) {
 		if _, err := s.tx.View(ctx); err != nil {
 			return err

@@ -11,6 +11,7 @@ package engine
 
 import (
 	"cmp"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"math"
@@ -75,6 +76,8 @@ type Engine struct {
 	memory limits.Memory
 	locks  namedlock.Table
 
+	// id is the Server of its lock notes.
+	id          string
 	lockWatches lockWatches
 
 	mu       sync.Mutex
@@ -99,6 +102,7 @@ func New(config Config) *Engine {
 	a.ExecBuilder.PriorityBuilder = gatekeeper{}
 	return &Engine{
 		config: config,
+		id:     rand.Text(),
 		gms:    gms.New(a, nil),
 		repo: vcs.New(config.Node, config.MaxTransactionBytes, cmp.Or(config.CacheBytes, defaultCacheBytes),
 			config.TempDir),

@@ -29,6 +29,7 @@ type lockWatch struct {
 	position reflog.Position
 	// tables is as in readLock.
 	tables []lockedTable
+	post   *lockPost
 
 	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
 	// seenPast says that the program has had an answer from a later position, in a session that may be no worker.
@@ -55,8 +56,9 @@ func (s *Session) setLockWatch(w *lockWatch) {
 	if w == s.lockWatch {
 		return
 	}
-	if old := s.lockWatch; old != nil && !old.unlocked.Load() {
-		old.abandoned.Store(true)
+	if old := s.lockWatch; old != nil {
+		old.abandoned.Store(!old.unlocked.Load())
+		old.post.end()
 	}
 	ws := &s.engine.lockWatches
 	ws.mu.Lock()
@@ -114,6 +116,8 @@ func (s admission) checkPassedLock() error {
 func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) error {
 	switch {
 	case w == nil:
+	case w.post.awaitWithdrawal(ctx) && (!w.usedByHolder.Load() || w.tables == nil && w.usedByProgram.Load()):
+		return errUnpostedLock
 	case w.tables == nil:
 		isForOthers := !w.usedByHolder.Load() && !w.usedByProgram.Load()
 		if w.passedByProgram.Load() || isForOthers && w.passedByOthers.Load() {

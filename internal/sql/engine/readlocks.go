@@ -103,7 +103,14 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 		lock.current = s.tx.joined
 	}
 	if s.lockWatch == nil {
-		s.setLockWatch(&lockWatch{account: s.current.rights.Author, holder: lock.holder, position: view.Position(), tables: lock.tables})
+		post, err := s.postLock(ctx, lock.isGlobal())
+		if err != nil {
+			view.Release()
+			return err
+		}
+		s.setLockWatch(&lockWatch{
+			account: s.current.rights.Author, holder: lock.holder, position: view.Position(), tables: lock.tables, post: post,
+		})
 	}
 	lock.watch = s.lockWatch
 	s.readLock.offer(lock, time.Until(s.tx.deadline))

@@ -2,8 +2,10 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,10 +14,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
 const snapshot, sumOfT = "START TRANSACTION WITH CONSISTENT SNAPSHOT", "SELECT SUM(v) FROM t"
+
+func (s testServer) connectOtherProgram() testClient {
+	other, err := s.dial(func(c *mysql.Config) { c.DBName, c.ConnectionAttributes = "db", "program_name:other" })
+	require.NoError(s.t, err)
+	return other
+}
 
 func TestAReadLockHoldsBackNoOtherUser(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
@@ -161,14 +170,49 @@ func TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects(t *testing.T) {
 	}
 }
 
-func TestAWorkerOnAnotherNodeReadsThePositionOfTheLock(t *testing.T) {
+func TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused(t *testing.T) {
 	node := newNode(t)
 	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
-	writer, holder, worker := here.withTable(), here.connect("db"), there.connect("db")
-	holder.must("FLUSH TABLES WITH READ LOCK")
-	writer.must("UPDATE t SET v = 0")
-	answers := worker.ask(snapshot) + worker.ask(sumOfT) + holder.ask("UNLOCK TABLES")
-	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
+	writer, holder := there.withTable(), here.connect("db")
+	for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
+		holder.must(lock)
+		early, late := there.connect("db"), there.connect("db")
+		early.must(snapshot)
+		writer.must("UPDATE t SET v = v + 1")
+		early.expect(sumOfT, holder.ask(sumOfT))
+		late.refused(snapshot, 1297, "on another node")
+		writer.must(snapshot, "COMMIT")
+		there.connectOtherProgram().must(snapshot)
+		holder.must("UNLOCK TABLES")
+		late.must(snapshot)
+		late.expect(sumOfT, writer.ask(sumOfT))
+	}
+}
+
+// laggingReplica shows an old view until a read asks for more.
+type laggingReplica struct {
+	*repotest.Node
+	old *atomic.Pointer[lentView]
+}
+
+func (r laggingReplica) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	if old := r.old.Load(); old != nil && need.MinPosition <= old.Head().Position {
+		return old, nil
+	}
+	r.old.Store(nil)
+	return r.Node.Read(ctx, need)
+}
+
+func TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock(t *testing.T) {
+	node := laggingReplica{newNode(t), new(atomic.Pointer[lentView])}
+	holder, worker := serve(t, Options{Node: node.Node}).withTable(), serve(t, Options{Node: node}).connect("db")
+	view, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	node.old.Store(&lentView{view})
+	holder.must("UPDATE t SET v = 0", "FLUSH TABLES WITH READ LOCK")
+	worker.must(snapshot)
+	worker.expect(sumOfT, "0")
 }
 
 // Containers behind one balancer can have the same host, user and process id, as all connections of this test do.

@@ -132,7 +132,7 @@ func processIn(p Parser) string {
 			program = string(value)
 		}
 	}
-	if id == "" {
+	if id == "" || program == "mysqldump" || program == "mariadb-dump" { // which have no other connection
 		return ""
 	}
 	return id + " " + program

@@ -113,6 +113,10 @@ func (v *voter) join(join protocol.Join) (start uint64, err error) {
 
 func (v *voter) AwaitLanding(context.Context) (repo.Landing, error) { return repo.Landing{}, nil }
 
+func (v *voter) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
+	return repo.LockNews{}, errors.ErrUnsupported
+}
+
 func (v *voter) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{}, errors.ErrUnsupported
 }

@@ -23,6 +23,7 @@ type Node struct {
 
 	counters counters
 	fences   fences
+	locks    lockBoard
 
 	mu     sync.Mutex // orders writers
 	latest atomic.Pointer[snapshot]

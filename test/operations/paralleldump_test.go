@@ -1,0 +1,53 @@
+package operations_test
+
+import (
+	"database/sql"
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
+	"github.com/relaychain/relaychain/internal/node/config"
+)
+
+func TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails(t *testing.T) {
+	t.Parallel()
+	const lock, snapshot = "FLUSH TABLES WITH READ LOCK", "START TRANSACTION WITH CONSISTENT SNAPSHOT"
+	c := localtest.Up(t, config.Standard(1, 1, 2))
+	primary, here, there := c.Node("primary-1"), c.Node("replica-1"), c.Node("replica-2")
+	open := func(n *localcluster.Node, program string) *sql.DB {
+		db := connect(t, n.DSN("atlas")+"?connectionAttributes=program_name:"+program)
+		db.SetMaxOpenConns(1)
+		return db
+	}
+	addPlaces(t, primary, 1, 1)
+	awaitPlaces(t, "1", here, there)
+	holder := open(here, "parallel")
+	execAll(t, holder, lock)
+	execAll(t, open(there, "parallel"), snapshot)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", there)
+	refusesAll(t, open(there, "parallel"), "1297.*on another node", snapshot)
+
+	require.NoError(t, primary.Stop())
+	require.NoError(t, primary.Start())
+	eventually(t, func(c *assert.CollectT) { assert.NoError(c, open(primary, "other").Ping()) })
+	_, refusal := open(primary, "parallel").Exec(snapshot)
+	_, failure := holder.Exec("UNLOCK TABLES")
+	require.Regexp(t, "1297|1213", errors.Join(refusal, failure), "a new leader must not hide the lock")
+
+	require.NoError(t, primary.Stop())
+	execAll(t, open(there, "mysqldump"), lock, snapshot, "UNLOCK TABLES", allPlaces)
+	var waits sync.WaitGroup
+	for _, statement := range []string{lock, snapshot} {
+		waits.Go(func() { refusesAll(t, open(there, "late"), "1297.*cannot compare read locks", statement) })
+	}
+	forWorkers := open(there, "script")
+	execAll(t, forWorkers, "LOCK TABLES places READ")
+	refusesAll(t, forWorkers, "1213.*could not be told", "UNLOCK TABLES")
+	waits.Wait()
+}
