@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/repo/repotest"
@@ -53,5 +52,5 @@ func TestAnOpenTransactionPassesOverKeysThatHaveYetToReachItsVoter(t *testing.T)
 	node.applied.Store(nil)
 	c.must("COMMIT")
 	keys := c.ask("SELECT id FROM n")
-	knownbug.Open(t, "open-transaction-generates-taken-key", "1; 2", func(t require.TestingT) { assert.Equal(t, "1; 4", keys) })
+	assert.Equal(t, "1; 4", keys)
 }

@@ -20,7 +20,7 @@ import (
 func (c counters) nextStored(
 	ctx context.Context, name string, renamed *table.Renamed, since reflog.Position,
 ) (next uint64, _ reflog.Position, _ error) {
-	view, err := c.tx.repo.sequencer.Applied(ctx, c.tx.Position())
+	view, err := c.tx.viewForDraw(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -37,6 +37,19 @@ func (c counters) nextStored(
 		next = max(next, stored)
 	}
 	return next, view.Head().Position, nil
+}
+
+// OutlastStatement is called at the end of a statement after which the transaction goes on.
+func (t *Tx) OutlastStatement() { t.mayLackKeys = t.Started() }
+
+// viewForDraw has every key that was confirmed before the statement began.
+func (t *Tx) viewForDraw(ctx context.Context) (repo.View, error) {
+	if !t.mayLackKeys {
+		return t.repo.sequencer.Applied(ctx, t.Position())
+	}
+	view, err := t.repo.node.Read(ctx, repo.Need{MinPosition: t.Position()})
+	t.mayLackKeys = err != nil
+	return view, err
 }
 
 func (c counters) nextAt(

@@ -133,6 +133,8 @@ type Tx struct {
 	watches map[reflog.Ref]reflog.Watch
 	// drawn has its AUTO_INCREMENT values, and spare those of its earlier runs.
 	drawn, spare []drawnRange
+	// mayLackKeys says that the statement may have begun after the node was last known to be current.
+	mayLackKeys bool
 	// walks are what its merges have read of history.
 	walks []*walk
 }
