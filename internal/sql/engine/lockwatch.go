@@ -32,7 +32,7 @@ type lockWatch struct {
 	post   *lockPost
 
 	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
-	// seenPast says that the program has had an answer from a later position, in a session that may be no worker.
+	// seenPast says that the program has read or written at a later position, in a session that may be no worker.
 	seenPast atomic.Bool
 	// unlocked is set by UNLOCK TABLES, and abandoned if the lock ends without that.
 	unlocked, abandoned atomic.Bool
@@ -82,7 +82,7 @@ func (s *Session) tellLockWatches() {
 	_, isSet := ast.(*sqlparser.Set)
 	isShown := (ast == nil || isQuery || isSet) && readsData(ast)
 	for _, w := range watches {
-		isOwn := w.account == s.current.rights.Author && w.holder == s.client.program()
+		isOwn := w.isOfProgram(s)
 		if isOwn && isShown && s.tx.Position() > w.position {
 			w.seenPast.Store(true)
 		}
@@ -101,6 +101,19 @@ func (s *Session) tellLockWatches() {
 			w.usedByProgram.Store(true)
 		}
 	}
+}
+
+// tellLocksOfWrite comes before the client learns of its write.
+func (s *Session) tellLocksOfWrite() {
+	for _, w := range s.engine.lockWatches.all() {
+		if w.isOfProgram(s) && s.lastWrite > w.position {
+			w.seenPast.Store(true)
+		}
+	}
+}
+
+func (w *lockWatch) isOfProgram(s *Session) bool {
+	return w.account == s.current.rights.Author && w.holder == s.client.program()
 }
 
 // checkPassedLock tells a worker what UNLOCK TABLES would have told the holder, if that has left without it.

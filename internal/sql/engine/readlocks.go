@@ -244,7 +244,7 @@ func (s boundaries) mayReadAt(lock *readLock) error {
 	switch {
 	case lock.watch.seenPast.Load():
 		// That may have been a namesake of the holder, which knows of no lock, and so may this session.
-		return refusedSnapshot{"its program has read something newer"}
+		return refusedSnapshot{"its program has read something newer, or has written"}
 	case s.settings.latest:
 		return refusedSnapshot{"that is not the latest"}
 	case s.settings.minPosition > lock.view.Position():

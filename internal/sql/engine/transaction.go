@@ -111,6 +111,7 @@ func (r rules) MayWrite() error {
 func (r rules) Wrote(position reflog.Position) {
 	r.s.lastWrite, r.s.current.wrote = position, "the write happened"
 	r.s.locks.noteCommit()
+	r.s.tellLocksOfWrite()
 }
 
 func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }

@@ -62,7 +62,7 @@ func TestAReadLockTakesNoOtherProgramBack(t *testing.T) {
 
 func TestAReadLockEndsWithItsConnection(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
-	writer, holder, worker := server.withTable(), server.connect("db"), server.connect("db")
+	holder, worker, writer := server.withTable(), server.connect("db"), server.connectOtherProgram()
 	id := holder.ask("SELECT CONNECTION_ID()")
 	holder.must("FLUSH TABLES WITH READ LOCK", snapshot)
 	writer.must("UPDATE t SET v = 0")
@@ -79,7 +79,7 @@ func (hastyNode) MaxStaleness() time.Duration { return time.Millisecond }
 
 func TestASnapshotTakesNoPositionThatIsOlderThanTheNodesBound(t *testing.T) {
 	server := serve(t, Options{Node: hastyNode{newNode(t)}})
-	writer, worker := server.withTable(), server.connect("db")
+	worker, writer := server.withTable(), server.connectOtherProgram()
 	server.connect("db").must("FLUSH TABLES WITH READ LOCK", "DO SLEEP(0.002)")
 	worker.must(snapshot) // nothing has changed yet
 	writer.must("UPDATE t SET v = 0")
@@ -89,7 +89,8 @@ func TestASnapshotTakesNoPositionThatIsOlderThanTheNodesBound(t *testing.T) {
 func TestTheWorkersOfADumpReadOneStateUnderWrites(t *testing.T) {
 	whole := newNode(t)
 	near := serve(t, Options{Node: whole})
-	writer := near.withTable()
+	near.withTable()
+	writer := near.connectOtherProgram()
 	_, far := serveFar(t, whole, nil)
 	for _, server := range []testServer{near, far} {
 		for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
@@ -116,8 +117,8 @@ func TestTheWorkersOfADumpReadOneStateUnderWrites(t *testing.T) {
 func TestUnlockingFailsIfAWorkerHasReadPastTheLock(t *testing.T) {
 	const global, ofTable, ownProgram = "FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ", ""
 	server := serve(t, Options{Node: newNode(t)})
-	writer := server.withTable()
-	writer.must("CREATE TABLE quiet (id INT)")
+	server.withTable().must("CREATE TABLE quiet (id INT)")
+	writer := server.connectOtherProgram()
 	for _, dump := range []struct {
 		holder, user, worker string
 		isTorn               bool
@@ -218,7 +219,7 @@ func TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock(t *testing.T) {
 // Containers behind one balancer can have the same host, user and process id, as all connections of this test do.
 func TestAReadLockTakesNoNamesakeOfItsProgramBack(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
-	writer, holder := server.withTable(), server.connect("db")
+	holder, writer := server.withTable(), server.connectOtherProgram()
 	for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
 		for _, query := range []string{sumOfT, "SELECT v FROM t WHERE id = 1", "SELECT hash FROM dolt_branches"} {
 			holder.must(lock)
@@ -234,11 +235,30 @@ func TestAReadLockTakesNoNamesakeOfItsProgramBack(t *testing.T) {
 	}
 }
 
+func namesakeReadsItsWrite(here, writtenAt testServer) string {
+	writer, reader := writtenAt.withTable(), here.connect("db")
+	here.connect("db").must("FLUSH TABLES WITH READ LOCK")
+	writer.must("UPDATE t SET v = 0")
+	return reader.ask(snapshot) + reader.ask(sumOfT)
+}
+
 func TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
-	writer, reader := server.withTable(), server.connect("db")
-	server.connect("db").must("FLUSH TABLES WITH READ LOCK")
-	writer.must("UPDATE t SET v = 0")
-	answers := reader.ask(snapshot) + reader.ask(sumOfT)
+	require.Regexp(t, "^0$|error", namesakeReadsItsWrite(server, server))
+}
+
+func TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary(t *testing.T) {
+	node := newNode(t)
+	answers := namesakeReadsItsWrite(serve(t, Options{Node: node}), serve(t, Options{Node: node}))
 	knownbug.Open(t, "dump-program-by-pid", `"30"`, func(t require.TestingT) { require.Regexp(t, "^0$|error", answers) })
+}
+
+func TestAPlainReaderOnAnotherNodeReadsThePositionOfTheLock(t *testing.T) {
+	node := newNode(t)
+	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
+	writer, holder, worker := here.withTable(), here.connect("db"), there.connect("db")
+	holder.must("FLUSH TABLES WITH READ LOCK")
+	writer.must("UPDATE t SET v = 0")
+	answers := worker.ask("BEGIN") + worker.ask(sumOfT) + holder.ask("UNLOCK TABLES")
+	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })
 }

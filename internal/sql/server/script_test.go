@@ -17,7 +17,7 @@ import (
 // TestScripts runs testdata/*.txt. A line is "SESSION> statement", perhaps with " => answer"; without one, the
 // statement must succeed. In an answer, "..." stands for any text, and "=> $name" keeps the answer for use in later
 // lines. "mirror> NAME" makes a branch at main, from outside SQL. A blank line starts again on a new node, where each
-// session is in the database db, with t = (1, 10), (2, 20).
+// session is in the database db, with t = (1, 10), (2, 20). All are of one program, but for w.
 func TestScripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
 	require.NoError(t, err)
@@ -48,7 +48,9 @@ func runScript(t *testing.T, steps string) {
 			require.NoError(t, node.Load(t.Context(), nil, "db", map[string]chunk.Addr{refname.Branch(step): head}))
 			continue
 		}
-		if _, known := sessions[name]; !known {
+		if _, known := sessions[name]; !known && name == "w" {
+			sessions[name] = server.connectOtherProgram()
+		} else if !known {
 			sessions[name] = server.connect("db")
 		}
 		query, want, checked := strings.Cut(step, " =>")
