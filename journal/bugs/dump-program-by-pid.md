@@ -11,16 +11,15 @@ connection.
 
 **Cause.** A program is known only by those attributes.
 
-**Fix.** In part. Once any connection of that name has had a query answered from a newer position, the name's snapshots
-get error 1297, so no reader goes back. A namesake that has read nothing newer sends the same bytes as a worker, and is
+**Fix.** In part. Once any connection of that name has written on the lock's node, or has had a query answered from a newer position, the name's snapshots
+get error 1297. `mysqldump` shares its position with no other connection. A namesake that has done neither sends the same bytes as a worker, and is
 still taken for one. A token for workers would tell them apart, but no dump tool sends one.
 
-**Test.** `TestAReadLockTakesNoNamesakeOfItsProgramBack`, and the expected failure
-`TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection`.
+**Test.** `TestAReadLockTakesNoNamesakeOfItsProgramBack`, `TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection`, and the expected failure
+`TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary`.
 
-**Cost.** A namesake's query can make the dump fail.
+**Cost.** A namesake's query or write can make the dump fail. So can a write of the dumping process itself, which in MySQL would wait.
 
-**Tried and failed.** No fix keeps all promises. `TestTheWorkersOfADumpReadOneStateUnderWrites` and the expected failure send the same bytes: a lock, a
-write, and a consistent snapshot, all under one name. The first needs the lock's position, and the second must not get it. Were the write
-made at another primary, the node could not even see its name, so refusing would fail every parallel dump under writes. Only a
+**Tried and failed.** No fix for the rest keeps all promises. After a write at another node, the lock's node is sent a lock and a consistent snapshot
+under one name, as by any dump under writes. The log does not say which process wrote, and a read elsewhere leaves no trace at all. Only a
 lock that stops writers avoids the choice, and [that breaks others](parallel-dump-still-torn.md).

@@ -1,7 +1,7 @@
 # An open transaction generates a key that another branch has been given meanwhile
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of transactions, at 49fb151c.
 
@@ -10,15 +10,11 @@ generated 6 on `main`, and the merge was refused.
 
 **Cause.** A draw looked at the branches at the transaction's position.
 
-**Fix.** In part. It looks at all that its voter has applied. It misses a key that was confirmed after the transaction began, and is still on
-its way to that voter. The outcome is that of the transaction having run first.
+**Fix.** It looks at all that its voter has applied. In a transaction that an earlier statement began, the voter first catches up
+(`Tx.viewForDraw`), so it has every key that was confirmed before the statement.
 
-**Test.** `TestAnOpenTransactionPassesOverKeysThatAnotherNodeHasStoredSince`, and the expected failure
-`TestAnOpenTransactionPassesOverKeysThatHaveYetToReachItsVoter`.
+**Test.** `TestAnOpenTransactionPassesOverKeysThatAnotherNodeHasStoredSince` and
+`TestAnOpenTransactionPassesOverKeysThatHaveYetToReachItsVoter`, which was seen to fail.
 
-**Cost.** None.
-
-**Weighed.** A read barrier before each draw would close it. But each insert of a transaction would then cost a round of the group, so at a distant
-voter a thousand of them would take over a minute, and each could fail in an election. That seemed the worse fault, and was not built.
-A check at the commit would refuse a sound write for
-the sake of a merge that may never be made.
+**Cost.** Each statement of an open transaction that generates keys takes a round of the group, and waits out an election. At a distant voter,
+put many rows in one `INSERT`. Statements that commit by themselves pay nothing.

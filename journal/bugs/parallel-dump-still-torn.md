@@ -1,4 +1,4 @@
-# A parallel dump is torn if a worker is on another node than the lock
+# A parallel dump is torn if its workers look like any other reader
 
 - **Grade:** 1
 - **State:** open
@@ -10,23 +10,30 @@ another replica, read half of a transaction. Nothing failed.
 
 **Cause.** The lock stops nobody, and only consistent snapshots on its node share its position.
 
-**Fix.** On the lock's node, `UNLOCK TABLES` now gets error 1213 if a possible worker has read past the lock
-(`engine/lockwatch.go`). Workers on another node are still not noticed. Neither are those of another process under a
-table lock, or under a global lock that its own program also uses: they look like any other reader. If the holder of a global lock
+**Fix.** In part. A dump whose workers are connections of the locking process, and open consistent snapshots, is of one state or fails, on any nodes.
+The leader hears of a lock before that is granted, and twice a second after. A snapshot asks it for its program's locks elsewhere, waits for
+their position, and gets error 1297 if it is past that (`engine/lockposts.go`). A new leader answers no snapshot for 1.5 s. If it hears of a lock
+later than that, or has forgotten it after 10 s of silence, `UNLOCK TABLES` gets error 1213.
+
+On the lock's node, `UNLOCK TABLES` also gets that error if a possible worker has read past the lock (`engine/lockwatch.go`). If the holder of a global lock
 disconnects, its program's open transactions that have read past it get the error in its place.
 
-**Test.** `TestUnlockingFailsIfAWorkerHasReadPastTheLock`, `TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects`, and the expected failure
-`TestAWorkerOnAnotherNodeReadsThePositionOfTheLock`.
+Still not noticed are workers on another node that say a plain `BEGIN` or are of another process. Neither are those of another process under a
+table lock, or under a global lock that its own program also uses: they look like any other reader.
 
-**Cost.** A program that holds the global lock and reads on other connections for other reasons gets the error too.
+**Test.** `TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused`, `TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock`,
+`TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails`, `TestUnlockingFailsIfAWorkerHasReadPastTheLock`,
+`TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects`, and the expected failure `TestAPlainReaderOnAnotherNodeReadsThePositionOfTheLock`.
 
-**Tried and failed.** Failing every `UNLOCK TABLES` whose lock was overtaken was weighed, and not built. The lock's node
-sees the same statements whether or not a further worker is elsewhere, so it would fail each sound dump under writes. It
-would not suffice either: a worker on a node that lags reads an older state than the lock, with no write in between. A
-cure needs a lock that every node has heard of before it is granted.
-MySQL's lock does not reach another replica either.
+**Cost.** A read lock, its `UNLOCK TABLES` and a consistent snapshot each take a call to the leader. Without an answer in 5 s, the snapshot and
+the global lock get error 1297, and a table lock is granted. `mysqldump`, drivers that name no process, and nodes that serve without proof
+ask nobody. A program that holds the global lock and reads on other connections for other reasons gets an error too.
 
-**Checked.** An independent, model-run reading found that this argument holds for a worker on another node.
+**Tried and failed.** Failing every `UNLOCK TABLES` whose lock was overtaken was weighed, and not built: it would fail each sound dump under writes.
+
+**Why plain readers on another node stay.** Such a reader on a node that lags sends what every query sends, to a node that has heard of nothing. To
+notice it, each read would have to ask the primaries, but a follower answers by itself. Or each lock would have to wait for all nodes, and for the
+bound on staleness of each that is down. MySQL's lock does not reach another replica either.
 
 **Why the cases on the lock's own node stay.** One connection locks and reads table A. A write to A and B is confirmed at a primary. A connection of another
 process reads B on the lock's node, and the first unlocks. That is either `mysqldump` beside an application, or a script with a worker,

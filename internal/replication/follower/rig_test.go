@@ -2,6 +2,7 @@ package follower_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -104,6 +105,10 @@ func (o *origin) Answer(_ context.Context, ask protocol.Ask) (protocol.Proof, er
 
 func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
+}
+
+func (o *origin) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
+	return repo.LockNews{}, errors.ErrUnsupported
 }
 
 func (o *origin) AwaitLanding(ctx context.Context) (repo.Landing, error) {
