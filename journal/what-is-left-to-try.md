@@ -9,8 +9,6 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 - wait-misses-unproven-replica: its page names a sound rule, and declines it for cost. Its own test's backup shows a token, so the narrow rule would fix that case. plan.go:287 turns the question off for restores.
 - reboot-witnesses-lag: no rule gives both safety and availability, but waiting for every rostered follower (as copies do) closes it. At least wait for all listed relays.
 - rolled-back-voters-reuse-position: holds where no follower is known, or a running process is restored. "With its memory" has a known follower and a restart: waiting is a cost only.
-- parallel-dump-still-torn: holds for plain readers. For workers with a consistent snapshot on another node, its page names the cure (a lock that all nodes have heard of), unbuilt. An error is better than a torn dump.
-- dump-program-by-pid: holds for a write elsewhere. The test's write is on the lock's node under the same name, and can be seen: lockwatch.go sets seenPast only for queries. The dump test would need a writer of another name.
 - past-seed-drops-old-mirror: holds against following again. Restore it paused, or name it in promote's plan.
 - q28: holds for L < W, and a real attempt failed for the band up to 1.25 W, where a window for each follower is left. The expected failure uses L < W, so it can never pass, and the band has no test.
 - slow-leader-refuses-reads: no proof and no new attempt. Judge a leader by measured progress against the others' links, or send huge entries ahead as shipments.
@@ -23,7 +21,6 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 ## No claim that a fix is impossible
 
 - cold-read-outlasts-full-link: port the unreleased fix. The test counts copies, not the read's time.
-- open-transaction-generates-taken-key: the barrier is declined for speed.
 - merge-refuses-unnamed-keys: one real attempt failed. Pair keys by definition.
 - dotted-capital-column-not-found: a private alias for the database, or a patched engine. Aliases in views and writes have no expected failure.
 - binary-load-convert-loses-bytes (grade 1): no attempt. Wrap the variables in CAST(.. AS BINARY) before planning, or refuse.
