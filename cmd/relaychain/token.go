@@ -17,7 +17,6 @@ type tokenCmd struct {
 	List     bool            `help:"Make none, and list those that are valid."`
 	TTL      config.Duration `name:"ttl" default:"1h" placeholder:"DURATION" help:"How long the token works, up to a year."`
 	Upstream []string        `placeholder:"NAME" help:"A relay or primary to follow. May be repeated. Without it, each replica takes the two nearest relays."`
-	Force    bool            `help:"Make the cluster's first token though a node is out of touch."`
 }
 
 func (*tokenCmd) Help() string {
@@ -25,8 +24,7 @@ func (*tokenCmd) Help() string {
 data, so keep it secret. To revoke it, forget its ID. It also ends when its maker is removed, is no longer an admin,
 or gets a new password.
 
-The cluster's first token needs every node that could be promoted to be in touch. With --force, "promote" on one
-that was not may overlook the joined replicas, so name them with --survivor.
+The cluster's first token needs every node that could be promoted to be in touch.
 
 Examples:
 
@@ -42,7 +40,7 @@ func (c *tokenCmd) Run(ctx context.Context, client voterClient) error {
 		}
 		return report(c.output, tokens, func(w io.Writer) { console.Tokens(w, tokens) })
 	}
-	token, err := client.Token(ctx, httpapi.TokenRequest{Lifetime: c.TTL.Duration, Upstreams: c.Upstream, Force: c.Force})
+	token, err := client.Token(ctx, httpapi.TokenRequest{Lifetime: c.TTL.Duration, Upstreams: c.Upstream})
 	if err != nil {
 		return err
 	}

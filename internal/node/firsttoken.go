@@ -48,8 +48,8 @@ func (i *instance) announceTokens(ctx context.Context, decided decision.Record) 
 		}
 		if !isAnyHeard || time.Since(began) > patience || !parallel.Sleep(ctx, pause) {
 			return refusalOf(http.StatusConflict, fmt.Errorf("news of the first token has not reached %s. "+
-				"The promotion of such a node would not ask the joined replicas for later writes; bring it back or forget it, "+
-				"or use --force", strings.Join(unaware[:min(len(unaware), mostNamed)], ", ")))
+				"The promotion of such a node would not ask the joined replicas for later writes; bring it back, "+
+				"or forget it if its data is gone for good", strings.Join(unaware[:min(len(unaware), mostNamed)], ", ")))
 		}
 	}
 }

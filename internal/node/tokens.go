@@ -50,7 +50,7 @@ func (i *instance) makeToken(r *http.Request, request httpapi.TokenRequest) (htt
 	if err != nil {
 		return httpapi.IssuedToken{}, err
 	}
-	if len(decided.Tokens) == 0 && len(cluster.Nodes) > 1 && !request.Force {
+	if len(decided.Tokens) == 0 && len(cluster.Nodes) > 1 {
 		if err := i.announceTokens(r.Context(), decided); err != nil {
 			return httpapi.IssuedToken{}, err
 		}

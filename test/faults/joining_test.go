@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +18,14 @@ import (
 	"github.com/relaychain/relaychain/internal/node/httpapi"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
+
+// makeFirstToken precedes the faults, since that one needs all nodes in touch.
+func (r *rig) makeFirstToken() {
+	require.NoError(r.t, r.eventually(func(ctx context.Context) error {
+		_, err := r.Nodes(status.Primary)[0].Client.Token(ctx, httpapi.TokenRequest{Lifetime: time.Hour})
+		return err
+	}))
+}
 
 func joinBeside(r *rig, n *localcluster.Node, random *rand.Rand, during func()) {
 	r.visit(n, nil, random, func(string) { during() })
@@ -56,8 +63,6 @@ func (r *rig) visit(host *localcluster.Node, upstreams []string, random *rand.Ra
 	require.NoError(r.t, r.eventually(func(ctx context.Context) error {
 		issued, err := anyVoter().Token(ctx, request)
 		if err != nil {
-			// A first token is refused while a fault keeps a relay down. The operator then insists, as it is told to.
-			request.Force = request.Force || strings.Contains(err.Error(), "news of the first token")
 			return err
 		}
 		return r.relaychainOn(ctx, host, "join", "--no-serve", "--dir", web.home, "--name", "web", "--host", web.Host,

@@ -23,8 +23,6 @@ import (
 // TokenRequest is the body of /v1/token.
 type TokenRequest struct {
 	Lifetime time.Duration `json:"lifetime_ns"`
-	// Force makes a first token though a node that could be promoted cannot hear of it.
-	Force bool `json:"force,omitempty"`
 	// Upstreams names those that the new replicas follow. Without any, each chooses the nearest.
 	Upstreams []string `json:"upstreams,omitempty"`
 }
