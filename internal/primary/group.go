@@ -234,6 +234,7 @@ func assemble(opts Options, m *machine.Machine) *Group {
 	g.leadership = &leadership{
 		surroundings: around, seat: g.seat, links: g.links, routing: g.routing, writer: g.writer,
 		ownStatus: g.Status, opened: time.Now(), reports: make(chan []protocol.Report, reportQueue),
+		goodbyes: make(chan struct{}, 1),
 	}
 	g.hearing = &hearing{
 		surroundings: around, rooms: g.rooms, seat: g.seat, milestones: g.milestones, routing: g.routing,

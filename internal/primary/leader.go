@@ -35,6 +35,8 @@ type leadership struct {
 	reports chan []protocol.Report
 	// observed is raised after each batch of reports.
 	observed parallel.Signal
+	// goodbyes has a token once a follower has stopped. The roster takes that at once, since the voters may be stopped next.
+	goodbyes chan struct{}
 	// ownStatus is Group.Status.
 	ownStatus func() status.Node
 
@@ -249,22 +251,29 @@ func (l *leadership) observe(ctx context.Context, reports []protocol.Report) {
 		}
 	})
 	l.observed.Raise()
+	if slices.ContainsFunc(reports, func(r protocol.Report) bool { return r.Leaving }) {
+		parallel.Wake(l.goodbyes)
+	}
 }
 
 // keepFloor commits the followers' progress and the passing of time.
 func (l *leadership) keepFloor(ctx context.Context) {
 	var last time.Duration
-	for parallel.Sleep(ctx, tidyInterval) {
+	for parallel.AwaitFor(ctx, l.goodbyes, tidyInterval) || ctx.Err() == nil {
 		var progress roster.Progress
 		var due bool
 		_ = l.leading(func(t *term) {
 			voters := l.census(t)
-			if limits := l.limits(voters); (t.now-last >= limits.Interval() || t.hasNewRelay) && t.current {
+			var steps map[string]bool
+			if l.seat.hasHeard() { // the hearing goes by who was in step before it
+				steps = t.tracker.ChangesOfStep(t.roster, t.now)
+			}
+			if limits := l.limits(voters); (t.now-last >= limits.Interval() || t.hasNewRelay || len(steps) > 0) && t.current {
 				for _, member := range t.Members {
 					t.tracker.Drop(member.Name)
 				}
 				progress, due = t.tracker.Progress(t.roster, limits, l.store.Head().Position, t.now)
-				progress.Limits = voters.untilComplete(limits)
+				progress.Limits, progress.Steps, due = voters.untilComplete(limits), steps, due || len(steps) > 0
 				if !l.seat.hasHeard() { // a joined replica that is silent may be the one that has more
 					progress.Departures = nil
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,14 +16,19 @@ import (
 // A snapshot of a whole disk brings back the very files that were there, and leaves no trace.
 func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 	for name, c := range map[string]struct {
+		// bug is empty if the rollback is noticed.
 		bug string
 		// known have joined before the snapshot, and lagging report afterwards. The last has all writes, and is down.
 		known, lagging []string
 		withMemory     bool
+		// leftBefore says that the lagging ones had stopped before the snapshot.
+		leftBefore bool
 	}{
-		"with its memory":              {bug: "rolled-back-voters-reuse-position", known: []string{"r1"}, withMemory: true},
-		"to before its first follower": {bug: "rolled-back-voters-reuse-position"},
-		"beside followers that lag":    {bug: "reboot-witnesses-lag", known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}},
+		"with its memory":                 {bug: "rolled-back-voters-reuse-position", known: []string{"r1"}, withMemory: true},
+		"to before its first follower":    {bug: "rolled-back-voters-reuse-position"},
+		"beside followers that lag":       {bug: "reboot-witnesses-lag", known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}},
+		"beside followers that were away": {known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}, leftBefore: true},
+		"without its joined replica":      {known: []string{"r1", "web.abcdef"}, lagging: []string{"r1"}, leftBefore: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,8 +38,16 @@ func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 			main := n.create("main", small)
 			var reports []func()
 			for _, name := range c.known {
+				hasLeft := c.leftBefore && slices.Contains(c.lagging, name)
 				follower, err := n.join(name, 1, "here")
 				require.NoError(t, err)
+				for _, follower.Leaving = range []bool{false, hasLeft} {
+					r.await("the roster to say whether it is in step", func() bool {
+						follower.tell(n)
+						return n.seat.roster().Traits[name].InStep != follower.Leaving
+					})
+				}
+				follower.Leaving = false
 				reports = append(reports, func() { follower.tell(n) })
 			}
 			n.stop()
@@ -51,7 +65,11 @@ func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 			}
 			n.restartFrom(disk)
 			var proven reflog.Mark
-			brief, cancel := context.WithTimeout(t.Context(), 4*readPatience)
+			patience := 4 * readPatience
+			if c.bug == "" { // it is all used up
+				patience = 2 * hearingPatience
+			}
+			brief, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
 			for err = errStopping; err != nil && brief.Err() == nil; proven, err = n.Prove(brief) {
 				r.roles()
@@ -59,9 +77,14 @@ func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 					report()
 				}
 			}
-			knownbug.Open(t, c.bug, "it proves an old state", func(t require.TestingT) {
+			provesNothingOld := func(t require.TestingT) {
 				require.True(t, err != nil || proven.Position >= confirmed, "it proves an old state")
-			})
+			}
+			if c.bug == "" {
+				provesNothingOld(t)
+			} else {
+				knownbug.Open(t, c.bug, "it proves an old state", provesNothingOld)
+			}
 		})
 	}
 }

@@ -39,6 +39,8 @@ type Progress struct {
 	Departures []protocol.Process `cbor:",omitempty"`
 	// Traits are those that have changed.
 	Traits map[string]Traits `cbor:",omitempty"`
+	// Steps are the new values of Traits.InStep.
+	Steps map[string]bool `cbor:",omitempty"`
 	// Outlived are those of Roster.Dismissed whose last proofs have run out.
 	Outlived []Dismissal `cbor:",omitempty"`
 }
@@ -82,6 +84,13 @@ func (r *Roster) Advance(p Progress, log Log) {
 	}
 	for name, traits := range p.Traits {
 		if _, member := r.index(name); member {
+			r.Traits = withTraits(r.Traits, name, traits)
+		}
+	}
+	for name, isInStep := range p.Steps {
+		if _, member := r.index(name); member {
+			traits := r.Traits[name]
+			traits.InStep = isInStep
 			r.Traits = withTraits(r.Traits, name, traits)
 		}
 	}

@@ -67,6 +67,8 @@ type Traits struct {
 	Stopped uint64 `cbor:",omitempty"`
 	// Replaced says that an earlier process of its name, at another place, may only be cut off, and still answer reads.
 	Replaced bool `cbor:",omitempty"`
+	// InStep says that it was in touch and current when the leader last looked. See MissingWitnesses.
+	InStep bool `cbor:",omitempty"`
 	// Own is the highest position that it had whole and on disk while a reader made it report an earlier one. OwnHeld
 	// is Member.Held for that position, so that the reader uses none of the member's own hold.
 	Own     reflog.Position `cbor:",omitempty"`
@@ -82,7 +84,7 @@ func (t Traits) over(old Traits) Traits {
 		t.Own, t.OwnHeld = old.Own, old.OwnHeld
 	}
 	return Traits{
-		Own: t.Own, OwnHeld: t.OwnHeld,
+		Own: t.Own, OwnHeld: t.OwnHeld, InStep: old.InStep,
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
 		Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
 		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced, Unbounded: t.Unbounded,

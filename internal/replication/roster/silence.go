@@ -31,33 +31,9 @@ func (t *Tracker) lastReport(name string) (heard, bool) {
 func (t *Tracker) HeardAll(r *Roster) bool { return t.Unheard(r) == nil }
 
 // Unheard names the members that have not reported in this term.
-func (t *Tracker) Unheard(r *Roster) (names []string) {
-	for _, m := range r.Members {
-		if _, reported := t.latest[m.Name]; !reported {
-			names = append(names, m.Name)
-		}
-	}
+func (t *Tracker) Unheard(r *Roster) []string {
+	_, names := t.rollCall(r, func(Member) bool { return true })
 	return names
-}
-
-// MissingWitnesses is nil once most of the witnesses have reported in this term, and until then names those that have not.
-// The witnesses are the relays, or without any the listed replicas. A joined replica may be gone without notice.
-func (t *Tracker) MissingWitnesses(r *Roster) (missing []string) {
-	hasRelays := slices.ContainsFunc(r.Members, func(m Member) bool { return m.Role == status.Relay })
-	reported := 0
-	for _, m := range r.Members {
-		switch _, isHeard := t.latest[m.Name]; {
-		case hasRelays && m.Role != status.Relay || status.Transient(m.Name):
-		case isHeard:
-			reported++
-		default:
-			missing = append(missing, m.Name)
-		}
-	}
-	if reported > len(missing) {
-		return nil
-	}
-	return missing
 }
 
 // heardAt is the time of a member's last report or Join, or else the start of the term.

@@ -1,0 +1,45 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
+)
+
+func TestAfterARebootAMemberThatWasInStepMustReport(t *testing.T) {
+	r := &Roster{}
+	for _, name := range []string{"a", "b", "c"} {
+		_, err := r.Join(protocol.Join{Name: name, Role: status.Relay}, 0)
+		require.NoError(t, err)
+	}
+	having := func(now time.Duration, reporters ...string) *Tracker {
+		tracker := NewTracker(0)
+		for _, name := range reporters {
+			m, _ := r.Member(name)
+			tracker.Observe(r, protocol.Report{
+				Process: protocol.Process{Name: name, Start: m.Start}, Status: status.Node{State: status.Ready},
+			}, now)
+		}
+		return tracker
+	}
+	record := func(now time.Duration, reporters ...string) {
+		r.Advance(Progress{Steps: having(now, reporters...).ChangesOfStep(r, now)}, Log{})
+	}
+
+	record(0, "a", "b", "c")
+	record(time.Second, "c") // a new leader has yet to hear the others
+	assert.Empty(t, having(0, "a", "b").MissingWitnesses(r), "one that died with the voters stops nothing")
+	assert.Equal(t, []string{"b", "c"}, having(0, "a").MissingWitnesses(r))
+
+	record(protocol.Silence, "c")
+	assert.Equal(t, []string{"c"}, having(0, "a", "b").MissingWitnesses(r))
+	assert.Empty(t, having(0, "a", "c").MissingWitnesses(r))
+
+	record(protocol.Silence)
+	assert.Empty(t, having(0, "a", "b").MissingWitnesses(r), "none was in step")
+}
