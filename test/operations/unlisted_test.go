@@ -1,6 +1,8 @@
 package operations_test
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/cli/provision"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -24,16 +27,17 @@ func TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted(t *testing.T) {
 	for range 2 {
 		require.Contains(t, exits(t, 1, "token", "--node", primary.HTTP), away.Name)
 	}
-	tokenOf(t, primary, "--force")
+	require.NotZero(t, runWith(t, "", "token", "--node", primary.HTTP, "--force").code, "nobody's word stands in for the node")
+	start(t, c, away)
+	tokenOf(t, primary)
+	away.Kill()
 	tokenOf(t, primary)
 
 	primary.Kill()
 	require.NoError(t, relay.Stop())
-	assert.Contains(t, exits(t, 1, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes"), "--all-named")
-	unaware := runWith(t, "", "promote", "--config", away.Config, "--dir", string(c.Dir()), "--yes")
-	knownbug.Open(t, "forced-token-hides-joined-replicas", "without a question", func(t require.TestingT) {
-		require.NotZero(t, unaware.code, "the node that missed the token is promoted without a question")
-	})
+	for _, heir := range []string{relay.Config, away.Config} {
+		assert.Contains(t, exits(t, 1, "promote", "--config", heir, "--dir", string(c.Dir()), "--yes"), "--all-named")
+	}
 }
 
 func TestAJoinedReplicaHeedsNoLooserBoundOfWhichTheLeaderCannotKnow(t *testing.T) {
@@ -57,28 +61,50 @@ func TestAJoinedReplicaHeedsNoLooserBoundOfWhichTheLeaderCannotKnow(t *testing.T
 	refusesAll(t, db, "1297", "SELECT name FROM atlas.places")
 }
 
-func TestAfterARestoreWaitCountsAReplicaThatServesWithoutProofAndJoinedLater(t *testing.T) {
-	t.Parallel()
+// restoreBesideAnUnprovenReplica puts a backup in place, after which a replica has joined that is now cut off and still serves.
+func restoreBesideAnUnprovenReplica(t *testing.T, hadToken bool) (c *localcluster.Cluster, replica *localcluster.Node, promote []string) {
 	topology := config.Standard(1, 0, 0)
 	topology.Settings = config.Overrides{"max_staleness": "3s"}
-	c := localtest.Up(t, topology)
+	c = localtest.Up(t, topology)
 	primary := c.Node("primary-1")
 	addPlaces(t, primary, 1, 1)
-	tokenOf(t, primary)
+	if hadToken {
+		tokenOf(t, primary)
+	}
 	backup := backUp(t, primary)
 	granted := statusOf(t, primary).Position + 3 // after another token, and the waiver's record
-	replica, cut := joinThroughProxy(t, primary, "--set", "serve_without_proof=true")
-	awaitPlaces(t, "1", replica.Node)
+	joined, cut := joinThroughProxy(t, primary, "--set", "serve_without_proof=true")
+	awaitPlaces(t, "1", joined.Node)
 	eventually(t, func(c *assert.CollectT) { assert.GreaterOrEqual(c, statusOf(c, primary).Position, granted) })
 	exits(t, 0, "wait", "--node", primary.HTTP)
 	cut()
+	require.NoError(t, errors.Join(primary.Wipe(), os.CopyFS(primary.Data, os.DirFS(backup))))
+	return c, joined.Node, []string{"promote", "--config", primary.Config, "--dir", string(c.Dir()), "--yes"}
+}
 
-	restore(t, primary, backup)
+func TestAfterARestoreWaitCountsAReplicaThatServesWithoutProofAndJoinedLater(t *testing.T) {
+	t.Parallel()
+	c, replica, promote := restoreBesideAnUnprovenReplica(t, true)
+	primary := c.Node("primary-1")
+	require.Contains(t, exits(t, 1, promote...), "--all-named")
+	exits(t, 0, append(promote, "--survivor", replica.HTTP, "--force")...)
 	start(t, c, primary)
 	addPlaces(t, primary, 2, 2)
-	waited := runWith(t, "", "wait", "--node", primary.HTTP, "--timeout", "1m")
-	awaitPlaces(t, "1", replica.Node)
+	assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "4s"), "Still without it: "+replica.Name)
+}
+
+func TestAfterARestoreFromBeforeTheFirstTokenWaitCountsSuchAReplicaToo(t *testing.T) {
+	t.Parallel()
+	c, replica, promote := restoreBesideAnUnprovenReplica(t, false)
+	primary := c.Node("primary-1")
+	last := runWith(t, "", promote...)
+	if last.code == 0 {
+		start(t, c, primary)
+		addPlaces(t, primary, 2, 2)
+		last = runWith(t, "", "wait", "--node", primary.HTTP, "--timeout", "1m")
+	}
+	awaitPlaces(t, "1", replica)
 	knownbug.Open(t, "wait-misses-unproven-replica", "wait has passed", func(t require.TestingT) {
-		require.NotZero(t, waited.code, "wait has passed")
+		require.NotZero(t, last.code, "promote has asked nothing, and wait has passed")
 	})
 }

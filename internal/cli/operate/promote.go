@@ -60,7 +60,8 @@ type Promotion struct {
 	SetAside string `json:"set_aside,omitempty"`
 	// Unnamed lists the followers that were not asked, since neither the directory nor an address led to them.
 	Unnamed []string `json:"unnamed,omitempty"`
-	// MayMissJoined says that a replica which joined with a token may have more, and be unknown to all that were asked.
+	// MayMissJoined says that a replica which joined with a token may be unknown to all that were asked. It may have more,
+	// or serve without proof where `wait` does not count it.
 	MayMissJoined bool `json:"may_miss_joined,omitempty"`
 	// ShutsOutAll says that the data is a backup which cannot know who was forgotten. So every earlier token ends, and every
 	// name is forgotten but for Admitted and the primaries in the node's file.
@@ -75,6 +76,7 @@ type Promotion struct {
 	hasOthers bool
 	// mayBeOldBackup is that of promotion.Plan. An operator who takes the node for a survivor does not expect ShutsOutAll.
 	mayBeOldBackup bool
+	isRestore      bool
 	// flaw is that of the node's own data.
 	flaw    error
 	self    Survivor
@@ -93,14 +95,15 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
 		LostRefs: append([]promotion.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
-		mayBeOldBackup: self.MayBeOldBackup,
+		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Plan)
 	plan.Survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Survivor) bool { return s.Name == self.Name })
 	plan.Survivors = withOverlooked(plan.Survivors, plan.self)
 	all := append(slices.Clone(plan.Survivors), plan.self)
-	plan.Unnamed, plan.MayMissJoined = unnamed(all), self.AdmitsReplicas && !coverEveryMajority(all)
+	isTrial := self.Restored && len(survivors) == 0 // it takes over no cluster, and so no replica
+	plan.Unnamed, plan.MayMissJoined = unnamed(all), self.AdmitsReplicas && !isTrial && !coverEveryMajority(all)
 	// A later leader that refused anything has entries in one of those logs, and that voter is then ahead.
 	plan.MayBeRefused = self.MayBeRefused && !coverEveryMajority(all)
 	var above uint64
@@ -297,7 +300,10 @@ func (p Promotion) Objection() error {
 		return fmt.Errorf("the data of %s is from an earlier release, and may not know who was forgotten; name the relays "+
 			"and replicas that may join with --admit, and all others are shut out", p.Name)
 	}
-	if p.MayMissJoined {
+	if p.MayMissJoined && p.isRestore {
+		return errors.New("a replica that joined after the backup may go on serving without proof, and `wait` would not " +
+			"count it; stop each or name it with --survivor, and then say that no other runs with --all-named")
+	} else if p.MayMissJoined {
 		return errors.New("a replica that joined with a token may have more, and the nodes that were asked cannot " +
 			"list those; name each with --survivor, and then say that there is no other with --all-named")
 	}

@@ -50,8 +50,9 @@ type Plan struct {
 	// voter has one.
 	Followers map[string]string `json:"followers,omitempty"`
 	// AdmitsReplicas is set if replicas may have joined by tokens. Only a voter's roster names those, and it may be old.
-	// It is not set for a restored backup, which is meant to give up what came later.
 	AdmitsReplicas bool `json:"admits_replicas,omitempty"`
+	// Restored is set for a backup, which is meant to give up what came later.
+	Restored bool `json:"restored,omitempty"`
 	// ShutsOutAll is set for a backup that cannot know who was forgotten. All earlier tokens end, and so do all names
 	// but those in Options.Admit.
 	ShutsOutAll bool `json:"shuts_out_all,omitempty"`
@@ -284,7 +285,7 @@ func (plan *Plan) judge(opts Options, m *machine.Machine) (err error) {
 	if noLog != nil || plan.tail.Damage != nil || isRestored {
 		plan.Electorates = nil
 	}
-	plan.AdmitsReplicas = !isRestored && m.State().Decided.AdmitsReplicas()
+	plan.Restored, plan.AdmitsReplicas = isRestored, m.State().Decided.AdmitsReplicas()
 	plan.ShutsOutAll = (isRestored || !opts.IsPrimary && opts.NotUpgraded) && plan.Head.Position > 0 && lacksDecisions(m)
 	plan.MayBeOldBackup = plan.ShutsOutAll && !isRestored
 	if st.HasGap() {
