@@ -187,7 +187,7 @@ func (l *leadership) checkProvenance(name string, role status.Role, from protoco
 // checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
 // proves that the group made it.
 func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC) error {
-	if l.seat.roster().Rules.Forgets(name) || roster.Contradiction(l.store, name, shown) == "" {
+	if l.seat.roster().Rules.Forgets(name) || l.contradiction(name, shown) == "" {
 		return nil
 	}
 	if mac != reflog.NewSigner(l.opts.Credentials.GroupSecret).Of(shown) {
@@ -200,7 +200,7 @@ func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.M
 	if err := l.seat.checkCurrent(ctx); err != nil {
 		return err
 	}
-	reason := roster.Contradiction(l.store, name, shown)
+	reason := l.contradiction(name, shown)
 	if reason == "" {
 		return nil
 	}
@@ -208,6 +208,10 @@ func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.M
 		"Promote the most advanced node, unless that was done already"
 	l.seat.halt(reason)
 	return errors.New(reason)
+}
+
+func (l *leadership) contradiction(name string, shown reflog.Mark) string {
+	return cmp.Or(roster.Contradiction(l.store, name, shown), l.seat.roster().Rivalry(l.store.Head(), name, shown.Epoch, time.Now()))
 }
 
 // Report passes followers' reports to the leader.

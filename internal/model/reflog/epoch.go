@@ -57,6 +57,16 @@ func (e Epoch) Skips(number uint64) bool {
 	return e.isDated() && e.Parent < number && number < e.Number
 }
 
+// Skipper returns the number of the epoch of h's history that Skips the one with a number, or zero.
+func (h Head) Skipper(number uint64) uint64 {
+	for _, e := range h.epochs() {
+		if e.Skips(number) {
+			return e.Number
+		}
+	}
+	return 0
+}
+
 // MaxEpoch bounds the numbers of epochs, so that their positions stay below 2^53, which JSON and Prometheus can hold.
 const MaxEpoch = 1 << 52
 

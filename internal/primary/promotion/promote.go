@@ -220,6 +220,11 @@ func foundAlone(ctx context.Context, m *machine.Machine, opts Options, dropped [
 	}
 	followers.Drop(opts.Self.Name)
 	followers.BeginEpoch(m.Store().Head().Epoch.Number, max(floor, followers.Rules.Floor))
+	known := []uint64{opts.AboveEpoch, opts.Milestones.Furthest().Group.Epoch}
+	for _, mark := range opts.Shown {
+		known = append(known, mark.Epoch.Number)
+	}
+	followers.Replace(known)
 	alone := consensus.Membership{
 		Members: []consensus.Member{{Name: opts.Self.Name, Address: opts.Self.Address}},
 		Former:  slices.Concat(dropped, m.Checkpoint().Former),

@@ -45,6 +45,30 @@ func (f *Follower) forked(u *upstream, epoch reflog.Epoch, at reflog.Position) {
 	}
 }
 
+// showRival stops the node's own primaries if it sees a promotion that knew nothing of theirs, and has a higher number. The
+// node can take no entry of that epoch, so its own reports would leave both groups writing. Only upstreams that it lists
+// count, since either side may otherwise be a backup on trial.
+func (f *Follower) showRival() {
+	if f.outlived == nil || f.now < f.reports.rivalDue {
+		return
+	}
+	f.reports.rivalDue = f.now + ReportInterval
+	for _, rival := range f.upstreams {
+		for _, u := range f.upstreams {
+			if rival.listed() && u.listed() && u.routed(f.now) && rival.offer.skips(u.offer.Route.Rules.Epoch) {
+				f.sendReports(u, []Report{{
+					Process: Process{Name: f.config.Self.Name}, Status: status.Node{Self: f.config.Self},
+					Shown: rival.offer.Head, MAC: rival.offer.MAC,
+				}})
+			}
+		}
+	}
+}
+
+func (o *Offer) skips(epoch uint64) bool {
+	return reflog.Head{Mark: o.Head, Earlier: o.Earlier}.Skipper(epoch) != 0
+}
+
 // isStranger reports whether an upstream that the node only discovered is led in an earlier epoch. It must not see the
 // node's head, which would stop its primaries: this node may follow a backup on trial, which has their addresses.
 func (f *Follower) isStranger(u *upstream) bool {

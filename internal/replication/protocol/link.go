@@ -90,4 +90,6 @@ type Offer struct {
 	Route          Route    `cbor:"12,keyasint"`
 	// CourierHas is the last position that the courier has reported.
 	CourierHas reflog.Position `cbor:"13,keyasint,omitempty"`
+	// MAC is that of Head, once there has been a promotion. It lets a follower of a rival epoch show Head to its primaries.
+	MAC reflog.MAC `cbor:"14,keyasint,omitempty"`
 }

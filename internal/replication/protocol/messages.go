@@ -154,6 +154,7 @@ var (
 // Report is a follower's state, which relays pass up to the leader. For each name the leader keeps the report with the
 // highest (Start, Counter).
 type Report struct {
+	// Process has no Start in a report that only passes on the Shown of a rival epoch.
 	Process
 	Counter uint64
 	// Durable is the position that the node has on disk, or an earlier one whose chunks it may still ask for. The

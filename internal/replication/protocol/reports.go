@@ -23,6 +23,8 @@ type reports struct {
 	counter    uint64
 	due        time.Duration
 	prefetched []uint64
+	// rivalDue is when showRival looks again.
+	rivalDue time.Duration
 	// durable is the position last reported, and copiedBefore is what the host had copied when it was first reported.
 	durable      reflog.Position
 	copiedBefore uint64

@@ -23,15 +23,27 @@ func promotedAt(clock time.Time) promoted {
 	return promoted{first: reflog.BeginEpoch(reflog.Head{}, reflog.NextEpoch(0, clock), reflog.Loss{}, clock).Mark}
 }
 
+func (p promoted) stopsFor(other promoted, r *Roster, now time.Time) bool {
+	return Contradiction(p, "replica", other.first)+r.Rivalry(p.Head(), "replica", other.first.Epoch, now) != ""
+}
+
 func TestAnAbandonedPromotionWithAFastClockGivesWayToALaterOne(t *testing.T) {
-	abandoned, living := promotedAt(time.Now().Add(time.Hour)), promotedAt(time.Now())
-	abandonedStops := Contradiction(abandoned, "a follower of the living group", living.first) != ""
-	livingStops := Contradiction(living, "a follower of the abandoned group", abandoned.first) != ""
+	now := time.Now()
+	abandoned, living := promotedAt(now.Add(time.Hour)), promotedAt(now)
+	require.True(t, abandoned.stopsFor(living, &Roster{}, now))
+	later := now.Add(2 * time.Hour)
 	knownbug.Open(t, "skewed-promotions-stop-newer", "only the living group stops", func(t require.TestingT) {
-		require.True(t, abandonedStops || !livingStops, "only the living group stops")
+		require.True(t, abandoned.stopsFor(living, &Roster{}, later) || !living.stopsFor(abandoned, &Roster{}, later),
+			"only the living group stops")
 	})
-	// If the abandoned group has no follower, the living one is shown nothing.
-	knownbug.Open(t, "skewed-promotions-both-write", "both go on", func(t require.TestingT) {
-		require.True(t, abandonedStops, "both go on")
-	})
+}
+
+func TestAStrayFollowerOfAnAbandonedPromotionStopsNoLaterOne(t *testing.T) {
+	now := time.Now()
+	require.False(t, promotedAt(now.Add(time.Second)).stopsFor(promotedAt(now.Add(-time.Second)), &Roster{}, now), "sound clocks")
+
+	abandoned, cure, r := promotedAt(now.Add(time.Hour)), promotedAt(now.Add(3*time.Hour)), &Roster{}
+	require.False(t, cure.stopsFor(abandoned, r, now), "neither number is from a right clock")
+	r.Replace([]uint64{abandoned.first.Epoch.Number})
+	require.False(t, cure.stopsFor(abandoned, r, now.Add(2*time.Hour)), "the later one knew of it")
 }

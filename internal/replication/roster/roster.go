@@ -49,6 +49,8 @@ type Roster struct {
 	Traits map[string]Traits `cbor:",omitempty"`
 	// Dismissed are the forgotten members that may still answer reads. As with Traits, no command's effect depends on them.
 	Dismissed []Dismissal `cbor:",omitempty"`
+	// Replaced has the numbers of the latest epochs that the group's promotions knew of, in order. No command changes it.
+	Replaced []uint64 `cbor:",omitempty"`
 }
 
 // Traits are what a leader must know of a member that it has never heard. A zero field is not known.

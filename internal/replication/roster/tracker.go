@@ -117,7 +117,7 @@ func (t *Tracker) Observe(r *Roster, report protocol.Report, now time.Duration) 
 	member, _ := r.Member(report.Name)
 	last, known := t.latest[report.Name]
 	switch {
-	case r.Rules.Forgets(report.Name) || !known && len(t.latest) >= MaxMembers:
+	case report.Start == 0 || r.Rules.Forgets(report.Name) || !known && len(t.latest) >= MaxMembers:
 	case report.Start > max(member.Start, math.MaxInt64): // no primary gave it, and no Join could outnumber it
 	case report.Start < max(member.Start, last.Start):
 		if report.Leaving {

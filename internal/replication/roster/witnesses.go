@@ -48,7 +48,8 @@ func (t *Tracker) ChangesOfStep(r *Roster, now time.Duration) map[string]bool {
 	for _, m := range r.Members {
 		last, isHeard := t.latest[m.Name]
 		isSilent := now-max(last.at, t.listening) >= protocol.Silence
-		isInStep := !isSilent && !last.Leaving && last.Status.State == status.Ready
+		isCurrent := last.Status.State == status.Ready || last.Status.State == status.Stale && last.Status.Position >= r.Head
+		isInStep := !isSilent && !last.Leaving && isCurrent
 		if (isHeard || isSilent) && isInStep != r.Traits[m.Name].InStep {
 			changes[m.Name] = isInStep
 		}
