@@ -147,8 +147,8 @@ func New(config Config, host Host) *Core {
 		c.secureEntry(e)
 	}
 	c.noteOpenings(c.log.after(c.checkpoint.Applied.Index))
+	c.notes.inherited = config.Note
 	c.doubt()
-	c.inheritNote(config.Note)
 	return c
 }
 
@@ -207,7 +207,9 @@ func (c *Core) receive(from string, m Message) {
 		if c.reign != nil { // it may have started again since it was last heard
 			c.reign.fit[from] = m.Fit
 		}
-		c.answer(from, m.Probe)
+		c.answer(from, m.Probe, m.Glance)
+	case m.Answer != nil && m.Glance:
+		c.claimNote(from, m.Tally, m.Answer)
 	case m.Answer != nil:
 		c.hear(from, m.Group, c.withNote(from, m.Tally, m.Answer))
 	case c.node == nil || m.Group != ours:

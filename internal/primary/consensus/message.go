@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/codec"
 )
 
-// Message passes between voters. It has one field set besides Group, Tally and Padding, and nobody may change it.
+// Message passes between voters. It has one field set besides Group, Tally, Glance and Padding, and nobody may change it.
 type Message struct {
 	// Group is zero from a voter that has none yet.
 	Group Group
@@ -22,6 +22,8 @@ type Message struct {
 	// Probe asks for an Answer, and names the run that asks.
 	Probe  uint64  `cbor:",omitempty"`
 	Answer *Answer `cbor:",omitempty"`
+	// Glance marks a Probe that no Tally counts, and the Answer to that, which has only Run and Askers.
+	Glance bool `cbor:",omitempty"`
 	// Tally comes with each Answer and Pulse, and with the probes of a start.
 	Tally Tally `cbor:",omitzero"`
 	// Forgot tells a leader that the sender may not have what it once acknowledged.

@@ -14,7 +14,8 @@ import (
 // Such a run would have needed one of these:
 //
 //   - An answer from the witness. So the witness keeps a Tally of the runs that ask, and the note has what that was.
-//     A run that starts adds itself to the note's Idle until it takes part, and the witness's answers to those do not count.
+//     A run adds itself to the note's Idle before it asks, and the witness's answers to those do not count. It first glances
+//     at the tally, and moves the note's past the idle runs, so that no number of those uses the note up.
 //   - An empty entry that the third voter has committed with the witness, or other members. So the witness names the latest
 //     such entry that it has taken, which must be no later than the note's log. The first of a term vouches for nobody.
 //   - A farewell at another witness. So a voter that leaves one names the same witness in its note.
@@ -29,7 +30,7 @@ type Note struct {
 	Tally                         Tally
 	Term                          uint64
 	Last                          Point
-	// Idle have started since, and had taken no part when they last wrote the note.
+	// Idle have asked the witness since, and had taken no part when they last wrote the note.
 	Idle Runs
 }
 
@@ -136,14 +137,23 @@ func (c *Core) bounds() Note {
 	return Note{}
 }
 
-// inheritNote keeps the last run's note for the next, in case this run is killed before it takes part.
-func (c *Core) inheritNote(note Note) {
-	if note != (Note{}) {
-		note.Idle = note.Idle.with(c.run)
-		c.notes.inherited = note
-		c.keepNote(Note{})
+func (c *Core) mustGlanceAt(name string) bool {
+	return c.notes.inherited.Witness == idOf(name) && c.notes.inherited.Idle[0] != c.run
+}
+
+// claimNote takes the answer to a glance. The note then serves the next run too, if this one is killed before it takes part.
+func (c *Core) claimNote(from string, tally Tally, a *Answer) {
+	if a.Run != c.run || !c.mustGlanceAt(from) {
+		return
 	}
-	c.recovery.note = note
+	note := &c.notes.inherited
+	if note.knowsAll(tally, a.Askers) {
+		note.Tally = tally
+	}
+	note.Idle = note.Idle.with(c.run)
+	c.recovery.note = *note
+	c.keepNote(Note{})
+	c.probe(from)
 }
 
 // takePart precedes the run's first word to Raft. last is nil unless it stands in for an answer.
@@ -196,13 +206,13 @@ func (c *Core) keepNote(saved Note) {
 	}
 }
 
-// knowsAll reports whether only idle runs have asked the witness since the note, beside the one that it has just answered.
+// knowsAll reports whether only idle runs have asked the witness since the note.
 func (n Note) knowsAll(tally Tally, askers Runs) bool {
 	since := tally.Askers - n.Tally.Askers
-	if tally.Run != n.Tally.Run || since == 0 || since > uint64(len(askers)) {
+	if tally.Run != n.Tally.Run || since > uint64(len(askers)) {
 		return false
 	}
-	return !slices.ContainsFunc(askers[1:since], func(run uint64) bool { return run == 0 || !slices.Contains(n.Idle[:], run) })
+	return !slices.ContainsFunc(askers[:since], func(run uint64) bool { return run == 0 || !slices.Contains(n.Idle[:], run) })
 }
 
 // withNote gives an answer the last run's note as its farewell, if it bears that out.

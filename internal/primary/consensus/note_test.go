@@ -183,3 +183,51 @@ func TestANoteOutlastsTheElectionOfTheThirdVoter(t *testing.T) {
 		w.checkLinearizable()
 	})
 }
+
+func TestANoteOutlastsAnyNumberOfRunsThatAreKilledBeforeTheirAnswer(t *testing.T) {
+	eachTrioWithNotes(t, func(w trio) {
+		w.third.crash()
+		w.run(5 * time.Second)
+		hasAsked := func() bool { return w.witness.core.notes.askers[w.leaver.name].latest[0] == w.leaver.core.run }
+		for _, w.leaver.unheardBy = range []string{"", w.witness.name} {
+			for range 3 * len(Runs{}) {
+				w.leaver.crash()
+				w.run(time.Second)
+				w.leaver.start()
+				w.runUntil(time.Second, hasAsked)
+				require.Nil(w.t, w.leaver.core.node, "the run has taken part")
+			}
+		}
+		w.leaver.unheardBy = ""
+		w.run(5 * time.Second)
+		w.write(w.leaver)
+		w.checkLinearizable()
+	})
+}
+
+// They have the same disks, memory and messages as if both had only been killed beside a third that was down.
+func TestTwoMachinesThatArePutBackWithTheirMemoryWaitForTheThird(t *testing.T) {
+	eachTrioWithNotes(t, func(w trio) {
+		w.cutOff(w.third)
+		both, old := []*simNode{w.leaver, w.witness}, map[*simNode]simDisk{}
+		for _, n := range both {
+			n.crash()
+			old[n] = n.copyMachine()
+			n.start()
+		}
+		clear(w.cut)
+		w.run(10 * time.Second)
+		w.write(w.third)
+		w.isolate(w.third, time.Hour)
+		for _, n := range both {
+			n.crash()
+			n.disk, n.forgetful = old[n], true
+			n.start()
+		}
+		w.run(time.Minute)
+		require.True(w.t, w.leaver.core.Status().Doubting && w.witness.core.Status().Doubting)
+		clear(w.cut)
+		w.converge()
+		w.checkLinearizable()
+	})
+}

@@ -29,7 +29,7 @@ type recovery struct {
 	bound Point
 	// reached is Config.Reached.
 	reached Point
-	// note is Config.Note.
+	// note is Config.Note, once claimNote has brought it up to date.
 	note Note
 	// isVouched is set by TrustDisk.
 	isVouched bool
@@ -66,13 +66,21 @@ func (c *Core) tickRecovery() {
 	}
 	for _, name := range slices.Sorted(maps.Values(c.names)) {
 		if name != c.name {
-			c.send(name, Message{Probe: c.run, Tally: c.tallyOf(name)})
+			c.probe(name)
 		}
 	}
 	c.weighAnswers()
 }
 
-func (c *Core) answer(to string, run uint64) {
+func (c *Core) probe(name string) {
+	c.send(name, Message{Probe: c.run, Glance: c.mustGlanceAt(name), Tally: c.tallyOf(name)})
+}
+
+func (c *Core) answer(to string, run uint64, isGlance bool) {
+	if isGlance {
+		c.send(to, Message{Answer: &Answer{Run: run, Askers: c.notes.askers[to].latest}, Glance: true, Tally: c.tallyOf(to)})
+		return
+	}
 	a := c.ownAnswer()
 	a.Run, a.Vouch = run, c.vouch(to, run)
 	if to == c.testimony.of {
