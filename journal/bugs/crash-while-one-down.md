@@ -15,14 +15,21 @@ put back with the memory that it had between two runs still waits. In all other 
 An independent, model-run test of that fix found two more cases, which are mended. A run that is killed as it starts now leaves the note to the next, with its own number, and the witness names the runs that have asked. And the first
 entry of a term, which vouches for nobody, no longer voids the note of a leader whose successor has died too.
 
-It stays open after a reboot, when the witness has restarted or is the one that is down, and after eight starts in a row that are each killed within a round trip.
+The note could list only eight such runs. Each run now first reads the witness's tally without being counted, and moves the note past the idle runs, so any number may be killed.
+
+It stays open after a reboot, and when the witness has restarted or is the one that is down.
 
 **Test.** `TestTwoVotersOfThreeGoOnAfterOneOfThemIsKilled` and the seeded `TestSimulationOfNotes` in `internal/primary/consensus`. The tally, the opening, the bounds and the shared witness were taken out in turn, and a
-scripted test failed each time. The two `TestANoteOutlasts` tests were seen to fail without the later mends. `TestAPrimaryIsKilledWhileTheThirdIsDown` in `test/operations` has the reboot as an expected failure.
+scripted test failed each time. The three `TestANoteOutlasts` tests were seen to fail without the later mends. `TestAPrimaryIsKilledWhileTheThirdIsDown` in `test/operations` has the reboot as an expected failure, and
+`TestTwoVotersThatAreKilledWhileTheThirdIsDownWaitForIt` the restarted witness.
 
-**Cost.** One write to memory for each write of the Raft log. A machine that is put back to a snapshot of its *running* voter, memory included, is trusted by its next process too. The process in the snapshot always was.
+**Cost.** One write to memory for each write of the Raft log, and one more round trip at a start. A machine that is put back to a snapshot of its *running* voter, memory included, is trusted by its next process too. The process in the snapshot always was.
 
 **Tried and failed.** After a reboot, the two runs in [a farewell](../a-farewell.md) still give both voters the same files and messages, and one of them loses a confirmed write. A note without a witness, or with two, would cover voters
 that die together. But the next run could then return by way of one voter, confirm a write with it, be put back with its memory, and return by way of the other.
+
+A witness could keep its tally in its own machine's memory. But stop two voters, take snapshots with their memory, let all three confirm a write, and put the two back
+while the third is down. They have the same bytes and messages as if they had only been killed, and would lose that write.
+`TestTwoMachinesThatArePutBackWithTheirMemoryWaitForTheThird` has this history.
 
 **Checked.** A second, model-run reading found that the argument for a reboot holds. All that the voter wrote in step 3 goes back with its disk, so no format can show it, and the survivor was cut off then.

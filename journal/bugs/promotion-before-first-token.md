@@ -12,12 +12,12 @@ returned.
 as in a cluster without any.
 
 **Fix.** Before its first token the cluster records that replicas may join, and waits until every node that could be
-promoted has saved that. If one is out of touch, `token` fails and names it. `--force` is the admin's word to go on,
-and [leaves the risk](forced-token-hides-joined-replicas.md).
+promoted has saved that. If one is out of touch, `token` fails and names it. An admin's word to go on
+[would leave the risk](forced-token-hides-joined-replicas.md).
 
 **Test.** `TestTheFirstTokenWaitsForEveryNodeThatCouldBePromoted` in `test/operations`.
 
-**Cost.** The first token takes a second or two, and needs all nodes or `--force`.
+**Cost.** The first token takes a second or two, and needs all nodes.
 
 **Tried and failed.** Asking at every promotion, or at that of every follower which was stopped early, would put the
 question to clusters that have never had a token, in an emergency.

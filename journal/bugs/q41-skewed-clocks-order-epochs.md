@@ -13,7 +13,7 @@
 **Fix.** A new epoch exceeds the one in the node's milestone, every position that the survey met, and the last epoch
 that was begun with the same `--dir`, which records it.
 
-Promotions that have nothing in common are [another bug, which is open](skewed-promotions-stop-newer.md), and has no fix. A and B are promoted with `--config` while both are stopped, with no node, file or clock in common:
+Promotions that have nothing in common are [another bug, which is open](skewed-promotions-stop-newer.md), and has no whole fix. A and B are promoted with `--config` while both are stopped, with no node, file or clock in common:
 
 | True time | One run | Another |
 |---|---|---|

@@ -10,11 +10,18 @@
 **Cause.** After a reboot the group waits only for most relays, and for no joined replica.
 
 **Fix.** In part. A file in the data directory holds its own time of birth, which no copy keeps. If most voters have no memory and their files are copies, the group waits for every follower in its roster, or for an admin.
-The case that showed the bug passes so. It stays open for the snapshot of a whole disk, and on a filesystem without such times. A follower that has more still stops the group when it comes, and keeps its own history.
 
-**Test.** `TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower` in `test/operations`. `TestARolledBackPrimaryAnswersNobody` in `internal/primary` has the rest as an expected failure.
+The snapshot of a whole disk keeps that time. So the roster also records which followers are in step, within a few seconds of each change, and after
+a reboot one of those must report, beside most relays. Followers that were away or stale at the snapshot no longer suffice.
 
-**Cost.** If most primaries move to new machines at once while any follower is down, an admin must vouch.
+It stays open for such a snapshot in three cases: a follower that reports was in step and got nothing afterwards; none was in step; or all
+followers joined by tokens. A follower that has more still stops the group when it comes, and keeps its own history.
+
+**Test.** `TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower` in `test/operations`, and `TestAfterARebootAMemberThatWasInStepMustReport` in
+`internal/replication/roster`. `TestARolledBackPrimaryAnswersNobody` in `internal/primary` has two cases that were seen to fail without the second rule, and the rest as an expected failure.
+
+**Cost.** If most primaries move to new machines at once while any follower is down, an admin must vouch. So must one if no follower that was in step
+returns after their reboot. Each change of step takes an entry of the Raft log.
 
 **Tried and failed.** Take a power loss at the moment of the snapshot, with one follower dead. The primary and all who reach it then have the same bytes as after the rollback, and no later write exists. A rule must wait in both cases or in
 neither, and waiting lets one dead follower of hundreds stop the cluster after each power loss. The length of the outage does not tell them apart either.

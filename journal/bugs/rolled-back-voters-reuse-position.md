@@ -23,6 +23,7 @@ snapshot of a whole machine or disk, and for a copy whose known followers all la
 | [The files' times of birth](reboot-witnesses-lag.md) | The snapshot of a machine keeps them |
 | A wall clock that has gained on the boot clock | It is corrected at any time after the restore, or never. A step of the clock, or a paused machine, looks the same |
 | Waiting for every follower at each start | One dead follower would stop each restart, and it does not help where none is known |
+| Waiting at each start for [one follower that was in step](reboot-witnesses-lag.md) | Stop the primaries and then their only relay, and start the primaries: they have the snapshot's bytes, and would wait |
 | A new epoch at each start | No position would be used twice, but the only whole copy would become the fork, and nobody would be told |
 
 **Checked.** A second, model-run reading found that the argument holds for snapshots. No addition to a format helps: whatever the voters

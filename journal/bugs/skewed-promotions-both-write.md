@@ -1,7 +1,7 @@
 # Two promotions with wrong clocks both go on taking writes
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the operator's tools, at 49fb151c.
 
@@ -11,16 +11,14 @@ both primaries confirmed writes.
 **Cause.** [The clocks give the abandoned epoch the higher number](skewed-promotions-stop-newer.md). A follower that
 stops at the fork has no entry of that epoch to show to the living group.
 
-**Fix.** None yet. One `--dir` for all promotions avoids it.
+**Fix.** After a promotion, each offer has the MAC of the sender's head. A follower that has stopped at the fork, and lists an
+upstream in each of two epochs that know nothing of each other, shows the higher one's head to the lower one's primaries, which stop.
+Whether the right group goes on is [the other bug](skewed-promotions-stop-newer.md). Two groups between which no follower
+stands cannot know of each other, whatever their clocks.
 
-**Test.** `TestAnAbandonedPromotionWithAFastClockGivesWayToALaterOne` in `internal/replication/roster` is an expected
-failure.
+**Test.** `TestAFollowerThatSeesARivalPromotionEndsTheWritesOfItsOwn` in `test/operations`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** 10 bytes in each offer after a promotion.
 
-**Tried and failed.** Passing the higher epoch on would stop the living group, and leave only the abandoned one to take
-writes. It was not built.
-
-**Checked.** A second, model-run reading found that passing the epoch on is possible, and is no cure: it only turns this bug into
-[the other](skewed-promotions-stop-newer.md). It would also let a follower that lists a backup on trial stop the living primaries. And two
-groups that exchange no message cannot know of each other, whatever their clocks.
+**Tried and failed.** Two wider rules were weighed. Passing on the head of any later epoch, or of an upstream that was only discovered,
+would let a backup on trial stop the living primaries.

@@ -10,18 +10,20 @@ confirmed row and showed a deleted branch.
 
 **Cause.** Two promotions that have no directory and no node in common are ordered by their clocks.
 
-**Fix.** None yet. One `--dir` for all promotions avoids it.
+**Fix.** In part. A group whose epoch's number is still over a minute ahead of its clock stops too, when it meets a follower of an unrelated
+epoch whose number is not. A promotion records the epochs that it knows of, and their followers never stop it. In the case that showed the bug both groups
+now stop, and lose nothing.
 
-**Test.** `TestAnAbandonedPromotionWithAFastClockGivesWayToALaterOne` in `internal/replication/roster` is an expected
-failure.
+It stays open while the wrong clock is still fast, and once the true time has passed the number. One `--dir` for all promotions avoids it.
 
-**Cost.** None.
+**Test.** `TestAnAbandonedPromotionWhoseNumberIsAheadOfTheClockDoesNotTakeOver` in `test/operations`, seen to fail without the fix.
+`TestAnAbandonedPromotionWithAFastClockGivesWayToALaterOne` in `internal/replication/roster` has the rest as an expected failure.
 
-**Tried and failed.** Three rules were weighed, and none built. Stopping both groups lets one stray replica stop
-production. Stopping a group whose epoch is ahead of its own clock misses a clock that is still fast, or a return after
-that time has passed. It also hits the cure, since a promotion above the abandoned epoch is ahead of the clock too, and
-any stray follower would stop it. Preferring the group with the later writes favours whichever a client reached last.
+**Cost.** If the living group is the one whose number is ahead, a follower of a promotion that it never knew of stops it meanwhile. Promote it again.
 
-**Checked.** A second, model-run reading found that no fix exists. [Two runs](q41-skewed-clocks-order-epochs.md) give both nodes the same
+**Tried and failed.** Two more rules were weighed. Always stopping both groups lets one stray replica stop
+production. Preferring the group with the later writes favours whichever a client reached last.
+
+**Checked.** A second, model-run reading found that no whole fix exists. [Two runs](q41-skewed-clocks-order-epochs.md) give both nodes the same
 inputs, so the same bytes in any format, with the promotions in opposite orders. To stop one group is wrong in one of them. To stop both
 lets any abandoned node stop a living group whose clocks are all right, and to stop neither leaves a replaced primary writing.

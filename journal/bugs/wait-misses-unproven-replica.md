@@ -9,12 +9,15 @@
 
 **Cause.** The backup is older than the replica's waiver, and the replica never grows too stale to answer.
 
-**Fix.** None yet. Naming the replica to `promote` with `--survivor` makes it count.
+**Fix.** In part. If the backup shows that the cluster has had tokens, `promote --dir` refuses until `--all-named` says that each joined
+replica is stopped or named with `--survivor`, which makes it count. The case that showed the bug passes so.
 
-**Test.** `TestAfterARestoreWaitCountsAReplicaThatServesWithoutProofAndJoinedLater` in `test/operations` is an expected
-failure.
+It stays open for a backup from before the first token, and for a restore that names no node, which is how a backup is tried out.
 
-**Cost.** None.
+**Test.** `TestAfterARestoreWaitCountsAReplicaThatServesWithoutProofAndJoinedLater` in `test/operations`, seen to fail without the fix.
+`TestAfterARestoreFromBeforeTheFirstTokenWaitCountsSuchAReplicaToo` is an expected failure.
+
+**Cost.** The restore of a cluster that has had tokens needs `--all-named`, as its other promotions do.
 
 **Tried and failed.** The backup has the same bytes whether or not such a replica joined later, even if it is from
 before the first token. So the only sound rule fails `wait` after every restore until an admin vouches, which breaks the
@@ -22,4 +25,4 @@ runbook's restore for the clusters that have no such replica. It was not built.
 
 **Checked.** A second, model-run reading found that the argument holds. The replica sends nothing, all who knew of it are lost, and the backup
 was written before it joined, so no format helps. `wait` must pass where no replica joined, and so it passes here. To make the waiver expire would
-break `serve_without_proof`. To ask for `--all-named` where the backup shows a token would miss the backups from before the first.
+break `serve_without_proof`.

@@ -26,3 +26,17 @@ func TestAVoterThatCrashesWhileAnotherIsDownWaitsForTheThird(t *testing.T) {
 	w.run(3 * time.Minute)
 	w.demandService("third that is back", false, append(others, leader))
 }
+
+func TestTwoVotersThatAreKilledWhileTheThirdIsDownWaitForIt(t *testing.T) {
+	eachTrioWithNotes(t, func(w trio) {
+		w.cutOff(w.third)
+		w.restart(w.leaver, time.Second)
+		w.restart(w.witness, time.Second)
+		w.run(time.Minute)
+		knownbug.Open(w.t, "crash-while-one-down", "take no part", func(t require.TestingT) {
+			require.False(t, w.leaver.core.Status().Doubting, "two voters with sound disks and memory take no part")
+		})
+		clear(w.cut)
+		w.converge()
+	})
+}
