@@ -5,18 +5,13 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 ## The argument fails, or covers only a part
 
 - lone-clock-misleads-undo: holds only for a node that never hears another. (a) A known doubt is dropped after 10 min of silence (shown): keep it until the own clock steps, and across restarts. (b) Writes between a start and the first report get no margin, though the roster has followers: doubt them afterwards. Neither has a test.
-- forced-token-hides-joined-replicas: a cost, not an impossibility. Ask at every promotion that covers no majority, or drop `token --force`, or record "no tokens" at founding and ask all other clusters. Nothing was built.
-- wait-misses-unproven-replica: its page names a sound rule, and declines it for cost. Its own test's backup shows a token, so the narrow rule would fix that case. plan.go:287 turns the question off for restores.
-- reboot-witnesses-lag: no rule gives both safety and availability, but waiting for every rostered follower (as copies do) closes it. At least wait for all listed relays.
-- rolled-back-voters-reuse-position: holds where no follower is known, or a running process is restored. "With its memory" has a known follower and a restart: waiting is a cost only.
+- reboot-witnesses-lag: only waiting for every rostered follower is left. One dead follower would then stop the group after each power loss.
 - past-seed-drops-old-mirror: holds against following again. Restore it paused, or name it in promote's plan.
 - q28: holds for L < W, and a real attempt failed for the band up to 1.25 W, where a window for each follower is left. The expected failure uses L < W, so it can never pass, and the band has no test.
 - slow-leader-refuses-reads: no proof and no new attempt. Judge a leader by measured progress against the others' links, or send huge entries ahead as shipments.
 - turkish-generated-column: holds for values. The dump is untried and has no expected failure. The test demands a stored İZ, which its page rules out.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table.
 - q46: holds for Dolt's format. Refusing JSON_TYPE on doubtful stored values is declined for cost.
-- skewed-promotions-both-write: the right order cannot be known, but two writers can be ended where a follower sees both; its page admits it. Its test demands that the abandoned one stop (impossible); it should demand that at most one writes, with a follower that sees both.
-- crash-while-one-down: holds for a reboot. The limit of eight starts has no argument, and neither it nor a restarted witness has an expected failure of its own.
 
 ## No claim that a fix is impossible
 

@@ -452,7 +452,7 @@ func TestABackupOnARelayBringsNoRevokedTokenBack(t *testing.T) {
 	exits(t, 0, "seed", "--node", primary.HTTP, backup)
 	exits(t, 0, "forget", "--node", primary.HTTP, token.ID)
 	require.NoError(t, errors.Join(primary.Stop(), relay.Wipe(), os.CopyFS(relay.Data, os.DirFS(backup))))
-	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	exits(t, 0, "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
 	start(t, c, relay)
 	assert.Empty(t, validTokens(t, relay))
 }
