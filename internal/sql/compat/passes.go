@@ -86,6 +86,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		typing.JSONType(),
 		planning.LargeLimits(),
 		functions.LastInsertID(),
+		functions.LoadedBytes(),
 		syntax.Locking(),
 		naming.LongUnions(),
 		syntax.Members(),

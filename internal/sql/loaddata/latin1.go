@@ -1,13 +1,11 @@
 package loaddata
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
-	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
@@ -45,35 +43,4 @@ func (r *Rows) isReadInCharsetOf(column *sql.Column) bool {
 	}
 	charset := scalar.TextCollation(column.Type).CharacterSet()
 	return charset != sql.CharacterSet_utf8mb4 && charset != sql.CharacterSet_utf8mb3
-}
-
-// These functions give a text that is made of all their arguments, or of the first.
-var (
-	madeOfAll   = strings.Fields("coalesce ifnull concat concat_ws")
-	madeOfFirst = strings.Fields("nullif ltrim rtrim left right substring substr mid substring_index replace lpad rpad repeat")
-)
-
-// passesVariableOn reports whether a text is made of the bytes of a field. One that a field only decides on is not.
-func passesVariableOn(ctx *sql.Context, value sql.Expression) bool {
-	sources := value.Children()
-	switch e := value.(type) {
-	case *expression.UserVar:
-		return true
-	case *expression.Case:
-		sources = functions.ResultsOfCase(e)
-	case sql.FunctionExpression:
-		switch name := e.FunctionName(); {
-		case name == "if":
-			sources = sources[1:]
-		case slices.Contains(madeOfFirst, name) || strings.HasPrefix(name, functions.TrimFunction):
-			sources = sources[:1]
-		case !slices.Contains(madeOfAll, name):
-			return false
-		}
-	default:
-		if len(sources) != 1 || !types.IsText(value.Type(ctx)) { // unlike what a correction has put around a text
-			return false
-		}
-	}
-	return slices.ContainsFunc(sources, func(source sql.Expression) bool { return passesVariableOn(ctx, source) })
 }

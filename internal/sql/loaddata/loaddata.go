@@ -132,7 +132,7 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 			continue
 		}
 		r.noteBytes(ctx, schema[column], r.node.SetExprs[column])
-		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema, strings.EqualFold(r.node.Charset, "binary"))
+		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
 		if err != nil {
 			return err
 		}
@@ -187,8 +187,7 @@ func (r *Rows) HasPages() bool {
 	return len(r.assignments) == 0 && !slices.ContainsFunc(r.targets, func(t target) bool { return t.variable != "" })
 }
 
-// inSchemaOrder also has a CONVERT read a field of a binary file as bytes.
-func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema, isBinary bool) (sql.Expression, error) {
+func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema) (sql.Expression, error) {
 	value, _, err := trees.Expr(ctx, value,
 		func(_ *sql.Context, e sql.Expression) (sql.Expression, trees.TreeIdentity, error) {
 			switch e := e.(type) {
@@ -196,10 +195,6 @@ func inSchemaOrder(ctx *sql.Context, value sql.Expression, schema sql.Schema, is
 				return e.WithIndex(schema.IndexOfColName(e.Name())), trees.NewTree, nil
 			case *plan.Subquery:
 				return nil, trees.SameTree, errors.New("the SET clause of LOAD DATA cannot have a subquery")
-			}
-			if isBinary && functions.NamesCharset(e) && passesVariableOn(ctx, e.Children()[0]) {
-				ofBytes, err := e.WithChildren(ctx, scalar.CastTo(e.Children()[0], types.MediumBlob))
-				return ofBytes, trees.NewTree, err
 			}
 			return e, trees.SameTree, nil
 		})
@@ -290,9 +285,6 @@ func (r *Rows) assign(ctx *sql.Context, text string, fields []field, whole sql.R
 			return err
 		}
 		from := scalar.SourceType(ctx, set.value)
-		if text, isText := value.(string); isText && r.isReadInCharsetOf(schema[set.column]) && passesVariableOn(ctx, set.value) {
-			value, from = []byte(text), types.MediumBlob
-		}
 		if whole[set.column], err = convert(ctx, schema[set.column], value, from); err != nil {
 			return err
 		}
@@ -336,10 +328,13 @@ func isNumeric(t sql.Type) bool { return types.IsNumber(t) && !types.IsBit(t) }
 // convert fits a value to its column, with the rules for text that comes from a file.
 func convert(ctx *sql.Context, column *sql.Column, value any, from sql.Type) (any, error) {
 	text, isText := value.(string)
+	if data, isBytes := value.([]byte); isBytes {
+		text, isText = string(data), from != types.LongBlob
+	}
 	if isText && (text == "" && !types.IsText(column.Type) || isNumeric(column.Type) && strings.TrimSpace(text) == "") {
 		value = nil
 	}
-	if types.IsTextOnly(column.Type) && !utf8.ValidString(text) {
+	if types.IsTextOnly(column.Type) && !coerce.IsBinary(from) && !utf8.ValidString(text) {
 		return nil, fmt.Errorf("column %s: %.40q is not UTF-8; name the file's encoding with CHARACTER SET",
 			column.Name, text)
 	}

@@ -9,9 +9,6 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
@@ -32,6 +29,9 @@ func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
 		{"TEXT CHARACTER SET utf16", "1\t0\n", "CHARACTER SET binary (id, @v) SET v = CASE @v WHEN '0' THEN HEX(@v) END", "00330030"},
 		{"TEXT CHARACTER SET latin1", "1\t\xc3\xa9 \n", "CHARACTER SET binary (id, @v) SET v = NULLIF(TRIM(@v), '')", "C3A9"},
 		{"TEXT", "1\t\xe9\n2\t\xc3\xa9\n3\t\\N\n", "CHARACTER SET binary (id, @v) SET v = CONVERT(@v USING latin1)", "C3A9; C383C2A9; NULL"},
+		{"TEXT", "1\tab\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(UPPER(@V), UPPER('c'))", "616243"},
+		{"BLOB", "1\t\xc3\xa9\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(LEFT(@v, 1), CHAR_LENGTH(@v))", "C332"},
+		{"INT", "1\t12\n2\t\n", "CHARACTER SET binary (id, @v) SET v = IF(id, @v, 0)", "C; NULL"},
 		{"BLOB", "1\t\xe9\x81\n", "CHARACTER SET latin1", "E981"},
 		{"VARCHAR(9)", "1\t\xc3\x81\x80\n2\t\xc3\xa9\n", "CHARACTER SET latin1", "C383C281E282AC; C383C2A9"},
 		{"TEXT", "1\xa7\xe9\n", "CHARACTER SET latin1 FIELDS TERMINATED BY '§' (id, @v) SET v = @v", "C3A9"},
@@ -62,15 +62,4 @@ func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
 		assert.Regexp(t, "^"+load.want+"$", answer+c.ask("SELECT HEX(v) FROM loaded ORDER BY id"), "%.30q %s", load.file, load.clauses)
 		c.must("DROP TABLE loaded")
 	}
-}
-
-func TestAVariableOfABinaryLoadIsBytes(t *testing.T) {
-	c := serve(t, Options{Node: newNode(t)}).withTable()
-	mysql.RegisterReaderHandler("letters", func() io.Reader { return strings.NewReader("abc\n") })
-	defer mysql.DeregisterReaderHandler("letters")
-	c.must("CREATE TABLE loaded (v TEXT)",
-		"LOAD DATA LOCAL INFILE 'Reader::letters' INTO TABLE loaded CHARACTER SET binary (@v) SET v = UPPER(@v)")
-	knownbug.Open(t, "binary-load-convert-loses-bytes", `"ABC"`, func(t require.TestingT) {
-		assert.Equal(t, "abc", c.ask("SELECT v FROM loaded"))
-	})
 }
