@@ -135,9 +135,9 @@ func TestAFirstRunUsesUpNeitherKeysNorBytes(t *testing.T) {
 	client.expect("SELECT SUM(v) FROM tiles", "32")
 }
 
-func TestASecondRunUsesTheKeysOfTheFirstUnlessARivalHasOne(t *testing.T) {
+func TestASecondRunUsesTheKeysOfTheFirstUnlessARivalHasPassedThem(t *testing.T) {
 	for _, key := range []string{"PRIMARY KEY", "UNIQUE"} {
-		for rival, want := range map[string]string{"120": "1,2,7,120,121", "2": "2,7,8,9,10"} {
+		for rival, want := range map[string]string{"100": "7,100,101,102,103", "-1": "-1,1,2,7,8", "2": "2,7,8,9,10"} {
 			server := serve(t, Options{Node: newNode(t)})
 			client, other, copied := server.withTable(), server.connect("db"), make(chan string)
 			other.must("CREATE TABLE n (id TINYINT AUTO_INCREMENT "+key+", v INT)", "INSERT INTO t VALUES (3, 0), (4, 0)",

@@ -53,10 +53,6 @@ type drawn struct {
 	rows uint64
 	// A value is offset plus a multiple of step, which is zero before the first draw.
 	step, offset uint64
-	// given is above the values that the statement has chosen itself.
-	given uint64
-	// below is zero unless the values are spare ones, and then the table's next value when they were taken.
-	below uint64
 }
 
 // maxRowsAhead bounds a draw for a statement whose rows are not counted.
@@ -86,23 +82,12 @@ func (t *Table) draws() *drawn {
 	return &t.root.drawn
 }
 
-// noteGiven takes a value that the statement has chosen itself.
-func (t *Table) noteGiven(value uint64) {
-	d := t.draws()
-	d.given = max(d.given, successor(value))
-	t.root.store.Counters.Skip(t.name, successor(value))
-}
-
 func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
 	d := t.draws()
 	if d.step == 0 {
 		d.step, d.offset = seriesOf(ctx)
 	}
-	if d.below == 0 || table.autoIncrement > d.below {
-		d.next = max(d.next, table.autoIncrement)
-	} else {
-		d.next = max(d.next, d.given)
-	}
+	d.next = max(d.next, table.autoIncrement)
 	if d.next >= d.end || d.gap() >= d.end-d.next {
 		if err := t.draw(ctx, table); err != nil {
 			return 0, err
@@ -119,8 +104,8 @@ func (t *Table) nextValue(ctx *sql.Context, table *contents) (uint64, error) {
 func (t *Table) draw(ctx *sql.Context, table *contents) error {
 	d := &t.root.drawn
 	d.rows = max(d.rows, 1)
-	if found, err := t.drawSpare(ctx, table); found || err != nil {
-		return err
+	if t.drawSpare(table) {
+		return nil
 	}
 	want := Draw{
 		Table: t.name, AtLeast: max(d.next, table.autoIncrement), Count: d.rows * d.step, Limit: table.layout.MaxAutoIncrement,
@@ -131,9 +116,24 @@ func (t *Table) draw(ctx *sql.Context, table *contents) error {
 	}
 	first, err := t.root.store.Counters.Draw(ctx, want, renamed)
 	if err == nil {
-		d.next, d.end, d.rows, d.below = first, first+want.Count, min(2*d.rows, maxRowsAhead), 0
+		d.next, d.end, d.rows = first, first+want.Count, min(2*d.rows, maxRowsAhead)
 	}
 	return err
+}
+
+// drawSpare takes values that an earlier run of the statement drew. They must be above those of the rows that this run can
+// see, or a row would have a lower key than the one that it was computed from.
+func (t *Table) drawSpare(table *contents) (found bool) {
+	for d := &t.root.drawn; ; {
+		from, to := t.root.store.Counters.Spare(t.name)
+		if to == 0 {
+			return false
+		}
+		if from >= table.autoIncrement && (to-from)/d.step >= d.rows {
+			d.next, d.end = from, to
+			return true
+		}
+	}
 }
 
 // gap is the distance from next to a value of the series.
@@ -211,11 +211,7 @@ func nextAfter(l *layout.Layout, row layout.Row) uint64 {
 		return 1
 	}
 	column := &l.Columns[l.AutoIncrement]
-	return nextAfterField(column, row.At(column.Place))
-}
-
-func nextAfterField(column *layout.Column, field []byte) uint64 {
-	switch e := column.Codec.Encoding; {
+	switch e, field := column.Codec.Encoding, row.At(column.Place); {
 	case field == nil:
 		return 1
 	case e == tuple.Float32 || e == tuple.Float64:
@@ -257,7 +253,7 @@ func (t *Table) GetNextAutoIncrementValue(ctx *sql.Context, given any) (uint64, 
 	}
 	value := converted.(uint64)
 	if table.layout.AutoIncrement < 0 || value <= table.layout.MaxAutoIncrement { // else the row is about to be refused
-		t.noteGiven(value)
+		t.root.store.Counters.Skip(t.name, successor(value))
 	}
 	return value, nil
 }
