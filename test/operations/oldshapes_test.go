@@ -9,15 +9,19 @@ import (
 )
 
 // db34dfc stored MySQL's raw bytes of Bonn exactly as it stored parcel 2, which was given as a text and lies off Somalia.
-// So that row stands in for the raw one, and no reading of the stored bytes alone is right for both.
-func TestAShapeThatAnEarlierReleaseLoadedAsRawBytesKeepsItsPlace(t *testing.T) {
+// So that row stands for both, and only a refusal is wrong for neither.
+func TestAShapeThatAnEarlierReleaseLoadedAsRawBytesIsNotPutElsewhere(t *testing.T) {
 	t.Parallel()
 	c := release{"db34dfc", 3, 2}.open(t)
 	start(t, c, c.Nodes()...)
 	var longitude string
 	db := connect(t, c.Node("primary-1").DSN("atlas"))
-	require.NoError(t, db.QueryRow("SELECT ST_Longitude(spot) FROM parcels WHERE id = 2").Scan(&longitude))
-	knownbug.Open(t, "raw-shapes-stay-mirrored", `actual  : "50.7"`, func(t require.TestingT) {
-		require.Equal(t, "7.1", longitude)
+	require.NoError(t, db.QueryRow("SELECT id FROM parcels WHERE id = 2").Scan(new(int)))
+	err := db.QueryRow("SELECT ST_Longitude(spot) FROM parcels WHERE id = 2").Scan(&longitude)
+	if err == nil {
+		require.Equal(t, "50.7", longitude, "of the shape that was given as a text")
+	}
+	knownbug.Open(t, "raw-shapes-stay-mirrored", "Bonn lies off Somalia", func(t require.TestingT) {
+		require.Error(t, err, "Bonn lies off Somalia")
 	})
 }
