@@ -32,6 +32,7 @@ func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
 		{"TEXT", "1\tab\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(UPPER(@V), UPPER('c'))", "616243"},
 		{"BLOB", "1\t\xc3\xa9\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(LEFT(@v, 1), CHAR_LENGTH(@v))", "C332"},
 		{"INT", "1\t12\n2\t\n", "CHARACTER SET binary (id, @v) SET v = IF(id, @v, 0)", "C; NULL"},
+		{"TEXT", "1\t65\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(ST_X(POINT(TRIM(@v), 0)), CHAR(@v))", "363541"},
 		{"BLOB", "1\t\xe9\x81\n", "CHARACTER SET latin1", "E981"},
 		{"VARCHAR(9)", "1\t\xc3\x81\x80\n2\t\xc3\xa9\n", "CHARACTER SET latin1", "C383C281E282AC; C383C2A9"},
 		{"TEXT", "1\xa7\xe9\n", "CHARACTER SET latin1 FIELDS TERMINATED BY '§' (id, @v) SET v = @v", "C3A9"},

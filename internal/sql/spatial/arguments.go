@@ -6,6 +6,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/spatial/geometry"
@@ -50,7 +51,11 @@ func (a *arguments) invalid() any {
 }
 
 func (a *arguments) number(i int) float64 {
-	v, _, err := types.Float64.Convert(a.ctx, a.values[i])
+	given := a.values[i]
+	if digits, isBytes := given.([]byte); isBytes && isReadOrComputed(a.call.args[i]) { // and so no literal such as 0x41
+		given = string(digits)
+	}
+	v, _, err := types.Float64.Convert(a.ctx, given)
 	if sql.ErrTruncatedIncorrect.Is(err) {
 		a.ctx.Warn(1292, "%v", err)
 	} else {
@@ -58,6 +63,16 @@ func (a *arguments) number(i int) float64 {
 	}
 	number, _ := v.(float64)
 	return number
+}
+
+func isReadOrComputed(e sql.Expression) bool {
+	switch e := e.(type) {
+	case *expression.GetField:
+		return e.Name() != "" // or it stands for a literal, in package literals
+	case *expression.UserVar, *plan.Subquery:
+		return true
+	}
+	return len(e.Children()) > 0
 }
 
 // integer rounds as MySQL does: text is cut off, a float goes to the even neighbour, and a decimal away from zero.

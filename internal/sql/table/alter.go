@@ -30,7 +30,7 @@ func (t *Table) alter(ctx *sql.Context, change func(*layout.Definition) error) e
 	if next.layout, err = definition.Build(); err != nil {
 		return err
 	}
-	if err := checkCollations(ctx, table.layout, next.layout); err != nil {
+	if err := checkAgainstQueries(ctx, table.layout, next.layout); err != nil {
 		return err
 	}
 	next.maps = next.maps[:1]

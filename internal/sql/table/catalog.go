@@ -66,7 +66,7 @@ func (r *Root) CreateTable(
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkFormulaOrder(l), checkCollations(ctx, nil, l)); err != nil {
+	if err := cmp.Or(checkFormulaOrder(l), checkAgainstQueries(ctx, nil, l)); err != nil {
 		return err
 	}
 	if err := r.store.Counters.Restart(ctx, name); err != nil {

@@ -1,41 +1,93 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/tabledef"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// checkCollations refuses a new check, default or formula that a query would compute otherwise. One that the old layout has
-// stays, so that its table can still be changed, unless a column that it reads turns Turkish. old is nil for a new table.
-func checkCollations(ctx *sql.Context, old, next *layout.Layout) error {
+// checkAgainstQueries refuses a new check, default or formula that a query would compute otherwise. One that the old layout has
+// stays, so that its table can still be changed, unless the new type of a column makes the difference. old is nil for a new table.
+func checkAgainstQueries(ctx *sql.Context, old, next *layout.Layout) error {
 	known := expressionsOf(old)
-	for _, text := range expressionsOf(next) {
-		err := tabledef.CheckCollations(ctx, next.PlainColumns(), text)
-		if err != nil && (!slices.Contains(known, text) || errors.Is(err, tabledef.ErrTurkishCases) &&
-			!errors.Is(tabledef.CheckCollations(ctx, old.PlainColumns(), text), tabledef.ErrTurkishCases)) {
+	for _, e := range expressionsOf(next) {
+		before := slices.IndexFunc(known, func(other storedExpression) bool { return other.text == e.text })
+		err := tabledef.CheckCollations(ctx, next.PlainColumns(), e.text)
+		if err != nil && (before < 0 || errors.Is(err, tabledef.ErrTurkishCases) &&
+			!errors.Is(tabledef.CheckCollations(ctx, old.PlainColumns(), e.text), tabledef.ErrTurkishCases)) {
+			return err
+		}
+		differed := func(other storedExpression) bool { return other.text == e.text && other.checkValues(ctx, old) != nil }
+		err = e.checkValues(ctx, next)
+		isCopied := before < 0 && errors.Is(err, tabledef.ErrStaleSpelling) // since one that is given has been spelt anew
+		if err != nil && !isCopied && !slices.ContainsFunc(known, differed) {
 			return err
 		}
 	}
 	return nil
 }
 
-func expressionsOf(l *layout.Layout) (texts []string) {
+type storedExpression struct {
+	text string
+	// to is the type of the column that gets the value, and nil for a check.
+	to sql.Type
+}
+
+func (e storedExpression) checkValues(ctx *sql.Context, l *layout.Layout) error {
+	columns := l.PlainColumns()
+	for i, column := range columns {
+		column.Extra = string(l.Columns[i].Bounds)
+	}
+	return tabledef.CheckValues(ctx, columns, e.text, e.to)
+}
+
+func expressionsOf(l *layout.Layout) (found []storedExpression) {
 	if l == nil {
 		return nil
 	}
 	for _, column := range l.Columns {
 		if column.Generated || strings.HasPrefix(column.Default, "(") {
-			texts = append(texts, column.Default)
+			found = append(found, storedExpression{column.Default, column.Codec.Type})
 		}
 	}
 	for _, check := range l.Message.Checks {
-		texts = append(texts, check.Expression)
+		found = append(found, storedExpression{text: check.Expression})
 	}
-	return texts
+	return found
+}
+
+// asShown gives a stored expression as the running statement is to see it: see tabledef.WithOrdinaryCases.
+func asShown(ctx *sql.Context, l *layout.Layout, text string) string {
+	if !isShowing(ctx) {
+		return text
+	}
+	return tabledef.WithOrdinaryCases(ctx, l.PlainColumns(), text)
+}
+
+// shownSchema is the layout's, with its expressions asShown.
+func (t *Table) shownSchema(ctx *sql.Context, l *layout.Layout) sql.Schema {
+	schema := l.Schema(t.database, t.name)
+	for i, column := range schema {
+		if value := cmp.Or(column.Generated, column.Default); value != nil {
+			*value = *sql.NewUnresolvedColumnDefaultValue(asShown(ctx, l, l.Columns[i].Default))
+		}
+	}
+	return layout.InSessionZone(ctx, schema)
+}
+
+func isShowing(ctx *sql.Context) (shows bool) {
+	if ctx != nil {
+		if session, ours := ctx.Session.(hook.Session); ours {
+			_, shows = session.Statement().(*sqlparser.Show)
+		}
+	}
+	return shows
 }

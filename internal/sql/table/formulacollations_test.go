@@ -1,16 +1,17 @@
 package table
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/sqltypes"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -19,7 +20,7 @@ func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
 	s := newFixture(t).open(chunk.Addr{})
 	s.must("CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9) COLLATE utf8mb4_general_ci, n INT)",
 		"CREATE UNIQUE INDEX small ON t ((LOWER(name)))")
-	require.NoError(t, s.redefine(s.ctx, "t", withTurkishColumns(t, s.table("t").currentLayout(), 1, 3)))
+	s.redefineAsBefore("t", withTurkishColumns(1, 3))
 
 	const lookup = "SELECT id FROM t WHERE LOWER(name) = 'ırmak'"
 	s.must("INSERT INTO t VALUES (1, 'IRMAK', 0), (2, 'İZ', 0)")
@@ -35,22 +36,51 @@ func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
 	assert.Equal(t, "2", s.ask("SELECT id FROM t"))
 }
 
-func TestAnOlderTurkishFormulaAgreesWithAQuery(t *testing.T) {
+func TestAnOlderTurkishFormulaIsShownAsWhatItComputes(t *testing.T) {
 	s := newFixture(t).open(chunk.Addr{})
-	s.must("CREATE TABLE t (name VARCHAR(9), capitals VARCHAR(9) AS (UPPER(name)) STORED)")
-	require.NoError(t, s.redefine(s.ctx, "t", withTurkishColumns(t, s.table("t").currentLayout(), 0, 1)))
-	s.must("INSERT INTO t (name) VALUES ('iz')")
-	knownbug.Open(t, "turkish-generated-column", `actual  : "İZ,IZ"`, func(t require.TestingT) {
-		assert.Equal(t, "İZ,İZ", s.ask("SELECT UPPER(name), capitals FROM t"))
-	})
+	s.must(`CREATE TABLE t (name VARCHAR(9), capitals VARCHAR(9) AS (UPPER(name)) STORED,
+		small VARCHAR(9) DEFAULT (LOWER(UPPER(IFNULL(name, 'i')))), CONSTRAINT c CHECK (UPPER(name) <> 'İZ'))`,
+		"CREATE INDEX large ON t ((UPPER(name)))")
+	s.redefineAsBefore("t", withTurkishColumns(0, 1, 2, 3))
+	const insert, row = "INSERT INTO t (name) VALUES ('iz')", "iz,IZ,iz"
+	s.must(insert)
+	assert.Equal(t, row, s.ask("SELECT * FROM t"))
+
+	dump := s.showCreate("t")
+	_, formula, _ := strings.Cut(dump, "GENERATED ALWAYS AS ")
+	formula, _, _ = strings.Cut(formula, " STORED")
+	assert.Equal(t, "IZ", s.ask("SELECT "+formula+" FROM t"))
+	columns, rest, _ := strings.Cut(dump, "KEY `large`") // which only a whole server takes in CREATE TABLE
+	key, rest, _ := strings.Cut(rest, ",\n")
+	s.must("DROP TABLE t", columns+rest, "CREATE INDEX large ON t"+key, insert)
+	assert.Equal(t, row, s.ask("SELECT * FROM t"))
 }
 
-func withTurkishColumns(t *testing.T, l *layout.Layout, positions ...int) *contents {
-	definition := l.Definition()
-	for _, position := range positions {
-		definition.SetType(position, types.MustCreateString(sqltypes.VarChar, 9, sql.Collation_utf8mb4_turkish_ci))
+// showing is a session whose statement is a SHOW.
+type showing struct {
+	sql.Session
+	corrected
+}
+
+type corrected = hook.Session
+
+func (showing) Statement() sqlparser.Statement { return &sqlparser.Show{} }
+
+func (showing) TakeResultNotes() *hook.ResultNotes { return nil }
+
+func (showing) ViewMentions(string) bool { return false }
+
+func (s *session) showCreate(table string) string {
+	plain := s.ctx.Session
+	s.ctx.Session = showing{Session: plain}
+	defer func() { s.ctx.Session = plain }()
+	return strings.TrimPrefix(s.ask("SHOW CREATE TABLE "+table), table+",")
+}
+
+func withTurkishColumns(positions ...int) func(*layout.Definition) {
+	return func(d *layout.Definition) {
+		for _, position := range positions {
+			d.SetType(position, types.MustCreateString(sqltypes.VarChar, 9, sql.Collation_utf8mb4_turkish_ci))
+		}
 	}
-	turkish, err := definition.Build()
-	require.NoError(t, err)
-	return emptyContents(turkish)
 }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
@@ -28,10 +28,30 @@ func TestAFractionThatDoltLeftInANarrowedColumnIsCut(t *testing.T) {
 	text, err := coerce.Text(s.ctx, value, codec.Type)
 	require.NoError(t, err)
 	require.Equal(t, shown.ToString(), text)
+}
 
-	copied, err := scalar.Destination{Type: codec.Type}.Fit(s.ctx, value, codec.Type)
-	require.NoError(t, err)
-	knownbug.Open(t, "dolt-narrowed-time-shows-next-day", "2025-01-01 00:00:00", func(t require.TestingT) {
-		require.Equal(t, text, copied.(time.Time).Format(time.DateTime))
-	})
+func TestANarrowedTimeIsCopiedAndComputedWithAsItIsShown(t *testing.T) {
+	s := newFixture(t).open(chunk.Addr{})
+	s.must("CREATE TABLE t (id INT PRIMARY KEY, at DATETIME(6), other DATETIME, day DATE)",
+		"INSERT INTO t (id, at) VALUES (1, '2024-12-31 23:59:59.9997')")
+	s.redefineAsBefore("t", func(d *layout.Definition) { d.SetType(1, types.Datetime) })
+	s.must("CREATE TABLE twin (at DATETIME, fine DATETIME(3), day DATE, n BIGINT)", "INSERT INTO twin SELECT at, at, at, at FROM t",
+		"UPDATE t SET other = at")
+	const shown = "2024-12-31 23:59:59"
+	for query, want := range map[string]string{
+		"SELECT * FROM twin":  shown + "," + shown + ".000,2024-12-31,20241231235959",
+		"SELECT other FROM t": shown,
+		"SELECT CONCAT(at) FROM (SELECT at FROM t UNION SELECT at FROM t) u":           shown,
+		"SELECT CONCAT(MAX(at)) FROM (SELECT at FROM t UNION SELECT day FROM t) u":     shown,
+		"SELECT CONCAT(MAX(at)) FROM (SELECT at FROM t UNION SELECT fine FROM twin) u": shown + ".000",
+		"SELECT CONCAT(MAX(at)) FROM (SELECT at FROM t UNION SELECT NULL) u":           shown,
+	} {
+		assert.Equal(t, want, s.ask(query), query)
+	}
+	for _, same := range []string{
+		"at + INTERVAL 0 DAY", "CAST(at AS DATETIME)", "TIMESTAMP(at)", "COALESCE(at, day)", "COALESCE(at, other)", "IFNULL(at, other)",
+		"IF(id, at, other)", "CASE WHEN id THEN at END", "GREATEST(at, at)", "MAX(at)", "(SELECT at FROM t)", "NULLIF(at, day)",
+	} {
+		assert.Equal(t, shown, s.ask("SELECT CONCAT("+same+") FROM t"), same)
+	}
 }

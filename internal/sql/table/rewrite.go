@@ -84,7 +84,7 @@ func (t *Table) rewrite(ctx *sql.Context, table *contents, definition *layout.De
 	definition.UseTodaysEncodings()
 	l, err := definition.Build()
 	if err == nil {
-		err = checkCollations(ctx, table.layout, l)
+		err = checkAgainstQueries(ctx, table.layout, l)
 	}
 	if err != nil {
 		return err

@@ -95,7 +95,9 @@ func (t *Table) Comment() string { return t.currentLayout().Message.Comment }
 // Schema implements sql.Table.
 func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 	l := t.currentLayout()
-	if t.schemaOf == l {
+	if isShowing(ctx) && t.projection == nil {
+		return t.shownSchema(ctx, l)
+	} else if t.schemaOf == l {
 		return layout.InSessionZone(ctx, t.schema)
 	}
 	schema := l.Schema(t.database, t.name)
@@ -181,10 +183,11 @@ func (t *Table) DataLength(ctx *sql.Context) (uint64, error) {
 }
 
 // GetChecks implements sql.CheckTable.
-func (t *Table) GetChecks(*sql.Context) (checks []sql.CheckDefinition, err error) {
-	for _, check := range t.currentLayout().Message.Checks {
+func (t *Table) GetChecks(ctx *sql.Context) (checks []sql.CheckDefinition, err error) {
+	l := t.currentLayout()
+	for _, check := range l.Message.Checks {
 		checks = append(checks, sql.CheckDefinition{
-			Name: check.Name, CheckExpression: check.Expression, Enforced: check.Enforced, IsNotValid: check.NotValid,
+			Name: check.Name, CheckExpression: asShown(ctx, l, check.Expression), Enforced: check.Enforced, IsNotValid: check.NotValid,
 		})
 	}
 	return checks, nil

@@ -50,10 +50,7 @@ func Text(ctx *sql.Context, value any, typ sql.Type) (string, error) {
 	case *apd.Decimal:
 		return decimalText(v, typ)
 	case time.Time:
-		if datetime, ok := typ.(sql.DatetimeType); ok { // of which Dolt may have left further digits
-			v = v.Truncate(calendar.Unit(datetime.Precision()))
-		}
-		return momentText(ctx, v, typ)
+		return momentText(ctx, withShownDigits(v, typ), typ)
 	case types.Timespan:
 		return string(AppendTime(nil, v, typ)), nil
 	case sql.JSONWrapper:
@@ -161,4 +158,20 @@ func momentText(ctx *sql.Context, moment time.Time, typ sql.Type) (string, error
 		text = "000"[digits-1:] + text
 	}
 	return text, err
+}
+
+// AsShown is for a value that is about to be rounded. Dolt leaves the further digits of a time when it narrows its column, and
+// cuts them when it prints. Any other value stays as it is.
+func AsShown(value any, typ sql.Type) any {
+	if moment, ok := value.(time.Time); ok && moment.Nanosecond() != 0 {
+		return withShownDigits(moment, typ)
+	}
+	return value
+}
+
+func withShownDigits(moment time.Time, typ sql.Type) time.Time {
+	if datetime, ok := typ.(sql.DatetimeType); ok {
+		return moment.Truncate(calendar.Unit(datetime.Precision()))
+	}
+	return moment
 }

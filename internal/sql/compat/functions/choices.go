@@ -167,9 +167,17 @@ func OfOneType(ctx *sql.Context, results ...sql.Expression) []sql.Expression {
 	for i, e := range results {
 		if own := e.Type(ctx); typ != nil && !own.Equals(typ) && !(types.IsTextOnly(own) && types.IsTextOnly(typ)) {
 			results[i] = scalar.CastTo(e, typ)
+		} else if mayHaveHiddenDigits(ctx, e) {
+			results[i] = scalar.CastTo(e, own)
 		}
 	}
 	return results
+}
+
+// mayHaveHiddenDigits picks a column whose time the engine's choice would round: see coerce.AsShown.
+func mayHaveHiddenDigits(ctx *sql.Context, e sql.Expression) bool {
+	typ, ok := e.Type(ctx).(sql.DatetimeType)
+	return ok && !types.IsDateType(typ) && plantree.IsOfType[*expression.GetField](e) && !hook.IsDefining(ctx)
 }
 
 // changesBesideNull picks the types that the engine would give up for another, if a NULL is among the results.

@@ -21,6 +21,7 @@ import (
 // The engine's sums and differences of dates misread their arguments (see operand.go), lose fractions of a second,
 // overflow after 292 years and have the wrong types. It lacks several of the functions.
 func DateArithmetic() hook.Correction {
+	firstTwo := []int{0, 1}
 	subtime := Formula{Names: "subtime addtime", Fewest: 2, Most: 2, Result: addTimeType, Evaluate: addTime}
 	return hook.Correction{
 		Name: "datearithmetic", Tokens: quoteIntervalUnits, Syntax: restateDateArithmetic,
@@ -29,12 +30,12 @@ func DateArithmetic() hook.Correction {
 			Formula{Names: "timestamp", Fewest: 1, Most: 2, Result: scalar.DatetimeLike, Evaluate: timestamp},
 			Formula{Names: "timediff", Fewest: 2, Most: 2, Result: scalar.TimeLike, Evaluate: timeDiff},
 			Formula{Names: "datediff", Fewest: 2, Most: 2, Result: AlwaysOf(types.Int64), Evaluate: dateDiff},
-			Formula{Names: "from_days", Fewest: 1, Most: 1, Result: AlwaysOf(types.Date), Evaluate: fromDays},
-			Formula{Names: "makedate", Fewest: 2, Most: 2, Result: AlwaysOf(types.Date), Evaluate: makeDate},
-			Formula{Names: "maketime", Fewest: 3, Most: 3, Result: scalar.TimeLike, Evaluate: makeTime},
+			Formula{Names: "from_days", Fewest: 1, Most: 1, Result: AlwaysOf(types.Date), Evaluate: fromDays, counts: firstTwo[:1]},
+			Formula{Names: "makedate", Fewest: 2, Most: 2, Result: AlwaysOf(types.Date), Evaluate: makeDate, counts: firstTwo},
+			Formula{Names: "maketime", Fewest: 3, Most: 3, Result: scalar.TimeLike, Evaluate: makeTime, counts: firstTwo},
 			Formula{Names: "sec_to_time", Fewest: 1, Most: 1, Result: scalar.TimeLike, Evaluate: secToTime},
-			Formula{Names: "period_add", Fewest: 2, Most: 2, Result: AlwaysOf(types.Int64), Evaluate: periods},
-			Formula{Names: "period_diff", Fewest: 2, Most: 2, Result: AlwaysOf(types.Int64), Evaluate: periods},
+			Formula{Names: "period_add", Fewest: 2, Most: 2, Result: AlwaysOf(types.Int64), Evaluate: periods, counts: firstTwo},
+			Formula{Names: "period_diff", Fewest: 2, Most: 2, Result: AlwaysOf(types.Int64), Evaluate: periods, counts: firstTwo},
 		), intervalFunction("date_add", "date_add"), intervalFunction("adddate", "date_add"),
 			intervalFunction("date_sub", "date_sub"), intervalFunction("subdate", "date_sub"),
 			sql.FunctionN{Name: timestampDiffFunction, Fn: newTimestampDiff}),
@@ -98,6 +99,9 @@ func intervalFunction(name, meaning string) sql.Function {
 		sum := intervalSum{units, meaning == "date_sub"}
 		layout := strings.ToUpper(meaning) + "(%s, INTERVAL %s " + unit + ")"
 		f := Formula{Names: meaning, Fewest: 2, Most: 2, Result: sum.typ, Evaluate: sum.eval, format: laidOut(layout)}
+		if len(units) == 1 && units[0] != "SECOND" {
+			f.counts = []int{1}
+		}
 		return f.call(ctx, args[0], count)
 	}}
 }
@@ -157,11 +161,7 @@ func ConstantInterval(ctx *sql.Context, e *expression.Interval) (interval calend
 }
 
 func (s intervalSum) eval(c *Evaluation) (any, error) {
-	count := c.Args[1]
-	if len(s.units) == 1 && s.units[0] != "SECOND" {
-		count = c.whole(1)
-	}
-	interval, ok := s.interval(c.Ctx, count)
+	interval, ok := s.interval(c.Ctx, c.Args[1])
 	if coerce.IsTimespan(c.typ) {
 		clock, valid := c.Args[0].Time(c.Ctx)
 		sum, limit := clock.Microseconds()+interval.Microseconds, calendar.MaxTime.Microseconds()
@@ -289,14 +289,14 @@ func timestamp(c *Evaluation) (any, error) {
 }
 
 func fromDays(c *Evaluation) (any, error) {
-	if date, ok := calendar.FromDays(c.whole(0).Integer(c.Ctx)); ok {
+	if date, ok := calendar.FromDays(c.Args[0].Integer(c.Ctx)); ok {
 		return date, nil
 	}
 	return nil, nil
 }
 
 func makeDate(c *Evaluation) (any, error) {
-	year, day := c.whole(0).Integer(c.Ctx), c.whole(1).Integer(c.Ctx)
+	year, day := c.Args[0].Integer(c.Ctx), c.Args[1].Integer(c.Ctx)
 	if year >= 0 && year < 100 {
 		year = int64(calendar.FullYear(int(year)))
 	}
@@ -309,7 +309,7 @@ func makeDate(c *Evaluation) (any, error) {
 }
 
 func makeTime(c *Evaluation) (any, error) {
-	hours, minutes, rest := c.whole(0).Integer(c.Ctx), c.whole(1).Integer(c.Ctx), c.Args[2].Microseconds(c.Ctx)
+	hours, minutes, rest := c.Args[0].Integer(c.Ctx), c.Args[1].Integer(c.Ctx), c.Args[2].Microseconds(c.Ctx)
 	if minutes < 0 || minutes > 59 || rest < 0 || rest >= time.Minute.Microseconds() {
 		return nil, nil
 	}
@@ -336,7 +336,7 @@ func periods(c *Evaluation) (any, error) {
 		}
 		return year*12 + month - 1
 	}
-	result, second := monthsOf(c.whole(0).Integer(c.Ctx)), c.whole(1).Integer(c.Ctx)
+	result, second := monthsOf(c.Args[0].Integer(c.Ctx)), c.Args[1].Integer(c.Ctx)
 	if c.name == "period_diff" {
 		result -= monthsOf(second)
 	} else {

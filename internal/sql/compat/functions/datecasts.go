@@ -143,6 +143,11 @@ func ConvertOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transf
 		return !isStar && child.Resolved() && (scalar.IsMoment(child.Type(ctx)) || types.IsJSON(child.Type(ctx)))
 	}
 	convert := wantedOperands(ctx, e)
+	if isCallOf(e, "char") && !hook.IsDefining(ctx) { // which takes any bytes for a literal such as 0x41
+		convert, needsIt = &operandAsText, func(child sql.Expression) bool {
+			return child.Resolved() && scalar.IsBytes(child.Type(ctx)) && !scalar.IsLiteralValue(child)
+		}
+	}
 	if convert == nil {
 		return e, transform.SameTree, nil
 	}

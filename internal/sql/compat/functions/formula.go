@@ -43,6 +43,8 @@ type Formula struct {
 	castLength int
 	// heedsLanguage marks one whose letters are those of a Turkish collation.
 	heedsLanguage bool
+	// counts are the positions of the arguments that Evaluate reads as integers.
+	counts []int
 	// A formula has compute if it reads its arguments as texts and numbers, and evaluate if as dates and documents.
 	compute  func(*formulaArgs) any
 	Evaluate func(*Evaluation) (any, error)
@@ -326,28 +328,29 @@ type Evaluation struct {
 	Ctx  *sql.Context
 	name string
 	// typ is that of the result.
-	typ       sql.Type
-	Args      []scalar.Operand
-	isDefined bool
+	typ  sql.Type
+	Args []scalar.Operand
 }
 
-// whole is for an argument that is read as an integer. MySQL rounds a double to the even one, and Dolt away from zero.
-func (c *Evaluation) whole(i int) scalar.Operand {
-	o := c.Args[i]
-	if !c.isDefined {
-		switch v := o.Value.(type) {
-		case float64:
-			o.Value = math.RoundToEven(v)
-		case float32:
-			o.Value = float32(math.RoundToEven(float64(v)))
-		}
+// asCount rounds a float to the even neighbour, as MySQL does. Dolt and a table's definition round away from zero.
+func asCount(value any) any {
+	switch v := value.(type) {
+	case float64:
+		return math.RoundToEven(v)
+	case float32:
+		return float32(math.RoundToEven(float64(v)))
 	}
-	return o
+	return value
 }
 
 func (c *FormulaCall) overOperands(ctx *sql.Context, values []any) (_ any, err error) {
-	call := &Evaluation{Ctx: ctx, name: c.Name, typ: c.typ, isDefined: c.isDefined, Args: make([]scalar.Operand, len(values))}
+	call := &Evaluation{Ctx: ctx, name: c.Name, typ: c.typ, Args: make([]scalar.Operand, len(values))}
 	for i, value := range values {
+		if !c.isDefined && slices.Contains(c.counts, i) {
+			value = asCount(value)
+		} else if !c.isDefined {
+			value = coerce.AsShown(value, c.argTypes[i])
+		}
 		if call.Args[i], err = scalar.NewOperand(ctx, value, c.args[i].Type(ctx)); err != nil {
 			return nil, err
 		}

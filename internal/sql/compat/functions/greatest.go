@@ -39,12 +39,13 @@ func extremeType(ctx *sql.Context, args []sql.Expression) sql.Type {
 func extremeArgument(sign int) func(*formulaArgs) any {
 	return func(a *formulaArgs) (best any) {
 		typ, comparedAs := a.call.typ, a.call.typ
-		if amongDates := types.IsText(typ) && slices.ContainsFunc(a.call.argTypes, types.IsTime); !amongDates || a.call.isDefined {
+		if amongDates := a.call.isAmongDates(); !amongDates || a.call.isDefined {
 			if amongDates && a.areAllMoments() {
 				comparedAs = types.DatetimeMaxPrecision
 			}
 		} else if dates := a.asDates(); dates != nil {
-			return a.spellDate(slices.MaxFunc(dates, func(x, y time.Time) int { return sign * x.Compare(y) }))
+			date := slices.MaxFunc(dates, func(x, y time.Time) int { return sign * x.Compare(y) })
+			return scalar.Operand{Value: date, Typ: a.call.typeOfDates(a.ctx)}.Text(a.ctx)
 		}
 		for i := range a.values {
 			value, err := scalar.CastValue(a.ctx, a.values[i], a.call.argTypes[i], typ)
@@ -82,11 +83,14 @@ func (a *formulaArgs) asDates() (dates []time.Time) {
 	return dates
 }
 
-// spellDate gives a date the parts that those among the arguments have.
-func (a *formulaArgs) spellDate(date time.Time) string {
-	typ := sql.Type(types.Date)
-	if slices.ContainsFunc(a.call.argTypes, func(typ sql.Type) bool { return types.IsTime(typ) && !types.IsDateType(typ) }) {
-		typ = scalar.DatetimeLike(a.ctx, a.call.args)
+func (c *FormulaCall) isAmongDates() bool {
+	return types.IsText(c.typ) && slices.ContainsFunc(c.argTypes, types.IsTime)
+}
+
+// typeOfDates has the parts that the dates among the arguments have.
+func (c *FormulaCall) typeOfDates(ctx *sql.Context) sql.Type {
+	if slices.ContainsFunc(c.argTypes, func(typ sql.Type) bool { return types.IsTime(typ) && !types.IsDateType(typ) }) {
+		return scalar.DatetimeLike(ctx, c.args)
 	}
-	return scalar.Operand{Value: date, Typ: typ}.Text(a.ctx)
+	return types.Date
 }

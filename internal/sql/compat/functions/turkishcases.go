@@ -81,8 +81,10 @@ func withOrdinaryCases(ctx *sql.Context, e sql.Expression) sql.Expression {
 
 // ChangesTurkishCase recognises an UPPER or a LOWER whose letters a query and a definition disagree on.
 func ChangesTurkishCase(ctx *sql.Context, e sql.Expression) bool {
-	call, ok := e.(sql.FunctionExpression)
-	return ok && slices.Contains(caseFunctions, call.FunctionName()) && HasTurkishCases(e.Children()[0].Type(ctx))
+	return ChangesCase(e) && HasTurkishCases(e.Children()[0].Type(ctx))
 }
+
+// ChangesCase recognises UPPER and LOWER.
+func ChangesCase(e sql.Expression) bool { return isCallOf(e, caseFunctions...) }
 
 var caseFunctions = []string{"upper", "ucase", "lower", "lcase"}

@@ -10,7 +10,7 @@ import (
 type Table interface {
 	sql.Table
 	// HiddenChecks are those that the engine does not see.
-	HiddenChecks() sql.CheckConstraints
+	HiddenChecks(ctx *sql.Context) sql.CheckConstraints
 	// WithoutIndexes returns a copy that keeps just these indexes from the planner.
 	WithoutIndexes(names []string) Table
 	// RowsIn is about how many rows a search of an index passes.

@@ -131,6 +131,9 @@ func CastValue(ctx *sql.Context, value any, from, to sql.Type) (any, error) {
 		n, err := coerce.NumberOf(ctx, value, from)
 		return n.Float(ctx), err
 	}
+	if digitsOfMoment(to) < calendar.MaxDigits { // or nothing is rounded
+		value = coerce.AsShown(value, from)
+	}
 	value, _, err := to.Convert(ctx, value)
 	return value, err
 }

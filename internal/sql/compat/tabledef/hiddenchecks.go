@@ -31,7 +31,7 @@ func showHiddenChecks(ctx *sql.Context, node sql.Node) (sql.Node, transform.Tree
 		bare := *wrapped
 		bare.Table, whole.UnaryNode = table, &plan.UnaryNode{Child: &bare}
 	}
-	return whole.WithChecks(table.HiddenChecks()), transform.NewTree, nil
+	return whole.WithChecks(table.HiddenChecks(ctx)), transform.NewTree, nil
 }
 
 // revealChecks is an analyzer rule that unwraps the table that a constraint is to be dropped from.
@@ -40,7 +40,7 @@ func revealChecks(ctx *sql.Context, root sql.Node) (sql.Node, transform.TreeIden
 		switch node.(type) {
 		case *plan.DropCheck, *plan.DropConstraint:
 			wrapped, ok := node.Children()[0].(*plan.ResolvedTable)
-			if table := plantree.TableOf(node.Children()[0]); ok && table != nil && len(table.HiddenChecks()) > 0 {
+			if table := plantree.TableOf(node.Children()[0]); ok && table != nil && len(table.HiddenChecks(ctx)) > 0 {
 				bare := *wrapped
 				bare.Table = table
 				revealed, err := node.WithChildren(ctx, &bare)

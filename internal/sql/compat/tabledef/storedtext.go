@@ -19,6 +19,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -235,21 +236,13 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 	if err == nil {
 		defined, _, err = transform.Expr(ctx, defined, spellOutCase)
 	}
+	if err == nil {
+		defined, _, err = transform.Expr(ctx, defined, functions.SpellAsInQuery)
+	}
 	if err != nil {
 		return nil, err
 	}
-	var columns sql.Schema
-	named, _, err := transform.Expr(ctx, defined,
-		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			if e, ok := e.(*expression.GetField); ok {
-				if columns.IndexOfColName(e.Name()) < 0 {
-					columns = append(columns,
-						&sql.Column{Name: e.Name(), Type: e.Type(ctx), Source: "t", Nullable: true})
-				}
-				return e.WithTable("").WithQuotedNames(sql.DefaultMySQLSchemaFormatter, true), transform.NewTree, nil
-			}
-			return e, transform.SameTree, nil
-		})
+	named, columns, err := withStoredNames(ctx, defined)
 	if err != nil {
 		return nil, err
 	}
@@ -269,6 +262,23 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 		return collated{defined, types.LongText, scalar.OfLiteral}, nil
 	}
 	return defined, nil
+}
+
+// withStoredNames has an expression print its columns as a stored one does, and lists them.
+func withStoredNames(ctx *sql.Context, defined sql.Expression) (sql.Expression, sql.Schema, error) {
+	var columns sql.Schema
+	named, _, err := transform.Expr(ctx, defined,
+		func(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+			if e, ok := e.(*expression.GetField); ok {
+				if columns.IndexOfColName(e.Name()) < 0 {
+					columns = append(columns,
+						&sql.Column{Name: e.Name(), Type: e.Type(ctx), Source: "t", Nullable: true})
+				}
+				return e.WithTable("").WithQuotedNames(sql.DefaultMySQLSchemaFormatter, true), transform.NewTree, nil
+			}
+			return e, transform.SameTree, nil
+		})
+	return named, columns, err
 }
 
 func isRefusedAnyway(e sql.Expression) bool {

@@ -268,17 +268,25 @@ func BoundsOfResults(ctx *sql.Context, query sql.Node, storedToo bool) (bounds [
 	return bounds, nil
 }
 
-// WithFloatPlaces has a check or a formula heed the places of its table's floats. Its references are to positions in schema.
-func WithFloatPlaces(ctx *sql.Context, schema sql.Schema, e sql.Expression) (sql.Expression, error) {
+// placesRead has those of the columns that a check or a formula reads.
+func placesRead(ctx *sql.Context, schema sql.Schema, e sql.Expression) floatPlaces {
 	p := floatPlaces{}
 	plantree.HasPart(ctx, e, func(part sql.Expression) bool {
-		if field, ok := part.(*expression.GetField); ok && field.Index() >= 0 && field.Index() < len(schema) {
-			if _, places, declared := coerce.BoundsOf(schema[field.Index()]).Places(); declared {
-				p[field.Id()] = storedColumn(places, schema[field.Index()].Type)
+		if field, ok := part.(*expression.GetField); ok {
+			if i := schema.IndexOfColName(field.Name()); i >= 0 {
+				if _, places, declared := coerce.BoundsOf(schema[i]).Places(); declared {
+					p[field.Id()] = storedColumn(places, schema[i].Type)
+				}
 			}
 		}
 		return false
 	})
+	return p
+}
+
+// WithFloatPlaces has a check or a formula heed the places of its table's floats.
+func WithFloatPlaces(ctx *sql.Context, schema sql.Schema, e sql.Expression) (sql.Expression, error) {
+	p := placesRead(ctx, schema, e)
 	if len(p) == 0 {
 		return e, nil
 	}

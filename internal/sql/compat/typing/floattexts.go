@@ -89,3 +89,38 @@ func (p floatPlaces) speltByBranches(ctx *sql.Context, e sql.Expression) sql.Exp
 	}
 	return nil
 }
+
+// SpellsPlacesOtherwise reports whether a query would give a float of a table other places, in a text, than its definition.
+func SpellsPlacesOtherwise(ctx *sql.Context, columns sql.Schema, defined sql.Expression) bool {
+	p := placesRead(ctx, columns, defined)
+	hasPlaces := func(e sql.Expression) bool {
+		_, known := p.ofFloat(ctx, e)
+		return known
+	}
+	return len(p) > 0 && plantree.HasPart(ctx, defined, func(e sql.Expression) bool {
+		name := ""
+		if call, ok := e.(sql.FunctionExpression); ok {
+			name = call.FunctionName()
+		}
+		mended, _, err := p.mendExpression(ctx, e)
+		for i, child := range e.Children() {
+			if err != nil || !hasPlaces(child) {
+				continue
+			}
+			if name == "json_object" && i%2 == 0 || name == "time" || name == "sec_to_time" ||
+				types.IsText(mended.Children()[i].Type(ctx)) && p.hasUnlikeBranches(ctx, child) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (p floatPlaces) hasUnlikeBranches(ctx *sql.Context, e sql.Expression) bool {
+	whole, _ := p.of(ctx, e)
+	branches := p.speltByBranches(ctx, e)
+	return branches != nil && plantree.HasPart(ctx, branches, func(part sql.Expression) bool {
+		text, ok := part.(withPlaces)
+		return ok && text.places != whole
+	})
+}

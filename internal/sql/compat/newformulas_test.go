@@ -1,0 +1,56 @@
+package compat_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/compattest"
+)
+
+const (
+	formulaInputs = "CREATE TABLE t (day DATE, at DATETIME, s TEXT, d DOUBLE, f FLOAT, price FLOAT(8,2), v "
+	formulaRow    = "INSERT INTO t (day, at, s, d, f, price) VALUES ('2024-01-01', '2024-01-01 10:00', '2023-12-31 23:59:59', 2.5, 0.1, 1.5)"
+)
+
+func TestANewFormulaComputesWhatAQueryDoes(t *testing.T) {
+	server := compattest.Ours(t)
+	var cases []compattest.Case
+	for formula, want := range map[string]string{
+		"DATE AS (day + INTERVAL d DAY)":                  "2024-01-03",
+		"DATE DEFAULT (TIMESTAMPADD(DAY, d, day))":        "2024-01-03",
+		"DATE AS (MAKEDATE(2024, d)) STORED":              "2024-01-02",
+		"INT AS (day + INTERVAL d DAY = '2024-01-03')":    "1",
+		"DATETIME AS (LEAST(day, '2023-12-31 23:59:59'))": "2023-12-31 00:00:00",
+		"TEXT AS (LEAST(day, s))":                         "2023-12-31",
+		"TEXT AS (GREATEST(at, day, '2025-12-31'))":       "2025-12-31 00:00:00",
+		"YEAR AS (FLOOR(d + 2018.2))":                     "2020",
+		"DOUBLE AS (COALESCE(NULL, f))":                   "0.10000000149011612",
+		"TEXT AS (CONCAT(IF(d, 3.30, price)))":            "3.30",
+		"JSON AS (JSON_OBJECT('price', price))":           `{"price": 1.5}`,
+	} {
+		create := formulaInputs + formula + ")"
+		cases = append(cases, compattest.Case{Setup: []string{create, formulaRow}, Query: "SELECT v FROM t", Want: want})
+
+		c := server.Fresh(t)
+		c.Must(t, create)
+		dump := c.Ask("SHOW CREATE TABLE t")
+		c.Must(t, "DROP TABLE t", strings.TrimPrefix(dump, "t,"))
+		assert.Equal(t, dump, c.Ask("SHOW CREATE TABLE t"))
+	}
+	compattest.Run(t, nil, cases...)
+}
+
+func TestAFormulaWithNoSpellingOfAQuerysValueIsRefused(t *testing.T) {
+	cases := []compattest.Case{{
+		Setup: []string{"CREATE TABLE t (day DATE, n INT, v DATE AS (day + INTERVAL n DAY))"},
+		Query: "ALTER TABLE t MODIFY n DOUBLE", Want: "error: 1235", Refused: true,
+	}}
+	for _, formula := range []string{
+		"YEAR AS (d + 2018.2)", "TEXT AS (CONCAT(IF(d, 3.3, price)))", "JSON AS (JSON_OBJECT(price, 1))", "TEXT AS (SEC_TO_TIME(price))",
+	} {
+		cases = append(cases, compattest.Case{Query: formulaInputs + formula + ")", Want: "error: 1235", Refused: true})
+	}
+	compattest.Run(t, nil, cases...)
+}
