@@ -9,7 +9,6 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 - past-seed-drops-old-mirror: holds against following again. Restore it paused, or name it in promote's plan.
 - q28: holds for L < W, and a real attempt failed for the band up to 1.25 W, where a window for each follower is left. The expected failure uses L < W, so it can never pass, and the band has no test.
 - slow-leader-refuses-reads: no proof and no new attempt. Judge a leader by measured progress against the others' links, or send huge entries ahead as shipments.
-- turkish-generated-column: holds for values. The dump is untried and has no expected failure. The test demands a stored İZ, which its page rules out.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table.
 - q46: holds for Dolt's format. Refusing JSON_TYPE on doubtful stored values is declined for cost.
 
@@ -18,13 +17,10 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 - cold-read-outlasts-full-link: port the unreleased fix. The test counts copies, not the read's time.
 - merge-refuses-unnamed-keys: one real attempt failed. Pair keys by definition.
 - dotted-capital-column-not-found: a private alias for the database, or a patched engine. Aliases in views and writes have no expected failure.
-- binary-load-convert-loses-bytes (grade 1): no attempt. Wrap the variables in CAST(.. AS BINARY) before planning, or refuse.
-- dolt-narrowed-time-shows-next-day: cut where the source is a plain column, whose type is exact. UNION has no expected failure.
-- new-formula-differs-from-query: its page's own respelling is untried. One of five forms is tested.
 
 ## The argument holds
 
 - dolt-drop-add-merges-silently: for equal hashes. But new rows, a schema change on the other side only, and renamed tables are plain gaps of the heuristic, with no argument or expected failure. So only in part.
 - q34, reboot-waits-for-relays, skewed-promotions-stop-newer: hold.
 - stalled-disks-refuse-reads: holds for `latest`. Plain reads at voters could fall back to max_staleness, as followers' do, at the cost of "a primary reads the latest". The test asks only the impossible `latest`.
-- raw-shapes-stay-mirrored: holds. Its test demands 7.1 of a row that was rightly stored as 50.7, so it asserts a wrong answer for that row.
+- raw-shapes-stay-mirrored: holds.

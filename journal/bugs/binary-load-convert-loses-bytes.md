@@ -1,7 +1,7 @@
 # A variable of a binary load is a text, where MySQL's is bytes
 
 - **Grade:** 1
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes that followed d7880a28. 49fb151c has it too.
 
@@ -10,9 +10,12 @@ the characters of UTF-8, and in MySQL by bytes.
 
 **Cause.** The variable holds the field as a text.
 
-**Fix.** In part: a `CONVERT` now reads the bytes. The other functions still differ, since the `SET` is planned before the variable has a
-type.
+**Fix.** Each use of such a variable is cast to bytes before the statement is planned (`functions/loadedbytes.go`). That replaces the lists of
+functions which pass a field's bytes on.
 
-**Test.** `TestLoadDataKeepsTheBytesOfValues` in `internal/sql/server`. `TestAVariableOfABinaryLoadIsBytes` is an expected failure.
+Beside MySQL, `POINT(@x, @y)` then showed an older fault: the spatial functions and `CHAR` read any bytes as a literal such as
+0x41, so that a `VARBINARY` of `'2'` was 50. They now read digits.
 
-**Cost.** None.
+**Test.** `TestLoadDataKeepsTheBytesOfValues` in `internal/sql/server`.
+
+**Cost.** A load that wants characters must `CONVERT` the variable, as in MySQL.

@@ -1,7 +1,7 @@
 # A time that Dolt has narrowed is shown a second later
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of clients and connectors, at 49fb151c.
 
@@ -9,12 +9,12 @@
 
 **Cause.** Dolt leaves the stored fractions and cuts them when it prints. We rounded them.
 
-**Fix.** In part. They are cut where a time is spelt. Comparisons go by the stored fraction, as in Dolt: cutting on decoding would make values
-disagree with the stored keys.
+**Fix.** They are cut wherever they would be spelt or rounded: in a text, a write, a cast, a `UNION`, a choice and a function's argument
+(`coerce.AsShown`). Comparisons go by the stored fraction, as in Dolt: cutting on decoding would make values disagree with the stored keys.
 
-A `UNION`, and a copy into another table, still round to the next second. They would have to cut by the type of the source, which the
-engine may understate for a computed value.
+The cut goes by the type of the source, so a type that understated its digits would lose them. Some 50 kinds of expression were copied
+before and after the change, and none did.
 
-**Test.** `internal/sql/table/narrowedtime_test.go`, in which the copy is an expected failure.
+**Test.** `internal/sql/table/narrowedtime_test.go`.
 
 **Cost.** None.

@@ -13,7 +13,8 @@ and not 7.1.
 **Fix.** None is possible from the stored rows. In the same run, that row and a right one, given as `POINT(7.1 50.7)`, had the
 same bytes. Only their owner knows how they were loaded, and can mend them with `ST_SwapXY`.
 
-**Test.** `TestAShapeThatAnEarlierReleaseLoadedAsRawBytesKeepsItsPlace` in `test/operations` is an expected failure. It reads
-that twin row from the data of db34dfc.
+**Test.** `TestAShapeThatAnEarlierReleaseLoadedAsRawBytesIsNotPutElsewhere` in `test/operations` is an expected failure. It reads
+that twin row from the data of db34dfc, and asks for a refusal, which alone is wrong for neither row. That would
+refuse every sound shape of those releases too, and is not built.
 
 **Cost.** None.

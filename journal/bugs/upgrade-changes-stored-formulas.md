@@ -10,8 +10,8 @@ date and a text, a double as a `YEAR`, and four expressions of floats changed to
 
 **Cause.** [The fixes](rare-expressions-differ.md) were in code that definitions share.
 
-**Fix.** Each asks `hook.IsDefining`, or applies only to a statement's own values. A definition, new or old, keeps the earlier value.
+**Fix.** Each asks `hook.IsDefining`, or applies only to a statement's own values. A stored definition keeps the earlier value.
 
-**Test.** `TestAFormulaKeepsTheValueThatEarlierReleasesGave` in `internal/sql/compat`.
+**Test.** `TestAFormulaKeepsTheValueThatEarlierReleasesGave` in `internal/sql/table`.
 
-**Cost.** Such a formula differs from the same expression in a query, and from MySQL's.
+**Cost.** [An older formula](older-formula-differs-from-query.md) differs from the same expression in a query, and from MySQL's.
