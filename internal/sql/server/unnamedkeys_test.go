@@ -1,12 +1,8 @@
 package server
 
 import (
+	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 const referringColumns = "SELECT column_name FROM information_schema.key_column_usage " +
@@ -21,11 +17,48 @@ func withTwoUnnamedKeys(t *testing.T) testClient {
 
 func TestUnnamedForeignKeysOfBothSidesAreKept(t *testing.T) {
 	c := withTwoUnnamedKeys(t)
-	answer := c.ask("CALL dolt_merge('main')")
-	columns := c.ask(referringColumns)
-	knownbug.Open(t, "merge-refuses-unnamed-keys", "both sides changed it", func(t require.TestingT) {
-		assert.Equal(t, "a; b", columns, answer)
-	})
+	c.must("CALL dolt_merge('main')")
+	c.expect(namedColumns, "s_ibfk_1,b; s_ibfk_2,a")
+}
+
+const namedColumns = "SELECT constraint_name, column_name FROM information_schema.key_column_usage " +
+	"WHERE table_schema = DATABASE() AND referenced_table_name = 't' ORDER BY 1"
+
+func TestLaterMergesKnowAKeyThatHasAnotherNumber(t *testing.T) {
+	const drop, cascade = "ALTER TABLE s DROP FOREIGN KEY s_ibfk_", "; ALTER TABLE s ADD FOREIGN KEY (a) REFERENCES t (id) ON DELETE CASCADE"
+	const write = "INSERT INTO t VALUES (3, 3)"
+	for _, later := range []struct{ onMain, onEdit, keys, clash string }{
+		{onMain: write, onEdit: write, keys: "s_ibfk_1,b; s_ibfk_2,a"},
+		{onMain: drop + "1", onEdit: write, keys: "s_ibfk_1,b"},
+		{onMain: write, onEdit: drop + "2", keys: "s_ibfk_1,b"},
+		{onMain: write, onEdit: drop + "1", keys: "s_ibfk_2,a"},
+		{onMain: drop + "1" + cascade, onEdit: write, keys: "s_ibfk_1,b; s_ibfk_2,a"},
+		{onMain: drop + "1" + cascade, onEdit: drop + "2", clash: "both sides changed it"},
+		{onMain: "INSERT INTO s VALUES (1, 1, 9)", onEdit: write, clash: "no longer has"},
+		{onMain: "INSERT INTO s VALUES (1, 2, 1)", onEdit: "DELETE FROM t WHERE id = 2", clash: "no longer has"},
+		{onMain: "SET foreign_key_checks = 0; INSERT INTO s VALUES (1, 9, 1)", onEdit: write, keys: "s_ibfk_1,b; s_ibfk_2,a"},
+	} {
+		c := withTwoUnnamedKeys(t)
+		c.must(strings.Split("CALL dolt_merge('main'); "+later.onEdit+"; USE db; "+later.onMain+"; CALL dolt_branch('old')", "; ")...)
+		for _, merge := range [][2]string{{"USE db", "CALL dolt_merge('edit')"}, {"USE `db/edit`", "CALL dolt_merge('old')"}} {
+			if c.must(merge[0]); later.clash != "" {
+				c.refused(merge[1], 1105, later.clash)
+			} else {
+				c.must(merge[1])
+				c.expect(namedColumns, later.keys)
+			}
+		}
+	}
+}
+
+func TestEqualUnnamedKeysAreDroppedOneByOne(t *testing.T) {
+	const drop = "ALTER TABLE s DROP FOREIGN KEY s_ibfk_"
+	for number, left := range map[string]string{"1": "b", "2": ""} {
+		c := withTwoUnnamedKeys(t)
+		c.must("ALTER TABLE s ADD FOREIGN KEY (b) REFERENCES t (id)", "CALL dolt_branch('other')", drop+"1", "USE `db/other`",
+			"INSERT INTO t VALUES (3, 3)", drop+number, "CALL dolt_merge('edit')")
+		c.expect(referringColumns, left)
+	}
 }
 
 func TestNoMergeBringsBackAnUnnamedKeyThatItsBranchDropped(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
-// mergeForeignKeys follows the merge of the tables. It joins the keys by name, and finds the orphans of the result.
+// mergeForeignKeys follows the merge of the tables. It joins the keys, and finds the orphans of the result.
 func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 	var sides [3][]serial.ForeignKey
 	for i, side := range []*rootValue{m.base, m.ours, m.theirs} {
@@ -60,8 +60,7 @@ func hasForeignKey(keys []serial.ForeignKey, key serial.ForeignKey) bool {
 	return i >= 0 && sameForeignKey(keys[i], key)
 }
 
-// mergeKeyLists applies to ours what theirs changed since base.
-func (m *merger) mergeKeyLists(base, ours, theirs []serial.ForeignKey) ([]serial.ForeignKey, error) {
+func (m *merger) mergeKeysByName(base, ours, theirs []serial.ForeignKey) ([]serial.ForeignKey, error) {
 	for _, key := range slices.Concat(base, theirs) {
 		was := hasForeignKey(base, key)
 		if m.mode == Replay && hasForeignKey(ours, key) != was && hasForeignKey(theirs, key) != was {
@@ -115,15 +114,16 @@ func (m *merger) isAsOnOneSide(ctx *sql.Context, key serial.ForeignKey, ours, th
 // counterpart returns a link as one side has it. It is nil if that side did not hold the same columns to the key.
 func (m *merger) counterpart(ctx *sql.Context, side *rootValue, l *link) (*link, error) {
 	keys, err := m.root.loadForeignKeys(ctx, side.foreignKeys)
-	i := foreignKeyNamed(keys, l.key.Name)
-	if i < 0 {
-		return nil, err
+	for _, key := range keys {
+		if !isChild(key, l.key.Child.Table) || !mayBeOneKey(key, l.key) {
+			continue
+		}
+		own, unenforced := m.at(side).link(ctx, key)
+		if unenforced == nil && own.child.isLike(l.child) && (l.parent.table == nil || own.parent.isLike(l.parent)) {
+			return own, nil
+		}
 	}
-	own, unenforced := m.at(side).link(ctx, keys[i])
-	if unenforced == nil && own.child.isLike(l.child) && (own.parent.table == nil || own.parent.isLike(l.parent)) {
-		return own, nil
-	}
-	return nil, nil
+	return nil, err
 }
 
 func (e *end) isLike(other end) bool {
