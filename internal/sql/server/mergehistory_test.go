@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -30,7 +32,8 @@ func TestAMergeThatIsTriedAgainKnowsOfAColumnThatWasAddedAgain(t *testing.T) {
 func squashedByDolt(t *testing.T, before string, work ...string) testClient {
 	ctx, node := t.Context(), newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
-	c.must("ALTER TABLE t ADD w INT", before, "CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1",
+	c.must(strings.Split("ALTER TABLE t ADD w INT; "+before, "; ")...)
+	c.must("CALL dolt_branch('edit')", "UPDATE `db/edit`.t SET w = 1 WHERE id = 1",
 		"CALL dolt_branch('work')", "USE `db/work`")
 	c.must(append(work, "USE db")...)
 	refs, _ := remotetest.Refs(t, node, "db")
@@ -62,6 +65,60 @@ func TestWhatOneCommitOfDoltsDropsAndAddsGetsNoOldEdit(t *testing.T) {
 		assert.Contains(t, c.ask("CALL `db/squashed`.dolt_merge('edit')"), clash)
 		c.must("CALL dolt_merge('edit', '--theirs')")
 		c.expect("SELECT w FROM t WHERE id = 1", "1")
+	}
+}
+
+func TestAColumnThatDoltMayHaveAddedAgainGetsNoOldValueWhateverElseChanged(t *testing.T) {
+	const onEdit, onMain, unedit = "USE `db/edit`", "USE db", "UPDATE t SET w = NULL WHERE id = 1"
+	const rename, keyless = "RENAME TABLE t TO u", "ALTER TABLE t DROP PRIMARY KEY, ADD UNIQUE (id)"
+	const newRow = "INSERT INTO t (id, w) VALUES (3, 1)"
+	for name, history := range map[string]struct {
+		table              string
+		before, work, then []string
+	}{
+		"new row":            {then: []string{onEdit, unedit, newRow}},
+		"new column":         {then: []string{onEdit, "ALTER TABLE t ADD x INT DEFAULT 3 FIRST"}},
+		"new index and row":  {then: []string{onEdit, unedit, "ALTER TABLE t ADD UNIQUE (v)", newRow}},
+		"row edited by both": {then: []string{"UPDATE t SET v = 11 WHERE id = 1", onEdit, "ALTER TABLE t ADD KEY (v)"}},
+		"no primary key":     {before: []string{keyless}, then: []string{onEdit, "ALTER TABLE t ADD x INT DEFAULT 3 FIRST"}},
+		"renamed later":      {table: "u", then: []string{rename, onEdit, rename}},
+		"renamed at once":    {table: "u", work: []string{rename}, then: []string{onEdit, rename}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			before := strings.Join(append(history.before, fillW), "; ")
+			c := squashedByDolt(t, before, append([]string{dropW, addW}, history.work...)...)
+			c.must(append(history.then, onMain)...)
+			table := cmp.Or(history.table, "t")
+			for _, merge := range [][4]string{
+				{"main", "edit", "--ours", "NULL"}, {"main", "edit", "--theirs", "1"},
+				{"edit", "main", "--ours", "1"}, {"edit", "main", "--theirs", "NULL"},
+			} {
+				into, from, winner, sum := merge[0], merge[1], merge[2], merge[3]
+				c.must(onMain, "CALL dolt_branch('-f', 'result', '"+into+"')", "USE `db/result`")
+				c.expect("SELECT COUNT(*) FROM dolt_preview_merge_conflicts('result', '"+from+"', '"+table+"')", "1")
+				assert.Contains(t, c.ask("CALL dolt_merge('"+from+"')"), "emptied that column")
+				c.must("CALL dolt_merge('" + from + "', '" + winner + "')")
+				c.expect("SELECT SUM(w) FROM "+table, sum)
+			}
+		})
+	}
+}
+
+func TestRowsWithoutAValueInAColumnThatDoltEmptiedStillMerge(t *testing.T) {
+	for _, merge := range []string{"dolt_merge('edit')", "`db/edit`.dolt_merge('main')"} {
+		c := squashedByDolt(t, fillW, "UPDATE t SET v = NULL")
+		c.must("USE `db/edit`", "ALTER TABLE t ADD x INT DEFAULT 3 FIRST", "INSERT INTO t (id, w) VALUES (3, 7)", "USE db")
+		assert.Contains(t, c.ask("CALL "+merge), "merge successful")
+	}
+}
+
+func TestNoWinnerDeletesARowWithoutAKeyWhoseOldColumnWasEdited(t *testing.T) {
+	const keyless = "ALTER TABLE t DROP PRIMARY KEY; "
+	for _, byUs := range [][]string{nil, {dropW, addW}, {"ALTER TABLE `db/edit`.t ADD KEY (v)"}} {
+		c := squashedByDolt(t, keyless+fillW, dropW, addW)
+		c.must(byUs...)
+		assert.Contains(t, c.ask("CALL dolt_merge('edit', '--ours')"), "without a unique key")
+		c.expect("SELECT id, w FROM t ORDER BY id", "1,NULL; 2,NULL")
 	}
 }
 

@@ -154,7 +154,7 @@ var errPreviewEnded = errors.New("no more conflicts are wanted")
 
 // listConflicts takes the place of apply in a preview.
 func (r *rowMerger) listConflicts(ctx *sql.Context) error {
-	return r.theirChanges(ctx, func(key []byte, base, theirs layout.Row) error {
+	err := r.theirChanges(ctx, func(key []byte, base, theirs layout.Row) error {
 		if _, _, err := r.resolve(ctx, base, theirs); !isConflict(err) {
 			if err != nil && !isRowClash(err) {
 				return err
@@ -165,22 +165,32 @@ func (r *rowMerger) listConflicts(ctx *sql.Context) error {
 		if err != nil {
 			return err
 		}
-		conflict := Conflict{Key: key}
-		var errs [3]error
-		conflict.Base, errs[0] = r.version(ctx, r.base, base)
-		conflict.Ours, errs[1] = r.version(ctx, r.ours, ours)
-		conflict.Theirs, errs[2] = r.version(ctx, r.theirs, theirs)
-		if err := errors.Join(errs[:]...); err != nil {
-			return err
-		}
-		if r.swapped {
-			conflict.Ours, conflict.Theirs = conflict.Theirs, conflict.Ours
-		}
-		if !r.preview(conflict) {
-			return errPreviewEnded
-		}
-		return nil
+		return r.showConflict(ctx, key, base, ours, theirs)
 	})
+	if err != nil {
+		return err
+	}
+	return r.ourOldValues(ctx, func(row doubtedRow) error {
+		return r.showConflict(ctx, row.ours.Key, row.base, row.ours, row.base)
+	})
+}
+
+func (r *rowMerger) showConflict(ctx *sql.Context, key []byte, base, ours, theirs layout.Row) error {
+	conflict := Conflict{Key: key}
+	var errs [3]error
+	conflict.Base, errs[0] = r.version(ctx, r.base, base)
+	conflict.Ours, errs[1] = r.version(ctx, r.ours, ours)
+	conflict.Theirs, errs[2] = r.version(ctx, r.theirs, theirs)
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	if r.swapped {
+		conflict.Ours, conflict.Theirs = conflict.Theirs, conflict.Ours
+	}
+	if !r.preview(conflict) {
+		return errPreviewEnded
+	}
+	return nil
 }
 
 func (r *rowMerger) version(ctx *sql.Context, side *contents, row layout.Row) (v RowVersion, err error) {

@@ -32,13 +32,13 @@ func (t *trio) suspectDrops(ctx *sql.Context, steps ForeignSteps, side *contents
 		return nil
 	}
 	peek := InContext(ctx, func(ctx *sql.Context, step Step) error {
-		_, err := suspect(ctx, t.root.store, step, t.name)
+		_, err := suspectAny(ctx, t.root.store, step, k.names, side)
 		return err
 	})
 	for step, err := range chunk.Prefetching(ctx, t.root.store.Chunks, steps(ctx), peek) {
 		var found suspicion
 		if err == nil {
-			found, err = suspect(ctx, t.root.store, step, t.name)
+			found, err = suspectAny(ctx, t.root.store, step, k.names, side)
 		}
 		if err != nil && !isBadDefinition(err) {
 			return err
@@ -53,8 +53,27 @@ func (t *trio) suspectDrops(ctx *sql.Context, steps ForeignSteps, side *contents
 	return nil
 }
 
-func suspect(ctx *sql.Context, store Store, step Step, name string) (s suspicion, _ error) {
-	d, err := DiffTable(ctx, store, step.From, step.To, name, name)
+// suspectAny looks for a table under each of the names that it has had.
+func suspectAny(ctx *sql.Context, store Store, step Step, names []string, table *contents) (all suspicion, _ error) {
+	if len(names) == 1 {
+		return suspect(ctx, store, step, names[0], names[0])
+	}
+	was, is, err := changedContents(ctx, store, step.From, step.To)
+	for name, former := range sourcesOf(was, is, nil) {
+		if !slices.Contains(names, name) || !shareTag(is[name].layout, table.layout) {
+			continue
+		}
+		found, err := suspect(ctx, store, step, former, name)
+		if err != nil {
+			return all, err
+		}
+		all = suspicion{append(all.emptied, found.emptied...), all.refilled || found.refilled}
+	}
+	return all, err
+}
+
+func suspect(ctx *sql.Context, store Store, step Step, former, name string) (s suspicion, _ error) {
+	d, err := DiffTable(ctx, store, step.From, step.To, former, name)
 	if err != nil || d.From.Addr == d.To.Addr || d.From.Entries == 0 || d.To.Entries == 0 || !d.hasSameKey() {
 		return s, err
 	}

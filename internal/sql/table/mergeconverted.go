@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -115,33 +116,41 @@ func convertValues(ctx *sql.Context, from, to *coder, row layout.Row, added sql.
 	return values, to.Compute(ctx, values, missing)
 }
 
-// refuseOldValues takes a change of theirs in our layout. It may give no value to a column that ours has replaced.
-func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) (err error) {
-	replaced := r.byUs.replaced
-	if base.Exists() {
-		replaced = slices.Concat(replaced, r.byUs.emptied)
+// refuseOldValues takes a row's versions in our layout. Neither side may give a value to a column that the other has replaced.
+func (r *rowMerger) refuseOldValues(ctx *sql.Context, base, ours, theirs layout.Row) error {
+	const replaced = "dropped that column and added one of the same name"
+	const emptied = "emptied that column in one commit, which may have dropped it and added it again"
+	var emptiedByThem []int
+	for _, at := range r.byThem.emptied {
+		if own := sameColumn(r.theirs.layout, at, r.ours.layout); own >= 0 && !slices.Contains(r.byUs.replaced, own) {
+			emptiedByThem = append(emptiedByThem, own)
+		}
 	}
-	if len(replaced) == 0 || !theirs.Exists() || sameRow(ours, theirs) {
+	return cmp.Or(
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.replaced, base, theirs, ours, replaced)),
+		r.unlessUnpaired(ctx, r.theirs, r.refuseValuesIn(ctx, r.byUs.emptied, base, theirs, ours, emptied)),
+		r.unlessUnpaired(ctx, r.ours, r.refuseValuesIn(ctx, emptiedByThem, base, ours, theirs, emptied)))
+}
+
+// refuseValuesIn refuses an edit that gives some columns a value which the other side's row lacks.
+func (r *rowMerger) refuseValuesIn(ctx *sql.Context, columns []int, base, edited, other layout.Row, othersDeed string) (err error) {
+	if len(columns) == 0 || !edited.Exists() || sameRow(other, edited) {
 		return nil
 	}
 	if !base.Exists() {
-		if base, err = withDefaults(ctx, r.writer.coder, theirs, replaced); err != nil {
+		if base, err = withDefaults(ctx, r.writer.coder, edited, columns); err != nil {
 			return err
 		}
 	}
-	for _, i := range replaced {
-		kept, err := r.writer.coder.Same(ctx, i, base, theirs)
-		if err == nil && !kept && ours.Exists() {
-			kept, err = r.writer.coder.Same(ctx, i, ours, theirs)
+	for _, i := range columns {
+		kept, err := r.writer.coder.Same(ctx, i, base, edited)
+		if err == nil && !kept && other.Exists() {
+			kept, err = r.writer.coder.Same(ctx, i, other, edited)
 		}
 		if err != nil {
 			return err
-		} else if !kept && !slices.Contains(r.byUs.replaced, i) {
-			return rowClash("one side set " + r.ours.layout.Columns[i].Name +
-				", and the other emptied that column in one commit, which may have dropped it and added it again")
 		} else if !kept {
-			return rowClash("one side set " + r.ours.layout.Columns[i].Name +
-				", and the other dropped that column and added one of the same name")
+			return rowClash("one side set " + r.ours.layout.Columns[i].Name + ", and the other " + othersDeed)
 		}
 	}
 	return nil

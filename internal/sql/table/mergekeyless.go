@@ -121,6 +121,18 @@ func (r *rowMerger) checkWinnable(ctx *sql.Context, loser *contents, base, lost 
 	return nil
 }
 
+// unlessUnpaired takes the winner from a clash over a side's new row, if that may be an edit: to lose it would delete the row.
+func (r *rowMerger) unlessUnpaired(ctx *sql.Context, side *contents, clash error) error {
+	if !isConflict(clash) || !side.layout.Keyless || r.standIn != nil || r.onlyAdded[side] {
+		return clash
+	}
+	if removed, err := r.root.addsRows(ctx, side, r.base); err != nil || removed {
+		return cmp.Or(err, errUnpaired)
+	}
+	r.onlyAdded.add(side)
+	return clash
+}
+
 // addedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,
 // or with keys from two counters, equal rows that each side has added may be two rows. With a winner, either side's rows
 // are the answer.

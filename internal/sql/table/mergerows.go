@@ -37,6 +37,8 @@ type rowMerger struct {
 	standIn standIn
 	// loserOnlyRemoved is set once checkWinnable has found that the losing side added no row.
 	loserOnlyRemoved bool
+	// onlyAdded has the sides that unlessUnpaired has found to have removed no row.
+	onlyAdded set[*contents]
 }
 
 // rowClash says why one row cannot be merged.
@@ -228,7 +230,7 @@ func (r *rowMerger) put(ctx *sql.Context, before, after layout.Row) error {
 
 // eachChange visits each row that the merge changes in ours, and records the clashes.
 func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout.Row) error) error {
-	return r.theirChanges(ctx, func(_ []byte, base, theirs layout.Row) error {
+	err := r.theirChanges(ctx, func(_ []byte, base, theirs layout.Row) error {
 		before, after, err := r.resolve(ctx, base, theirs)
 		if isConflict(err) && r.winners.of(r.name) != 0 {
 			before, after, err = r.settle(ctx, base, theirs, r.winners.of(r.name))
@@ -241,6 +243,10 @@ func (r *rowMerger) eachChange(ctx *sql.Context, visit func(before, after layout
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return r.ourOldValues(ctx, func(row doubtedRow) error { return r.settleOldValue(ctx, row, visit) })
 }
 
 func isRowClash(err error) bool {
