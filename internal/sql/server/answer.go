@@ -111,9 +111,10 @@ func (c *client) runWatched(r request, out *results) (last *sqltypes.Result, res
 	} else {
 		statement, rest, err = c.parse(r)
 	}
-	if err := cmp.Or(ctx.Err(), err); err != nil {
-		return nil, "", err
+	if err != nil {
+		return nil, "", cmp.Or(ctx.Err(), err)
 	}
+	// One that was killed meanwhile goes on too, since only the session may decide what becomes of its transaction.
 	if kind, counted := counterOf(statement.AST); counted {
 		c.socket.counters.add(kind, 1)
 	}

@@ -141,3 +141,23 @@ func TestAKillReachesAStatementThatIsBeingParsed(t *testing.T) {
 	assert.Contains(t, answer, "1317")
 	assert.Equal(t, "1", victim.ask("SELECT 1"))
 }
+
+func TestAKillThatComesWhileItIsParsedLeavesNoTransactionOpenAtItsEnd(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	victim, killer := server.withTable(), server.connect("db")
+	id, slowToParse := victim.ask("SELECT CONNECTION_ID()"), strings.Repeat(" ", 1<<20)
+	for range 10 {
+		for _, end := range []string{"ROLLBACK", "COMMIT"} {
+			victim.must("DELETE FROM t", "BEGIN", "INSERT INTO t VALUES (3, 30)")
+			answered := make(chan string, 1)
+			go func() { answered <- victim.ask(end + slowToParse + "WORK") }()
+			for len(answered) == 0 {
+				killer.must("KILL QUERY " + id)
+			}
+			if answer := <-answered; end == "ROLLBACK" || answer != "" {
+				victim.must("BEGIN", "COMMIT")
+				require.Empty(t, killer.ask("SELECT id FROM t"), "%s: %s", end, answer)
+			}
+		}
+	}
+}
