@@ -41,9 +41,6 @@ func withEnginesKind(err error) error {
 // refusedKeys matches, in each script, the statements about the tables whose foreign keys are refused, as
 // docs/reference/tables.md lists them. Nearly all join columns of different types.
 var refusedKeys = map[string]string{
-	// This one is not refused: its ring has 15 levels, and InnoDB counts the way back to the first row as another.
-	"Cyclic 3-table delete cascade depth limit": `DELETE FROM over_cycle1`,
-
 	"SET DEFAULT not supported":                                                 `SET DEFAULT`, // in other words
 	"binary with foreign key":                                                   `child_binary_1\b|child_varbinary_10`,
 	"CREATE TABLE Type Mismatch special case for strings":                       `child3`,

@@ -28,6 +28,7 @@ type cascade struct {
 	edits int
 	// lastSearch is the one that a refusal rests on. A replay repeats the searches of the changes that were made.
 	lastSearch keySearch
+	levels     cascadeLevels
 }
 
 // enforcer is one table's part in a cascade. As the sql.ForeignKeyEditor of its rules, it changes rows unchecked.
@@ -161,7 +162,7 @@ func (e *enforcer) addActions(ctx *sql.Context) error {
 func (e *enforcer) action(ctx *sql.Context, l *link) (action plan.ForeignKeyRefActionData, _ error) {
 	key := constraintOf(l.resolved(), "")
 	if isSelfReferential(l.key) { // as in MySQL, an update does not cascade into its own table
-		key.OnUpdate, e.rules.Cyclical = sql.ForeignKeyReferentialAction_Restrict, true
+		key.OnUpdate = sql.ForeignKeyReferentialAction_Restrict
 	}
 	child, err := e.cascade.enforcer(ctx, l.child.name)
 	if err != nil {
@@ -262,7 +263,7 @@ func (e *enforcer) begin(ctx *sql.Context, row sql.Row) (sql.Row, error) {
 	if err := cmp.Or(e.openWriter(ctx), e.addActions(ctx)); err != nil {
 		return nil, err
 	}
-	e.cascade.edits = 0
+	e.cascade.edits, e.cascade.levels = 0, cascadeLevels{}
 	l := e.writer.table.layout
 	stored, err := e.writer.stored(ctx, row)
 	if err != nil {
@@ -387,6 +388,7 @@ func (e *enforcer) Delete(ctx *sql.Context, row sql.Row) error {
 		return err
 	}
 	e.cascade.edits++
+	e.cascade.levels.noteDelete(e, row)
 	return e.writer.delete(ctx, row)
 }
 

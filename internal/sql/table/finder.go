@@ -280,6 +280,9 @@ func (s *found) LookupPartitions(ctx *sql.Context, lookup sql.IndexLookup) (sql.
 
 func (s *found) PartitionRows(ctx *sql.Context, _ sql.Partition) (sql.RowIter, error) {
 	if s.finder.readsRows {
+		if err := s.finder.cascade.levels.descend(ctx, s.finder, s.sought); err != nil {
+			return nil, err
+		}
 		s.next, s.stop = iter.Pull2(s.finder.rows(ctx, s.sought))
 		return s, nil
 	}
@@ -299,6 +302,7 @@ func (s *found) Next(*sql.Context) (sql.Row, error) {
 
 func (s *found) Close(*sql.Context) error {
 	s.stop()
+	s.finder.cascade.levels.ascend()
 	return nil
 }
 
