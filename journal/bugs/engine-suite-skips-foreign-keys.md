@@ -11,8 +11,7 @@ skipped whole. Run, and compared with MySQL 9.6, they showed no wrong row. Four 
 **Cause.** The skips were older than foreign keys.
 
 **Fix.** The parts on foreign keys and `TRUNCATE` run, as do those spatial answers. The refusals are 1059, 1170, 1215 and 1239. Still
-skipped are statements about keys that are refused, mostly between columns of different types, and a cascade round a ring of exactly 15
-rows, which is carried out where MySQL gives up.
+skipped are statements about keys that are refused, mostly between columns of different types.
 
 **Test.** `TestSuite` in `internal/sql/enginetest`, and `TestABadForeignKeyGetsMySQLsNumber`.
 

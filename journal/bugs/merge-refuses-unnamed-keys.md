@@ -1,19 +1,20 @@
 # A merge is refused if each side has added another foreign key without a name
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run trial of editors' tasks.
 
 **How it showed.** Both keys were called `roads_ibfk_1`, and the merge said that both sides had changed it.
 
-**Cause.** Keys are merged by name.
+**Cause.** Keys were merged by name.
 
-**Fix.** None. Give one of them a name.
+**Fix.** Keys whose names end in `_ibfk_N` are paired by their definitions, or else by their columns (`table/mergekeynames.go`). Names are merged
+afterwards, and a key of theirs whose number is taken gets a free one.
 
-**Test.** The expected failure `TestUnnamedForeignKeysOfBothSidesAreKept`.
+**Test.** `TestUnnamedForeignKeysOfBothSidesAreKept` and `TestLaterMergesKnowAKeyThatHasAnotherNumber`, both seen to fail, and
+`TestEqualUnnamedKeysAreDroppedOneByOne`.
 
-**Cost.** None.
+**Cost.** A merge can change such a key's number.
 
-**Weighed, or tried and failed.** Giving theirs the next free number [brought a dropped key back](renumbered-key-outlives-its-drop.md), and
-was undone. A fix must pair keys by more than their names.
+**Tried and failed.** Renumbering alone [brought a dropped key back](renumbered-key-outlives-its-drop.md).

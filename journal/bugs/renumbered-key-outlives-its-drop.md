@@ -10,8 +10,8 @@ row.
 
 **Cause.** Later merges still paired keys by name, and took the two drops for one.
 
-**Fix.** The renumbering is undone.
+**Fix.** Numbered keys are paired by their definitions.
 
 **Test.** `TestNoMergeBringsBackAnUnnamedKeyThatItsBranchDropped`, seen to fail.
 
-**Cost.** The first merge is refused again, as at 49fb151c.
+**Cost.** None.
