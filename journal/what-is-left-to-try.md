@@ -15,12 +15,11 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 ## No claim that a fix is impossible
 
 - cold-read-outlasts-full-link: port the unreleased fix. The test counts copies, not the read's time.
-- merge-refuses-unnamed-keys: one real attempt failed. Pair keys by definition.
 - dotted-capital-column-not-found: a private alias for the database, or a patched engine. Aliases in views and writes have no expected failure.
 
 ## The argument holds
 
-- dolt-drop-add-merges-silently: for equal hashes. But new rows, a schema change on the other side only, and renamed tables are plain gaps of the heuristic, with no argument or expected failure. So only in part.
+- dolt-drop-add-merges-silently: holds, since the commits have equal hashes.
 - q34, reboot-waits-for-relays, skewed-promotions-stop-newer: hold.
 - stalled-disks-refuse-reads: holds for `latest`. Plain reads at voters could fall back to max_staleness, as followers' do, at the cost of "a primary reads the latest". The test asks only the impossible `latest`.
 - raw-shapes-stay-mirrored: holds.
