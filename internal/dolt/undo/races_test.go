@@ -99,3 +99,31 @@ func TestADatabaseComesBackWithTheLastCeilingsOfItsCounters(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "200", value.Text)
 }
+
+func TestACountersGapsComeBackOnlyWithTheCeilingThatTheyWentWith(t *testing.T) {
+	const ceiling, gaps = property.Property(property.CounterPrefix + "/t"), property.Property(property.CounterPrefix + "-gaps/t")
+	for _, c := range []struct {
+		isUsed, isDropped, countsAnew bool
+		left                          string
+	}{{isDropped: true, left: "1 50"}, {isUsed: true}, {isUsed: true, isDropped: true}, {isDropped: true, countsAnew: true}} {
+		node := newNode(t)
+		setProperty(t, node, ceiling, "100")
+		setProperty(t, node, gaps, "1 50")
+		if c.isUsed {
+			setProperty(t, node, gaps, "")
+		}
+		if c.isDropped {
+			drop(t, node, "atlas")
+		}
+		if point(t, node, "junk"); c.countsAnew {
+			setProperty(t, node, ceiling, "10")
+		}
+		undoAfter(t, node, 3, func() {})
+		view, err := node.Read(t.Context(), repo.Need{})
+		require.NoError(t, err)
+		value, err := gaps.Read(t.Context(), view, "atlas")
+		view.Release()
+		require.NoError(t, err)
+		assert.Equal(t, c.left, value.Text, c)
+	}
+}

@@ -75,10 +75,21 @@ func (u *undoing) selects(ref reflog.Ref) bool {
 	return (isDefault || !ref.IsProperty()) && u.Pattern.Matches(ref)
 }
 
-func (u *undoing) noteCeiling(c reflog.Change) {
-	if u.whole && strings.HasPrefix(c.Ref.Name, property.CounterPrefix) && u.Pattern.Matches(c.Ref) {
-		if delete(u.ceilings, c.Ref.Name); c.Kind == reflog.Delete {
-			u.ceilings[c.Ref.Name] = c.Old
+// noteCounters keeps the properties of a counter if the last entry that touched any of them deleted its ceiling. Gaps from
+// another time may have been used since.
+func (u *undoing) noteCounters(event reflog.Event) {
+	byTable := map[string][]reflog.Change{}
+	for _, c := range event.Changes {
+		if kind, counts := strings.CutPrefix(c.Ref.Name, property.CounterPrefix); counts && u.whole && u.Pattern.Matches(c.Ref) {
+			_, table, _ := strings.Cut(kind, "/")
+			byTable[table] = append(byTable[table], c)
+		}
+	}
+	for table, changes := range byTable {
+		deletes := slices.DeleteFunc(changes, func(c reflog.Change) bool { return c.Kind != reflog.Delete })
+		isCeiling := func(c reflog.Change) bool { return c.Ref.Name == property.CounterPrefix+"/"+table }
+		if delete(u.counters, table); slices.ContainsFunc(deletes, isCeiling) {
+			u.counters[table] = deletes
 		}
 	}
 }
@@ -97,8 +108,8 @@ func (u *undoing) noteEvent(event reflog.Event) {
 			renamed = u.renamedSpans(event, changes)
 		}
 	}
+	u.noteCounters(event)
 	for _, c := range event.Changes {
-		u.noteCeiling(c)
 		if u.selects(c.Ref) {
 			u.note(c, event.Position, event.User)
 		}

@@ -87,7 +87,7 @@ func RunWith(ctx context.Context, node repo.Node, archive Archive, author reflog
 	defer stage.Close()
 	u := &undoing{
 		Request: request, node: node, archive: archive, stage: stage, author: author, database: database,
-		whole: refs == "*", spans: map[string]span{}, ceilings: map[string]chunk.Addr{},
+		whole: refs == "*", spans: map[string]span{}, counters: map[string][]reflog.Change{},
 	}
 	for range maxTries {
 		plan, err := u.try(ctx)
@@ -115,8 +115,8 @@ type undoing struct {
 	read   reflog.Position
 	spread spread
 	drops  drops
-	// ceilings has those of the database's AUTO_INCREMENT values that were deleted meanwhile, as they last were.
-	ceilings map[string]chunk.Addr
+	// counters has, by table, the deletes that ended the AUTO_INCREMENT counters which are gone.
+	counters map[string][]reflog.Change
 }
 
 func (u *undoing) try(ctx context.Context) (Plan, error) {
@@ -218,8 +218,10 @@ func (u *undoing) plan(spans map[string]span) (Plan, *reflog.Proposal) {
 		id.Write(reflog.LiveRef{Ref: reflog.Ref{Name: name}, State: s.now}.Append(s.then.Target[:]))
 	}
 	// A database that comes back goes on with its counters, which a promotion finds by their ceilings.
-	for _, name := range slices.Sorted(maps.Keys(u.ceilings)) {
-		proposal.Updates = append(proposal.Updates, reflog.Update{Name: name, Target: u.ceilings[name]})
+	for _, table := range slices.Sorted(maps.Keys(u.counters)) {
+		for _, deleted := range u.counters[table] {
+			proposal.Updates = append(proposal.Updates, reflog.Update{Name: deleted.Ref.Name, Target: deleted.Old})
+		}
 	}
 	plan.ID = fmt.Sprintf("%.6x", id.Sum(nil))
 	return plan, proposal
