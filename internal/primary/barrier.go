@@ -160,24 +160,55 @@ func (v *seat) beginRound() (r *round, err error) {
 func (v *seat) awaitRound(ctx context.Context, r *round) error {
 	err := v.await(ctx, r.done, readPatience)
 	if err == nil && !v.hasHeard() {
-		err = v.await(ctx, v.heard, readPatience)
+		err = v.await(ctx, v.heard, v.hearingLeft()+readPatience)
 	}
 	return err
 }
 
 func (v *seat) await(ctx context.Context, done <-chan struct{}, patience time.Duration) error {
-	timeout := time.NewTimer(patience)
-	defer timeout.Stop()
-	select {
-	case <-done:
-		return v.refusal()
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-v.life.Done():
-		return errStopping
-	case <-timeout.C:
-		return errors.New(v.standing().whyNotCurrent())
+	left := newCountdown(patience)
+	defer left.Stop()
+	for {
+		select {
+		case <-done:
+			return v.refusal()
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-v.life.Done():
+			return errStopping
+		case <-left.C:
+			if left.step() {
+				return errors.New(v.standing().whyNotCurrent())
+			}
+		}
 	}
 }
 
+// countdown measures patience in the time for which this process runs. After a pause, a plain timer would fire before the voter
+// could do what is awaited. A ticker drops the ticks that it misses, so a pause of any length costs one step.
+type countdown struct {
+	*time.Ticker
+	steps int
+}
+
+func newCountdown(patience time.Duration) countdown {
+	const usualStep = 250 * time.Millisecond
+	steps := max(1, patience/usualStep)
+	return countdown{time.NewTicker(patience / steps), int(steps)}
+}
+
+// step is called for each tick.
+func (c *countdown) step() (isOver bool) {
+	c.steps--
+	return c.steps <= 0
+}
+
 func (v *seat) hasHeard() bool { return parallel.IsClosed(v.heard) }
+
+// hearingLeft is how much longer a sound group may have to wait for its followers. That is no sign of a fault.
+func (v *seat) hearingLeft() time.Duration {
+	if began := v.hearingBegan.Load(); began != nil {
+		return max(0, hearingPatience-time.Since(*began))
+	}
+	return hearingPatience
+}

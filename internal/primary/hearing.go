@@ -55,9 +55,10 @@ func (h *hearing) hearFollowers(ctx context.Context) {
 	if err := h.milestones.noteStart(); err != nil {
 		h.seat.complain("cannot record that this voter has started", err)
 	}
-	for began := time.Now(); ; {
+	h.seat.hearingBegan.Store(new(time.Now()))
+	for {
 		reported, told, measured := h.leadership.observed.Next(), h.routing.told.Next(), h.rooms.Changed()
-		if !h.awaitsFollowers(time.Since(began) >= hearingPatience) {
+		if !h.awaitsFollowers(h.seat.hearingLeft() == 0) {
 			break
 		}
 		select {

@@ -21,8 +21,8 @@ func (v *seat) awaitLanded(ctx context.Context, write consensus.Point, patience 
 	if write == (consensus.Point{}) {
 		return nil
 	}
-	timeout := time.NewTimer(patience)
-	defer timeout.Stop()
+	left := newCountdown(patience)
+	defer left.Stop()
 	for {
 		applied := v.applied.Next()
 		if !v.standing().Applied.Before(write) { // an entry of a later term ends all of the write's
@@ -30,8 +30,10 @@ func (v *seat) awaitLanded(ctx context.Context, write consensus.Point, patience 
 		}
 		select {
 		case <-applied:
-		case <-timeout.C:
-			return errStillLanding
+		case <-left.C:
+			if left.step() {
+				return errStillLanding
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-v.life.Done():

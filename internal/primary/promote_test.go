@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
@@ -322,16 +321,6 @@ func TestAPromotionIsRunAgainAfterAPowerLossAtAnyWrite(t *testing.T) {
 		}
 		require.NoError(t, st.Close())
 		leader.promoteAndStart()
-		leader.rig.await("a read that is not refused", func() bool {
-			view, err := leader.Read(t.Context(), repo.Need{})
-			if err == nil {
-				defer view.Release()
-				state, err := view.Ref(reflog.Ref{Database: database, Name: main.name})
-				assert.NoError(t, err)
-				assert.Equal(t, main.state, state)
-			}
-			return err == nil
-		})
 		leader.shows(main)
 		require.Equal(t, committed, leader.store.Head().Holes()[0].After)
 		leader.stop()

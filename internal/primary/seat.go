@@ -27,8 +27,9 @@ type seat struct {
 	troubles troubles
 	// heard is closed once the followers have had their chance to contradict a group that has just started. Until then
 	// waiting says for whom, if that may take longer than hearingPatience.
-	heard   chan struct{}
-	waiting atomic.Pointer[string]
+	heard        chan struct{}
+	waiting      atomic.Pointer[string]
+	hearingBegan atomic.Pointer[time.Time]
 	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
 	halted atomic.Pointer[string]
 	onHalt func()
