@@ -189,6 +189,7 @@ func (l *load) fetchFrom(ctx context.Context, address string, indexes []int) err
 		return nil
 	}
 	request := get{hops: l.hops, addrs: make([]chunk.Addr, len(indexes))}
+	request.patient = l.urgency == background && address == l.sources.Load().Entrance && !l.store.Keeps().Partial
 	for at, i := range indexes {
 		request.addrs[at] = l.addrs[i]
 	}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
@@ -16,6 +19,9 @@ import (
 // The load never waits for a slow caller, since the node's other loads share its connection and its chunks. A chunk
 // that arrives while the caller is a burst behind is put off, and is loaded again later, usually from the cache.
 func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking []int, out *reply) error {
+	if request.patient && !c.store.Keeps().Partial {
+		c.awaitOwnFill(ctx, request, lacking)
+	}
 	for count := len(lacking); len(lacking) > 0; count = min(count, len(lacking)) {
 		putOff, err := c.passOn(ctx, request, lacking[:count], out)
 		if err != nil && !chunk.IsMissing(err) {
@@ -25,6 +31,26 @@ func (c *caller) answerFromElsewhere(ctx context.Context, request get, lacking [
 		count -= len(putOff)
 	}
 	return nil
+}
+
+// fillLull outlasts the round trips in which a fill asks for its next copy.
+const fillLull = time.Second
+
+// awaitOwnFill waits until this node's own fill has brought the lacking chunks, has ended, or is getting no data. To ask
+// upstream meanwhile would take them across the region's link twice.
+func (c *caller) awaitOwnFill(ctx context.Context, request get, lacking []int) {
+	c.passedUp.Add(1)
+	defer c.passedUp.Add(-1)
+	until, fedAt := c.store.Head().Position, time.Now()
+	for len(lacking) > 0 && c.store.WholeAt() < until && time.Since(fedAt) < fillLull {
+		if c.nearby.peek(request.addrs[lacking[0]]) != nil {
+			lacking = lacking[1:]
+		} else if !parallel.Sleep(ctx, retryInterval) { // to wake for each chunk that comes would cost far more
+			return
+		} else if slices.ContainsFunc(c.sources.Load().addresses, c.IsArrivingFrom) {
+			fedAt = time.Now()
+		}
+	}
 }
 
 // passOn sends chunks as they are loaded, and returns the indexes of those that it put off. That is never all of them.

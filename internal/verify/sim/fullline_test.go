@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestARelayKeepsAParentWhoseShipmentsDelayItsOffers(t *testing.T) {
@@ -127,7 +125,5 @@ func TestReplicasFillTheirGapsFromTheCopyThatTheirRelayIsTaking(t *testing.T) {
 			r.awaitCurrent(all...)
 		})
 	})
-	knownbug.Open(t, "cold-read-outlasts-full-link", "crosses again", func(t require.TestingT) {
-		require.LessOrEqual(t, copies, commits*1.3, "the data crosses again")
-	})
+	require.LessOrEqual(t, copies, commits*1.3, "the data crosses again")
 }
