@@ -11,8 +11,8 @@ import (
 )
 
 // A write has its time from when the leader takes it into its log, and lands only once a majority has saved it. A read
-// that missed it meanwhile would contradict AS OF the time of that read. So a read of the latest position waits for it,
-// and so does any other without a bound on staleness, once the write is overdue. Proofs go on, and say what they miss.
+// that missed it meanwhile would contradict AS OF the time of that read. So a read of the latest position waits for it.
+// Any other without a bound on staleness gives it a while, once it is overdue. Proofs go on, and say what they miss.
 
 var errStillLanding = errors.New("the primaries are still saving a write from before this read")
 
@@ -40,6 +40,25 @@ func (v *seat) awaitLanded(ctx context.Context, write consensus.Point, patience 
 			return errStopping
 		}
 	}
+}
+
+// allowLanding is awaitLanded for a read that needs only what was confirmed. If a write outlasts the patience of one such read,
+// all go on without it.
+func (v *seat) allowLanding(ctx context.Context, write consensus.Point) error {
+	if write == (consensus.Point{}) || v.hasStuckWrite() {
+		return nil
+	}
+	err := v.awaitLanded(ctx, write, readPatience)
+	if errors.Is(err, errStillLanding) {
+		v.stuck.Store(new(write))
+		return v.refusal()
+	}
+	return err
+}
+
+func (v *seat) hasStuckWrite() bool {
+	stuck := v.stuck.Load()
+	return stuck != nil && v.standing().Applied.Before(*stuck)
 }
 
 // proveLanded is barrier, and then waits a while for all the writes that the leader had taken.

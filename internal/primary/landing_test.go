@@ -2,12 +2,13 @@ package primary
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/command"
@@ -20,6 +21,13 @@ func (n *node) giveUpLogged(like *branch) {
 	ctx, giveUp := context.WithCancel(n.rig.Context())
 	_, err := n.writer.submitWrite(ctx, &command.Write{Proposal: creationOf("late", like)}, giveUp)
 	require.ErrorIs(n.rig, err, repo.ErrUnknownOutcome)
+}
+
+func (n *node) awaitOverdue() {
+	n.rig.await("the write to be overdue", func() bool {
+		round, err := n.seat.passRound(n.rig.Context())
+		return err == nil && round.unsaved.Overdue != consensus.Point{}
+	})
 }
 
 func creationOf(name string, like *branch) *reflog.Proposal {
@@ -51,10 +59,7 @@ func TestNoReadContradictsTheTimeOfAWriteThatWaitsForDisks(t *testing.T) {
 		_, err := leader.finds("late", repo.Need{Latest: true}, 30*time.Millisecond)
 		require.ErrorIs(t, err, repo.ErrStale, "though the write is not overdue yet")
 		strict := []repo.Need{{Latest: true}, {Latest: true, TakenBy: time.Now()}, {}}
-		r.await("the write to be overdue", func() bool {
-			round, err := leader.seat.passRound(t.Context())
-			return err == nil && round.unsaved.Overdue != consensus.Point{}
-		})
+		leader.awaitOverdue()
 		for _, n := range r.nodes {
 			for _, need := range strict {
 				_, err := n.finds("late", need, 30*time.Millisecond)
@@ -93,15 +98,40 @@ func TestReadsGoOnWhileStalledDisksHoldNoWrite(t *testing.T) {
 	require.True(t, found)
 }
 
-func TestAVoterAnswersWhileStalledDisksHoldAWrite(t *testing.T) {
+func TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, nil)
-	n := r.nodes[0]
-	main := n.create("main", small)
-	r.stall(n)
-	n.giveUpLogged(main)
-	_, err := n.finds("main", repo.Need{Latest: true}, patience)
-	knownbug.Open(t, "stalled-disks-refuse-reads", "cannot prove that it is current", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	for name, c := range map[string]struct{ voters, stalled int }{"alone": {1, 1}, "all": {3, 3}, "all but the leader": {3, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, c.voters, nil)
+			leader, others := r.roles()
+			main := leader.create("main", small)
+			r.agree(main)
+			resume := r.stall(append(others, leader)[:c.stalled]...)
+			leader.giveUpLogged(main)
+			leader.awaitOverdue()
+			var reads sync.WaitGroup
+			for _, n := range r.nodes {
+				reads.Go(func() {
+					_, err := n.finds("main", repo.Need{Latest: true}, patience)
+					assert.ErrorIs(t, err, errStillLanding, "AS OF this time may yet show the write")
+				})
+				reads.Go(func() {
+					for _, limit := range []time.Duration{patience, readPatience / 2} { // only the first waits
+						found, err := n.finds("main", repo.Need{}, limit)
+						assert.NoError(t, err)
+						assert.True(t, found)
+					}
+				})
+			}
+			reads.Wait()
+
+			resume()
+			for _, n := range r.nodes {
+				found, err := n.finds("late", repo.Need{Latest: true}, patience)
+				require.NoError(t, err)
+				require.True(t, found)
+			}
+		})
+	}
 }

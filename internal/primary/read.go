@@ -55,7 +55,7 @@ func (g *Group) catchUpFor(ctx context.Context, need repo.Need) error {
 		}
 		return g.tickets.awaitAdmission(ctx, readPatience)
 	case need.MaxStaleness == 0:
-		return g.seat.awaitLanded(ctx, r.unsaved.Overdue, readPatience)
+		return g.seat.allowLanding(ctx, r.unsaved.Overdue)
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type seat struct {
 	heard        chan struct{}
 	waiting      atomic.Pointer[string]
 	hearingBegan atomic.Pointer[time.Time]
+	// stuck is the last write for which a read has waited in vain.
+	stuck atomic.Pointer[consensus.Point]
 	// halted is set as soon as this voter has a reason to stop, which the group may not have committed yet.
 	halted atomic.Pointer[string]
 	onHalt func()
