@@ -72,6 +72,10 @@ func (h host) epoch() (uint64, bool) { return h.g.Epoch() }
 
 func (h host) lost(name string) { h.g.seat.tell(func(core *consensus.Core) { core.Lost(name) }) }
 
+func (h host) crawls(name string, bytes uint64) {
+	h.g.seat.tell(func(core *consensus.Core) { core.NoteUnfinished(name, int64(bytes), pingInterval) })
+}
+
 func (h host) outlived(by string) {
 	h.g.seat.halt(by + " is in a later epoch, so this group has been replaced. For each old voter: " +
 		protocol.SetDataAside + ", then add it to the new group")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -109,6 +110,8 @@ type linkOwner interface {
 	receive(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error
 	// lost says that the connection which brings a voter's heartbeats has ended.
 	lost(name string)
+	// crawls says that one frame from a voter has been arriving for all of the last pingInterval, in which so many bytes came.
+	crawls(name string, bytes uint64)
 	// outlived says that a voter is in a later epoch than this one.
 	outlived(by string)
 }
@@ -313,9 +316,13 @@ func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// atLastFrame is what the connection had received when its latest frame was complete.
+	var atLastFrame atomic.Uint64
 	go func() {
-		for conn.Send(kindPing) == nil && parallel.Sleep(ctx, pingInterval) {
-			continue
+		for before := uint64(0); conn.Send(kindPing) == nil && parallel.Sleep(ctx, pingInterval); before = conn.Received() {
+			if h.Bulky && before > atLastFrame.Load() {
+				ls.owner.crawls(from, conn.Received()-before)
+			}
 		}
 	}()
 	var kind peer.Kind
@@ -327,6 +334,7 @@ func (ls *links) serve(ctx context.Context, conn *peer.Conn) error {
 		if kind, body, err = conn.ReceiveInto(body); err != nil {
 			return err
 		}
+		atLastFrame.Store(conn.Received())
 		if kind == kindClock {
 			err = ls.tellTime(conn, body)
 		} else {

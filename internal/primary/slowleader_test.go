@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/command"
@@ -45,7 +44,5 @@ func TestSoundVotersAnswerWhileANarrowLeaderSendsAHugeEntry(t *testing.T) {
 	require.ErrorIs(t, err, repo.ErrUnknownOutcome)
 
 	_, err = others[0].finds("main", repo.Need{Latest: true}, patience)
-	knownbug.Open(t, "slow-leader-refuses-reads", "cannot prove that it is current", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.NoError(t, err)
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -26,6 +27,9 @@ const (
 	jamTicks = 2 * silenceTicks
 	// One large entry takes any leader long to send and any follower long to check. It gets a second for each MiB.
 	largeBytesPerTick = maxMessageBytes / 20
+	// That is withdrawn once the entry is seen to arrive at a rate at which a trial's bytes would need crawlTicks. A trial that
+	// passes then shows links that are over twice as wide.
+	crawlTicks = 5 * slowTicks / 2
 	// A cut link gets longer, in which to be dialled again.
 	cutTicks = 2 * quorumTicks
 )
@@ -41,6 +45,8 @@ type succession struct {
 	load, carried int64
 	// largest is the highest Pulse.Largest of that time.
 	largest int64
+	// crawlsUntil is when the latest sign that this entry is held up by the leader's link runs out.
+	crawlsUntil ticks
 	// trialBegan is zero unless a trial runs, and passed has the voters that have had all its bytes.
 	trialBegan ticks
 	passed     map[string]bool
@@ -50,6 +56,22 @@ func (s *succession) noteEcho(from string, sent ticks) {
 	if s.trialBegan != 0 && sent == s.trialBegan {
 		s.passed[from] = true
 	}
+}
+
+// NoteUnfinished says that one message from a voter has been arriving for all of a span, in which so many bytes of it came.
+func (c *Core) NoteUnfinished(from string, bytes int64, span time.Duration) {
+	s, took := &c.succession, ticks(span/TickInterval)
+	if from == c.leader && bytes*crawlTicks < min(s.largest, maxInflightBytes)*int64(took) {
+		s.crawlsUntil = c.now + took
+	}
+}
+
+// allowance is how much longer the leader may be slow, for its largest entry.
+func (s *succession) allowance(now ticks) ticks {
+	if now < s.crawlsUntil {
+		return 0
+	}
+	return ticks(s.largest / largeBytesPerTick)
 }
 
 func (c *Core) tickSuccession() {
@@ -76,7 +98,7 @@ func (c *Core) tickSuccession() {
 		c.judgeTrial(theirs, len(voters))
 	case s.slowFor < 0:
 		s.slowFor++
-	case s.slowFor > slowTicks+turn+ticks(s.largest/largeBytesPerTick), c.isJammed(theirs-turn/2, own):
+	case s.slowFor > slowTicks+turn+s.allowance(c.now), c.isJammed(theirs-turn/2, own):
 		c.beginTrial(voters)
 	case muchSlower(theirs, own):
 		s.slowFor++
