@@ -18,12 +18,13 @@ func TestTheBrakeOfAnyVoterEngagesForARelayThatCannotKeepUp(t *testing.T) {
 	relay, err := leader.join("relay", 1, "")
 	require.NoError(t, err)
 	relay.Status.Role = status.Relay
-	writer := others[0]
+	writer, writes := others[0], 0
+	// The relay reports after each write. Four braked ones take so long that it would count as silent, which lets the brake go.
 	r.await("the brake has engaged", func() bool {
-		for i := range 4 { // of which the relay takes one
-			writer.create(fmt.Sprint("b", relay.Counter, "-", i), chunktest.Shape{Depth: 1, Fanout: 4, LeafSize: 32 << 10})
+		writer.create(fmt.Sprint("b", writes), chunktest.Shape{Depth: 1, Fanout: 4, LeafSize: 32 << 10})
+		if writes++; writes%4 == 0 { // of which the relay takes one
+			relay.Stored++
 		}
-		relay.Stored++
 		relay.tell(leader)
 		return writer.writer.brake.Pause(time.Now(), 0, 1, writer.routing.taken()) > 0
 	})
