@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"strings"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
@@ -17,9 +17,10 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
-func TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEase(t *testing.T) {
+func TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpOnAFasterOne(t *testing.T) {
 	// Its links carry the data that it lacks within some seconds, and only a part of what is written meanwhile.
 	const bytesPerSecond, writeInterval = 50 << 10, 250 * time.Millisecond
+	const fasterThanTheWrites = 2 << 20 // which need 0.8 MiB a second
 	r := open(t, shape(nil, voters(threeVoters...)))
 	leader, others := r.roles()
 	a, wiped := r.atlas(leader), others[0]
@@ -29,18 +30,27 @@ func TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEas
 	_, err := a.addRows("busy", 0)
 	require.NoError(t, err)
 	require.NoError(t, wiped.Start())
-	for round, began := 1, time.Now(); time.Since(began) < 15*time.Second; round++ {
-		_, err := a.addRows("busy", round)
+	rounds := 1
+	write := func() checker.Position {
+		at, err := a.addRows("busy", rounds)
 		require.NoError(t, err)
+		rounds++
 		time.Sleep(writeInterval)
+		return at
 	}
-	state := r.status(wiped).State
-	knownbug.Open(t, "q28-voter-never-catches-up", "has not caught up", func(t require.TestingT) {
-		require.Equal(t, status.Ready, state, "the voter has not caught up")
-	})
+	for began := time.Now(); time.Since(began) < 15*time.Second; {
+		write()
+	}
+	require.NotEqual(t, status.Ready, r.status(wiped).State, "its link cannot have carried the writes")
 
 	heal()
-	r.awaitRecovered(a.exec("CALL dolt_branch('eased')"), wiped)
+	r.spoil(wiped.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: fasterThanTheWrites}))
+	r.await("it to catch up while the writes go on", func(context.Context) error {
+		at := write()
+		s := r.status(wiped)
+		return unless(s.State == status.Ready && checker.Position(s.Whole) >= at, "it is %s, and whole at %d of %d", s.State, s.Whole, at)
+	})
+	r.awaitRecovered(write(), wiped)
 }
 
 // blobs commits batches that are just too large for their entries.

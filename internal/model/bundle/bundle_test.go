@@ -46,6 +46,25 @@ func TestChunksComeOutAsTheyWentIn(t *testing.T) {
 	}
 }
 
+// The frame is added after the patch has been checked, so only the receiver can notice.
+func TestAWrongBitInABundlesFrameGivesNoChunks(t *testing.T) {
+	graph := chunktest.NewGraph(1)
+	tree := graph.Tree(chunktest.Shape{Depth: 3, Fanout: 6, LeafSize: 300})
+	for _, packed := range [][]byte{
+		pack(t, graph, chunk.Addr{}, tree), pack(t, graph, tree.Root, graph.Edit(tree.Root)), pack(t, graph, tree.Root, graph.Amend(tree.Root)),
+	} {
+		const versionAndKind = 2
+		frame := len(packed) - len(codec.NewReader(packed[versionAndKind:]).Bytes())
+		for bit := range 8 * frame {
+			spoiled := bytes.Clone(packed)
+			spoiled[bit/8] ^= 1 << (bit % 8)
+			contents, err := bundle.Unpack(t.Context(), format, graph, spoiled)
+			require.Error(t, err, "bit %d", bit)
+			require.Empty(t, contents.Chunks, "bit %d", bit)
+		}
+	}
+}
+
 func TestAnEditLeansOnWhatItReplaces(t *testing.T) {
 	graph := chunktest.NewGraph(1)
 	tree := graph.Tree(chunktest.Shape{Depth: 2, Fanout: 100, LeafSize: 20})

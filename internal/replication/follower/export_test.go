@@ -2,12 +2,15 @@ package follower
 
 import (
 	"context"
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
+	"github.com/relaychain/relaychain/internal/store"
 )
 
 // TakeSnapshot runs the job that the core would start on finding the node below the floor at a position.
@@ -24,3 +27,20 @@ func PauseForGoodWhenFull(t testing.TB) {
 }
 
 func (f *Follower) TradeFootholds(ctx context.Context) error { return f.tradeFootholds(ctx) }
+
+// PickUp takes records from a courier, as if the upstream at an address had referred the node to it.
+func (f *Follower) PickUp(ctx context.Context, address string, p protocol.Pickup) error {
+	return (&link{f: f, address: address, life: ctx}).pickUp(ctx, p)
+}
+
+// CarryOnly makes a server a courier that gives one record, with a signature that was made for signedFor, and then hangs up.
+func CarryOnly(server *peer.Server, secret ed25519.PrivateKey, record, signedFor store.Record) {
+	signed := signRecord(secret, record)
+	copy(signed, signRecord(secret, signedFor)[:ed25519.SignatureSize])
+	server.Handle(courierService, func(_ context.Context, conn *peer.Conn) error {
+		if _, _, err := conn.Receive(); err != nil {
+			return err
+		}
+		return conn.Send(kindSignedRecord, signed)
+	})
+}
