@@ -23,7 +23,7 @@ matter than a slow one. That leader is quick, so it is asked to hand over, and n
 The leader's links carry the writes and the others' are idle, so when all are equally narrow the leader always looks
 worst. So a candidate first sends the others as many bytes as the leader's links have carried, and stands only if that
 is quick. `TestTheLeadStaysWhenAllAreSlow` has no election with this trial, and some in every seed without it. One large
-entry gives the leader a second for each MiB.
+entry gives the leader a second for each MiB, [unless it is seen to crawl](bugs/slow-leader-refuses-reads.md).
 
 A narrow link must not be given a copy of what still waits in its queue. Raft repeats a probe of up to 1 MiB at each
 answer to a heartbeat, and each read asks for a heartbeat. So a repeated probe is empty, a proposal waits for its link's

@@ -2,7 +2,7 @@
 
 - **Root:** 1
 - **Grade:** 3
-- **State:** open
+- **State:** fixed for any link that is faster than the writes
 
 **Found by** reasoning in the project's own reviews, at 9cc68fa.
 
@@ -20,7 +20,9 @@
 about a fifth of it carried nothing of use. The likely cause is that a queue which is 3 s old is dropped, and the entries behind the
 gap are refused.
 
-**Fix.** None. If the writes bring W new bytes a second that do not compress, and the link carries L, what the voter lacks grows by
+**Fix.** [A window for each follower](narrow-voter-never-catches-up.md) wins back that fifth.
+
+**Why a slower link cannot do.** If the writes bring W new bytes a second that do not compress, and the link carries L, what the voter lacks grows by
 W - L a second under any protocol. For L below W only slower writes help, and one narrow link would then set the pace of a sound
 majority, which breaks "Available" for all to spare one voter.
 
@@ -33,12 +35,10 @@ busy cores:
 | 900 | 28, and keeping pace | 73, with two stalls |
 
 It confirms the cause, but gains nothing, and no run caught up. The stalls are likely the outdated appends that the drop is there to
-shed. A window for each follower that fits its link would avoid both. Raft's library has one size for all, and a change there touches
-every election and detour, so it was not built.
+shed.
 
-**Test.** `TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpWhenTheyEase` in `test/faults` has it as an
-expected failure.
+**Test.** `TestAWipedVoterOnALinkSlowerThanTheWritesHoldsNoneUpAndCatchesUpOnAFasterOne` in `test/faults`. The window has its own test.
 
-**Cost.** None.
+**Cost.** That of the window.
 
 **Limit.** The guide to sizing asks for a link that is a quarter faster than the writes.
