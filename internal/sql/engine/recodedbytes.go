@@ -7,7 +7,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
-	"github.com/dolthub/go-mysql-server/sql/planbuilder"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
@@ -48,9 +47,8 @@ func (s *Session) CheckRecoded(ctx context.Context, statement Statement, params 
 		return err
 	}
 	return s.inTransaction(ctx, statement, toPreview, func(ctx *sql.Context) error {
-		node, _, err := planbuilder.New(ctx, s.engine.gms.Analyzer.Catalog, nil).BindOnly(statement.AST,
-			statement.Text, nil)
-		if err == nil && dealsInBytes(ctx, node) {
+		node, err := executor{s}.planOnly(ctx, statement, nil)
+		if err == nil && dealsInBytes(ctx, node) && !s.recodesOnlyTexts(ctx, statement, params) {
 			return errRecodedBytes
 		}
 		return err

@@ -3,6 +3,7 @@ package server
 import (
 	"testing"
 
+	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/assert"
 )
 
@@ -27,4 +28,26 @@ func TestRecodingChangesNoLiteralThatGoesByItsBytes(t *testing.T) {
 	assert.NotContains(t, c.query("ALTER TABLE kept ALTER s SET DEFAULT '\xfc'"), "error")
 	assert.NotContains(t, c.query("INSERT INTO kept (u) VALUES (CONCAT(_utf8mb4'a', N'b', '\xe9'))"), "error")
 	judge.expect("SELECT * FROM kept", "ü,abé")
+}
+
+func TestALatin1ClientWritesTextsBesideBinaryColumns(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	judge := server.withTable()
+	judge.must("CREATE TABLE words (id BINARY(1) PRIMARY KEY, s VARCHAR(9), b BLOB)")
+	c, _ := server.dialRaw(t, latin1Collation)
+	execute := func(statement string) {
+		c.ask(mysql.ComStmtExecute, c.prepare(statement)+"\x00"+number(1)+"\x00\x01\xfd\x00\x01\xfc")
+	}
+	c.query("INSERT INTO words VALUES (X'01', '\xe9', NULL), (X'02', '\xe8', s)")
+	execute("INSERT INTO words VALUES (X'03', ?, X'FF')")
+	c.query("UPDATE words SET s = '\xe0' WHERE id = X'01' AND s IN ('\xe9', 'e')")
+
+	execute("INSERT INTO words VALUES (X'04', 'a', ?)")
+	for _, statement := range []string{
+		"INSERT INTO words VALUES (X'05', '\xe9', '\xe9')", "UPDATE words SET s = HEX('\xe9')", "DELETE FROM words WHERE b <> '\xe9'",
+		"INSERT INTO words SELECT X'06', x, x FROM (SELECT '\xe9' AS x) d",
+	} {
+		assert.Equal(t, "error 1235 42000", c.query(statement), statement)
+	}
+	judge.expect("SELECT s, HEX(b) FROM words ORDER BY id", "à,NULL; è,C3A8; ü,FF")
 }
