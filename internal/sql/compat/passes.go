@@ -67,6 +67,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		syntax.AnyValue(),
 		typing.BinaryOperands(),
 		tabledef.ByteDefaults(),
+		typing.ChosenFloats(),
 		functions.CountNull(),
 		tabledef.CreateSelectOrder(),
 		functions.DateFormats(),

@@ -212,3 +212,17 @@ func TestACopyOfATableWithAVirtualColumnKeepsItsChecks(t *testing.T) {
 		"CREATE TABLE b LIKE a",
 	}, asked("INSERT INTO b (id, lanes) VALUES (1, 50)", "error: 3819"))
 }
+
+func TestAChosenFloatIsSpeltWithTheDigitsOfItsDouble(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (f FLOAT, price FLOAT(8,2))", "INSERT INTO t VALUES (0.1, 0.1)"},
+		compattest.Case{Query: "SELECT CONCAT(COALESCE(NULL, f)), LENGTH(LEAST(f, 1)) FROM t", Want: "0.10000000149011612,19"},
+		compattest.Case{Query: "SELECT IF(f, IFNULL(f, 0), 'none') FROM t", Want: "0.10000000149011612"},
+		compattest.Case{Query: "SELECT IFNULL(f, 0), CONCAT(f), CONCAT(IF(f, f, f)), CONCAT(IFNULL(price, 0)) FROM t", Want: "0.1,0.1,0.1,0.10"},
+		compattest.Case{Query: "ALTER TABLE t ADD v TEXT AS (CONCAT(IFNULL(f, 0)))", Want: "error: 1235", Refused: true})
+}
+
+func TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (f FLOAT)", "INSERT INTO t VALUES (0.1)"}, compattest.Case{
+		Query: "SELECT CONCAT(MAX(IFNULL(f, 0))) FROM t", Want: "0.10000000149011612", OpenBug: "rare-texts-lack-digits", Wrong: "0.1",
+	})
+}

@@ -54,7 +54,7 @@ var roles = func() map[string]role {
 		divides:       operators(sqlparser.DivStr),
 		takesBits: operators(sqlparser.BitAndStr, sqlparser.BitOrStr, sqlparser.BitXorStr, sqlparser.ShiftLeftStr,
 			sqlparser.ShiftRightStr),
-		takesTexts: "concat concat_ws upper ucase lower lcase replace locate instr strcmp find_in_set " +
+		takesTexts: "concat concat_ws upper ucase lower lcase replace locate instr find_in_set " +
 			"regexp_like regexp_instr regexp_substr regexp_replace",
 		takesBytes: "inet6_ntoa is_ipv4_mapped is_ipv4_compat json_array json_object json_set json_insert json_replace",
 	} {
@@ -75,7 +75,7 @@ func (d deriver) call(e sql.Expression) (_ operand, known bool) {
 	case *window.Lead:
 		return d.inWindow(e.ChildExpressions, e.Window()), true
 	case *expression.Like, *expression.MatchAgainst:
-		d.readTexts(d.operandsOf(e.Children()...))
+		d.readTexts(computedWith(d.operandsOf(e.Children()...)))
 		return operand{typ: d.ownType(e)}, true
 	case *expression.CollatedExpression:
 		d.readTexts(d.operandsOf(e.Children()...))
@@ -130,8 +130,10 @@ func (d deriver) function(e sql.Expression, name string, args []sql.Expression) 
 		}
 		d.settle(d.compute(operands, nil), types.Int64)
 		return operand{typ: types.Int64}, true
-	case r == takesTexts:
+	case name == "strcmp":
 		d.readTexts(d.operandsOf(args...))
+	case r == takesTexts:
+		d.readTexts(computedWith(d.operandsOf(args...)))
 	case r == takesBytes:
 		for _, o := range d.operandsOf(args...) {
 			d.settle(o, types.MediumBlob)
@@ -180,6 +182,16 @@ func (d deriver) readTexts(operands []operand) {
 	for _, o := range operands {
 		d.settle(o, typ)
 	}
+}
+
+// computedWith marks operands whose parameters are not compared as they stand.
+func computedWith(operands []operand) []operand {
+	for _, o := range operands {
+		for i := range o.open {
+			o.open[i].isInside = true
+		}
+	}
+	return operands
 }
 
 func isBytes(o operand) bool { return o.typ != nil && scalar.IsBytes(o.typ) }

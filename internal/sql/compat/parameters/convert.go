@@ -56,6 +56,9 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 		case coerce.IsTimespan(place.Type) && types.IsDatetimeType(typ):
 			bindings[name] = moment(text, place.Type)
 		case scalar.HasCollation(place.Type) && !place.IsCompared:
+			if types.IsDatetimeType(typ) && !strings.Contains(text, ".") { // MySQL spells such a parameter with all its digits
+				text += ".000000"
+			}
 			bindings[name] = sqlparser.NewStrVal([]byte(text))
 		}
 	}

@@ -17,7 +17,7 @@ var ErrStaleSpelling = hook.Unsupported("with these types, a formula or a check 
 var errFloatAsYear = hook.Unsupported("a table's definition would round a float to a YEAR, and a statement cuts it; " +
 	"say which with ROUND or FLOOR")
 
-var errTextOfPlaces = hook.Unsupported("a table's definition would spell this FLOAT(M,D) or DOUBLE(M,D) with other places than " +
+var errTextOfPlaces = hook.Unsupported("a table's definition would spell this float with other places than " +
 	"a query; CAST it to a DECIMAL")
 
 // CheckValues is CheckCollations for numbers and dates. to is the type of the column that gets the value, or nil.

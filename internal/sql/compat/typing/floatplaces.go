@@ -397,6 +397,11 @@ var (
 	)
 )
 
+func readsTexts(ctx *sql.Context, call sql.FunctionExpression) bool {
+	name := call.FunctionName()
+	return types.IsText(call.Type(ctx)) && !slices.Contains(textsOfNumbers, name) || slices.Contains(textMeasures, name)
+}
+
 func (p floatPlaces) mendExpression(
 	ctx *sql.Context,
 	e sql.Expression,
@@ -435,8 +440,7 @@ func (p floatPlaces) mendExpression(
 			return p.withTextsAt(ctx, e, func(i int) bool { return i%2 == 0 })
 		} else if (name == "time" || name == "sec_to_time") && !hook.IsDefining(ctx) {
 			return p.withSeconds(ctx, e)
-		} else if types.IsText(e.Type(ctx)) && !slices.Contains(textsOfNumbers, name) ||
-			slices.Contains(textMeasures, name) {
+		} else if readsTexts(ctx, n) {
 			return p.withTexts(ctx, e, 0)
 		}
 	}

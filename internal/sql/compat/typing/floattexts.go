@@ -97,7 +97,7 @@ func SpellsPlacesOtherwise(ctx *sql.Context, columns sql.Schema, defined sql.Exp
 		_, known := p.ofFloat(ctx, e)
 		return known
 	}
-	return len(p) > 0 && plantree.HasPart(ctx, defined, func(e sql.Expression) bool {
+	return plantree.HasPart(ctx, defined, func(e sql.Expression) bool {
 		name := ""
 		if call, ok := e.(sql.FunctionExpression); ok {
 			name = call.FunctionName()
@@ -105,9 +105,10 @@ func SpellsPlacesOtherwise(ctx *sql.Context, columns sql.Schema, defined sql.Exp
 		mended, _, err := p.mendExpression(ctx, e)
 		for i, child := range e.Children() {
 			if err != nil || !hasPlaces(child) {
-				continue
-			}
-			if name == "json_object" && i%2 == 0 || name == "time" || name == "sec_to_time" ||
+				if spellsChosenFloat(ctx, e, i) {
+					return true
+				}
+			} else if name == "json_object" && i%2 == 0 || name == "time" || name == "sec_to_time" ||
 				types.IsText(mended.Children()[i].Type(ctx)) && p.hasUnlikeBranches(ctx, child) {
 				return true
 			}
