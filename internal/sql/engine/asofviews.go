@@ -13,6 +13,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
 )
@@ -22,7 +23,7 @@ func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings
 	s.current.columnNames = nil
 	statement, err := s.settleView(ctx, statement)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, naming.ExplainDotted(s.Statement(), err)
 	}
 	restore, err := s.restate(ctx, statement, bindings)
 	defer restore()
@@ -36,7 +37,7 @@ func (s executor) query(ctx *sql.Context, statement Statement, bindings Bindings
 		schema = withBounds(schema, notes.Bounds)
 	}
 	s.current.columnsBehind = notes.Behind
-	return schema, rows, err
+	return schema, rows, naming.ExplainDotted(statement.AST, err)
 }
 
 // pinRevisions restates `name AS OF revision` as a name in `database/hash`, until restore is called. The engine takes

@@ -24,7 +24,11 @@ func (s executor) restate(ctx *sql.Context, statement Statement, bindings Bindin
 		}
 		return nil
 	})
-	return func() { unresolve(); unshare(); raise(); unpin() }, err
+	requalify := func() {}
+	if naming.IsDotted(statement.Text) || naming.IsDotted(s.GetCurrentDatabase()) {
+		requalify = naming.DropDottedDatabases(statement.AST, s.GetCurrentDatabase())
+	}
+	return func() { requalify(); unresolve(); unshare(); raise(); unpin() }, err
 }
 
 // columnNames plans each table once for a query, however many views name it.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 // answersWith runs statements in which each § stands for a capital letter, and gives the answers with § again.
@@ -42,8 +40,20 @@ func TestADottedCapitalIsALetterLikeAnyOther(t *testing.T) {
 
 func TestTheEnginesOwnScopesKnowADottedCapital(t *testing.T) {
 	statements := []string{
-		"SELECT §db.§t.§id FROM §t", "ALTER TABLE §t ADD §g INT AS (§id + 1)", "UPDATE §t SET §l = 'c'",
+		"SELECT §db.§t.§id FROM §t", "ALTER TABLE §t ADD §g INT AS (§id + 1), ADD at TIMESTAMP NULL ON UPDATE CURRENT_TIMESTAMP",
+		"UPDATE §t SET §l = 'c' WHERE §db.§t.§id = 1", "INSERT INTO §t (§id) VALUES (2) ON DUPLICATE KEY UPDATE §l = 'd'",
+		"INSERT INTO §t (§id) SELECT §z FROM (SELECT §id + 3 AS §z FROM §t) AS d",
+		"CREATE VIEW §v AS SELECT §db.§t.§id, §l, §g, at IS NULL FROM §t", "USE db", "SELECT * FROM §db.§v ORDER BY 1",
 	}
-	want, got := answersWith(t, "Ş", statements...), answersWith(t, "İ", statements...)
-	knownbug.Open(t, "dotted-capital-column-not-found", "error 1054", func(t require.TestingT) { assert.Equal(t, want, got) })
+	want := answersWith(t, "Ş", statements...)
+	require.NotContains(t, strings.Join(want, "\n"), "error")
+	assert.Equal(t, want, answersWith(t, "İ", statements...))
+}
+
+func TestAStoredQueryThatReadsADottedAliasIsRefused(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	for _, create := range []string{"CREATE VIEW w", "CREATE TABLE w"} {
+		assert.Contains(t, c.ask(create+" AS SELECT id AS İz FROM t ORDER BY İz"), "error 1235")
+	}
+	c.expect("SHOW TABLES", "t")
 }

@@ -83,11 +83,7 @@ func (t *Table) shownSchema(ctx *sql.Context, l *layout.Layout) sql.Schema {
 	return layout.InSessionZone(ctx, schema)
 }
 
-func isShowing(ctx *sql.Context) (shows bool) {
-	if ctx != nil {
-		if session, ours := ctx.Session.(hook.Session); ours {
-			_, shows = session.Statement().(*sqlparser.Show)
-		}
-	}
+func isShowing(ctx *sql.Context) bool {
+	_, shows := hook.StatementOf(ctx).(*sqlparser.Show)
 	return shows
 }

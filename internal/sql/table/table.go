@@ -6,8 +6,11 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/execution"
+	"github.com/relaychain/relaychain/internal/sql/compat/hook"
+	"github.com/relaychain/relaychain/internal/sql/compat/naming"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 	"github.com/relaychain/relaychain/internal/sql/table/pushdown"
 )
@@ -101,9 +104,14 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 		return layout.InSessionZone(ctx, t.schema)
 	}
 	schema := l.Schema(t.database, t.name)
-	if ctx != nil && execution.UpdatesJoin(ctx) { // in which the engine would mix up the rules of several tables
+	if execution.UpdatesJoin(ctx) { // in which the engine would mix up the rules of several tables
 		for _, column := range schema {
 			column.Default, column.OnUpdate, column.Generated = nil, nil, nil
+		}
+	}
+	if naming.IsDotted(t.database) && assignsColumns(ctx) { // where the engine finds those with formulas by their full names
+		for _, column := range schema {
+			column.DatabaseSource = ""
 		}
 	}
 	for _, position := range t.unread {
@@ -114,6 +122,14 @@ func (t *Table) Schema(ctx *sql.Context) sql.Schema {
 	}
 	t.schema, t.schemaOf = slices.Clip(schema), l
 	return layout.InSessionZone(ctx, t.schema)
+}
+
+func assignsColumns(ctx *sql.Context) bool {
+	switch hook.StatementOf(ctx).(type) {
+	case *sqlparser.Insert, *sqlparser.Update:
+		return true
+	}
+	return false
 }
 
 func project(schema sql.Schema, names []string) sql.Schema {

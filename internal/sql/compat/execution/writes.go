@@ -219,11 +219,7 @@ func AsItRuns(ctx *sql.Context, e sql.Expression) (_ sql.Expression, err error) 
 
 // UpdatesJoin reports whether the session's statement is an UPDATE of a join.
 func UpdatesJoin(ctx *sql.Context) bool {
-	session, ours := ctx.Session.(hook.Session)
-	if !ours {
-		return false
-	}
-	update, ok := session.Statement().(*sqlparser.Update)
+	update, ok := hook.StatementOf(ctx).(*sqlparser.Update)
 	if !ok {
 		return false
 	}

@@ -132,6 +132,16 @@ type Session interface {
 	PlanAgain() (done func())
 }
 
+// StatementOf gives the one that is running, or nil outside our sessions.
+func StatementOf(ctx *sql.Context) sqlparser.Statement {
+	if ctx != nil {
+		if session, ours := ctx.Session.(Session); ours {
+			return session.Statement()
+		}
+	}
+	return nil
+}
+
 // Defining is the session under which a table's checks, defaults and formulas are built.
 type Defining interface{ BuildsDefinitions() }
 

@@ -1,8 +1,6 @@
 package naming
 
 import (
-	"strings"
-
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -15,9 +13,11 @@ import (
 // LoweredAliases has each as it was written, by how it is planned.
 type LoweredAliases map[string]string
 
-// LowerAliases changes a query until restore is called.
+// LowerAliases changes a query or a write until restore is called.
 func LowerAliases(statement sqlparser.Statement) (_ LoweredAliases, restore func()) {
-	if _, isQuery := statement.(sqlparser.SelectStatement); !isQuery {
+	switch statement.(type) {
+	case sqlparser.SelectStatement, *sqlparser.Insert, *sqlparser.Update, *sqlparser.Delete:
+	default: // which may store the names
 		return nil, func() {}
 	}
 	r, written := &columnResolver{}, LoweredAliases{}
@@ -36,7 +36,7 @@ func LowerAliases(statement sqlparser.Statement) (_ LoweredAliases, restore func
 }
 
 func isMissed(query *sqlparser.Select, result *sqlparser.AliasedExpr) bool {
-	return strings.Contains(result.As.String(), "İ") ||
+	return IsDotted(result.As.String()) ||
 		query.Having != nil && len(query.From) > 0 && hasCapital(result.As) && !isRepeatable(result)
 }
 

@@ -64,7 +64,7 @@ func aliasDottedTargets(deletion *sqlparser.Delete) {
 		isNamesake := func(other *sqlparser.AliasedTableExpr) bool {
 			return other != table && isSameName(other.Expr.(sqlparser.TableName).Name, name.Name)
 		}
-		if len(deletion.Targets) > 0 && strings.Contains(name.Name.String(), "İ") && !slices.ContainsFunc(tables, isNamesake) {
+		if len(deletion.Targets) > 0 && IsDotted(name.Name.String()) && !slices.ContainsFunc(tables, isNamesake) {
 			table.As = sqlparser.NewTableIdent(strings.ToLower(name.Name.String()) + "#0")
 			referByAlias(deletion, name, table.As, true)
 		}
