@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
@@ -39,11 +40,17 @@ func ServeBackup(ctx context.Context, opts Options, b Backup) error {
 	if err != nil {
 		return err
 	}
-	st, err := openExisting(store.Options{Dir: b.Dir, ReadOnly: true, Format: serial.Format{}, Logger: n.logger})
+	// What a node has set aside may be the only copy of an archive's past, so any part of it is of use.
+	path, _ := filepath.Abs(b.Dir)
+	isSetAside := strings.HasPrefix(filepath.Base(path), keptName+".")
+	st, err := openExisting(store.Options{Dir: b.Dir, ReadOnly: true, Salvage: isSetAside, Format: serial.Format{}, Logger: n.logger})
 	if err != nil {
 		return err
 	}
-	if err = cmp.Or(st.RequireAll(), st.CheckLengths()); err == nil && st.Head().Position == 0 {
+	if !isSetAside {
+		err = cmp.Or(st.RequireAll(), st.CheckLengths())
+	}
+	if err == nil && st.Head().Position == 0 {
 		err = errors.New("it is at position 0, and so is empty or unfinished")
 	}
 	if err != nil {

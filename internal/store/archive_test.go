@@ -116,9 +116,13 @@ func TestAnArchiveOutlastsDamageToItsManifest(t *testing.T) {
 		require.NoError(t, reopenDamaged())
 		require.Equal(t, head, st.Head())
 	}
+	require.NoError(t, errors.Join(st.Close(), fs.Remove(fs.PathJoin(opts.Dir, manifestName))))
+	st, err := Open(opts)
+	require.NoError(t, err)
+	require.Equal(t, head, st.Head())
 
 	isArchive = false
-	_, err := st.Collect(t.Context(), CollectOptions{Full: true})
+	_, err = st.Collect(t.Context(), CollectOptions{Full: true})
 	require.NoError(t, err)
 	require.ErrorIs(t, reopenDamaged(), ErrCorrupt, "an outdated spare was used")
 }

@@ -113,7 +113,7 @@ func (c *catalog) files() iter.Seq2[*files.File, int64] {
 
 // open opens the files of a catalog that was read from a manifest. If there are more than most, the smallest packs and
 // then the oldest log are opened only for each read. So a node with too many packs can still start, and then join them.
-func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
+func (c *catalog) open(dir *files.Dir, held *fileSet, most int, salvage bool) error {
 	for range c.files() {
 		most--
 	}
@@ -126,6 +126,10 @@ func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 		surplus[old.File] = true
 	}
 	for f, size := range c.files() {
+		if salvage && dir.StandIn(f, size) {
+			held.files.add(f)
+			continue
+		}
 		open := dir.Open
 		if surplus[f] {
 			open = dir.OpenOnDemand
@@ -134,7 +138,7 @@ func (c *catalog) open(dir *files.Dir, held *fileSet, most int) error {
 			return err
 		}
 		held.files.add(f)
-		if f.Kind == files.Index || f.Kind == files.Refs {
+		if f.Kind.IsMapped() {
 			if err := f.Map(size); err != nil {
 				return err
 			}

@@ -54,12 +54,17 @@ func (s *Store) keepSpare(c *catalog) error {
 	return err
 }
 
-// readManifestOrSpare mends a damaged manifest, unless the store is read-only.
+// readManifestOrSpare mends a damaged or lost manifest, unless the store is read-only.
 func (s *Store) readManifestOrSpare() (*catalog, error) {
 	saved, err := readManifest(manifestName, s.dir)
 	spare, spareErr := readManifest(spareName, s.dir)
 	s.hasSpare = !errors.Is(spareErr, fs.ErrNotExist)
-	if errors.Is(err, ErrCorrupt) && spareErr == nil {
+	isDamaged := errors.Is(err, ErrCorrupt)
+	if errors.Is(err, fs.ErrNotExist) { // unless the directory was emptied but for the spare
+		found, _ := s.dir.List()
+		isDamaged = len(found) > 0
+	}
+	if isDamaged && spareErr == nil {
 		if saved, err = spare, nil; !s.opts.ReadOnly {
 			s.opts.Logger.Warn("the manifest is damaged, so its spare takes its place")
 			_, err = writeManifest(s.dir, saved)

@@ -60,7 +60,7 @@ func (s *Store) recover() error {
 	held.holders.Store(1)
 	now := stateOf(saved, held)
 	s.state.Store(now)
-	if err := saved.open(s.dir, held, s.limits.openFiles); err != nil {
+	if err := saved.open(s.dir, held, s.limits.openFiles, s.opts.Salvage); err != nil {
 		return err
 	}
 	if !s.opts.ReadOnly {
@@ -69,7 +69,9 @@ func (s *Store) recover() error {
 		}
 	}
 	if saved.Appending {
-		if err := now.replay(); err != nil {
+		if err := now.replay(); errors.Is(err, ErrCorrupt) && s.opts.Salvage {
+			s.opts.Logger.Warn("the end of the log cannot be read", "after", now.head.Position, "error", err)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -32,14 +32,20 @@ func serveBackup(t *testing.T, dir string, flags ...string) (db *sql.DB, stop fu
 
 func serveBackupAt(t *testing.T, address config.Address, dir string, flags ...string) (db *sql.DB, stop func()) {
 	t.Helper()
+	stop = startBackupServer(t, address, dir, flags...)
+	return connect(t, "root@tcp("+address.SQL()+")/atlas"), stop
+}
+
+func startBackupServer(t *testing.T, address config.Address, dir string, flags ...string) (stop func()) {
+	t.Helper()
 	args := append([]string{"serve", "--backup", dir, "--sql-port", strconv.Itoa(address.SQLPort)}, flags...)
 	cmd := exec.CommandContext(t.Context(), localtest.Binary(t), args...)
 	cmd.Stderr = t.Output()
 	require.NoError(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
-	db = connect(t, "root@tcp("+address.SQL()+")/atlas")
+	db := connect(t, "root@tcp("+address.SQL()+")/")
 	eventually(t, func(c *assert.CollectT) { assert.NoError(c, db.Ping()) })
-	return db, func() {
+	return func() {
 		require.NoError(t, cmd.Process.Signal(syscall.SIGTERM))
 		require.NoError(t, cmd.Wait())
 	}

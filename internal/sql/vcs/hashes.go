@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/addrcache"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -57,6 +58,20 @@ func (t *Tx) commitAt(ctx context.Context, database, hash string) (*commit.Commi
 		return nil, t.unlessFilling(ctx, noSuchRevision(hash))
 	}
 	t.repo.homes.Set(addr, home{database, position})
+	return c, nil
+}
+
+// salvage is commitAt where damage hides which refs reached a commit. That does not matter to a user who may read all of
+// them, and an archive's damaged data may have the only copy.
+func (t *Tx) salvage(ctx context.Context, hash string, damage error) (*commit.Commit, error) {
+	addr, notHash := chunk.ParseAddr(hash)
+	if notHash != nil || t.rights.Role < access.ReadOnly {
+		return nil, damage
+	}
+	c, err := t.storedCommit(ctx, addr)
+	if c == nil {
+		return nil, cmp.Or(err, damage)
+	}
 	return c, nil
 }
 

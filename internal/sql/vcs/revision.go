@@ -64,7 +64,23 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 		return t.resolveOutdated(ctx, view, name)
 	}
 	base, steps := splitSteps(name.Revision)
-	source, err := t.findRef(ctx, name.Database, base)
+	revision, err := t.resolveBase(ctx, name.Database, base)
+	if errors.Is(err, chunk.ErrDamagedStore) {
+		revision = Revision{Database: name.Database}
+		revision.Commit, err = t.salvage(ctx, base, err)
+	}
+	if steps != "" {
+		revision.Branch = ""
+	}
+	for err == nil && steps != "" {
+		revision.Commit, steps, err = t.step(ctx, revision.Commit, steps)
+	}
+	return revision, err
+}
+
+// resolveBase takes a name without steps.
+func (t *Tx) resolveBase(ctx context.Context, database, base string) (Revision, error) {
+	source, err := t.findRef(ctx, database, base)
 	if err != nil {
 		return Revision{}, err
 	}
@@ -73,23 +89,18 @@ func (t *Tx) Resolve(ctx context.Context, name Name) (Revision, error) {
 	}
 	revision := Revision{Database: source.Database, Source: source}
 	if !source.Exists() {
-		if revision.Database, err = t.Database(ctx, name.Database); err != nil {
+		if revision.Database, err = t.Database(ctx, database); err != nil {
 			return Revision{}, err
 		}
-		if revision.Database != name.Database {
-			return t.Resolve(ctx, Name{revision.Database, name.Revision})
+		if revision.Database != database {
+			return t.resolveBase(ctx, revision.Database, base)
 		}
 		revision.Commit, err = t.commitAt(ctx, revision.Database, base)
 	} else if branch, isBranch := strings.CutPrefix(source.Name, refname.BranchPrefix); isBranch {
-		if steps == "" {
-			revision.Branch = branch
-		}
+		revision.Branch = branch
 		revision.Commit, err = t.repo.head(ctx, t.view, source.Target)
 	} else {
 		revision.Commit, err = commit.Peel(ctx, t.view, source.Target)
-	}
-	for err == nil && steps != "" {
-		revision.Commit, steps, err = t.step(ctx, revision.Commit, steps)
 	}
 	return revision, err
 }

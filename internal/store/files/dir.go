@@ -11,10 +11,11 @@ import (
 	"sync/atomic"
 
 	"github.com/relaychain/relaychain/internal/base/disk"
+	"github.com/relaychain/relaychain/internal/model/chunk"
 )
 
 // ErrCorrupt marks damage found on disk.
-var ErrCorrupt = errors.New("the data directory is damaged")
+var ErrCorrupt = chunk.ErrDamagedStore
 
 // Version is the format of every file in a directory.
 const Version = 1
