@@ -13,7 +13,7 @@ all its files, and took the spare only for a manifest that failed its checksum.
 
 **Fix.** In part. The spare also replaces a lost manifest. Where damage hides the proof, a user who may read everything needs none (`Tx.salvage`). Data that
 was set aside is served without its lost files. What stays open is a lost or emptied file of the index: the chunks that it listed cannot be found. Building
-it again from the packs is untried.
+it again from the packs is untried; their records have neither lengths nor addresses.
 
 **Test.** `TestAnArchivesDamagedDataAnswersByHashWhileItsChunksAreSound`, whose last case is the expected failure, and
 `TestAnArchiveOutlastsDamageToItsManifest`. Both were seen to fail.
