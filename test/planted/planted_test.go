@@ -107,6 +107,7 @@ var bugs = []struct {
 	{"give each replica of a region its own copy", []edit{noCouriers}, "TestOneReplicaFeedsARegion", ""},
 	{"do both, so that the copies on a full link multiply", []edit{leavesHome, noCouriers}, "TestAFullLink", ""},
 	{"keep every bundle with its entry", []edit{attached}, "TestABurstDelaysNoOtherBranch", ""},
+	{"do all three, so that a burst brings a region down", []edit{leavesHome, noCouriers, attached}, "SoonAfterABurst$/no_spare", ""},
 	{"unpack a shipment while its bases are fetched", []edit{
 		{"replication/transfer/backlog.go", "if waits {", "if false && waits {"},
 	}, "TestShipmentsThatFollowALostOne", ""},

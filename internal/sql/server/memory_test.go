@@ -73,6 +73,21 @@ func TestOneCallTakesNoMoreMemoryThanThereIs(t *testing.T) {
 	c.expect("SELECT 'a' LIKE REPEAT('_', 5000000), 'a' LIKE REPEAT('%', 5000000)", "0,1")
 }
 
+// Plain rows build no syntax tree, so the parser's guard does not see them.
+func TestAnInsertOfMorePlainRowsThanFitIsStopped(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	c.must("CREATE TABLE many (id INT PRIMARY KEY, n INT)")
+	const room = 32 << 20
+	insert := []byte("INSERT INTO many VALUES (0,1)")
+	for id := 1; len(insert) < room/4; id++ {
+		insert = fmt.Appendf(insert, ",(%d,1)", id)
+	}
+	text := string(insert)
+	leaveRoom(t, room)
+	c.refused(text, 3170, "memory_limit")
+	c.expect("SELECT COUNT(*) FROM many", "0")
+}
+
 func TestHalfSentCommandsGiveWay(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
 	c := server.withTable()
