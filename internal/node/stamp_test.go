@@ -42,3 +42,18 @@ func TestALackOfDescriptorsShutsAccountsOutOnlyIfTheirFileHasChanged(t *testing.
 	require.ErrorIs(t, n.reloadUsers(n.read.users.next(path)), syscall.EMFILE)
 	require.True(t, users.ShutOut())
 }
+
+// Tokens must not end for makers that were missing only meanwhile.
+func TestAUsersFileThatWasUnreadableDuringALookIsNoticedAfterIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "users.toml")
+	require.NoError(t, os.WriteFile(path, []byte("[users.root]\nrole = 'admin'\n"), 0o600))
+	users, err := access.Open(path, false)
+	require.NoError(t, err)
+	fromBefore := users.WatchShutOut()
+	require.NoError(t, os.Rename(path, path+".away"))
+	require.Error(t, users.Reload())
+	fromMeanwhile := users.WatchShutOut()
+	require.NoError(t, os.Rename(path+".away", path))
+	require.NoError(t, users.Reload())
+	require.Equal(t, []bool{true, true, false}, []bool{fromBefore(), fromMeanwhile(), users.WatchShutOut()()})
+}

@@ -196,7 +196,7 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 		i.logger.Warn("the record of the tokens' makers is damaged, and is begun afresh", "path", path)
 	}
 	for saved := maps.Clone(namesakes); parallel.Sleep(ctx, orphanInterval); {
-		edit := decision.Edit{Joined: true}
+		edit, wasShutOut := decision.Edit{Joined: true}, i.users.WatchShutOut()
 		tokens := i.group.Decided().Tokens
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
 		for id, token := range tokens {
@@ -213,7 +213,7 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 				saved = maps.Clone(namesakes)
 			}
 		}
-		if edit.EndTokens == nil || i.users.ShutOut() { // a file that cannot be read has removed nobody yet
+		if edit.EndTokens == nil || wasShutOut() { // a file that cannot be read has removed nobody yet
 			continue
 		}
 		if err := i.group.Decide(ctx, reflog.Author{}, edit); err != nil {

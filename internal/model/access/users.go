@@ -66,7 +66,9 @@ type Users struct {
 	exposed  bool
 	accounts atomic.Pointer[map[string]*account]
 	// unreadable is set while the file cannot be read.
-	unreadable  atomic.Bool
+	unreadable atomic.Bool
+	// shutOuts counts the tries that have set it, before each takes the accounts away.
+	shutOuts    atomic.Uint64
 	read        func() *reading
 	hashing     chan struct{}
 	hashingWait time.Duration
@@ -119,6 +121,7 @@ func (u *Users) Reload() error {
 	_, unreadable := errors.AsType[*fs.PathError](err)
 	u.unreadable.Store(unreadable)
 	if unreadable {
+		u.shutOuts.Add(1)
 		u.accounts.Store(&map[string]*account{})
 		return fmt.Errorf("nobody can log in with the node's own accounts until the users file can be read: %w", err)
 	}
@@ -130,6 +133,13 @@ func (u *Users) Reload() error {
 
 // ShutOut reports whether the file could not be read at the last try.
 func (u *Users) ShutOut() bool { return u.unreadable.Load() }
+
+// WatchShutOut returns a function that reports whether ShutOut has held at any time since this call.
+func (u *Users) WatchShutOut() (hasHeld func() bool) {
+	before := u.shutOuts.Load()
+	heldAtFirst := u.ShutOut()
+	return func() bool { return heldAtFirst || u.shutOuts.Load() != before }
+}
 
 // Follow lets the cluster's users log in, by the policy in the node's data. It calls head often, and open only when the
 // head has moved. Call Follow before any login.
