@@ -23,4 +23,4 @@ Each was tried in a model-run check, at d7880a28 or just after.
 | A voter that reaches the leader only by a detour refuses big commits | Five voters with cut links | [A bug](bugs/detoured-voter-refuses-big-commits.md) |
 | A cold read or a first `AS OF` fails on links of over 10 s | Not run | It is the stated limit of "Whole data" |
 | Stalled disks refuse reads | One voter with a stalled disk | [Open](bugs/stalled-disks-refuse-reads.md) |
-| A new replica is promoted before it has filled in its log, while a relay lags behind the start of that | Not run | By reading, no survivor has the entries between, so the relay is resynced |
+| A new replica is promoted before it has filled in its log, while a relay lags behind the start of that | A replica behind a narrow link | [A bug](bugs/new-replicas-promotion-erases-history.md) |

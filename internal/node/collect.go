@@ -10,7 +10,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/httpapi"
-	"github.com/relaychain/relaychain/internal/primary/promotion"
 	"github.com/relaychain/relaychain/internal/replication/follower"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -74,8 +73,8 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 		return store.Collected{}, err
 	}
 	options.Floor = floor
-	if clusters := i.Floor(); floor < clusters && !options.DryRun {
-		_ = promotion.NoteFloor(ctx, i.store, clusters) // a full node must go on to prune, and the next pass tries again
+	if !options.DryRun { // a full node must go on to prune, and the next pass tries again
+		_ = i.store.NoteFloor(ctx, min(i.Floor(), i.Status().Floor, i.store.Head().Position))
 	}
 	if f, follows := i.replicator.(*follower.Follower); follows && !options.DryRun {
 		f.DropSpareCache()

@@ -188,6 +188,14 @@ func (n *Node) withOptions(
 		}
 		return ctx.Err()
 	}
+	options.FetchLog = func(ctx context.Context, floor reflog.Position) {
+		exchange.HurryBackfill()
+		for _, source := range request.Sources {
+			if st.Oldest() > floor {
+				_ = exchange.Backfill(ctx, source, floor) // the plan says what is still missing
+			}
+		}
+	}
 	return use(options)
 }
 

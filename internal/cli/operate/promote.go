@@ -77,6 +77,8 @@ type Promotion struct {
 	// mayBeOldBackup is that of promotion.Plan. An operator who takes the node for a survivor does not expect ShutsOutAll.
 	mayBeOldBackup bool
 	isRestore      bool
+	// shortLog is that of promotion.Plan.
+	shortLog reflog.Position
 	// flaw is that of the node's own data.
 	flaw    error
 	self    Survivor
@@ -95,7 +97,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
 		LostRefs: append([]promotion.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
-		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored,
+		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored, shortLog: self.ShortLog,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Plan)
@@ -279,6 +281,12 @@ func (p Promotion) Objection() error {
 				return fmt.Errorf("%s has the commit of %s/%s, but could not give it; "+
 					"open its peer_port, or promote it instead, or use --force", s.Name, lost.Database, lost.Ref)
 			}
+		}
+	}
+	for _, s := range p.Survivors {
+		if s.role == status.Relay && s.Position < p.shortLog && (s.Position > 0 || s.Error != "") {
+			return fmt.Errorf("%s has not filled in its log before position %d, so %s may be resynced and lose the history; "+
+				"start a node that has that log, or promote another, or use --force", p.Name, p.shortLog, s.Name)
 		}
 	}
 	if s, found := p.Unasked(); found && s.refused {

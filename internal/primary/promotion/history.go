@@ -2,14 +2,12 @@ package promotion
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
-	"github.com/relaychain/relaychain/internal/store"
 )
 
 // A replica keeps no old commits, and a new relay may not have them yet. Other relays then have the only copy of the
@@ -22,26 +20,11 @@ type Stretch struct {
 	Last  reflog.Position `json:"last"`
 }
 
-// noteFloor has the cluster's floor at an archive's last collection.
-const noteFloor = "promotion.floor"
-
-// NoteFloor is for a node that prunes later than the cluster, so that the start of its log does not show the floor.
-func NoteFloor(ctx context.Context, st *store.Store, floor reflog.Position) error {
-	if floor = min(floor, st.Head().Position); floor <= notedFloor(st) {
-		return nil
-	}
-	return st.Apply(ctx, store.Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}})
-}
-
-func notedFloor(st *store.Store) reflog.Position {
-	floor, _ := binary.Uvarint(st.Note(noteFloor))
-	return reflog.Position(floor)
-}
-
 // newFloor is no lower than the old one is known to have been, or every relay would copy a past that it has no room for.
 func newFloor(opts Options) reflog.Position {
 	floor := earliestHistory(opts)
-	for _, known := range []reflog.Position{notedFloor(opts.Store), opts.Floor} {
+	noted, _ := opts.Store.NotedFloor()
+	for _, known := range []reflog.Position{noted, opts.Floor} {
 		if known <= opts.Store.Head().Position { // a backup may be older
 			floor = max(floor, known)
 		}
@@ -51,14 +34,34 @@ func newFloor(opts Options) reflog.Position {
 
 // earliestHistory is the position after which the node, or any relay, may have the history.
 func earliestHistory(opts Options) reflog.Position {
-	isOtherRelay := func(f Follower) bool { return f.Role == status.Relay && f.Name != opts.Self.Name }
-	switch {
-	case opts.OnRelays.Last > 0:
-		return min(opts.Store.Oldest(), opts.OnRelays.After)
-	case opts.Store.KeepsHistory(), slices.ContainsFunc(opts.Followers, isOtherRelay):
-		return opts.Store.Oldest()
+	hasOtherRelay := slices.ContainsFunc(opts.Followers, func(f Follower) bool { return f.Role == status.Relay && f.Name != opts.Self.Name })
+	if opts.OnRelays.Last == 0 && !hasOtherRelay && !opts.Store.KeepsHistory() {
+		return opts.Store.Head().Position
 	}
-	return opts.Store.Head().Position
+	earliest := opts.Store.Oldest()
+	if opts.OnRelays.Last > 0 {
+		earliest = min(earliest, opts.OnRelays.After)
+	}
+	if noted, isNoted := opts.Store.NotedFloor(); isNoted && hasOtherRelay && !opts.Store.IsSeed() {
+		earliest = min(earliest, noted)
+	}
+	return earliest
+}
+
+// fillLog gives a new replica the log above the floor, as far as the survivors have it. It returns where the log then starts,
+// if neither it nor a relay that answered reaches the floor, and otherwise zero.
+func fillLog(ctx context.Context, opts Options) reflog.Position {
+	st, floor := opts.Store, newFloor(opts)
+	if opts.IsPrimary || st.IsSeed() {
+		return 0
+	}
+	if st.Oldest() > floor && !st.KeepsHistory() && opts.FetchLog != nil {
+		opts.FetchLog(ctx, floor)
+	}
+	if st.Oldest() <= floor || opts.OnRelays.After <= floor && st.Oldest() <= opts.OnRelays.Last {
+		return 0
+	}
+	return st.Oldest()
 }
 
 // bridgePatience bounds how long a promotion is put off for the sake of old commits.

@@ -42,6 +42,9 @@ type Plan struct {
 	Foreign []reflog.Mark `json:"foreign"`
 	// Unfinished is set if refs are lost because the node never finished its first copy, or a resync.
 	Unfinished bool `json:"unfinished,omitempty"`
+	// ShortLog, unless it is zero, is the start of a log that a new follower has yet to fill in. A relay that is behind it
+	// would be resynced, and so lose its history.
+	ShortLog reflog.Position `json:"short_log,omitempty"`
 	// Damage says why writes may be missing from the Raft log, or from the store.
 	Damage string `json:"damage,omitempty"`
 	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
@@ -94,6 +97,8 @@ type Options struct {
 	Admit []string
 	// Fetch, unless it is nil, is asked for what the node shows and lacks.
 	Fetch Fetch
+	// FetchLog, unless it is nil, extends the log back towards a floor, as far as other nodes can give it.
+	FetchLog func(ctx context.Context, floor reflog.Position)
 	// Shown has the last entries of other nodes.
 	Shown []reflog.Mark
 	// OnRelays is what the relays that answered have of the history, between them.
@@ -112,7 +117,7 @@ type Options struct {
 
 func (opts Options) filesystem() disk.FS { return cmp.Or(opts.FS, disk.System) }
 
-// MakePlan changes nothing that a stopped node shows. It keeps the chunks that it fetches.
+// MakePlan changes nothing that a stopped node shows. It keeps the chunks and old entries that it fetches.
 func MakePlan(ctx context.Context, opts Options) (Plan, error) {
 	return makePlan(ctx, opts, func(applied consensus.Checkpoint) (machine.Tail, error) {
 		return machine.ReadTail(opts.filesystem(), opts.Dir, applied)
@@ -155,6 +160,7 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 		err = gather(ctx, opts, plan.tail)
 	}
 	if err == nil {
+		plan.ShortLog = fillLog(ctx, opts)
 		plan.collected, err = collectedCommits(ctx, opts)
 	}
 	if err != nil {

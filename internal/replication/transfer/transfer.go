@@ -141,9 +141,10 @@ func (x *Exchange) serveChunks(peers *peer.Server) {
 }
 
 // ServeSiblings lets other replicas take from this one, when their upstream refers them to it. A node that is being
-// promoted may Pull from it too.
+// promoted may Pull and Backfill from it too.
 func (x *Exchange) ServeSiblings(peers *peer.Server) {
 	x.serveChunks(peers)
+	peers.Handle(backfillService, x.serveBackfill)
 	bulk.Handle(peers, siblingService, idlePatience, func(ctx context.Context, link *bulk.Server) error {
 		link.AllowQueue(siblingQueue)
 		return x.serve(ctx, link, link.Peer, background)
