@@ -59,6 +59,8 @@ type Traits struct {
 	Home string `cbor:",omitempty"`
 	// StalenessLimit is how long it may answer reads once it is cut off.
 	StalenessLimit time.Duration `cbor:",omitempty"`
+	// KeepsToLimit is false for a member that only an earlier release has heard. That may have raised its limit unheard.
+	KeepsToLimit bool `cbor:",omitempty"`
 	// Unbounded says that its latest process answers without proof, and so whatever that limit is.
 	Unbounded bool `cbor:",omitempty"`
 	// Peer is a relay's address, which a replica needs that joins below it.
@@ -77,7 +79,7 @@ type Traits struct {
 	OwnHeld time.Duration   `cbor:",omitempty"`
 }
 
-// over returns t, with what only old knows. Every Join and report knows Unbounded.
+// over returns t, with what only old knows. Every Join and report knows Unbounded, and is of this release.
 func (t Traits) over(old Traits) Traits {
 	if t.Replaced || old.Replaced { // the limit must cover the earlier process too
 		t.StalenessLimit = max(t.StalenessLimit, old.StalenessLimit)
@@ -86,7 +88,7 @@ func (t Traits) over(old Traits) Traits {
 		t.Own, t.OwnHeld = old.Own, old.OwnHeld
 	}
 	return Traits{
-		Own: t.Own, OwnHeld: t.OwnHeld, InStep: old.InStep,
+		Own: t.Own, OwnHeld: t.OwnHeld, InStep: old.InStep, KeepsToLimit: true,
 		Home: cmp.Or(t.Home, old.Home), StalenessLimit: cmp.Or(t.StalenessLimit, old.StalenessLimit),
 		Peer: cmp.Or(t.Peer, old.Peer), HTTP: cmp.Or(t.HTTP, old.HTTP),
 		Stopped: cmp.Or(t.Stopped, old.Stopped), Replaced: t.Replaced || old.Replaced, Unbounded: t.Unbounded,
@@ -245,9 +247,8 @@ func (r *Roster) BeginEpoch(epoch uint64, floor reflog.Position) {
 		m := &r.Members[i]
 		m.Durable, m.Copied, m.Held = floor, 0, 0
 		m.Reached = min(m.Reached, floor) // what it gains below the floor is still progress
-	}
-	for name, traits := range r.Traits {
-		traits.Peer = ""
-		r.Traits[name] = traits
+		traits := r.Traits[m.Name]
+		traits.Peer, traits.KeepsToLimit = "", true // a promotion waits out the usual limit for all whom it does not hear
+		r.Traits = withTraits(r.Traits, m.Name, traits)
 	}
 }

@@ -55,8 +55,12 @@ func (t *Tracker) saidGoodbye(name string) bool {
 }
 
 // leavesBySilence is false for a joined replica that serves without proof, since that never grows too stale to answer.
+// So it is for one that awaits its turn in an upgrade, since nobody knows when that does.
 func (t *Tracker) leavesBySilence(r *Roster, name string) bool {
-	return status.Transient(name) && !r.Traits[name].Unbounded && !t.latest[name].Status.Unbounded
+	member, _ := r.Member(name)
+	_, isHeard := t.latest[name]
+	awaitsUpgrade := member.Start != 0 && !isHeard && !r.Traits[name].KeepsToLimit
+	return status.Transient(name) && !awaitsUpgrade && !r.Traits[name].Unbounded && !t.latest[name].Status.Unbounded
 }
 
 // gone reports whether a name is transient, and its process has stopped or has been silent for too long.

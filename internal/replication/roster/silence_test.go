@@ -312,3 +312,15 @@ func TestASilentJoinedReplicaThatServesWithoutProofIsShownUntilItIsForgotten(t *
 	l.pass(100)
 	require.Empty(t, l.tracker.Lingering(&l.Roster, l.now), "nothing that the status leaves out holds a wait up for ever")
 }
+
+func TestAJoinedReplicaThatOnlyAnEarlierReleaseHasHeardStaysUntilItsTurn(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	l.mustJoin(t, "web.a", 1)
+	l.Traits, l.tracker = map[string]Traits{"web.a": {StalenessLimit: time.Second}}, NewTracker(l.now)
+	l.pass(60)
+	require.Equal(t, []string{"web.a"}, l.shown())
+
+	l.mustJoin(t, "web.a", 2)
+	l.pass(60)
+	require.Empty(t, l.Members)
+}
