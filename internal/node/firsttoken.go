@@ -36,7 +36,7 @@ func (i *instance) announceTokens(ctx context.Context, decided decision.Record) 
 			return err
 		}
 		var unaware []string
-		isAnyHeard := false
+		isAnyHeard := time.Since(began) < 2*protocol.ReportInterval // one that has just returned has yet to report
 		for _, m := range cluster.Nodes {
 			if !m.Partial && savedBy(m) < announced {
 				unaware = append(unaware, m.Name)
