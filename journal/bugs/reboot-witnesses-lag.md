@@ -14,7 +14,7 @@
 The snapshot of a whole disk keeps that time. So the roster also records which followers are in step, within a few seconds of each change, and after
 a reboot one of those must report, beside most relays. Followers that were away or stale at the snapshot no longer suffice.
 
-It stays open for such a snapshot in three cases: a follower that reports was in step and got nothing afterwards; none was in step; or all
+It stays open for such a snapshot in three cases: a follower that reports was in step and got nothing afterwards; none [counted as in step](orderly-stop-waits-for-gone-replica.md); or all
 followers joined by tokens. A follower that has more still stops the group when it comes, and keeps its own history.
 
 **Test.** `TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower` in `test/operations`, and `TestAfterARebootAMemberThatWasInStepMustReport` in

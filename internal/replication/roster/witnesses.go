@@ -42,14 +42,21 @@ func (t *Tracker) rollCall(r *Roster, isCalled func(Member) bool) (reported int,
 	return reported, missing
 }
 
-// ChangesOfStep has the new Traits.InStep of each member for which the roster's is out of date.
+// ChangesOfStep has the new Traits.InStep of each member for which the roster's is out of date. A joined replica counts
+// only once it has outlasted all listed followers. One that stops with those may never return, and its goodbye has no way up.
 func (t *Tracker) ChangesOfStep(r *Roster, now time.Duration) map[string]bool {
+	var listedAt time.Duration
+	for _, m := range r.Members {
+		if !status.Transient(m.Name) {
+			listedAt = max(listedAt, t.heardAt(m.Name))
+		}
+	}
 	changes := map[string]bool{}
 	for _, m := range r.Members {
 		last, isHeard := t.latest[m.Name]
 		isSilent := now-max(last.at, t.listening) >= protocol.Silence
 		isCurrent := last.Status.State == status.Ready || last.Status.State == status.Stale && last.Status.Position >= r.Head
-		isInStep := !isSilent && !last.Leaving && isCurrent
+		isInStep := !isSilent && !last.Leaving && isCurrent && (!status.Transient(m.Name) || last.at-listedAt >= protocol.Silence)
 		if (isHeard || isSilent) && isInStep != r.Traits[m.Name].InStep {
 			changes[m.Name] = isInStep
 		}

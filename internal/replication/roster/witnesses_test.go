@@ -43,3 +43,14 @@ func TestAfterARebootAMemberThatWasInStepMustReport(t *testing.T) {
 	record(protocol.Silence)
 	assert.Empty(t, having(0, "a", "b").MissingWitnesses(r), "none was in step")
 }
+
+func TestAJoinedReplicaIsAwaitedOnlyIfItOutlastedTheListedFollowers(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	listed, web := l.mustJoin(t, "listed", 1), l.mustJoin(t, "web.a", 1)
+	l.hear(protocol.Report{Process: listed, Leaving: true})
+	for _, want := range []map[string]bool{{}, {"web.a": true}} {
+		l.hear(protocol.Report{Process: web, Status: status.Node{State: status.Ready}})
+		assert.Equal(t, want, l.tracker.ChangesOfStep(&l.Roster, l.now))
+		l.now += protocol.Silence
+	}
+}
