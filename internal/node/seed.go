@@ -80,22 +80,26 @@ func (i *instance) seedInto(
 	return seeded, seed.Close()
 }
 
-// provenAt is the latest time at which the node is known to have been current, or zero.
+// provenAt is the latest time at which the node is known to have been current, or zero. Its own clock may be fast, so
+// the primaries must agree.
 func (i *instance) provenAt(ctx context.Context) time.Time {
-	const patience = time.Second
+	const patience = 2 * time.Second
 	brief, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	asked, self := time.Now(), i.Status()
-	if self.State == status.Ready {
-		if latest, err := i.Read(brief, repo.Need{Latest: true}); err == nil {
-			latest.Release()
-			return asked
-		}
-	}
-	if self.Staleness < 0 {
+	if i.Status().State != status.Ready {
 		return time.Time{}
 	}
-	return asked.Add(-self.Staleness)
+	asked := time.Now()
+	landing, err := i.replicator.AwaitLanding(brief)
+	if err != nil {
+		return time.Time{}
+	}
+	latest, err := i.Read(brief, repo.Need{Latest: true})
+	if err != nil {
+		return time.Time{}
+	}
+	latest.Release()
+	return time.UnixMicro(min(asked.UnixMicro(), landing.UnixMicro))
 }
 
 // lastShown is the latest time by which no read is known to have shown more than the position of a seed.

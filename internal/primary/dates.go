@@ -1,8 +1,12 @@
 package primary
 
 import (
+	"context"
+	"strconv"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/clocks"
 	"github.com/relaychain/relaychain/internal/primary/command"
@@ -37,6 +41,32 @@ func (l *leadership) noteClocks(reports []protocol.Report) {
 			l.clocks.NoteFollower(r.Name, !status.Transient(r.Name), time.UnixMicro(r.UnixMicro), clocks.Stamp(r.NotBefore))
 		}
 	}
+}
+
+// doubtPrefix and a position name the ref of reflog.ClusterDatabase that recordClockDoubt makes. Only its entry matters.
+const doubtPrefix = reflog.PropertyPrefix + "clock-doubt-"
+
+// recordClockDoubt makes an entry if the followers say that the time of the last one has yet to come. Readers know a
+// doubt only by an entry's margin, and no client may write for a while.
+func (l *leadership) recordClockDoubt(ctx context.Context) error {
+	reading := l.clocks.Read()
+	if !reading.TakesLatest || !l.seat.standing().proven {
+		return nil
+	}
+	view := l.store.View()
+	defer view.Release()
+	last := repo.LastEvent(view)
+	if !last.Time.After(reading.Earliest) || last.Margin.Earlier > last.LostStretch() {
+		return nil
+	}
+	var ends []reflog.Update
+	for live, err := range view.Refs(reflog.ClusterDatabase, doubtPrefix) {
+		if err != nil {
+			return err
+		}
+		ends = append(ends, reflog.Update{Name: live.Name, Expect: live.State})
+	}
+	return l.writer.replaceClusterRefs(ctx, ends, doubtPrefix+strconv.FormatUint(uint64(last.Position), 10))
 }
 
 // checkClock keeps the voter's status up to date.

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -97,4 +98,26 @@ func TestTimesRiseAcrossARestartWithASlowerClock(t *testing.T) {
 	require.Equal(t, first.Time, n.lastEvent().Time)
 	require.Equal(t, first.Position+1, n.lastEvent().OrderedFrom)
 	require.Greater(t, n.lastEvent().Margin.Earlier, 50*time.Minute)
+}
+
+func TestWhatAFastClockDatedBeforeAnyFollowerSpokeIsPutInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		r := newRig(t, 1, withClockOff(time.Hour))
+		n := r.nodes[0]
+		n.create("main", small)
+		written := time.Now()
+		if restarts {
+			require.NoError(t, n.store.Sync(t.Context()))
+			n.stop()
+			n.start()
+			r.awaitReady(n)
+		}
+		r.await("the time after the write to be refused", func() bool {
+			n.clocks.NoteFollower("relay", true, time.Now(), n.clocks.Stamp())
+			view := n.store.View()
+			defer view.Release()
+			return errors.Is(repo.NewTimeline().Check(t.Context(), view, written), repo.ErrClocksDisagreed)
+		})
+	}
 }

@@ -151,6 +151,9 @@ func (l *leadership) keepDecisions(ctx context.Context) {
 			limitIsDue = !due && decided.AdmitsReplicas() && t.tracker.UsualLimit == self.StalenessLimit &&
 				!l.mayHaveUnknownReplicas(t, self)
 		})
+		if err := l.recordClockDoubt(ctx); err != nil {
+			l.seat.complain("cannot record the doubt of its clock yet", err)
+		}
 		if limitIsDue {
 			if err := l.writer.recordLimit(ctx, self.StalenessLimit); err != nil {
 				l.seat.complain("cannot record the limit on staleness yet", err)

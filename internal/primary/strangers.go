@@ -36,13 +36,18 @@ func (wr *writer) recordLimit(ctx context.Context, limit time.Duration) error {
 	if err != nil || recorded == limit {
 		return err
 	}
+	return wr.replaceClusterRefs(ctx, ends, usualLimitPrefix+strconv.FormatInt(int64(limit), 10))
+}
+
+// replaceClusterRefs ends some refs of reflog.ClusterDatabase, and makes one whose name says all.
+func (wr *writer) replaceClusterRefs(ctx context.Context, ends []reflog.Update, name string) error {
 	staged := wr.newStage()
 	defer staged.Close()
 	filler, err := wr.opts.Filler(ctx, staged)
 	if err != nil {
 		return err
 	}
-	updates := []reflog.Update{{Name: usualLimitPrefix + strconv.FormatInt(int64(limit), 10), Target: filler}}
+	updates := []reflog.Update{{Name: name, Target: filler}}
 	for _, end := range ends {
 		if end.Name == updates[0].Name { // two voters have recorded theirs at once
 			updates[0].Expect = end.Expect

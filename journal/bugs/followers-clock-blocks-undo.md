@@ -9,9 +9,10 @@
 
 **Cause.** [The followers' doubt](lone-clock-misleads-undo.md) gave that entry a margin of a day.
 
-**Fix.** Such a margin reaches back only to the entry before.
+**Fix.** Such a margin reaches back only to the last entry whose time another clock confirmed.
 
 **Test.** `TestAFollowersSlowClockPutsNoEarlierEntryInDoubt` in `internal/primary/machine`, seen to fail without the fix.
 
-**Cost.** If it was the primary's clock that was fast, what it dated before any follower spoke is believed, as at 49fb151c. Times beside the entries that
-were made during the disagreement stay refused.
+**Cost.** Times beside the entries that were made since then stay refused.
+
+**Tried and failed.** Ending the margin at the entry before [believed what a fast primary had dated at its start](first-write-escapes-clock-doubt.md).

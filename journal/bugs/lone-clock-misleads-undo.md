@@ -12,12 +12,16 @@ refused as doubtful.
 the only one.
 
 **Fix.** A lone voter now compares its clock with its followers'. Where they disagree it reports `clock`, and its entries get margins, so the
-times in doubt are refused. What is left is a voter that has heard from no other node since its start, or for 10 minutes.
+times in doubt are refused. A doubt lasts while the followers are silent, and [reaches back](first-write-escapes-clock-doubt.md) to
+what a fast clock dated before they spoke. What is left is a voter that has heard from no other node since its start. What a slow clock
+dated meanwhile is not put in doubt afterwards.
 
-**Test.** `TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime`, and the seeded `TestALoneVotersReadingHasTheTrueTimeWhicheverClockIsWrong`.
+**Test.** `TestALoneVotersSlowClockPutsNoWriteBeforeAnEarlierTime`, `TestADoubtOutlastsItsFollowersUntilTheClockIsSet`,
+and the seeded `TestALoneVotersReadingHasTheTrueTimeWhicheverClockIsWrong`.
 `TestTheSlowClockOfAClustersOnlyNodePutsNoWriteBeforeAnEarlierTime` is an expected failure.
 
-**Cost.** If half of a lone voter's cluster has wrong clocks, times are refused although the voter's is right.
+**Cost.** If half of a lone voter's cluster has wrong clocks, times are refused although the voter's is right. If they then fall silent,
+that lasts until another follower speaks or the voter restarts.
 
 **Tried and failed.** No fix exists for the rest. Take a node with a right clock, a write at 11:00 and a read `AS OF` 11:30, made at 13:00. Now let all
 that happen an hour later, on a node whose clock is an hour slow. Both nodes see the same bytes and the same readings of their clocks. The

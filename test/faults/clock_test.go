@@ -16,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/store"
 	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
@@ -110,4 +112,21 @@ func TestClockJumpsEndNoHoldAndKeepNoProofAlive(t *testing.T) {
 			r.finish()
 		})
 	}
+}
+
+func TestAFollowersFastClockDoesNotDateItsBackup(t *testing.T) {
+	if !*clocks {
+		t.Skip("needs -clocks")
+	}
+	r := start(t, shape(nil, voters("p1"), replica("fast", "p1")))
+	fast, dir := r.Node("fast"), filepath.Join(t.TempDir(), "backup")
+	r.reach(r.advance(1), fast)
+	r.setClocks(day, fast)
+	_, err := fast.Client.Seed(t.Context(), dir)
+	require.NoError(t, err)
+	backup, err := store.Open(store.Options{Dir: dir, Format: serial.Format{}, HistoryAsFound: true, ReadOnly: true})
+	require.NoError(t, err)
+	defer backup.Close()
+	require.True(t, backup.CompleteUntil().Before(time.Now()), "the backup claims to have the writes of times to come")
+	r.finish()
 }

@@ -43,13 +43,19 @@ type Landings struct{ last atomic.Pointer[landed] }
 // landed has the primaries' time, and that of the node's own monotonic clock when it was told.
 type landed struct{ until, answered time.Time }
 
+// covers believes neither clock alone, since one that was fast would go on covering times that had yet to come.
+func (l *landed) covers(when time.Time) bool {
+	now := time.Now()
+	return l != nil && !l.until.Before(when) && now.Round(0).Sub(when) >= now.Sub(l.answered)
+}
+
 // Await takes the first step of a read that has TakenBy, and gives what the read then needs. A proof cannot stand in for
 // the answer, since a proof has no time.
 func (l *Landings) Await(ctx context.Context, need Need, ask AskLanding) (Need, error) {
 	if need.TakenBy.IsZero() {
 		return need, nil
 	}
-	if last := l.last.Load(); last != nil && !last.until.Before(need.TakenBy) {
+	if last := l.last.Load(); last.covers(need.TakenBy) {
 		// Any proof from after the answer will do, so a later write that is still landing is not waited for.
 		sinceAnswer := max(time.Since(last.answered), 1)
 		need.Latest, need.MaxStaleness = false, min(cmp.Or(need.MaxStaleness, sinceAnswer), sinceAnswer)

@@ -83,3 +83,16 @@ func TestALatestReadAsksThroughTwoElectionsInARow(t *testing.T) {
 		}))
 	})
 }
+
+func TestTheAnswerOfAFastClockServesNoLaterTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var landings Landings
+		require.NoError(t, landings.Ask(t.Context(), func(context.Context) (Landing, error) {
+			return Landing{UnixMicro: time.Now().Add(time.Hour).UnixMicro()}, nil
+		}))
+		time.Sleep(time.Minute)
+		_, err := landings.Await(t.Context(), Need{TakenBy: time.Now()}, answerAfter(time.Hour))
+		require.ErrorIs(t, err, ErrStale)
+		time.Sleep(questionLife)
+	})
+}

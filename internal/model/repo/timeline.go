@@ -116,7 +116,7 @@ func (f *findings) catchUp(ctx context.Context, view View) error {
 	if oldest < f.after || oldest >= f.peakAt || unbroken != f.unbroken {
 		*f = findings{after: oldest, through: oldest, unbroken: unbroken}
 	}
-	last := lastEvent(view)
+	last := LastEvent(view)
 	for _, end := range []reflog.Position{unbroken, view.Head().Position} {
 		if f.through >= end {
 			continue
@@ -139,8 +139,8 @@ func (f *findings) catchUp(ctx context.Context, view View) error {
 	return nil
 }
 
-// lastEvent is zero if the view no longer has that entry.
-func lastEvent(view View) reflog.Event {
+// LastEvent is zero if the view no longer has that entry.
+func LastEvent(view View) reflog.Event {
 	if head := view.Head(); head.Position > view.OldestEvent() {
 		for event, err := range view.Events(head.After()) {
 			if err == nil {

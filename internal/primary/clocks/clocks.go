@@ -43,6 +43,8 @@ type Reading struct {
 	Earliest, Latest time.Time
 	// TakesLatest says that only followers' clocks speak for Earliest.
 	TakesLatest bool
+	// Unconfirmed says that no other clock has shown that the time is not too late.
+	Unconfirmed bool
 }
 
 // Time is the end that dates a write.

@@ -101,13 +101,13 @@ func TestTwoClocksThatDisagreeLeaveTheTimeOpen(t *testing.T) {
 func TestALoneClockIsDoubtedForAWhileAfterAJump(t *testing.T) {
 	g := newGroup(1)
 	g.skews[0] = time.Hour
-	require.Equal(t, Reading{Earliest: g.now, Latest: g.now.Add(time.Hour)}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now, Latest: g.now.Add(time.Hour), Unconfirmed: true}, g.sets[0].Read())
 	require.ErrorContains(t, g.sets[0].Skew(), "1h0m0s ahead of where it would be without its jump")
 	g.skews[0] = 0
-	require.Equal(t, Reading{Earliest: g.now, Latest: g.now}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now, Latest: g.now, Unconfirmed: true}, g.sets[0].Read())
 	g.pass(2 * probation)
 	g.skews[0] = -time.Hour
-	require.Equal(t, Reading{Earliest: g.now.Add(-time.Hour), Latest: g.now}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now.Add(-time.Hour), Latest: g.now, Unconfirmed: true}, g.sets[0].Read())
 	g.pass(probation + time.Second)
-	require.Equal(t, Reading{Earliest: g.now.Add(-time.Hour), Latest: g.now.Add(-time.Hour)}, g.sets[0].Read())
+	require.Equal(t, Reading{Earliest: g.now.Add(-time.Hour), Latest: g.now.Add(-time.Hour), Unconfirmed: true}, g.sets[0].Read())
 }

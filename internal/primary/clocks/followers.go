@@ -28,6 +28,8 @@ type followers struct {
 	confirmed bounds
 	// doubt has the voter's clock and the middle of all, as of the last count. It is zero while they agree.
 	doubt bounds
+	// own is the voter's clock at that count.
+	own time.Time
 	// countedAt is zero if a clock has changed since the last count.
 	countedAt time.Duration
 }
@@ -64,8 +66,9 @@ func (s *Set) NoteFollower(name string, isListed bool, wall time.Time, notBefore
 // widen adds to a reading the times that the followers' clocks make possible.
 func (f *followers) widen(r Reading, own time.Time, uptime time.Duration) Reading {
 	if f.countedAt == 0 || uptime-f.countedAt >= recountAfter {
-		f.doubt, f.countedAt = f.count(own, uptime), uptime
+		f.doubt, f.countedAt, f.own = f.count(own, uptime), uptime, own
 	}
+	r.Unconfirmed = own.Sub(f.confirmed.widened(uptime).low) > reflog.ClockTolerance
 	if f.doubt.at == 0 {
 		return r
 	}
@@ -85,7 +88,9 @@ func (f *followers) count(own time.Time, uptime time.Duration) (doubt bounds) {
 	if listed := nearest(f.listed, own, uptime); len(listed) > 0 {
 		known, values = f.listed, listed
 	}
-	if len(values) == 0 {
+	if len(values) == 0 && agree(own, f.own) { // silence settles nothing
+		return f.doubt
+	} else if len(values) == 0 {
 		return bounds{}
 	}
 	low, high := middle(append(values, own))

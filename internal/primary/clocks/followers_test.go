@@ -3,6 +3,7 @@ package clocks
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,22 @@ func TestFollowersThatCannotKnowBetterRaiseNoDoubt(t *testing.T) {
 	} {
 		g := newGroup(1)
 		reports(g)
-		require.Equal(t, Reading{Earliest: g.now, Latest: g.now}, g.sets[0].Read(), name)
+		reading := g.sets[0].Read()
+		require.Equal(t, Reading{Earliest: g.now, Latest: g.now, Unconfirmed: strings.HasPrefix(name, "a report")}, reading, name)
 	}
+}
+
+func TestADoubtOutlastsItsFollowersUntilTheClockIsSet(t *testing.T) {
+	g := newGroup(1)
+	g.skews[0] = time.Hour
+	g.sets[0] = New("p0", g.sets[0].source)
+	g.report("relay", true, 0, 0, 0)
+	require.Error(t, g.sets[0].Skew())
+	g.pass(2 * memory)
+	require.False(t, g.sets[0].Read().Earliest.After(g.now))
+
+	g.skews[0] = 0
+	g.sets[0].Read()
+	g.pass(2 * probation)
+	require.NoError(t, g.sets[0].Skew())
 }

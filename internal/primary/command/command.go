@@ -223,6 +223,9 @@ func IsIntact(data []byte) bool {
 		len(data) >= checkedAt && binary.LittleEndian.Uint64(data[checksumAt:]) == checksumOf(data)
 }
 
+// unconfirmedBit is in the second time of a reading.
+const unconfirmedBit = 1 << 63
+
 // PutReading dates a write that HasFencing. The end that dates it comes first.
 func PutReading(data []byte, reading clocks.Reading) {
 	first, second := reading.Earliest, reading.Latest
@@ -230,17 +233,24 @@ func PutReading(data []byte, reading clocks.Reading) {
 		first, second = second, first
 	}
 	binary.LittleEndian.PutUint64(data[earliestAt:], uint64(first.UnixMicro()))
-	binary.LittleEndian.PutUint64(data[latestAt:], uint64(second.UnixMicro()))
+	flagged := uint64(second.UnixMicro())
+	if reading.Unconfirmed {
+		flagged |= unconfirmedBit
+	}
+	binary.LittleEndian.PutUint64(data[latestAt:], flagged)
 }
 
 // ReadingOf returns what PutReading put.
 func ReadingOf(data []byte) clocks.Reading {
-	timeAt := func(offset int) time.Time { return time.UnixMicro(int64(binary.LittleEndian.Uint64(data[offset:]))) }
-	first, second := timeAt(earliestAt), timeAt(latestAt)
-	if first.After(second) {
-		return clocks.Reading{Earliest: second, Latest: first, TakesLatest: true}
+	first, flagged := binary.LittleEndian.Uint64(data[earliestAt:]), binary.LittleEndian.Uint64(data[latestAt:])
+	r := clocks.Reading{
+		Earliest: time.UnixMicro(int64(first)), Latest: time.UnixMicro(int64(flagged &^ unconfirmedBit)),
+		Unconfirmed: flagged&unconfirmedBit != 0,
 	}
-	return clocks.Reading{Earliest: first, Latest: second}
+	if r.Earliest.After(r.Latest) {
+		r.Earliest, r.Latest, r.TakesLatest = r.Latest, r.Earliest, true
+	}
+	return r
 }
 
 func kindOf(data []byte) byte { return data[0] &^ (withAuthor | withFencing) }

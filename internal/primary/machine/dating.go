@@ -17,6 +17,8 @@ type dating struct {
 	// last and orderedFrom are the Time and the OrderedFrom of the last entry.
 	last        time.Time
 	orderedFrom reflog.Position
+	// confirmed is the Time of the last entry that is known not to be dated too late. It is zero if the epoch has none.
+	confirmed time.Time
 }
 
 // next dates the entry at a position. It takes the earliest time that a voter's clock gives, so that a clock which is in
@@ -29,14 +31,17 @@ func (d dating) next(reading clocks.Reading, position reflog.Position) (_ dating
 	if earlier := at.Sub(reading.Earliest); earlier > reflog.ClockTolerance {
 		margin.Earlier = earlier
 	}
-	// Followers' clocks say nothing against the entries that were dated before they disagreed. The least margin is one that
-	// readers still heed.
+	// Followers' clocks say nothing against an entry whose time was confirmed. The least margin is one that readers still
+	// heed.
 	if reading.TakesLatest {
-		margin.Earlier = min(margin.Earlier, max(at.Sub(d.last)-time.Microsecond, reflog.ClockTolerance+time.Microsecond))
+		margin.Earlier = min(margin.Earlier, max(at.Sub(d.confirmed)-time.Microsecond, reflog.ClockTolerance+time.Microsecond))
+	} else if !reading.Unconfirmed {
+		d.confirmed = reading.Time()
 	}
 	margin.Later = max(0, reading.Latest.Sub(at))
 	if d.orderedFrom == 0 || margin.Earlier > 0 || at.Before(d.last) {
 		d.orderedFrom = position
 	}
-	return dating{at, d.orderedFrom}, margin
+	d.last = at
+	return d, margin
 }

@@ -19,8 +19,8 @@ import (
 // The group's state is kept in the store's notes, which change atomically with the refs, so a copy of the store is a
 // Raft snapshot. Each note starts with a version byte.
 //
-//	applied:  epoch group(8) term index log-bytes head-hash(8) [last-time(8) ordered-from]   uvarints unless sized; written with
-//	          every command
+//	applied:  epoch group(8) term index log-bytes head-hash(8) [last-time(8) ordered-from [confirmed-time(8)]]
+//	          uvarints unless sized; written with every command
 //	group:    groupNote in CBOR
 //	roster:   roster.Roster in CBOR
 //	counters: repo.CounterList in CBOR
@@ -35,6 +35,8 @@ const (
 	decidedVersion = 2
 	// datedVersion is that of the applied note once it has a last-time, in Unix microseconds.
 	datedVersion = 2
+	// unconfirmedVersion is that of an applied note with a confirmed-time, which is left out if it equals the last-time.
+	unconfirmedVersion = 3
 )
 
 // Notes names all that a snapshot must bring.
@@ -80,6 +82,10 @@ func (p progress) appliedNote(head reflog.Mark) []byte {
 		b = binary.AppendUvarint(b, uint64(p.dating.orderedFrom))
 		b[0] = datedVersion
 	}
+	if !p.dating.confirmed.Equal(p.dating.last) {
+		b = binary.LittleEndian.AppendUint64(b, uint64(p.dating.confirmed.UnixMicro()))
+		b[0] = unconfirmedVersion
+	}
 	return b
 }
 
@@ -106,7 +112,8 @@ func noteBody(view *store.View, name string) ([]byte, error) {
 	if len(note) == 0 {
 		return nil, nil
 	}
-	later := name == noteGroup && note[0] == decidedVersion || name == noteApplied && note[0] == datedVersion
+	later := name == noteGroup && note[0] == decidedVersion ||
+		name == noteApplied && (note[0] == datedVersion || note[0] == unconfirmedVersion)
 	if note[0] != noteVersion && !later {
 		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", name, note[0], noteVersion)
 	}
@@ -156,6 +163,9 @@ func readNotes(st *store.Store) (progress, *State, error) {
 	headHash := r.Uint64()
 	if r.More() {
 		p.dating = dating{last: time.UnixMicro(int64(r.Uint64())), orderedFrom: reflog.Position(r.Uvarint())}
+	}
+	if p.dating.confirmed = p.dating.last; r.More() {
+		p.dating.confirmed = time.UnixMicro(int64(r.Uint64()))
 	}
 	if headHash != hashPrefix(view.Head().Mark) || r.Close() != nil {
 		state.Roster.Members = nil
