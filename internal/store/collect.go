@@ -26,8 +26,8 @@ type CollectOptions struct {
 	DryRun bool
 	// Hurry lets the pass keep a processor busy, which delays queries. Otherwise it works for a fifth of the time.
 	Hurry bool
-	// WithoutFootholds has the refs whose footholds may go. Unless it is nil, the disk counts as short of room.
-	WithoutFootholds map[reflog.Ref]bool
+	// withoutFootholds, in a dry run, has the refs whose footholds are not marked. Unless it is nil, the disk counts as short of room.
+	withoutFootholds map[reflog.Ref]bool
 	// asArchive keeps what the log from before a resync reaches, whatever the store is now.
 	asArchive bool
 }

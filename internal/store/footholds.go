@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // A foothold is the latest present commit of a ref that has moved on within a gap. The ref's target probably shares most
-// of it, and a promotion goes back to it, so only CollectOptions.WithoutFootholds lets it go. The catalog keeps the footholds that
+// of it, and a promotion goes back to it, so it stays however full the disk is. The catalog keeps the footholds that
 // pruning takes out of the log, at most one for each ref.
 
 // Footholds returns those at the start of the log. There are none unless that was pruned across a gap.
@@ -22,6 +23,12 @@ func (s *Store) Footholds() ([]reflog.LiveRef, error) {
 
 // Footholds returns those at the view's head.
 func (v *View) Footholds() ([]reflog.LiveRef, error) { return v.footholdsAt(v.Head().Position, nil) }
+
+// FreedWithoutFootholds tells how many bytes a full pass would free if some refs had no footholds.
+func (s *Store) FreedWithoutFootholds(ctx context.Context, refs map[reflog.Ref]bool) (int64, error) {
+	would, err := s.Collect(ctx, CollectOptions{Full: true, DryRun: true, withoutFootholds: refs})
+	return would.BytesFreed, err
+}
 
 // footholdsAt returns the footholds of the kept refs at a position that the log has.
 func (v *View) footholdsAt(position reflog.Position, pacer *pace.Pacer) ([]reflog.LiveRef, error) {

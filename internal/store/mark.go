@@ -247,11 +247,11 @@ func (p *pass) markGap(ctx context.Context) error {
 	now := p.view.state
 	footholds, err := p.view.footholdsAt(now.head.Position, p.pacer)
 	for i := 0; err == nil && i < len(footholds); i++ {
-		if !p.opts.WithoutFootholds[footholds[i].Ref] {
+		if !p.opts.withoutFootholds[footholds[i].Ref] {
 			err = p.mark(ctx, holderOf(footholds[i].Ref, footholds[i].Incarnation), footholds[i].Target)
 		}
 	}
-	if err != nil || p.store.space.isShort() || p.opts.WithoutFootholds != nil {
+	if err != nil || p.store.space.isShort() || p.opts.withoutFootholds != nil {
 		return err
 	}
 	after := max(now.wholeAt(), now.saved.oldest())

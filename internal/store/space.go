@@ -25,6 +25,8 @@ type space struct {
 	spooled atomic.Int64
 	// promised is what the merges and the pass that are under way have set out to write.
 	promised atomic.Int64
+	// loans counts those that LendReserve has begun and that have not ended.
+	loans atomic.Int32
 	// refused is when a write last found the disk full, or nil. wanted is signalled each time.
 	refused atomic.Pointer[time.Time]
 	wanted  chan struct{}
@@ -76,6 +78,8 @@ type Room struct {
 	Spare, Used, Total int64
 	// Free counts the reserve too.
 	Free int64
+	// Loan is what LendReserve adds to Spare.
+	Loan int64
 	// Capacity is the size to which the store could grow. Its own passing files take nothing from that: spools, stages,
 	// the copies of a pass, and old files that a view still holds.
 	Capacity int64
@@ -94,7 +98,7 @@ func (s *Store) Room() Room {
 	waiting := int64(s.state.Load().waitingBytes)
 	return Room{
 		Spare: spare, Used: s.Stats().DiskBytes + waiting, Total: total, Free: spare + reserve,
-		Capacity: spare + waiting + s.dir.Bytes(), Collecting: !idle,
+		Capacity: spare + waiting + s.dir.Bytes(), Loan: lendable(reserve), Collecting: !idle,
 	}
 }
 
@@ -133,6 +137,9 @@ func (sp *space) claim(bytes int) error {
 		return nil
 	}
 	spare, reserve := sp.spare()
+	if sp.loans.Load() > 0 {
+		spare += lendable(reserve)
+	}
 	if spare > int64(bytes) {
 		sp.allowance.Store(min((spare-int64(bytes))/2, maxAllowance))
 		return nil
@@ -140,6 +147,18 @@ func (sp *space) claim(bytes int) error {
 	sp.store.AskForRoom()
 	return fmt.Errorf("store chunks in %s: %w, but for %d kB that are kept for collection",
 		sp.store.opts.Dir, syscall.ENOSPC, reserve>>10)
+}
+
+// lendable leaves a pass the room for one flush, the index and one pack.
+func lendable(reserve int64) int64 { return reserve / 2 }
+
+// LendReserve lets new chunks take a part of the reserve, until end is called. It is for those that will free more than they take.
+func (s *Store) LendReserve() (end func()) {
+	s.space.loans.Add(1)
+	return func() {
+		s.space.loans.Add(-1)
+		s.space.allowance.Store(0)
+	}
 }
 
 // AskForRoom asks for a pass as soon as possible. A write that finds the disk full calls it too.

@@ -1,7 +1,7 @@
 # A replica with room for one import stays full when its branch is forced to another
 
 - **Grade:** 2
-- **State:** fixed
+- **State:** open
 
 **Found by** reading the code, at 49fb151c. An independent, model-run test of the core then showed it with `dolt_reset --hard`.
 
@@ -11,17 +11,19 @@ through.
 **Cause.** It keeps the branch's last present commit until it has the new one.
 
 **Fix.** After a fill that did not fit, the node reads through the commits that it lacks. If a ref no longer descends from its kept commit,
-it reads the rest too, and so learns what the two share and what the new one needs. It gives the old one up only if a dry run of the
-collection shows that the new one will then fit, and that at least a sixteenth of the store comes free.
+it reads the rest too, and so learns what the two share and what the new one needs. If a dry run of the
+collection shows that the old one will give the room back, it fetches the new one into at most half of its reserve. That cures the reset.
+What is left is new data that does not fit even there. The replica then reports `disk` and reads it through, until it gets more room, or
+the branch is deleted and made again.
 
-**Test.** `TestAReplicaWithRoomForOneImportFollowsAForceToAnother` and the test after it, in `internal/replication/follower`. They replace
-an expected failure in `internal/store`, which asked the store to decide by itself.
+**Why the rest stays.** A disk that cannot hold both commits has neither at some moment between the two. If the other nodes are lost then,
+the branch is gone, and no node can know beforehand that they will not be.
 
-**Cost.** That data crosses the link twice. Until it has come, a promotion of this node would delete the branch, and not take it back to
-before the force. A survey gives up past 1,024 commits in a row or four million chunks.
+**Test.** `TestAFullReplicaFollowsAForceToLittleData` in `internal/replication/follower`. The test after it has the expected failure.
+
+**Cost.** That data crosses the link twice. A survey gives up past 1,024 commits in a row or four million chunks.
 
 **Weighed, or tried and failed.** Giving up the old commit of every forced ref [lost a branch that was only
 amended](full-replica-drops-amended-branch.md).
 
-The first version measured the room while the survey's chunks were still in the disk cache, and so seldom traded imports of one size. An independent, model-run
-test of the fix found that. `TestAFullReplicaTradesOneImportForAnother` in `test/faults` has both on one real disk.
+Giving it up once the new one was known to fit was built too, and [could lose both](trade-loses-both-versions.md).

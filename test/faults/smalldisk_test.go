@@ -1,11 +1,14 @@
 package faults
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/model/status"
+	"github.com/relaychain/relaychain/internal/verify/checker"
 )
 
 func TestAVoterWithNoRoomForASnapshotBesideItsOldDataRecovers(t *testing.T) {
@@ -65,7 +68,7 @@ func TestTemporaryFilesLeaveAVoterItsMargin(t *testing.T) {
 	r.awaitWritable(only, "after")
 }
 
-func TestAFullReplicaTradesOneImportForAnother(t *testing.T) {
+func TestAFullReplicasPromotionKeepsABranchThatWasForcedToAnotherImport(t *testing.T) {
 	r := open(t, shape(nil, voters("p1"), replica("small", "p1")))
 	small := r.Node("small")
 	r.shrinkDisk(small, 100)
@@ -74,6 +77,14 @@ func TestAFullReplicaTradesOneImportForAnother(t *testing.T) {
 	a.load(places{"next", 2, 220_000})
 	r.awaitFinding(small, status.Disk, "cannot store all its data")
 
-	r.awaitRecovered(a.exec("CALL dolt_branch('-f', '-m', 'next', 'live')"), small)
-	require.NoError(t, places{"live", 2, 220_000}.scan(r.ctx, r.sql(small, "")))
+	forced := a.exec("CALL dolt_branch('-f', '-m', 'next', 'live')")
+	r.awaitStatus(small, "shows the force", func(s status.Node) bool { return checker.Position(s.Position) >= forced })
+	require.NoError(t, errors.Join(small.Stop(), small.Start())) // so that it tries at once
+	r.awaitFinding(small, status.Disk, "cannot store all its data")
+	for deadline := time.Now().Add(5 * time.Second); r.status(small).DiskBytes > 25<<20 && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	r.Node("p1").Kill()
+	r.promote(small)
+	require.NoError(t, places{"live", 1, 220_000}.scan(r.ctx, r.sql(small, "")))
 }

@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"crypto/ed25519"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,8 +27,6 @@ func PauseForGoodWhenFull(t testing.TB) {
 	t.Cleanup(func() { diskPauses = usual })
 }
 
-func (f *Follower) TradeFootholds(ctx context.Context) error { return f.tradeFootholds(ctx) }
-
 // PickUp takes records from a courier, as if the upstream at an address had referred the node to it.
 func (f *Follower) PickUp(ctx context.Context, address string, p protocol.Pickup) error {
 	return (&link{f: f, address: address, life: ctx}).pickUp(ctx, p)
@@ -44,3 +43,5 @@ func CarryOnly(server *peer.Server, secret ed25519.PrivateKey, record, signedFor
 		return conn.Send(kindSignedRecord, signed)
 	})
 }
+
+func (f *Follower) MakeRoom(ctx context.Context) { f.makeRoom(ctx, syscall.ENOSPC) }

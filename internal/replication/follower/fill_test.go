@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"strconv"
@@ -13,7 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/disk"
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/bundle/bundletest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -355,47 +358,64 @@ func TestAReadOfTheLogDoesNotWaitForAReplicasFirstCopy(t *testing.T) {
 	require.Zero(t, leaf.store.WholeAt())
 }
 
-func (o *origin) startSmall(role status.Role, diskBytes int64) *node {
+func (o *origin) startSmall(role status.Role, diskBytes int64) (*node, disk.FS) {
+	fs := disktest.Over(disktest.Small(vfs.NewMem(), diskBytes))
 	st, err := store.Open(store.Options{
-		Dir: "/node", FS: disktest.Over(disktest.Small(vfs.NewMem(), diskBytes)), Cluster: "test", Format: chunktest.Format{},
+		Dir: "/node", FS: fs, Cluster: "test", Format: chunktest.Format{},
 		KeepHistory: role == status.Relay, SyncInterval: 20 * time.Millisecond, Logger: quiet,
 	})
 	require.NoError(o.t, err)
 	o.t.Cleanup(func() { assert.NoError(o.t, st.Close()) })
 	n := &node{origin: o, credentials: o.cluster.Node(o.t, "small", role), store: st}
 	n.run(o.address)
-	return n
+	return n, fs
 }
 
-func TestAReplicaWithRoomForOneImportFollowsAForceToAnother(t *testing.T) {
-	o, fourMB := newOrigin(t), chunktest.Shape{Depth: 2, Fanout: 45, LeafSize: 4000}
-	leaf := o.startSmall(status.Replica, 7<<20)
-	for id := range uint64(3) {
-		commit, notice := o.graph.Tree(fourMB), o.notice(id, "import")
+// forceOnFullReplica forces a branch of 4 MB to other data, on a replica that has no room to spare.
+func forceOnFullReplica(t *testing.T, to chunktest.Shape) (leaf *node, old chunk.Addr) {
+	o := newOrigin(t)
+	leaf, fs := o.startSmall(status.Replica, 16<<20)
+	force := func(id uint64, shape chunktest.Shape) chunk.Addr {
+		commit, notice := o.graph.Tree(shape), o.notice(id, "import")
 		o.ship(notice, commit)
 		o.set("import", commit.Root, nil, notice.Reference)
-		leaf.requireCurrent()
-		require.Greater(t, leaf.store.Room().Used, int64(7<<19), "two would fit")
+		return commit.Root
 	}
+	old = force(0, fourMB)
+	leaf.requireCurrent()
+	require.NoError(t, leaf.store.Sync(t.Context()))
+	ballast, err := fs.Create("/node/ballast")
+	require.NoError(t, err)
+	_, err = ballast.Write(make([]byte, leaf.store.Room().Spare))
+	require.NoError(t, errors.Join(err, ballast.Close()))
+	leaf.store.AskForRoom() // so that it looks at the disk
+	force(1, to)
+	return leaf, old
 }
 
-func TestAFullReplicaKeepsAForcedBranchsDataIfTheNewDataWouldNotFitEither(t *testing.T) {
-	follower.PauseForGoodWhenFull(t)
-	o := newOrigin(t)
-	leaf, old := o.startSmall(status.Replica, 2<<20), o.create("import", 1)
+var fourMB = chunktest.Shape{Depth: 2, Fanout: 45, LeafSize: 4000}
+
+func TestAFullReplicaFollowsAForceToLittleData(t *testing.T) {
+	leaf, old := forceOnFullReplica(t, chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 4000})
 	leaf.requireCurrent()
-	commit, notice := o.graph.Tree(big), o.notice(1, "import")
-	o.ship(notice, commit)
-	o.set("import", commit.Root, nil, notice.Reference)
+	eventually(t, func() bool { return !leaf.holds(old) && leaf.store.Room().Spare > 3<<20 }, "the old data goes")
+}
+
+func TestAFullReplicaKeepsAForcedBranchsDataUntilItHasTheNew(t *testing.T) {
+	follower.PauseForGoodWhenFull(t)
+	leaf, old := forceOnFullReplica(t, fourMB)
 	eventually(t, func() bool { return leaf.has(status.Disk) }, "the import does not fit")
-	require.ErrorContains(t, leaf.TradeFootholds(t.Context()), "too much is missing")
-	require.True(t, leaf.holds(old))
+	leaf.MakeRoom(t.Context())
+	require.True(t, leaf.holds(old), "a promotion would delete the branch")
+	knownbug.Open(t, "forced-branch-keeps-replica-full", "it stays full", func(t require.TestingT) {
+		require.False(t, leaf.store.HasGap(), "it stays full")
+	})
 }
 
 func TestAFullRelayTriesAgainOnceItNeedsLess(t *testing.T) {
 	follower.PauseForGoodWhenFull(t)
 	o := newOrigin(t)
-	relay := o.startSmall(status.Relay, 2<<20)
+	relay, _ := o.startSmall(status.Relay, 2<<20)
 	st := relay.store
 	o.create("small", 1)
 	relay.requireCurrent()

@@ -11,15 +11,16 @@ import (
 )
 
 // A store keeps each ref's latest present commit, its foothold, until it has the ref's target. After a force the two may
-// share little, and the disk may have room for only one.
+// share little, so that the old one takes the room that the new one needs. The old one never goes first: all other nodes might
+// be lost meanwhile, and a promotion deletes a ref that has neither.
 
 // These bound a survey. One that would go further changes nothing.
 const maxSurveyDepth, maxSurveyed, surveyBatch = 1024, 1 << 22, 256
 
 var errSurveyTooLong = errors.New("too much is missing to tell whether it would fit")
 
-// tradeFootholds gives up the footholds that their refs no longer descend from, and fetches those refs' targets. It does so
-// only if it has found that they will fit, since a promotion deletes a ref that has neither.
+// tradeFootholds fetches into the store's reserve the targets of the refs that no longer descend from their footholds. It does
+// so only if it has found that those footholds will then give the room back.
 func (f *Follower) tradeFootholds(ctx context.Context) error {
 	view := f.store.View()
 	defer view.Release()
@@ -40,18 +41,18 @@ func (f *Follower) tradeFootholds(ctx context.Context) error {
 	for addr := range shared {
 		kept.Add(addr)
 	}
-	trade := store.CollectOptions{Full: true, DryRun: true, WithoutFootholds: outdated}
-	would, err := f.store.Collect(ctx, trade)
-	// A small gain, as after an amend, is not worth the risk to what the two commits share.
-	if room := f.store.Room(); err != nil || would.BytesFreed < room.Used/16 || room.Spare+would.BytesFreed < needed+needed/8 {
+	needed += needed / 8 // for the index, and the ends of files
+	gain, err := f.store.FreedWithoutFootholds(ctx, outdated)
+	if room := f.store.Room(); err != nil || room.Spare+min(gain, room.Loan) < needed {
 		return err
 	}
-	trade.DryRun = false
-	if _, err := f.store.Collect(ctx, trade); err != nil {
-		return err
-	}
+	endLoan := f.store.LendReserve()
 	fetched, err := f.transfer.Fill(ctx, targets)
 	fetched.Release() // their refs hold them
+	if endLoan(); err != nil {
+		return err
+	}
+	_, err = f.store.Collect(ctx, store.CollectOptions{Full: true})
 	return err
 }
 
@@ -86,7 +87,8 @@ func (f *Follower) survey(
 	ctx context.Context, view *store.View, roots []chunk.Addr, onward func(data []byte) ([]chunk.Addr, error),
 ) (present map[chunk.Addr]bool, lacking int64, _ error) {
 	present = map[chunk.Addr]bool{}
-	seen, capacity := map[chunk.Addr]bool{}, f.store.Room().Capacity
+	seen, room := map[chunk.Addr]bool{}, f.store.Room()
+	capacity := room.Spare + room.Loan + f.opts.Cache.Size()
 	needsNoRead := func(addr chunk.Addr) bool {
 		if has, _ := view.Has(addr); has { // one that cannot be looked up is fetched again
 			present[addr] = true
