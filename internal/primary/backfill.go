@@ -14,6 +14,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/room"
+	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
 // A snapshot brings no log. Until the voter has also copied the log above the floor, the others may hold the only
@@ -31,6 +32,8 @@ type history struct {
 	historyEnd atomic.Uint64
 	// hasSought says that no relay is being asked for more, or is about to be.
 	hasSought atomic.Bool
+	// uncopied is Route.Keepers. It is set before hasSought, and read after it.
+	uncopied atomic.Pointer[[]protocol.Distributor]
 }
 
 // lacksHistory reports whether the voter has yet to copy some of the log that it should keep.

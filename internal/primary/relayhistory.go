@@ -46,17 +46,20 @@ func (h *history) keepers() (keepers []keeper) {
 // copyFromKeepers asks each until that has answered once.
 func (h *history) copyFromKeepers(ctx context.Context) {
 	waits := backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute}
-	var answered, failed []keeper
+	var answered, copied, failed []keeper // of those that have answered, copied have nothing more
 	var notBefore time.Time
 	for began, wait := time.Now(), waits.Shortest; parallel.Sleep(ctx, waits.Shortest); {
 		floor := h.seat.roster().Rules.Floor
 		if max(h.store.Oldest(), h.store.Head().Epoch.Start) <= floor || h.lacksHistory() {
-			answered = nil // the log that is to come may name more
+			answered, copied = nil, nil // the log that is to come may name more
+			h.noteUncopied(h.keepers(), nil, floor)
 			h.seat.troubles.set(troubleOldCommits, status.Resynced, nil)
 			continue
 		}
 		keepers := h.keepers()
 		answered = slices.DeleteFunc(answered, func(k keeper) bool { return !slices.Contains(keepers, k) })
+		copied = slices.DeleteFunc(copied, func(k keeper) bool { return !slices.Contains(answered, k) })
+		h.noteUncopied(keepers, copied, floor)
 		isUnheard := func(k keeper) bool { return k.address == "" }
 		expectsMore := slices.ContainsFunc(keepers, isUnheard) && time.Since(began) < relayPatience
 		keepers = slices.DeleteFunc(keepers, func(k keeper) bool { return isUnheard(k) || slices.Contains(answered, k) })
@@ -72,17 +75,29 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 			switch err := h.copyFrom(ctx, k, floor); {
 			case errors.Is(err, transfer.ErrNoRoomForHistory): // another try would download the same in vain
 				h.seat.troubles.set(troubleOldCommits, status.Resynced, fmt.Errorf("%s leaves some history from before the promotion "+
-					"to %s, since %w. Ask that node for the past, or restart this one with more room", h.name, k.Name, err))
+					"to the relays, since %w. Ask them for the past, or restart this node with more room", h.name, err))
 			case err != nil:
 				h.opts.Logger.Debug("cannot copy the history", "from", k.Name, "error", err)
 				failed = append(failed, k)
 				continue
+			default:
+				copied = append(copied, k)
 			}
 			answered = append(answered, k)
 		}
 		wait = waits.After(wait)
 		notBefore = time.Now().Add(wait)
 	}
+}
+
+func (h *history) noteUncopied(keepers, copied []keeper, floor reflog.Position) {
+	var relays []protocol.Distributor
+	for _, k := range keepers {
+		if k.isRelay && h.store.Head().Epoch.Start > floor && !slices.Contains(copied, k) {
+			relays = append(relays, protocol.Distributor{Name: k.Name, Address: k.address, Role: status.Relay})
+		}
+	}
+	h.uncopied.Store(&relays)
 }
 
 func (h *history) copyFrom(ctx context.Context, k keeper, floor reflog.Position) error {

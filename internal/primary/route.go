@@ -82,6 +82,9 @@ func (r *routing) reroute(edits ...func()) {
 	old := r.route
 	route := protocol.Route{Writers: r.settings.Load().Writers, Rules: r.seat.roster().Rules}
 	route.Distributors, route.Reclaims = r.bulletin.Distributors, r.history.seeksHistory()
+	if keepers := r.history.uncopied.Load(); keepers != nil {
+		route.Keepers = *keepers
+	}
 	// The reports and joins of followers take no detour.
 	if s := r.seat.standing(); s.current && !s.isCutFrom(s.Leader) {
 		route.Path, route.Announced = []string{r.name}, r.announced
@@ -96,7 +99,7 @@ func (r *routing) reroute(edits ...func()) {
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Lost != old.Lost ||
 		route.Reclaims != old.Reclaims || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.NameConflicts.Equal(old.NameConflicts) || !slices.Equal(route.Distributors, old.Distributors) ||
-		!slices.EqualFunc(route.Announced, old.Announced, sameShipment) {
+		!slices.Equal(route.Keepers, old.Keepers) || !slices.EqualFunc(route.Announced, old.Announced, sameShipment) {
 		r.route = route
 		r.changed.Raise()
 	}

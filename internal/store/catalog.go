@@ -38,7 +38,7 @@ type catalog struct {
 	Appending bool
 	// Resynced is the history up to and including the last resync, for the change feed. It ends within Log.
 	Resynced []segment.Segment
-	// Dataless has the stretches of Resynced in which an archive lacks data.
+	// Dataless has the stretches of Resynced, and of Log up to a promotion, in which an archive lacks data.
 	Dataless []Stretch `json:",omitempty"`
 	// Footholds are those at the start of Log, if that was pruned across a gap.
 	Footholds []reflog.LiveRef `json:",omitempty"`

@@ -161,7 +161,7 @@ func (c *collector) collect(ctx context.Context, opts CollectOptions) (Collected
 		err = s.merger.mergeAllRefs(ctx, opts.Hurry)
 	}
 	if err == nil && opts.Full && s.IsArchive() {
-		err = s.resurveyDataless(ctx)
+		_, err = s.ResurveyDataless(ctx)
 	}
 	return result, err
 }

@@ -26,7 +26,7 @@ func (v *View) Dataless() (stretches []Stretch) {
 	return stretches
 }
 
-// findDataless returns the stretches of segments that are to be catalog.Resynced.
+// findDataless returns the stretches of some segments.
 func (v *View) findDataless(ctx context.Context, segments []segment.Segment) (found []Stretch, _ error) {
 	start := max(v.OldestEvent(), 1) - 1
 	lackingAfter := map[reflog.Ref]reflog.Position{}
@@ -64,19 +64,41 @@ func withStretch(stretches []Stretch, last Stretch) []Stretch {
 	return append(stretches, last)
 }
 
-// resurveyDataless finds the stretches that an earlier release did not record, and drops those whose data has come back.
-func (s *Store) resurveyDataless(ctx context.Context) error {
+// ResurveyDataless finds the stretches that an earlier release did not record, and those of the commits that promotions have
+// given up. It drops those whose data has come back. During a gap it does nothing.
+func (s *Store) ResurveyDataless(ctx context.Context) (isPutOff bool, _ error) {
+	if s.HasGap() {
+		return true, nil
+	} else if err := s.flusher.checkpoint(ctx); err != nil {
+		return false, err
+	}
 	s.logStart.Lock()
 	defer s.logStart.Unlock()
 	view := s.View()
 	defer view.Release()
 	saved := view.state.saved
 	if view.state.hasGap() {
-		return nil
+		return true, nil
 	}
-	found, err := view.findDataless(ctx, saved.Resynced)
+	promoted, err := view.logWithLackedCommits()
+	if err != nil {
+		return false, err
+	}
+	found, err := view.findDataless(ctx, slices.Concat(saved.Resynced, promoted))
 	if err != nil || slices.Equal(found, saved.Dataless) {
-		return err
+		return false, err
 	}
-	return s.flusher.commit(ctx, func(next *catalog) { next.Dataless = found })
+	return false, s.flusher.commit(ctx, func(next *catalog) { next.Dataless = found })
+}
+
+// logWithLackedCommits returns the log up to the last promotion, if the store lacks a commit that any has given up.
+func (v *View) logWithLackedCommits() ([]segment.Segment, error) {
+	lost, err := v.lostTargets()
+	for target := range lost {
+		if !v.state.surelyHas(target) {
+			isLater := func(seg segment.Segment) bool { return seg.After >= v.Head().Epoch.Start }
+			return slices.DeleteFunc(slices.Clone(v.state.saved.Log), isLater), nil
+		}
+	}
+	return nil, err
 }

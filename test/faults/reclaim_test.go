@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/node/config"
 	"github.com/relaychain/relaychain/internal/verify/checker"
@@ -57,15 +57,31 @@ func TestAnArchiveSaysThatWhatAPromotionGaveUpDoesNotFit(t *testing.T) {
 }
 
 func TestAnArchiveGetsWhatALateRelayBringsBeforeTheFloorPasses(t *testing.T) {
-	r, _, dropped := withAnAbsentKeeper(t, "0s", 20_000)
-	defer r.spoil("archive", nil, Harm{Cut: true})()
+	r, imported, dropped := withAnAbsentKeeper(t, "0s", 20_000)
+	archive := r.Node("archive")
+	assert.NotEmpty(t, r.status(archive).Archive.Skipped, "its status hides what it lacks")
+	heal := r.spoil("archive", nil, Harm{Cut: true})
 	require.NoError(t, r.Node("keeper").Start())
 	r.awaitStatus(r.Node("keeper"), "has the new epoch", func(s status.Node) bool { return s.Epoch > 0 })
-	hasPruned := func() bool { return checker.Position(r.status(r.Node("heir")).Oldest) >= dropped }
-	for deadline := time.Now().Add(*patience); !hasPruned() && time.Now().Before(deadline); {
+	r.awaitCluster(r.Node("heir"), "keeps the import for the archive", func(c *status.Cluster) bool {
+		return c.FloorHeldBy == archive.Name && checker.Position(c.Floor) < dropped
+	})
+	for range 50 {
+		require.Less(t, checker.Position(r.status(r.Node("heir")).Floor), dropped, "the archive lacks the import")
 		time.Sleep(100 * time.Millisecond)
 	}
-	knownbug.Open(t, "late-relay-ends-archives-hold", "the archive lacks", func(t require.TestingT) {
-		require.False(t, hasPruned(), "the archive lacks the import")
-	})
+	heal()
+	r.awaitPruned(dropped, r.Node("heir"))
+	r.awaitStatus(archive, "lacks nothing", func(s status.Node) bool { return s.DiskBytes > 2<<20 && len(s.Archive.Skipped) == 0 })
+	r.awaitRows(imported, archive)
+}
+
+func TestAnArchiveAsksTheRelaysForWhatAPromotedReplicaHasNoRoomFor(t *testing.T) {
+	r, imported, dropped := withAnAbsentKeeper(t, "0s", 120_000)
+	heir, archive := r.Node("heir"), r.Node("archive")
+	r.shrinkDisk(heir, 48)
+	require.NoError(t, r.Node("keeper").Start())
+	r.awaitStatus(archive, "has the import", func(s status.Node) bool { return s.DiskBytes > 20<<20 && len(s.Archive.Skipped) == 0 })
+	r.awaitPruned(dropped, heir)
+	r.awaitRows(imported, archive)
 }

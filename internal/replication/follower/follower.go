@@ -68,8 +68,8 @@ type Follower struct {
 	// localReads counts the read-through views that found all their chunks on this node, and remoteReads the others.
 	// remoteChunks counts the chunks that the others fetched.
 	localReads, remoteReads, remoteChunks atomic.Uint64
-	// reclaimLacksRoom says that an archive has failed to store what a promotion gave up.
-	reclaimLacksRoom atomic.Bool
+	// reclaimFailure is why an archive cannot get what a promotion gave up.
+	reclaimFailure atomic.Pointer[status.Problem]
 	// fillFailure is why the gap cannot be filled.
 	fillFailure   atomic.Pointer[status.Problem]
 	interruptFill atomic.Pointer[context.CancelFunc]

@@ -3,17 +3,21 @@ package follower
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/backoff"
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 )
 
 // A relay asks its sources for the commits that a promotion gave up, whenever the nodes above it have got all that they can.
-// An archive holds the floor until then.
+// An archive also asks each relay that may have more than those, and holds the floor until it has all, or all have answered.
 
 // reclaiming is guarded by the follower's lock.
 type reclaiming struct {
@@ -38,30 +42,91 @@ func (f *Follower) owesReclaim(route protocol.Route) bool {
 
 func (f *Follower) reclaim(ctx context.Context) {
 	waits := backoff.Range{Shortest: 250 * time.Millisecond, Longest: 10 * time.Minute}
-	for wait := waits.Shortest; f.store.KeepsHistory() && parallel.Sleep(ctx, wait); {
+	var keepers []protocol.Distributor
+	var notBefore time.Time
+	var surveyedIn uint64 // the epoch for which the status says what an archive lacks
+	for wait := waits.Shortest; f.store.KeepsHistory() && parallel.Sleep(ctx, waits.Shortest); {
 		epoch := f.store.Head().Epoch
+		if f.store.IsArchive() && surveyedIn != epoch.Number && f.store.WholeAt() >= epoch.Start && f.surveyDataless(ctx) {
+			surveyedIn = epoch.Number
+		}
 		f.mu.Lock()
 		sources, floor := f.core.Sources(), f.route.Rules.Floor
+		if !slices.Equal(keepers, f.route.Keepers) {
+			keepers, wait, notBefore = f.route.Keepers, waits.Shortest, time.Time{}
+		}
 		hasLog := f.store.WholeAt() >= epoch.Start && f.store.Oldest() <= max(floor, f.route.Lost)
-		isDue := f.owesReclaim(f.route) && !f.reclaiming.isEarly && hasLog && len(f.route.Path) > 0
+		isDue := f.owesReclaim(f.route) && !f.reclaiming.isEarly && hasLog && len(f.route.Path) > 0 && time.Now().After(notBefore)
 		if isDue {
 			f.reclaiming.askedIn = epoch.Number
 		} else if !f.owesReclaim(f.route) {
-			f.reclaimLacksRoom.Store(false)
+			f.reclaimFailure.Store(nil)
 		}
 		f.mu.Unlock()
 		if !isDue {
 			continue
 		}
 		err := f.transfer.Reclaim(ctx, sources, floor)
-		if f.reclaimLacksRoom.Store(f.store.IsArchive() && errors.Is(err, syscall.ENOSPC)); errors.Is(err, transfer.ErrNoRoomForHistory) {
+		if surveyedIn = 0; err == nil && f.store.IsArchive() {
+			err = f.reclaimFromKeepers(ctx, keepers, sources, floor)
+		}
+		if f.reclaimFailure.Store(f.reclaimProblem(err)); errors.Is(err, transfer.ErrNoRoomForHistory) {
 			f.opts.Logger.Warn("leaving some history from before the promotion to other nodes", "reason", err)
 		} else if err != nil {
 			f.opts.Logger.Debug("cannot get the commits that a promotion gave up", "error", err)
 			wait = waits.After(wait)
+			notBefore = time.Now().Add(wait)
 			continue
 		}
 		f.tell(func(time.Duration) { f.reclaiming.answeredIn = f.reclaiming.askedIn })
 		wait = waits.Shortest
 	}
+}
+
+var errKeeperUnlisted = errors.New("a relay that may have them is not among the upstreams, and discover is off")
+
+// reclaimProblem returns nil unless an archive needs its operator.
+func (f *Follower) reclaimProblem(err error) *status.Problem {
+	switch name := f.opts.Self.Name; {
+	case !f.store.IsArchive():
+	case errors.Is(err, syscall.ENOSPC):
+		return &status.Problem{Kind: status.Disk, Detail: name +
+			" has no room for commits from before the promotion; give it more before its hold ends"}
+	case errors.Is(err, errKeeperUnlisted):
+		return &status.Problem{Kind: status.Incomplete, Detail: name + " lacks commits from before the promotion, and may not " +
+			"ask the other relays; restart it with discover = true, or the primary with more room, before its hold ends"}
+	}
+	return nil
+}
+
+// reclaimFromKeepers returns nil once nothing is lacking, or each has given all that it has. The sources have done so already.
+func (f *Follower) reclaimFromKeepers(
+	ctx context.Context, keepers []protocol.Distributor, sources []string, floor reflog.Position,
+) (failures error) {
+	for _, keeper := range keepers {
+		switch {
+		case keeper.Name == f.opts.Self.Name:
+		case keeper.Address == "":
+			failures = errors.Join(failures, fmt.Errorf("%s has yet to report", keeper.Name))
+		case !f.opts.Discover:
+			if !slices.Contains(sources, keeper.Address) {
+				failures = errors.Join(failures, errKeeperUnlisted)
+			}
+		default:
+			failures = errors.Join(failures, f.transfer.Reclaim(ctx, []string{keeper.Address}, floor))
+		}
+	}
+	if lacked, err := f.store.LackedOfGivenUp(floor); err != nil || len(lacked) == 0 {
+		return err
+	}
+	return failures
+}
+
+// surveyDataless returns false if it must be called again. After a failure, the next full pass makes up for it.
+func (f *Follower) surveyDataless(ctx context.Context) bool {
+	isPutOff, err := f.store.ResurveyDataless(ctx)
+	if err != nil && ctx.Err() == nil {
+		f.opts.Logger.Warn("cannot tell which old commits the archive lacks", "error", err)
+	}
+	return !isPutOff
 }

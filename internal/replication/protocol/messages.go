@@ -63,6 +63,8 @@ type Route struct {
 	Announced []bundle.Notice `cbor:"15,keyasint"`
 	// Reclaims says that the sender may soon get commits that a promotion gave up.
 	Reclaims bool `cbor:"16,keyasint,omitempty"`
+	// Keepers are the relays that may have more of those than the voter does. One that it has not heard from has no address.
+	Keepers []Distributor `cbor:"20,keyasint,omitempty"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.
