@@ -1,7 +1,7 @@
 # After a replica's promotion, a lagging archive loses what a late relay brings
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes to promotions.
 
@@ -11,9 +11,10 @@ says so.
 
 **Cause.** The primary stops expecting that relay, so the archive's empty answer counts as final, and ends its hold.
 
-**Fix.** None yet. The leader could keep the floor before the promotion until each relay has been asked, and each archive has answered after
-that. The archive's status should also list the given-up commits that it lacks.
+**Fix.** A route lists the relays from which the voter has not copied all that they have. An archive that lacks a given-up commit holds the
+floor until each of them has answered it, or has left the list. Its status names the positions of those commits.
 
-**Test.** An expected failure in `TestAnArchiveGetsWhatALateRelayBringsBeforeTheFloorPasses`, in `test/faults`.
+**Test.** `TestAnArchiveGetsWhatALateRelayBringsBeforeTheFloorPasses` in `test/faults`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** A list in routes, which earlier releases ignore. If such a relay is gone for good, the archive holds the floor until that is
+forgotten, or its own `hold` ends. An archive that lacks such a commit reads its log up to the promotion after each start and each try.

@@ -14,7 +14,7 @@ collected the old import.
 the store's reserve.
 
 **Test.** `TestAFullReplicasPromotionKeepsABranchThatWasForcedToAnotherImport` in `test/faults`, and
-`TestAFullReplicaKeepsAForcedBranchsDataUntilItHasTheNew` in `internal/replication/follower`.
+`TestAFullReplicaKeepsAForcedBranchsDataUntilItHasTheNew` in `internal/replication/follower`. The first was seen to fail without the fix.
 
 **Cost.** A replica that cannot hold both even so [stays full](forced-branch-keeps-replica-full.md), as at 49fb151c.
 

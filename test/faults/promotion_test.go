@@ -20,10 +20,10 @@ import (
 )
 
 // promote stops a follower, makes it the only primary, and starts it.
-func (r *rig) promote(n *localcluster.Node) (plan operate.Promotion) {
+func (r *rig) promote(n *localcluster.Node, flags ...string) (plan operate.Promotion) {
 	r.t.Helper()
 	require.NoError(r.t, n.Stop())
-	output, err := r.relaychain("promote", "--config", n.Config, "--dir", string(r.Dir()), "--yes", "--json")
+	output, err := r.relaychain(append([]string{"promote", "--config", n.Config, "--dir", string(r.Dir()), "--yes", "--json"}, flags...)...)
 	require.NoError(r.t, err, output)
 	require.NoError(r.t, json.Unmarshal([]byte(output), &plan), output)
 	r.up(n)

@@ -85,6 +85,6 @@ func TestAFullReplicasPromotionKeepsABranchThatWasForcedToAnotherImport(t *testi
 		time.Sleep(10 * time.Millisecond)
 	}
 	r.Node("p1").Kill()
-	r.promote(small)
+	r.promote(small, "--force")
 	require.NoError(t, places{"live", 1, 220_000}.scan(r.ctx, r.sql(small, "")))
 }

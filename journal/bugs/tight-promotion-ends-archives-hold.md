@@ -1,0 +1,18 @@
+# After the promotion of a replica with little room, an archive lost deleted branches that a relay had
+
+- **Grade:** 1
+- **State:** fixed
+
+**Found by** an independent, model-run test of archives, at 99fde85b. 49fb151c loses them too, but says so.
+
+**How it showed.** The archive was down for seconds, the replica's disk was over half full, and `discover` was off. The floor passed, and the
+archive's status named no gap.
+
+**Cause.** The primary left those commits to the relays. The archive asked only its own sources, and took their empty answer as final.
+
+**Fix.** The same as for [a late relay](late-relay-ends-archives-hold.md): the archive asks each such relay itself. With `discover = false` it
+may not dial them. It then holds the floor, names the gap, and reports `incomplete` with what to do before its `hold` ends.
+
+**Test.** `TestAnArchiveAsksTheRelaysForWhatAPromotedReplicaHasNoRoomFor` in `test/faults`, seen to fail without the fix.
+
+**Cost.** That of the other fix.
