@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/dolt/mirror"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -68,7 +69,7 @@ func (i *instance) seedInto(
 	}
 	verified, err := seed.VerifyBackup(ctx, httpapi.Counting(progress))
 	if err == nil {
-		err = promotion.NoteOldDecisions(ctx, seed, i.store, i.group == nil && !isUpgraded(i.store))
+		err = promotion.NoteOldDecisions(ctx, seed, i.store, i.group == nil && !isUpgraded(i.store), mirror.PauseInherited)
 	}
 	if err == nil {
 		err = seed.NoteComplete(ctx, i.lastShown(seeded.Position, at, provenAt))

@@ -1,7 +1,7 @@
 # A backup of a moment before the upgrade from 9cc68fa forgets that a database is a mirror
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run reading of [an earlier fix](past-seed-readmits-forgotten.md), at d7880a28, and then a test.
 
@@ -9,12 +9,12 @@
 
 **Cause.** That release kept the mirrors of `relaychain mirror` outside the log.
 
-**Fix.** None. Run `mirror --follow` again.
+**Fix.** The backup gets the mirrors that the upgrade recorded, and its restore brings them back paused.
 
-**Test.** `TestABackupOfAMomentBeforeTheUpgradeKnowsItsMirrors` in `test/operations` is an expected failure.
+**Test.** `TestABackupOfAMomentBeforeTheUpgradeKnowsItsMirrors` in `test/operations`, seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** Such a mirror needs `mirror --follow` or `--stop`, and grows stale without, like any that is paused.
 
-**Tried and failed.** The upgrade records the mirrors of its own time, and those could be carried over. But to stop a mirror made
+**Weighed.** They cannot simply follow again. To stop a mirror made
 no entry, and no entry names a source. So the log is the same if the database was no mirror at that moment, or that of another
 source, and then the restored data would be overwritten.

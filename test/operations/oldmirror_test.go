@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/store"
 )
 
@@ -23,7 +22,6 @@ func TestABackupOfAMomentBeforeTheUpgradeKnowsItsMirrors(t *testing.T) {
 	restore(t, primary, backUpAt(t, primary, before.Position))
 	start(t, c, primary)
 	listed := exits(t, 0, "mirror", "--node", primary.HTTP)
-	knownbug.Open(t, "past-seed-drops-old-mirror", "no mirror any more", func(t require.TestingT) {
-		require.Contains(t, listed, "file://", "the database is no mirror any more")
-	})
+	require.Contains(t, listed, "file://", "the database is no mirror any more")
+	require.Contains(t, listed, "paused")
 }

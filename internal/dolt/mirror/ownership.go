@@ -53,3 +53,14 @@ func parseOwnership(record string) (ownership, error) {
 	}
 	return c, nil
 }
+
+// PauseInherited returns what a record of the log's first decision becomes in a backup of an earlier moment. Nothing says that the
+// database had that source then, so it must not be overwritten unasked. The result is empty for a mirror that began with that decision.
+func PauseInherited(record string) string {
+	c, _ := parseOwnership(record)
+	if c.phase != following && c.phase != paused {
+		return ""
+	}
+	c.phase, c.note = paused, "the backup is of a moment before the upgrade, when the database may not have followed this source"
+	return c.record()
+}

@@ -221,9 +221,9 @@ func (r Record) Propose(refs reflog.Refs, blank reflog.Proposal) (*reflog.Propos
 	return &blank, nil
 }
 
-// Inherited returns the forgotten names that the log's first decision took over from an earlier release. isDecision is
-// false for an event that is none.
-func Inherited(first reflog.Event) (names Forgotten, isDecision bool, _ error) {
+// Inherited returns the forgotten names and mirrors that the log's first decision may have taken over from an earlier release.
+// InLog is false for an event that is no decision.
+func Inherited(first reflog.Event) (Record, error) {
 	var facts []reflog.LiveRef
 	for _, c := range first.Changes {
 		if c.Ref.Database == reflog.ClusterDatabase && strings.HasPrefix(c.Ref.Name, factPrefix) {
@@ -231,15 +231,15 @@ func Inherited(first reflog.Event) (names Forgotten, isDecision bool, _ error) {
 		}
 	}
 	if first.User != "" && len(facts) == 2 { // versionRef, and what that user asked for
-		return nil, true, nil
+		return Record{InLog: true}, nil
 	}
-	var r Record
+	r := Record{InLog: len(facts) > 0, Mirrors: map[string]string{}}
 	for _, f := range facts {
-		if strings.HasPrefix(f.Name, fact(forgottenFact, "")) {
+		if strings.HasPrefix(f.Name, fact(forgottenFact, "")) || strings.HasPrefix(f.Name, fact(mirrorFact, "")) {
 			if err := r.take(f); err != nil {
-				return nil, true, err
+				return Record{}, err
 			}
 		}
 	}
-	return r.Forgotten, len(facts) > 0, nil
+	return r, nil
 }

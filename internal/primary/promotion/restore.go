@@ -34,9 +34,12 @@ func distrust(ctx context.Context, m *machine.Machine, opts Options, plan Plan) 
 	if tokens := m.State().Decided.Tokens; len(tokens) > 0 {
 		edits = append(edits, decision.Edit{EndTokens: slices.Collect(maps.Keys(tokens)), Joined: true})
 	}
-	forgotten, err := forgottenAtSeed(m.Store())
+	forgotten, mirrors, err := notedAtSeed(m.Store())
 	if err != nil {
 		return err
+	}
+	for _, mirror := range mirrors {
+		edits = append(edits, decision.Edit{Mirror: &mirror})
 	}
 	for _, name := range forgotten {
 		if _, isVoter := m.Checkpoint().Find(name); !isVoter && !m.State().Decided.Forgotten.Lists(name) {
@@ -55,5 +58,5 @@ func distrust(ctx context.Context, m *machine.Machine, opts Options, plan Plan) 
 		}
 	}
 	// A later backup must not forget again a name that was readmitted.
-	return m.Store().Apply(ctx, store.Batch{Notes: map[string][]byte{noteForgotten: nil, noteUninformed: nil}})
+	return m.Store().Apply(ctx, store.Batch{Notes: noOldDecisions()})
 }
