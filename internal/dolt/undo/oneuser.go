@@ -60,9 +60,13 @@ func (u *undoing) leaveOut(ctx context.Context, view repo.View, spans map[string
 	if err != nil {
 		return nil, err
 	}
+	gift := "%s has given it a commit of %s"
+	if u.spread.origins.lacksOne {
+		gift = "%s may have given it a commit of %s; since a promotion, this node lacks some of those and cannot tell"
+	}
 	for name, giver := range givers {
 		if u.spans[name].editor == "" {
-			left = append(left, Left{name, fmt.Sprintf("%s has given it a commit of %s", giver, u.By)})
+			left = append(left, Left{name, fmt.Sprintf(gift, giver, u.By)})
 		}
 	}
 	const choice = string(property.DefaultBranch)

@@ -33,21 +33,24 @@ type origins struct {
 	// firsts are those from which the rest descend: about one for each ref. latest has the last of each ref.
 	firsts []*commit.Commit
 	latest map[string][]*commit.Commit
+	// lacksOne says that a promotion has given up a commit of the user, so that its copies cannot be told from other commits.
+	lacksOne bool
 }
 
 // arrival is a change that may have brought new commits.
 type arrival struct {
 	ref      string
 	from, to chunk.Addr
+	position reflog.Position
 	// undone says that it is one of the user's that are taken back.
 	undone bool
 }
 
 // note takes every change of the database, selected or not.
-func (o *origins) note(c reflog.Change, at time.Time, undone bool) {
+func (o *origins) note(c reflog.Change, in reflog.Event, undone bool) {
 	if o.before == nil {
 		*o = origins{
-			before: map[string]chunk.Addr{}, since: at, seen: map[chunk.Addr]bool{}, edits: newEdits(),
+			before: map[string]chunk.Addr{}, since: in.Time, seen: map[chunk.Addr]bool{}, edits: newEdits(),
 			latest: map[string][]*commit.Commit{}, undecided: map[*commit.Commit]step{},
 		}
 	}
@@ -55,7 +58,7 @@ func (o *origins) note(c reflog.Change, at time.Time, undone bool) {
 		o.before[c.Ref.Name], o.seen[c.Old] = c.Old, true
 	}
 	if c.Kind != reflog.Delete {
-		o.arrivals = append(o.arrivals, arrival{c.Ref.Name, c.Old, c.New, undone})
+		o.arrivals = append(o.arrivals, arrival{c.Ref.Name, c.Old, c.New, in.Position, undone})
 	}
 }
 
@@ -110,6 +113,7 @@ func (t tracing) newCommits(ctx context.Context, a arrival) (brought []*commit.C
 		if err != nil {
 			return nil, err
 		} else if c == nil || t.seen[c.Addr] { // a tag has led to it
+			t.lacksOne = t.lacksOne || c == nil && a.undone
 			continue
 		}
 		t.seen[c.Addr] = true
@@ -158,7 +162,10 @@ func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
 	counts := a.undone
 	isPlainWrite := c.Message == commit.UnnamedMessage && c.Author.Name == c.Committer.Name &&
 		slices.Equal(c.Parents, []chunk.Addr{a.from})
-	if a.undone && len(c.Parents) > 0 || len(c.Parents) == 1 && !isPlainWrite && len(t.firsts) > 0 {
+	mayBeCopy := !a.undone && len(c.Parents) == 1 && !isPlainWrite
+	if mayBeCopy && t.lacksOne && a.position < t.view.Head().Epoch.Start {
+		counts = true
+	} else if a.undone && len(c.Parents) > 0 || mayBeCopy && len(t.firsts) > 0 {
 		parent, err := commit.Load(ctx, t.view, c.Parents[0])
 		if err != nil {
 			return err

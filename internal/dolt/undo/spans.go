@@ -102,7 +102,7 @@ func (u *undoing) noteEvent(event reflog.Event) {
 		})
 		u.drops.note(event.Position, actor(event.User), event.User != u.By, changes)
 		for _, c := range changes {
-			u.spread.origins.note(c, event.Time, event.User == u.By && u.selects(c.Ref))
+			u.spread.origins.note(c, event, event.User == u.By && u.selects(c.Ref))
 		}
 		if event.User != u.By {
 			renamed = u.renamedSpans(event, changes)

@@ -27,6 +27,9 @@ import (
 // maxTries bounds how often an undo gives way to the writers of its refs.
 const maxTries = 20
 
+// errCollected is for garbage that the voter still had when the rest was fetched from the archive, and has collected since.
+var errCollected = errors.New("a part of the old data was collected meanwhile")
+
 // Request says what to put back, and to when. One of Position and Time is set.
 type Request struct {
 	// Pattern names one database, and perhaps only some of its refs.
@@ -84,14 +87,20 @@ func RunWith(ctx context.Context, node repo.Node, archive Archive, author reflog
 	if err != nil {
 		return Plan{}, err
 	}
-	defer stage.Close()
 	u := &undoing{
 		Request: request, node: node, archive: archive, stage: stage, author: author, database: database,
 		whole: refs == "*", spans: map[string]span{}, counters: map[string][]reflog.Change{},
 	}
+	defer func() { u.stage.Close() }()
 	for range maxTries {
 		plan, err := u.try(ctx)
-		if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
+		if errors.Is(err, errCollected) { // a fill would stop at the chunks that the stage has, above the holes
+			if stage, err = node.NewStage(); err != nil {
+				return Plan{}, err
+			}
+			u.stage.Close()
+			u.stage = stage
+		} else if _, overtaken := errors.AsType[*reflog.ConflictError](err); !overtaken {
 			return plan, err
 		}
 	}
@@ -102,7 +111,7 @@ type undoing struct {
 	Request
 	node    repo.Node
 	archive Archive
-	// stage lasts for all tries, so that nothing is fetched from the archive twice.
+	// stage outlasts a try that was overtaken, so that nothing is fetched from the archive twice.
 	stage    repo.Stage
 	author   reflog.Author
 	database string
@@ -169,7 +178,9 @@ func (u *undoing) carryOut(ctx context.Context, view repo.View, plan *Plan, p *r
 			return err
 		}
 	}
-	if plan.Entry, err = u.node.Submit(ctx, p, u.stage); err != nil || u.By == "" {
+	if plan.Entry, err = u.node.Submit(ctx, p, u.stage); u.archive != nil && chunk.IsMissing(err) {
+		return errCollected
+	} else if err != nil || u.By == "" {
 		return err
 	}
 	late, err := u.lateChanges(ctx, plan.Entry)

@@ -1,0 +1,96 @@
+package undo
+
+import (
+	"context"
+	"iter"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
+)
+
+// sameArchive has no more than the voter.
+type sameArchive struct{ chunk.Getter }
+
+func (sameArchive) Oldest() reflog.Position { return 0 }
+
+func (sameArchive) Supplier() chunk.Supplier {
+	return chunk.Supplier{Fetch: func(context.Context, []chunk.Addr, func(chunk.Chunk, chunk.Packed) error) error { return nil }}
+}
+
+func (sameArchive) Entries(context.Context, reflog.Position) iter.Seq2[*reflog.Entry, error] {
+	return func(func(*reflog.Entry, error) bool) {}
+}
+
+func TestAnUndoFromAnArchiveOutlastsACollection(t *testing.T) {
+	node := newNode(t)
+	good, _ := remotetest.Refs(t, node, "atlas")
+	point(t, node, "main")
+	node.SetFaults(repotest.Faults{BeforeSubmit: func(p *reflog.Proposal) error {
+		node.SetFaults(repotest.Faults{})
+		return chunk.Missing(p.Targets()...)
+	}})
+	_, err := RunWith(t.Context(), node, sameArchive{node}, reflog.Author{}, Request{Pattern: "atlas", Position: 1, Apply: true})
+	require.NoError(t, err)
+	refs, _ := remotetest.Refs(t, node, "atlas")
+	require.Equal(t, good, refs)
+}
+
+// promoted has given up one commit, at a position.
+type promoted struct {
+	*repotest.Node
+	givenUp chunk.Addr
+	at      reflog.Position
+}
+
+type promotedView struct {
+	repo.View
+	node promoted
+}
+
+func (p promoted) Read(ctx context.Context, need repo.Need) (repo.View, error) {
+	view, err := p.Node.Read(ctx, need)
+	return promotedView{view, p}, err
+}
+
+func (v promotedView) Has(addr chunk.Addr) (bool, error) {
+	present, err := v.View.Has(addr)
+	return present && addr != v.node.givenUp, err
+}
+
+func (v promotedView) Head() reflog.Head {
+	head := v.View.Head()
+	head.Epoch.Start = v.node.at
+	return head
+}
+
+func TestAnUndoOfOneUserListsWhatMayBeACopyOfACommitThatAPromotionGaveUp(t *testing.T) {
+	node := newNode(t)
+	first, _ := remotetest.Refs(t, node, "atlas")
+	base, err := commit.Load(t.Context(), node, first["refs/heads/main"])
+	require.NoError(t, err)
+	write := func(user, branch string) (made *commit.Commit) {
+		remotetest.Set(t, login{node, user}, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+			made, err = commit.Write(t.Context(), stage, nil, base.Root, commit.Meta{Message: branch}, base)
+			require.NoError(t, err)
+			return map[string]chunk.Addr{"refs/heads/" + branch: made.Addr}
+		})
+		return made
+	}
+	bots := write("bot", "bots")
+	write("ada", "main")
+	remotetest.Point(t, login{node, "ada"}, "atlas", "refs/heads/bots", chunk.Addr{})
+	_, last := remotetest.Refs(t, node, "atlas")
+	write("ada", "later")
+
+	plan, err := Run(t.Context(), promoted{node, bots.Addr, last + 1}, reflog.Author{}, botsChanges)
+	require.NoError(t, err)
+	require.Len(t, plan.Left, 1)
+	require.Equal(t, "refs/heads/main", plan.Left[0].Ref)
+}
