@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
@@ -71,6 +72,28 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 			w.commit(topic, "for another push over the same connection")
 			c.reread()
 			c.expect(true, c.prepareBare(targets{topic: {}}))
+		})
+	}
+}
+
+func TestADeleteOnWriteThatLooksLikeOneByHandIsRefused(t *testing.T) {
+	for name, tc := range map[string]struct {
+		version string
+		fetches bool
+	}{
+		"by a Dolt before 2.0":      {version: "1.50.0"},
+		"after a fetch by its user": {version: "2.3.0", fetches: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			w.commit(topic, "confirmed by the cluster")
+			if tc.fetches {
+				w.openAsDolt(tc.version).reread()
+			}
+			_, err := w.openAsDolt(tc.version).prepareBare(targets{topic: {}})()
+			knownbug.Open(t, "delete-on-write-passes-as-by-hand", "the delete was taken", func(t require.TestingT) {
+				require.ErrorContains(t, err, "dolt_replicate_to_remote", "the delete was taken")
+			})
 		})
 	}
 }
