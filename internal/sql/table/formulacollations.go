@@ -65,11 +65,15 @@ func expressionsOf(l *layout.Layout) (found []storedExpression) {
 }
 
 // asShown gives a stored expression as the running statement is to see it: see tabledef.WithOrdinaryCases.
-func asShown(ctx *sql.Context, l *layout.Layout, text string) string {
+func (t *Table) asShown(ctx *sql.Context, l *layout.Layout, text string) string {
 	if !isShowing(ctx) {
 		return text
 	}
-	return tabledef.WithOrdinaryCases(ctx, l.PlainColumns(), text)
+	columns := l.PlainColumns()
+	for _, column := range columns {
+		column.Source = t.name // which an older text may have before them
+	}
+	return tabledef.WithOrdinaryCases(ctx, columns, text)
 }
 
 // shownSchema is the layout's, with its expressions asShown.
@@ -77,7 +81,7 @@ func (t *Table) shownSchema(ctx *sql.Context, l *layout.Layout) sql.Schema {
 	schema := l.Schema(t.database, t.name)
 	for i, column := range schema {
 		if value := cmp.Or(column.Generated, column.Default); value != nil {
-			*value = *sql.NewUnresolvedColumnDefaultValue(asShown(ctx, l, l.Columns[i].Default))
+			*value = *sql.NewUnresolvedColumnDefaultValue(t.asShown(ctx, l, l.Columns[i].Default))
 		}
 	}
 	return layout.InSessionZone(ctx, schema)

@@ -38,22 +38,23 @@ func TestAnIndexOnATurkishTextsCaseChangesNoAnswer(t *testing.T) {
 
 func TestAnOlderTurkishFormulaIsShownAsWhatItComputes(t *testing.T) {
 	s := newFixture(t).open(chunk.Addr{})
-	s.must(`CREATE TABLE t (name VARCHAR(9), capitals VARCHAR(9) AS (UPPER(name)) STORED,
+	s.must(`CREATE TABLE towns (name VARCHAR(9), capitals VARCHAR(9) AS (UPPER(name)) STORED,
 		small VARCHAR(9) DEFAULT (LOWER(UPPER(IFNULL(name, 'i')))), CONSTRAINT c CHECK (UPPER(name) <> 'İZ'))`,
-		"CREATE INDEX large ON t ((UPPER(name)))")
-	s.redefineAsBefore("t", withTurkishColumns(0, 1, 2, 3))
-	const insert, row = "INSERT INTO t (name) VALUES ('iz')", "iz,IZ,iz"
+		"CREATE INDEX large ON towns ((UPPER(name)))")
+	s.redefineAsBefore("towns", withTurkishColumns(0, 1, 2, 3))
+	s.redefineAsBefore("towns", withFormula("capitals", "upper(towns.name)")) // as an ALTER used to store it
+	const insert, row = "INSERT INTO towns (name) VALUES ('iz')", "iz,IZ,iz"
 	s.must(insert)
-	assert.Equal(t, row, s.ask("SELECT * FROM t"))
+	assert.Equal(t, row, s.ask("SELECT * FROM towns"))
 
-	dump := s.showCreate("t")
+	dump := s.showCreate("towns")
 	_, formula, _ := strings.Cut(dump, "GENERATED ALWAYS AS ")
 	formula, _, _ = strings.Cut(formula, " STORED")
-	assert.Equal(t, "IZ", s.ask("SELECT "+formula+" FROM t"))
+	assert.Equal(t, "IZ", s.ask("SELECT "+formula+" FROM towns"))
 	columns, rest, _ := strings.Cut(dump, "KEY `large`") // which only a whole server takes in CREATE TABLE
 	key, rest, _ := strings.Cut(rest, ",\n")
-	s.must("DROP TABLE t", columns+rest, "CREATE INDEX large ON t"+key, insert)
-	assert.Equal(t, row, s.ask("SELECT * FROM t"))
+	s.must("DROP TABLE towns", columns+rest, "CREATE INDEX large ON towns"+key, insert)
+	assert.Equal(t, row, s.ask("SELECT * FROM towns"))
 }
 
 // showing is a session whose statement is a SHOW.

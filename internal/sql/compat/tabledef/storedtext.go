@@ -296,11 +296,15 @@ func reread(ctx *sql.Context, columns sql.Schema, text string) (e sql.Expression
 			e = nil
 		}
 	}()
+	table := "t"
+	if len(columns) > 0 {
+		table = columns[0].Source
+	}
 	columns = append(columns, &sql.Column{
-		Name: sql.HiddenSystemColumnName("stored", 0), Source: "t", HiddenSystem: true,
+		Name: sql.HiddenSystemColumnName("stored", 0), Source: table, HiddenSystem: true,
 		Generated: sql.NewUnresolvedColumnDefaultValue(text),
 	})
-	return NewDefinitionBuilder(ctx).ResolveSchemaDefaults("", "t", columns)[len(columns)-1].Generated.Expr
+	return NewDefinitionBuilder(ctx).ResolveSchemaDefaults("", table, columns)[len(columns)-1].Generated.Expr
 }
 
 // NewDefinitionBuilder returns a builder for the stored texts of a table's definition.
