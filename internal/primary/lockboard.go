@@ -13,27 +13,44 @@ import (
 // snapshot until then.
 const lockGathering = 3 * repo.LockRenewal
 
-// PostLock implements repo.LockPoster.
+// PostLock implements repo.LockPoster. It fails as soon as the lead changes.
 func (g *Group) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go g.seat.endOnNewLeader(ctx, g.seat.standing().Leader, cancel)
 	return g.calls.lock.ask(ctx, note)
+}
+
+// endOnNewLeader ends a call that may be waiting for a leader which has fallen silent.
+func (v *seat) endOnNewLeader(ctx context.Context, asked string, end context.CancelFunc) {
+	defer end()
+	for {
+		changed := v.changed.Next()
+		if v.standing().Leader != asked || parallel.Await(ctx, changed) != nil {
+			return
+		}
+	}
 }
 
 func (l *leadership) postLock(ctx context.Context, note repo.LockNote) (news repo.LockNews, err error) {
 	for {
 		if err := l.seat.checkCurrent(ctx); err != nil {
-			return repo.LockNews{}, err
+			return news, err
 		}
 		var gathering time.Duration
 		deposed := l.leading(func(t *term) {
-			news, err = t.locks.Post(note, time.Now())
-			gathering = lockGathering - time.Since(t.began)
+			if note.OnlyAsks() {
+				gathering = lockGathering - time.Since(t.began)
+			}
+			if gathering <= 0 {
+				news, err = t.locks.Post(note, time.Now())
+				news.Term = t.Term
+			}
 		})
-		news.Known = news.Known || gathering > 0
-		if !note.OnlyAsks() || gathering <= 0 {
+		if gathering <= 0 {
 			return news, cmp.Or(deposed, err)
-		}
-		if !parallel.Sleep(ctx, gathering) {
-			return repo.LockNews{}, ctx.Err()
+		} else if !parallel.Sleep(ctx, gathering) {
+			return news, ctx.Err()
 		}
 	}
 }

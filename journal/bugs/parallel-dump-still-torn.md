@@ -10,16 +10,17 @@ another replica, read half of a transaction. Nothing failed.
 
 **Cause.** The lock stops nobody, and only consistent snapshots on its node share its position.
 
-**Fix.** In part. A dump whose workers are connections of the locking process, and open consistent snapshots, is of one state or fails, on any nodes.
+**Fix.** In part. A dump whose workers are connections of the locking process, and open consistent snapshots under a global lock, is of one state or fails, on any nodes.
 The leader hears of a lock before that is granted, and twice a second after. A snapshot asks it for its program's locks elsewhere, waits for
-their position, and gets error 1297 if it is past that (`engine/lockposts.go`). A new leader answers no snapshot for 1.5 s. If it hears of a lock
-later than that, or has forgotten it after 10 s of silence, `UNLOCK TABLES` gets error 1213.
+their position, and gets error 1297 if it is past that (`engine/lockposts.go`). A new leader answers no snapshot for 1.5 s. If any leader may have
+answered the program without knowing of the lock, `UNLOCK TABLES` gets error 1213.
 
 On the lock's node, `UNLOCK TABLES` also gets that error if a possible worker has read past the lock (`engine/lockwatch.go`). If the holder of a global lock
 disconnects, its program's open transactions that have read past it get the error in its place.
 
 Still not noticed are workers on another node that say a plain `BEGIN` or are of another process. Neither are those of another process under a
-table lock, or under a global lock that its own program also uses: they look like any other reader.
+table lock, or under a global lock that its own program also uses: they look like any other reader. And nobody is told that a leader missed a lock if that
+ends without `UNLOCK TABLES`, or is a table lock under which only its holder has read on its node.
 
 **Test.** `TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused`, `TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock`,
 `TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails`, `TestUnlockingFailsIfAWorkerHasReadPastTheLock`,

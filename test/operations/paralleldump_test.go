@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"errors"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -50,4 +51,21 @@ func TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails(t *testing.T) {
 	execAll(t, forWorkers, "LOCK TABLES places READ")
 	refusesAll(t, forWorkers, "1213.*could not be told", "UNLOCK TABLES")
 	waits.Wait()
+}
+
+func TestADumpOnOneNodeOutlastsALeaderThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	topology := config.Standard(3, 1, 0)
+	topology.Nodes[3].Upstreams, topology.Settings = []string{"primary-2"}, config.Overrides{"discover": "false"}
+	c := localtest.Up(t, topology)
+	leader, other := c.Node("primary-1"), c.Node("relay-1")
+	addPlaces(t, leader, 1, 1)
+	exits(t, 0, "voter", "lead", "primary-1", "--node", leader.HTTP)
+	awaitPlaces(t, "1", other)
+	holder, worker := connect(t, other.DSN("atlas")), connect(t, other.DSN("atlas"))
+	execAll(t, holder, "FLUSH TABLES WITH READ LOCK")
+	require.NoError(t, worker.Ping())
+	require.NoError(t, syscall.Kill(leader.PID(), syscall.SIGSTOP))
+	defer leader.Kill()
+	execAll(t, worker, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
 }

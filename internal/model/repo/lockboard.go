@@ -13,9 +13,9 @@ import (
 const (
 	// LockRenewal is how often a node tells the leader again of a read lock.
 	LockRenewal = 500 * time.Millisecond
-	// lockLease is how long the leader remembers a lock whose node has fallen silent.
-	lockLease = 10 * time.Second
-	// maxPostedLocks bounds a LockBoard.
+	// LockLease is how long the leader remembers a lock whose node has fallen silent.
+	LockLease = 10 * time.Second
+	// maxPostedLocks bounds the locks of a LockBoard, and its askers.
 	maxPostedLocks = 4096
 )
 
@@ -32,38 +32,54 @@ type LockNote struct {
 	Server, ID string
 	Position   reflog.Position
 	Held       bool
+	// Follows says that the lock was granted before this note.
+	Follows bool
 }
 
 // OnlyAsks reports whether the note is of no lock.
-func (n LockNote) OnlyAsks() bool { return !n.Held && n.Position == 0 }
+func (n LockNote) OnlyAsks() bool { return !n.Held && !n.Follows }
 
 // LockNews answers a LockNote.
 type LockNews struct {
 	// Elsewhere has the positions of the program's locks on other servers.
 	Elsewhere []reflog.Position
-	// Known says that the leader has answered nobody without knowing of this lock, since the last note of it.
-	Known bool
+	// Missed says that this leader may have answered a snapshot of the program without knowing of the lock.
+	Missed bool
+	// Term is the leader's.
+	Term uint64
 }
 
-// LockBoard has the read locks of the whole cluster. They keep nobody waiting. It is not safe for concurrent use.
-type LockBoard struct{ locks []postedLock }
+// LockBoard has the read locks of the whole cluster, as one leader knows them. They keep nobody waiting. It is not safe
+// for concurrent use.
+type LockBoard struct {
+	locks []postedLock
+	// askers has the server from which each program has asked, or "" for several. Once it is full, any may have.
+	askers map[[sha256.Size]byte]string
+}
 
 type postedLock struct {
 	LockNote
 	renewed time.Time
+	missed  bool
 }
 
 var errBoardFull = errors.New("the cluster has too many read locks")
 
 // Post is LockPoster.PostLock at some time.
 func (b *LockBoard) Post(note LockNote, now time.Time) (news LockNews, _ error) {
-	news.Known = slices.ContainsFunc(b.locks, func(l postedLock) bool { return l.ID == note.ID })
-	b.locks = slices.DeleteFunc(b.locks, func(l postedLock) bool { return l.ID == note.ID || now.Sub(l.renewed) > lockLease })
-	if note.Held {
-		if len(b.locks) == maxPostedLocks {
-			return news, errBoardFull
-		}
-		b.locks = append(b.locks, postedLock{note, now})
+	if at := slices.IndexFunc(b.locks, func(l postedLock) bool { return l.ID == note.ID }); at >= 0 {
+		news.Missed = b.locks[at].missed
+	} else if note.Follows {
+		news.Missed = b.mayHaveAskedElsewhere(note)
+	}
+	b.locks = slices.DeleteFunc(b.locks, func(l postedLock) bool { return l.ID == note.ID || now.Sub(l.renewed) > LockLease })
+	switch {
+	case note.OnlyAsks():
+		b.noteAsker(note)
+	case note.Held && len(b.locks) == maxPostedLocks:
+		return news, errBoardFull
+	case note.Held:
+		b.locks = append(b.locks, postedLock{note, now, news.Missed})
 	}
 	for _, l := range b.locks {
 		if l.Program == note.Program && l.Server != note.Server {
@@ -71,4 +87,22 @@ func (b *LockBoard) Post(note LockNote, now time.Time) (news LockNews, _ error) 
 		}
 	}
 	return news, nil
+}
+
+func (b *LockBoard) mayHaveAskedElsewhere(note LockNote) bool {
+	if server, asked := b.askers[note.Program]; asked {
+		return server != note.Server
+	}
+	return len(b.askers) == maxPostedLocks
+}
+
+func (b *LockBoard) noteAsker(note LockNote) {
+	if b.askers == nil {
+		b.askers = map[[sha256.Size]byte]string{}
+	}
+	if server, asked := b.askers[note.Program]; asked && server != note.Server {
+		b.askers[note.Program] = ""
+	} else if len(b.askers) < maxPostedLocks {
+		b.askers[note.Program] = note.Server
+	}
 }

@@ -21,10 +21,16 @@ func TestALockIsForgottenOnceItsNodeFallsSilent(t *testing.T) {
 	}
 	lock, ask := LockNote{Server: "here", ID: "lock", Position: 7, Held: true}, LockNote{Server: "there", ID: "ask"}
 	post(lock, 0)
-	assert.True(t, post(lock, lockLease).Known)
-	assert.Equal(t, []reflog.Position{7}, post(ask, 2*lockLease).Elsewhere)
-	assert.Empty(t, post(ask, 2*lockLease+1).Elsewhere)
-	assert.False(t, post(lock, 3*lockLease).Known)
+	lock.Follows = true
+	assert.False(t, post(lock, LockLease).Missed)
+	assert.Equal(t, []reflog.Position{7}, post(ask, 2*LockLease).Elsewhere)
+	assert.Empty(t, post(ask, 2*LockLease+1).Elsewhere)
+	for range 2 { // an answer may be lost
+		assert.True(t, post(lock, 3*LockLease).Missed)
+	}
+	board = LockBoard{}
+	post(LockNote{Server: lock.Server, ID: "near"}, 0)
+	assert.False(t, post(lock, LockLease).Missed, "nobody elsewhere has asked the new leader")
 }
 
 func TestAFullLockBoardTakesOnlyRenewals(t *testing.T) {

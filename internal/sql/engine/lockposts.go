@@ -24,6 +24,8 @@ const (
 	// leaderPatience covers an election or a change of upstream.
 	leaderPatience = 5 * time.Second
 	leaderRetry    = 100 * time.Millisecond
+	// withdrawalPatience is for a lock that had no workers.
+	withdrawalPatience = time.Second
 )
 
 var errUnpostedLock = &table.ClashError{Clashes: []string{
@@ -36,6 +38,9 @@ type lockPost struct {
 	ended, withdrawn chan struct{}
 	// missed says that the leader may at some time not have known of the lock.
 	missed atomic.Bool
+	// term is that of the last leader which knew of it, from a note that was sent at told.
+	term uint64
+	told time.Time
 }
 
 // newLockNote reports false if no connection elsewhere can be known as one of the session's program, or if an operator
@@ -69,8 +74,9 @@ func (s *Session) postLock(ctx context.Context, isGlobal bool) (*lockPost, error
 		return nil, nil
 	}
 	note.Position, note.Held = s.tx.Position(), true
-	_, err := s.engine.tellLeader(ctx, note)
-	post := &lockPost{ended: make(chan struct{}), withdrawn: make(chan struct{})}
+	post := &lockPost{ended: make(chan struct{}), withdrawn: make(chan struct{}), told: time.Now()}
+	news, err := s.engine.tellLeader(ctx, note)
+	post.term, note.Follows = news.Term, true
 	post.missed.Store(err != nil)
 	go s.engine.keepPosted(post, note)
 	if err != nil && (isGlobal || ctx.Err() != nil) {
@@ -88,11 +94,21 @@ func (e *Engine) keepPosted(post *lockPost, note repo.LockNote) {
 			note.Held = false
 		case <-time.After(repo.LockRenewal):
 		}
-		// After a renewal that fails, the next answer tells whether that mattered.
-		if news, err := e.tellLeader(context.Background(), note); !news.Known && (err == nil || !note.Held) {
+		sent := time.Now()
+		if news, err := e.tellLeader(context.Background(), note); err == nil {
+			post.hear(news, sent)
+		} else if !note.Held { // or else the next answer tells whether that mattered
 			post.missed.Store(true)
 		}
 	}
+}
+
+// hear takes a leader's word only for its own term. None may have led in between, and the last must have known to its end.
+func (p *lockPost) hear(news repo.LockNews, sent time.Time) {
+	if news.Missed || news.Term != p.term && (news.Term != p.term+1 || time.Since(p.told) > repo.LockLease) {
+		p.missed.Store(true)
+	}
+	p.term, p.told = news.Term, sent
 }
 
 func (p *lockPost) end() {
@@ -110,12 +126,13 @@ func (p *lockPost) awaitWithdrawal(ctx context.Context) (missed bool) {
 // matchLocksElsewhere refuses a new snapshot unless it is at the position of its program's read locks on other nodes.
 func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
 	note, isDue := s.newLockNote()
-	if !isDue || s.tx.sharesLocks {
+	if !isDue || s.lockWatch != nil && s.tx.sharesLocks { // a holder works for its own lock
 		return nil
 	}
 	defer func() {
 		if err != nil {
 			s.tx.Leave()
+			s.tx.joined, s.tx.sharesLocks = time.Time{}, false
 		}
 	}()
 	news, err := s.engine.tellLeader(ctx, note)
@@ -124,7 +141,7 @@ func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
 	if len(locks) == 0 {
 		return err
 	}
-	if newest := slices.Max(locks); newest > s.tx.Position() {
+	if newest := slices.Max(locks); newest > s.tx.Position() && !s.tx.sharesLocks {
 		if err := s.moveUpTo(ctx, newest); err != nil {
 			return err
 		}

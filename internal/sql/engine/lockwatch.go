@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -125,11 +126,22 @@ func (s admission) checkPassedLock() error {
 	return nil
 }
 
+// mayHaveMissedWorkers waits for the leader's last word. A table lock that only its holder has used is an ordinary one.
+func (w *lockWatch) mayHaveMissedWorkers(ctx context.Context) bool {
+	if w.tables == nil || !w.usedByHolder.Load() || w.usedByProgram.Load() {
+		return w.post.awaitWithdrawal(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, withdrawalPatience)
+	defer cancel()
+	w.post.awaitWithdrawal(ctx)
+	return false
+}
+
 // checkWorkers follows the release of a read lock. w may be nil.
 func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) error {
 	switch {
 	case w == nil:
-	case w.post.awaitWithdrawal(ctx) && (!w.usedByHolder.Load() || w.tables == nil && w.usedByProgram.Load()):
+	case w.mayHaveMissedWorkers(ctx):
 		return errUnpostedLock
 	case w.tables == nil:
 		isForOthers := !w.usedByHolder.Load() && !w.usedByProgram.Load()

@@ -190,6 +190,38 @@ func TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused(t *testing.T) 
 	}
 }
 
+func TestALockOnTheWorkersNodeHidesNoneElsewhere(t *testing.T) {
+	for _, second := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES other READ"} {
+		node := newNode(t)
+		here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
+		here.withTable().must("CREATE TABLE other (id INT)", "FLUSH TABLES WITH READ LOCK")
+		there.connectOtherProgram().must("UPDATE t SET v = 0")
+		there.connect("db").must(second)
+		there.connect("db").refused(snapshot, 1297, "on another node")
+	}
+}
+
+type electingNode struct {
+	*repotest.Node
+	term *atomic.Uint64
+}
+
+func (n electingNode) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	news, err := n.Node.PostLock(ctx, note)
+	news.Term = n.term.Load()
+	return news, err
+}
+
+func TestUnlockingFailsIfALeaderNeverHeardOfTheLock(t *testing.T) {
+	node := electingNode{newNode(t), new(atomic.Uint64)}
+	holder := serve(t, Options{Node: node}).withTable()
+	for elections, answer := range []string{"^$", "^$", "^error 1213"} {
+		holder.must("FLUSH TABLES WITH READ LOCK", snapshot, sumOfT)
+		node.term.Add(uint64(elections))
+		assert.Regexp(t, answer, holder.ask("UNLOCK TABLES"))
+	}
+}
+
 // laggingReplica shows an old view until a read asks for more.
 type laggingReplica struct {
 	*repotest.Node
