@@ -108,6 +108,7 @@ var bugs = []struct {
 	{"do both, so that the copies on a full link multiply", []edit{leavesHome, noCouriers}, "TestAFullLink", ""},
 	{"keep every bundle with its entry", []edit{attached}, "TestABurstDelaysNoOtherBranch", ""},
 	{"do all three, so that a burst brings a region down", []edit{leavesHome, noCouriers, attached}, "SoonAfterABurst$/no_spare", ""},
+	{"keep every bundle with its entry in a storm", []edit{attached}, "TestAStormBehindANarrowLine", ""},
 	{"unpack a shipment while its bases are fetched", []edit{
 		{"replication/transfer/backlog.go", "if waits {", "if false && waits {"},
 	}, "TestShipmentsThatFollowALostOne", ""},

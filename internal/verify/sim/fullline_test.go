@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -126,4 +127,34 @@ func TestReplicasFillTheirGapsFromTheCopyThatTheirRelayIsTaking(t *testing.T) {
 		})
 	})
 	require.LessOrEqual(t, copies, commits*1.3, "the data crosses again")
+}
+
+// Each fault comes with a burst that the line cannot carry. A replica is excused only until the end of its own fault's round.
+func TestAStormBehindANarrowLineLeavesSoundReplicasAvailable(t *testing.T) {
+	const maxStaleness = 10 * time.Second // as in the storms of real processes
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inRegionBoundBy(t, maxStaleness, []string{"east"}, func(r *region) {
+				random, all := rand.New(rand.NewPCG(seed, 0)), r.replicas[:6]
+				for _, n := range r.replicas[len(all):] {
+					n.crash(false)
+				}
+				for round := range 4 {
+					victim := r.relay
+					if round%2 == 1 {
+						victim = all[random.IntN(len(all))]
+					}
+					r.replicas = slices.DeleteFunc(slices.Clone(all), func(n *node) bool { return n == victim })
+					courierFaults[[]string{"killed", "paused"}[random.IntN(2)]](victim)
+					r.write(middlingCommit, 2, time.Duration(2+random.IntN(4))*time.Second)
+					victim.start()
+					victim.resume()
+					r.write(smallCommit, 0.5, 6*time.Second)
+					r.requireLagWithin(maxStaleness)
+				}
+				r.runFor(30 * time.Second) // the backlog needs up to a minute, with a copy for the relay and one for the courier
+				r.awaitCurrent(all...)
+			})
+		})
+	}
 }

@@ -42,6 +42,10 @@ type region struct {
 
 // inRegion plays a case in which each replica lists its relay, and then the spares.
 func inRegion(t *testing.T, spares []string, do func(r *region)) {
+	inRegionBoundBy(t, 30*time.Second, spares, do)
+}
+
+func inRegionBoundBy(t *testing.T, maxStaleness time.Duration, spares []string, do func(r *region)) {
 	t.Parallel()
 	nodes := []Placement{relay("east", "voter0"), relay("west", "voter0"), relay("own", "voter0")}
 	for i := range regionReplicas {
@@ -52,7 +56,7 @@ func inRegion(t *testing.T, spares []string, do func(r *region)) {
 	}
 	_, err := play(t, Scenario{
 		Seed: 1, Voters: 1, Nodes: nodes, Limits: roster.Limits{Hold: time.Hour, MinHistory: time.Second},
-		MaxStaleness: 30 * time.Second, CollectGap: time.Minute, Rate: 50 << 20, RegionRate: regionRate, Discover: true,
+		MaxStaleness: maxStaleness, CollectGap: time.Minute, Rate: 50 << 20, RegionRate: regionRate, Discover: true,
 	}, func(w *world) {
 		w.hushed = true
 		w.primary.set("main", w.graph.Tree(shape))
