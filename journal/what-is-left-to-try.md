@@ -12,6 +12,7 @@ A model-run reading, apart from their authors, of the arguments in the open bugs
 
 ## No claim that a fix is impossible
 
+- cold-read-outlasts-full-link: let a returning relay fill from its replicas, and a late follower hang up on a queue of bundles. The expected failure counts copies, not the read's time.
 
 ## The argument holds
 

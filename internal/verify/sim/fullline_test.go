@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestARelayKeepsAParentWhoseShipmentsDelayItsOffers(t *testing.T) {
@@ -127,6 +129,23 @@ func TestReplicasFillTheirGapsFromTheCopyThatTheirRelayIsTaking(t *testing.T) {
 		})
 	})
 	require.LessOrEqual(t, copies, commits*1.3, "the data crosses again")
+}
+
+func TestARelayThatReturnsTakesFromItsRegionWhatHasCrossedAlready(t *testing.T) {
+	var copies float64
+	inRegion(t, nil, func(r *region) {
+		r.relay.crash(false)
+		r.write(tinyCommit, 0.01, 5*time.Second)
+		r.createUnshipped("import", several)
+		r.awaitCurrent(r.replicas...)
+		copies = r.copiesOf(several, func() {
+			r.relay.start()
+			r.awaitCurrent(r.relay)
+		})
+	})
+	knownbug.Open(t, "cold-read-outlasts-full-link", "crosses again", func(t require.TestingT) {
+		require.Less(t, copies, 0.5, "the data crosses again")
+	})
 }
 
 // Each fault comes with a burst that the line cannot carry. A replica is excused only until the end of its own fault's round.
