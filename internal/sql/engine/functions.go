@@ -20,6 +20,8 @@ type function struct {
 	steady bool
 	// onLocks marks one that reads nothing of the transaction.
 	onLocks bool
+	// timeless marks one whose value no write changes.
+	timeless bool
 }
 
 var _ sql.NonDeterministicExpression = (*function)(nil)
@@ -27,12 +29,12 @@ var _ sql.NonDeterministicExpression = (*function)(nil)
 type evaluator func(s *Session, ctx *sql.Context, args []string) (any, error)
 
 var ownFunctions = map[string]function{
-	"active_branch":       {kind: types.Text, eval: activeBranch},
+	"active_branch":       {kind: types.Text, eval: activeBranch, timeless: true},
 	"hashof":              {arity: 1, kind: types.Text, eval: hashOf, steady: true},
 	"dolt_hashof":         {arity: 1, kind: types.Text, eval: hashOf, steady: true},
 	"dolt_merge_base":     {arity: 2, kind: types.Text, eval: mergeBase, steady: true},
 	"relaychain_position": {kind: types.Uint64, eval: position},
-	"relaychain_epoch":    {kind: types.Uint64, eval: epoch},
+	"relaychain_epoch":    {kind: types.Uint64, eval: epoch, timeless: true},
 	"load_file":           {arity: 1, kind: types.LongBlob, eval: loadFile},
 	"get_lock":            {arity: 2, kind: types.Int8, eval: onLocks((*namedLocks).getLock), onLocks: true},
 	"release_lock":        {arity: 1, kind: types.Int8, eval: onLocks((*namedLocks).releaseLock), onLocks: true},

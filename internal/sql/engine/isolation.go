@@ -54,7 +54,7 @@ func (s *Session) followsCommits() bool {
 
 // noteRead follows a statement after which the transaction goes on.
 func (s *Session) noteRead() {
-	if tx := s.tx; tx.unread && !s.current.previews && readsData(s.current.meant.AST) {
+	if tx := s.tx; tx.unread && !s.current.previews && fixesPosition(s.current.meant.AST) {
 		tx.unread, tx.behind = false, false
 	} else if !tx.Started() {
 		tx.behind = false
@@ -74,7 +74,16 @@ func usesPosition(ast sqlparser.Statement) bool {
 }
 
 // readsData reports whether a statement may see rows, refs or the position. A fast lookup has no syntax tree, and does.
-func readsData(ast sqlparser.Statement) (reads bool) {
+func readsData(ast sqlparser.Statement) bool {
+	return readsTablesOr(ast, func(f function) bool { return !f.onLocks })
+}
+
+// fixesPosition picks those of such statements whose answer could be another at a later position.
+func fixesPosition(ast sqlparser.Statement) bool {
+	return readsTablesOr(ast, func(f function) bool { return !f.onLocks && !f.timeless })
+}
+
+func readsTablesOr(ast sqlparser.Statement, counts func(function) bool) (reads bool) {
 	switch ast.(type) {
 	case *sqlparser.Use, *sqlparser.Prepare, *sqlparser.Deallocate:
 		return false
@@ -91,7 +100,7 @@ func readsData(ast sqlparser.Statement) (reads bool) {
 			reads = reads || named && !strings.EqualFold(name.Name.String(), "dual")
 		case *sqlparser.FuncExpr:
 			f, ours := ownFunctions[node.Name.Lowered()]
-			reads = reads || ours && !f.onLocks
+			reads = reads || ours && counts(f)
 		}
 	})
 	return reads
