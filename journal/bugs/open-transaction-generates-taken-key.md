@@ -17,4 +17,4 @@ generated 6 on `main`, and the merge was refused.
 `TestAnOpenTransactionPassesOverKeysThatHaveYetToReachItsVoter`, which was seen to fail.
 
 **Cost.** Each statement of an open transaction that generates keys takes a round of the group, and waits out an election. At a distant voter,
-put many rows in one `INSERT`. Statements that commit by themselves pay nothing.
+put many rows in one `INSERT`.

@@ -54,3 +54,20 @@ func TestAnOpenTransactionPassesOverKeysThatHaveYetToReachItsVoter(t *testing.T)
 	keys := c.ask("SELECT id FROM n")
 	assert.Equal(t, "1; 4", keys)
 }
+
+func TestAStatementOnAViewThatWasBehindPassesOverTheKeysThatItLacked(t *testing.T) {
+	node := laggingVoter{newNode(t), new(atomic.Pointer[lentView])}
+	voter := distantLeader{node.Sequencer(), make(chan repo.EarlyView, 1)}
+	c, other := serve(t, Options{Node: sequencedNode{node.Node, voter}}).withTable(), serve(t, Options{Node: node.Node}).connect("db")
+	c.must("CREATE TABLE n (id INT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO n VALUES (NULL)", "CALL dolt_branch('import')")
+	view, err := node.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	defer view.Release()
+	node.applied.Store(&lentView{view})
+	other.must("INSERT INTO `db/import`.n VALUES (2), (3)")
+	heard := make(chan struct{})
+	close(heard)
+	voter.next <- slowView{View: lentView{view}, heard: heard}
+	c.must("INSERT INTO n VALUES (NULL)")
+	c.expect("SELECT id FROM n", "1; 4")
+}

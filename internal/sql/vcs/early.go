@@ -37,10 +37,11 @@ func (t *Tx) ReadEarly(ctx context.Context, scope repo.EarlyScope) bool {
 	return true
 }
 
-// ForgetEarly drops all that the transaction has read and edited.
+// ForgetEarly drops all that the transaction has read and edited. Its AUTO_INCREMENT values go too, since they were drawn
+// without the keys that the view lacked.
 func (t *Tx) ForgetEarly() {
 	t.forgetRun()
-	t.finished = false
+	t.spare, t.finished = nil, false
 }
 
 // ConfirmEarly fails, and finishes the transaction, if its view is an early one that may lack confirmed changes. If

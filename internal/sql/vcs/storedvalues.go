@@ -45,6 +45,12 @@ func (t *Tx) OutlastStatement() { t.mayLackKeys = t.Started() }
 // viewForDraw has every key that was confirmed before the statement began.
 func (t *Tx) viewForDraw(ctx context.Context) (repo.View, error) {
 	if !t.mayLackKeys {
+		// A run on a view that is behind would waste its values. The leader's is so only after an election.
+		if premise := t.premise(); premise.Term == 0 || premise.After != 0 {
+			if err := t.ConfirmEarly(ctx); err != nil {
+				return nil, err
+			}
+		}
 		return t.repo.sequencer.Applied(ctx, t.Position())
 	}
 	view, err := t.repo.node.Read(ctx, repo.Need{MinPosition: t.Position()})
