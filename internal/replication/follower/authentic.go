@@ -135,7 +135,7 @@ type inquiry struct {
 }
 
 // inquire returns the inquiry about the entry after a position, unless that is not the next, and how long to wait for it. A
-// dropped entry is sent again at once, so even a repeat waits a moment.
+// repeat, as another link may bring, waits only a moment.
 func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -147,8 +147,9 @@ func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Dur
 	}
 	asked := &inquiry{after: after, ended: make(chan struct{})}
 	f.inquiry = asked
+	f.core.Checking(after + 1)
 	f.spawn(func(ctx context.Context) {
-		defer close(asked.ended)
+		defer f.endInquiry(asked)
 		switch listed, err := hashesQuestion.put(ctx, f, after); {
 		case err != nil:
 			f.complaints.Do(func() { f.opts.Logger.Warn("cannot check an entry; will try again", "after", after, "error", err) })
@@ -162,6 +163,15 @@ func (f *Follower) inquire(after reflog.Position) (_ *inquiry, patience time.Dur
 		parallel.Sleep(ctx, protocol.TickInterval)
 	})
 	return asked, protocol.HeartbeatInterval
+}
+
+func (f *Follower) endInquiry(asked *inquiry) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.inquiry == asked {
+		f.core.Checking(0)
+	}
+	close(asked.ended)
 }
 
 // takeProof checks a proof's signature, and the core then that it answers an ask of this process.

@@ -298,3 +298,28 @@ func TestALinkIsReadWhileThePrimariesAreAskedAboutAnUnsignedEntry(t *testing.T) 
 	leaf.requireCurrent()
 	require.EqualValues(t, 1, asked.Load(), "the first question was given up")
 }
+
+func TestNoBacklogIsAskedForAgainWhileThePrimariesAreAskedAboutIt(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	o.create("main", 1)
+	var asked atomic.Bool
+	var offer atomic.Pointer[protocol.Offer]
+	withheld, answer := context.WithCancel(t.Context())
+	defer answer()
+	leaf := o.start("leaf", status.Replica, meddler{offer: offer.Store, reply: func(service string, body []byte) []byte {
+		if service == "hashes" {
+			asked.Store(true)
+			<-withheld.Done()
+		}
+		return body
+	}}.serve(o))
+	leaf.requireCurrent()
+	o.secret = nil
+	o.create("old", 2)
+	eventually(t, func() bool { return asked.Load() && offer.Load().Sent > leaf.store.Head().Position }, "the leaf asks")
+	first := offer.Load().Subscription
+	require.Never(t, func() bool { return offer.Load().Subscription != first }, 3*protocol.HeartbeatInterval, protocol.TickInterval)
+	answer()
+	leaf.requireCurrent()
+}
