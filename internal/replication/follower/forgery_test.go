@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -322,4 +323,9 @@ func TestNoBacklogIsAskedForAgainWhileThePrimariesAreAskedAboutIt(t *testing.T) 
 	require.Never(t, func() bool { return offer.Load().Subscription != first }, 3*protocol.HeartbeatInterval, protocol.TickInterval)
 	answer()
 	leaf.requireCurrent()
+	o.steer(func(r *protocol.Route) { r.Rules.Floor = 1 })
+	eventually(t, func() bool { return leaf.Floor() == 1 }, "the leaf hears a later offer")
+	knownbug.Open(t, "unsigned-backlog-is-sent-again-and-again", "it is sent again", func(t require.TestingT) {
+		require.Equal(t, first, offer.Load().Subscription, "it is sent again")
+	})
 }
