@@ -170,6 +170,19 @@ func (r *Root) CreateViewUnder(ctx *sql.Context, name, createStatement string, c
 	return err
 }
 
+// RestateView gives a view another text, and keeps all else.
+func (r *Root) RestateView(ctx *sql.Context, name, text string) error {
+	found, err := r.fragments(ctx, viewFragment, name)
+	if len(found) == 0 {
+		return err
+	}
+	return r.editFragments(ctx, func(w *writer) error {
+		row := found[0].row.Copy()
+		row[w.table.layout.ColumnByName("fragment")] = text
+		return w.update(ctx, found[0].row, row)
+	})
+}
+
 // DropView implements sql.ViewDatabase.
 func (r *Root) DropView(ctx *sql.Context, name string) error {
 	found, err := r.fragments(ctx, viewFragment, name)
