@@ -6,7 +6,7 @@ Each was tried on the real program at d7880a28, in a model-run test.
 |---|---|---|
 | Two racing writes under a unique prefix both commit | An emoji or a ligature against U+FFFF, and texts that differ by an accent; also at 49fb151c | No. The later `COMMIT` gets 1235 or 1213, and one row is stored. The checker took any answer but 1213 for a commit |
 | A killed `GET_LOCK` holds its lock; racing `CREATE ... LIKE` and `DROP FOREIGN KEY` | Only their tests | Fixed before: [lock](bugs/killed-get-lock-keeps-lock.md), [copy](bugs/racing-copy-uses-old-schema.md), [drop](bugs/racing-drops-of-a-foreign-key-both-succeed.md) |
-| Merges differ from a model when columns reuse names | Its four seeds | One now agrees. In two, `--theirs` takes their whole row into a column that was added again. In one, both sides added a column of one name. The manual says both |
+| Merges differ from a model when columns reuse names | 600 seeds, of which 19 differed | The model lacked two rules of the manual: a winner's edit goes into a column that was added again, and columns of one name that both sides added are one. With those, 15 agree. Three more are that second rule across a pick or an earlier merge. In the last, one side moved a column to where the other added it again |
 | Repeated migrations through `tmp` lose a value | Three in a row, and a merge of a new row | All values arrive |
 | A picked `UPDATE` of `tmp` lands in the other side's `tmp`, since renamed | That pick | It does. Columns that both sides added under one name are one, and a value follows its column |
 | `MODIFY` under a virtual column changes values unseen | `DOUBLE` to `DOUBLE(8,2)`, and `dolt_diff` | The row is listed: [fixed before](bugs/feed-misses-new-places.md) |
