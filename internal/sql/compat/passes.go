@@ -111,6 +111,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		show.Create(),
 		show.Filters(),
 		show.IndexParts(),
+		show.Descending(),
 		show.Programs(),
 		planning.Simplify(),
 		execution.SortedAlias(),

@@ -158,6 +158,11 @@ func (ix *index) CanSupport(*sql.Context, ...sql.Range) bool {
 // IsSearchable is false for an index whose lookups scan the table.
 func (ix *index) IsSearchable() bool { return ix.index.Searchable }
 
+// Descends implements show.DirectedIndex.
+func (ix *index) Descends(part int) bool {
+	return part < len(ix.index.Directions) && ix.index.Directions[part].Descending
+}
+
 func (ix *index) CoversColumns(names []string) bool {
 	return !slices.ContainsFunc(names, func(name string) bool {
 		return ix.index.FieldOf(ix.layout.ColumnByName(name)) < 0

@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tuple"
 	"github.com/relaychain/relaychain/internal/model/chunk"
+	"github.com/relaychain/relaychain/internal/sql/compat/show"
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
 )
 
@@ -140,4 +141,18 @@ func TestATimeKeepsThePrecisionThatDoltDeclared(t *testing.T) {
 		s := f.open(f.commit(base, "INSERT INTO t VALUES (1, '10:00:00.5678')", "ALTER TABLE t ADD n INT FIRST"))
 		require.Equal(t, "1,"+want, s.ask("SELECT id, CONCAT(a) FROM t WHERE a = '"+want+"'"), declared)
 	}
+}
+
+func TestADescendingIndexIsShownAsSuch(t *testing.T) {
+	f := newFixture(t)
+	s := f.open(f.declaredByDolt("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, KEY ab (a, b))", directed(serial.Direction{}, down)))
+	require.Contains(t, s.ask("SHOW CREATE TABLE t"), "KEY `ab` (`a`,`b` DESC)")
+	require.Regexp(t, `1,a,A,.*2,b,D,`, s.ask("SHOW INDEX FROM t"))
+
+	statistics := show.NewStatistics().(sql.CatalogTable).AssignCatalog(s.engine.Analyzer.Catalog)
+	partitions, err := statistics.Partitions(s.ctx)
+	require.NoError(t, err)
+	rows, err := sql.RowIterToRows(s.ctx, sql.NewTableRowIter(s.ctx, statistics, partitions))
+	require.NoError(t, err)
+	require.Regexp(t, `1 a A .*2 b D `, fmt.Sprint(rows))
 }

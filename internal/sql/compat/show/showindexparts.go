@@ -42,7 +42,11 @@ func completeShownIndexes(
 		if !index.IsFullText() && !index.IsVector() {
 			shown[collation] = "A"
 		}
-		if lengths, part := index.PrefixLengths(), shown[sequence].(int)-1; part < len(lengths) && lengths[part] > 0 {
+		part := shown[sequence].(int) - 1
+		if descends(index, part) {
+			shown[collation] = "D"
+		}
+		if lengths := index.PrefixLengths(); part < len(lengths) && lengths[part] > 0 {
 			shown[subPart] = int64(lengths[part])
 		}
 	}
@@ -58,11 +62,11 @@ func NewStatistics() sql.Table {
 		if err != nil {
 			return nil, err
 		}
-		return &plantree.Filtered{RowIter: rows, Keep: func(_ *sql.Context, row sql.Row) (bool, error) {
+		return &plantree.Filtered{RowIter: rows, Keep: func(ctx *sql.Context, row sql.Row) (bool, error) {
 			if row[subPart] == int64(0) {
 				row[subPart] = nil
 			}
-			return true, nil
+			return true, markDescending(ctx, catalog, row)
 		}}, nil
 	}
 	return listing
