@@ -50,7 +50,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A voter with no room for a snapshot never recovers by itself](q22-no-room-for-snapshot.md) |
 | 3 | fixed | [One full voter of three can stop all writes](q23-one-full-voter-stops-writes.md) |
 | 3 | fixed | [One wrong pointer in `dolt/` ends the node at the next clone](q24-damaged-roots-kill-node.md) |
-| 3 | open | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
+| 3 | fixed for any link that is faster than the writes | [A wiped voter may never catch up under steady writes](q28-voter-never-catches-up.md) |
 | 3 | fixed | [A backfill holds 64 records in memory, whatever their size](q38-backfill-window.md) |
 | 3 | fixed | [Nodes disagree on an old commit for one `gc_interval`](q43-nodes-disagree-on-old-commit.md) |
 | 3 | fixed | [A feed consumer that only gets 410 stops the pruning of the whole cluster](refused-consumer-holds-floor.md) |
@@ -102,7 +102,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A write that a promotion gave up still passes as a minimum position](lost-commit-passes-min-position.md) |
 | 2 | fixed | [`AUTO_INCREMENT` gives a value twice after a restore](q39-auto-increment-after-promotion.md) |
 | 2 | fixed | [A promotion changes the default branch with no error](q40-promotion-changes-default.md) |
-| 2 | no fault | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
+| 2 | fixed | [Skewed clocks can give a later epoch a lower number](q41-skewed-clocks-order-epochs.md) |
 | 2 | fixed | [After the promotion of a relay, the rebuilt group cannot start from cold](runbook-promotion-cannot-restart.md) |
 | 2 | fixed | [`seed` of a removed voter exits with 0](seed-of-a-removed-voter.md) |
 | 2 | fixed | [`seed` of a node that has stopped after a promotion exits with 0](seed-of-stopped-node-exits-0.md) |
@@ -816,292 +816,319 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 
 | Grade | State | Bug |
 |--:|---|---|
-| 1 | open | [A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
-| 1 | open | [A parallel dump is torn if a worker is on another node than the lock](parallel-dump-still-torn.md) |
-| 1 | open | [A variable of a binary load is a text, where MySQL's is bytes](binary-load-convert-loses-bytes.md) |
-| 1 | open | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
-| 1 | open | [An old edit merges into a column that one commit of Dolt's dropped and added again](dolt-drop-add-merges-silently.md) |
-| 1 | open | [Followers that lag vouch for a primary whose disk was rolled back](reboot-witnesses-lag.md) |
-| 1 | open | [Shapes that db34dfc or an earlier release loaded as MySQL's raw bytes stay mirrored](raw-shapes-stay-mirrored.md) |
-| 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
-| 2 | open | [A container that passes for a dump's process is shown the old position of its read lock](dump-program-by-pid.md) |
-| 2 | open | [A few formulas store another value than a query computes](new-formula-differs-from-query.md) |
-| 2 | open | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
-| 2 | open | [A voter whose machine crashes while another is down stops the group](crash-while-one-down.md) |
-| 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
-| 2 | open | [After a replica's promotion, a lagging archive loses what a late relay brings](late-relay-ends-archives-hold.md) |
-| 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
-| 2 | open | [An abandoned promotion with a fast clock stops the later one](skewed-promotions-stop-newer.md) |
-| 2 | open | [In an older table, a generated `UPPER(name)` under a Turkish collation differs from a query's](turkish-generated-column.md) |
-| 2 | open | [Two promotions with wrong clocks both go on taking writes](skewed-promotions-both-write.md) |
-| 3 | open | [A backup of a moment before the upgrade from 9cc68fa forgets that a database is a mirror](past-seed-drops-old-mirror.md) |
-| 3 | open | [A merge is refused if each side has added another foreign key without a name](merge-refuses-unnamed-keys.md) |
-| 3 | open | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
-| 3 | open | [Data crosses a full link more often than it must, while reads wait for it](cold-read-outlasts-full-link.md) |
-| 3 | open | [Some statements miss a column whose name has an İ](dotted-capital-column-not-found.md) |
-| 3 | open | [Sound voters refuse reads while a leader on narrow links sends a huge entry](slow-leader-refuses-reads.md) |
-| 3 | open | [Voters refuse reads while a majority's disks stall under a write](stalled-disks-refuse-reads.md) |
-| 1 | fixed | [A BLOB parameter is a text or a number, by the bytes that it has](bytes-parameter-changes-type.md) |
-| 1 | fixed | [A DECIMAL parameter that is spelt with an exponent goes through a DOUBLE](decimal-with-exponent-loses-digits.md) |
-| 1 | fixed | [A TIME parameter is stored in a DATETIME as a date](time-parameter-is-stored-as-date.md) |
-| 1 | fixed | [A `BEGIN` that fails leaves a transaction open, which swallows later writes](failed-begin-swallows-later-writes.md) |
+| 1 | fixed | [A subquery's alias took the references to an outer one in another case](alias-case-captures-outer-table.md) |
 | 1 | fixed | [A backlog of scattered updates fills a voter's disk for good](backlog-fills-voter-for-good.md) |
-| 1 | fixed | [A backup of a moment before the upgrade readmits forgotten names](past-seed-readmits-forgotten.md) |
+| 1 | fixed | [`POST /v1/promote` promotes a voter that lacks confirmed writes](bare-order-promotes-unasked.md) |
+| 1 | fixed | [A variable of a binary load is a text, where MySQL's is bytes](binary-load-convert-loses-bytes.md) |
 | 1 | fixed | [A binary load garbles a literal that its `SET` chooses](binary-load-garbles-set-literal.md) |
+| 1 | fixed | [A load with `CHARACTER SET binary` reads the bytes for a `latin1` column as UTF-8](binary-load-recodes-latin1.md) |
+| 1 | fixed | [Bytes that are written to a utf16 or utf32 column are read as UTF-8](bytes-into-utf16-are-recoded.md) |
+| 1 | fixed | [A BLOB parameter is a text or a number, by the bytes that it has](bytes-parameter-changes-type.md) |
+| 1 | fixed | [Digits that are sent as a BLOB are read by POINT as a hexadecimal number](bytes-parameter-read-as-hex-number.md) |
+| 1 | fixed | [LEAST(stock + ?, ?) compares numbers that are sent as texts by their letters](capped-amount-compares-as-text.md) |
 | 1 | fixed | [A cascade misses a child that was added meanwhile, if the key of its parent is used again](cascade-misses-racing-child.md) |
-| 1 | fixed | [A cherry-pick wrote a value into another column](pick-writes-into-other-column.md) |
+| 1 | fixed | [After an amend, every pass filled the disk and failed](collection-inflates-deltas.md) |
 | 1 | fixed | [A column called `@id` is read in the place of the variable @id](column-captures-user-variable.md) |
+| 1 | fixed | [A primary that is put back from a copy serves without the follower that has more](copied-primary-stops-waiting.md) |
 | 1 | fixed | [A copy took twelve times the room of its source, so an emptied voter never fitted again](copy-outgrows-its-source.md) |
-| 1 | fixed | [A delete beat an edit whose value later became the default](later-default-lets-delete-beat-edit.md) |
+| 1 | fixed | [An archive lost an import for good after its link was down for 20 s](cut-link-releases-archives-hold.md) |
+| 1 | fixed | [A leader with damaged refs and a voter with an empty disk wait for each other](damaged-leader-blocks-rebuild.md) |
+| 1 | fixed | [An only primary exits at every start, though its relay has the damaged chunk](damaged-source-ends-only-primary.md) |
+| 1 | fixed | [With one primary lost and another's refs damaged, `voter replace` never ends and writes stop](damaged-voter-blocks-replace.md) |
+| 1 | fixed | [A DECIMAL parameter that is spelt with an exponent goes through a DOUBLE](decimal-with-exponent-loses-digits.md) |
+| 1 | fixed | [A new voter needs ten times the room for the log of a deleted branch, and never gets ready](deleted-branch-outgrows-new-voter.md) |
+| 1 | fixed | [The quotient of a decimal parameter is rounded by how that was spelt](divided-parameter-loses-places.md) |
+| 1 | fixed | [After an ALTER in Dolt, an index gave the primary key's values swapped](dolt-alter-swaps-index-keys.md) |
+| 1 | open | [An old edit merges into a column that one commit of Dolt's dropped and added again](dolt-drop-add-merges-silently.md) |
+| 1 | fixed | [A relay of a backup on trial stops the living cluster](drill-relay-stops-living-cluster.md) |
+| 1 | fixed | [A foreign key that has been dropped still deletes children](dropped-foreign-key-still-cascades.md) |
+| 1 | fixed | [A loaded dump has other checks and views, or stops at a zero byte](dump-changes-carriage-returns.md) |
+| 1 | fixed | [A loaded dump has lost the CR of a formula or a default](dump-drops-carriage-return.md) |
 | 1 | fixed | [A dump stops at the '' that INSERT IGNORE has stored in an ENUM](dump-of-empty-enum-does-not-load.md) |
 | 1 | fixed | [A dump stops at the first VECTOR](dump-of-vector-does-not-load.md) |
-| 1 | fixed | [A dump stops at the greatest FLOAT, a zero byte in a default, or a backquote in a check](own-dump-does-not-load.md) |
-| 1 | fixed | [A follower that stopped before the first token is promoted without a question about joined replicas](promotion-before-first-token.md) |
-| 1 | fixed | [A foreign key that a merge renumbered comes back after its drop](renumbered-key-outlives-its-drop.md) |
-| 1 | fixed | [A foreign key that has been dropped still deletes children](dropped-foreign-key-still-cascades.md) |
-| 1 | fixed | [A full replica pruned no log, so branch churn took its last block](tombstones-fill-replica-for-good.md) |
-| 1 | fixed | [A grant on a database opens its dropped namesake](grant-opens-dropped-database.md) |
-| 1 | fixed | [A large id that is sent as a text matches its neighbours in a computed BIGINT](text-id-deletes-its-neighbours.md) |
-| 1 | fixed | [A latin1 client's introduced text was recoded twice](latin1-client-recodes-introduced-text.md) |
-| 1 | fixed | [A leader with damaged refs and a voter with an empty disk wait for each other](damaged-leader-blocks-rebuild.md) |
-| 1 | fixed | [A load skips rows as duplicates although they are deleted before it lands](load-skips-rows-deleted-meanwhile.md) |
-| 1 | fixed | [A load with `CHARACTER SET binary` reads the bytes for a `latin1` column as UTF-8](binary-load-recodes-latin1.md) |
-| 1 | fixed | [A loaded dump has lost the CR of a formula or a default](dump-drops-carriage-return.md) |
-| 1 | fixed | [A loaded dump has other checks and views, or stops at a zero byte](dump-changes-carriage-returns.md) |
-| 1 | fixed | [A merge lost the values of a column that was rebuilt and then renamed](renamed-copy-loses-merged-values.md) |
-| 1 | fixed | [A merge lost the values of a column that was renamed and then reloaded](rename-then-reload-loses-merged-values.md) |
-| 1 | fixed | [A mirror follows a restore that its source collects at once](restore-then-gc-followed.md) |
-| 1 | fixed | [A monitor sees and ends the connections of an admin of its name](namesake-reads-and-kills-admin.md) |
-| 1 | fixed | [A new voter needs ten times the room for the log of a deleted branch, and never gets ready](deleted-branch-outgrows-new-voter.md) |
+| 1 | fixed | [Equal renames lost deletes and edits if a name was used twice](equal-renames-lose-deletes-again.md) |
+| 1 | fixed | [A `BEGIN` that fails leaves a transaction open, which swallows later writes](failed-begin-swallows-later-writes.md) |
+| 1 | fixed | [Consumers that catch up with the feed kill the node](feed-consumers-kill-node.md) |
+| 1 | fixed | [A write just after a lone primary's start escapes the doubt of its fast clock, and `undo` goes too far](first-write-escapes-clock-doubt.md) |
+| 1 | fixed | [One flipped bit in the milestone halts a sound voter](flipped-milestone-halts-voter.md) |
+| 1 | fixed | [After `token --force`, the node that missed the token is promoted without a question](forced-token-hides-joined-replicas.md) |
 | 1 | fixed | [A pattern does not forget a listed replica that was readmitted while it was down](forget-pattern-misses-readmitted.md) |
-| 1 | fixed | [A picked rename of a scratch table discarded that table](picked-swap-loses-column.md) |
-| 1 | fixed | [A primary that is put back from a copy serves without the follower that has more](copied-primary-stops-waiting.md) |
-| 1 | fixed | [A promoted replica fills its disk with the relays' history, and refuses every write](promoted-replica-fills-its-disk.md) |
-| 1 | fixed | [A push brings rows that break a CHECK](pushed-rows-skip-checks.md) |
-| 1 | fixed | [A pushed commit could hide a dropped column from later merges](pushed-landmark-hides-drop.md) |
-| 1 | fixed | [A query that reads rows and takes a named lock lets its transaction move on, and an update is lost](named-lock-moves-snapshot.md) |
-| 1 | fixed | [A quoted user variable is another variable after INTO and USING](quoted-variable-is-null.md) |
-| 1 | fixed | [A relay of a backup on trial stops the living cluster](drill-relay-stops-living-cluster.md) |
 | 1 | fixed | [A relay that a branch had outgrown stayed full and stale after its delete](full-relay-never-recovers.md) |
-| 1 | fixed | [A relay that has served from a seed is promoted as if it were a backup](seeded-relay-passes-for-backup.md) |
-| 1 | fixed | [A removed admin takes all data from a node that is cut off](removed-admin-exports-stale-node.md) |
+| 1 | fixed | [One amend made a full replica drop all of main, and its promotion then deleted main](full-replica-drops-amended-branch.md) |
+| 1 | fixed | [A grant on a database opens its dropped namesake](grant-opens-dropped-database.md) |
+| 1 | fixed | [A holder that opens a snapshot itself is not told that the leader missed its lock](holders-snapshot-hides-missed-lock.md) |
 | 1 | fixed | [A replica's promotion resyncs a lagging relay that missed a short-lived branch](lagging-relay-loses-history-in-promotion.md) |
-| 1 | fixed | [A second resync dropped the past that an archive had filled in after the first](second-resync-drops-archived-past.md) |
-| 1 | fixed | [A shape was said to be stored in a `VARCHAR` that is too short](shape-in-varchar-unmeasured.md) |
+| 1 | fixed | [A delete beat an edit whose value later became the default](later-default-lets-delete-beat-edit.md) |
+| 1 | fixed | [A latin1 client's introduced text was recoded twice](latin1-client-recodes-introduced-text.md) |
+| 1 | fixed | [LOAD DATA of a latin1 file changed bytes](latin1-load-changes-bytes.md) |
+| 1 | fixed | [LOAD DATA cut a last byte 13 off a line's last value](load-cuts-last-byte-13.md) |
+| 1 | fixed | [A load skips rows as duplicates although they are deleted before it lands](load-skips-rows-deleted-meanwhile.md) |
+| 1 | open | [A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
+| 1 | fixed | [One flipped bit in an archive's manifest loses its whole past](manifest-rot-loses-archives-past.md) |
+| 1 | fixed | [A query that reads rows and takes a named lock lets its transaction move on, and an update is lost](named-lock-moves-snapshot.md) |
+| 1 | fixed | [A monitor sees and ends the connections of an admin of its name](namesake-reads-and-kills-admin.md) |
+| 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
+| 1 | fixed | [An open transaction escapes a new foreign key](new-foreign-key-is-skipped.md) |
+| 1 | fixed | [The promotion of a new replica makes a relay erase the only copy of the history](new-replicas-promotion-erases-history.md) |
+| 1 | fixed | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
+| 1 | fixed | [Open transactions with long texts kill a primary](open-transactions-kill-primary.md) |
+| 1 | fixed | [Two seeds overlap, and `restore` gives the older](overlapping-seeds-take-restore-back.md) |
+| 1 | fixed | [A dump stops at the greatest FLOAT, a zero byte in a default, or a backquote in a check](own-dump-does-not-load.md) |
+| 1 | open | [A parallel dump is torn if its workers look like any other reader](parallel-dump-still-torn.md) |
 | 1 | fixed | [A stopped replica's partial copy takes the place of a path's backup](partial-seed-becomes-latest.md) |
+| 1 | fixed | [A backup of a moment before the upgrade readmits forgotten names](past-seed-readmits-forgotten.md) |
+| 1 | fixed | [A voter that awaits an import runs out of memory](patches-exhaust-voters-memory.md) |
+| 1 | fixed | [A cherry-pick wrote a value into another column](pick-writes-into-other-column.md) |
+| 1 | fixed | [A picked rename of a scratch table discarded that table](picked-swap-loses-column.md) |
+| 1 | fixed | [After a power loss a voter takes its next start for its first, and waits for no follower](power-loss-makes-a-first-start.md) |
+| 1 | fixed | [Promoting a replica that had been full deleted main, although it had the data](promote-ignores-footholds.md) |
+| 1 | fixed | [After the promotion of an archive, every relay copies its past](promoted-archive-fills-relays.md) |
+| 1 | fixed | [A promoted replica fills its disk with the relays' history, and refuses every write](promoted-replica-fills-its-disk.md) |
+| 1 | fixed | [After the promotion of a replica, the relays drop all their history](promoted-replica-prunes-relays.md) |
+| 1 | fixed | [A follower that stopped before the first token is promoted without a question about joined replicas](promotion-before-first-token.md) |
+| 1 | fixed | [After a node with a fast clock is promoted, `undo` and `AS OF` go back to before the promotion](promotion-escapes-clock-doubt.md) |
+| 1 | fixed | [With Dolt's push on write, a delete during an outage never arrives](push-on-write-loses-delete.md) |
+| 1 | fixed | [Dolt's push on write removes a row that the cluster has confirmed](push-on-write-overwrites-confirmed.md) |
+| 1 | fixed | [A pushed commit could hide a dropped column from later merges](pushed-landmark-hides-drop.md) |
+| 1 | fixed | [A push brings rows that break a CHECK](pushed-rows-skip-checks.md) |
+| 1 | fixed | [A quoted user variable is another variable after INTO and USING](quoted-variable-is-null.md) |
+| 1 | open | [Shapes that db34dfc or an earlier release loaded as MySQL's raw bytes stay mirrored](raw-shapes-stay-mirrored.md) |
+| 1 | open | [Followers that lag vouch for a primary whose disk was rolled back](reboot-witnesses-lag.md) |
+| 1 | fixed | [Whoever has a relay's key can give its followers a false history](relay-key-forges-history.md) |
+| 1 | fixed | [After a dump was reloaded, a merge put values into the wrong columns](reload-makes-merge-swap-columns.md) |
+| 1 | fixed | [After a reload, a merged foreign key held another column](reload-moves-merged-foreign-key.md) |
+| 1 | fixed | [A removed admin takes all data from a node that is cut off](removed-admin-exports-stale-node.md) |
+| 1 | fixed | [A merge lost the values of a column that was renamed and then reloaded](rename-then-reload-loses-merged-values.md) |
+| 1 | fixed | [A merge lost the values of a column that was rebuilt and then renamed](renamed-copy-loses-merged-values.md) |
+| 1 | fixed | [A foreign key that a merge renumbered comes back after its drop](renumbered-key-outlives-its-drop.md) |
+| 1 | fixed | [A voter that repairs a chunk while its links stall hangs for good](repair-deadlocks-voter.md) |
+| 1 | fixed | [Replacing a lost voter stops the group if another has a wrong byte in its old log](replace-empties-second-voter.md) |
+| 1 | fixed | [A statement that is run again stores its row under an older key than the row that it read](rerun-takes-older-key.md) |
+| 1 | fixed, and never released | [A voter that restarts in its backlog never catches up](restart-in-backlog-strands-voter.md) |
+| 1 | fixed | [A mirror follows a restore that its source collects at once](restore-then-gc-followed.md) |
+| 1 | fixed | [A voter that was replaced counts towards the half that lets a promotion skip joined replicas](retired-voter-vouches-for-promotion.md) |
+| 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
+| 1 | fixed | [Run as root, `promote` takes a service account's restored volume for a survivor](root-promotion-keeps-revoked-token.md) |
+| 1 | open | [Damage to an archive's refs, log or index makes its past unreadable](rot-in-refs-or-log-loses-archives-past.md) |
+| 1 | fixed | [A second change of leader hides that the first one missed a read lock](second-election-hides-missed-lock.md) |
+| 1 | fixed | [A second read lock of a program lets its dump across nodes be torn](second-lock-hides-lock-elsewhere.md) |
+| 1 | fixed | [A second resync dropped the past that an archive had filled in after the first](second-resync-drops-archived-past.md) |
+| 1 | fixed | [`seed` passes a rotten pack off as a backup](seed-uploads-damage-as-good.md) |
+| 1 | fixed | [A relay that has served from a seed is promoted as if it were a backup](seeded-relay-passes-for-backup.md) |
+| 1 | fixed | [`SERIALIZABLE` readers kill a replica](serializable-readers-kill-replica.md) |
+| 1 | fixed | [A shape was said to be stored in a `VARCHAR` that is too short](shape-in-varchar-unmeasured.md) |
+| 1 | fixed | [One client that pauses disarms `memory_limit`](slow-reader-disarms-memory-limit.md) |
 | 1 | fixed | [A stored `CASE kind WHEN 'strasse'` does not match 'straße'](stored-case-misses-equal-text.md) |
-| 1 | fixed | [A subquery's alias took the references to an outer one in another case](alias-case-captures-outer-table.md) |
+| 1 | fixed | [A large id that is sent as a text matches its neighbours in a computed BIGINT](text-id-deletes-its-neighbours.md) |
+| 1 | fixed | [After the promotion of a replica with little room, an archive lost deleted branches that a relay had](tight-promotion-ends-archives-hold.md) |
+| 1 | fixed | [A TIME parameter is stored in a DATETIME as a date](time-parameter-is-stored-as-date.md) |
 | 1 | fixed | [A token outlives its maker's password, if that changes in a restart](token-outlives-new-password.md) |
+| 1 | fixed | [A full replica pruned no log, so branch churn took its last block](tombstones-fill-replica-for-good.md) |
+| 1 | fixed | [A full replica had neither version of a forced branch, and its promotion deleted the branch](trade-loses-both-versions.md) |
+| 1 | fixed, and never released | [A unique index on a `CAST` to text takes equal texts](unique-cast-takes-twins.md) |
 | 1 | fixed | [A unique index on `IFNULL(code, '')` ignores case, so `REPLACE` deletes another row](unique-ifnull-ignores-case.md) |
 | 1 | fixed | [A unique index on a whole TEXT, an expression or a prefix takes equal values](unique-text-takes-twins.md) |
-| 1 | fixed | [A voter that awaits an import runs out of memory](patches-exhaust-voters-memory.md) |
-| 1 | fixed | [A voter that repairs a chunk while its links stall hangs for good](repair-deadlocks-voter.md) |
-| 1 | fixed | [A voter that was replaced counts towards the half that lets a promotion skip joined replicas](retired-voter-vouches-for-promotion.md) |
-| 1 | fixed | [After a dump was reloaded, a merge put values into the wrong columns](reload-makes-merge-swap-columns.md) |
-| 1 | fixed | [After a power loss a voter takes its next start for its first, and waits for no follower](power-loss-makes-a-first-start.md) |
-| 1 | fixed | [After a reload, a merged foreign key held another column](reload-moves-merged-foreign-key.md) |
-| 1 | fixed | [After an ALTER in Dolt, an index gave the primary key's values swapped](dolt-alter-swaps-index-keys.md) |
-| 1 | fixed | [After an amend, every pass filled the disk and failed](collection-inflates-deltas.md) |
-| 1 | fixed | [After the promotion of a replica, the relays drop all their history](promoted-replica-prunes-relays.md) |
-| 1 | fixed | [After the promotion of an archive, every relay copies its past](promoted-archive-fills-relays.md) |
-| 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
-| 1 | fixed | [An archive lost an import for good after its link was down for 20 s](cut-link-releases-archives-hold.md) |
-| 1 | fixed | [An only primary exits at every start, though its relay has the damaged chunk](damaged-source-ends-only-primary.md) |
-| 1 | fixed | [An open transaction escapes a new foreign key](new-foreign-key-is-skipped.md) |
-| 1 | fixed | [Bytes that are written to a utf16 or utf32 column are read as UTF-8](bytes-into-utf16-are-recoded.md) |
-| 1 | fixed | [Consumers that catch up with the feed kill the node](feed-consumers-kill-node.md) |
-| 1 | fixed | [Digits that are sent as a BLOB are read by POINT as a hexadecimal number](bytes-parameter-read-as-hex-number.md) |
-| 1 | fixed | [Dolt's push on write removes a row that the cluster has confirmed](push-on-write-overwrites-confirmed.md) |
-| 1 | fixed | [Equal renames lost deletes and edits if a name was used twice](equal-renames-lose-deletes-again.md) |
-| 1 | fixed | [LEAST(stock + ?, ?) compares numbers that are sent as texts by their letters](capped-amount-compares-as-text.md) |
-| 1 | fixed | [LOAD DATA cut a last byte 13 off a line's last value](load-cuts-last-byte-13.md) |
-| 1 | fixed | [LOAD DATA of a latin1 file changed bytes](latin1-load-changes-bytes.md) |
-| 1 | fixed | [One amend made a full replica drop all of main, and its promotion then deleted main](full-replica-drops-amended-branch.md) |
-| 1 | fixed | [One client that pauses disarms `memory_limit`](slow-reader-disarms-memory-limit.md) |
-| 1 | fixed | [One flipped bit in an archive's manifest loses its whole past](manifest-rot-loses-archives-past.md) |
-| 1 | fixed | [One flipped bit in the milestone halts a sound voter](flipped-milestone-halts-voter.md) |
-| 1 | fixed | [Open transactions with long texts kill a primary](open-transactions-kill-primary.md) |
-| 1 | fixed | [Promoting a replica that had been full deleted main, although it had the data](promote-ignores-footholds.md) |
-| 1 | fixed | [Replacing a lost voter stops the group if another has a wrong byte in its old log](replace-empties-second-voter.md) |
-| 1 | fixed | [Run as root, `promote` takes a service account's restored volume for a survivor](root-promotion-keeps-revoked-token.md) |
-| 1 | fixed | [The quotient of a decimal parameter is rounded by how that was spelt](divided-parameter-loses-places.md) |
-| 1 | fixed | [Two seeds overlap, and `restore` gives the older](overlapping-seeds-take-restore-back.md) |
-| 1 | fixed | [Whoever has a relay's key can give its followers a false history](relay-key-forges-history.md) |
-| 1 | fixed | [With Dolt's push on write, a delete during an outage never arrives](push-on-write-loses-delete.md) |
-| 1 | fixed | [With one primary lost and another's refs damaged, `voter replace` never ends and writes stop](damaged-voter-blocks-replace.md) |
-| 1 | fixed | [`POST /v1/promote` promotes a voter that lacks confirmed writes](bare-order-promotes-unasked.md) |
-| 1 | fixed | [`SERIALIZABLE` readers kill a replica](serializable-readers-kill-replica.md) |
-| 1 | fixed | [`dolt rebase` and a forced push lose the rows of a named commit that db34dfc made](old-owning-commits-lose-rows.md) |
-| 1 | fixed | [`seed` passes a rotten pack off as a backup](seed-uploads-damage-as-good.md) |
-| 1 | fixed | [`verify` removes the past from an archive's backup](verify-collects-archives-backup.md) |
 | 1 | fixed, and never released | [A backup that `verify` calls whole keeps a rotten chunk, and a write after the restore is lost to it](verified-backup-loses-later-write.md) |
-| 1 | fixed, and never released | [A unique index on a `CAST` to text takes equal texts](unique-cast-takes-twins.md) |
-| 1 | fixed, and never released | [A voter that restarts in its backlog never catches up](restart-in-backlog-strands-voter.md) |
+| 1 | fixed | [`verify` removes the past from an archive's backup](verify-collects-archives-backup.md) |
 | 1 | fixed, and never released | [`verify --data` removes the past from an archive's backup whose pack was cut short](verify-still-collects-archives-backup.md) |
+| 2 | fixed | [After a restore, `AS OF` and `seed --at` a time in the lost stretch give the older state](as-of-answers-for-lost-time.md) |
+| 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
+| 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
+| 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
+| 2 | fixed | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
+| 2 | fixed | [A replica that fills in from a courier needs ten times the room, and never gets whole](courier-copy-outgrows-replica.md) |
+| 2 | open | [A voter whose machine crashes while another is down stops the group](crash-while-one-down.md) |
+| 2 | fixed, and never released | [An archive that was cut off for a moment never copies what a promotion gave up](cut-archive-never-reclaims.md) |
+| 2 | fixed | [An indexed integer is not found by a DATE parameter](date-parameter-misses-indexed-integer.md) |
 | 2 | fixed | [A DATETIME parameter matches no computed TIME, and a DATE fails in a row or a call](date-parameter-regressions.md) |
 | 2 | fixed | [A `DELETE` counts rows that its own cascade has deleted first](delete-counts-cascaded-rows.md) |
-| 2 | fixed | [A `GET_LOCK` that is killed fails, and yet holds its lock](killed-get-lock-keeps-lock.md) |
-| 2 | fixed | [A column that is added later changes what a view means](view-rebinds-to-new-column.md) |
-| 2 | fixed | [A condition on a float's text misses a row of a `UNION`](moved-condition-respells-float.md) |
-| 2 | fixed | [A counter went back to a key that a racing voter had generated](racing-voters-repeat-generated-key.md) |
-| 2 | fixed | [A diff missed an edit within a repeated hour](diff-misses-edit-in-repeated-hour.md) |
+| 2 | open | [Some deletes and tags of Dolt's push on write are taken, although the route is refused](delete-on-write-passes-as-by-hand.md) |
+| 2 | fixed | [A descending index from a newer Dolt is shown as ascending](descending-index-shown-ascending.md) |
+| 2 | fixed | [`@@last_insert_id` is always 0, and `@@warning_count` is unknown](diagnostics-are-missing.md) |
 | 2 | fixed | [A diff took an unrelated table for a renamed one](diff-calls-unrelated-table-renamed.md) |
-| 2 | fixed | [A fraction matches a member in CASE and NULLIF](fraction-matches-a-member.md) |
-| 2 | fixed | [A frame of an INTERVAL over a TIME was empty](time-frame-is-empty.md) |
-| 2 | fixed | [A full replica kept a deleted branch whose name another had taken](replaced-branch-keeps-replica-full.md) |
-| 2 | fixed | [A lost entry and a leftover cancelled in an index's count](index-compared-by-count.md) |
-| 2 | fixed | [A merge with `--no-ff` hid the changes of the merged commits](no-ff-merge-hides-commits-changes.md) |
-| 2 | fixed | [A new password hides earlier changes of grants from the feed](new-password-hides-rights-change.md) |
-| 2 | fixed | [A new replica answered the feed from its start with no events](new-replica-gives-short-feed.md) |
-| 2 | fixed | [A prepared statement's literals take the collation of each run](prepared-literal-follows-set-names.md) |
-| 2 | fixed | [A preview showed values under the wrong columns](preview-shifts-columns.md) |
-| 2 | fixed | [A promoted replica finds no room for a history that would fit ten times](reclaim-outgrows-promoted-replica.md) |
-| 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
-| 2 | fixed | [A reader's `NO_BACKSLASH_ESCAPES` was said to change the rows of a view with `LIKE`](view-like-follows-reader.md) |
-| 2 | fixed | [A replica that caught up late stored its backlog at five times the size](late-backlog-outgrows-replica.md) |
-| 2 | fixed | [A replica that fills in from a courier needs ten times the room, and never gets whole](courier-copy-outgrows-replica.md) |
-| 2 | fixed | [A replica with room for one import stays full when its branch is forced to another](forced-branch-keeps-replica-full.md) |
-| 2 | fixed | [A second run that waits for a named lock stops all writers of its branch](lock-wait-stops-branch.md) |
-| 2 | fixed | [A serializable statement that read all branches ran 64 times while writers waited](watched-branch-list-stalls-writers.md) |
-| 2 | fixed | [A small number beside a BOOLEAN is described as one](number-beside-boolean-reads-true.md) |
-| 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
-| 2 | fixed | [A time as an integer had a second 60](time-as-integer-has-second-60.md) |
-| 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
-| 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
-| 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
-| 2 | fixed | [After a restore, `AS OF` and `seed --at` a time in the lost stretch give the older state](as-of-answers-for-lost-time.md) |
-| 2 | fixed | [An `ENUM` or a `SET` is compared with a constant date or time by its number](member-beside-date-goes-by-number.md) |
-| 2 | fixed | [An archive that had been full lacked data without saying so, and undo reached nothing before it](full-archive-hides-its-gap.md) |
-| 2 | fixed | [An expression's type depends on the statement around it](types-differ-by-statement.md) |
-| 2 | fixed | [An indexed integer is not found by a DATE parameter](date-parameter-misses-indexed-integer.md) |
-| 2 | fixed | [Any account on the machine can read a served backup as `root`](served-backup-open-to-all.md) |
-| 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
-| 2 | fixed | [Below a relay whose link is very late, a new replica never gets a snapshot](late-relay-gives-no-snapshot.md) |
-| 2 | fixed | [Beside a text column, a literal's bytes that are no text are treated otherwise than in MySQL](nontext-bytes-and-utf16.md) |
-| 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
-| 2 | fixed | [DROP leaves a table or a database whose name has an İ](dotted-capital-is-not-dropped.md) |
 | 2 | fixed | [Diffs did not show a change of foreign keys](diff-hides-foreign-key-change.md) |
-| 2 | fixed | [Edits of a retired column went into its namesake](retired-column-merges-into-namesake.md) |
-| 2 | fixed | [FOUND_ROWS() was 0 after LIMIT 0 or a COMMIT](found-rows-is-zero.md) |
+| 2 | fixed | [A diff missed an edit within a repeated hour](diff-misses-edit-in-repeated-hour.md) |
+| 2 | fixed | [A time that Dolt has narrowed is shown a second later](dolt-narrowed-time-shows-next-day.md) |
+| 2 | fixed | [DROP leaves a table or a database whose name has an İ](dotted-capital-is-not-dropped.md) |
+| 2 | open | [A container that passes for a dump's process is shown the old position of its read lock](dump-program-by-pid.md) |
+| 2 | fixed | [After a lone primary's fast clock is set right, a lagging replica answers `AS OF` with old rows](fast-clock-outlives-in-as-of.md) |
+| 2 | fixed | [A backup from a follower with a fast clock makes `AS OF` answer for times that its restore lost](fast-followers-backup-hides-lost-time.md) |
 | 2 | fixed | [Fast-forwards keep an `ALTER TABLE`, and all other writers of its branch, waiting](fast-forwards-hang-alter-and-writers.md) |
-| 2 | fixed | [Fixes to queries change the formulas of older tables](upgrade-changes-stored-formulas.md) |
-| 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
-| 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
-| 2 | fixed | [History showed another value after a change of type](history-shows-other-enum-member.md) |
-| 2 | fixed | [In a table without a primary key, a foreign key takes a leftover entry of an index for a row](foreign-keys-trust-leftovers.md) |
-| 2 | fixed | [JSON is compared with a DATE parameter as with a text](json-compares-with-date-parameter.md) |
 | 2 | fixed | [The feed missed a formula whose input got other places](feed-misses-new-places.md) |
 | 2 | fixed | [The feed missed a formula whose names had come to mean other columns](feed-misses-repointed-formula.md) |
-| 2 | fixed | [The function `dolt_log` gives its dates in UTC](log-function-ignores-zone.md) |
-| 2 | fixed | [The second run of a statement repeats its calls of `GET_LOCK` and `RELEASE_LOCK`](second-run-repeats-named-lock.md) |
-| 2 | fixed | [The times of commits and entries ignored the session's zone](log-times-ignore-zone.md) |
-| 2 | fixed | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
-| 2 | fixed | [What was written during a voter's snapshot fills its disk, and it stays stuck](spool-fills-voter-for-good.md) |
-| 2 | fixed | [`@@last_insert_id` is always 0, and `@@warning_count` is unknown](diagnostics-are-missing.md) |
-| 2 | fixed | [`IN`, `BETWEEN` and `CASE` compare a `TIME` with dates otherwise than MySQL](time-among-dates-differs.md) |
-| 2 | fixed | [`LAST_INSERT_ID(value)` in a query or a condition tells the driver 0](insert-id-of-query-is-zero.md) |
-| 2 | fixed | [`SERIALIZABLE` and `FOR UPDATE` do not protect reads of diffs, logs and branches](serializable-misses-diff-reads.md) |
-| 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
-| 2 | fixed | [`price = COALESCE(NULL, price)` is false for a `FLOAT`](optional-filter-loses-floats.md) |
+| 2 | open | [A replica with room for one import stays full when its branch is forced to another](forced-branch-keeps-replica-full.md) |
 | 2 | fixed | [`referential_constraints` names the wrong key of the parent](foreign-key-listed-with-wrong-key.md) |
+| 2 | fixed | [In a table without a primary key, a foreign key takes a leftover entry of an index for a row](foreign-keys-trust-leftovers.md) |
+| 2 | fixed | [FOUND_ROWS() was 0 after LIMIT 0 or a COMMIT](found-rows-is-zero.md) |
+| 2 | fixed | [A fraction matches a member in CASE and NULLIF](fraction-matches-a-member.md) |
+| 2 | fixed | [An archive that had been full lacked data without saying so, and undo reached nothing before it](full-archive-hides-its-gap.md) |
+| 2 | fixed | [History showed another value after a change of type](history-shows-other-enum-member.md) |
+| 2 | fixed | [A lost entry and a leftover cancelled in an index's count](index-compared-by-count.md) |
+| 2 | fixed | [`LAST_INSERT_ID(value)` in a query or a condition tells the driver 0](insert-id-of-query-is-zero.md) |
+| 2 | fixed | [JSON is compared with a DATE parameter as with a text](json-compares-with-date-parameter.md) |
+| 2 | fixed | [A `GET_LOCK` that is killed fails, and yet holds its lock](killed-get-lock-keeps-lock.md) |
+| 2 | fixed | [A ROLLBACK or COMMIT that KILL QUERY reaches leaves its transaction open](killed-rollback-is-committed.md) |
+| 2 | fixed | [A replica that caught up late stored its backlog at five times the size](late-backlog-outgrows-replica.md) |
+| 2 | fixed | [After a replica's promotion, a lagging archive loses what a late relay brings](late-relay-ends-archives-hold.md) |
+| 2 | fixed | [Below a relay whose link is very late, a new replica never gets a snapshot](late-relay-gives-no-snapshot.md) |
+| 2 | fixed | [A second run that waits for a named lock stops all writers of its branch](lock-wait-stops-branch.md) |
+| 2 | fixed | [The function `dolt_log` gives its dates in UTC](log-function-ignores-zone.md) |
+| 2 | fixed | [The times of commits and entries ignored the session's zone](log-times-ignore-zone.md) |
+| 2 | fixed | [A replica's snapshot hangs if its relay vanishes with its question to the primaries](lost-question-stalls-snapshot.md) |
+| 2 | fixed | [An `ENUM` or a `SET` is compared with a constant date or time by its number](member-beside-date-goes-by-number.md) |
+| 2 | fixed | [A condition on a float's text misses a row of a `UNION`](moved-condition-respells-float.md) |
+| 2 | fixed | [A few formulas store another value than a query computes](new-formula-differs-from-query.md) |
+| 2 | fixed | [A new password hides earlier changes of grants from the feed](new-password-hides-rights-change.md) |
+| 2 | fixed | [A new replica answered the feed from its start with no events](new-replica-gives-short-feed.md) |
+| 2 | fixed | [A merge with `--no-ff` hid the changes of the merged commits](no-ff-merge-hides-commits-changes.md) |
+| 2 | fixed | [Beside a text column, a literal's bytes that are no text are treated otherwise than in MySQL](nontext-bytes-and-utf16.md) |
+| 2 | fixed | [A small number beside a BOOLEAN is described as one](number-beside-boolean-reads-true.md) |
+| 2 | open | [A formula that Dolt or an earlier release stored can differ from a query](older-formula-differs-from-query.md) |
+| 2 | fixed | [`price = COALESCE(NULL, price)` is false for a `FLOAT`](optional-filter-loses-floats.md) |
+| 2 | fixed | [After an orderly stop and a reboot, the group waits for a joined replica that has left](orderly-stop-waits-for-gone-replica.md) |
+| 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
+| 2 | fixed | [A prepared statement's literals take the collation of each run](prepared-literal-follows-set-names.md) |
+| 2 | fixed | [A preview showed values under the wrong columns](preview-shifts-columns.md) |
+| 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
+| 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
+| 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
+| 2 | fixed | [A counter went back to a key that a racing voter had generated](racing-voters-repeat-generated-key.md) |
+| 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
+| 2 | open | [A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL](rare-texts-lack-digits.md) |
+| 2 | open | [After a reboot of most voters, the group waits for its relays or an admin](reboot-waits-for-relays.md) |
+| 2 | fixed | [A promoted replica finds no room for a history that would fit ten times](reclaim-outgrows-promoted-replica.md) |
+| 2 | fixed | [A full replica kept a deleted branch whose name another had taken](replaced-branch-keeps-replica-full.md) |
+| 2 | fixed | [Edits of a retired column went into its namesake](retired-column-merges-into-namesake.md) |
+| 2 | fixed | [The second run of a statement repeats its calls of `GET_LOCK` and `RELEASE_LOCK`](second-run-repeats-named-lock.md) |
+| 2 | fixed | [`SERIALIZABLE` and `FOR UPDATE` do not protect reads of diffs, logs and branches](serializable-misses-diff-reads.md) |
+| 2 | fixed | [Any account on the machine can read a served backup as `root`](served-backup-open-to-all.md) |
+| 2 | fixed | [Two promotions with wrong clocks both go on taking writes](skewed-promotions-both-write.md) |
+| 2 | open | [An abandoned promotion with a fast clock stops the later one](skewed-promotions-stop-newer.md) |
+| 2 | fixed | [What was written during a voter's snapshot fills its disk, and it stays stuck](spool-fills-voter-for-good.md) |
+| 2 | fixed | [A squash hid that a table was set aside](squash-hides-table-set-aside.md) |
 | 2 | fixed | [`restore` waits for ever for a bucket that stalls](stalled-bucket-hangs-restore.md) |
-| 2 | fixed | [`undo --by` does not list a branch into which another has squashed or picked the user's commit](undo-by-misses-squash.md) |
-| 2 | fixed | [`undo --by` loses track of a branch that another renames or rewords](undo-by-misses-renamed-reset.md) |
-| 2 | fixed | [`undo --by` misses a copy of only the end of a big commit, or of a very busy user](undo-by-samples-big-commits.md) |
-| 2 | fixed | [`undo --by` misses a squash of a bare key, of one of two equal rows, or of a member of a document](undo-by-still-misses-squashes.md) |
+| 2 | fixed | [`IN`, `BETWEEN` and `CASE` compare a `TIME` with dates otherwise than MySQL](time-among-dates-differs.md) |
+| 2 | fixed | [A time as an integer had a second 60](time-as-integer-has-second-60.md) |
+| 2 | fixed | [A frame of an INTERVAL over a TIME was empty](time-frame-is-empty.md) |
+| 2 | fixed | [In an older table, a generated `UPPER(name)` under a Turkish collation differs from a query's](turkish-generated-column.md) |
+| 2 | fixed | [An expression's type depends on the statement around it](types-differ-by-statement.md) |
+| 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
 | 2 | fixed | [`undo --by` misses a squash or a pick into a table that was altered](undo-by-misses-copy-after-alter.md) |
 | 2 | fixed | [`undo --by` overlooks the commits of a branch's first push](undo-by-misses-pushed-branch.md) |
+| 2 | fixed | [`undo --by` loses track of a branch that another renames or rewords](undo-by-misses-renamed-reset.md) |
+| 2 | fixed | [After the promotion of a replica with little room, `undo --by` silently missed a squash](undo-by-misses-squash-after-promotion.md) |
+| 2 | fixed | [`undo --by` does not list a branch into which another has squashed or picked the user's commit](undo-by-misses-squash.md) |
 | 2 | fixed | [`undo --by` restores a branch of a dropped database inside its namesake](undo-by-revives-dropped-database.md) |
-| 2 | fixed | [`undo --by` through an archive misses a squash of a deleted branch](undo-by-archive-misses-squash.md) |
+| 2 | fixed | [`undo --by` misses a copy of only the end of a big commit, or of a very busy user](undo-by-samples-big-commits.md) |
+| 2 | fixed | [`undo --by` misses a squash of a bare key, of one of two equal rows, or of a member of a document](undo-by-still-misses-squashes.md) |
+| 2 | fixed | [`undo` brings back a counter's old gaps, so values are generated twice](undo-revives-counters-gap.md) |
+| 2 | fixed | [Fixes to queries change the formulas of older tables](upgrade-changes-stored-formulas.md) |
+| 2 | fixed | [During an upgrade, `wait` passes without a joined replica that still answers](upgrade-hides-joined-replica-from-wait.md) |
+| 2 | fixed | [A reader's `NO_BACKSLASH_ESCAPES` was said to change the rows of a view with `LIKE`](view-like-follows-reader.md) |
+| 2 | fixed | [A column that is added later changes what a view means](view-rebinds-to-new-column.md) |
+| 2 | fixed | [After a promotion, `wait` passes while a joined replica still shows the old state](wait-goes-by-heirs-staleness.md) |
 | 2 | fixed | [`wait` passes without a joined replica whose `max_staleness` was raised while it was cut off](wait-misses-loosened-replica.md) |
-| 2 | fixed, and never released | [A replica's snapshot hangs if a cut swallows its question to the primaries](lost-question-stalls-snapshot.md) |
-| 2 | fixed, and never released | [An archive that was cut off for a moment never copies what a promotion gave up](cut-archive-never-reclaims.md) |
-| 3 | fixed | [A UDP socket that keeps failing takes a whole core, in silence](udp-read-spins.md) |
-| 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
-| 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
+| 2 | open | [After a restore, `wait` passes without a replica that joined later and serves without proof](wait-misses-unproven-replica.md) |
+| 2 | fixed | [A serializable statement that read all branches ran 64 times while writers waited](watched-branch-list-stalls-writers.md) |
 | 3 | fixed | [A big commit chases its branch for eight rounds, and never gains](a-big-commit-chases-its-branch.md) |
-| 3 | fixed | [A column that `dolt_revert -m` brings back counts as a new one](revert-with-message-makes-new-column.md) |
-| 3 | fixed | [A column that was picked, reverted and picked again refused picked edits](repicked-column-refuses-edits.md) |
-| 3 | fixed | [A column under an alias names no table, so a driver cannot write it back](aliased-result-has-no-origin.md) |
-| 3 | fixed | [A damaged node waits ten seconds before it copies afresh](damaged-node-drains-for-ten-seconds.md) |
-| 3 | fixed | [A dump loses the comment of a table with a virtual column](dump-drops-table-comment.md) |
-| 3 | fixed | [A far link that closes with a packet missing seems to end cleanly](datagram-close-drops-tail.md) |
-| 3 | fixed | [A file that mixes LF and CRLF is refused, where the CR cannot be data](mixed-line-ends-fail-load.md) |
-| 3 | fixed | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
-| 3 | fixed | [A forced push after `dolt filter-branch` is refused as a rebase that lost edits](purge-taken-for-rebase.md) |
-| 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
-| 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
-| 3 | fixed | [A local cluster that was just closed can be refused as running already](closed-cluster-stays-locked.md) |
-| 3 | fixed | [A mirror pauses when its source deletes a merged branch and collects during a cut](needless-mirror-pauses.md) |
-| 3 | fixed | [A near replica gets its bundles detached for ever](near-replica-gets-its-bundles-detached.md) |
-| 3 | fixed | [A pack that had lost its end failed verify for ever, although its chunks were repaired](mended-pack-spoils-backups.md) |
-| 3 | fixed | [A panic in the work for one far link would end the node](datagrams-no-recover.md) |
-| 3 | fixed | [A parameter beside an introduced literal is an illegal mix](parameter-ties-with-introducer.md) |
+| 3 | fixed | [A voter rests for a minute after its disk has room again](a-voter-rests-though-it-has-room.md) |
 | 3 | fixed | [A peer's acks could set any rate for its datagrams](acks-trusted.md) |
-| 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
-| 3 | fixed | [A primary's start removes the record of one in another container](other-container-sweeps-memory.md) |
-| 3 | fixed | [A promoted replica answers 410 for the log that it is copying](promoted-replica-says-pruned.md) |
+| 3 | fixed | [A column under an alias names no table, so a driver cannot write it back](aliased-result-has-no-origin.md) |
+| 3 | fixed | [After an amend, a resync downloaded the whole database](amend-makes-resync-copy-all.md) |
+| 3 | fixed | [A search fails over a virtual column that it does not read](audit-computes-other-columns.md) |
+| 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
+| 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
+| 3 | fixed | [`BIT_OR`, `BIT_AND`, `BIT_XOR` and `JSON_OBJECTAGG` fail with `OVER`](bit-aggregates-refuse-windows.md) |
+| 3 | fixed | [Rot in a bucket is shared by every later backup](bucket-rot-unnoticed.md) |
+| 3 | fixed | [One scan at a relay shortened the whole cluster's history](cache-cuts-clusters-history.md) |
+| 3 | fixed | [A cascade of exactly 15 levels ends otherwise than in MySQL](cascade-depth-differs.md) |
+| 3 | fixed | [A local cluster that was just closed can be refused as running already](closed-cluster-stays-locked.md) |
+| 3 | open | [Data crosses a full link more often than it must, while reads wait for it](cold-read-outlasts-full-link.md) |
+| 3 | fixed | [A collection on the primary failed an `undo` from an archive](collection-fails-undo-from-archive.md) |
+| 3 | fixed | [A transaction commits into a table that has replaced the one that it wrote](commit-lands-in-recreated-table.md) |
+| 3 | fixed | [A stuck consumer of the feed used up its replica's hold](consumer-uses-up-replicas-hold.md) |
+| 3 | fixed | [An open cursor goes on giving rows after their grant is revoked](cursor-outlives-grant.md) |
+| 3 | fixed | [A damaged node waits ten seconds before it copies afresh](damaged-node-drains-for-ten-seconds.md) |
+| 3 | fixed | [A far link that closes with a packet missing seems to end cleanly](datagram-close-drops-tail.md) |
+| 3 | fixed | [A panic in the work for one far link would end the node](datagrams-no-recover.md) |
+| 3 | fixed | [A text column is parsed again for each date in a list](date-parameters-scan-text-index.md) |
+| 3 | fixed | [A voter of five that reaches the leader only by a detour cannot make a big commit](detoured-voter-refuses-big-commits.md) |
+| 3 | fixed | [Some statements miss a column whose name has an İ](dotted-capital-column-not-found.md) |
+| 3 | fixed | [A shipment hangs half way after a change of parent](download-ends-another-upstreams-detour.md) |
+| 3 | fixed | [A dump loses the comment of a table with a virtual column](dump-drops-table-comment.md) |
+| 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
 | 3 | fixed | [A push fails if a table has a check, and a virtual column whose formula fails](failing-formula-refuses-push.md) |
-| 3 | fixed | [A query that times out just after `BEGIN` at a distant leader ends the transaction](timeout-ends-distant-transaction.md) |
+| 3 | fixed | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
+| 3 | fixed | [One replica's slow clock takes a lone primary's past away from `AS OF` and `undo`](followers-clock-blocks-undo.md) |
+| 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
+| 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
+| 3 | fixed | [Sound nodes behind a full link go stale, and refuse reads](full-link-refuses-reads.md) |
+| 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
+| 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
+| 3 | fixed, and never released | [Each change of leader gives up another day of history while a disk is tight](handover-shortens-history.md) |
+| 3 | fixed | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
+| 3 | fixed | [Idle connections keep their last statements](idle-pool-keeps-statements.md) |
+| 3 | fixed | [`INSERT ... SET k = 20, v = k + 1` is refused](insert-cannot-read-its-row.md) |
+| 3 | fixed | [Dropping a column of a table without a primary key refused every merge](keyless-drop-column-refuses-merge.md) |
+| 3 | fixed | [A latin1 client cannot write an accent into a table that has a binary column](latin1-text-refused-beside-bytes.md) |
+| 3 | fixed | [`undo --by` of a new change is refused while a promoted replica asks for old commits](lost-history-blocks-undo-by.md) |
+| 3 | fixed | [A pack that had lost its end failed verify for ever, although its chunks were repaired](mended-pack-spoils-backups.md) |
+| 3 | fixed | [A replica that kept only main needed more disk than one that kept everything](merge-inflates-keep-replica.md) |
+| 3 | fixed | [A merge is refused if each side has added another foreign key without a name](merge-refuses-unnamed-keys.md) |
+| 3 | fixed | [A file that mixes LF and CRLF is refused, where the CR cannot be data](mixed-line-ends-fail-load.md) |
+| 3 | fixed | [A voter whose link is a little faster than the writes never catches up](narrow-voter-never-catches-up.md) |
+| 3 | fixed | [A near replica gets its bundles detached for ever](near-replica-gets-its-bundles-detached.md) |
+| 3 | fixed | [A mirror pauses when its source deletes a merged branch and collects during a cut](needless-mirror-pauses.md) |
+| 3 | fixed | [After an election, no replica can join with a token that names only a relay which is down](new-leader-forgets-silent-relay.md) |
+| 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
+| 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
+| 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
+| 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
+| 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
+| 3 | fixed | [A primary's start removes the record of one in another container](other-container-sweeps-memory.md) |
+| 3 | fixed | [A parameter beside an introduced literal is an illegal mix](parameter-ties-with-introducer.md) |
+| 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
+| 3 | fixed | [A backup of a moment before the upgrade from 9cc68fa forgets that a database is a mirror](past-seed-drops-old-mirror.md) |
+| 3 | fixed | [A sound voter refuses a read that waited through its start, or a pause](pause-uses-up-a-reads-patience.md) |
+| 3 | fixed | [A promoted replica answers 410 for the log that it is copying](promoted-replica-says-pruned.md) |
+| 3 | fixed | [After a replica's promotion, followers tell a consumer to wait for a log that nobody has](promotion-leaves-feed-at-503.md) |
+| 3 | fixed | [A forced push after `dolt filter-branch` is refused as a rebase that lost edits](purge-taken-for-rebase.md) |
+| 3 | fixed | [A value that its type cannot hold reaches a branch, if a tag is pushed first](pushed-tag-lets-misfits-onto-branch.md) |
+| 3 | fixed | [`CREATE TABLE ... LIKE` copies a schema that an earlier entry has changed](racing-copy-uses-old-schema.md) |
+| 3 | fixed | [Two racing statements both add, or both drop, one foreign key](racing-drops-of-a-foreign-key-both-succeed.md) |
+| 3 | fixed | [After a replica's promotion, a new relay receives 370 MB for a store of 23](reclaim-multiplies-relays-copy.md) |
 | 3 | fixed | [A relay behind a slow line leaves one sound parent after another, and shuns them afterwards](relay-shuns-a-blameless-upstream.md) |
 | 3 | fixed | [A reloaded child table of Dolt's refused a branch that had changed its schema](reloaded-child-table-refuses-merges.md) |
 | 3 | fixed | [A reloaded table refused every merge if Dolt had created it](reloaded-dolt-table-refuses-merges.md) |
-| 3 | fixed | [A replica that kept only main needed more disk than one that kept everything](merge-inflates-keep-replica.md) |
-| 3 | fixed | [A replica that starts waits for a paused relay, although its other relay runs](slow-restart-unexplained.md) |
-| 3 | fixed | [A replica that was stopped during an import took no copy at its resync](stopped-import-spoils-resync.md) |
-| 3 | fixed | [A search fails over a virtual column that it does not read](audit-computes-other-columns.md) |
+| 3 | fixed | [A column that was picked, reverted and picked again refused picked edits](repicked-column-refuses-edits.md) |
+| 3 | fixed, and never released | [A replica that was given a new upstream cannot borrow another](repointed-replica-cannot-borrow.md) |
+| 3 | fixed | [A primary whose directory is gone cannot be seeded to a bucket](rescue-cannot-reach-bucket.md) |
+| 3 | fixed | [Clients that try again lock the admin out of a full node](retrying-clients-lock-admin-out.md) |
+| 3 | fixed | [A column that `dolt_revert -m` brings back counts as a new one](revert-with-message-makes-new-column.md) |
+| 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
+| 3 | fixed | [A users file with the same size and time is not taken up](same-stamp-users-file-ignored.md) |
+| 3 | fixed | [The first run of a statement uses up the keys and bytes that its second needs](second-run-uses-up-keys-and-bytes.md) |
+| 3 | fixed, and never released | [`seed` fails on a node with many files, and calls the copy damaged](seed-runs-out-of-descriptors.md) |
 | 3 | fixed | [A served backup does not read its users file again](served-backup-keeps-removed-account.md) |
 | 3 | fixed | [A served backup refuses `AS OF` its own moment](served-backup-refuses-its-moment.md) |
-| 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
 | 3 | fixed | [A session that is shut out keeps its read lock](shut-out-session-keeps-read-lock.md) |
-| 3 | fixed | [A shipment hangs half way after a change of parent](download-ends-another-upstreams-detour.md) |
-| 3 | fixed | [A stuck consumer of the feed used up its replica's hold](consumer-uses-up-replicas-hold.md) |
-| 3 | fixed | [A text column is parsed again for each date in a list](date-parameters-scan-text-index.md) |
-| 3 | fixed | [A third slow courier makes sound replicas stale](third-slow-courier.md) |
-| 3 | fixed | [A transaction commits into a table that has replaced the one that it wrote](commit-lands-in-recreated-table.md) |
-| 3 | fixed | [A users file with the same size and time is not taken up](same-stamp-users-file-ignored.md) |
-| 3 | fixed | [A value that its type cannot hold reaches a branch, if a tag is pushed first](pushed-tag-lets-misfits-onto-branch.md) |
-| 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
-| 3 | fixed | [A voter of five that reaches the leader only by a detour cannot make a big commit](detoured-voter-refuses-big-commits.md) |
-| 3 | fixed | [A voter on a narrow link to the leader refuses everything if the other voter has restarted](straggler-without-shipment.md) |
-| 3 | fixed | [A voter rests for a minute after its disk has room again](a-voter-rests-though-it-has-room.md) |
-| 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
-| 3 | fixed | [A voter whose link is a little faster than the writes never catches up](narrow-voter-never-catches-up.md) |
-| 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
-| 3 | fixed | [After a replica's promotion, a new relay receives 370 MB for a store of 23](reclaim-multiplies-relays-copy.md) |
-| 3 | fixed | [After a replica's promotion, followers tell a consumer to wait for a log that nobody has](promotion-leaves-feed-at-503.md) |
-| 3 | fixed | [After an amend, a resync downloaded the whole database](amend-makes-resync-copy-all.md) |
-| 3 | fixed | [After an election, no replica can join with a token that names only a relay which is down](new-leader-forgets-silent-relay.md) |
-| 3 | fixed | [An open cursor goes on giving rows after their grant is revoked](cursor-outlives-grant.md) |
-| 3 | fixed | [An upgraded replica below a late relay never takes an unsigned entry](unsigned-entry-stalls-late-replica.md) |
-| 3 | fixed | [Clients that try again lock the admin out of a full node](retrying-clients-lock-admin-out.md) |
-| 3 | fixed | [Dropping a column of a table without a primary key refused every merge](keyless-drop-column-refuses-merge.md) |
-| 3 | fixed | [Idle connections keep their last statements](idle-pool-keeps-statements.md) |
-| 3 | fixed | [Inserts under a unique prefix take ten times as long](unique-prefix-inserts-slow.md) |
-| 3 | fixed | [LIMIT ? with NULL is an internal error, which rolls a write's transaction back](null-limit-drops-transaction.md) |
-| 3 | fixed | [One moment with a tight disk drops six of seven days of history](undo-window-collapses.md) |
-| 3 | fixed | [One replica's slow clock takes a lone primary's past away from `AS OF` and `undo`](followers-clock-blocks-undo.md) |
-| 3 | fixed | [One scan at a relay shortened the whole cluster's history](cache-cuts-clusters-history.md) |
-| 3 | fixed | [Rot in a bucket is shared by every later backup](bucket-rot-unnoticed.md) |
-| 3 | fixed | [Sound nodes behind a full link go stale, and refuse reads](full-link-refuses-reads.md) |
+| 3 | fixed | [Snapshots and dumps fail when the leader falls silent](silent-leader-fails-sound-dump.md) |
 | 3 | fixed | [The delays of slow couriers in a row add up](slow-couriers-add-up.md) |
-| 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
-| 3 | fixed | [The first run of a statement uses up the keys and bytes that its second needs](second-run-uses-up-keys-and-bytes.md) |
-| 3 | fixed | [The same migration on both sides refused the merge](same-migration-refuses-merge.md) |
+| 3 | fixed | [Sound voters refuse reads while a leader on narrow links sends a huge entry](slow-leader-refuses-reads.md) |
+| 3 | fixed | [A replica that starts waits for a paused relay, although its other relay runs](slow-restart-unexplained.md) |
+| 3 | fixed | [Voters refuse reads while a majority's disks stall under a write](stalled-disks-refuse-reads.md) |
+| 3 | fixed | [A replica that was stopped during an import took no copy at its resync](stopped-import-spoils-resync.md) |
+| 3 | fixed | [A voter on a narrow link to the leader refuses everything if the other voter has restarted](straggler-without-shipment.md) |
+| 3 | fixed | [A third slow courier makes sound replicas stale](third-slow-courier.md) |
+| 3 | fixed | [A query that times out just after `BEGIN` at a distant leader ends the transaction](timeout-ends-distant-transaction.md) |
 | 3 | fixed | [Two damaged voters of three wait for each other, and neither copies afresh](two-damaged-voters-never-mend.md) |
-| 3 | fixed | [Two racing statements both add, or both drop, one foreign key](racing-drops-of-a-foreign-key-both-succeed.md) |
-| 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
-| 3 | fixed | [`BIT_OR`, `BIT_AND`, `BIT_XOR` and `JSON_OBJECTAGG` fail with `OVER`](bit-aggregates-refuse-windows.md) |
-| 3 | fixed | [`CREATE TABLE ... LIKE` copies a schema that an earlier entry has changed](racing-copy-uses-old-schema.md) |
-| 3 | fixed | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
-| 3 | fixed | [`INSERT ... SET k = 20, v = k + 1` is refused](insert-cannot-read-its-row.md) |
-| 3 | fixed | [`undo --by` of a new change is refused while a promoted replica asks for old commits](lost-history-blocks-undo-by.md) |
-| 3 | fixed | [`undo --by` searches all branches for each new one](undo-by-scans-all-branches.md) |
-| 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
-| 3 | fixed, and never released | [A node that runs out of file descriptors ends the sessions of its own accounts](no-descriptors-shuts-out-own-accounts.md) |
-| 3 | fixed, and never released | [A replica that was given a new upstream cannot borrow another](repointed-replica-cannot-borrow.md) |
-| 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
-| 3 | fixed, and never released | [Each change of leader gives up another day of history while a disk is tight](handover-shortens-history.md) |
-| 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
 | 3 | fixed, and never released | [Two loads at once are refused for memory](two-loads-get-3170.md) |
-| 3 | fixed, and never released | [`seed` fails on a node with many files, and calls the copy damaged](seed-runs-out-of-descriptors.md) |
+| 3 | fixed | [A UDP socket that keeps failing takes a whole core, in silence](udp-read-spins.md) |
+| 3 | fixed | [`undo --by` searches all branches for each new one](undo-by-scans-all-branches.md) |
+| 3 | fixed | [One moment with a tight disk drops six of seven days of history](undo-window-collapses.md) |
+| 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
+| 3 | fixed | [Inserts under a unique prefix take ten times as long](unique-prefix-inserts-slow.md) |
+| 3 | fixed | [A users file that is unreadable for a moment can end its admins' tokens](unreadable-file-ends-tokens.md) |
+| 3 | fixed | [An upgraded replica below a late relay never takes an unsigned entry](unsigned-entry-stalls-late-replica.md) |
+| 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
+| 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
