@@ -934,6 +934,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a restore, `AS OF` and `seed --at` a time in the lost stretch give the older state](as-of-answers-for-lost-time.md) |
 | 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
 | 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
+| 2 | fixed | [A transaction that waited for a lock named with `active_branch()` misses the last holder's work](branch-named-lock-reads-old.md) |
 | 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
 | 2 | fixed | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
 | 2 | fixed | [A replica that fills in from a courier needs ten times the room, and never gets whole](courier-copy-outgrows-replica.md) |
@@ -984,6 +985,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [Beside a text column, a literal's bytes that are no text are treated otherwise than in MySQL](nontext-bytes-and-utf16.md) |
 | 2 | fixed | [A small number beside a BOOLEAN is described as one](number-beside-boolean-reads-true.md) |
 | 2 | open | [A formula that Dolt or an earlier release stored can differ from a query](older-formula-differs-from-query.md) |
+| 2 | open | [A view from Dolt or an earlier release changes its meaning with its tables](older-view-rebinds.md) |
 | 2 | fixed | [`price = COALESCE(NULL, price)` is false for a `FLOAT`](optional-filter-loses-floats.md) |
 | 2 | fixed | [After an orderly stop and a reboot, the group waits for a joined replica that has left](orderly-stop-waits-for-gone-replica.md) |
 | 2 | fixed | [Cherry-picks starve an autocommit `UPDATE`, and the writers behind it](picks-starve-update-and-writers.md) |
@@ -1036,6 +1038,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A column under an alias names no table, so a driver cannot write it back](aliased-result-has-no-origin.md) |
 | 3 | fixed | [After an amend, a resync downloaded the whole database](amend-makes-resync-copy-all.md) |
 | 3 | fixed | [A search fails over a virtual column that it does not read](audit-computes-other-columns.md) |
+| 3 | fixed | [An autocommit `INSERT` generates a key that another branch had been given before](autocommit-generates-taken-key.md) |
 | 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
 | 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
 | 3 | fixed | [`BIT_OR`, `BIT_AND`, `BIT_XOR` and `JSON_OBJECTAGG` fail with `OVER`](bit-aggregates-refuse-windows.md) |
@@ -1129,6 +1132,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed, and never released | [Each insert reads a whole unique index on a digest, or on a mark for soft deletes](unique-digest-scans-each-insert.md) |
 | 3 | fixed | [Inserts under a unique prefix take ten times as long](unique-prefix-inserts-slow.md) |
 | 3 | fixed | [A users file that is unreadable for a moment can end its admins' tokens](unreadable-file-ends-tokens.md) |
+| 3 | open | [After an upgrade, a backlog of unsigned entries crosses a link more than once](unsigned-backlog-is-sent-again-and-again.md) |
 | 3 | fixed | [An upgraded replica below a late relay never takes an unsigned entry](unsigned-entry-stalls-late-replica.md) |
 | 3 | fixed | [`voter lead` fails transactions that have just begun at the old leader](voter-lead-fails-transactions.md) |
 | 3 | fixed | [A wider column stranded every branch that had edited its table](wider-column-strands-branches.md) |
