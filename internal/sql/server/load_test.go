@@ -9,6 +9,8 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestLoadData(t *testing.T) {
@@ -151,4 +153,16 @@ func TestLoadDataSetsAColumnToItsDefault(t *testing.T) {
 	c.refused("LOAD DATA LOCAL INFILE 'Reader::defaults' INTO TABLE l (id, x) SET x = DEFAULT", 1235, "variable")
 	c.must("LOAD DATA LOCAL INFILE 'Reader::defaults' INTO TABLE l (id, @v) SET x = DEFAULT, y = @v")
 	c.expect("SELECT * FROM l", "1,7,5")
+}
+
+func TestALoadedVariableIsComparedWithoutCase(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	server.withTable().must("CREATE DATABASE folded COLLATE utf8mb4_0900_ai_ci")
+	c := server.connect("folded")
+	mysql.RegisterReaderHandler("capitals", func() io.Reader { return strings.NewReader("TRUE\tNull\n") })
+	c.must("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "CREATE TABLE l (a INT, b INT, c INT, note VARCHAR(9))",
+		"LOAD DATA LOCAL INFILE 'Reader::capitals' INTO TABLE l (@on, @note) SET a = @on = 'true', "+
+			"b = CASE @on WHEN 'true' THEN 1 ELSE 0 END, c = @on LIKE 't%', note = NULLIF(@note, 'null')")
+	row := c.ask("SELECT * FROM l")
+	knownbug.Open(t, "loaded-variable-heeds-case", `"0,0,0,Null"`, func(t require.TestingT) { assert.Equal(t, "1,1,1,NULL", row) })
 }

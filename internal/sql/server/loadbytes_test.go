@@ -9,6 +9,9 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
@@ -62,5 +65,17 @@ func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
 		answer := server.connect("db").ask("LOAD DATA LOCAL INFILE 'Reader::bytes' INTO TABLE loaded " + load.clauses)
 		assert.Regexp(t, "^"+load.want+"$", answer+c.ask("SELECT HEX(v) FROM loaded ORDER BY id"), "%.30q %s", load.file, load.clauses)
 		c.must("DROP TABLE loaded")
+	}
+}
+
+func TestBytesHeedCaseInLikeAndAreANumberBetweenNumbers(t *testing.T) {
+	c := serve(t, Options{Node: newNode(t)}).withTable()
+	mysql.RegisterReaderHandler("compared", func() io.Reader { return strings.NewReader("Yes\t12\n") })
+	c.must("CREATE TABLE s (word VARCHAR(9), n VARBINARY(9))", "INSERT INTO s VALUES ('Yes', '12')", "CREATE TABLE l (a INT, b INT)",
+		"LOAD DATA LOCAL INFILE 'Reader::compared' INTO TABLE l CHARACTER SET binary (@word, @n) "+
+			"SET a = @word LIKE 'y%', b = @n BETWEEN 2 AND 20")
+	for _, query := range []string{"SELECT a, b FROM l", "SELECT CAST(word AS BINARY) LIKE 'y%', n BETWEEN 2 AND 20 FROM s"} {
+		row := c.ask(query)
+		knownbug.Open(t, "cast-to-binary-like-ignores-case", `"1,0"`, func(t require.TestingT) { assert.Equal(t, "0,1", row, query) })
 	}
 }

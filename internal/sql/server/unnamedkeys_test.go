@@ -3,6 +3,11 @@ package server
 import (
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 const referringColumns = "SELECT column_name FROM information_schema.key_column_usage " +
@@ -67,4 +72,22 @@ func TestNoMergeBringsBackAnUnnamedKeyThatItsBranchDropped(t *testing.T) {
 	c.ask("CALL dolt_merge('main')")
 	c.must(drop, "USE db", drop, "CALL dolt_merge('edit')")
 	c.expect(referringColumns, "")
+}
+
+func TestADroppedUnnamedKeyDeletesNoRowAfterAMergeWithARenameOfItsTable(t *testing.T) {
+	const drop, rename = "ALTER TABLE orders DROP FOREIGN KEY orders_ibfk_1", "RENAME TABLE orders TO sales"
+	for theirs, ours := range map[string]string{drop: rename, rename: drop} {
+		c := serve(t, Options{Node: newNode(t)}).withTable()
+		c.must("CREATE TABLE orders (id INT PRIMARY KEY, a INT, FOREIGN KEY (a) REFERENCES t (id) ON DELETE CASCADE)",
+			"INSERT INTO orders VALUES (1, 1)", "CALL dolt_branch('edit')", theirs, "USE `db/edit`", ours)
+		merge := c.ask("CALL dolt_merge('main')")
+		require.Regexp(t, "merge (successful|refused)", merge)
+		c.must("DELETE FROM t WHERE id = 1")
+		left := c.ask("SELECT COUNT(*) FROM sales")
+		knownbug.Open(t, "merge-revives-dropped-foreign-key", `actual  : "0"`, func(t require.TestingT) {
+			if !strings.Contains(merge, "merge refused") {
+				assert.Equal(t, "1", left)
+			}
+		})
+	}
 }

@@ -68,3 +68,24 @@ func TestAnOlderFormulaStoresWhatAQueryComputesOrRefusesTheRow(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOlderTableThatSpellsAFloatLoadsFromItsOwnDefinition(t *testing.T) {
+	s := newFixture(t).open(chunk.Addr{})
+	s.must("CREATE TABLE t (f FLOAT, v VARCHAR(60) AS (NULL))")
+	s.redefineAsBefore("t", withFormula("v", "CONCAT(IFNULL(f, 0), ' kg')"))
+	definition := strings.TrimPrefix(s.ask("SHOW CREATE TABLE t"), "t,")
+	s.must("DROP TABLE t")
+	answer := s.ask(definition)
+	knownbug.Open(t, "float-formula-no-longer-loads", "with other places", func(t require.TestingT) {
+		assert.Equal(t, "0", s.ask("SELECT COUNT(*) FROM t"), answer)
+	})
+}
+
+func TestAnIndexedFormulaWithAFloatIntervalTakesHalfADay(t *testing.T) {
+	s := newFixture(t).open(chunk.Addr{})
+	s.must("CREATE TABLE t (id INT PRIMARY KEY, day DATETIME, f FLOAT, v DATETIME AS (day + INTERVAL f DAY), KEY (v))")
+	answer := s.ask("INSERT INTO t (id, day, f) VALUES (1, '2024-01-01', 0.5)")
+	knownbug.Open(t, "float-formula-no-longer-loads", "cannot hold the key", func(t require.TestingT) {
+		assert.Equal(t, "1 affected", answer)
+	})
+}
