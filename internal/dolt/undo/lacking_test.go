@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/serial"
+	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -93,4 +96,45 @@ func TestAnUndoOfOneUserListsWhatMayBeACopyOfACommitThatAPromotionGaveUp(t *test
 	require.NoError(t, err)
 	require.Len(t, plan.Left, 1)
 	require.Equal(t, "refs/heads/main", plan.Left[0].Ref)
+}
+
+func TestAnUndoOfOneUserListsALaterSquashOfACopyOfACommitThatAPromotionGaveUp(t *testing.T) {
+	node := newNode(t)
+	first, _ := remotetest.Refs(t, node, "atlas")
+	base, err := commit.Load(t.Context(), node, first["refs/heads/main"])
+	require.NoError(t, err)
+	root, err := commit.LoadRoot(t.Context(), tree.Source{Chunks: node}, base.Root)
+	require.NoError(t, err)
+	makeSameEdit := func(user, branch string) (made *commit.Commit) {
+		remotetest.Set(t, login{node, user}, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+			root.ForeignKeys, err = stage.Put(t.Context(), serial.EncodeForeignKeys([]serial.ForeignKey{{Name: "mistake"}}))
+			require.NoError(t, err)
+			edited, err := root.Write(t.Context(), stage)
+			require.NoError(t, err)
+			made, err = commit.Write(t.Context(), stage, nil, edited, commit.Meta{Message: branch}, base)
+			require.NoError(t, err)
+			return map[string]chunk.Addr{"refs/heads/" + branch: made.Addr}
+		})
+		return made
+	}
+	bots := makeSameEdit("bot", "bots")
+	makeSameEdit("ada", "staging")
+	remotetest.Point(t, login{node, "ada"}, "atlas", "refs/heads/bots", chunk.Addr{})
+	_, last := remotetest.Refs(t, node, "atlas")
+	makeSameEdit("ada", "main")
+
+	listedBy := func(primary repo.Node) (refs []string) {
+		plan, err := Run(t.Context(), primary, reflog.Author{}, Request{Pattern: "atlas", Position: 1, By: "bot"})
+		require.NoError(t, err)
+		for _, left := range plan.Left {
+			refs = append(refs, left.Ref)
+		}
+		return refs
+	}
+	require.Contains(t, listedBy(node), "refs/heads/main")
+	listed := listedBy(promoted{node, bots.Addr, last + 1})
+	require.Contains(t, listed, "refs/heads/staging")
+	knownbug.Open(t, "undo-by-misses-squash-of-a-squash", "misses the second squash", func(t require.TestingT) {
+		require.Contains(t, listed, "refs/heads/main", "it misses the second squash")
+	})
 }

@@ -13,10 +13,11 @@ import (
 	"github.com/relaychain/relaychain/internal/store"
 )
 
-func TestABranchGoesBackAlthoughAFullDiskHasPrunedItsMoves(t *testing.T) {
+// replicaWithShortLog has moved a branch three times. It has only the first target, and only the last entry.
+func replicaWithShortLog(t *testing.T) (_ *store.Store, first chunk.Addr) {
 	st, err := store.Open(store.Options{Dir: "data", FS: disktest.Memory(), Format: chunktest.Format{}})
 	require.NoError(t, err)
-	defer st.Close()
+	t.Cleanup(func() { require.NoError(t, st.Close()) })
 	point := func(target chunk.Addr, chunks []chunk.Chunk) {
 		view := st.View()
 		defer view.Release()
@@ -38,9 +39,13 @@ func TestABranchGoesBackAlthoughAFullDiskHasPrunedItsMoves(t *testing.T) {
 	_, err = st.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, st.Oldest())
+	return st, whole.Root
+}
 
+func TestABranchGoesBackAlthoughAFullDiskHasPrunedItsMoves(t *testing.T) {
+	st, first := replicaWithShortLog(t)
 	_, lost, err := (&salvage{store: st, format: chunktest.Format{}}).loss()
 	require.NoError(t, err)
 	require.Len(t, lost, 1)
-	require.Equal(t, whole.Root, lost[0].BackTo)
+	require.Equal(t, first, lost[0].BackTo)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -53,4 +54,26 @@ func TestAJoinedReplicaIsAwaitedOnlyIfItOutlastedTheListedFollowers(t *testing.T
 		assert.Equal(t, want, l.tracker.ChangesOfStep(&l.Roster, l.now))
 		l.now += protocol.Silence
 	}
+}
+
+func TestAfterAnOrderlyStopAndARebootTheOnlyRelayIsWitnessEnough(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	relay, err := l.admit(protocol.Join{Name: "relay", Role: status.Relay})
+	require.NoError(t, err)
+	replica := l.mustJoin(t, "replica", 1)
+	l.head = 5
+	atHead := status.Node{State: status.Ready, Position: l.head}
+	// The replica stops after its relay, so its goodbye never arrives.
+	for _, report := range []protocol.Report{{Process: relay}, {Process: replica}, {Process: relay, Leaving: true}} {
+		report.Durable, report.Status = l.head, atHead
+		l.hear(report)
+		l.Advance(Progress{Steps: l.tracker.ChangesOfStep(&l.Roster, l.now)}, Log{Head: l.head})
+	}
+
+	l.tracker = NewTracker(0)
+	l.hear(protocol.Report{Process: relay, Durable: l.head, Status: atHead})
+	missing := l.tracker.MissingWitnesses(&l.Roster)
+	knownbug.Open(t, "orderly-stop-waits-for-listed-replica", "waits for [replica]", func(t require.TestingT) {
+		require.Empty(t, missing, "the group waits for %v", missing)
+	})
 }

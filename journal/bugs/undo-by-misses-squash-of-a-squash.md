@@ -1,0 +1,19 @@
+# After a promotion, `undo --by` misses a later squash of a ref that has a copy
+
+- **Grade:** 2
+- **State:** open
+
+**Found by** an independent, model-run test of [the list of possible copies](undo-by-misses-squash-after-promotion.md), at 5c7f5da7.
+99fde85b has it too, and 49fb151c refuses the undo.
+
+**How it showed.** A user's branch was squashed into `staging` and deleted. A replica was promoted with no relay left, and then `staging`
+was squashed into `main`. `main` had the user's row, but the plan listed only `staging`.
+
+**Cause.** Where a commit of the user is lacking, `tracing.judge` counts a possible copy only if it came before the promotion, and learns
+no edits from it. So a later squash is compared with an empty set of edits.
+
+**Fix.** None was tried. Two to try: learn the edits of each possible copy, or drop the test of the position.
+
+**Test.** `TestAnUndoOfOneUserListsALaterSquashOfACopyOfACommitThatAPromotionGaveUp` in `internal/dolt/undo` is an expected failure.
+
+**Cost.** None.
