@@ -23,4 +23,7 @@ These stay.
 | A joined replica's hold ends when it leaves | Such replicas come and go in their hundreds, and each would hold the log for days. One that returns is resynced, and its feed says so |
 | A node that reads through may refuse a commit that no ref reaches | It gets an error and no wrong row. The upstream has lawfully collected it |
 | A full clone has at most 16,777,216 chunks | It is refused at once, and `dolt fetch` has no limit. This is a limit of our memory and not of nature: lifting it was not tried |
+| A backup on trial stops the living group if one follower lists both | That follower shows the same as after a real promotion, where the old group must stop. No other follower does so |
+| A deposed leader's counts of changed rows may be of an old position | That transaction can neither read nor commit, so nothing comes of them |
+| Dolt before 2.4.0 cannot read a `TIME(3)` | It has no such type. Refusing it here would refuse MySQL's dumps, and those of newer Dolts |
 | Nothing over 20 GB was run | That is true, and stays said |

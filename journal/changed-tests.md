@@ -746,4 +746,16 @@ A model-run reading, apart from the changes' authors.
 | Tests of retention, distributors, the roster, seeds, backups, loads, history and undo | Cases and steps were added | Stricter |
 | Mechanical changes | Stand-in primaries sign their entries. Code and one skip moved into shared functions. Fakes and calls follow new signatures. `spoilText` flips its bit in place | As strict. No seed changed |
 
-After that reading, the test of power losses repeats only a refused read, and that of rot has an upper bound. The courier's own check still has no test.
+After that reading, the test of power losses repeats only a refused read, and that of rot has an upper bound.
+
+## From 99fde85b to 1ec6be20
+
+Another model-run reading, apart from the authors, judged each changed test. No seed changed. The brake's test now has its relay report after each
+write, since the relay could fall silent while the writer was braked. All were justified or as strict, but for these.
+
+| Test | Finding | Outcome |
+|---|---|---|
+| `TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite` | It asserted the refusal of a read that the proof does not cover | That read is an expected failure again |
+| `TestAFollowersSlowClockPutsNoEarlierEntryInDoubt` | A bound of 1 s became one of a minute | It demands the exact margin |
+| The tests of a lock's namesake and of mirrored shapes | They took any error | They demand its number |
+| The follower's tests of a forced branch | Three forces became one, and the expected failure looks only once | Not mended |

@@ -1,21 +1,44 @@
 # What is left to try
 
-A model-run reading, apart from their authors, of the arguments in the open bugs' pages at `85001238`. The cures that it suggests were not built.
+A model-run reading, apart from their authors, of the arguments and expected failures of the known issues at `1ec6be20`. The cures that it suggests were
+not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
-- delete-on-write-passes-as-by-hand: holds for old releases and cut connections. Let the read of a connection that opened the remote count for no other that did. A proxy that pools connections could then get a push by hand refused.
-- lone-clock-misleads-undo: holds only for a node that never hears another. (a) A known doubt is dropped after 10 min of silence (shown): keep it until the own clock steps, and across restarts. (b) Writes between a start and the first report get no margin, though the roster has followers: doubt them afterwards. Neither has a test.
-- reboot-witnesses-lag: only waiting for every rostered follower is left. One dead follower would then stop the group after each power loss.
+- lone-clock-misleads-undo: holds for a node that never hears another. What a slow clock dated before the first report is not doubted: in one process, such a time passed the timeline's check while the clock was reported as wrong. Make an entry that doubts it afterwards, as for a fast clock. That case has no test.
+- reboot-witnesses-lag: after two partial fixes, it shows a cost, and not that no fix exists. Waiting for every rostered follower is left, as for copies; one dead follower would then need `voter vouch` after each power loss. Where all joined by tokens, waiting for one that was in step costs less. Only the first of its three cases has an expected failure.
+- parallel-dump-still-torn: holds for another process on the lock's node, which has no expected failure. For the tested case, a plain `BEGIN` of the same program on another node, it shows only a cost. Such a `BEGIN` could ask the leader as a snapshot does, or `UNLOCK TABLES` could ask the nodes and fail without their answers.
+- dump-program-by-pid: holds for a read at another node, but not for the write that is tested. A primary could tell the leader which program wrote before it confirms, and a snapshot asks the leader already.
+- wait-misses-unproven-replica: holds only if nothing but a backup from before the first token is left. In the test the cluster's directory and the configuration survive, so a token could leave a mark there. Without `--dir`, a backup that shows tokens could need `--all-named` too; that case has no test.
+- skewed-promotions-stop-newer: holds once the clock is right again. While it is still fast, both groups could stop when their clocks are seen to differ; that case has no test. The expected failure in `reflog` asks `NextEpoch` for what its arguments cannot tell, so only the one in `roster` could notice a cure.
+- delete-on-write-passes-as-by-hand: no attempt. It holds for old releases and cut connections. Let the read of a connection that opened the remote count for no other that did. A proxy that pools connections could then get a push by hand refused.
+- older-formula-differs-from-query: a real attempt, and it holds for stored rows. Untried are refusing a new row on which the two differ, and showing the formula in a spelling of what it computes, as for Turkish. The test would take any failure of its `INSERT` for a cure.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
-- q46: holds for Dolt's format. Refusing JSON_TYPE on doubtful stored values is declined for cost.
+- q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.
+- stalled-disks-refuse-reads: holds for a read that the unsaved write could change. A `latest` read of another branch has one answer either way, and could be given it.
 
 ## No claim that a fix is impossible
 
-- cold-read-outlasts-full-link: let a returning relay fill from its replicas, and a late follower hang up on a queue of bundles. The expected failure counts copies, not the read's time.
+- rot-in-refs-or-log-loses-archives-past: data is lost, and nothing was tried. Build the index again from the packs: a block says how long its content is, which gives its end, its hash is the address, and the checksum confirms both. Records with a base need a further pass. Or keep a spare index in archives. The test should also compare the row.
+- rare-texts-lack-digits: no attempt at the rest. Give the parameter six digits in every function of texts, and carry a chosen float's spelling through aggregates, or refuse both.
+- cold-read-outlasts-full-link: two real attempts at a courier's lag failed. Filling a returned relay from its region is untried, and the storm's slow reads were not traced. The test counts copies, so it could pass while reads still time out.
+- The five delays that have no test: none has an expected failure, and none gives a wrong answer.
 
 ## The argument holds
 
+- rolled-back-voters-reuse-position: holds, given that a plain restart must serve without its followers. Only a wait at each start would help, and only where a follower is known.
 - dolt-drop-add-merges-silently: holds, since the commits have equal hashes.
-- q34, reboot-waits-for-relays, skewed-promotions-stop-newer: hold.
-- raw-shapes-stay-mirrored: holds.
+- raw-shapes-stay-mirrored: holds, since the rows have equal bytes. Its test asks for the refusal of a sound row, and would take any error for a cure.
+- crash-while-one-down: holds for a reboot and for a restarted witness, after real partial fixes.
+- reboot-waits-for-relays: holds. Its test can pass only if old disks take writes again.
+- q34: holds, and was shown with Dolt's own files.
+- forced-branch-keeps-replica-full: holds, and two real attempts lost data. Its test looks once, with retries paused, so it would miss a cure that takes time.
+- q28: holds by arithmetic, with a real attempt. It needs no expected failure.
+
+## Leads without a script
+
+These come from independent, model-run tests of the fixes.
+
+- Promoting a relay before it has reclaimed old commits seems to lose that history without an objection. It showed at two seeds.
+- A full follower lends its reserve to every writer, so another import might take the loan. That was only read.
+- A latin1 client's `v IN ('é', a_varbinary)` updates a row that MySQL does not.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/primary/command"
@@ -111,9 +112,11 @@ func TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite(t *testing.T)
 			leader.giveUpLogged(main)
 			leader.awaitOverdue()
 			var reads sync.WaitGroup
+			var ofOtherBranch error
+			reads.Go(func() { _, ofOtherBranch = leader.finds("main", repo.Need{Latest: true}, patience) })
 			for _, n := range r.nodes {
 				reads.Go(func() {
-					_, err := n.finds("main", repo.Need{Latest: true}, patience)
+					_, err := n.finds("late", repo.Need{Latest: true}, patience)
 					assert.ErrorIs(t, err, errStillLanding, "AS OF this time may yet show the write")
 				})
 				reads.Go(func() {
@@ -125,6 +128,11 @@ func TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite(t *testing.T)
 				})
 			}
 			reads.Wait()
+			t.Run("a latest read of another branch", func(t *testing.T) {
+				knownbug.Open(t, "stalled-disks-refuse-reads", "still saving", func(t require.TestingT) {
+					require.NoError(t, ofOtherBranch)
+				})
+			})
 
 			resume()
 			for _, n := range r.nodes {

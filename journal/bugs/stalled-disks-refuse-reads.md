@@ -1,7 +1,7 @@
 # Voters refuse reads while a majority's disks stall under a write
 
 - **Grade:** 3
-- **State:** fixed; a `latest` read must still be refused
+- **State:** open, for a `latest` read of a branch that the write does not touch
 
 **Found by** a model-run reading of what the journal and the documents admit, at 49fb151c, and then a test.
 
@@ -13,10 +13,11 @@
 that was confirmed. Later reads do not wait for that write again.
 
 **Test.** `TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite` in `internal/primary`, seen to fail without the fix.
+Its `latest` read of another branch is an expected failure, for which no fix was tried.
 
 **Cost.** After a stall of over 5 s, `AS OF` the time of a plain read at a voter can show a write that was then unconfirmed, as it
 can for one at a follower.
 
-**Why a `latest` read cannot be answered.** The write is on its way to the disks with its date. A read that misses it is true only if that write never
+**Why a `latest` read of the written branch cannot be answered.** The write is on its way to the disks with its date. A read that misses it is true only if that write never
 lands with this date, and to record that needs the same disks. If the power then fails, each disk may have the write and not the
 record. Dating a write in a second round, once it is saved, moves the same doubt to that round.

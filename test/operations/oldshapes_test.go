@@ -22,6 +22,6 @@ func TestAShapeThatAnEarlierReleaseLoadedAsRawBytesIsNotPutElsewhere(t *testing.
 		require.Equal(t, "50.7", longitude, "of the shape that was given as a text")
 	}
 	knownbug.Open(t, "raw-shapes-stay-mirrored", "Bonn lies off Somalia", func(t require.TestingT) {
-		require.Error(t, err, "Bonn lies off Somalia")
+		require.ErrorContains(t, err, "1235", "Bonn lies off Somalia")
 	})
 }

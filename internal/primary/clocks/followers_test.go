@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -86,4 +87,14 @@ func TestADoubtOutlastsItsFollowersUntilTheClockIsSet(t *testing.T) {
 	g.sets[0].Read()
 	g.pass(2 * probation)
 	require.NoError(t, g.sets[0].Skew())
+}
+
+func TestADoubtEndsOnceTheJoinedReplicaThatRaisedItHasLeft(t *testing.T) {
+	g := newGroup(1)
+	g.report("web.1", false, -time.Hour, 0, 0)
+	require.Error(t, g.sets[0].Skew())
+	g.pass(24 * time.Hour)
+	knownbug.Open(t, "gone-replicas-clock-doubt-never-ends", "those of its followers", func(t require.TestingT) {
+		require.NoError(t, g.sets[0].Skew())
+	})
 }

@@ -26,5 +26,5 @@ func TestAFollowersSlowClockPutsNoEarlierEntryInDoubt(t *testing.T) {
 
 	_, margin = next.next(reading, 8)
 	require.Greater(t, margin.Earlier, reflog.ClockTolerance, "an entry that follows at once is in doubt too")
-	require.Less(t, margin.Earlier, time.Minute)
+	require.Equal(t, time.Minute-time.Microsecond, margin.Earlier)
 }

@@ -276,7 +276,7 @@ func namesakeReadsItsWrite(here, writtenAt testServer) string {
 
 func TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection(t *testing.T) {
 	server := serve(t, Options{Node: newNode(t)})
-	require.Regexp(t, "^0$|error", namesakeReadsItsWrite(server, server))
+	require.Regexp(t, "^0$|error 1297", namesakeReadsItsWrite(server, server))
 }
 
 func TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary(t *testing.T) {
