@@ -865,6 +865,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A load skips rows as duplicates although they are deleted before it lands](load-skips-rows-deleted-meanwhile.md) |
 | 1 | open | [A cluster's only node, whose clock is wrong from its start, makes `undo` and `AS OF` take the wrong state](lone-clock-misleads-undo.md) |
 | 1 | fixed | [One flipped bit in an archive's manifest loses its whole past](manifest-rot-loses-archives-past.md) |
+| 1 | open | [A merge silently brings back a dropped foreign key, whose cascade then deletes rows](merge-revives-dropped-foreign-key.md) |
 | 1 | fixed | [A query that reads rows and takes a named lock lets its transaction move on, and an update is lost](named-lock-moves-snapshot.md) |
 | 1 | fixed | [A monitor sees and ends the connections of an admin of its name](namesake-reads-and-kills-admin.md) |
 | 1 | fixed | [An amount that is sent as a text loses digits in ? * ?, ROUND, ABS and CASE](nested-amount-goes-through-double.md) |
@@ -935,6 +936,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [BIT_OR, BIT_AND and BIT_XOR misread dates, times and texts](bit-aggregates-misread-values.md) |
 | 2 | fixed | [High keys that were rolled back on a bot's branch use up the counter of `main` for good](bot-uses-up-mains-counter.md) |
 | 2 | fixed | [A transaction that waited for a lock named with `active_branch()` misses the last holder's work](branch-named-lock-reads-old.md) |
+| 2 | open | [LIKE and BETWEEN misread bytes, and a binary load stores the wrong answers](cast-to-binary-like-ignores-case.md) |
 | 2 | fixed | [`dolt_checkout` uses up the level that `SET TRANSACTION` asked for](checkout-drops-isolation-level.md) |
 | 2 | fixed | [Two literals whose collations tie are compared, where MySQL refuses](collations-still-differ.md) |
 | 2 | fixed | [A replica that fills in from a courier needs ten times the room, and never gets whole](courier-copy-outgrows-replica.md) |
@@ -972,6 +974,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A replica that caught up late stored its backlog at five times the size](late-backlog-outgrows-replica.md) |
 | 2 | fixed | [After a replica's promotion, a lagging archive loses what a late relay brings](late-relay-ends-archives-hold.md) |
 | 2 | fixed | [Below a relay whose link is very late, a new replica never gets a snapshot](late-relay-gives-no-snapshot.md) |
+| 2 | open | [A variable of LOAD DATA is compared with case, so wrong values are stored](loaded-variable-heeds-case.md) |
 | 2 | fixed | [A second run that waits for a named lock stops all writers of its branch](lock-wait-stops-branch.md) |
 | 2 | fixed | [The function `dolt_log` gives its dates in UTC](log-function-ignores-zone.md) |
 | 2 | fixed | [The times of commits and entries ignored the session's zone](log-times-ignore-zone.md) |
@@ -994,6 +997,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
 | 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
 | 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
+| 2 | open | [Promoting a new replica waits, without limit or output, for the whole old log](promotion-waits-for-whole-log.md) |
 | 2 | fixed | [A counter went back to a key that a racing voter had generated](racing-voters-repeat-generated-key.md) |
 | 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
 | 2 | open | [A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL](rare-texts-lack-digits.md) |
@@ -1019,6 +1023,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [`undo --by` overlooks the commits of a branch's first push](undo-by-misses-pushed-branch.md) |
 | 2 | fixed | [`undo --by` loses track of a branch that another renames or rewords](undo-by-misses-renamed-reset.md) |
 | 2 | fixed | [After the promotion of a replica with little room, `undo --by` silently missed a squash](undo-by-misses-squash-after-promotion.md) |
+| 2 | open | [After a promotion, `undo --by` misses a later squash of a ref that has a copy](undo-by-misses-squash-of-a-squash.md) |
 | 2 | fixed | [`undo --by` does not list a branch into which another has squashed or picked the user's commit](undo-by-misses-squash.md) |
 | 2 | fixed | [`undo --by` restores a branch of a dropped database inside its namesake](undo-by-revives-dropped-database.md) |
 | 2 | fixed | [`undo --by` misses a copy of only the end of a big commit, or of a very busy user](undo-by-samples-big-commits.md) |
@@ -1061,12 +1066,14 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A dump loses the comment of a table with a virtual column](dump-drops-table-comment.md) |
 | 3 | fixed | [The engine's suite ran without foreign keys, and some of its skips hid answers](engine-suite-skips-foreign-keys.md) |
 | 3 | fixed | [A push fails if a table has a check, and a virtual column whose formula fails](failing-formula-refuses-push.md) |
+| 3 | open | [After an upgrade, the dumps of tables with some float formulas do not load](float-formula-no-longer-loads.md) |
 | 3 | fixed | [A flood over many branches delays all other changes](flood-over-many-branches.md) |
 | 3 | fixed | [One replica's slow clock takes a lone primary's past away from `AS OF` and `undo`](followers-clock-blocks-undo.md) |
 | 3 | fixed | [A formula that failed in the feed's time zone stopped the feed](formula-error-stops-feed.md) |
 | 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
 | 3 | fixed | [Sound nodes behind a full link go stale, and refuse reads](full-link-refuses-reads.md) |
 | 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
+| 3 | open | [A lone primary goes on doubting its clock after the replica with the wrong one is gone](gone-replicas-clock-doubt-never-ends.md) |
 | 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
 | 3 | fixed, and never released | [Each change of leader gives up another day of history while a disk is tight](handover-shortens-history.md) |
 | 3 | fixed | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
@@ -1088,11 +1095,13 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
 | 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
 | 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
+| 3 | open | [After an orderly stop and a reboot, the group waits for a listed replica although its only relay is back](orderly-stop-waits-for-listed-replica.md) |
 | 3 | fixed | [A primary's start removes the record of one in another container](other-container-sweeps-memory.md) |
 | 3 | fixed | [A parameter beside an introduced literal is an illegal mix](parameter-ties-with-introducer.md) |
 | 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
 | 3 | fixed | [A backup of a moment before the upgrade from 9cc68fa forgets that a database is a mirror](past-seed-drops-old-mirror.md) |
 | 3 | fixed | [A sound voter refuses a read that waited through its start, or a pause](pause-uses-up-a-reads-patience.md) |
+| 3 | open | [With the primary down, a table lock at a replica fails if another connection of its program reads](pooled-table-lock-fails-in-outage.md) |
 | 3 | fixed | [A promoted replica answers 410 for the log that it is copying](promoted-replica-says-pruned.md) |
 | 3 | fixed | [After a replica's promotion, followers tell a consumer to wait for a log that nobody has](promotion-leaves-feed-at-503.md) |
 | 3 | fixed | [A forced push after `dolt filter-branch` is refused as a rebase that lost edits](purge-taken-for-rebase.md) |
@@ -1119,7 +1128,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [The delays of slow couriers in a row add up](slow-couriers-add-up.md) |
 | 3 | fixed | [Sound voters refuse reads while a leader on narrow links sends a huge entry](slow-leader-refuses-reads.md) |
 | 3 | fixed | [A replica that starts waits for a paused relay, although its other relay runs](slow-restart-unexplained.md) |
-| 3 | fixed | [Voters refuse reads while a majority's disks stall under a write](stalled-disks-refuse-reads.md) |
+| 3 | open | [Voters refuse reads while a majority's disks stall under a write](stalled-disks-refuse-reads.md) |
 | 3 | fixed | [A replica that was stopped during an import took no copy at its resync](stopped-import-spoils-resync.md) |
 | 3 | fixed | [A voter on a narrow link to the leader refuses everything if the other voter has restarted](straggler-without-shipment.md) |
 | 3 | fixed | [A third slow courier makes sound replicas stale](third-slow-courier.md) |
