@@ -1110,6 +1110,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Two racing statements both add, or both drop, one foreign key](racing-drops-of-a-foreign-key-both-succeed.md) |
 | 3 | fixed | [After a replica's promotion, a new relay receives 370 MB for a store of 23](reclaim-multiplies-relays-copy.md) |
 | 3 | fixed | [A relay behind a slow line leaves one sound parent after another, and shuns them afterwards](relay-shuns-a-blameless-upstream.md) |
+| 3 | fixed | [Two relays in a cycle can choose each other again and again](relays-swap-for-ever.md) |
 | 3 | fixed | [A reloaded child table of Dolt's refused a branch that had changed its schema](reloaded-child-table-refuses-merges.md) |
 | 3 | fixed | [A reloaded table refused every merge if Dolt had created it](reloaded-dolt-table-refuses-merges.md) |
 | 3 | fixed | [A column that was picked, reverted and picked again refused picked edits](repicked-column-refuses-edits.md) |

@@ -88,6 +88,7 @@ func (f *Follower) chooseParent() {
 	currentUse, rivalUse := f.useOf(current), f.useOf(rival)
 	switch {
 	case rivalUse > currentUse:
+		f.takeTurnAfterLoop(current)
 		f.follow(rival)
 	case currentUse == useless:
 		f.follow(nil)
@@ -107,6 +108,19 @@ func (f *Follower) chooseParent() {
 		f.isSteady(rival) && f.comparePreference(rival, current) < 0 && !f.parentHasBacklog(),
 		f.mayMeetAt(rival):
 		f.follow(rival)
+	}
+}
+
+// takeTurnAfterLoop is for a parent whose route leads through this node. Relays that chose each other at one moment would do so
+// again and again, so they go back in the order of their names.
+func (f *Follower) takeTurnAfterLoop(u *upstream) {
+	if u == nil {
+		return
+	}
+	path, self := u.offer.Route.Path, f.config.Self.Name
+	if at := slices.Index(path, self); at >= 0 {
+		turn := slices.Index(slices.Sorted(slices.Values(path[at:])), self)
+		u.turnAt = f.now + time.Duration(turn+1)*steadyFor
 	}
 }
 

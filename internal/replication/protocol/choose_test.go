@@ -217,3 +217,32 @@ func TestANodeThatFoundEveryParentSlowShunsNoneOnceItKeepsUp(t *testing.T) {
 		require.Equal(t, parent, f.parent.address, "after %d changes", changes)
 	}
 }
+
+func TestTwoRelaysThatPreferEachOtherDoNotSwapForEver(t *testing.T) {
+	names, other := []string{"a", "b"}, map[string]string{"a": "b", "b": "a"}
+	relays, hosts := map[string]*Follower{}, map[string]*idleHost{"a": {}, "b": {}}
+	for _, name := range names {
+		relays[name] = NewFollower(0, Config{
+			Self:     status.Self{Name: name, Role: status.Relay},
+			Settings: Settings{Upstreams: []string{other[name], "primary"}, MaxStaleness: time.Hour},
+		}, hosts[name])
+		relays[name].Connected(0, other[name], other[name])
+		relays[name].Connected(0, "primary", "primary")
+	}
+	loops, paths := 0, map[string][]string{}
+	for now := time.Duration(0); now < 10*steadyFor; now += TickInterval {
+		for name, f := range relays {
+			f.Offered(now, "primary", Offer{Sequence: 1 + uint64(now), At: now, Echo: now, Route: Route{Path: []string{"primary"}}})
+			f.Offered(now, other[name], Offer{Sequence: 1 + uint64(now), At: now, Echo: now, Route: Route{Path: paths[other[name]]}})
+		}
+		for name, f := range relays { // each hears of the other's choice a tick later
+			if paths[name] = []string{"primary", name}; f.parent.address == other[name] {
+				paths[name] = []string{"primary", other[name], name}
+			}
+		}
+		if len(paths["a"]) == 3 && len(paths["b"]) == 3 {
+			loops++
+		}
+	}
+	require.Equal(t, 1, loops, "only the first try may meet the other's")
+}

@@ -44,7 +44,7 @@ func (f *Follower) lacksLog(u *upstream) bool {
 
 // isSteady reports whether u has been sound for long enough to go back to.
 func (f *Follower) isSteady(u *upstream) bool {
-	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= u.avoided.Until()
+	return f.isSound(u) && f.now-u.unsoundAt >= steadyFor && f.now >= max(u.avoided.Until(), u.turnAt)
 }
 
 func (f *Follower) parentIsBusy() bool { return f.parent.upstream != nil && f.now < f.parent.busyUntil }

@@ -39,6 +39,8 @@ type upstream struct {
 	// shortestTrip is the least round trip that was ever measured, or zero.
 	shortestTrip time.Duration
 	connection
+	// turnAt is when the node may go back to it, after they were in a loop.
+	turnAt time.Duration
 }
 
 // connection is the part of an upstream that is forgotten when its link goes down.
