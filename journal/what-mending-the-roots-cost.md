@@ -31,3 +31,18 @@ For merges on a long history, a lone primary took 30,000 one-row commits and 20 
 | The worst, ms | 23, 7, 6 | 29, 8, 35 |
 
 The biggest edits take about a fifth longer, and the run 9% more CPU by the medians. Such merges take about half as long again, though the runs overlap.
+
+## With read locks across nodes, and the fixes of clocks and promotions
+
+The same benchmark, in three alternating runs. The first pair was again the slowest.
+
+| | `49fb151c` | `c05645d3` |
+|---|---|---|
+| p99 from the commit, ms | 277, 236, 223 | 235, 231, 215 |
+| The worst lag, ms | 467, 397, 394 | 530, 463, 441 |
+| Up to 10 rows until confirmed, p99 ms | 15, 11, 10 | 20, 20, 20 |
+| Up to 10,000 rows until all have read them, p99 ms | 445, 371, 391 | 498, 442, 455 |
+| CPU of the whole run, s | 158, 143, 133 | 160, 145, 143 |
+
+The p99 is unchanged, and the biggest edits take a sixth longer. The slowest small edit is confirmed 9 ms later, for a cause that was not sought. The round trips that
+consistent snapshots and generated keys gained were not timed.
