@@ -43,7 +43,7 @@ func (t *Tracker) rollCall(r *Roster, isCalled func(Member) bool) (reported int,
 }
 
 // ChangesOfStep has the new Traits.InStep of each member for which the roster's is out of date. A joined replica counts
-// only once it has outlasted all listed followers. One that stops with those may never return, and its goodbye has no way up.
+// only once it has outlasted all listed followers, since one that stops with those may never return.
 func (t *Tracker) ChangesOfStep(r *Roster, now time.Duration) map[string]bool {
 	var listedAt time.Duration
 	for _, m := range r.Members {
@@ -56,10 +56,23 @@ func (t *Tracker) ChangesOfStep(r *Roster, now time.Duration) map[string]bool {
 		last, isHeard := t.latest[m.Name]
 		isSilent := now-max(last.at, t.listening) >= protocol.Silence
 		isCurrent := last.Status.State == status.Ready || last.Status.State == status.Stale && last.Status.Position >= r.Head
-		isInStep := !isSilent && !last.Leaving && isCurrent && (!status.Transient(m.Name) || last.at-listedAt >= protocol.Silence)
+		isInStep := !isSilent && isCurrent && !t.hasLostItsWayUp(last) && (!status.Transient(m.Name) || last.at-listedAt >= protocol.Silence)
 		if (isHeard || isSilent) && isInStep != r.Traits[m.Name].InStep {
 			changes[m.Name] = isInStep
 		}
 	}
 	return changes
+}
+
+// hasLostItsWayUp reports whether a member has said goodbye, or a relay above it has. Nobody would hear it stop then.
+func (t *Tracker) hasLostItsWayUp(last heard) bool {
+	const maxHops = 64 // relays may follow each other in a ring
+	for range maxHops {
+		parent := slices.IndexFunc(last.Status.Upstreams, func(u status.Upstream) bool { return u.Following })
+		if last.Leaving || parent < 0 {
+			break
+		}
+		last = t.latest[last.Status.Upstreams[parent].Name]
+	}
+	return last.Leaving
 }

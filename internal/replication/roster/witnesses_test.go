@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
@@ -56,24 +55,65 @@ func TestAJoinedReplicaIsAwaitedOnlyIfItOutlastedTheListedFollowers(t *testing.T
 	}
 }
 
-func TestAfterAnOrderlyStopAndARebootTheOnlyRelayIsWitnessEnough(t *testing.T) {
-	l := newLeader(Limits{Hold: time.Hour})
-	relay, err := l.admit(protocol.Join{Name: "relay", Role: status.Relay})
-	require.NoError(t, err)
-	replica := l.mustJoin(t, "replica", 1)
-	l.head = 5
-	atHead := status.Node{State: status.Ready, Position: l.head}
-	// The replica stops after its relay, so its goodbye never arrives.
-	for _, report := range []protocol.Report{{Process: relay}, {Process: replica}, {Process: relay, Leaving: true}} {
-		report.Durable, report.Status = l.head, atHead
-		l.hear(report)
-		l.Advance(Progress{Steps: l.tracker.ChangesOfStep(&l.Roster, l.now)}, Log{Head: l.head})
-	}
+// chain is a leader whose followers report below the parents that a test names.
+type chain struct {
+	*leader
+	processes map[string]protocol.Process
+}
 
-	l.tracker = NewTracker(0)
-	l.hear(protocol.Report{Process: relay, Durable: l.head, Status: atHead})
-	missing := l.tracker.MissingWitnesses(&l.Roster)
-	knownbug.Open(t, "orderly-stop-waits-for-listed-replica", "waits for [replica]", func(t require.TestingT) {
-		require.Empty(t, missing, "the group waits for %v", missing)
-	})
+func newChain(t *testing.T, relays ...string) chain {
+	c := chain{newLeader(Limits{Hold: time.Hour}), map[string]protocol.Process{}}
+	c.processes["replica"] = c.mustJoin(t, "replica", 1)
+	for _, name := range relays {
+		var err error
+		c.processes[name], err = c.admit(protocol.Join{Name: name, Role: status.Relay})
+		require.NoError(t, err)
+	}
+	return c
+}
+
+func (c chain) report(name, parent string, isLeaving bool) {
+	c.hear(protocol.Report{Process: c.processes[name], Leaving: isLeaving, Status: status.Node{
+		State: status.Ready, Upstreams: []status.Upstream{{Name: "spare"}, {Name: parent, Following: true}},
+	}})
+	c.Advance(Progress{Steps: c.tracker.ChangesOfStep(&c.Roster, c.now)}, Log{})
+}
+
+func (c chain) missingAfterReboot(returned ...string) []string {
+	c.tracker = NewTracker(0)
+	for _, name := range returned {
+		c.hear(protocol.Report{Process: c.processes[name]})
+	}
+	return c.tracker.MissingWitnesses(&c.Roster)
+}
+
+func TestAfterAnOrderlyStopAndARebootTheOnlyRelayIsWitnessEnough(t *testing.T) {
+	c := newChain(t, "relay")
+	c.report("relay", "primary", false)
+	c.report("replica", "relay", false)
+	c.report("relay", "primary", true) // the replica stops later, so its goodbye never arrives
+	assert.Empty(t, c.missingAfterReboot("relay"))
+}
+
+func TestNobodyBelowARelayThatHasStoppedIsAwaited(t *testing.T) {
+	c := newChain(t, "top", "middle", "other")
+	c.report("middle", "top", false)
+	c.report("replica", "middle", false)
+	c.report("top", "primary", true)
+	assert.Empty(t, c.missingAfterReboot("top", "other"))
+}
+
+func TestAReplicaThatHasFoundAnotherWayUpIsAwaited(t *testing.T) {
+	c := newChain(t, "relay")
+	c.report("replica", "relay", false)
+	c.report("relay", "primary", true)
+	c.report("replica", "primary", false)
+	assert.Equal(t, []string{"replica"}, c.missingAfterReboot("relay"))
+}
+
+func TestRelaysThatNameEachOtherAsParentsStayInStep(t *testing.T) {
+	c := newChain(t, "a", "b")
+	c.report("a", "b", false)
+	c.report("b", "a", false)
+	assert.True(t, c.Traits["a"].InStep && c.Traits["b"].InStep)
 }
