@@ -123,6 +123,7 @@ func (n *Node) PromoteWith(
 	err = n.whileStopped(func(st *store.Store) error {
 		return n.withOptions(ctx, st, request, func(options promotion.Options) (err error) {
 			options.AboveEpoch, options.GroupSecret = *request.AboveEpoch, groupSecret
+			options.FetchLog = nil // the plan has waited for that
 			mark, err = promotion.Promote(ctx, options)
 			return err
 		})
@@ -188,14 +189,7 @@ func (n *Node) withOptions(
 		}
 		return ctx.Err()
 	}
-	options.FetchLog = func(ctx context.Context, floor reflog.Position) {
-		exchange.HurryBackfill()
-		for _, source := range request.Sources {
-			if st.Oldest() > floor {
-				_ = exchange.Backfill(ctx, source, floor) // the plan says what is still missing
-			}
-		}
-	}
+	options.FetchLog = func(ctx context.Context, floor reflog.Position) { exchange.SalvageLog(ctx, request.Sources, floor) }
 	return use(options)
 }
 

@@ -77,8 +77,9 @@ type Promotion struct {
 	// mayBeOldBackup is that of promotion.Plan. An operator who takes the node for a survivor does not expect ShutsOutAll.
 	mayBeOldBackup bool
 	isRestore      bool
-	// shortLog is that of promotion.Plan.
-	shortLog reflog.Position
+	// shortLog and logIsComing are those of promotion.Plan.
+	shortLog    reflog.Position
+	logIsComing bool
 	// flaw is that of the node's own data.
 	flaw    error
 	self    Survivor
@@ -97,7 +98,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		Leader: self.Leader, Ahead: []string{}, Dropped: self.Dropped, LostIfAside: self.LostIfAside,
 		LostRefs: append([]promotion.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
-		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored, shortLog: self.ShortLog,
+		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored, shortLog: self.ShortLog, logIsComing: self.LogIsComing,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Plan)
@@ -282,6 +283,10 @@ func (p Promotion) Objection() error {
 					"open its peer_port, or promote it instead, or use --force", s.Name, lost.Database, lost.Ref)
 			}
 		}
+	}
+	if p.logIsComing {
+		return fmt.Errorf("%s has yet to copy the log before position %d, which no relay in touch has in full; "+
+			"run this again to go on, or promote another node, or use --force", p.Name, p.shortLog)
 	}
 	for _, s := range p.Survivors {
 		if s.role == status.Relay && s.Position < p.shortLog && (s.Position > 0 || s.Error != "") {

@@ -48,21 +48,29 @@ func earliestHistory(opts Options) reflog.Position {
 	return earliest
 }
 
-// fillLog gives a new replica the log above the floor, as far as the survivors have it. It returns where the log then starts,
-// if neither it nor a relay that answered reaches the floor, and otherwise zero.
-func fillLog(ctx context.Context, opts Options) reflog.Position {
+// fillLog gives a new replica the log above the floor, as far as the survivors give it in time.
+func (plan *Plan) fillLog(ctx context.Context, opts Options) {
 	st, floor := opts.Store, newFloor(opts)
 	if opts.IsPrimary || st.IsSeed() {
-		return 0
+		return
 	}
+	isOnRelays := func() bool { return opts.OnRelays.After <= floor && st.Oldest() <= opts.OnRelays.Last }
+	patience := bridgePatience
+	if isOnRelays() {
+		patience = spareLogPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	if st.Oldest() > floor && !st.KeepsHistory() && opts.FetchLog != nil {
 		opts.FetchLog(ctx, floor)
 	}
-	if st.Oldest() <= floor || opts.OnRelays.After <= floor && st.Oldest() <= opts.OnRelays.Last {
-		return 0
+	if st.Oldest() > floor && !isOnRelays() {
+		plan.ShortLog, plan.LogIsComing = st.Oldest(), ctx.Err() != nil
 	}
-	return st.Oldest()
 }
+
+// spareLogPatience is for a log that the node could copy from a relay later. Having it now spares the other relays a resync.
+const spareLogPatience = 3 * time.Second
 
 // bridgePatience bounds how long a promotion is put off for the sake of old commits.
 const bridgePatience = 30 * time.Second

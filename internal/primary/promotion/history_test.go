@@ -8,25 +8,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
+
+// planBehindSlowLink fills the log in from a source that takes an hour.
+func planBehindSlowLink(t *testing.T, opts Options) (plan Plan, waited time.Duration) {
+	opts.FetchLog = func(ctx context.Context, _ reflog.Position) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Hour):
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		plan.fillLog(t.Context(), opts)
+		waited = time.Since(began)
+	})
+	return plan, waited
+}
 
 func TestAPromotionDoesNotWaitLongForAnOldLogThatARelayKeeps(t *testing.T) {
 	st, _ := replicaWithShortLog(t)
-	var waited time.Duration
-	synctest.Test(t, func(t *testing.T) {
-		slowly := func(ctx context.Context, _ reflog.Position) {
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Hour):
-			}
-		}
-		began := time.Now()
-		require.Zero(t, fillLog(t.Context(), Options{Store: st, OnRelays: Stretch{Last: st.Head().Position}, FetchLog: slowly}))
-		waited = time.Since(began)
-	})
-	knownbug.Open(t, "promotion-waits-for-whole-log", "waits for the whole log", func(t require.TestingT) {
-		require.LessOrEqual(t, waited, bridgePatience, "it waits for the whole log")
-	})
+	plan, waited := planBehindSlowLink(t, Options{Store: st, OnRelays: Stretch{Last: st.Head().Position}})
+	require.Zero(t, plan)
+	require.LessOrEqual(t, waited, spareLogPatience)
+}
+
+func TestAPlanSaysThatItsTimeRanOutForALogThatNoRelayInTouchKeeps(t *testing.T) {
+	st, _ := replicaWithShortLog(t)
+	require.NoError(t, st.NoteFloor(t.Context(), 0))
+	plan, waited := planBehindSlowLink(t, Options{Store: st, Followers: []Follower{{Name: "absent", Role: status.Relay}}})
+	require.Equal(t, Plan{ShortLog: st.Oldest(), LogIsComing: true}, plan)
+	require.Equal(t, bridgePatience, waited)
 }

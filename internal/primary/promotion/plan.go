@@ -45,6 +45,8 @@ type Plan struct {
 	// ShortLog, unless it is zero, is the start of a log that a new follower has yet to fill in. A relay that is behind it
 	// would be resynced, and so lose its history.
 	ShortLog reflog.Position `json:"short_log,omitempty"`
+	// LogIsComing says that the time for filling in a ShortLog ran out. The next plan goes on with it.
+	LogIsComing bool `json:"log_is_coming,omitempty"`
 	// Damage says why writes may be missing from the Raft log, or from the store.
 	Damage string `json:"damage,omitempty"`
 	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
@@ -97,7 +99,7 @@ type Options struct {
 	Admit []string
 	// Fetch, unless it is nil, is asked for what the node shows and lacks.
 	Fetch Fetch
-	// FetchLog, unless it is nil, extends the log back towards a floor, as far as other nodes can give it.
+	// FetchLog, unless it is nil, extends the log back towards a floor, as far as other nodes give it before ctx ends.
 	FetchLog func(ctx context.Context, floor reflog.Position)
 	// Shown has the last entries of other nodes.
 	Shown []reflog.Mark
@@ -160,7 +162,7 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 		err = gather(ctx, opts, plan.tail)
 	}
 	if err == nil {
-		plan.ShortLog = fillLog(ctx, opts)
+		plan.fillLog(ctx, opts)
 		plan.collected, err = collectedCommits(ctx, opts)
 	}
 	if err != nil {

@@ -33,6 +33,8 @@ const (
 	prependSize = 2 << 20
 	// backfillDelay is the longest that a replica's backfill waits for its first copy to finish.
 	backfillDelay = 30 * time.Second
+	// salvageTurn is how long SalvageLog stays with one source.
+	salvageTurn = 5 * time.Second
 )
 
 func (x *Exchange) serveBackfill(_ context.Context, conn *peer.Conn) error {
@@ -97,6 +99,20 @@ func (x *Exchange) Backfill(ctx context.Context, address string, floor reflog.Po
 	return x.BackfillCheckedBy(ctx, noPrimaries{}, address, floor)
 }
 
+// SalvageLog is Backfill from any of some nodes, until ctx ends or none gives more. They take turns, so that a slow one
+// cannot keep it from a quick one.
+func (x *Exchange) SalvageLog(ctx context.Context, addresses []string, floor reflog.Position) {
+	x.HurryBackfill()
+	for queue := slices.Clone(addresses); len(queue) > 0 && x.store.Oldest() > floor && ctx.Err() == nil; queue = queue[1:] {
+		turn, cancel := context.WithTimeout(ctx, salvageTurn)
+		before := x.store.Oldest()
+		if err := x.Backfill(turn, queue[0], floor); err != nil && x.store.Oldest() < before {
+			queue = append(queue, queue[0])
+		}
+		cancel()
+	}
+}
+
 // BackfillCheckedBy is Backfill that asks the primaries for the date of the log's start, which no hash covers, if the node
 // at address is a relay.
 func (x *Exchange) BackfillCheckedBy(ctx context.Context, primaries Primaries, address string, floor reflog.Position) error {
@@ -114,15 +130,19 @@ func (x *Exchange) BackfillCheckedBy(ctx context.Context, primaries Primaries, a
 	size := 0
 	start, err := x.readBackwards(ctx, address, request, func(record store.Record) error {
 		if size >= prependSize {
-			if err := cmp.Or(x.prepend(ctx, address, records), x.requireRoomForLog()); err != nil {
+			step := records
+			records, size = nil, 0
+			if err := cmp.Or(x.prepend(ctx, address, step), x.requireRoomForLog()); err != nil {
 				return err
 			}
-			records, size = nil, 0
 		}
 		records, size = append(records, record), size+len(record.Entry.Bytes())+len(record.Bundle)
 		return nil
 	})
 	if err != nil {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) { // a slow link may never bring a whole step in time
+			return errors.Join(err, x.prepend(context.WithoutCancel(ctx), address, records))
+		}
 		return err
 	}
 	if start.isHearsay && start.After != 0 {

@@ -19,6 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/replication/diskcache"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
+	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
 func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
@@ -144,6 +145,29 @@ func TestAVoterTakesTheCommitsOfItsOldLogAsACopy(t *testing.T) {
 	require.NoError(t, p.client.Backfill(t.Context(), p.address, 0))
 	p.requireWhole(t, old)
 	require.Less(t, p.client.Received(), uint64(1<<20))
+}
+
+func TestASalvageOfTheLogKeepsWhatCameInTimeAndTheNextGoesOn(t *testing.T) {
+	p := newPair(t)
+	var tip chunktest.Commit
+	for range 2000 {
+		tip = p.graph.Tree(chunktest.Shape{LeafSize: 10})
+		p.point(t, tip)
+	}
+	p.resync(t, tip.Root)
+	slow, err := faultnet.Listen(p.address)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, slow.Close()) }()
+	slow.Set(faultnet.Conditions{BytesPerSecond: 64 << 10})
+	replica := newExchange(t, p.cluster.Node(t, "replica", status.Replica), p.to, chunktest.Format{})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	replica.SalvageLog(ctx, []string{slow.Addr()}, 0)
+	require.NotZero(t, p.to.Oldest())
+	require.Less(t, p.to.Oldest(), p.to.Head().Position)
+	replica.SalvageLog(t.Context(), []string{p.address}, 0)
+	require.Zero(t, p.to.Oldest())
 }
 
 func TestAReplicaWithNoRoomToLoadFromItsCourierTakesACopyFromItsUpstream(t *testing.T) {
