@@ -64,9 +64,12 @@ func (s *Store) recover() error {
 		return err
 	}
 	if !s.opts.ReadOnly {
-		if err := s.removeStrays(held); err != nil {
-			return err
-		}
+		err = s.removeStrays(held)
+	} else if s.opts.Salvage {
+		err = s.reindex()
+	}
+	if err != nil {
+		return err
 	}
 	if saved.Appending {
 		if err := now.replay(); errors.Is(err, ErrCorrupt) && s.opts.Salvage {

@@ -47,7 +47,7 @@ type Options struct {
 	Archives func() bool
 	// ReadOnly opens a store of any cluster as it is found. It takes no lock, and changes no file.
 	ReadOnly bool
-	// Salvage, with ReadOnly, opens it even if files are lost. Only the reads that need those fail.
+	// Salvage, with ReadOnly, opens it even if files are lost. Only the reads that need those fail, and none needs the index.
 	Salvage bool
 	// SyncInterval is how long an applied entry may wait for the disk. With zero the store does nothing in the
 	// background, and entries wait until Sync is called or too many have gathered.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 )
 
@@ -41,7 +40,7 @@ func TestAnArchivesDamagedDataAnswersByHashWhileItsChunksAreSound(t *testing.T) 
 		content[len(content)/2] ^= 1
 		return os.WriteFile(path, content, 0o600)
 	}
-	for _, pattern := range []string{"MANIFEST", "*.refs", "*.log"} {
+	for _, pattern := range []string{"MANIFEST", "*.refs", "*.log", "*.index"} {
 		for _, strike := range []func(string) error{rot, empty, os.Remove} {
 			name, err := answerAfter(strike, pattern)
 			require.NoError(t, err, pattern)
@@ -50,6 +49,4 @@ func TestAnArchivesDamagedDataAnswersByHashWhileItsChunksAreSound(t *testing.T) 
 	}
 	_, err := answerAfter(os.Remove, "*.pack")
 	require.ErrorContains(t, err, "it is missing")
-	_, err = answerAfter(os.Remove, "*.index")
-	knownbug.Open(t, "rot-in-refs-or-log-loses-archives-past", ".index", func(t require.TestingT) { assert.NoError(t, err) })
 }
