@@ -5,7 +5,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
-- lone-clock-misleads-undo: holds for a node that never hears another. What a slow clock dated before the first report is not doubted: in one process, such a time passed the timeline's check while the clock was reported as wrong. Make an entry that doubts it afterwards, as for a fast clock. That case has no test.
 - reboot-witnesses-lag: after two partial fixes, it shows a cost, and not that no fix exists. Waiting for every rostered follower is left, as for copies; one dead follower would then need `voter vouch` after each power loss. Where all joined by tokens, waiting for one that was in step costs less. Only the first of its three cases has an expected failure.
 - parallel-dump-still-torn: holds for another process on the lock's node, which has no expected failure. For the tested case, a plain `BEGIN` of the same program on another node, it shows only a cost. Such a `BEGIN` could ask the leader as a snapshot does, or `UNLOCK TABLES` could ask the nodes and fail without their answers.
 - dump-program-by-pid: holds for a read at another node, but not for the write that is tested. A primary could tell the leader which program wrote before it confirms, and a snapshot asks the leader already.
@@ -26,6 +25,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 ## The argument holds
 
 - rolled-back-voters-reuse-position: holds, given that a plain restart must serve without its followers. Only a wait at each start would help, and only where a follower is known.
+- lone-clock-misleads-undo: holds for a node that hears no other while its clock is wrong, which is all that is left of it.
 - dolt-drop-add-merges-silently: holds, since the commits have equal hashes.
 - raw-shapes-stay-mirrored: holds, since the rows have equal bytes. Its test asks for the refusal of a sound row, and would take any error for a cure.
 - crash-while-one-down: holds for a reboot and for a restarted witness, after real partial fixes.

@@ -73,6 +73,7 @@ func (l *leadership) recordClockDoubt(ctx context.Context) error {
 func (g *Group) checkClock() {
 	if s := g.seat.standing(); !s.Doubting {
 		g.clocks.Keep(s.others())
+		g.clocks.ForgetFollowers(g.seat.roster().Rules.Forgets)
 	}
 	g.seat.troubles.set(troubleClock, status.Clock, g.clocks.Skew())
 }

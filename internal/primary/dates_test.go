@@ -115,9 +115,59 @@ func TestWhatAFastClockDatedBeforeAnyFollowerSpokeIsPutInDoubt(t *testing.T) {
 		}
 		r.await("the time after the write to be refused", func() bool {
 			n.clocks.NoteFollower("relay", true, time.Now(), n.clocks.Stamp())
-			view := n.store.View()
-			defer view.Release()
-			return errors.Is(repo.NewTimeline().Check(t.Context(), view, written), repo.ErrClocksDisagreed)
+			return n.doubts(written)
+		})
+	}
+}
+
+func (n *node) doubts(when time.Time) bool {
+	view := n.store.View()
+	defer view.Release()
+	return errors.Is(repo.NewTimeline().Check(n.rig.Context(), view, when), repo.ErrClocksDisagreed)
+}
+
+func TestWhatASlowClockDatedBeforeAnyFollowerSpokeIsPutInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		r := newRig(t, 1, withClockOff(-time.Hour))
+		n := r.nodes[0]
+		beforeTheWrite := time.Now()
+		main := n.create("main", small)
+		if restarts {
+			require.NoError(t, n.store.Sync(t.Context()))
+			n.stop()
+			n.start()
+			r.awaitReady(n)
+		}
+		dated := n.lastEvent().Time
+		hears := func() { n.clocks.NoteFollower("relay", true, time.Now(), n.clocks.Stamp()) }
+		r.await("the times before the write to be refused", func() bool {
+			hears()
+			return n.doubts(dated) && n.doubts(beforeTheWrite)
+		})
+
+		require.NoError(t, n.store.Sync(t.Context()))
+		n.stop()
+		n.skew.Store(int64(time.Hour)) // which sets it right
+		n.start()
+		r.awaitReady(n)
+		hears()
+		n.edit(main, 1)
+		require.True(t, n.doubts(dated), "setting the clock does not mend what it has dated")
+		require.False(t, n.doubts(time.Now()))
+	}
+}
+
+func TestTheDoubtOfEarlierEntriesEndsIfTheFollowersClockWasTheWrongOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	n.create("main", small)
+	written := time.Now()
+	for _, skew := range []time.Duration{time.Hour, 0} {
+		r.await("the doubt to follow the follower's clock", func() bool {
+			n.clocks.NoteFollower("relay", true, time.Now().Add(skew), n.clocks.Stamp())
+			return n.doubts(written) == (skew != 0)
 		})
 	}
 }

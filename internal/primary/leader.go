@@ -39,6 +39,7 @@ type leadership struct {
 	goodbyes chan struct{}
 	// ownStatus is Group.Status.
 	ownStatus func() status.Node
+	lateness  ownLateness
 
 	// mu guards term. It is not the core's lock, so no write waits for the reports of a thousand followers.
 	mu   sync.Mutex

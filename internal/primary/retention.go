@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -151,7 +152,7 @@ func (l *leadership) keepDecisions(ctx context.Context) {
 			limitIsDue = !due && decided.AdmitsReplicas() && t.tracker.UsualLimit == self.StalenessLimit &&
 				!l.mayHaveUnknownReplicas(t, self)
 		})
-		if err := l.recordClockDoubt(ctx); err != nil {
+		if err := errors.Join(l.recordLateness(ctx), l.recordClockDoubt(ctx)); err != nil {
 			l.seat.complain("cannot record the doubt of its clock yet", err)
 		}
 		if limitIsDue {

@@ -1,7 +1,7 @@
 # A lone primary goes on doubting its clock after the replica with the wrong one is gone
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of the fixes of clocks. No release had it.
 
@@ -11,6 +11,10 @@
 **Cause.** [A doubt outlasts the followers' silence,](lone-clock-misleads-undo.md) and the clocks are not told when one leaves the
 roster. A restart or another follower ends it.
 
-**Fix.** None was tried. The doubt could end when those who raised it are no longer members.
+**Fix.** A doubt outlasts only the silence of members. It ends once the listed followers that were last counted are all forgotten, or,
+if joined replicas raised it, once their clocks no longer count, after 10 minutes.
 
-**Test.** `TestADoubtEndsOnceTheJoinedReplicaThatRaisedItHasLeft` in `internal/primary/clocks` is an expected failure.
+**Test.** `TestADoubtEndsOnceTheJoinedReplicaThatRaisedItHasLeft`, which was an expected failure, and `TestADoubtEndsOnceAllWhoRaisedItAreForgotten`,
+in `internal/primary/clocks`.
+
+**Cost.** If it was the primary's clock that was wrong, the node is then as blind as [one that never had a follower.](lone-clock-misleads-undo.md)

@@ -71,6 +71,13 @@ func (t *Timeline) Check(ctx context.Context, view View, when time.Time) error {
 	if last.Time.Add(last.Margin.Later).After(when) || slices.ContainsFunc(t.overlaps, touches) {
 		return ErrClocksDisagreed
 	}
+	latenesses, err := Latenesses(view)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(latenesses, func(l RecordedLateness) bool { return l.hides(last, when) }) {
+		return ErrClocksDisagreed
+	}
 	return checkJumps(view, last, when)
 }
 

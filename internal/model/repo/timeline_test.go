@@ -36,6 +36,10 @@ func (l *datedLog) OldestEvent() reflog.Position { return l.pruned }
 func (*datedLog) PrunedUntil() time.Time         { return time.Time{} }
 func (*datedLog) Jumps() []repo.Jump             { return nil }
 
+func (*datedLog) Refs(string, string) iter.Seq2[reflog.LiveRef, error] {
+	return func(func(reflog.LiveRef, error) bool) {}
+}
+
 func (l *datedLog) Events(after reflog.Position) iter.Seq2[reflog.Event, error] {
 	return func(yield func(reflog.Event, error) bool) {
 		for _, event := range l.events[after:] {

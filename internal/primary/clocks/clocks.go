@@ -165,7 +165,7 @@ func (s *Set) Skew() error {
 	case group.Earliest.Equal(group.Latest):
 		return fmt.Errorf("%s those of the other primaries, which date the changes meanwhile; set it right", lead)
 	case len(s.others) == 0 && s.jumpedAt == 0:
-		return fmt.Errorf("%s those of its followers, so %s; set the wrong ones", lead, refused)
+		return fmt.Errorf("%s those of its followers, so %s; set the wrong ones, or forget those that are gone", lead, refused)
 	case len(s.others) == 0:
 		return fmt.Errorf("%s where it would be without its jump. It is believed after %s, and %s", lead, probation, refused)
 	}

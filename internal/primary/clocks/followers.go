@@ -28,7 +28,9 @@ type followers struct {
 	confirmed bounds
 	// doubt has the voter's clock and the middle of all, as of the last count. It is zero while they agree.
 	doubt bounds
-	// own is the voter's clock at that count.
+	// counted has the listed followers of the last count that had any clock. A doubt outlasts their silence.
+	counted []string
+	// own is the voter's clock at the last count.
 	own time.Time
 	// countedAt is zero if a clock has changed since the last count.
 	countedAt time.Duration
@@ -63,6 +65,30 @@ func (s *Set) NoteFollower(name string, isListed bool, wall time.Time, notBefore
 	}
 }
 
+// ForgetFollowers drops the clocks of those that are gone for good, and a doubt that only they have raised.
+func (s *Set) ForgetFollowers(isForgotten func(name string) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := &s.followers
+	for _, known := range []map[string]bounds{f.listed, f.joined} {
+		maps.DeleteFunc(known, func(name string, _ bounds) bool { return isForgotten(name) })
+	}
+	f.counted = slices.DeleteFunc(f.counted, isForgotten)
+}
+
+// Lag is how far a lone voter's clock may be behind, by its followers'. booted is that clock, as in Set.
+func (s *Set) Lag() (lag time.Duration, booted time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.read()
+	wall, uptime := s.source()
+	f := &s.followers
+	if len(s.others) == 0 && f.doubt.at != 0 && !agree(f.doubt.high, f.own) {
+		lag = f.doubt.high.Sub(f.own)
+	}
+	return lag, wall.Add(-uptime)
+}
+
 // widen adds to a reading the times that the followers' clocks make possible.
 func (f *followers) widen(r Reading, own time.Time, uptime time.Duration) Reading {
 	if f.countedAt == 0 || uptime-f.countedAt >= recountAfter {
@@ -88,9 +114,11 @@ func (f *followers) count(own time.Time, uptime time.Duration) (doubt bounds) {
 	if listed := nearest(f.listed, own, uptime); len(listed) > 0 {
 		known, values = f.listed, listed
 	}
-	if len(values) == 0 && agree(own, f.own) { // silence settles nothing
+	// A member's silence settles nothing. A joined replica that has been silent for so long is no member.
+	if len(values) == 0 && len(f.counted) > 0 && agree(own, f.own) {
 		return f.doubt
-	} else if len(values) == 0 {
+	}
+	if f.counted = slices.Collect(maps.Keys(f.listed)); len(values) == 0 {
 		return bounds{}
 	}
 	low, high := middle(append(values, own))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
 
@@ -94,7 +93,21 @@ func TestADoubtEndsOnceTheJoinedReplicaThatRaisedItHasLeft(t *testing.T) {
 	g.report("web.1", false, -time.Hour, 0, 0)
 	require.Error(t, g.sets[0].Skew())
 	g.pass(24 * time.Hour)
-	knownbug.Open(t, "gone-replicas-clock-doubt-never-ends", "those of its followers", func(t require.TestingT) {
+	require.NoError(t, g.sets[0].Skew())
+}
+
+func TestADoubtEndsOnceAllWhoRaisedItAreForgotten(t *testing.T) {
+	for _, silence := range []time.Duration{0, 2 * memory} {
+		g := newGroup(1)
+		g.report("a", true, -time.Hour, 0, 0)
+		g.report("b", true, -time.Hour, 0, 0)
+		require.Error(t, g.sets[0].Skew())
+		g.pass(silence)
+		for _, name := range []string{"a", "b"} {
+			require.Error(t, g.sets[0].Skew())
+			g.sets[0].ForgetFollowers(func(other string) bool { return other == name })
+			g.pass(recountAfter)
+		}
 		require.NoError(t, g.sets[0].Skew())
-	})
+	}
 }

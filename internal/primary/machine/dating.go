@@ -21,6 +21,9 @@ type dating struct {
 	confirmed time.Time
 }
 
+// ConfirmedTime is that of the last entry whose time another clock agreed with. It is zero if the epoch has none.
+func (m *Machine) ConfirmedTime() time.Time { return time.UnixMicro(m.confirmed.Load()) }
+
 // next dates the entry at a position. It takes the earliest time that a voter's clock gives, so that a clock which is in
 // doubt cannot hold up the times of later entries.
 func (d dating) next(reading clocks.Reading, position reflog.Position) (_ dating, margin reflog.Margin) {

@@ -25,14 +25,16 @@ import (
 var ErrNoSecret = errors.New("the primary's key file lacks the group's secret, which follows the key: put back the whole file")
 
 // Machine applies committed commands to a store. The same commands give the same bytes on every voter.
-// One goroutine drives it; any may call State, Next and CheckAhead.
+// One goroutine drives it; any may call State, ConfirmedTime, Next and CheckAhead.
 type Machine struct {
 	store  *store.Store
 	format chunk.Format
 	signer *reflog.Signer
 	progress
-	state    atomic.Pointer[State]
-	policies access.Policies
+	state atomic.Pointer[State]
+	// confirmed is that of the dating, in microseconds.
+	confirmed atomic.Int64
+	policies  access.Policies
 	// mayLack is set by AllowLoss.
 	mayLack bool
 }
@@ -60,10 +62,15 @@ func (m *Machine) Reload() error {
 	if err == nil {
 		s := step{progress: p, State: *state}
 		s.shutOut()
-		m.progress = p
+		m.advance(p)
 		m.state.Store(&s.State)
 	}
 	return err
+}
+
+func (m *Machine) advance(p progress) {
+	m.progress = p
+	m.confirmed.Store(p.dating.confirmed.UnixMicro())
 }
 
 // State is safe for concurrent use. Callers must not change the result.
@@ -171,7 +178,7 @@ func (m *Machine) commit(ctx context.Context, s *step, rosterChanged bool) (err 
 	if err != nil {
 		return err
 	}
-	m.progress = s.progress
+	m.advance(s.progress)
 	if s.groupChanged || s.countersChanged || rosterChanged {
 		m.state.Store(new(s.State))
 	}
