@@ -246,7 +246,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [One branch name that Dolt takes and the log refuses stops a whole mirror](one-branch-name-stops-mirror.md) |
 | 2 | fixed | [A tag and a branch of one protected name at the source stop a mirror, and then all its reads](protected-namesake-stops-mirror.md) |
 | 2 | fixed | [The guard of a number's attributes refuses everyday pushes, and misses some erasures](push-guard-refuses-everyday-pushes.md) |
-| 2 | no fault | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
+| 2 | fixed | [With push on write, a delete during an outage is lost for good](q32-push-on-write-loses-delete.md) |
 | 2 | fixed | [A loop through a Dolt server brings a deleted branch back](q33-loop-through-dolt.md) |
 | 2 | open | [A mirror merges a delete and a re-creation, and may not even mark a gap](q34-recreation-keeps-incarnation.md) |
 | 2 | fixed | [A clone whose connection is reset once succeeds with two positions mixed](reconnected-clone-mixes-positions.md) |
@@ -531,7 +531,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [A dump gives the primary key of a table with a virtual column in the order of the columns](dump-reorders-key-beside-virtual-column.md) |
 | 2 | fixed | [A view gives other rows after a dump and a load](dumped-view-changes-meaning.md) |
 | 2 | fixed | [A new replica gives a part of `relaychain_log` for the whole](filling-replica-gives-part-of-log.md) |
-| 2 | open | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
+| 2 | fixed | [A `FLOAT(M,D)` as the count of `REPEAT` is cut, and 19.99 is not found through a `UNION`](float-places-count-truncated.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` is not `= '19.99'`, nor `IN` a subquery that has it](float-places-miss-quoted-and-subquery.md) |
 | 2 | fixed | [A `FLOAT(M,D)` loses digits when it becomes a text](float-with-places-cut-to-six-digits.md) |
 | 2 | fixed | [19.99 in a `FLOAT(8,2)` does not equal 19.99](float-with-places-equals-nothing.md) |
@@ -750,7 +750,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [Behind a round-robin balancer a replica is never whole](m7-round-robin-balancer.md) |
 | 3 | fixed | [Connections to a removed upstream stay for ever](m8-connections-stay.md) |
 | 3 | fixed | [Couriers that hang in turn make their siblings stale](paused-couriers-make-siblings-stale.md) |
-| 3 | no fault | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
+| 3 | fixed | [With one voter of three down, a restart of another stops the group](q20-restart-while-one-down.md) |
 | 3 | not repeated | [Small writes got "bad connection" during a commit of 520 MB](q35-bad-connection-during-import.md) |
 | 3 | fixed | [One entry of 400,000 refs unseats a healthy leader](q36-large-entry-unseats-leader.md) |
 | 3 | fixed | [Replicas go back to a relay that is far behind them](replicas-go-back-to-a-relay-far-behind.md) |
@@ -910,7 +910,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 1 | fixed | [A voter that was replaced counts towards the half that lets a promotion skip joined replicas](retired-voter-vouches-for-promotion.md) |
 | 1 | open | [Voters that are all rolled back without a trace use positions again](rolled-back-voters-reuse-position.md) |
 | 1 | fixed | [Run as root, `promote` takes a service account's restored volume for a survivor](root-promotion-keeps-revoked-token.md) |
-| 1 | open | [Damage to an archive's refs, log or index makes its past unreadable](rot-in-refs-or-log-loses-archives-past.md) |
+| 1 | fixed | [Damage to an archive's refs, log or index makes its past unreadable](rot-in-refs-or-log-loses-archives-past.md) |
 | 1 | fixed | [A second change of leader hides that the first one missed a read lock](second-election-hides-missed-lock.md) |
 | 1 | fixed | [A second read lock of a program lets its dump across nodes be torn](second-lock-hides-lock-elsewhere.md) |
 | 1 | fixed | [A second resync dropped the past that an archive had filled in after the first](second-resync-drops-archived-past.md) |
@@ -997,7 +997,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 2 | fixed | [After a replica's promotion, a relay waits for a commit that nobody has](promoted-replica-strands-relay.md) |
 | 2 | fixed | [A promotion takes the floor back to the start of an archive that has restarted](promotion-copies-archives-past.md) |
 | 2 | fixed | [After a replica's promotion, an archive that lags loses the imports that were held for it](promotion-ends-archives-hold.md) |
-| 2 | open | [Promoting a new replica waits, without limit or output, for the whole old log](promotion-waits-for-whole-log.md) |
+| 2 | fixed | [Promoting a new replica waits, without limit or output, for the whole old log](promotion-waits-for-whole-log.md) |
 | 2 | fixed | [A counter went back to a key that a racing voter had generated](racing-voters-repeat-generated-key.md) |
 | 2 | fixed | [Four rare expressions differ from MySQL's](rare-expressions-differ.md) |
 | 2 | open | [A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL](rare-texts-lack-digits.md) |
@@ -1047,6 +1047,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A backlog that waits in the log is never detached](backlog-in-the-log-is-never-detached.md) |
 | 3 | fixed | [A served backup refuses every password](backup-refuses-its-users.md) |
 | 3 | fixed | [`BIT_OR`, `BIT_AND`, `BIT_XOR` and `JSON_OBJECTAGG` fail with `OVER`](bit-aggregates-refuse-windows.md) |
+| 3 | fixed | [The test of the brake fails now and then](brake-test-lets-its-relay-fall-silent.md) |
 | 3 | fixed | [Rot in a bucket is shared by every later backup](bucket-rot-unnoticed.md) |
 | 3 | fixed | [One scan at a relay shortened the whole cluster's history](cache-cuts-clusters-history.md) |
 | 3 | fixed | [A cascade of exactly 15 levels ends otherwise than in MySQL](cascade-depth-differs.md) |
@@ -1073,7 +1074,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed, and never released | [An archive with no room for what a promotion gave up reports no problem](full-archive-reclaims-in-silence.md) |
 | 3 | fixed | [Sound nodes behind a full link go stale, and refuse reads](full-link-refuses-reads.md) |
 | 3 | fixed | [A full relay stays incomplete for up to a minute after it has room again](full-relay-sleeps-past-its-room.md) |
-| 3 | open | [A lone primary goes on doubting its clock after the replica with the wrong one is gone](gone-replicas-clock-doubt-never-ends.md) |
+| 3 | fixed | [A lone primary goes on doubting its clock after the replica with the wrong one is gone](gone-replicas-clock-doubt-never-ends.md) |
 | 3 | fixed | [Wrong passwords slow an own admin who has a namesake](guessing-slows-own-admin.md) |
 | 3 | fixed, and never released | [Each change of leader gives up another day of history while a disk is tight](handover-shortens-history.md) |
 | 3 | fixed | [`HAVING` is refused for a hidden outer table, or a capital alias of a random value](having-refuses-two-names.md) |
@@ -1095,7 +1096,7 @@ revives a branch, passes a right or ends a node. Grade 2 is a wrong answer or a 
 | 3 | fixed | [A view of db34dfc over a long unnamed result stops a dump](old-views-break-dumps.md) |
 | 3 | fixed | [A voter sets its damaged data aside though no majority is left to give it back](only-voter-empties-itself.md) |
 | 3 | fixed | [An open transaction generates a key that another branch has been given meanwhile](open-transaction-generates-taken-key.md) |
-| 3 | open | [After an orderly stop and a reboot, the group waits for a listed replica although its only relay is back](orderly-stop-waits-for-listed-replica.md) |
+| 3 | fixed | [After an orderly stop and a reboot, the group waits for a listed replica although its only relay is back](orderly-stop-waits-for-listed-replica.md) |
 | 3 | fixed | [A primary's start removes the record of one in another container](other-container-sweeps-memory.md) |
 | 3 | fixed | [A parameter beside an introduced literal is an illegal mix](parameter-ties-with-introducer.md) |
 | 3 | fixed | [A `KILL QUERY` is lost while its statement is being parsed](parse-not-interruptible.md) |
