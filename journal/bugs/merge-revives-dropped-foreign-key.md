@@ -1,7 +1,7 @@
 # A merge silently brings back a dropped foreign key, whose cascade then deletes rows
 
 - **Grade:** 1
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of merges, at a5b1b4fe. 49fb151c has it too.
 
@@ -9,9 +9,12 @@
 `sales_ibfk_1`. With `ON DELETE CASCADE`, the next delete of a user deleted that user's orders. It also happens if both sides rename the table alike and one
 drops the key. A key with a given name clashes, as it should.
 
-**Cause.** From reading the code: the rename renames the key too, and no entry of `keyLikenesses` (`table/mergekeynames.go`) pairs it with the base's key.
-So it counts as dropped on both sides and as added on one.
+**Cause.** The rename renames the key too, and no entry of `keyLikenesses` (`table/mergekeynames.go`) paired it with the base's key.
+So it counted as dropped on both sides and as added on one. So did a key called `orders_ibfk_user`, which a rename changes as well.
 
-**Fix.** None was tried.
+**Fix.** Keys are paired under the names that the lineage gives their tables and columns in the base. The drop then clashes, as for a key with a
+given name. Checks and indexes keep their names in a rename, and merge with their table's schema, so they have no such fault.
 
-**Test.** The expected failure `TestADroppedUnnamedKeyDeletesNoRowAfterAMergeWithARenameOfItsTable`.
+**Test.** `TestAKeyThatItsTablesRenameHasRenamedClashesWithItsDrop` in `internal/sql/server`, seen to fail without the fix.
+
+**Cost.** Such a merge is refused until the other side drops the key too.

@@ -1,13 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 const referringColumns = "SELECT column_name FROM information_schema.key_column_usage " +
@@ -74,20 +70,52 @@ func TestNoMergeBringsBackAnUnnamedKeyThatItsBranchDropped(t *testing.T) {
 	c.expect(referringColumns, "")
 }
 
-func TestADroppedUnnamedKeyDeletesNoRowAfterAMergeWithARenameOfItsTable(t *testing.T) {
-	const drop, rename = "ALTER TABLE orders DROP FOREIGN KEY orders_ibfk_1", "RENAME TABLE orders TO sales"
-	for theirs, ours := range map[string]string{drop: rename, rename: drop} {
-		c := serve(t, Options{Node: newNode(t)}).withTable()
-		c.must("CREATE TABLE orders (id INT PRIMARY KEY, a INT, FOREIGN KEY (a) REFERENCES t (id) ON DELETE CASCADE)",
-			"INSERT INTO orders VALUES (1, 1)", "CALL dolt_branch('edit')", theirs, "USE `db/edit`", ours)
-		merge := c.ask("CALL dolt_merge('main')")
-		require.Regexp(t, "merge (successful|refused)", merge)
-		c.must("DELETE FROM t WHERE id = 1")
-		left := c.ask("SELECT COUNT(*) FROM sales")
-		knownbug.Open(t, "merge-revives-dropped-foreign-key", `actual  : "0"`, func(t require.TestingT) {
-			if !strings.Contains(merge, "merge refused") {
-				assert.Equal(t, "1", left)
-			}
+func TestAKeyThatItsTablesRenameHasRenamedClashesWithItsDrop(t *testing.T) {
+	const rename = "RENAME TABLE orders TO sales"
+	const columns = " (id INT PRIMARY KEY, a INT, FOREIGN KEY (a) REFERENCES t (id) ON DELETE CASCADE)"
+	for name, tc := range map[string]struct{ key, afterDrop, other string }{
+		"a rename":                 {other: rename},
+		"the same rename":          {afterDrop: "; " + rename, other: rename},
+		"a name without a number":  {key: "user", other: rename},
+		"a renamed column":         {other: rename + "; ALTER TABLE sales RENAME COLUMN a TO b"},
+		"a renamed parent":         {other: rename + "; RENAME TABLE t TO users"},
+		"a new table in its place": {other: rename + "; CREATE TABLE orders" + columns},
+		"a reload": {other: rename + "; ALTER TABLE sales RENAME COLUMN a TO b; DROP TABLE sales; CREATE TABLE sales" +
+			strings.NewReplacer(" a ", " b ", "(a)", "(b)").Replace(columns)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			key := "orders_ibfk_" + cmp.Or(tc.key, "1")
+			c := serve(t, Options{Node: newNode(t)}).withTable()
+			c.must("CREATE TABLE orders"+strings.Replace(columns, "FOREIGN", "CONSTRAINT "+key+" FOREIGN", 1), "CALL dolt_branch('edit')")
+			c.must(strings.Split("ALTER TABLE orders DROP FOREIGN KEY "+key+tc.afterDrop+"; USE `db/edit`; "+tc.other, "; ")...)
+			c.refused("CALL dolt_merge('main')", 1105, "foreign key "+key+": both sides changed it")
+			c.must("USE db")
+			c.refused("CALL dolt_merge('edit')", 1105, "foreign key "+key+": both sides changed it")
 		})
+	}
+}
+
+func TestUnnamedKeysMergeBesideRenamesAndKeysToOtherParents(t *testing.T) {
+	const drop, rename = "ALTER TABLE s DROP FOREIGN KEY s_ibfk_1", "RENAME TABLE s TO r"
+	const keys = "SELECT table_name, column_name, referenced_table_name FROM information_schema.key_column_usage " +
+		"WHERE table_schema = DATABASE() AND referenced_table_name IS NOT NULL ORDER BY 1, 2, 3"
+	add := func(table, column, parent string) string {
+		return "ALTER TABLE " + table + " ADD FOREIGN KEY (" + column + ") REFERENCES " + parent + " (id)"
+	}
+	for _, tc := range []struct{ onMain, onEdit, keys string }{
+		{add("s", "a", "u") + "; " + drop, drop, "s,a,u"},
+		{drop + "; " + add("s", "b", "u"), add("s", "b", "t"), "s,b,t; s,b,u"},
+		{rename, add("u", "id", "t"), "r,a,t; u,id,t"},
+		{rename, rename + "; " + add("r", "b", "u"), "r,a,t; r,b,u"},
+		{drop + "; " + rename, rename + "; ALTER TABLE r DROP FOREIGN KEY r_ibfk_1", ""},
+	} {
+		c := serve(t, Options{Node: newNode(t)}).withTable()
+		c.must("CREATE TABLE u (id INT PRIMARY KEY)", "CREATE TABLE s (id INT PRIMARY KEY, a INT, b INT, KEY (a), KEY (b))",
+			add("s", "a", "t"), "CALL dolt_branch('edit')")
+		c.must(strings.Split(tc.onMain+"; CALL dolt_branch('old'); USE `db/edit`; "+tc.onEdit, "; ")...)
+		for _, merge := range [][]string{{"USE db", "CALL dolt_merge('edit')"}, {"USE `db/edit`", "CALL dolt_merge('old')"}} {
+			c.must(merge...)
+			c.expect(keys, tc.keys)
+		}
 	}
 }

@@ -30,8 +30,8 @@ func (m *merger) mergeForeignKeys(ctx *sql.Context) error {
 		copy(keys, sides[1])
 		keysChanged := m.theirs.foreignKeys != m.base.foreignKeys
 		if keysChanged {
-			if keys, err = m.mergeKeyLists(sides[0], keys, sides[2]); err != nil {
-				return nil, err
+			if keys, err = m.mergeKeyLists(ctx, sides[0], keys, sides[2]); err != nil || len(m.clashes) > 0 {
+				return keys, err
 			}
 		}
 		for i, key := range keys {
