@@ -253,7 +253,7 @@ func (m *merger) mergeTable(ctx *sql.Context, name string) error {
 func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 	r := &rowMerger{trio: stored, counterTags: counterTagsOf(stored)}
 	if m.mode == MergeBranches && sameContents(r.ours, r.theirs) {
-		if twice, err := r.addedTwice(ctx); err != nil || !twice {
+		if twice, err := r.changedTwice(ctx); err != nil || !twice {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -78,17 +79,38 @@ func (r *rowMerger) migrateBase(ctx *sql.Context) error {
 	}
 	from, start := newCoder(r.base.layout, r.name, &r.root.storage), newCoder(theirs, r.name, &r.root.storage)
 	err = r.rewriteBase(ctx, r.theirs.layout, func(to *coder, row layout.Row) (layout.Row, error) {
+		var migrated layout.Row
 		values, err := convertValues(ctx, from, start, row, nil)
-		if err != nil {
-			return row, err
+		if err == nil {
+			migrated, err = to.EncodeUnchecked(ctx, values, layout.Row{})
 		}
-		return to.EncodeUnchecked(ctx, values, layout.Row{})
+		if err != nil && ctx.Err() == nil && !convertible(from.layout, to.layout) {
+			return r.refitted(ctx, row, err)
+		}
+		return migrated, err
 	})
 	r.byUs.columns, r.byThem.columns = nil, nil
 	return err
 }
 
-// rewriteBase leaves out the indexes, which the old rows need not satisfy, unless one of them may be a stand-in.
+// refitted takes a row of the base that does not fit the new types, so that each side has changed or deleted it.
+// It gives what both have made of it, which may be no row, and refuses if they may differ.
+func (r *rowMerger) refitted(ctx *sql.Context, row layout.Row, misfit error) (layout.Row, error) {
+	if l := r.ours.layout; !l.Keyless && ordersAlike(r.base.layout, l) {
+		ours, ourErr := r.ours.maps[0].Find(ctx, &r.root.storage, l.Primary, row.Key)
+		theirs, theirErr := r.theirs.maps[0].Find(ctx, &r.root.storage, l.Primary, row.Key)
+		if err := cmp.Or(ourErr, theirErr); err != nil || sameRow(ours, theirs) {
+			return ours, err
+		}
+	} else if rowsIn(r.ours) == rowsIn(r.theirs) {
+		return layout.Row{}, nil
+	}
+	return layout.Row{}, rowClash(fmt.Sprintf("both sides changed a column's type, and may differ in row %s, which did not fit: %v",
+		r.root.describeRow(ctx, r.name, r.base.layout, row), misfit))
+}
+
+// rewriteBase drops a row for which change gives none. It leaves out the indexes, which the old rows need not satisfy,
+// unless one of them may be a stand-in.
 func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func(*coder, layout.Row) (layout.Row, error)) error {
 	base := r.base
 	if r.shape != nil {
@@ -115,7 +137,7 @@ func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func
 			copies = copiesOf(row)
 		}
 		changed, err := change(w.coder, row)
-		for ; copies > 0 && err == nil; copies-- {
+		for ; copies > 0 && err == nil && changed.Exists(); copies-- {
 			err = w.insertEncoded(ctx, changed)
 		}
 		return cmp.Or(err, ctx.Err())
@@ -127,7 +149,7 @@ func (r *rowMerger) rewriteBase(ctx *sql.Context, to *layout.Layout, change func
 	if err == nil {
 		rewritten, err = rewritten.settle(ctx, &r.root.storage)
 	}
-	if isRowClash(err) {
+	if isRowClash(err) && !isConflict(err) {
 		return errRewritten
 	} else if err != nil {
 		return err

@@ -148,21 +148,26 @@ func sameColumn(l *layout.Layout, position int, other *layout.Layout) int {
 
 // convertible reports whether rows of one layout keep their identity and their values in another.
 func convertible(from, to *layout.Layout) bool {
-	if from.ID == to.ID {
-		return true
-	}
-	for i, was := range from.Columns {
-		position := sameColumn(from, i, to)
-		if position < 0 {
-			continue
+	return from.ID == to.ID || keepsIdentity(from, to) && !changesColumn(from, to, func(was, is *layout.Column) bool {
+		return was.Bounds != is.Bounds && is.Bounds != "" || !layout.Holds(is.Codec.Type, was.Codec.Type)
+	})
+}
+
+// keepsIdentity reports whether a layout has the key of another, and puts no formula in the place of a value or a key.
+func keepsIdentity(from, to *layout.Layout) bool {
+	return hasKeyOf(to, from) && !changesColumn(from, to, func(was, is *layout.Column) bool {
+		return is.Generated && (!was.Generated || was.Place.InKey && is.Default != was.Default)
+	})
+}
+
+// changesColumn reports whether any column that both layouts have has changed in some way.
+func changesColumn(from, to *layout.Layout, hasChanged func(was, is *layout.Column) bool) bool {
+	for i := range from.Columns {
+		if at := sameColumn(from, i, to); at >= 0 && hasChanged(&from.Columns[i], &to.Columns[at]) {
+			return true
 		}
-		is := to.Columns[position]
-		recomputed := is.Generated && (!was.Generated || was.Place.InKey && is.Default != was.Default)
-		if recomputed || was.Bounds != is.Bounds && is.Bounds != "" || !layout.Holds(is.Codec.Type, was.Codec.Type) {
-			return false
-		}
 	}
-	return hasKeyOf(to, from)
+	return false
 }
 
 func hasKeyOf(l, other *layout.Layout) bool {

@@ -133,10 +133,10 @@ func (r *rowMerger) unlessUnpaired(ctx *sql.Context, side *contents, clash error
 	return clash
 }
 
-// addedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,
-// or with keys from two counters, equal rows that each side has added may be two rows. With a winner, either side's rows
+// changedTwice reports whether a table that is the same on both sides may still need merging: without a primary key,
+// or with keys from two counters, equal changes of the two sides may be of two rows. With a winner, either side's rows
 // are the answer.
-func (r *rowMerger) addedTwice(ctx *sql.Context) (bool, error) {
+func (r *rowMerger) changedTwice(ctx *sql.Context) (bool, error) {
 	base, both := r.base, r.ours
 	if r.winners.of(r.name) != 0 {
 		return false, nil
@@ -151,10 +151,60 @@ func (r *rowMerger) addedTwice(ctx *sql.Context) (bool, error) {
 		return true, nil
 	case base.layout.Keyless && extends(base.layout, both.layout):
 		return r.root.addsRows(ctx, base, both)
-	case !both.layout.Keyless && extends(base.layout, both.layout) && convertible(base.layout, both.layout):
+	case both.layout.Keyless:
+		return r.rewrittenTwice(ctx)
+	case extends(base.layout, both.layout) && convertible(base.layout, both.layout):
 		return true, nil
 	}
 	return both.count > base.count, nil // the rows were rewritten, so only their number can be compared
+}
+
+// rewrittenTwice is changedTwice for a table without a primary key whose new schema may have made different rows equal.
+// The change is surely one if it leaves all or none of each set of equal rows. A migration may edit rows too, so new
+// ones pass if the number of rows is as it was.
+func (r *rowMerger) rewrittenTwice(ctx *sql.Context) (bool, error) {
+	before, beforeErr := r.root.countCopies(ctx, r.base)
+	after, afterErr := r.root.countCopies(ctx, r.ours)
+	if err := cmp.Or(beforeErr, afterErr); err != nil || after > before || after == 0 {
+		return after > before, err
+	}
+	whole, trial := *r.merger, rowMerger{trio: r.trio}
+	whole.shape, trial.merger = nil, &whole
+	if _, err := trial.retag(); err != nil {
+		return false, err
+	}
+	if err := trial.migrateBase(ctx); isConflict(err) {
+		return after < before, nil
+	} else if err != nil {
+		return false, err
+	}
+	differ, err := r.root.differ(ctx, trial.base, trial.ours)
+	if err != nil {
+		return false, err
+	}
+	for change, err := range storedChanges(ctx, differ) {
+		was, is := copiesOf(change.before), copiesOf(change.after)
+		if err != nil || 0 < is && is < was || is > was && after < before {
+			return err == nil, err
+		}
+	}
+	return false, ctx.Err()
+}
+
+// countCopies gives the number of a table's rows, equal ones included.
+func (r *Root) countCopies(ctx *sql.Context, table *contents) (count uint64, _ error) {
+	if !table.layout.Keyless {
+		return table.count, nil
+	}
+	rows, err := table.maps[0].Tree(ctx, &r.storage, table.layout.Primary)
+	if err != nil {
+		return 0, err
+	}
+	err = eachEntry(ctx, rows, 0, rows.Count(), func(row layout.Row) error {
+		count += copiesOf(row)
+		return nil
+	})
+	return count, err
 }
 
 // addsRows reports whether a version of a table without a primary key has more copies of any row than an earlier one.

@@ -1,0 +1,17 @@
+# A merge is refused if both sides narrowed a column alike
+
+- **Grade:** 3
+- **State:** fixed
+
+**Found by** an independent, model-run test of merges. 49fb151c has it too.
+
+**How it showed.** Both sides ran the same `MODIFY`, and changed different rows. The merge said that one side had changed a column's type.
+
+**Cause.** The merge asked whether the new type holds every value of the old one before it saw that both sides have it.
+
+**Fix.** The base is converted, as for any other migration of both sides. A row of it that does not fit takes the form that both sides gave it.
+If they differ there, or two keys of the base become one, the table clashes.
+
+**Test.** `internal/sql/server/testdata/migratedalike.txt`, seen to fail without the fix.
+
+**Cost.** None.
