@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/dolt/format/serial"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
@@ -134,7 +133,5 @@ func TestAnUndoOfOneUserListsALaterSquashOfACopyOfACommitThatAPromotionGaveUp(t 
 	require.Contains(t, listedBy(node), "refs/heads/main")
 	listed := listedBy(promoted{node, bots.Addr, last + 1})
 	require.Contains(t, listed, "refs/heads/staging")
-	knownbug.Open(t, "undo-by-misses-squash-of-a-squash", "misses the second squash", func(t require.TestingT) {
-		require.Contains(t, listed, "refs/heads/main", "it misses the second squash")
-	})
+	require.Contains(t, listed, "refs/heads/main", "it misses the second squash")
 }

@@ -157,21 +157,20 @@ func (t tracing) isOld(ctx context.Context, c *commit.Commit) (bool, error) {
 	return t.old.has(ctx, t.source, c)
 }
 
-// judge counts a new commit if it is the user's, or a copy of one.
+// judge counts a new commit if it is the user's, or a copy of one. What may be the copy of a commit that is lacking
+// stands in for that, since later copies can only come from it.
 func (t tracing) judge(ctx context.Context, a arrival, c *commit.Commit) error {
-	counts := a.undone
 	isPlainWrite := c.Message == commit.UnnamedMessage && c.Author.Name == c.Committer.Name &&
 		slices.Equal(c.Parents, []chunk.Addr{a.from})
 	mayBeCopy := !a.undone && len(c.Parents) == 1 && !isPlainWrite
-	if mayBeCopy && t.lacksOne && a.position < t.view.Head().Epoch.Start {
-		counts = true
-	} else if a.undone && len(c.Parents) > 0 || mayBeCopy && len(t.firsts) > 0 {
+	counts := a.undone || mayBeCopy && t.lacksOne && a.position < t.view.Head().Epoch.Start
+	if counts && len(c.Parents) > 0 || mayBeCopy && len(t.firsts) > 0 {
 		parent, err := commit.Load(ctx, t.view, c.Parents[0])
 		if err != nil {
 			return err
 		}
 		own := step{parent.Root, c.Root}
-		if a.undone {
+		if counts {
 			var isPartial bool
 			if isPartial, err = t.edits.learn(ctx, t.source, own); isPartial {
 				t.partial = append(t.partial, own)
