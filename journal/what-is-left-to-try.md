@@ -10,7 +10,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - dump-program-by-pid: holds for a read at another node, but not for the write that is tested. A primary could tell the leader which program wrote before it confirms, and a snapshot asks the leader already.
 - wait-misses-unproven-replica: holds only if nothing but a backup from before the first token is left. In the test the cluster's directory and the configuration survive, so a token could leave a mark there. Without `--dir`, a backup that shows tokens could need `--all-named` too; that case has no test.
 - skewed-promotions-stop-newer: holds once the clock is right again. While it is still fast, both groups could stop when their clocks are seen to differ; that case has no test. The expected failure in `reflog` asks `NextEpoch` for what its arguments cannot tell, so only the one in `roster` could notice a cure.
-- delete-on-write-passes-as-by-hand: no attempt. It holds for old releases and cut connections. Let the read of a connection that opened the remote count for no other that did. A proxy that pools connections could then get a push by hand refused.
 - older-formula-differs-from-query: a real attempt, and it holds for stored rows. Untried are refusing a new row on which the two differ, and showing the formula in a spelling of what it computes, as for Turkish. The test would take any failure of its `INSERT` for a cure.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
 - q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.
@@ -30,6 +29,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - raw-shapes-stay-mirrored: holds, since the rows have equal bytes. Its test asks for the refusal of a sound row, and would take any error for a cure.
 - crash-while-one-down: holds for a reboot and for a restarted witness, after real partial fixes.
 - reboot-waits-for-relays: holds. Its test can pass only if old disks take writes again.
+- delete-on-write-passes-as-by-hand: holds for old releases and cut connections, which are all that a partial fix has left.
 - q34: holds, and was shown with Dolt's own files.
 - forced-branch-keeps-replica-full: holds, and two real attempts lost data. Its test looks once, with retries paused, so it would miss a cure that takes time.
 - q28: holds by arithmetic, with a real attempt. It needs no expected failure.

@@ -38,9 +38,11 @@ func (c *client) reread() {
 
 func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 	for name, tc := range map[string]struct {
-		version                        string
-		rereads, reconnects, isRefused bool
+		version                                      string
+		followsFetch, rereads, reconnects, isRefused bool
 	}{
+		"on write, after a fetch":         {version: "2.3.0", followsFetch: true, isRefused: true},
+		"by hand, after a fetch":          {version: "2.3.0", followsFetch: true, rereads: true},
 		"on write":                        {version: "2.3.0", isRefused: true},
 		"on write, after an outage":       {version: "2.3.0", reconnects: true, isRefused: true},
 		"by hand":                         {version: "2.3.0", rereads: true},
@@ -50,6 +52,9 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 0)
 			w.commit(topic, "confirmed by the cluster")
+			if tc.followsFetch {
+				w.openAsDolt(tc.version).reread()
+			}
 			c := w.openAsDolt(tc.version)
 			if tc.rereads {
 				c.reread()
@@ -76,21 +81,46 @@ func TestADeleteOnWriteIsToldFromOneByHand(t *testing.T) {
 	}
 }
 
+func TestADeleteByHandOutlastsACutAfterItsReadAndAnotherClientOfItsProxy(t *testing.T) {
+	for name, between := range map[string]func(*world, *client){
+		"a cut": func(w *world, c *client) {
+			c.ChunkStoreServiceClient = w.dialAsDolt("2.3.0").ChunkStoreServiceClient
+			c.askMetadata()
+		},
+		"another client": func(_ *world, c *client) {
+			c.askMetadata()
+			c.askMetadata()
+			require.NoError(c.t, c.rebase())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			w.commit(topic, "confirmed by the cluster")
+			c := w.openAsDolt("2.3.0")
+			require.NoError(t, c.rebase())
+			between(w, c)
+			c.expect(true, c.prepareBare(targets{topic: {}}))
+		})
+	}
+}
+
 func TestADeleteOnWriteThatLooksLikeOneByHandIsRefused(t *testing.T) {
 	for name, tc := range map[string]struct {
 		version string
 		fetches bool
 	}{
-		"by a Dolt before 2.0":      {version: "1.50.0"},
-		"after a fetch by its user": {version: "2.3.0", fetches: true},
+		"by a Dolt before 2.0":                     {version: "1.50.0"},
+		"after an outage, and a fetch by its user": {version: "2.3.0", fetches: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 0)
 			w.commit(topic, "confirmed by the cluster")
+			c := w.openAsDolt(tc.version)
 			if tc.fetches {
+				c.ChunkStoreServiceClient = w.dialAsDolt(tc.version).ChunkStoreServiceClient
 				w.openAsDolt(tc.version).reread()
 			}
-			_, err := w.openAsDolt(tc.version).prepareBare(targets{topic: {}})()
+			_, err := c.prepareBare(targets{topic: {}})()
 			knownbug.Open(t, "delete-on-write-passes-as-by-hand", "the delete was taken", func(t require.TestingT) {
 				require.ErrorContains(t, err, "dolt_replicate_to_remote", "the delete was taken")
 			})
@@ -114,6 +144,20 @@ func TestADoltServerThatPushesOnWriteCannotBeginWithADeleteOrATag(t *testing.T) 
 	ours.Run("push", "origin", "fresh")
 	require.NotContains(t, w.refs(), "refs/heads/a")
 	require.Contains(t, w.refs(), "refs/tags/fresh")
+}
+
+func TestADoltServerThatPushesOnWriteDeletesNothingAfterAFetch(t *testing.T) {
+	t.Parallel()
+	dolt, w := dolttest.NewDolt(t), newWorld(t, 0)
+	ours := clone(w, dolt, atlas)
+	ours.Run("sql", "-q", "CALL dolt_branch('a'); CALL dolt_branch('b'); CALL dolt_push('origin', 'a'); CALL dolt_push('origin', 'b')")
+	ours.Run("config", "--local", "--add", "sqlserver.global.dolt_replicate_to_remote", "origin")
+	before := w.refs()
+	ours.Run("fetch")
+	ours.Run("sql", "-q", "CALL dolt_branch('-D', 'a')")
+	require.Equal(t, before, w.refs())
+	ours.Run("sql", "-q", "CALL dolt_fetch(); CALL dolt_branch('-D', 'b')")
+	require.Equal(t, before, w.refs())
 }
 
 func TestADoltServerPushesTagsAndDeletesByHand(t *testing.T) {

@@ -27,14 +27,16 @@ type rereads struct {
 	mu      sync.Mutex
 	readers map[connection]reader
 	// roots serves a push that goes on over another connection, as after a cut or through a proxy.
-	roots      map[rereadRoot]time.Time
+	roots      map[rereadRoot]reread
 	overflowed time.Time
 }
 
 type reader struct {
 	last              call
 	hasOpened, byHand bool
-	seen              time.Time
+	// reread outlasts an opening, since a proxy may put another client on the connection in the middle of a push.
+	reread chunk.Addr
+	seen   time.Time
 }
 
 // call is one after which a client is bound to make another. It opens with GetRepoMetadata and Root. Each later Root, be it
@@ -53,8 +55,11 @@ type rereadRoot struct {
 	root chunk.Addr
 }
 
+// reread has the last time of any such read, and of one over a connection that did not open the remote.
+type reread struct{ byAny, byStray time.Time }
+
 func newRereads() *rereads {
-	return &rereads{readers: map[connection]reader{}, roots: map[rereadRoot]time.Time{}}
+	return &rereads{readers: map[connection]reader{}, roots: map[rereadRoot]reread{}}
 }
 
 // update runs change under the lock, unless the caller is one of whom nothing can be told.
@@ -79,7 +84,7 @@ func (r *rereads) noteMetadata(c *caller, database string) {
 		if state.last == laterRoot {
 			state.last = otherCall
 		} else {
-			*state = reader{last: openingMetadata, hasOpened: true}
+			*state = reader{last: openingMetadata, reread: state.reread}
 		}
 	})
 }
@@ -92,23 +97,29 @@ func (r *rereads) noteRead(c *caller, database string, root chunk.Addr) {
 	r.update(c, database, func(state *reader) {
 		switch state.last {
 		case openingMetadata:
-			state.last = otherCall
+			state.last, state.hasOpened = otherCall, true
 		case commitCall:
 			state.last = laterRoot
 		default:
-			state.last, state.byHand = laterRoot, true
-			r.roots[rereadRoot{c.user, root}] = time.Now()
+			state.last, state.byHand, state.reread = laterRoot, true, root
+			read := r.roots[rereadRoot{c.user, root}]
+			if read.byAny = time.Now(); !state.hasOpened {
+				read.byStray = read.byAny
+			}
+			r.roots[rereadRoot{c.user, root}] = read
 		}
 	})
 }
 
 // lacks reports whether a Commit from a root has come without such a read. That is not sure of a connection which did not
-// open the remote: the read may have gone to another node, or to this one before it started again.
+// open the remote: the read may have gone to another node, or to this one before it started again. Two connections that
+// have each opened it are two clients, so the read of one does not count for the other, though a proxy may have mixed them.
 func (r *rereads) lacks(c *caller, database string, root chunk.Addr) (lacks, isSure bool) {
 	r.update(c, database, func(state *reader) {
-		_, wasReread := r.roots[rereadRoot{c.user, root}]
-		state.byHand = state.byHand || wasReread || time.Since(r.overflowed) < longestPush
-		lacks, isSure = !state.byHand, state.hasOpened
+		read, wasReread := r.roots[rereadRoot{c.user, root}]
+		mayBeOwn := wasReread && (!state.hasOpened || state.reread == root || time.Since(read.byStray) < cloneIdle)
+		state.byHand = state.byHand || mayBeOwn || time.Since(r.overflowed) < longestPush
+		lacks, isSure = !state.byHand, state.hasOpened && !wasReread
 	})
 	return lacks, isSure
 }
@@ -117,5 +128,5 @@ func (r *rereads) expire(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.readers, func(_ connection, state reader) bool { return now.Sub(state.seen) > longestPush })
-	maps.DeleteFunc(r.roots, func(_ rereadRoot, at time.Time) bool { return now.Sub(at) > cloneIdle })
+	maps.DeleteFunc(r.roots, func(_ rereadRoot, read reread) bool { return now.Sub(read.byAny) > cloneIdle })
 }
