@@ -49,13 +49,13 @@ const (
 
 func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (lineage, error) {
 	if was.Cluster != "" && was.Cluster == at.Cluster {
-		switch epoch := at.Mark.Epoch; {
-		case at.continues(was):
+		switch head := (reflog.Head{Mark: at.Mark, Earlier: next.stamp.Earlier}); {
+		case head.Includes(was.Mark.Epoch.Number, was.Mark.Position):
 			return later, nil
-		case epoch.Follows(was.Mark.Epoch.Number), epoch.Skips(was.Mark.Epoch.Number):
+		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && head.Excludes(was.Mark):
 			return broken, nil
 		}
-		return unknown, nil // a stamp tells only of the last promotion
+		return unknown, nil // the stamp of an earlier release tells only of the last promotion
 	}
 	if was.root().IsZero() {
 		return unknown, nil

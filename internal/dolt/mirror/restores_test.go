@@ -531,6 +531,23 @@ func TestPromotionsThatLoseNothingDoNotPauseAMirror(t *testing.T) {
 	}
 }
 
+func TestARestoredClusterPausesAMirrorAfterAnyNumberOfPromotions(t *testing.T) {
+	for promotions := 1; promotions <= 3; promotions++ {
+		s, restored, g := clusterNode(t), clusterNode(t), newGroup(t)
+		remotetest.Point(t, s, atlas, draft, s.main)
+		v := g.start(t.TempDir(), nil)
+		v.insist(s.URL(atlas), true)
+		g.leader.Store(nil)
+		v.await(mirror.OnLeader, "")
+		for range promotions {
+			require.NoError(t, restored.Promote())
+		}
+		s.answerFrom(restored)
+		g.leader.Store(v)
+		require.True(t, v.pausesOrLeaves(targets{mainRef: s.main, topic: s.main, draft: s.main}), promotions)
+	}
+}
+
 func TestTheSettingIsNoConsentToLoseTheClustersOwnWrites(t *testing.T) {
 	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
 	d.Collect()

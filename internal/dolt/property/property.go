@@ -6,6 +6,8 @@ package property
 import (
 	"context"
 	"fmt"
+	"net/url"
+	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -74,3 +76,6 @@ func (p Property) Hold(proposal *reflog.Proposal, value Value) {
 
 // CounterPrefix begins the names of the properties that bound a database's AUTO_INCREMENT values.
 const CounterPrefix = reflog.PropertyPrefix + "auto-increment"
+
+// CounterKey ends those names, after a slash.
+func CounterKey(table string) string { return url.PathEscape(strings.ToLower(table)) }

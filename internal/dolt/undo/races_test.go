@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
+	"github.com/relaychain/relaychain/internal/dolt/dolttest"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/dolt/remote/remotetest"
+	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -87,26 +89,55 @@ func TestAnUndoGoesBackPastAnotherSpelling(t *testing.T) {
 
 func TestADatabaseComesBackWithTheLastCeilingsOfItsCounters(t *testing.T) {
 	const ceiling = property.Property(reflog.PropertyPrefix + "auto-increment/t")
-	node := newNode(t)
-	setProperty(t, node, ceiling, "100")
-	setProperty(t, node, ceiling, "200")
-	drop(t, node, "atlas")
-	undoAfter(t, node, 2, func() {})
+	for _, pattern := range []access.Pattern{"atlas", "atlas/main"} {
+		node := newNode(t)
+		setProperty(t, node, ceiling, "100")
+		setProperty(t, node, ceiling, "200")
+		drop(t, node, "atlas")
+		_, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: pattern, Position: 2, Apply: true})
+		require.NoError(t, err)
+		assert.Equal(t, "200", textOf(t, node, ceiling), pattern)
+	}
+}
+
+func textOf(t *testing.T, node repo.Node, p property.Property) string {
 	view, err := node.Read(t.Context(), repo.Need{})
 	require.NoError(t, err)
 	defer view.Release()
-	value, err := ceiling.Read(t.Context(), view, "atlas")
+	value, err := p.Read(t.Context(), view, "atlas")
 	require.NoError(t, err)
-	assert.Equal(t, "200", value.Text)
+	return value.Text
+}
+
+// addTable gives main a table named "content".
+func addTable(t *testing.T, node repo.Node) {
+	remotetest.Set(t, node, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
+		return map[string]chunk.Addr{"refs/heads/main": dolttest.Commit(t, stage, "rows")}
+	})
+}
+
+func TestACeilingComesBackOnlyWithItsTable(t *testing.T) {
+	const ceiling = property.Property(property.CounterPrefix + "/content")
+	for to, left := range map[reflog.Position]string{3: "100", 4: ""} {
+		node := newNode(t)
+		addTable(t, node)
+		setProperty(t, node, ceiling, "100")
+		point(t, node, "main")
+		point(t, node, "junk")
+		setProperty(t, node, ceiling, "")
+		undoAfter(t, node, to, func() {})
+		assert.Equal(t, left, textOf(t, node, ceiling), to)
+	}
 }
 
 func TestACountersGapsComeBackOnlyWithTheCeilingThatTheyWentWith(t *testing.T) {
-	const ceiling, gaps = property.Property(property.CounterPrefix + "/t"), property.Property(property.CounterPrefix + "-gaps/t")
+	const ceiling, gaps = property.Property(property.CounterPrefix + "/content"), property.Property(property.CounterPrefix + "-gaps/content")
 	for _, c := range []struct {
 		isUsed, isDropped, countsAnew bool
 		left                          string
 	}{{isDropped: true, left: "1 50"}, {isUsed: true}, {isUsed: true, isDropped: true}, {isDropped: true, countsAnew: true}} {
 		node := newNode(t)
+		addTable(t, node)
 		setProperty(t, node, ceiling, "100")
 		setProperty(t, node, gaps, "1 50")
 		if c.isUsed {
@@ -118,12 +149,7 @@ func TestACountersGapsComeBackOnlyWithTheCeilingThatTheyWentWith(t *testing.T) {
 		if point(t, node, "junk"); c.countsAnew {
 			setProperty(t, node, ceiling, "10")
 		}
-		undoAfter(t, node, 3, func() {})
-		view, err := node.Read(t.Context(), repo.Need{})
-		require.NoError(t, err)
-		value, err := gaps.Read(t.Context(), view, "atlas")
-		view.Release()
-		require.NoError(t, err)
-		assert.Equal(t, c.left, value.Text, c)
+		undoAfter(t, node, 4, func() {})
+		assert.Equal(t, c.left, textOf(t, node, gaps), c)
 	}
 }

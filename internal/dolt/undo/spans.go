@@ -75,25 +75,6 @@ func (u *undoing) selects(ref reflog.Ref) bool {
 	return (isDefault || !ref.IsProperty()) && u.Pattern.Matches(ref)
 }
 
-// noteCounters keeps the properties of a counter if the last entry that touched any of them deleted its ceiling. Gaps from
-// another time may have been used since.
-func (u *undoing) noteCounters(event reflog.Event) {
-	byTable := map[string][]reflog.Change{}
-	for _, c := range event.Changes {
-		if kind, counts := strings.CutPrefix(c.Ref.Name, property.CounterPrefix); counts && u.whole && u.Pattern.Matches(c.Ref) {
-			_, table, _ := strings.Cut(kind, "/")
-			byTable[table] = append(byTable[table], c)
-		}
-	}
-	for table, changes := range byTable {
-		deletes := slices.DeleteFunc(changes, func(c reflog.Change) bool { return c.Kind != reflog.Delete })
-		isCeiling := func(c reflog.Change) bool { return c.Ref.Name == property.CounterPrefix+"/"+table }
-		if delete(u.counters, table); slices.ContainsFunc(deletes, isCeiling) {
-			u.counters[table] = deletes
-		}
-	}
-}
-
 func (u *undoing) noteEvent(event reflog.Event) {
 	var renamed map[string]span
 	if u.By != "" {

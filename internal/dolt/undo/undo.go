@@ -156,6 +156,9 @@ func (u *undoing) try(ctx context.Context) (Plan, error) {
 	if len(plan.Steps) == 0 {
 		return plan, u.checkExists(view)
 	}
+	if err := u.restoreCounters(ctx, view, proposal); err != nil {
+		return Plan{}, err
+	}
 	objection := u.complete(ctx, view, proposal)
 	if objection != nil && u.Apply {
 		return plan, fmt.Errorf("nothing was undone: %w", objection)
@@ -227,12 +230,6 @@ func (u *undoing) plan(spans map[string]span) (Plan, *reflog.Proposal) {
 		}
 		plan.Steps, proposal.Updates = append(plan.Steps, step), append(proposal.Updates, update)
 		id.Write(reflog.LiveRef{Ref: reflog.Ref{Name: name}, State: s.now}.Append(s.then.Target[:]))
-	}
-	// A database that comes back goes on with its counters, which a promotion finds by their ceilings.
-	for _, table := range slices.Sorted(maps.Keys(u.counters)) {
-		for _, deleted := range u.counters[table] {
-			proposal.Updates = append(proposal.Updates, reflog.Update{Name: deleted.Ref.Name, Target: deleted.Old})
-		}
 	}
 	plan.ID = fmt.Sprintf("%.6x", id.Sum(nil))
 	return plan, proposal

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -25,7 +23,7 @@ const maxHeadroom = 1 << 20
 func ceilingOf(table string) property.Property { return counterProperty("/", table) }
 
 func counterProperty(kind, table string) property.Property {
-	return property.Property(property.CounterPrefix + kind + url.PathEscape(strings.ToLower(table)))
+	return property.Property(property.CounterPrefix + kind + property.CounterKey(table))
 }
 
 // readCeiling gives zero if there is none.
