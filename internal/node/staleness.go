@@ -22,6 +22,7 @@ type bounded struct {
 }
 
 var _ interface {
+	repo.Attended
 	repo.Bounded
 	repo.Described
 	repo.LockPoster
@@ -54,5 +55,11 @@ func (b bounded) CheckSource(view repo.View, database string, need repo.Need) (u
 func (b bounded) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
 	return b.instance.replicator.PostLock(ctx, note)
 }
+
+func (b bounded) CallRoll(ctx context.Context, order repo.RollOrder) (repo.Roll, error) {
+	return b.instance.replicator.CallRoll(ctx, order)
+}
+
+func (b bounded) Readers() *repo.Readers { return b.instance.readers }
 
 func (b bounded) Status() status.Node { return b.instance.Status() }

@@ -27,6 +27,8 @@ type leaderCalls struct {
 	cluster    leaderCall[struct{}, status.Cluster]
 	prefetched leaderCall[prefetchWait, prefetchCount]
 	lock       leaderCall[repo.LockNote, repo.LockNews]
+	roll       leaderCall[repo.RollOrder, repo.Roll]
+	rollAnswer leaderCall[repo.RollAnswer, struct{}]
 	vouch      leaderCall[struct{}, struct{}]
 }
 

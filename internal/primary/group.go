@@ -191,6 +191,8 @@ func Open(ctx context.Context, opts Options, server *peer.Server) (*Group, error
 		cluster:    serveCall(g, server, "leader.cluster", g.leadership.describe),
 		prefetched: serveCall(g, server, "leader.staged", g.leadership.countPrefetched),
 		lock:       serveCall(g, server, "leader.lock", g.leadership.postLock),
+		roll:       serveCall(g, server, "leader.roll", g.leadership.callRoll),
+		rollAnswer: serveCall(g, server, "leader.present", g.leadership.takeRollAnswer),
 		vouch:      serveCall(g, server, "leader.vouch", g.hearing.takeVouch),
 	}
 	return g, nil

@@ -52,6 +52,8 @@ type term struct {
 	tracker *roster.Tracker
 	voters  map[string]voterStatus
 	locks   repo.LockBoard
+	// rollCalls are by ID.
+	rollCalls map[string]*rollCall
 	// duplicates have been logged.
 	duplicates []string
 	// hasNewRelay says that a relay has reported an address which the roster lacks. A repair may need that after any crash.
@@ -84,7 +86,9 @@ func (l *leadership) leading(f func(t *term)) error {
 	}
 	if l.term == nil || l.term.Term != s.Term {
 		l.opts.Logger.Info("leading the primary group", "term", s.Term)
-		l.term = &term{began: time.Now(), tracker: roster.NewTracker(now), voters: map[string]voterStatus{}}
+		l.term = &term{
+			began: time.Now(), tracker: roster.NewTracker(now), voters: map[string]voterStatus{}, rollCalls: map[string]*rollCall{},
+		}
 		earlier, _ := l.routing.news()
 		l.term.tracker.Inherit(earlier.Absences, earlier.at.Sub(l.opened))
 	}
@@ -102,6 +106,7 @@ func (l *leadership) sendBulletin() {
 		news := bulletin{
 			NameConflicts: t.tracker.NameConflicts(t.now), Distributors: t.distributors(earlier.Distributors),
 			Absences: t.tracker.Absences(t.roster, t.now), Taken: t.tracker.Taken(t.now), Hearing: !l.seat.hasHeard(),
+			RollCalls: t.listRollCalls(),
 		}
 		if news.Hearing {
 			news.Missing = l.missingWitnesses(t)

@@ -15,10 +15,15 @@ const lockGathering = 3 * repo.LockRenewal
 
 // PostLock implements repo.LockPoster. It fails as soon as the lead changes.
 func (g *Group) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	return g.calls.lock.askOneLeader(ctx, note)
+}
+
+// askOneLeader is ask, but fails as soon as the lead changes.
+func (c leaderCall[Request, Reply]) askOneLeader(ctx context.Context, request Request) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go g.seat.endOnNewLeader(ctx, g.seat.standing().Leader, cancel)
-	return g.calls.lock.ask(ctx, note)
+	go c.seat.endOnNewLeader(ctx, c.seat.standing().Leader, cancel)
+	return c.ask(ctx, request)
 }
 
 // endOnNewLeader ends a call that may be waiting for a leader which has fallen silent.
@@ -44,7 +49,7 @@ func (l *leadership) postLock(ctx context.Context, note repo.LockNote) (news rep
 			}
 			if gathering <= 0 {
 				news, err = t.locks.Post(note, time.Now())
-				news.Term = t.Term
+				news.Term, news.PriorTerm = t.Term, t.PriorTerm
 			}
 		})
 		if gathering <= 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 	"github.com/relaychain/relaychain/internal/replication/roster"
@@ -27,8 +28,9 @@ type bulletin struct {
 	// Hearing says that the leader has just started, and still waits for followers' reports.
 	Hearing bool `cbor:",omitempty"`
 	// Missing has the witnesses that it may be waiting for.
-	Missing []string `cbor:",omitempty"`
-	at      time.Time
+	Missing   []string        `cbor:",omitempty"`
+	RollCalls []repo.RollCall `cbor:",omitempty"`
+	at        time.Time
 }
 
 // routing has the route that flows down to followers. It has a path only while the voter is current.
@@ -93,13 +95,14 @@ func (r *routing) reroute(edits ...func()) {
 		route.Lost = oldest
 	}
 	if time.Since(r.bulletin.at) < protocol.Silence {
-		route.NameConflicts = r.bulletin.NameConflicts
+		route.NameConflicts, route.RollCalls = r.bulletin.NameConflicts, r.bulletin.RollCalls
 	}
 	sameShipment := func(a, b bundle.Notice) bool { return a.ID == b.ID }
 	if len(route.Path) != len(old.Path) || route.Writers != old.Writers || route.Lost != old.Lost ||
 		route.Reclaims != old.Reclaims || route.Rules.Newer(old.Rules) || old.Rules.Newer(route.Rules) ||
 		!route.NameConflicts.Equal(old.NameConflicts) || !slices.Equal(route.Distributors, old.Distributors) ||
-		!slices.Equal(route.Keepers, old.Keepers) || !slices.EqualFunc(route.Announced, old.Announced, sameShipment) {
+		!slices.Equal(route.Keepers, old.Keepers) || !slices.EqualFunc(route.Announced, old.Announced, sameShipment) ||
+		!slices.Equal(route.RollCalls, old.RollCalls) {
 		r.route = route
 		r.changed.Raise()
 	}

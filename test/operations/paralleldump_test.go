@@ -43,14 +43,48 @@ func TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails(t *testing.T) {
 
 	require.NoError(t, primary.Stop())
 	execAll(t, open(there, "mysqldump"), lock, snapshot, "UNLOCK TABLES", allPlaces)
+	late := open(there, "late")
+	execAll(t, late, snapshot, allPlaces, "LOCK TABLES places READ", allPlaces, "UNLOCK TABLES", lock)
 	var waits sync.WaitGroup
-	for _, statement := range []string{lock, snapshot} {
-		waits.Go(func() { refusesAll(t, open(there, "late"), "1297.*cannot compare read locks", statement) })
-	}
+	waits.Go(func() { refusesAll(t, late, "1213.*cannot ask the nodes", "UNLOCK TABLES") })
 	forWorkers := open(there, "script")
 	execAll(t, forWorkers, "LOCK TABLES places READ")
-	refusesAll(t, forWorkers, "1213.*could not be told", "UNLOCK TABLES")
+	execAll(t, open(there, "script"), snapshot)
+	refusesAll(t, forWorkers, "1213.*cannot ask the nodes", "UNLOCK TABLES")
 	waits.Wait()
+}
+
+func TestUnlockingAsksEveryNodeThatMayHaveHadAWorker(t *testing.T) {
+	t.Parallel()
+	const lock, unlock = "FLUSH TABLES WITH READ LOCK", "UNLOCK TABLES"
+	topology := config.Standard(1, 1, 2)
+	topology.Settings = config.Overrides{"max_staleness": "2s"}
+	c := localtest.Up(t, topology)
+	primary, here, there := c.Node("primary-1"), c.Node("replica-1"), c.Node("replica-2")
+	open := func(n *localcluster.Node) *sql.DB {
+		db := connect(t, n.DSN("atlas")+"?connectionAttributes=program_name:parallel")
+		db.SetMaxOpenConns(1)
+		return db
+	}
+	addPlaces(t, primary, 1, 1)
+	awaitPlaces(t, "1", here, there)
+	holder, worker := open(here), open(there)
+	execAll(t, holder, lock)
+	execAll(t, worker, "BEGIN", allPlaces, "COMMIT")
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", there)
+	execAll(t, holder, unlock)
+	awaitPlaces(t, "1,2", here)
+	execAll(t, holder, lock)
+	addPlaces(t, primary, 3, 3)
+	awaitPlaces(t, "1,2,3", there)
+	execAll(t, worker, "BEGIN")
+	refusesAll(t, holder, "1213.*replica-2 has shown", unlock)
+
+	execAll(t, holder, lock)
+	there.Kill()
+	refusesAll(t, holder, "1213.*replica-2 does not answer", unlock)
+	execAll(t, holder, lock, unlock) // which waits until replica-2 would be too stale
 }
 
 func TestADumpOnOneNodeOutlastsALeaderThatFallsSilent(t *testing.T) {

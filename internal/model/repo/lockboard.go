@@ -2,7 +2,6 @@ package repo
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -26,8 +25,7 @@ type LockPoster interface {
 
 // LockNote says that a client's process holds a read lock, or has released it.
 type LockNote struct {
-	// Program is a digest of the user, the host and the process.
-	Program [sha256.Size]byte
+	Program Program
 	// Server and ID are random, and name the SQL server and the lock.
 	Server, ID string
 	Position   reflog.Position
@@ -45,8 +43,8 @@ type LockNews struct {
 	Elsewhere []reflog.Position
 	// Missed says that this leader may have answered a snapshot of the program without knowing of the lock.
 	Missed bool
-	// Term is the leader's.
-	Term uint64
+	// Term is the leader's, and PriorTerm that of the last one before it which may have answered anybody.
+	Term, PriorTerm uint64
 }
 
 // LockBoard has the read locks of the whole cluster, as one leader knows them. They keep nobody waiting. It is not safe
@@ -54,7 +52,7 @@ type LockNews struct {
 type LockBoard struct {
 	locks []postedLock
 	// askers has the server from which each program has asked, or "" for several. Once it is full, any may have.
-	askers map[[sha256.Size]byte]string
+	askers map[Program]string
 }
 
 type postedLock struct {
@@ -98,7 +96,7 @@ func (b *LockBoard) mayHaveAskedElsewhere(note LockNote) bool {
 
 func (b *LockBoard) noteAsker(note LockNote) {
 	if b.askers == nil {
-		b.askers = map[[sha256.Size]byte]string{}
+		b.askers = map[Program]string{}
 	}
 	if server, asked := b.askers[note.Program]; asked && server != note.Server {
 		b.askers[note.Program] = ""

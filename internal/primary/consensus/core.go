@@ -413,6 +413,7 @@ func (c *Core) noteLeader() {
 		c.reign = nil
 	case c.reign == nil || c.reign.term != c.state.Term:
 		c.reign = newReign(c.state.Term, c.now)
+		c.reign.priorTerm = c.log.termBefore(c.state.Term)
 	}
 	c.reads.inFlight = false
 }
@@ -434,6 +435,8 @@ func (c *Core) retry() {
 type Status struct {
 	Checkpoint
 	Term uint64
+	// PriorTerm is set on a leader, to the last earlier term in its log. No leader in between has committed or read anything.
+	PriorTerm uint64
 	// Last is the end of the log.
 	Last Point
 	// Leader is empty if none is known.
@@ -460,6 +463,9 @@ func (c *Core) Status() Status {
 		Checkpoint: c.checkpoint, Term: c.state.Term, Leader: c.leader, WayToLeader: c.nextHop(c.leader), Cut: c.cut,
 		Doubting: c.node == nil, Blank: !c.state.Sound, Copying: c.machine.copying,
 		Old: c.log.last().Before(c.recovery.reached), Last: c.log.last(),
+	}
+	if c.reign != nil {
+		s.PriorTerm = c.reign.priorTerm
 	}
 	if s.Doubting {
 		s.Unheard = c.unheard()

@@ -88,7 +88,9 @@ func (c *Core) fit() bool {
 type reign struct {
 	since ticks
 	term  uint64
-	heard map[string]ticks
+	// priorTerm is as in Status.
+	priorTerm uint64
+	heard     map[string]ticks
 	// fit has the members whose latest message said so.
 	fit map[string]bool
 	// lacking has the index of the latest entry whose data each follower could not get.

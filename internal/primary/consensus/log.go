@@ -121,6 +121,15 @@ func (l *entryLog) term(index uint64) (uint64, error) {
 	return l.entries[index-l.base.Index-1].GetTerm(), nil
 }
 
+func (l *entryLog) termBefore(term uint64) uint64 {
+	for _, e := range slices.Backward(l.entries) {
+		if e.GetTerm() < term {
+			return e.GetTerm()
+		}
+	}
+	return l.base.Term
+}
+
 func (l *entryLog) has(p Point) bool {
 	term, err := l.term(p.Index)
 	return err == nil && term == p.Term

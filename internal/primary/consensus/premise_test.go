@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func ledWorld(voters int, bug string) (w *world, leader, other *simNode) {
@@ -69,4 +70,16 @@ func TestALeaderHandsOverOnlyOnceItsOpenReadsAreConfirmed(t *testing.T) {
 	}
 	w.run(time.Second)
 	require.Equal(t, heir, w.leader())
+}
+
+func TestANewLeaderNamesTheLastTermThatHadOne(t *testing.T) {
+	w, leader, _ := ledWorld(3, "")
+	led := leader.core.Status().Term
+	for _, n := range w.others(leader) {
+		n.core.step(&pb.Message{Type: new(pb.MsgHeartbeatResp), From: &leader.core.id, To: &n.core.id, Term: new(led + 3)})
+	}
+	w.run(10 * time.Second)
+	next := w.leader().core.Status()
+	require.Greater(t, next.Term, led+1)
+	require.Equal(t, led, next.PriorTerm)
 }

@@ -80,6 +80,10 @@ func serveQuestions(server *peer.Server, source Source) {
 		return n.Cluster(ctx)
 	})
 	serveQuestion(server, source, lockQuestion, (*notary).PostLock)
+	serveQuestion(server, source, rollQuestion, (*notary).CallRoll)
+	serveQuestion(server, source, presentQuestion, func(n *notary, ctx context.Context, answer repo.RollAnswer) (struct{}, error) {
+		return struct{}{}, n.AnswerRoll(ctx, answer)
+	})
 	serveQuestion(server, source, attestQuestion, (*notary).attest)
 	serveQuestion(server, source, dateQuestion, (*notary).dateLog)
 	serveQuestion(server, source, hashesQuestion, (*notary).hashesAfter)

@@ -107,6 +107,12 @@ func (o *origin) Cluster(context.Context) (status.Cluster, error) {
 	return status.Cluster{Leader: "origin"}, nil
 }
 
+func (o *origin) CallRoll(context.Context, repo.RollOrder) (repo.Roll, error) {
+	return repo.Roll{}, errors.ErrUnsupported
+}
+
+func (o *origin) AnswerRoll(context.Context, repo.RollAnswer) error { return errors.ErrUnsupported }
+
 func (o *origin) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
 	return repo.LockNews{}, errors.ErrUnsupported
 }

@@ -30,6 +30,9 @@ type Source interface {
 	// AwaitLanding has a primary wait a while for the writes that the leader has taken.
 	AwaitLanding(ctx context.Context) (repo.Landing, error)
 	repo.LockPoster
+	repo.RollCaller
+	// AnswerRoll hands the leader a node's answer to a call in the route.
+	AnswerRoll(ctx context.Context, answer repo.RollAnswer) error
 }
 
 // A Follower is the Source of the nodes below it.
@@ -86,6 +89,17 @@ func (f *Follower) AwaitLanding(ctx context.Context) (repo.Landing, error) {
 // PostLock passes the note up.
 func (f *Follower) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
 	return lockQuestion.put(ctx, f, note)
+}
+
+// CallRoll passes the order up.
+func (f *Follower) CallRoll(ctx context.Context, order repo.RollOrder) (repo.Roll, error) {
+	return rollQuestion.put(ctx, f, order)
+}
+
+// AnswerRoll passes the answer up.
+func (f *Follower) AnswerRoll(ctx context.Context, answer repo.RollAnswer) error {
+	_, err := presentQuestion.put(ctx, f, answer)
+	return err
 }
 
 type hopsKey struct{}

@@ -13,6 +13,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 )
 
@@ -65,6 +66,8 @@ type Route struct {
 	Reclaims bool `cbor:"16,keyasint,omitempty"`
 	// Keepers are the relays that may have more of those than the voter does. One that it has not heard from has no address.
 	Keepers []Distributor `cbor:"20,keyasint,omitempty"`
+	// RollCalls are the questions that the leader has for every node.
+	RollCalls []repo.RollCall `cbor:"21,keyasint,omitempty"`
 }
 
 // NameConflicts lists the processes that have lately used a name that another process has. Both lists are sorted.

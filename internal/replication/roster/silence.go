@@ -112,6 +112,28 @@ func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 	return names
 }
 
+// servesUntil is when a follower answers its last read, unless it is heard again.
+func (t *Tracker) servesUntil(r *Roster, name string) time.Duration {
+	if t.saidGoodbye(name) {
+		return t.heardAt(name)
+	}
+	return t.heardAt(name) + t.proofLife(r, name)
+}
+
+// ServingSince names the followers that may have answered a read after some time, within their bounds on staleness.
+func (t *Tracker) ServingSince(r *Roster, since, now time.Duration) []string {
+	names := t.Lingering(r, now)
+	for _, m := range r.Members {
+		if t.servesUntil(r, m.Name) > since && t.latest[m.Name].Status.State != status.Stopped {
+			names = append(names, m.Name)
+		}
+	}
+	if t.departedServing > max(since, 0) {
+		names = append(names, "a replica that has left")
+	}
+	return names
+}
+
 // departures lists the transient members that are gone. It also forgets what was heard from those that the roster has
 // already dropped.
 func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.Process) {
@@ -128,6 +150,7 @@ func (t *Tracker) departures(r *Roster, now time.Duration) (departed []protocol.
 		}
 		if !t.lingers(r, m.Name, now) && !t.predecessorLingers(r, m.Name, now) {
 			departed = append(departed, protocol.Process{Name: m.Name, Start: m.Start})
+			t.departedServing = max(t.departedServing, t.servesUntil(r, m.Name))
 		}
 	}
 	maps.DeleteFunc(t.missed, func(name string, _ bool) bool {

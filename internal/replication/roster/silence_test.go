@@ -324,3 +324,18 @@ func TestAJoinedReplicaThatOnlyAnEarlierReleaseHasHeardStaysUntilItsTurn(t *test
 	l.pass(60)
 	require.Empty(t, l.Members)
 }
+
+func TestAFollowerCountsAsServingUntilItIsTooStaleOrHasStopped(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	l.tracker.UsualLimit = time.Minute
+	l.hear(protocol.Report{Process: l.mustJoin(t, "silent", 1)})
+	stopped, left := l.mustJoin(t, "stopped", 1), l.mustJoin(t, "web.a", 1)
+	l.now += time.Second
+	goodbye := l.now
+	l.hear(protocol.Report{Process: stopped, Leaving: true})
+	l.hear(protocol.Report{Process: left, Leaving: true})
+	l.pass(2)
+	require.Equal(t, []string{"silent", "stopped", "a replica that has left"}, l.tracker.ServingSince(&l.Roster, goodbye-1, l.now))
+	require.Equal(t, []string{"silent"}, l.tracker.ServingSince(&l.Roster, goodbye+time.Minute, l.now))
+	require.Empty(t, l.tracker.ServingSince(&l.Roster, goodbye+time.Minute+protocol.Silence, l.now))
+}

@@ -28,6 +28,8 @@ type Tracker struct {
 	// lost counts the transient members that went without a goodbye. missed has those of them that are still known.
 	lost   int
 	missed map[string]bool
+	// departedServing is the latest servesUntil of a member that has left the roster.
+	departedServing time.Duration
 	// inherited is what the previous leader had last heard of the members that were silent then.
 	inherited  map[string]heard
 	latest     map[string]heard

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	gms "github.com/dolthub/go-mysql-server"
@@ -79,6 +80,8 @@ type Engine struct {
 	// id is the Server of its lock notes.
 	id          string
 	lockWatches lockWatches
+	// leaderIsSilent says that the last note for the leader got no answer in time.
+	leaderIsSilent atomic.Bool
 
 	mu       sync.Mutex
 	sessions map[uint32]*Session

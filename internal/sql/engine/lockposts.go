@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -14,26 +15,28 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
-	"github.com/relaychain/relaychain/internal/sql/table"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
-// A balancer may send the workers of a dump to other nodes than its read lock. So the leader is told of a lock before
-// that is granted, and a consistent snapshot asks it for the locks of its program.
+// A balancer may send the workers of a dump to other nodes than its read lock. So the leader is told of a lock, and a
+// consistent snapshot asks it for the locks of its program. That spares the dump its work, and fails a tool that does not
+// heed the error of UNLOCK TABLES. A follower goes on without the answer, which rollcalls.go makes safe.
 
 const (
 	// leaderPatience covers an election or a change of upstream.
 	leaderPatience = 5 * time.Second
 	leaderRetry    = 100 * time.Millisecond
-	// withdrawalPatience is for a lock that had no workers.
-	withdrawalPatience = time.Second
+	// briefPatience is for an answer that a statement can do without. It covers a new leader's gathering of the locks.
+	briefPatience = 2 * time.Second
+	// silentPatience takes its place while the leader is silent.
+	silentPatience = 50 * time.Millisecond
 )
-
-var errUnpostedLock = &table.ClashError{Clashes: []string{
-	"the lock is released, but the primaries could not be told of it, so a worker on another node may have read past it",
-}}
 
 // lockPost keeps a read lock known to the leader.
 type lockPost struct {
+	note repo.LockNote
+	// began is when the lock was granted.
+	began time.Time
 	// ended is closed when the lock ends, and withdrawn once the leader has been told so.
 	ended, withdrawn chan struct{}
 	// missed says that the leader may at some time not have known of the lock.
@@ -45,45 +48,84 @@ type lockPost struct {
 
 // newLockNote reports false if no connection elsewhere can be known as one of the session's program, or if an operator
 // has the node serve without the primaries.
-func (s *Session) newLockNote() (_ repo.LockNote, isDue bool) {
+func (s *Session) newLockNote(id string) (_ repo.LockNote, isDue bool) {
 	_, inCluster := s.engine.config.Node.(repo.LockPoster)
-	name := fmt.Appendf(nil, "%#v %#v", s.current.rights.Author, s.client.program())
-	return repo.LockNote{Program: sha256.Sum256(name), Server: s.engine.id, ID: rand.Text()},
+	return repo.LockNote{Program: s.programDigest(), Server: s.engine.id, ID: id},
 		inCluster && s.client.Process != "" && !s.tx.Unproven()
 }
 
-func (e *Engine) tellLeader(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
-	defer cancel()
-	for {
-		news, err := e.config.Node.(repo.LockPoster).PostLock(ctx, note)
-		if err == nil {
-			return news, nil
-		} else if !parallel.Sleep(ctx, leaderRetry) {
-			return repo.LockNews{}, fmt.Errorf("%w: it cannot compare read locks with the leader, as a parallel dump needs; "+
-				"a plain START TRANSACTION also reads one state, and mysqldump works: %s", repo.ErrStale, err.Error())
+func (s *Session) programDigest() repo.Program {
+	return sha256.Sum256(fmt.Appendf(nil, "%#v %#v", s.current.rights.Author, s.client.program()))
+}
+
+// retryLeader makes no new try after leaderPatience.
+func retryLeader(ctx context.Context, try func() error) error {
+	for began := time.Now(); ; {
+		if err := try(); err == nil || time.Since(began) > leaderPatience || !parallel.Sleep(ctx, leaderRetry) {
+			return err
 		}
 	}
 }
 
-// postLock tells the leader of a lock at the transaction's position. It returns nil if no note is due. A table lock is
-// granted even without an answer, since few are for workers.
-func (s *Session) postLock(ctx context.Context, isGlobal bool) (*lockPost, error) {
-	note, isDue := s.newLockNote()
-	if !isDue {
-		return nil, nil
+func (e *Engine) askLeader(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	news, err := e.config.Node.(repo.LockPoster).PostLock(ctx, note)
+	e.leaderIsSilent.Store(err != nil)
+	return news, err
+}
+
+func (e *Engine) tellLeader(ctx context.Context, note repo.LockNote) (news repo.LockNews, err error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	err = retryLeader(ctx, func() (err error) {
+		news, err = e.askLeader(ctx, note)
+		return err
+	})
+	return news, err
+}
+
+// awaitBriefly waits for the end of an exchange with the leader. Of the statements in an outage, only the first waits long.
+func (e *Engine) awaitBriefly(ctx context.Context, ended <-chan struct{}) bool {
+	patience := briefPatience
+	if e.leaderIsSilent.Load() {
+		patience = silentPatience
 	}
+	if parallel.AwaitFor(ctx, ended, patience) {
+		return true
+	}
+	if ctx.Err() == nil && patience == briefPatience {
+		e.leaderIsSilent.Store(true)
+	}
+	return false
+}
+
+var errSilentLeader = errors.New("the leader does not answer")
+
+// askLeaderBriefly leaves a slow call running, since a late answer too shows that the leader is back.
+func (e *Engine) askLeaderBriefly(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	var news repo.LockNews
+	var err error
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		news, err = e.askLeader(context.Background(), note)
+	}()
+	if !e.awaitBriefly(ctx, ended) {
+		return repo.LockNews{}, errSilentLeader
+	}
+	return news, err
+}
+
+// postLock tells the leader of a lock at the transaction's position. The lock is granted even without an answer.
+func (s *Session) postLock(ctx context.Context, note repo.LockNote) *lockPost {
 	note.Position, note.Held = s.tx.Position(), true
-	post := &lockPost{ended: make(chan struct{}), withdrawn: make(chan struct{}), told: time.Now()}
-	news, err := s.engine.tellLeader(ctx, note)
-	post.term, note.Follows = news.Term, true
+	post := &lockPost{note: note, ended: make(chan struct{}), withdrawn: make(chan struct{}), told: time.Now()}
+	news, err := s.engine.askLeaderBriefly(ctx, note)
+	post.began, post.term, note.Follows = time.Now(), news.Term, true
 	post.missed.Store(err != nil)
 	go s.engine.keepPosted(post, note)
-	if err != nil && (isGlobal || ctx.Err() != nil) {
-		post.end()
-		return nil, err
-	}
-	return post, nil
+	return post
 }
 
 func (e *Engine) keepPosted(post *lockPost, note repo.LockNote) {
@@ -105,7 +147,7 @@ func (e *Engine) keepPosted(post *lockPost, note repo.LockNote) {
 
 // hear takes a leader's word only for its own term. None may have led in between, and the last must have known to its end.
 func (p *lockPost) hear(news repo.LockNews, sent time.Time) {
-	if news.Missed || news.Term != p.term && (news.Term != p.term+1 || time.Since(p.told) > repo.LockLease) {
+	if news.Missed || news.Term != p.term && (news.PriorTerm != p.term || time.Since(p.told) > repo.LockLease) {
 		p.missed.Store(true)
 	}
 	p.term, p.told = news.Term, sent
@@ -125,8 +167,8 @@ func (p *lockPost) awaitWithdrawal(ctx context.Context) (missed bool) {
 
 // matchLocksElsewhere refuses a new snapshot unless it is at the position of its program's read locks on other nodes.
 func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
-	note, isDue := s.newLockNote()
-	if !isDue || s.lockWatch != nil && s.tx.sharesLocks { // a holder works for its own lock
+	note, isDue := s.newLockNote(rand.Text())
+	if !isDue || s.worksForOwnLock() {
 		return nil
 	}
 	defer func() {
@@ -135,7 +177,7 @@ func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
 			s.tx.joined, s.tx.sharesLocks = time.Time{}, false
 		}
 	}()
-	news, err := s.engine.tellLeader(ctx, note)
+	news, err := s.askForLocks(ctx, note)
 	// In MySQL no worker could have written.
 	locks := slices.DeleteFunc(news.Elsewhere, func(lock reflog.Position) bool { return s.lastWrite > lock })
 	if len(locks) == 0 {
@@ -150,6 +192,19 @@ func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
 		return refusedSnapshot{"that is on another node, and a dump must send all its connections to one"}
 	}
 	return nil
+}
+
+// askForLocks needs the answer only where the read itself needs a leader, since no roll call waits for a silent voter.
+func (s boundaries) askForLocks(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
+	news, err := s.engine.askLeaderBriefly(ctx, note)
+	node, described := s.engine.config.Node.(repo.Described)
+	if err == nil || !described || s.settings.maxStaleness != 0 || node.Status().Role != status.Primary {
+		return news, ctx.Err()
+	}
+	if news, err = s.engine.tellLeader(ctx, note); err != nil {
+		err = fmt.Errorf("%w: it cannot compare read locks with the leader, as a parallel dump needs: %s", repo.ErrStale, err.Error())
+	}
+	return news, err
 }
 
 // moveUpTo gives a transaction that has read nothing a new view, once the node has reached a position.

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"cmp"
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +31,8 @@ type lockWatch struct {
 	post   *lockPost
 
 	usedByHolder, usedByProgram, passedByProgram, passedByOthers atomic.Bool
+	// shared says that another session has opened a consistent snapshot under the lock.
+	shared atomic.Bool
 	// seenPast says that the program has read or written at a later position, in a session that may be no worker.
 	seenPast atomic.Bool
 	// unlocked is set by UNLOCK TABLES, and abandoned if the lock ends without that.
@@ -72,13 +72,19 @@ func (s *Session) setLockWatch(w *lockWatch) {
 
 // tellLockWatches comes before the client learns anything of the statement's position.
 func (s *Session) tellLockWatches() {
-	watches, ast := s.engine.lockWatches.all(), s.current.meant.AST
-	if len(watches) == 0 || s.current.previews || s.current.incidental {
+	if s.current.previews || s.current.incidental {
 		return
 	}
+	watches, ast := s.engine.lockWatches.all(), s.current.meant.AST
 	_, begins := ast.(*sqlparser.Begin)
 	_, locks := ast.(*sqlparser.LockTables)
 	mayBeWorker := begins || s.current.namesTable && !locks && !writesTables(ast)
+	if mayBeWorker {
+		s.noteReader()
+	}
+	if len(watches) == 0 {
+		return
+	}
 	_, isQuery := ast.(sqlparser.SelectStatement)
 	_, isSet := ast.(*sqlparser.Set)
 	isShown := (ast == nil || isQuery || isSet) && readsData(ast)
@@ -86,6 +92,9 @@ func (s *Session) tellLockWatches() {
 		isOwn := w.isOfProgram(s)
 		if isOwn && isShown && s.tx.Position() > w.position {
 			w.seenPast.Store(true)
+		}
+		if isOwn && begins && s.tx.sharesLocks && w != s.lockWatch {
+			w.shared.Store(true)
 		}
 		switch {
 		case !mayBeWorker, s.lastWrite > w.position: // in MySQL no worker could have written
@@ -106,6 +115,9 @@ func (s *Session) tellLockWatches() {
 
 // tellLocksOfWrite comes before the client learns of its write.
 func (s *Session) tellLocksOfWrite() {
+	if s.reader != nil {
+		s.reader.Wrote()
+	}
 	for _, w := range s.engine.lockWatches.all() {
 		if w.isOfProgram(s) && s.lastWrite > w.position {
 			w.seenPast.Store(true)
@@ -126,32 +138,33 @@ func (s admission) checkPassedLock() error {
 	return nil
 }
 
-// mayHaveMissedWorkers waits for the leader's last word. A table lock that only its holder has used is an ordinary one.
-func (w *lockWatch) mayHaveMissedWorkers(ctx context.Context) bool {
-	if w.tables == nil || !w.usedByHolder.Load() || w.usedByProgram.Load() {
-		return w.post.awaitWithdrawal(ctx)
-	}
-	ctx, cancel := context.WithTimeout(ctx, withdrawalPatience)
-	defer cancel()
-	w.post.awaitWithdrawal(ctx)
-	return false
-}
-
 // checkWorkers follows the release of a read lock. w may be nil.
-func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) error {
-	switch {
-	case w == nil:
-	case w.mayHaveMissedWorkers(ctx):
-		return errUnpostedLock
-	case w.tables == nil:
+func (s boundaries) checkWorkers(ctx *sql.Context, w *lockWatch) (err error) {
+	if w == nil {
+		return nil
+	}
+	isPassed, isForWorkers := w.passedByProgram.Load(), true
+	if w.tables == nil {
 		isForOthers := !w.usedByHolder.Load() && !w.usedByProgram.Load()
-		if w.passedByProgram.Load() || isForOthers && w.passedByOthers.Load() {
-			return errPassedLock
+		isPassed = isPassed || isForOthers && w.passedByOthers.Load()
+	} else {
+		// A table lock that its holder has used itself is an ordinary one, whatever else its program reads.
+		var isOvertaken bool
+		if !w.usedByHolder.Load() {
+			if isOvertaken, err = s.haveChanged(ctx, w.tables); err != nil && isPassed {
+				return err
+			}
 		}
-	case w.passedByProgram.Load() && !w.usedByHolder.Load(): // or else it is an ordinary table lock
-		if changed, err := s.haveChanged(ctx, w.tables); changed || err != nil {
-			return cmp.Or[error](err, errPassedLock)
-		}
+		isPassed, isForWorkers = isPassed && isOvertaken, isOvertaken || err != nil || w.shared.Load()
+	}
+	if isForWorkers && !isPassed {
+		return s.engine.checkElsewhere(ctx, w.post)
+	}
+	if w.post != nil { // so that the lock does not refuse the next snapshot of its program
+		s.engine.awaitBriefly(ctx, w.post.withdrawn)
+	}
+	if isPassed {
+		return errPassedLock
 	}
 	return nil
 }

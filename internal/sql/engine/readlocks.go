@@ -90,7 +90,7 @@ func (o *offeredLock) take() *readLock {
 }
 
 // offerReadLock publishes the position of the session's transaction.
-func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
+func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, id string) error {
 	view, err := s.tx.Share(ctx)
 	if err != nil {
 		return err
@@ -103,8 +103,12 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable) error {
 		lock.current = s.tx.joined
 	}
 	if s.lockWatch == nil {
-		post, err := s.postLock(ctx, lock.isGlobal())
-		if err != nil {
+		var post *lockPost
+		if note, isDue := s.newLockNote(id); isDue {
+			post = s.postLock(ctx, note)
+		}
+		if err := ctx.Err(); err != nil {
+			post.end()
 			view.Release()
 			return err
 		}

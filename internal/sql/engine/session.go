@@ -15,6 +15,7 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/access"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
 	"github.com/relaychain/relaychain/internal/sql/engine/namedlock"
 	"github.com/relaychain/relaychain/internal/sql/vcs"
@@ -74,6 +75,8 @@ type Session struct {
 	namedLocks namedLocks
 	// lockWatch is nil unless the session holds a read lock.
 	lockWatch *lockWatch
+	// reader is nil until the session has read as a worker of a dump might.
+	reader *repo.Reader
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.
 	released bool
 	prepared preparedStatements
@@ -176,6 +179,7 @@ func (s *Session) release() {
 	s.locks = nil
 	s.readLock.withdraw()
 	s.setLockWatch(nil)
+	s.closeReader()
 	s.endTransaction()
 	s.namedLocks.close()
 }

@@ -39,6 +39,8 @@ type transaction struct {
 	sharesLocks bool
 	// passedLock, unless nil, is a global read lock of its program whose position it does not share.
 	passedLock *lockWatch
+	// noted is the position of which the session's reader was told.
+	noted reflog.Position
 	// timer is set once the transaction outlives a statement.
 	timer *time.Timer
 }

@@ -1,28 +1,46 @@
 package server
 
 import (
-	"sync/atomic"
+	"context"
+	"errors"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
+	"github.com/relaychain/relaychain/internal/model/repo"
+	"github.com/relaychain/relaychain/internal/model/repo/repotest"
 )
 
-// Two elections leave a leader that never heard of the lock, as an outage does, and take no waiting.
-func TestATableLockThatALeaderMissedEndsWellAfterItsProgramReadsAnotherTable(t *testing.T) {
-	node := electingNode{newNode(t), new(atomic.Uint64)}
-	server := serve(t, Options{Node: node})
+// cutOffNode is a follower that is within its bound on staleness, and has no way to a leader.
+type cutOffNode struct{ *repotest.Node }
+
+var errNoLeader = errors.New("no way to the leader")
+
+func (cutOffNode) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
+	return repo.LockNews{}, errNoLeader
+}
+
+func (cutOffNode) CallRoll(context.Context, repo.RollOrder) (repo.Roll, error) {
+	return repo.Roll{}, errNoLeader
+}
+
+func TestSnapshotsAndLocksNeedNoLeader(t *testing.T) {
+	server := serve(t, Options{Node: cutOffNode{newNode(t)}})
 	holder, pooled := server.withTable(), server.connect("db")
-	holder.must("CREATE TABLE other (id INT PRIMARY KEY)")
-	unlockAfter := func(reads ...string) string {
-		holder.must("LOCK TABLES t READ", sumOfT)
-		node.term.Add(2)
-		pooled.must(reads...)
-		return holder.ask("UNLOCK TABLES")
+	holder.must("CREATE TABLE other (id INT PRIMARY KEY)", snapshot, sumOfT, "LOCK TABLES t READ", "UNLOCK TABLES")
+	holder.must("LOCK TABLES t READ", sumOfT)
+	pooled.must("SELECT * FROM other")
+	holder.must("UNLOCK TABLES", "FLUSH TABLES WITH READ LOCK")
+	pooled.must(snapshot, sumOfT)
+}
+
+func TestUnlockingFailsIfASnapshotElsewhereWentOnWithoutTheLeader(t *testing.T) {
+	node := newNode(t)
+	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: cutOffNode{node}})
+	holder, writer := here.withTable(), here.connectOtherProgram()
+	for _, lock := range []string{"FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"} {
+		holder.must(lock, sumOfT)
+		here.connect("db").must(snapshot)
+		writer.must("UPDATE t SET v = v + 1")
+		there.connect("db").must(snapshot)
+		holder.refused("UNLOCK TABLES", 1213, "another position")
 	}
-	require.Empty(t, unlockAfter())
-	answer := unlockAfter("SELECT * FROM other")
-	knownbug.Open(t, "pooled-table-lock-fails-in-outage", "could not be told", func(t require.TestingT) { assert.Empty(t, answer) })
 }

@@ -201,25 +201,47 @@ func TestALockOnTheWorkersNodeHidesNoneElsewhere(t *testing.T) {
 	}
 }
 
+// electingNode has lost a voter. led is the last term before the present one that had a leader.
 type electingNode struct {
 	*repotest.Node
-	term *atomic.Uint64
+	term, led *atomic.Uint64
 }
 
 func (n electingNode) PostLock(ctx context.Context, note repo.LockNote) (repo.LockNews, error) {
 	news, err := n.Node.PostLock(ctx, note)
-	news.Term = n.term.Load()
+	news.Term, news.PriorTerm = n.term.Load(), n.led.Load()
 	return news, err
 }
 
+func (n electingNode) CallRoll(ctx context.Context, order repo.RollOrder) (repo.Roll, error) {
+	roll, err := n.Node.CallRoll(ctx, order)
+	roll.LacksVoter = true
+	return roll, err
+}
+
+func (n electingNode) elect(terms uint64) {
+	n.led.Store(n.term.Load())
+	n.term.Add(terms)
+}
+
 func TestUnlockingFailsIfALeaderNeverHeardOfTheLock(t *testing.T) {
-	node := electingNode{newNode(t), new(atomic.Uint64)}
+	node := electingNode{newNode(t), new(atomic.Uint64), new(atomic.Uint64)}
 	holder := serve(t, Options{Node: node}).withTable()
 	for elections, answer := range []string{"^$", "^$", "^error 1213"} {
 		holder.must("FLUSH TABLES WITH READ LOCK", snapshot, sumOfT)
-		node.term.Add(uint64(elections))
+		for range elections {
+			node.elect(1)
+		}
 		assert.Regexp(t, answer, holder.ask("UNLOCK TABLES"))
 	}
+}
+
+func TestASplitVoteFailsNoDump(t *testing.T) {
+	node := electingNode{newNode(t), new(atomic.Uint64), new(atomic.Uint64)}
+	holder := serve(t, Options{Node: node}).withTable()
+	holder.must("FLUSH TABLES WITH READ LOCK")
+	node.elect(2)
+	holder.must("UNLOCK TABLES")
 }
 
 // laggingReplica shows an old view until a read asks for more.
@@ -285,11 +307,46 @@ func TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary(t *testing.T) {
 	knownbug.Open(t, "dump-program-by-pid", `"30"`, func(t require.TestingT) { require.Regexp(t, "^0$|error", answers) })
 }
 
-func TestAPlainReaderOnAnotherNodeReadsThePositionOfTheLock(t *testing.T) {
+func TestUnlockingFailsIfAPlainReaderOnAnotherNodeHasReadPastTheLock(t *testing.T) {
+	const global, ofTable = "FLUSH TABLES WITH READ LOCK", "LOCK TABLES t READ"
 	node := newNode(t)
 	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
-	writer, holder, worker := here.withTable(), here.connect("db"), there.connect("db")
-	holder.must("FLUSH TABLES WITH READ LOCK")
+	here.withTable().must("CREATE TABLE quiet (id INT)")
+	writer, holder := there.connectOtherProgram(), here.connect("db")
+	for _, dump := range []struct {
+		holder, worker string
+		isTorn         bool
+	}{
+		{global, "BEGIN", true},
+		{global, sumOfT, true},
+		{global, "SELECT v FROM t WHERE id = 1; COMMIT RELEASE", true},
+		{ofTable, "BEGIN", true},
+
+		{global, "SELECT 1; USE db", false},
+		{global, "BEGIN; UPDATE t SET v = v + 1; COMMIT; " + sumOfT, false},
+		{ofTable + "; " + sumOfT, sumOfT, false},
+		{"LOCK TABLES quiet READ", sumOfT, false},
+	} {
+		worker := there.connect("db")
+		worker.must(sumOfT)
+		writer.must("UPDATE t SET v = v + 1")
+		holder.must(strings.Split(dump.holder, "; ")...)
+		worker.must("BEGIN", sumOfT, "COMMIT")
+		writer.must("UPDATE t SET v = v + 1", sumOfT)
+		worker.must(strings.Split(dump.worker, "; ")...)
+		if answer := holder.ask("UNLOCK TABLES"); dump.isTorn {
+			assert.Regexp(t, "^error 1213: .*another position", answer, dump)
+		} else {
+			assert.Empty(t, answer, dump)
+		}
+	}
+}
+
+// The same bytes are those of mysqldump beside an application.
+func TestAWorkerInAnotherProcessReadsThePositionOfTheLock(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	holder, writer, worker := server.withTable(), server.connectOtherProgram(), server.connectOtherProgram()
+	holder.must("FLUSH TABLES WITH READ LOCK", sumOfT)
 	writer.must("UPDATE t SET v = 0")
 	answers := worker.ask("BEGIN") + worker.ask(sumOfT) + holder.ask("UNLOCK TABLES")
 	knownbug.Open(t, "parallel-dump-still-torn", `"0"`, func(t require.TestingT) { require.Regexp(t, "^30$|error", answers) })

@@ -113,6 +113,12 @@ func (v *voter) join(join protocol.Join) (start uint64, err error) {
 
 func (v *voter) AwaitLanding(context.Context) (repo.Landing, error) { return repo.Landing{}, nil }
 
+func (v *voter) CallRoll(context.Context, repo.RollOrder) (repo.Roll, error) {
+	return repo.Roll{}, errors.ErrUnsupported
+}
+
+func (v *voter) AnswerRoll(context.Context, repo.RollAnswer) error { return errors.ErrUnsupported }
+
 func (v *voter) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
 	return repo.LockNews{}, errors.ErrUnsupported
 }
