@@ -6,7 +6,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 ## The argument fails, or covers only a part
 
 - reboot-witnesses-lag: after two partial fixes, it shows a cost, and not that no fix exists. Waiting for every rostered follower is left, as for copies; one dead follower would then need `voter vouch` after each power loss. Where all joined by tokens, waiting for one that was in step costs less. Only the first of its three cases has an expected failure.
-- parallel-dump-still-torn: holds for another process on the lock's node, which has no expected failure. For the tested case, a plain `BEGIN` of the same program on another node, it shows only a cost. Such a `BEGIN` could ask the leader as a snapshot does, or `UNLOCK TABLES` could ask the nodes and fail without their answers.
 - dump-program-by-pid: holds for a read at another node, but not for the write that is tested. A primary could tell the leader which program wrote before it confirms, and a snapshot asks the leader already.
 - wait-misses-unproven-replica: holds only if nothing but a backup from before the first token is left. In the test the cluster's directory and the configuration survive, so a token could leave a mark there. Without `--dir`, a backup that shows tokens could need `--all-named` too; that case has no test.
 - skewed-promotions-stop-newer: holds once the clock is right again. While it is still fast, both groups could stop when their clocks are seen to differ; that case has no test. The expected failure in `reflog` asks `NextEpoch` for what its arguments cannot tell, so only the one in `roster` could notice a cure.

@@ -10,31 +10,39 @@ another replica, read half of a transaction. Nothing failed.
 
 **Cause.** The lock stops nobody, and only consistent snapshots on its node share its position.
 
-**Fix.** In part. A dump whose workers are connections of the locking process, and open consistent snapshots under a global lock, is of one state or fails, on any nodes.
-The leader hears of a lock before that is granted, and twice a second after. A snapshot asks it for its program's locks elsewhere, waits for
-their position, and gets error 1297 if it is past that (`engine/lockposts.go`). A new leader answers no snapshot for 1.5 s. If any leader may have
-answered the program without knowing of the lock, `UNLOCK TABLES` gets error 1213.
+**Fix.** In part. A dump whose workers are connections of the locking process is of one state or fails, on any nodes.
 
-On the lock's node, `UNLOCK TABLES` also gets that error if a possible worker has read past the lock (`engine/lockwatch.go`). If the holder of a global lock
-disconnects, its program's open transactions that have read past it get the error in its place.
+- The leader hears of a lock before that is granted, and twice a second after. A snapshot asks it for its program's locks elsewhere, waits for
+  their position, and gets error 1297 if it is past that (`engine/lockposts.go`). A follower goes on without the answer.
+- Each node remembers when each program last took which position (`repo.Readers`). `UNLOCK TABLES` has the leader put a roll call in the routes, and gets
+  error 1213 unless every follower that may have served during the lock vouches for it (`engine/rollcalls.go`). No read asks anybody for that.
+- A silent primary is not waited for, since a dump must outlast the loss of one. So a snapshot there needs the leader's answer, and the lock
+  fails if a primary is silent and some leader may have missed it.
+- On the lock's node, `UNLOCK TABLES` gets that error if a possible worker has read past the lock (`engine/lockwatch.go`). If the holder of a global lock
+  disconnects, its program's open transactions that have read past it get the error in its place.
 
-Still not noticed are workers on another node that say a plain `BEGIN` or are of another process. Neither are those of another process under a
-table lock, or under a global lock that its own program also uses: they look like any other reader. And nobody is told that a leader missed a lock if that
-ends without `UNLOCK TABLES`, or is a table lock under which only its holder has read on its node.
+Still not noticed are:
 
-**Test.** `TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused`, `TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock`,
+- workers of another process: on another node, under a table lock, or under a global lock that its own program also uses;
+- a plain `BEGIN` on a primary that falls silent before the roll call, or a read on a cut-off node by a bound looser than the node's own limit;
+- a worker elsewhere that said a plain `BEGIN` or could not ask the leader, if there is no roll call. That is so if the lock ends without
+  `UNLOCK TABLES`, or is a table lock that looks like an ordinary one on its node.
+
+**Test.** `TestUnlockingFailsIfAPlainReaderOnAnotherNodeHasReadPastTheLock`, seen to fail, `TestUnlockingAsksEveryNodeThatMayHaveHadAWorker`,
+`TestAWorkerOnAnotherNodeReadsThePositionOfTheLockOrIsRefused`, `TestAWorkerOnANodeThatLagsWaitsForThePositionOfTheLock`,
 `TestADumpThatIsSpreadOverNodesIsOfOneStateOrFails`, `TestUnlockingFailsIfAWorkerHasReadPastTheLock`,
-`TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects`, and the expected failure `TestAPlainReaderOnAnotherNodeReadsThePositionOfTheLock`.
+`TestAWorkerThatHasReadPastALockIsToldIfTheHolderDisconnects`, and the expected failure `TestAWorkerInAnotherProcessReadsThePositionOfTheLock`.
 
-**Cost.** A read lock, its `UNLOCK TABLES` and a consistent snapshot each take a call to the leader. Without an answer in 5 s, the snapshot and
-the global lock get error 1297, and a table lock is granted. `mysqldump`, drivers that name no process, and nodes that serve without proof
-ask nobody. A program that holds the global lock and reads on other connections for other reasons gets an error too.
+**Cost.** A read lock and a consistent snapshot each take a call to the leader. A global lock and its `UNLOCK TABLES` each take an answer from every node.
+For 33 s after a follower dies, by default, a global lock waits. A follower that stops, or a node that starts, while the lock is held fails the dump.
+`mysqldump`, drivers that name no process, and nodes that serve without proof ask nobody. A program that holds the global lock and reads on other
+connections for other reasons gets an error too, on any node.
 
 **Tried and failed.** Failing every `UNLOCK TABLES` whose lock was overtaken was weighed, and not built: it would fail each sound dump under writes.
+A snapshot that needs the leader [failed lone readers in an outage](pooled-table-lock-fails-in-outage.md).
 
-**Why plain readers on another node stay.** Such a reader on a node that lags sends what every query sends, to a node that has heard of nothing. To
-notice it, each read would have to ask the primaries, but a follower answers by itself. Or each lock would have to wait for all nodes, and for the
-bound on staleness of each that is down. MySQL's lock does not reach another replica either.
+**Why the cases on other nodes stay.** The lock's node sees the same as in an ordinary fault or under an ordinary table lock, and the worker's node the same
+as for any reader. Failing either [was a bug](silent-leader-fails-sound-dump.md) of its own.
 
 **Why the cases on the lock's own node stay.** One connection locks and reads table A. A write to A and B is confirmed at a primary. A connection of another
 process reads B on the lock's node, and the first unlocks. That is either `mysqldump` beside an application, or a script with a worker,

@@ -13,4 +13,4 @@
 
 **Test.** `TestUnlockingFailsIfALeaderNeverHeardOfTheLock`, seen to fail.
 
-**Cost.** An election that takes two terms fails the dumps that hold a lock.
+**Cost.** None, since [a split vote](split-vote-fails-sound-dump.md) no longer counts.
