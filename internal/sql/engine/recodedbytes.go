@@ -94,7 +94,8 @@ func isRecodedLiteral(node sqlparser.SQLNode) bool {
 func spellsRecodedBytes(node sqlparser.SQLNode) bool {
 	switch n := node.(type) {
 	case *sqlparser.ColumnDefinition:
-		if !hasNode(n.Type.Default, isRecodedLiteral) && !hasNode(n.Type.GeneratedExpr, isRecodedLiteral) {
+		if !hasNode(n.Type.Default, isRecodedLiteral) && !hasNode(n.Type.GeneratedExpr, isRecodedLiteral) &&
+			isASCII(strings.Join(n.Type.EnumValues, "")) {
 			return false
 		}
 		typ, err := types.ColumnTypeToType(&n.Type)

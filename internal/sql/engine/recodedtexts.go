@@ -13,6 +13,7 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
@@ -88,7 +89,7 @@ func (u recodedUses) inInsert(ctx *sql.Context, insert *plan.InsertInto) {
 func (u recodedUses) inExpression(ctx *sql.Context, e sql.Expression, column sql.Type) {
 	switch e := e.(type) {
 	case *expression.BindVar:
-		if use, recoded := u[e.Name]; recoded && column != nil && (scalar.HasCollation(column) || types.IsJSON(column)) {
+		if use, recoded := u[e.Name]; recoded && isOfTexts(column) {
 			u[e.Name] = max(use, asText)
 		} else if recoded {
 			u[e.Name] = otherwise
@@ -98,7 +99,8 @@ func (u recodedUses) inExpression(ctx *sql.Context, e sql.Expression, column sql
 	case *expression.Wrapper, expression.Tuple:
 	case *expression.SetField, *expression.Like, expression.Comparer:
 		column = nil
-		if field, ok := e.Children()[0].(*expression.GetField); ok {
+		// Bytes among the items of a list would have all of them compared as bytes.
+		if field, ok := e.Children()[0].(*expression.GetField); ok && !transform.InspectExpr(ctx, e.Children()[1], isOfBytes) {
 			column = field.Type(ctx)
 		}
 	default:
@@ -107,4 +109,8 @@ func (u recodedUses) inExpression(ctx *sql.Context, e sql.Expression, column sql
 	for _, child := range e.Children() {
 		u.inExpression(ctx, child, column)
 	}
+}
+
+func isOfTexts(column sql.Type) bool {
+	return column != nil && !functions.IsBytes(column) && (scalar.HasCollation(column) || types.IsJSON(column))
 }

@@ -51,3 +51,18 @@ func TestALatin1ClientWritesTextsBesideBinaryColumns(t *testing.T) {
 	}
 	judge.expect("SELECT s, HEX(b) FROM words ORDER BY id", "à,NULL; è,C3A8; ü,FF")
 }
+
+func TestALatin1TextIsRefusedAmongBytesAndAsABinaryMember(t *testing.T) {
+	server := serve(t, Options{Node: newNode(t)})
+	judge := server.withTable()
+	judge.must("CREATE TABLE words (s VARCHAR(9), b VARBINARY(9), e ENUM('é', 'x') CHARACTER SET binary)",
+		"INSERT INTO words VALUES ('é', 'b', 'x')")
+	c, _ := server.dialRaw(t, latin1Collation)
+	for _, statement := range []string{
+		"UPDATE words SET s = 'hit' WHERE s IN ('\xe9', b)", "UPDATE words SET e = '\xe9'", "INSERT INTO words (e) VALUES ('\xe9')",
+		"CREATE TABLE members (e ENUM('\xe9') CHARACTER SET binary)",
+	} {
+		assert.Equal(t, "error 1235 42000", c.query(statement), statement)
+	}
+	judge.expect("SELECT s, e FROM words", "é,x")
+}

@@ -7,6 +7,9 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/types"
+
+	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
+	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
 var byteFunctions = []string{
@@ -18,7 +21,9 @@ var byteFunctions = []string{
 func IsByteFunction(name string) bool { return slices.Contains(byteFunctions, strings.ToLower(name)) }
 
 // IsBytes reports whether a type takes a text as its bytes.
-func IsBytes(t sql.Type) bool { return types.IsBinaryType(t) && !types.IsJSON(t) || types.IsBit(t) }
+func IsBytes(t sql.Type) bool {
+	return types.IsBinaryType(t) && !types.IsJSON(t) || types.IsBit(t) || coerce.IsMember(t) && scalar.TextCollation(t) == sql.Collation_binary
+}
 
 // GoesByBytes reports whether an expression, apart from its children, could tell that a text has been recoded.
 func GoesByBytes(ctx *sql.Context, e sql.Expression) bool {
