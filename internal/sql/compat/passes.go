@@ -87,7 +87,7 @@ func passes(extension func(name string) hook.Correction) []hook.Correction {
 		typing.JSONType(),
 		planning.LargeLimits(),
 		functions.LastInsertID(),
-		functions.LoadedBytes(),
+		functions.LoadedVariables(),
 		syntax.Locking(),
 		naming.LongUnions(),
 		syntax.Members(),

@@ -35,6 +35,9 @@ func (s *Session) Text() string { return s.current.meant.Text }
 // Fail implements limits.Session.
 func (s *Session) Fail(err error) { s.current.failLater(err) }
 
+// Catalog implements hook.Session.
+func (s *Session) Catalog() sql.Catalog { return s.engine.gms.Analyzer.Catalog }
+
 // SetUserVariable implements sql.Session.
 func (s *Session) SetUserVariable(ctx *sql.Context, name string, value any, t sql.Type) error {
 	name = syntax.VariableName(name)

@@ -35,6 +35,8 @@ type Rows struct {
 	records *records
 	// isLatin1 says that each field is yet to be recoded, if it is a text.
 	isLatin1 bool
+	// variableType is that of the variables which take fields.
+	variableType sql.Type
 	// readAsBytes has the lower-case names of the variables whose bytes matter to the SET clause.
 	readAsBytes map[string]bool
 	// targets says where each field of a line goes.
@@ -116,7 +118,7 @@ func (r *Rows) takesBytes(t target) bool {
 	return t.variable == "" && functions.IsBytes(r.node.DestSch[t.column].Type)
 }
 
-func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
+func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) (err error) {
 	schema := r.node.DestSch
 	var defaulted []int
 	for _, set := range ast.SetExprs {
@@ -147,6 +149,9 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) error {
 	for i, name := range ast.Columns {
 		if variable, ok := r.node.UserVars[i].(*expression.SetField); ok {
 			r.targets = append(r.targets, target{variable: variable.LeftChild.(*expression.UserVar).Name})
+			if r.variableType, err = functions.LoadedType(ctx, r.node.Charset); err != nil {
+				return err
+			}
 		} else {
 			addColumn(schema.IndexOfColName(name.String()))
 		}
@@ -300,7 +305,7 @@ func (r *Rows) take(ctx *sql.Context, target target, text string, f field, whole
 		f.start, f.end = 0, int32(len(text))
 	}
 	if target.variable != "" {
-		return ctx.SetUserVariable(ctx, target.variable, f.value(text), types.ApproximateTypeFromValue(f.value(text)))
+		return ctx.SetUserVariable(ctx, target.variable, f.value(text), r.variableType)
 	}
 	if r.node.DestSch[target.column].Generated != nil {
 		return nil

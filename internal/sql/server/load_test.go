@@ -9,8 +9,6 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestLoadData(t *testing.T) {
@@ -163,6 +161,14 @@ func TestALoadedVariableIsComparedWithoutCase(t *testing.T) {
 	c.must("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci", "CREATE TABLE l (a INT, b INT, c INT, note VARCHAR(9))",
 		"LOAD DATA LOCAL INFILE 'Reader::capitals' INTO TABLE l (@on, @note) SET a = @on = 'true', "+
 			"b = CASE @on WHEN 'true' THEN 1 ELSE 0 END, c = @on LIKE 't%', note = NULLIF(@note, 'null')")
-	row := c.ask("SELECT * FROM l")
-	knownbug.Open(t, "loaded-variable-heeds-case", `"0,0,0,Null"`, func(t require.TestingT) { assert.Equal(t, "1,1,1,NULL", row) })
+	assert.Equal(t, "1,1,1,NULL", c.ask("SELECT * FROM l"))
+	assert.Equal(t, "1", c.ask("SELECT @on = 'true'"))
+
+	c = server.connect("folded")
+	c.must("CREATE DATABASE exact COLLATE utf8mb4_0900_bin", "USE exact")
+	for charset, want := range map[string]string{"": "0,9", "CHARACTER SET latin1": "1,9", "CHARACTER SET utf8mb4": "1,9"} {
+		c.must("DELETE FROM folded.l", "SET @on = NULL", "LOAD DATA LOCAL INFILE 'Reader::capitals' INTO TABLE folded.l "+charset+
+			" (@on, note) SET a = @on = 'true', b = LEAST(@on, 9)")
+		assert.Equal(t, want, c.ask("SELECT a, b FROM folded.l"), charset)
+	}
 }

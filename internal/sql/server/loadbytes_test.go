@@ -9,9 +9,6 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
@@ -75,7 +72,9 @@ func TestBytesHeedCaseInLikeAndAreANumberBetweenNumbers(t *testing.T) {
 		"LOAD DATA LOCAL INFILE 'Reader::compared' INTO TABLE l CHARACTER SET binary (@word, @n) "+
 			"SET a = @word LIKE 'y%', b = @n BETWEEN 2 AND 20")
 	for _, query := range []string{"SELECT a, b FROM l", "SELECT CAST(word AS BINARY) LIKE 'y%', n BETWEEN 2 AND 20 FROM s"} {
-		row := c.ask(query)
-		knownbug.Open(t, "cast-to-binary-like-ignores-case", `"1,0"`, func(t require.TestingT) { assert.Equal(t, "0,1", row, query) })
+		assert.Equal(t, "0,1", c.ask(query), query)
 	}
+	c.must("SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci")
+	assert.Equal(t, "0,0,0,1,1", c.ask("SELECT UNHEX(HEX(word)) LIKE 'y%', 'yes' LIKE (SELECT x'596573'), x'596573' = 'yes', "+
+		"word COLLATE utf8mb4_0900_ai_ci LIKE UNHEX('7925'), 5 BETWEEN 2 AND n FROM s"))
 }

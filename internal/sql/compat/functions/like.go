@@ -23,9 +23,9 @@ func Like() hook.Correction {
 // noEscape is in no pattern.
 const noEscape rune = -1
 
-func matchEachPattern(_ *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+func matchEachPattern(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	if like, ok := e.(*expression.Like); ok {
-		return &patternMatch{Like: like}, transform.NewTree, nil
+		return &patternMatch{Like: like, isDefined: hook.IsDefining(ctx)}, transform.NewTree, nil
 	}
 	return e, transform.SameTree, nil
 }
@@ -34,10 +34,23 @@ func matchEachPattern(_ *sql.Context, e sql.Expression) (sql.Expression, transfo
 type patternMatch struct {
 	*expression.Like
 	pattern *wildcards
+	// isDefined marks one in a table's definition: see hook.IsDefining.
+	isDefined bool
 }
 
 func (m *patternMatch) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.Expression, error) {
-	return &patternMatch{Like: expression.NewLike(children[0], children[1], m.Escape).(*expression.Like)}, nil
+	return &patternMatch{Like: expression.NewLike(children[0], children[1], m.Escape).(*expression.Like), isDefined: m.isDefined}, nil
+}
+
+// collation is binary for a query that has bytes on either side. Package derive has made a text of any that yield to one.
+func (m *patternMatch) collation(ctx *sql.Context) sql.CollationID {
+	if !m.isDefined && (scalar.IsBytes(m.LeftChild.Type(ctx)) || scalar.IsBytes(m.RightChild.Type(ctx))) {
+		return sql.Collation_binary
+	}
+	left, ofLeft := sql.GetCoercibility(ctx, m.LeftChild)
+	right, ofRight := sql.GetCoercibility(ctx, m.RightChild)
+	collation, _ := scalar.Stronger(left, ofLeft, right, ofRight)
+	return collation
 }
 
 func (m *patternMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
@@ -54,9 +67,7 @@ func (m *patternMatch) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 		return nil, err
 	}
 	if m.pattern == nil || pattern != m.pattern.text || escape != m.pattern.escape {
-		left, ofLeft := sql.GetCoercibility(ctx, m.LeftChild)
-		right, ofRight := sql.GetCoercibility(ctx, m.RightChild)
-		collation, _ := scalar.Stronger(left, ofLeft, right, ofRight)
+		collation := m.collation(ctx)
 		next := &wildcards{
 			pattern,
 			escape,

@@ -128,6 +128,8 @@ type Session interface {
 	TakeResultNotes() *ResultNotes
 	// ViewMentions reports whether a view that the statement reads has some lower-case text in its definition.
 	ViewMentions(text string) bool
+	// Catalog has the databases and tables as the running statement sees them.
+	Catalog() sql.Catalog
 	// PlanAgain keeps the views that are read until done is called from counting against the statement twice.
 	PlanAgain() (done func())
 }

@@ -130,7 +130,8 @@ func hexBeside(ctx *sql.Context, e, other sql.Expression) sql.Expression {
 		return marked.Expression
 	}
 	bytes, _ := literal.Value().([]byte)
-	if types.IsTextOnly(other.Type(ctx)) && utf8.Valid(bytes) &&
+	tiesWithText := plantree.IsOfType[*expression.Literal](other) && !hook.IsDefining(ctx) // and then bytes win
+	if types.IsTextOnly(other.Type(ctx)) && utf8.Valid(bytes) && !tiesWithText &&
 		scalar.TextCollation(other.Type(ctx)).CharacterSet() == sql.CharacterSet_utf8mb4 { // whose collation it takes
 		return expression.NewLiteral(string(bytes), types.CreateLongText(scalar.TextCollation(other.Type(ctx))))
 	}

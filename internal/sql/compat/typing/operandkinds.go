@@ -49,6 +49,11 @@ func castOperands(ctx *sql.Context, e sql.Expression) (sql.Expression, transform
 			return castChildren(ctx, e, 1,
 				func(typ sql.Type) bool { return isMisspelt(typ) || coerce.IsBinary(typ) }, types.LongText)
 		}
+	case *expression.Between:
+		if slices.ContainsFunc(e.Children(), func(operand sql.Expression) bool { return isComputedBytes(ctx, operand) }) &&
+			!hook.IsDefining(ctx) {
+			return byParts(ctx, e, castOperands, AllOf, boundsOf(e))
+		}
 	case *plan.InSubquery, *expression.InTuple, *expression.HashInTuple:
 	case expression.Comparer:
 		if plantree.IsOfType[*expression.NullSafeEquals](e) {
