@@ -25,6 +25,15 @@ func TestANewFormulaComputesWhatAQueryDoes(t *testing.T) {
 		"DATETIME AS (LEAST(day, '2023-12-31 23:59:59'))": "2023-12-31 00:00:00",
 		"TEXT AS (LEAST(day, s))":                         "2023-12-31",
 		"TEXT AS (GREATEST(at, day, '2025-12-31'))":       "2025-12-31 00:00:00",
+		"YEAR AS (d + 2018.2)":                            "2020",
+		"YEAR DEFAULT (LEFT(s, 4) + 0)":                   "2023",
+		"TEXT AS (CONCAT(IF(d, 3.3, price)))":             "3.3",
+		"TEXT AS (IF(d = 0, 'x', IF(d, 0, price)))":       "0",
+		"TEXT AS (CONCAT(IFNULL(f, 0), ' kg'))":           "0.10000000149011612 kg",
+		"JSON AS (JSON_OBJECT(price, 1))":                 `{"1.50": 1}`,
+		"TEXT AS (SEC_TO_TIME(price))":                    "00:00:01.50",
+		"INT AS (BINARY LEFT(s, 2) BETWEEN 2 AND 30)":     "1",
+		"INT AS (UNHEX(CONCAT('C3A9', 31)) LIKE '_1')":    "0",
 		"YEAR AS (FLOOR(d + 2018.2))":                     "2020",
 		"DOUBLE AS (COALESCE(NULL, f))":                   "0.10000000149011612",
 		"TEXT AS (CONCAT(IF(d, 3.30, price)))":            "3.30",
@@ -42,15 +51,14 @@ func TestANewFormulaComputesWhatAQueryDoes(t *testing.T) {
 	compattest.Run(t, nil, cases...)
 }
 
-func TestAFormulaWithNoSpellingOfAQuerysValueIsRefused(t *testing.T) {
-	cases := []compattest.Case{{
-		Setup: []string{"CREATE TABLE t (day DATE, n INT, v DATE AS (day + INTERVAL n DAY))"},
-		Query: "ALTER TABLE t MODIFY n DOUBLE", Want: "error: 1235", Refused: true,
-	}}
-	for _, formula := range []string{
-		"YEAR AS (d + 2018.2)", "TEXT AS (CONCAT(IF(d, 3.3, price)))", "JSON AS (JSON_OBJECT(price, 1))", "TEXT AS (SEC_TO_TIME(price))",
-	} {
-		cases = append(cases, compattest.Case{Query: formulaInputs + formula + ")", Want: "error: 1235", Refused: true})
-	}
-	compattest.Run(t, nil, cases...)
+func TestAnAddedFormulaHeedsThePlacesOfItsTablesFloats(t *testing.T) {
+	compattest.Run(t, []string{
+		formulaInputs + "INT)", formulaRow, "ALTER TABLE t ADD a TEXT AS (CONCAT(IFNULL(price, 0)))",
+		"ALTER TABLE t ADD b TEXT AS (SEC_TO_TIME(price)) STORED", "ALTER TABLE t ADD CHECK (IFNULL(f, 0) NOT LIKE '0.1')",
+	}, compattest.Case{Query: "SELECT a, b FROM t", Want: "1.50,00:00:01.50"})
+}
+
+func TestANewTypeThatNeedsAnotherSpellingOfAFormulaIsRefused(t *testing.T) {
+	compattest.Run(t, []string{"CREATE TABLE t (day DATE, n INT, v DATE AS (day + INTERVAL n DAY))"},
+		compattest.Case{Query: "ALTER TABLE t MODIFY n DOUBLE", Want: "error: 1235", Refused: true})
 }

@@ -218,7 +218,9 @@ func TestAChosenFloatIsSpeltWithTheDigitsOfItsDouble(t *testing.T) {
 		compattest.Case{Query: "SELECT CONCAT(COALESCE(NULL, f)), LENGTH(LEAST(f, 1)) FROM t", Want: "0.10000000149011612,19"},
 		compattest.Case{Query: "SELECT IF(f, IFNULL(f, 0), 'none') FROM t", Want: "0.10000000149011612"},
 		compattest.Case{Query: "SELECT IFNULL(f, 0), CONCAT(f), CONCAT(IF(f, f, f)), CONCAT(IFNULL(price, 0)) FROM t", Want: "0.1,0.1,0.1,0.10"},
-		compattest.Case{Query: "ALTER TABLE t ADD v TEXT AS (CONCAT(IFNULL(f, 0)))", Want: "error: 1235", Refused: true})
+		compattest.Case{
+			Setup: []string{"ALTER TABLE t ADD v TEXT AS (CONCAT(IFNULL(f, 0)))"}, Query: "SELECT v FROM t", Want: "0.10000000149011612",
+		})
 }
 
 func TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre(t *testing.T) {

@@ -42,11 +42,16 @@ type storedExpression struct {
 }
 
 func (e storedExpression) checkValues(ctx *sql.Context, l *layout.Layout) error {
+	return tabledef.CheckValues(ctx, boundedColumns(l), e.text, e.to)
+}
+
+// boundedColumns are the plain ones, with the places of their floats.
+func boundedColumns(l *layout.Layout) sql.Schema {
 	columns := l.PlainColumns()
 	for i, column := range columns {
 		column.Extra = string(l.Columns[i].Bounds)
 	}
-	return tabledef.CheckValues(ctx, columns, e.text, e.to)
+	return columns
 }
 
 func expressionsOf(l *layout.Layout) (found []storedExpression) {
@@ -54,7 +59,7 @@ func expressionsOf(l *layout.Layout) (found []storedExpression) {
 		return nil
 	}
 	for _, column := range l.Columns {
-		if column.Generated || strings.HasPrefix(column.Default, "(") {
+		if hasExpression(column) {
 			found = append(found, storedExpression{column.Default, column.Codec.Type})
 		}
 	}
@@ -64,24 +69,28 @@ func expressionsOf(l *layout.Layout) (found []storedExpression) {
 	return found
 }
 
-// asShown gives a stored expression as the running statement is to see it: see tabledef.WithOrdinaryCases.
-func (t *Table) asShown(ctx *sql.Context, l *layout.Layout, text string) string {
+func hasExpression(column layout.Column) bool {
+	return column.Generated || strings.HasPrefix(column.Default, "(")
+}
+
+// asShown gives a stored expression as the running statement is to see it: see tabledef.AsComputed.
+func (t *Table) asShown(ctx *sql.Context, l *layout.Layout, e storedExpression) string {
 	if !isShowing(ctx) {
-		return text
+		return e.text
 	}
-	columns := l.PlainColumns()
+	columns := boundedColumns(l)
 	for _, column := range columns {
 		column.Source = t.name // which an older text may have before them
 	}
-	return tabledef.WithOrdinaryCases(ctx, columns, text)
+	return tabledef.AsComputed(ctx, columns, e.text, e.to)
 }
 
 // shownSchema is the layout's, with its expressions asShown.
 func (t *Table) shownSchema(ctx *sql.Context, l *layout.Layout) sql.Schema {
 	schema := l.Schema(t.database, t.name)
 	for i, column := range schema {
-		if value := cmp.Or(column.Generated, column.Default); value != nil {
-			*value = *sql.NewUnresolvedColumnDefaultValue(t.asShown(ctx, l, l.Columns[i].Default))
+		if value := cmp.Or(column.Generated, column.Default); value != nil && hasExpression(l.Columns[i]) {
+			*value = *sql.NewUnresolvedColumnDefaultValue(t.asShown(ctx, l, storedExpression{l.Columns[i].Default, column.Type}))
 		}
 	}
 	return layout.InSessionZone(ctx, schema)

@@ -57,35 +57,56 @@ func TestAFormulaKeepsTheValueThatEarlierReleasesGave(t *testing.T) {
 	}
 }
 
+// withOlderFormula has a table t, whose column v has a formula in the spelling of an earlier release.
+func withOlderFormula(t *testing.T, typ, formula string) *session {
+	s := newFixture(t).open(chunk.Addr{})
+	s.must("CREATE TABLE t (kind TEXT COLLATE utf8mb4_0900_ai_ci, day DATE, d DOUBLE, f FLOAT, v " + typ + " AS (NULL) STORED)")
+	s.redefineAsBefore("t", withFormula("v", formula))
+	return s
+}
+
+const olderRow = " (kind, day, d, f) VALUES ('straße', '2024-01-01', 2.5, 0.1)"
+
+// shownFormula is that of v.
+func (s *session) shownFormula() string {
+	_, rest, _ := strings.Cut(s.showCreate("t"), "GENERATED ALWAYS AS ")
+	formula, _, _ := strings.Cut(rest, " STORED")
+	return formula
+}
+
+func TestAnOlderFormulaIsShownAsWhatItComputesAndItsCopiesAgree(t *testing.T) {
+	for _, c := range []struct{ typ, formula, want string }{
+		{"DATE", "day + INTERVAL d DAY", "2024-01-04"},
+		{"TEXT", "CONCAT(IFNULL(f, 0), ' kg')", "0.1 kg"},
+		{"YEAR", "d + 2018.2", "2021"},
+	} {
+		s := withOlderFormula(t, c.typ, c.formula)
+		s.must("INSERT INTO t" + olderRow)
+		assert.Equal(t, c.want+","+c.want, s.ask("SELECT CONCAT(v), CONCAT("+s.shownFormula()+") FROM t"))
+
+		dump := s.showCreate("t")
+		s.must("CREATE TABLE twin LIKE t", "DROP TABLE t", dump, "INSERT INTO t"+olderRow, "INSERT INTO twin"+olderRow)
+		assert.Equal(t, c.want+","+c.want, s.ask("SELECT CONCAT(t.v), CONCAT(twin.v) FROM t, twin"))
+	}
+}
+
 func TestAnOlderFormulaStoresWhatAQueryComputesOrRefusesTheRow(t *testing.T) {
-	for _, formula := range []string{"CASE kind WHEN 'strasse' THEN 'street' ELSE kind END", "day + INTERVAL d DAY"} {
-		s := newFixture(t).open(chunk.Addr{})
-		s.must("CREATE TABLE t (kind TEXT COLLATE utf8mb4_0900_ai_ci, day DATE, d DOUBLE, v TEXT AS (NULL) STORED)")
-		s.redefineAsBefore("t", withFormula("v", formula))
-		s.ask("INSERT INTO t (kind, day, d) VALUES ('straße', '2024-01-01', 2.5)")
+	for _, formula := range []string{"CASE kind WHEN 'strasse' THEN 'street' ELSE kind END", "LEAST(day, '2023-12-31 23:59:59')"} {
+		s := withOlderFormula(t, "TEXT", formula)
+		if answer := s.ask("INSERT INTO t" + olderRow); answer != "1 affected" {
+			require.Contains(t, answer, "(errno 1235)")
+			require.Contains(t, answer, "formula")
+		}
 		knownbug.Open(t, "older-formula-differs-from-query", "Not equal", func(t require.TestingT) {
-			assert.Equal(t, s.ask("SELECT "+formula+" FROM t"), s.ask("SELECT v FROM t"))
+			assert.Equal(t, s.ask("SELECT "+s.shownFormula()+" FROM t"), s.ask("SELECT v FROM t"))
 		})
 	}
 }
 
-func TestAnOlderTableThatSpellsAFloatLoadsFromItsOwnDefinition(t *testing.T) {
-	s := newFixture(t).open(chunk.Addr{})
-	s.must("CREATE TABLE t (f FLOAT, v VARCHAR(60) AS (NULL))")
-	s.redefineAsBefore("t", withFormula("v", "CONCAT(IFNULL(f, 0), ' kg')"))
-	definition := strings.TrimPrefix(s.ask("SHOW CREATE TABLE t"), "t,")
-	s.must("DROP TABLE t")
-	answer := s.ask(definition)
-	knownbug.Open(t, "float-formula-no-longer-loads", "with other places", func(t require.TestingT) {
-		assert.Equal(t, "0", s.ask("SELECT COUNT(*) FROM t"), answer)
-	})
-}
-
 func TestAnIndexedFormulaWithAFloatIntervalTakesHalfADay(t *testing.T) {
 	s := newFixture(t).open(chunk.Addr{})
-	s.must("CREATE TABLE t (id INT PRIMARY KEY, day DATETIME, f FLOAT, v DATETIME AS (day + INTERVAL f DAY), KEY (v))")
-	answer := s.ask("INSERT INTO t (id, day, f) VALUES (1, '2024-01-01', 0.5)")
-	knownbug.Open(t, "float-formula-no-longer-loads", "cannot hold the key", func(t require.TestingT) {
-		assert.Equal(t, "1 affected", answer)
-	})
+	s.must("CREATE TABLE t (id INT PRIMARY KEY, day DATE DEFAULT '2024-01-10', f FLOAT, v DATE AS (day + INTERVAL f DAY), KEY (v))",
+		"INSERT INTO t (id, f) VALUES (1, 0.5), (2, 1.5), (3, 2.5), (4, -2.5), (5, 0.6)")
+	assert.Equal(t, "10; 12; 12; 8; 11", s.ask("SELECT DAY(v) FROM t ORDER BY id"))
+	assert.Equal(t, "2 affected", s.ask("DELETE FROM t WHERE v = '2024-01-12'"))
 }

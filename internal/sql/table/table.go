@@ -203,7 +203,8 @@ func (t *Table) GetChecks(ctx *sql.Context) (checks []sql.CheckDefinition, err e
 	l := t.currentLayout()
 	for _, check := range l.Message.Checks {
 		checks = append(checks, sql.CheckDefinition{
-			Name: check.Name, CheckExpression: t.asShown(ctx, l, check.Expression), Enforced: check.Enforced, IsNotValid: check.NotValid,
+			Name: check.Name, CheckExpression: t.asShown(ctx, l, storedExpression{text: check.Expression}),
+			Enforced: check.Enforced, IsNotValid: check.NotValid,
 		})
 	}
 	return checks, nil

@@ -84,7 +84,7 @@ func newBinary(ctx *sql.Context, e sql.Expression) sql.Expression {
 	return expression.NewBinary(e)
 }
 
-// Cast is what CAST makes of an expression, for a DATE, a DATETIME, a TIME, a DECIMAL or a DOUBLE.
+// Cast is what CAST makes of an expression, for a DATE, a DATETIME, a TIME, a DECIMAL, a FLOAT or a DOUBLE.
 func Cast(ctx *sql.Context, e sql.Expression, to sql.Type) (sql.Expression, error) {
 	places, known := coerce.Places(to)
 	if !known {
@@ -100,6 +100,8 @@ func Cast(ctx *sql.Context, e sql.Expression, to sql.Type) (sql.Expression, erro
 	case types.IsDecimal(to):
 		exact := to.(sql.DecimalType)
 		return castTarget{name: "decimal", length: int(exact.Precision()), places: int(exact.Scale())}.of(ctx, e)
+	case to == types.Float32:
+		return castTarget{name: "float", length: -1, places: -1}.of(ctx, e)
 	}
 	return castTarget{name: "double", length: -1, places: -1}.of(ctx, e)
 }

@@ -3,12 +3,16 @@ package functions
 import (
 	"slices"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
+	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/calendar"
+	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
@@ -17,26 +21,71 @@ import (
 func SpellAsInQuery(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
 	var spelt sql.Expression
 	var err error
-	if call, ours := e.(*FormulaCall); ours && (call.Name == "least" || call.Name == "greatest") {
-		spelt, err = call.overDatesOfOneType(ctx)
-	} else if ours {
-		spelt, err = call.overRoundedCounts(ctx)
-	} else if isCallOf(e, "coalesce") {
-		spelt, err = overFloatsAlone(ctx, e.Children())
+	switch e := e.(type) {
+	case *FormulaCall:
+		if e.Name == "least" || e.Name == "greatest" {
+			spelt, err = e.overDatesOfOneType(ctx)
+		} else {
+			spelt, err = e.overCounts(ctx, roundedToEven)
+		}
+	case *expression.Between:
+		spelt, err = betweenDigits(ctx, e)
+	case *expression.Like:
+		spelt, err = likeBytes(ctx, e)
+	default:
+		if isCallOf(e, "coalesce") {
+			spelt, err = overFloatsAlone(ctx, e.Children())
+		}
 	}
+	return unlessNil(e, spelt, err)
+}
+
+// SpellCountsAsStored is the reverse of SpellAsInQuery for the floats that a call reads as integers.
+func SpellCountsAsStored(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+	call, ours := e.(*FormulaCall)
+	if !ours {
+		return e, transform.SameTree, nil
+	}
+	spelt, err := call.overCounts(ctx, roundedAway)
+	return unlessNil(e, spelt, err)
+}
+
+func unlessNil(e, spelt sql.Expression, err error) (sql.Expression, transform.TreeIdentity, error) {
 	if spelt == nil {
 		return e, transform.SameTree, err
 	}
 	return spelt, transform.NewTree, err
 }
 
+// roundedToEven is IF(MOD(ABS(x), 2) - 0.5, ROUND(x), TRUNCATE(x, 0)). Dolt's ROUND takes a half away from zero, and has to
+// give the same key for an index.
+func roundedToEven(ctx *sql.Context, x sql.Expression) (_ sql.Expression, err error) {
+	call := func(name string, args ...sql.Expression) (e sql.Expression) {
+		if err == nil {
+			e, err = BuiltIn(ctx, name, args...)
+		}
+		return e
+	}
+	half := expression.NewLiteral(apd.New(5, -1), types.MustCreateDecimalType(2, 1))
+	fromHalf := call(Operators[sqlparser.MinusStr].Names, call("mod", call("abs", x), whole(2)), half)
+	rounded := call("if", fromHalf, call("round", x), call("truncate", x, whole(0)))
+	return rounded, err
+}
+
+func whole(n int8) sql.Expression { return expression.NewLiteral(n, types.Int8) }
+
+// roundedAway makes a count whole as a table's definition does.
+func roundedAway(ctx *sql.Context, x sql.Expression) (sql.Expression, error) {
+	return Cast(ctx, x, types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, 0))
+}
+
 // These give nil for a call that stays as it is.
 
-func (c *FormulaCall) overRoundedCounts(ctx *sql.Context) (_ sql.Expression, err error) {
+func (c *FormulaCall) overCounts(ctx *sql.Context, round func(*sql.Context, sql.Expression) (sql.Expression, error)) (_ sql.Expression, err error) {
 	args, changed := slices.Clone(c.args), false
 	for _, i := range c.counts {
 		if IsFloatWithFraction(ctx, args[i]) {
-			if args[i], err = builtIn(ctx, "round", args[i]); err != nil {
+			if args[i], err = round(ctx, args[i]); err != nil {
 				return nil, err
 			}
 			changed = true
@@ -46,6 +95,37 @@ func (c *FormulaCall) overRoundedCounts(ctx *sql.Context) (_ sql.Expression, err
 		return nil, nil
 	}
 	return c.WithChildren(ctx, args...)
+}
+
+// betweenDigits has bytes beside a number read as its digits.
+func betweenDigits(ctx *sql.Context, between *expression.Between) (_ sql.Expression, err error) {
+	operands := between.Children()
+	isNumber := func(e sql.Expression) bool { return types.IsNumber(e.Type(ctx)) }
+	isBytes := func(e sql.Expression) bool { return scalar.IsBytes(e.Type(ctx)) && !scalar.IsLiteralValue(e) }
+	if !slices.ContainsFunc(operands, isNumber) || !slices.ContainsFunc(operands, isBytes) {
+		return nil, nil
+	}
+	for i, operand := range operands {
+		if isBytes(operand) {
+			if operands[i], err = BuiltIn(ctx, Operators[sqlparser.PlusStr].Names, operand, whole(0)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return between.WithChildren(ctx, operands...)
+}
+
+// likeBytes keeps computed bytes from yielding to a constant text.
+func likeBytes(ctx *sql.Context, like *expression.Like) (sql.Expression, error) {
+	sides := like.Children()
+	for i, side := range sides {
+		if scalar.IsBytes(side.Type(ctx)) && !scalar.IsLiteralValue(side) && plantree.IsOfType[*expression.Literal](sides[1-i]) &&
+			(&patternMatch{Like: like, isDefined: true}).collation(ctx) != sql.Collation_binary {
+			sides[i] = expression.NewBinary(side)
+			return like.WithChildren(ctx, sides...)
+		}
+	}
+	return nil, nil
 }
 
 func (c *FormulaCall) overDatesOfOneType(ctx *sql.Context) (_ sql.Expression, err error) {
@@ -68,7 +148,7 @@ func (c *FormulaCall) overDatesOfOneType(ctx *sql.Context) (_ sql.Expression, er
 	if err != nil || types.IsText(extreme.Type(ctx)) {
 		return extreme, err
 	}
-	return builtIn(ctx, "concat", extreme)
+	return BuiltIn(ctx, "concat", extreme)
 }
 
 // isSpeltAs reports whether an expression has the text that its date has in a type.
@@ -91,12 +171,23 @@ func overFloatsAlone(ctx *sql.Context, args []sql.Expression) (sql.Expression, e
 	if len(known) == len(args) || !slices.ContainsFunc(known, func(e sql.Expression) bool { return e.Type(ctx) == types.Float32 }) {
 		return nil, nil
 	}
-	return builtIn(ctx, "coalesce", known...)
+	return BuiltIn(ctx, "coalesce", known...)
 }
 
 // IsFloatWithFraction picks a FLOAT or a DOUBLE that has not been made whole.
 func IsFloatWithFraction(ctx *sql.Context, e sql.Expression) bool {
-	return types.IsFloat(e.Type(ctx)) && !(len(e.Children()) == 1 && isCallOf(e, "round", "floor", "ceil", "ceiling"))
+	args := e.Children()
+	switch {
+	case !types.IsFloat(e.Type(ctx)):
+		return false
+	case isCallOf(e, "if"):
+		return slices.ContainsFunc(args[1:], func(result sql.Expression) bool {
+			return !types.IsFloat(result.Type(ctx)) || IsFloatWithFraction(ctx, result)
+		})
+	case isCallOf(e, "truncate"):
+		return args[1].String() != "0"
+	}
+	return len(args) != 1 || !isCallOf(e, "round", "floor", "ceil", "ceiling")
 }
 
 func isCallOf(e sql.Expression, names ...string) bool {
@@ -104,8 +195,8 @@ func isCallOf(e sql.Expression, names ...string) bool {
 	return ok && slices.Contains(names, call.FunctionName())
 }
 
-// builtIn calls a function that exists.
-func builtIn(ctx *sql.Context, name string, args ...sql.Expression) (sql.Expression, error) {
+// BuiltIn calls a function that exists.
+func BuiltIn(ctx *sql.Context, name string, args ...sql.Expression) (sql.Expression, error) {
 	i := slices.IndexFunc(function.BuiltIns, func(f sql.Function) bool { return f.FunctionName() == name })
 	return function.BuiltIns[i].NewInstance(ctx, args)
 }

@@ -19,7 +19,6 @@ import (
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/sql/compat/derive"
-	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/hook"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
@@ -49,16 +48,15 @@ func StoredText() hook.Correction {
 }
 
 func guardDefinitions(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
-	guard := func(e *sqlparser.Expr) { *e = syntax.Apply(storedFunction, *e) }
-	guardValue := func(value sqlparser.Expr) {
+	guardValue := func(value sqlparser.Expr, column sqlparser.ColIdent) {
 		if pair, ok := value.(*sqlparser.ParenExpr); ok {
-			guard(&pair.Expr)
+			pair.Expr = syntax.Apply(storedFunction, pair.Expr, sqlparser.NewStrVal([]byte(column.String())))
 		}
 	}
 	guardFields := func(fields []*sqlparser.IndexField, unique bool) {
 		for _, field := range fields {
 			if field.Expression != nil {
-				guard(&field.Expression)
+				field.Expression = syntax.Apply(storedFunction, field.Expression)
 				if unique {
 					field.Expression = syntax.Apply(uniqueFunction, field.Expression)
 				}
@@ -72,11 +70,11 @@ func guardDefinitions(node sqlparser.SQLNode) (sqlparser.SQLNode, error) {
 	case *sqlparser.IndexDefinition:
 		guardFields(n.Fields, n.Info.Unique)
 	case *sqlparser.DefaultSpec:
-		guardValue(n.Value)
+		guardValue(n.Value, n.Column)
 		hook.ApplyDefinitionHooks(n.Value)
 	case *sqlparser.ColumnDefinition:
-		guardValue(n.Type.Default)
-		guardValue(n.Type.GeneratedExpr)
+		guardValue(n.Type.Default, n.Name)
+		guardValue(n.Type.GeneratedExpr, n.Name)
 	case *sqlparser.CheckConstraintDefinition:
 		if n.Expr != nil { // which DROP CHECK lacks
 			n.Expr = syntax.Apply(storedFunction, n.Expr, sqlparser.BoolVal(true))
@@ -223,8 +221,8 @@ func (p printed) WithChildren(_ *sql.Context, children ...sql.Expression) (sql.E
 	return printed{plantree.Tagged{Expression: children[0]}, p.form}, nil
 }
 
-// refuseMisprint returns its argument as it will be stored, if the text of that gives the same tree. A second one marks a
-// check.
+// refuseMisprint returns its argument as it will be stored, if the text of that gives the same tree. A second one names the
+// column that gets its value, or is TRUE for a check.
 func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, error) {
 	if len(args) == 0 {
 		return nil, sql.ErrInvalidArgumentNumber.New(storedFunction, 1, len(args))
@@ -232,12 +230,17 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 	if !args[0].Resolved() || plantree.HasPart(ctx, args[0], isRefusedAnyway) {
 		return args[0], nil
 	}
+	column, isCheck := "", false
+	if mark, ok := args[len(args)-1].(*expression.Literal); ok && len(args) > 1 {
+		column, ok = mark.Value().(string)
+		isCheck = !ok
+	}
 	defined, err := padDocuments(ctx, args[0])
 	if err == nil {
 		defined, _, err = transform.Expr(ctx, defined, spellOutCase)
 	}
 	if err == nil {
-		defined, _, err = transform.Expr(ctx, defined, functions.SpellAsInQuery)
+		defined, err = spellGivenAsInQuery(ctx, defined, column)
 	}
 	if err != nil {
 		return nil, err
@@ -248,7 +251,7 @@ func refuseMisprint(ctx *sql.Context, args ...sql.Expression) (sql.Expression, e
 	}
 	text := "(" + named.String() + ")"
 	again := reread(ctx, columns, text)
-	if again == nil && len(args) > 1 {
+	if again == nil && isCheck {
 		return nil, sql.ErrInvalidConstraintFunctionNotSupported.New(text)
 	}
 	if again == nil || !isSameTree(ctx, named, again) {

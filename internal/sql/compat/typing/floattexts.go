@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
-	"github.com/dolthub/go-mysql-server/sql/expression"
-	"github.com/dolthub/go-mysql-server/sql/expression/function"
 	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/transform"
 	"github.com/dolthub/go-mysql-server/sql/types"
@@ -67,61 +65,8 @@ func (p floatPlaces) spelt(ctx *sql.Context, number sql.Expression, places int) 
 
 // speltByBranches gives each result of an IF or a CASE its own places. It is nil for any other expression.
 func (p floatPlaces) speltByBranches(ctx *sql.Context, e sql.Expression) sql.Expression {
-	spell := func(result sql.Expression) sql.Expression {
-		if cast, ok := result.(*scalar.Cast); ok {
-			result = cast.Child
-		}
-		if result == nil || types.IsNull(ctx, result) {
-			return result
-		}
+	return withResults(ctx, e, func(result sql.Expression) sql.Expression {
 		places, _ := p.of(ctx, result)
 		return cmp.Or(p.speltByBranches(ctx, result), p.spelt(ctx, result, places))
-	}
-	switch e := e.(type) {
-	case *function.If:
-		return function.NewIf(ctx, e.Children()[0], spell(e.Children()[1]), spell(e.Children()[2]))
-	case *expression.Case:
-		branches := slices.Clone(e.Branches)
-		for i := range branches {
-			branches[i].Value = spell(branches[i].Value)
-		}
-		return expression.NewCase(e.Expr, branches, spell(e.Else))
-	}
-	return nil
-}
-
-// SpellsPlacesOtherwise reports whether a query would give a float of a table other places, in a text, than its definition.
-func SpellsPlacesOtherwise(ctx *sql.Context, columns sql.Schema, defined sql.Expression) bool {
-	p := placesRead(ctx, columns, defined)
-	hasPlaces := func(e sql.Expression) bool {
-		_, known := p.ofFloat(ctx, e)
-		return known
-	}
-	return plantree.HasPart(ctx, defined, func(e sql.Expression) bool {
-		name := ""
-		if call, ok := e.(sql.FunctionExpression); ok {
-			name = call.FunctionName()
-		}
-		mended, _, err := p.mendExpression(ctx, e)
-		for i, child := range e.Children() {
-			if err != nil || !hasPlaces(child) {
-				if spellsChosenFloat(ctx, e, i) {
-					return true
-				}
-			} else if name == "json_object" && i%2 == 0 || name == "time" || name == "sec_to_time" ||
-				types.IsText(mended.Children()[i].Type(ctx)) && p.hasUnlikeBranches(ctx, child) {
-				return true
-			}
-		}
-		return false
-	})
-}
-
-func (p floatPlaces) hasUnlikeBranches(ctx *sql.Context, e sql.Expression) bool {
-	whole, _ := p.of(ctx, e)
-	branches := p.speltByBranches(ctx, e)
-	return branches != nil && plantree.HasPart(ctx, branches, func(part sql.Expression) bool {
-		text, ok := part.(withPlaces)
-		return ok && text.places != whole
 	})
 }
