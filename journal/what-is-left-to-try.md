@@ -39,4 +39,3 @@ These come from independent, model-run tests of the fixes.
 
 - Promoting a relay before it has reclaimed old commits seems to lose that history without an objection. It showed at two seeds.
 - A full follower lends its reserve to every writer, so another import might take the loan. That was only read.
-- A latin1 client's `v IN ('é', a_varbinary)` updates a row that MySQL does not.

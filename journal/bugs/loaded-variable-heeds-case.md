@@ -1,7 +1,7 @@
 # A variable of LOAD DATA is compared with case, so wrong values are stored
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of loads, at a5b1b4fe. 49fb151c has it too.
 
@@ -11,6 +11,9 @@ were wrong alike, for utf8mb4 and latin1 files. Also, `SET v = GREATEST(@n, 9)` 
 **Cause.** `Rows.take` (`loaddata/loaddata.go`) types the variable by `ApproximateTypeFromValue`, which gives it `utf8mb4_0900_bin`. And the `SET` clause is
 planned before the variable has a type.
 
-**Fix.** None was tried.
+**Fix.** Each use of such a variable in `SET` is given its type while it is planned, and the variable keeps that afterwards
+(`functions/loadedvariables.go`). As in MySQL, that has the default collation of the file's `CHARACTER SET`, or else the current database's.
 
-**Test.** The expected failure `TestALoadedVariableIsComparedWithoutCase`. It does not cover `GREATEST`.
+**Test.** `TestALoadedVariableIsComparedWithoutCase` in `internal/sql/server`.
+
+**Cost.** A load that relied on the case of a variable needs `COLLATE`.
