@@ -16,8 +16,17 @@ import (
 // Dolt gives a column or a table that it drops and adds again its old tags. If one commit has both steps, its bytes are
 // those of plain writes. So a merge distrusts the commits of others that have emptied a column, or left no row as it was.
 
-// ForeignSteps yields those of the commits on one side whose writers would not have told of a drop.
-type ForeignSteps func(context.Context) iter.Seq2[Step, error]
+// ForeignSteps yields those of the commits between a base and a side that may hide a drop.
+type ForeignSteps func(context.Context) iter.Seq2[ForeignStep, error]
+
+// ForeignStep is a commit whose writer would not have told of a drop, or one that stands for such commits.
+type ForeignStep struct {
+	Step
+	// IsUntold says that the tables must be searched for the signs. A revert has them the other way round.
+	IsUntold bool
+	// Doubts are its origins of the kind MayBeAddedAgain.
+	Doubts []Origin
+}
 
 // suspicion is what one such commit may have done to a table.
 type suspicion struct {
@@ -26,19 +35,23 @@ type suspicion struct {
 	refilled bool
 }
 
+func (s suspicion) and(other suspicion) suspicion {
+	return suspicion{slices.Concat(s.emptied, other.emptied), s.refilled || other.refilled}
+}
+
 // suspectDrops completes the kinship of a side.
-func (t *trio) suspectDrops(ctx *sql.Context, steps ForeignSteps, side *contents, k *kinship) error {
+func suspectDrops(ctx *sql.Context, store Store, steps ForeignSteps, side *contents, k *kinship) error {
 	if steps == nil || k.sources == nil {
 		return nil
 	}
-	peek := InContext(ctx, func(ctx *sql.Context, step Step) error {
-		_, err := suspectAny(ctx, t.root.store, step, k.names, side)
+	peek := InContext(ctx, func(ctx *sql.Context, step ForeignStep) error {
+		_, err := step.suspect(ctx, store, k.names, side)
 		return err
 	})
-	for step, err := range chunk.Prefetching(ctx, t.root.store.Chunks, steps(ctx), peek) {
+	for step, err := range chunk.Prefetching(ctx, store.Chunks, steps(ctx), peek) {
 		var found suspicion
 		if err == nil {
-			found, err = suspectAny(ctx, t.root.store, step, k.names, side)
+			found, err = step.suspect(ctx, store, k.names, side)
 		}
 		if err != nil && !isBadDefinition(err) {
 			return err
@@ -51,6 +64,66 @@ func (t *trio) suspectDrops(ctx *sql.Context, steps ForeignSteps, side *contents
 		}
 	}
 	return nil
+}
+
+// suspect takes all the names that a table has had.
+func (s ForeignStep) suspect(ctx *sql.Context, store Store, names []string, table *contents) (found suspicion, _ error) {
+	told, err := s.told(ctx, store, names)
+	if err != nil || !s.IsUntold {
+		return told, err
+	}
+	if s.IsRevert {
+		s.From, s.To = s.To, s.From
+	}
+	found, err = suspectAny(ctx, store, s.Step, names, table)
+	return found.and(told), err
+}
+
+func (s ForeignStep) told(ctx *sql.Context, store Store, names []string) (told suspicion, _ error) {
+	for _, doubt := range s.Doubts {
+		if !slices.Contains(names, doubt.Table) {
+			continue
+		} else if doubt.Column == "" {
+			told.refilled = true
+			continue
+		}
+		root, err := Open(ctx, store, s.To)
+		if err != nil {
+			return told, err
+		}
+		table, err := root.get(ctx, doubt.Table)
+		if err != nil {
+			return told, err
+		} else if table == nil {
+			continue
+		}
+		if at := table.layout.ColumnByName(doubt.Column); at >= 0 {
+			told.emptied = append(told.emptied, table.layout.Columns[at].Tag)
+		}
+	}
+	return told, nil
+}
+
+// doubts gives what a commit that stands for theirs must tell, since its own tables may no longer show the signs.
+func (t *broughtTable) doubts(ctx *sql.Context, store Store, steps ForeignSteps) (doubts []Origin, _ error) {
+	k := kinship{sources: t.byThem.sources, names: t.byThem.names}
+	if err := suspectDrops(ctx, store, steps, t.theirs, &k); err != nil {
+		return nil, err
+	}
+	if k.passed {
+		doubts = append(doubts, Origin{Kind: MayBeAddedAgain, Table: t.name})
+	}
+	for _, theirs := range k.emptied {
+		column := &t.theirs.layout.Columns[theirs]
+		at := t.layout.ColumnByTag(column.Tag)
+		if t.layout.ID != t.theirs.layout.ID && t.layout.ID == t.ours.layout.ID && t.byUs.sources != nil {
+			at = t.ourColumn(theirs)
+		}
+		if at >= 0 {
+			doubts = append(doubts, Origin{Kind: MayBeAddedAgain, Table: t.name, Column: t.layout.Columns[at].Name})
+		}
+	}
+	return doubts, nil
 }
 
 // suspectAny looks for a table under each of the names that it has had.
@@ -67,7 +140,7 @@ func suspectAny(ctx *sql.Context, store Store, step Step, names []string, table 
 		if err != nil {
 			return all, err
 		}
-		all = suspicion{append(all.emptied, found.emptied...), all.refilled || found.refilled}
+		all = all.and(found)
 	}
 	return all, err
 }

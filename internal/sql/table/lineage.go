@@ -170,7 +170,7 @@ type kinship struct {
 	// passed, displaced, unsure and firstRows are as in tableLife.
 	passed, displaced, unsure bool
 	firstRows                 *contents
-	// names has all that the table has had on the way.
+	// names has all that the table has had on the two ways.
 	names []string
 	// laterName is the one that the base's table has on the side, if an empty one has taken its place.
 	laterName string
@@ -204,7 +204,8 @@ func (l *Lineage) relate(ctx *sql.Context, store Store, base, side named) (k kin
 		isRelated = was.id.born && is.id.born
 		k.displaced, k.passed = !isRelated, !isRelated || was.passed || is.passed
 	}
-	k.unsure, k.firstRows, k.names = was.unsure || is.unsure, is.firstRows, is.names
+	k.unsure, k.firstRows = was.unsure || is.unsure, is.firstRows
+	k.names = slices.Compact(slices.Sorted(slices.Values(slices.Concat(was.names, is.names))))
 	if err := cmp.Or(l.behind.findCopies(ctx, was), l.ahead.findCopies(ctx, is)); err != nil {
 		return k, err
 	}

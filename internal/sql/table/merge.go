@@ -265,8 +265,8 @@ func (m *merger) mergeChanged(ctx *sql.Context, stored trio) error {
 		return m.clash("table %s: one commit either exchanged the names of its columns or loaded it anew", r.name)
 	}
 	r.bothPassed = r.byUs.passed && r.byThem.passed
-	if err := cmp.Or(r.suspectDrops(ctx, m.branches.ForeignToUs, r.ours, &r.byUs),
-		r.suspectDrops(ctx, m.branches.ForeignToThem, r.theirs, &r.byThem)); err != nil {
+	if err := cmp.Or(suspectDrops(ctx, m.root.store, m.branches.ForeignToUs, r.ours, &r.byUs),
+		suspectDrops(ctx, m.root.store, m.branches.ForeignToThem, r.theirs, &r.byThem)); err != nil {
 		return err
 	}
 	stale := r.joinReplacements()

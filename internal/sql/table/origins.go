@@ -33,6 +33,8 @@ const (
 	Continues
 	// Began says that a new column had the default Text when it was added.
 	Began
+	// MayBeAddedAgain says that one commit of Dolt's has left the signs of that. It is no part of a Leg.
+	MayBeAddedAgain
 	// bornElsewhere has the life of a new column. It is not stored.
 	bornElsewhere
 )
@@ -87,7 +89,11 @@ func (b Branches) Origins(ctx *sql.Context, store Store, merged chunk.Addr) ([]O
 	}
 	origins := tableOrigins(tables, was, is)
 	for _, t := range tables {
-		origins = append(origins, t.columnOrigins()...)
+		doubts, err := t.doubts(ctx, store, b.ForeignToThem)
+		if err != nil {
+			return nil, err
+		}
+		origins = slices.Concat(origins, t.columnOrigins(), doubts)
 	}
 	return origins, nil
 }

@@ -79,9 +79,6 @@ func (t *Tx) Commit(ctx *sql.Context, options CommitOptions) (outcome Outcome, e
 		d.unbuilt, d.editBytes = unbuilt, t.stage.size()+int64(c.Root.PendingBytes())
 	}
 	d.Meta, d.amend, d.Repeatable = options.Meta, options.Amend, options.Repeatable
-	if d.amend {
-		d.Meta.Message = withOrigins(d.Meta.Message, originsIn(c.Commit.Message))
-	}
 	d.Adoption, d.alteration = adopted, options.Alteration.of(c, counters{t, c.Database})
 	if err := t.buildAhead(ctx, &d); err != nil {
 		return Outcome{}, err

@@ -3,7 +3,6 @@ package vcs
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -28,6 +27,8 @@ var originLines = []originLine{
 	{table.AddedAgain, false, "Dropped and added again: table %q"},
 	{table.Continues, true, "Carried over: column %q of table %q from %q"},
 	{table.Continues, false, "Carried over: table %q from %q"},
+	{table.MayBeAddedAgain, true, "Perhaps dropped and added again: column %q of table %q"},
+	{table.MayBeAddedAgain, false, "Perhaps dropped and added again: table %q"},
 	{table.Began, true, "First default: column %q of table %q had %q"},
 }
 
@@ -79,21 +80,23 @@ func originsIn(message string) (origins []table.Origin) {
 	return origins
 }
 
-// foldedIn is originsIn for a commit that may be a revert, whose usual message quotes that of the commit that it undoes.
-// What that one made anew, the revert does too.
+func isDoubt(o table.Origin) bool { return o.Kind == table.MayBeAddedAgain }
+
+func onlyDoubts(origins []table.Origin) []table.Origin {
+	return slices.DeleteFunc(origins, func(o table.Origin) bool { return !isDoubt(o) })
+}
+
+func doubtsIn(message string) []table.Origin { return onlyDoubts(originsIn(message)) }
+
+// foldedIn is originsIn, without the doubts, for a commit that may be a revert, whose usual message quotes that of the commit
+// that it undoes. What that one made anew, the revert does too.
 func foldedIn(message string) (origins []table.Origin, undoes bool) {
-	origins = originsIn(message)
+	origins = slices.DeleteFunc(originsIn(message), isDoubt)
 	for isRevert(message) {
-		undoes, message = !undoes, strings.TrimPrefix(inUsualWords(message), revertPrefix)
-		quoted, _, _ := strings.Cut(message, "\n")
-		inner, err := strconv.Unquote(quoted)
-		if err != nil { // Dolt quotes a message as it is
-			inner = message[1:]
-		}
-		if _, err := strconv.QuotedPrefix(quoted); err != nil { // so the other lines are within the quotes
+		inner, hasAllLines := undoneMessage(message)
+		if undoes, message = !undoes, inner; hasAllLines {
 			origins = nil
 		}
-		message = inner
 	}
 	for _, o := range originsIn(message) {
 		if o.Kind == table.AddedAgain && !slices.Contains(origins, o) {
@@ -106,10 +109,11 @@ func foldedIn(message string) (origins []table.Origin, undoes bool) {
 // withOrigins adds the lines that a message lacks.
 func withOrigins(message string, origins []table.Origin) string {
 	named, _ := foldedIn(message)
+	named = append(named, doubtsIn(message)...)
 	separator := "\n\n"
 	for _, o := range origins {
 		if line := lineFor(o); line != "" && !slices.Contains(named, o) {
-			message += separator + line
+			message, named = message+separator+line, append(named, o)
 			separator = "\n"
 		}
 	}
@@ -148,4 +152,35 @@ func (m merging) fold(
 		return commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, ours)
 	}
 	return m.commit(ctx, root, meta, ours)
+}
+
+// amend commits a root value in the place of old, and keeps what merges would have learnt from that.
+func (m merging) amend(
+	ctx *sql.Context, old *commit.Commit, parents []*commit.Commit, root chunk.Addr, meta commit.Meta,
+) (*commit.Commit, error) {
+	traces, err := m.tracesOf(ctx, old)
+	if err != nil {
+		return nil, err
+	}
+	if isRevert(old.Message) && traces.Reshape() {
+		meta.Message = asRevertLike(meta.Message, old.Message)
+	}
+	origins, _ := foldedIn(old.Message)
+	origins = append(origins, doubtsIn(old.Message)...)
+	if traces.MayHideDrops {
+		branches, err := m.branches(ctx, parents[0], parents[0], old)
+		if err != nil {
+			return nil, err
+		}
+		found, err := branches.Origins(ctx, m.historyStore(), root)
+		if err != nil {
+			return nil, err
+		}
+		origins = append(origins, onlyDoubts(found)...)
+	}
+	meta.Message, meta.Mark = withOrigins(meta.Message, origins), old.Mark
+	if traces.MayHideDrops && old.IsForeign() && !isRevert(old.Message) { // whose tags are still Dolt's
+		return commit.Write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, parents...)
+	}
+	return m.commit(ctx, root, meta, parents...)
 }

@@ -40,3 +40,26 @@ func inUsualWords(message string) string {
 }
 
 func isRevert(message string) bool { return strings.HasPrefix(inUsualWords(message), revertPrefix+`"`) }
+
+// undoneMessage takes that of a revert. hasAllLines says that no line of it is outside the quotes.
+func undoneMessage(message string) (undone string, hasAllLines bool) {
+	message = strings.TrimPrefix(inUsualWords(message), revertPrefix)
+	quoted, _, _ := strings.Cut(message, "\n")
+	undone, err := strconv.Unquote(quoted)
+	if err != nil { // Dolt quotes a message as it is
+		undone = message[1:]
+	}
+	_, err = strconv.QuotedPrefix(quoted)
+	return undone, err != nil
+}
+
+// asRevertLike makes a message say that it undoes what that of a revert does.
+func asRevertLike(message, revert string) string {
+	undone, _ := undoneMessage(revert)
+	if isRevert(message) {
+		if own, _ := undoneMessage(message); own == undone {
+			return message
+		}
+	}
+	return message + revertLine + strconv.Quote(undone)
+}

@@ -49,7 +49,7 @@ func (m merging) commit(
 	meta.Mark = max(meta.Mark, serial.Own)
 	// A commit whose tables cannot be read is a landmark, and it is for a merge to fail on it.
 	own, unread := m.tracesOver(ctx, serial.Commit{Root: root, Message: meta.Message}, parents)
-	if unread == nil && own.IsRoutine() {
+	if unread == nil && own.IsRoutine() && doubtsIn(meta.Message) == nil {
 		write = commit.WriteRoutine
 	}
 	return write(ctx, m.chunks, m.store.Cache.Nodes(), root, meta, parents...)
@@ -62,32 +62,40 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 		return table.Traces{}, err
 	}
 	own, err := m.tracesOver(ctx, c.Commit, parents)
-	own.MayHideDrops = mayHideDrops(c) && parents[0].Root != c.Root
+	own.MayHideDrops = mayHideDrops(c) && (parents[0].Root != c.Root || doubtsIn(c.Message) != nil)
 	return own, err
 }
 
-// mayHideDrops reports whether a commit may have dropped and added again a column or a table, without a trace.
+// mayHideDrops reports whether a commit may have dropped and added again a column or a table without a trace, or stands
+// for one that may.
 func mayHideDrops(c *commit.Commit) bool {
-	return c.IsForeign() && len(c.Parents) == 1 && !IsUnnamed(c) && !isRevert(c.Message)
+	return len(c.Parents) == 1 && (isUntold(c) || doubtsIn(c.Message) != nil)
 }
 
-// foreignSteps takes the traces between the two commits.
+func isUntold(c *commit.Commit) bool { return c.IsForeign() && !IsUnnamed(c) }
+
+// foreignSteps takes the traces between the two commits, and like those looks both ways.
 func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) table.ForeignSteps {
 	if !traces.MayHideDrops {
 		return nil
 	}
-	return func(ctx context.Context) iter.Seq2[table.Step, error] {
-		return func(yield func(table.Step, error) bool) {
-			for c, err := range commit.Landmarks(ctx, m.source(), []*commit.Commit{side}, []*commit.Commit{base}) {
-				var parent *commit.Commit
-				if err == nil && mayHideDrops(c) {
-					parent, err = commit.Load(ctx, m.chunks, c.Parents[0])
-				}
-				if err != nil {
-					yield(table.Step{}, err)
-					return
-				} else if parent != nil && !yield(stepOf(c.Commit, parent), nil) {
-					return
+	return func(ctx context.Context) iter.Seq2[table.ForeignStep, error] {
+		return func(yield func(table.ForeignStep, error) bool) {
+			for _, ends := range [][]*commit.Commit{{side, base}, {base, side}} {
+				for c, err := range commit.Landmarks(ctx, m.source(), ends[:1], ends[1:]) {
+					var parent *commit.Commit
+					if err == nil && mayHideDrops(c) {
+						parent, err = commit.Load(ctx, m.chunks, c.Parents[0])
+					}
+					if err != nil {
+						yield(table.ForeignStep{}, err)
+						return
+					} else if parent == nil {
+						continue
+					}
+					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: isUntold(c), Doubts: doubtsIn(c.Message)}, nil) {
+						return
+					}
 				}
 			}
 		}

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const emptiedColumn = "emptied that column"
+
+// mustOn runs statements on a new branch, result.
+func (c testClient) mustOn(start, statements string) {
+	c.must(strings.Split("CALL dolt_branch('result', '"+start+"'); USE `db/result`; "+statements, "; ")...)
+}
+
+func TestWhatStandsForACommitOfDoltsKeepsItsDoubts(t *testing.T) {
+	const squash, amend = "CALL dolt_merge('later', '--squash')", "CALL dolt_commit('--amend', '-m', 'better')"
+	for name, tc := range map[string]struct{ start, statements string }{
+		"a squash":          {"main~", squash},
+		"a range":           {"main~", "CALL dolt_cherry_pick('main~..later')"},
+		"an amend":          {"main", amend},
+		"an amend of rows":  {"main", "BEGIN; UPDATE t SET w = 6 WHERE id = 2; " + amend},
+		"an amended squash": {"main~", squash + "; " + amend},
+		"a squash of that":  {"main~", squash + "; CALL dolt_branch('first'); CALL dolt_reset('--hard', 'main~'); CALL dolt_merge('first', '--squash')"},
+		"a pick of that":    {"main~", squash + "; CALL dolt_branch('first'); CALL dolt_reset('--hard', 'main~'); CALL dolt_cherry_pick('first', '-m', 'x')"},
+	} {
+		for clash, work := range map[string][]string{
+			emptiedColumn:        {dropW, addW},
+			"replaced the table": {"DELETE FROM t", "INSERT INTO t VALUES (1, 99, NULL)"},
+		} {
+			t.Run(name+", "+clash, func(t *testing.T) {
+				c := squashedByDolt(t, fillW, work...)
+				c.must("CALL dolt_branch('later')", "REPLACE INTO `db/later`.t VALUES (2, 20, 6)")
+				c.mustOn(tc.start, tc.statements)
+				assert.Contains(t, c.ask("CALL dolt_merge('edit')"), clash)
+				c.must("CALL dolt_merge('edit', '--theirs')")
+				c.expect("SELECT w FROM t WHERE id = 1", "1")
+			})
+		}
+	}
+}
+
+func TestASquashOfDoltsPlainWritesHasNoDoubts(t *testing.T) {
+	c := squashedByDolt(t, fillW, "UPDATE t SET w = 6 WHERE id = 2")
+	c.mustOn("main~", "CALL dolt_merge('main', '--squash', '-m', 'all'); CALL dolt_commit('--amend', '--date', '2020-01-01')")
+	c.expect("SELECT message FROM dolt_log LIMIT 1", "all")
+	c.must("CALL dolt_revert('HEAD')", "CALL dolt_merge('edit')")
+}
+
+func TestNoValueOfAColumnThatDoltMayHaveAddedAgainGoesIntoTheOldOne(t *testing.T) {
+	const revert = "CALL dolt_revert('main')"
+	for name, tc := range map[string]struct{ start, before, refused string }{
+		"by a pick":                  {"main~", "DO 1", "CALL dolt_cherry_pick('later')"},
+		"by a revert":                {"later", "DO 1", revert},
+		"by a merge after a revert":  {"main", revert, "CALL dolt_merge('later')"},
+		"after that revert is named": {"main", revert + "; CALL dolt_commit('--amend', '-m', 'back')", "CALL dolt_merge('later')"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := squashedByDolt(t, fillW, dropW, addW)
+			c.must("CALL dolt_branch('later')", "UPDATE `db/later`.t SET w = 6 WHERE id = 1")
+			c.mustOn(tc.start, tc.before)
+			assert.Contains(t, c.ask(tc.refused), emptiedColumn)
+		})
+	}
+}
+
+func TestAnAmendedRevertIsStillARevert(t *testing.T) {
+	const amend = "; CALL dolt_commit('--amend', '-m', 'back')"
+	for _, revert := range []string{
+		"CALL dolt_revert('HEAD')" + amend,
+		"CALL dolt_revert('HEAD', '-m', 'undo')" + amend + "; CALL dolt_commit('--amend', '-m', 'again')",
+		"CALL dolt_revert('HEAD'); CALL dolt_commit('--amend', '--date', '2020-01-01')",
+		"CALL dolt_revert('HEAD'); CALL dolt_commit('--amend', '-m', 'Revert \"a thing\"')",
+	} {
+		c := serve(t, Options{Node: newNode(t)}).withTable()
+		c.must(addW, fillW, "CALL dolt_branch('old')", "UPDATE `db/old`.t SET w = 1 WHERE id = 1")
+		c.mustOn("main", dropW+"; "+addW+"; USE db; CALL dolt_merge('result', '--squash'); CALL dolt_branch('new')")
+		c.must("UPDATE `db/new`.t SET w = 7 WHERE id = 1")
+		c.must(strings.Split(revert, "; ")...)
+		assert.Contains(t, c.ask("CALL dolt_merge('new')"), "dropped that column", revert)
+		c.must("CALL dolt_merge('old')")
+		c.expect("SELECT w FROM t", "1; 5")
+	}
+}
