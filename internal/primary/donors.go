@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
+	"github.com/relaychain/relaychain/internal/model/bundle"
 	"github.com/relaychain/relaychain/internal/primary/command"
+	"github.com/relaychain/relaychain/internal/replication/peer"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/replication/transfer"
 	"github.com/relaychain/relaychain/internal/store"
@@ -51,7 +53,7 @@ func (d *donors) having(index uint64) []string {
 func (d *donors) fetch(ctx context.Context, first string, e consensus.Committed) (*store.Lease, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	byHash := &sidePull{done: cancel, stop: func() {}}
-	byHash.running.Go(func() { d.last = d.takeTurns(ctx, first, e, byHash) })
+	byHash.running.Go(func() { d.last = d.takeTurnsFor(ctx, first, e, byHash) })
 	lease, err := d.supply.fetch(ctx, first, e.Command, true)
 	cancel()
 	if byHash.running.Wait(); byHash.lease == nil {
@@ -85,41 +87,80 @@ func (p *sidePull) begin(ctx context.Context, pull func(context.Context) (*store
 	})
 }
 
-// takeTurns returns when ctx ends, with the voter whose turn it was.
-func (d *donors) takeTurns(ctx context.Context, donor string, e consensus.Committed, byHash *sidePull) string {
+// takeTurnsFor is takeTurns for a committed write.
+func (d *donors) takeTurnsFor(ctx context.Context, donor string, e consensus.Committed, byHash *sidePull) string {
 	w, err := command.DecodeWrite(e.Data)
 	if err != nil {
 		return donor
 	}
 	contents, _ := d.prepared.unpack(ctx, w) // it names the shipments even if it lacks the bases of deltas
 	cargo := transfer.Cargo{Shipments: contents.Shipments, Roots: slices.Concat(w.Targets(), w.OldTargets(), w.External)}
-	var toBeat int64
-	takeTurn := func() (brought int64) {
-		before := d.transfer.Steer(cargo, d.links.address(donor))
-		if !parallel.Sleep(ctx, donorTurn) {
-			return 0
+	return takeTurns(ctx, donor, func() []string { return d.having(e.Index) }, func(from string) int64 {
+		brought := d.takeTurn(ctx, cargo, from)
+		if byHash.hasBegun || ctx.Err() != nil || !d.transfer.IsGoneAt(cargo, d.links.address(from)) {
+			return brought
 		}
-		return d.transfer.Steer(cargo, d.links.address(donor)) - before
+		byHash.begin(ctx, func(ctx context.Context) (*store.Lease, error) {
+			return d.pull(ctx, from, append(w.Targets(), w.OldTargets()...), contents.Chunks)
+		})
+		without := brought
+		if brought = d.takeTurn(ctx, cargo, from); brought < sideGain*without {
+			byHash.stop()
+		}
+		return brought
+	})
+}
+
+func (sp *supply) takeTurn(ctx context.Context, cargo transfer.Cargo, donor string) (brought int64) {
+	before := sp.transfer.Steer(cargo, sp.links.address(donor))
+	if !parallel.Sleep(ctx, donorTurn) {
+		return 0
 	}
+	return sp.transfer.Steer(cargo, sp.links.address(donor)) - before
+}
+
+// takeTurns returns when ctx ends, with the voter whose turn it was.
+func takeTurns(ctx context.Context, donor string, having func() []string, takeTurn func(donor string) int64) string {
+	var toBeat int64
 	for turns := 1; ; turns++ {
-		brought := takeTurn()
-		if from := donor; !byHash.hasBegun && ctx.Err() == nil && d.transfer.IsGoneAt(cargo, d.links.address(from)) {
-			byHash.begin(ctx, func(ctx context.Context) (*store.Lease, error) {
-				return d.pull(ctx, from, append(w.Targets(), w.OldTargets()...), contents.Chunks)
-			})
-			without := brought
-			if brought = takeTurn(); brought < sideGain*without {
-				byHash.stop()
-			}
-		}
+		brought := takeTurn(donor)
 		if ctx.Err() != nil {
 			return donor
 		}
 		if toBeat > 0 && brought > toBeat && turns < maxTurnsInARow {
 			continue
 		}
-		if names := d.having(e.Index); len(names) > 0 {
+		if names := having(); len(names) > 0 {
 			donor, toBeat, turns = names[(slices.Index(names, donor)+1)%len(names)], max(brought, 1), 0
 		}
 	}
+}
+
+// nameDonor tells the leader of a voter that has had a shipment for a while. A proposal waits for the leader's copy, and the
+// leader's link to this voter may be the narrow one.
+func (sp *supply) nameDonor(ctx context.Context, notice bundle.Notice, donor string) {
+	if !parallel.Sleep(ctx, 2*donorTurn) {
+		return
+	}
+	if leader := sp.seat.standing().Leader; leader != "" && leader != sp.name && leader != donor {
+		_ = sp.request(ctx, leader, leader, wanted{Shipment: &notice, Donor: donor}) // the copy goes on without it
+	}
+}
+
+// serveDonor lets the maker of a shipment take turns with a donor, until the maker hangs up.
+func (sp *supply) serveDonor(ctx context.Context, conn *peer.Conn, w wanted) {
+	ctx, cancel := context.WithCancel(ctx)
+	var turns sync.WaitGroup
+	turns.Go(func() {
+		cargo := transfer.Cargo{Shipments: []bundle.Reference{w.Shipment.Reference}}
+		having := func() []string {
+			return slices.DeleteFunc(sp.seat.standing().inDirectReach(), func(name string) bool {
+				return name != w.Donor && name != conn.Peer.Name
+			})
+		}
+		takeTurns(ctx, conn.Peer.Name, having, func(donor string) int64 { return sp.takeTurn(ctx, cargo, donor) })
+	})
+	_, _, _ = conn.Receive() // only the end of the connection comes
+	cancel()
+	turns.Wait()
 }

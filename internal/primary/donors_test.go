@@ -10,6 +10,34 @@ import (
 	"github.com/relaychain/relaychain/internal/verify/faultnet"
 )
 
+// narrowLink holds for what a node dials after its next start.
+func (r *rig) narrowLink(t *testing.T, from, to *node) {
+	narrow, err := faultnet.Listen(to.voter.Address)
+	require.NoError(t, err)
+	t.Cleanup(func() { narrow.Close() })
+	narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
+	r.configure = func(opts *Options) {
+		for i, voter := range opts.Peers {
+			if voter == to.voter && opts.Self.Name == from.voter.Name {
+				opts.Peers[i].Address = narrow.Addr()
+			}
+		}
+	}
+}
+
+func TestTheLeaderTakesAShipmentFromAnotherIfItsLinkToTheMakerIsNarrow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	_, others := r.roles()
+	leader, maker := others[0], others[1]
+	r.narrowLink(t, leader, maker)
+	leader.stop()
+	leader.start()
+	r.awaitReady(leader)
+	r.await("the lead to pass", func() bool { return leader.HandOver(t.Context(), leader.name) == nil })
+	r.agree(maker.create("big", chunktest.Shape{Depth: 3, Fanout: 32, LeafSize: 4096}))
+}
+
 // The narrow link would need over a minute for the commits, while the voter's other link is idle.
 func TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow(t *testing.T) {
 	t.Parallel()
@@ -20,17 +48,7 @@ func TestAVoterTakesACommitFromAnotherIfItsLinkToTheLeaderIsNarrow(t *testing.T)
 			r := newRig(t, 3, nil)
 			leader, others := r.roles()
 			straggler := others[0]
-			narrow, err := faultnet.Listen(leader.voter.Address)
-			require.NoError(t, err)
-			defer narrow.Close()
-			narrow.Set(faultnet.Conditions{BytesPerSecond: 50 << 10, Queue: 200 * time.Millisecond})
-			r.configure = func(opts *Options) {
-				for i, voter := range opts.Peers {
-					if voter == leader.voter && opts.Self.Name == straggler.voter.Name {
-						opts.Peers[i].Address = narrow.Addr()
-					}
-				}
-			}
+			r.narrowLink(t, straggler, leader)
 			straggler.stop()
 			if way != "pull" {
 				straggler.start()

@@ -33,11 +33,13 @@ const (
 	kindTaken
 )
 
-// wanted names the roots. One field is set.
+// wanted names the roots. Shipment or Roots is set.
 type wanted struct {
 	// Shipment may still be being packed. Its roots come at its end.
 	Shipment *bundle.Notice `cbor:",omitempty"`
 	Roots    []chunk.Addr   `cbor:",omitempty"`
+	// Donor has a Shipment that was asked for before. Such a request gets no answer.
+	Donor string `cbor:",omitempty"`
 }
 
 const (
@@ -107,9 +109,14 @@ func (sp *supply) spread(ctx context.Context, roots []chunk.Addr) error {
 // offer asks the other voters to take a shipment. One that cannot, as when it has too many under way, pulls the roots by
 // hash once admitted is closed.
 func (sp *supply) offer(notice bundle.Notice, roots []chunk.Addr, admitted <-chan struct{}) *askedVoters {
+	var firstTaker sync.Once
 	return sp.askVoters(func(ctx context.Context, name string) error {
 		if !sp.seat.standing().needsLeaderToReach(name, sp.links.isDown) {
-			if err := sp.request(ctx, name, name, wanted{Shipment: &notice}); !errors.Is(err, errNoShipment) {
+			err := sp.request(ctx, name, name, wanted{Shipment: &notice})
+			if err == nil {
+				firstTaker.Do(func() { go sp.nameDonor(ctx, notice, name) })
+			}
+			if !errors.Is(err, errNoShipment) {
 				return err
 			}
 		}
@@ -125,6 +132,10 @@ func (sp *supply) serveSupply(ctx context.Context, conn *peer.Conn) error {
 	w, err := peer.ReceiveValue[wanted](conn, kindWanted)
 	if err != nil {
 		return err
+	}
+	if w.Shipment != nil && w.Donor != "" {
+		sp.serveDonor(ctx, conn, w)
+		return nil
 	}
 	retract := func() {}
 	if w.Shipment != nil {
