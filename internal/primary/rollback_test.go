@@ -23,12 +23,18 @@ func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 		withMemory     bool
 		// leftBefore says that the lagging ones had stopped before the snapshot.
 		leftBefore bool
+		// lastLeftToo says the same of the last, which returned for the writes.
+		lastLeftToo bool
 	}{
 		"with its memory":                 {bug: "rolled-back-voters-reuse-position", known: []string{"r1"}, withMemory: true},
 		"to before its first follower":    {bug: "rolled-back-voters-reuse-position"},
 		"beside followers that lag":       {bug: "reboot-witnesses-lag", known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}},
 		"beside followers that were away": {known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}, leftBefore: true},
 		"without its joined replica":      {known: []string{"r1", "web.abcdef"}, lagging: []string{"r1"}, leftBefore: true},
+		"after all had stopped": {
+			bug: "reboot-witnesses-lag", known: []string{"r1", "r2", "r3"}, lagging: []string{"r1", "r2"}, leftBefore: true, lastLeftToo: true,
+		},
+		"with only a joined replica": {bug: "reboot-witnesses-lag", known: []string{"web.abcdef"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +44,7 @@ func TestARolledBackPrimaryAnswersNobody(t *testing.T) {
 			main := n.create("main", small)
 			var reports []func()
 			for _, name := range c.known {
-				hasLeft := c.leftBefore && slices.Contains(c.lagging, name)
+				hasLeft := c.leftBefore && (c.lastLeftToo || slices.Contains(c.lagging, name))
 				follower, err := n.join(name, 1, "here")
 				require.NoError(t, err)
 				for _, follower.Leaving = range []bool{false, hasLeft} {
