@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/relaychain/relaychain/internal/base/parallel"
@@ -124,7 +125,7 @@ func (a *applier) applyAll(ctx context.Context, entries []consensus.Committed) {
 func (a *applier) applyEntry(
 	ctx context.Context, e consensus.Committed, donors *donors,
 ) (o machine.Outcome, resynced bool, err error) {
-	p := a.prepared.find(e.ID)
+	p, before := a.prepared.find(e.ID), a.machine.State()
 	o, err = a.machine.Apply(ctx, e, a.prepared.forMachine(p))
 	a.rooms.Allowance.Charge(o.ChunkBytes)
 	if p != nil && o.Position != 0 {
@@ -135,6 +136,8 @@ func (a *applier) applyEntry(
 	if err == nil && e.Membership != nil {
 		// After a restart a voter waits for every member that its disk names, so the disk must not lag.
 		_ = a.store.Sync(ctx) // a failure shows in the store's own status
+		a.milestones.recordMilestone(a.machine.Checkpoint())
+	} else if after := a.machine.State(); err == nil && after != before && !maps.Equal(after.Decided.Waivers, before.Decided.Waivers) {
 		a.milestones.recordMilestone(a.machine.Checkpoint())
 	}
 	if errors.Is(err, store.ErrCorrupt) && a.skipDamage(ctx) {

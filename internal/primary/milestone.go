@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +19,7 @@ import (
 	"github.com/relaychain/relaychain/internal/primary/wal"
 )
 
-// milestoneInterval is how far the file may lag after a crash. A change of members is recorded at once.
+// milestoneInterval is how far the file may lag after a crash. A change of members or waivers is recorded at once.
 const milestoneInterval = time.Second
 
 // milestoneKeeper writes a voter's milestones, and never moves one back.
@@ -47,7 +49,9 @@ func (k *milestoneKeeper) save(applied consensus.Checkpoint) {
 	if k.places.File == "" {
 		return
 	}
-	k.advance(&k.file, applied, k.places.Save)
+	k.advance(&k.file, applied, func(m milestone.Milestone) error {
+		return k.places.Save(m, slices.Sorted(maps.Keys(k.machine.State().Decided.Waivers))...)
+	})
 }
 
 // remember records a checkpoint in memory, which is cheap enough to do before each write is confirmed.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,6 +87,7 @@ func TestAfterARestoreWaitCountsAReplicaThatServesWithoutProofAndJoinedLater(t *
 	t.Parallel()
 	c, replica, promote := restoreBesideAnUnprovenReplica(t, true)
 	primary := c.Node("primary-1")
+	loseMilestone(t, primary)
 	require.Contains(t, exits(t, 1, promote...), "--all-named")
 	exits(t, 0, append(promote, "--survivor", replica.HTTP, "--force")...)
 	start(t, c, primary)
@@ -93,18 +95,75 @@ func TestAfterARestoreWaitCountsAReplicaThatServesWithoutProofAndJoinedLater(t *
 	assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "4s"), "Still without it: "+replica.Name)
 }
 
-func TestAfterARestoreFromBeforeTheFirstTokenWaitCountsSuchAReplicaToo(t *testing.T) {
+// loseMilestone leaves of a primary only what its operator has kept elsewhere.
+func loseMilestone(t *testing.T, primary *localcluster.Node) {
+	require.NoError(t, os.Remove(primary.Config+".reached"))
+}
+
+func TestAfterARestoreOnTheSameMachineWaitCountsSuchAReplicaUnasked(t *testing.T) {
 	t.Parallel()
-	c, replica, promote := restoreBesideAnUnprovenReplica(t, false)
-	primary := c.Node("primary-1")
-	last := runWith(t, "", promote...)
-	if last.code == 0 {
-		start(t, c, primary)
-		addPlaces(t, primary, 2, 2)
-		last = runWith(t, "", "wait", "--node", primary.HTTP, "--timeout", "1m")
+	for name, hadToken := range map[string]bool{"from before the first token": false, "without --dir": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, replica, promote := restoreBesideAnUnprovenReplica(t, hadToken)
+			primary := c.Node("primary-1")
+			if hadToken {
+				promote = withoutDir(promote)
+			}
+			exits(t, 0, promote...)
+			start(t, c, primary)
+			addPlaces(t, primary, 2, 2)
+			assert.Contains(t, exits(t, 2, "wait", "--node", primary.HTTP, "--timeout", "4s"), "Still without it: "+replica.Name)
+		})
 	}
-	awaitPlaces(t, "1", replica)
-	knownbug.Open(t, "wait-misses-unproven-replica", "wait has passed", func(t require.TestingT) {
-		require.NotZero(t, last.code, "promote has asked nothing, and wait has passed")
+}
+
+func withoutDir(promote []string) []string {
+	at := slices.Index(promote, "--dir")
+	return slices.Delete(promote, at, at+2)
+}
+
+func TestAfterARestoreOnAnotherMachineWaitCountsSuchAReplicaToo(t *testing.T) {
+	t.Parallel()
+	for name, hadToken := range map[string]bool{"from before the first token": false, "without --dir": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, replica, promote := restoreBesideAnUnprovenReplica(t, hadToken)
+			primary := c.Node("primary-1")
+			loseMilestone(t, primary)
+			if hadToken {
+				promote = withoutDir(promote)
+			}
+			last := runWith(t, "", promote...)
+			if last.code == 0 {
+				start(t, c, primary)
+				addPlaces(t, primary, 2, 2)
+				last = runWith(t, "", "wait", "--node", primary.HTTP, "--timeout", "1m")
+			}
+			awaitPlaces(t, "1", replica)
+			knownbug.Open(t, "wait-misses-unproven-replica", "wait has passed", func(t require.TestingT) {
+				require.NotZero(t, last.code, "promote has asked nothing, and wait has passed")
+			})
+		})
+	}
+}
+
+func TestThePromotionOfANodeThatWasForgottenBeforeTheFirstTokenAsksForJoinedReplicas(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 0))
+	primary, relay := c.Node("primary-1"), c.Node("relay-1")
+	addPlaces(t, primary, 1, 1)
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	require.NoError(t, relay.Stop())
+	exits(t, 0, "forget", "--node", primary.HTTP, relay.Name)
+	replica, _ := joinThroughProxy(t, primary)
+	addPlaces(t, primary, 2, 2)
+	awaitPlaces(t, "1,2", replica.Node)
+	require.NoError(t, primary.Wipe())
+	loseMilestone(t, primary)
+
+	promoted := runWith(t, "", "promote", "--config", relay.Config, "--dir", string(c.Dir()), "--yes")
+	knownbug.Open(t, "forced-token-hides-joined-replicas", "has asked nothing", func(t require.TestingT) {
+		require.NotZero(t, promoted.code, "promote has asked nothing, and has lost what only the replica had")
 	})
 }

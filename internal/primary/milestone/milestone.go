@@ -46,6 +46,8 @@ type file struct {
 	Milestone
 	// Checksum is nil in the files of earlier releases.
 	Checksum *uint64
+	// Waived is outside the checksum, which earlier releases test too. A damaged name only makes `wait` count one more.
+	Waived []string `json:",omitempty"`
 }
 
 func (m Milestone) checksum() uint64 {
@@ -73,6 +75,17 @@ type Places struct {
 
 // ReadFile gives the zero milestone if there is no sound one of this cluster.
 func (places Places) ReadFile() (Milestone, error) {
+	saved, err := places.read()
+	return saved.Milestone, err
+}
+
+// Waived names the joined replicas that had waivers at the file's milestone. A backup lacks those that joined after it.
+func (places Places) Waived() []string {
+	saved, _ := places.read() // as without the file
+	return saved.Waived
+}
+
+func (places Places) read() (file, error) {
 	var saved file
 	data, err := os.ReadFile(places.File)
 	if err == nil {
@@ -80,13 +93,13 @@ func (places Places) ReadFile() (Milestone, error) {
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return Milestone{}, nil
+		return file{}, nil
 	case err == nil && saved.Checksum != nil && *saved.Checksum != saved.checksum():
-		return Milestone{}, fmt.Errorf("%s fails its checksum", places.File)
+		return file{}, fmt.Errorf("%s fails its checksum", places.File)
 	case err != nil || saved.Cluster != places.Cluster:
-		return Milestone{}, err
+		return file{}, err
 	}
-	return saved.Milestone, nil
+	return saved, nil
 }
 
 // Recall gives the zero milestone if the memory has none of this cluster. It is five numbers of 8 bytes.
@@ -136,8 +149,8 @@ func (m Milestone) OrLater(other Milestone) Milestone {
 }
 
 // Save records a milestone in the file.
-func (places Places) Save(m Milestone) error {
-	data, err := json.Marshal(file{m, new(m.checksum())})
+func (places Places) Save(m Milestone, waived ...string) error {
+	data, err := json.Marshal(file{m, new(m.checksum()), waived})
 	if err != nil {
 		return err
 	}

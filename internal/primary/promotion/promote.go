@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -215,7 +216,7 @@ func foundAlone(ctx context.Context, m *machine.Machine, opts Options, dropped [
 	for _, follower := range opts.Followers {
 		followers.Expect(follower.Name, follower.Role, follower.Unbounded)
 	}
-	for name := range m.State().Decided.Waivers {
+	for _, name := range slices.AppendSeq(opts.Milestones.Waived(), maps.Keys(m.State().Decided.Waivers)) {
 		followers.Expect(name, status.Replica, true)
 	}
 	followers.Drop(opts.Self.Name)
