@@ -53,6 +53,7 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 		if max(h.store.Oldest(), h.store.Head().Epoch.Start) <= floor || h.lacksHistory() {
 			answered, copied = nil, nil // the log that is to come may name more
 			h.noteUncopied(h.keepers(), nil, floor)
+			h.transfer.SetKeepers(nil)
 			h.seat.troubles.set(troubleOldCommits, status.Resynced, nil)
 			continue
 		}
@@ -60,6 +61,7 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 		answered = slices.DeleteFunc(answered, func(k keeper) bool { return !slices.Contains(keepers, k) })
 		copied = slices.DeleteFunc(copied, func(k keeper) bool { return !slices.Contains(answered, k) })
 		h.noteUncopied(keepers, copied, floor)
+		h.transfer.SetKeepers(addressesLeftToRelays(answered, copied))
 		isUnheard := func(k keeper) bool { return k.address == "" }
 		expectsMore := slices.ContainsFunc(keepers, isUnheard) && time.Since(began) < relayPatience
 		keepers = slices.DeleteFunc(keepers, func(k keeper) bool { return isUnheard(k) || slices.Contains(answered, k) })
@@ -88,6 +90,15 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 		wait = waits.After(wait)
 		notBefore = time.Now().Add(wait)
 	}
+}
+
+func addressesLeftToRelays(answered, copied []keeper) (addresses []string) {
+	for _, k := range answered {
+		if k.isRelay && !slices.Contains(copied, k) {
+			addresses = append(addresses, k.address)
+		}
+	}
+	return addresses
 }
 
 func (h *history) noteUncopied(keepers, copied []keeper, floor reflog.Position) {

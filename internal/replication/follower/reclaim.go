@@ -17,7 +17,7 @@ import (
 )
 
 // A relay asks its sources for the commits that a promotion gave up, whenever the nodes above it have got all that they can.
-// An archive also asks each relay that may have more than those, and holds the floor until it has all, or all have answered.
+// An archive also asks each relay that may have more than those, if need be through the primary, and holds the floor until it has all, or all have answered.
 
 // reclaiming is guarded by the follower's lock.
 type reclaiming struct {
@@ -93,8 +93,8 @@ func (f *Follower) reclaimProblem(err error) *status.Problem {
 		return &status.Problem{Kind: status.Disk, Detail: name +
 			" has no room for commits from before the promotion; give it more before its hold ends"}
 	case errors.Is(err, errKeeperUnlisted):
-		return &status.Problem{Kind: status.Incomplete, Detail: name + " lacks commits from before the promotion, and may not " +
-			"ask the other relays; restart it with discover = true, or the primary with more room, before its hold ends"}
+		return &status.Problem{Kind: status.Incomplete, Detail: name + " lacks commits from before the promotion, and the primary has " +
+			"not got them from the other relays; start those, or restart it with discover = true, before its hold ends"}
 	}
 	return nil
 }
@@ -115,6 +115,9 @@ func (f *Follower) reclaimFromKeepers(
 		default:
 			failures = errors.Join(failures, f.transfer.Reclaim(ctx, []string{keeper.Address}, floor))
 		}
+	}
+	if errors.Is(failures, errKeeperUnlisted) {
+		failures = errors.Join(failures, f.transfer.ReclaimThrough(ctx, sources, floor))
 	}
 	if lacked, err := f.store.LackedOfGivenUp(floor); err != nil || len(lacked) == 0 {
 		return err

@@ -104,6 +104,7 @@ func (c *caller) loadForCaller(ctx context.Context, request get, indexes []int, 
 		addrs[at] = request.addrs[i]
 	}
 	l.want(addrs)
+	defer c.askKeepers(ctx, request, l)
 	above, mayAsk := c.above(request.hops)
 	l.from = func() []string { return above }
 	if mayAsk {

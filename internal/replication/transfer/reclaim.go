@@ -10,6 +10,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/status"
 )
 
 // ErrNoRoomForHistory ends a copy that a node can do without.
@@ -44,13 +45,38 @@ func (x *Exchange) WithinRoomForHistory(ctx context.Context, copyIt func(context
 // Reclaim asks some nodes for the commits above the floor that a promotion gave up, the latest first. It returns nil once it
 // has all that they can give.
 func (x *Exchange) Reclaim(ctx context.Context, addresses []string, floor reflog.Position) error {
+	return x.reclaim(ctx, addresses, maxHops, floor)
+}
+
+// ReclaimThrough is Reclaim for a node that may not dial the relays which have those commits. The nodes pass its requests up,
+// and a voter passes them on to its keepers. A keeper that fails looks like one that has nothing.
+func (x *Exchange) ReclaimThrough(ctx context.Context, addresses []string, floor reflog.Position) error {
+	return x.reclaim(ctx, addresses, 0, floor)
+}
+
+// SetKeepers names the relays that have history for which this voter has no room.
+func (x *Exchange) SetKeepers(addresses []string) { x.keepers.Store(&addresses) }
+
+// askKeepers adds what they have to the load of a follower's copy. They pass the request on to nobody.
+func (c *caller) askKeepers(ctx context.Context, request get, l *load) {
+	keepers := c.keepers.Load()
+	if keepers == nil || len(*keepers) == 0 || c.urgency != background || request.hops >= maxHops || c.peer.Role != status.Relay {
+		return
+	}
+	l.from, l.hops, l.cached = func() []string { return *keepers }, maxHops, false
+	c.passedUp.Add(1)
+	defer c.passedUp.Add(-1)
+	_ = l.run(ctx) // no other copy may fail for a keeper's sake
+}
+
+func (x *Exchange) reclaim(ctx context.Context, addresses []string, hops byte, floor reflog.Position) error {
 	const maxBatch = 4096
 	lacked, err := x.store.LackedOfGivenUp(floor)
 	if err != nil || len(lacked) == 0 {
 		return err
 	}
 	slices.Reverse(lacked)
-	from := fetcher{Exchange: x, addresses: append([]string{}, addresses...), hops: maxHops, ofThePast: true}
+	from := fetcher{Exchange: x, addresses: append([]string{}, addresses...), hops: hops, ofThePast: true}
 	copyAll := func(ctx context.Context) error {
 		for size := 1; len(lacked) > 0; size = min(2*size, maxBatch, len(lacked)) {
 			if err := from.obtainAny(ctx, lacked[:size]); err != nil {

@@ -58,6 +58,7 @@ type Exchange struct {
 	steering   sync.Mutex
 	sources    atomic.Pointer[sources]
 	nearest    atomic.Pointer[string]
+	keepers    atomic.Pointer[[]string]
 	sessions   sessions
 	nearby     nearby
 	flights    flights
