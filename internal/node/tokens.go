@@ -111,10 +111,13 @@ func (i *instance) latestDecisions(ctx context.Context) (_ decision.Record, head
 }
 
 // makerMayStill reports whether a token's maker has been an admin ever since, with the same password. Of an account in
-// another primary's file this node can only tell whether its own has such an admin too.
+// another primary's file this node can only tell whether its own has such an admin too. That is enough while the other is a voter,
+// which would end the token. Afterwards this node must have seen that admin's password while it was.
 func (i *instance) makerMayStill(token decision.Token) bool {
 	if token.Node != "" {
-		return i.users.AdminWith(token.Maker, token.Password) || token.Node != i.Config().Name && i.namesake(token) != 0
+		namesake := i.namesake(token)
+		return i.users.AdminWith(token.Maker, token.Password) ||
+			token.Node != i.Config().Name && namesake != 0 && (i.isVoter(token.Node) || i.savedNamesakes()[token.ID] == namesake)
 	}
 	since, admin := i.users.AdminSince(token.Maker)
 	return admin && since < token.Made
@@ -126,6 +129,18 @@ func (i *instance) namesake(token decision.Token) uint32 {
 		return password
 	}
 	return 0
+}
+
+func (i *instance) namesakesPath() string { return filepath.Join(i.Config().Data, namesakesName) }
+
+// savedNamesakes has what this node first saw of its own account for each token of another primary's file. It is saved,
+// since the file may change while the node is stopped.
+func (i *instance) savedNamesakes() map[string]uint32 {
+	namesakes := map[string]uint32{}
+	if text, err := os.ReadFile(i.namesakesPath()); err == nil && json.Unmarshal(text, &namesakes) != nil {
+		i.logger.Warn("the record of the tokens' makers is damaged", "path", i.namesakesPath())
+	}
+	return namesakes
 }
 
 func forbidden(format string, args ...any) error {
@@ -189,19 +204,14 @@ func (i *instance) isVoter(name string) bool {
 // endOrphanedTokens tells the log of the tokens whose makers have lost their rights in this node's own file, which no
 // other node can see.
 func (i *instance) endOrphanedTokens(ctx context.Context) {
-	// namesakes has what this node first saw of its own account for each token of another primary's file.
-	// It is saved, since the file may change while the node is stopped.
-	namesakes, path := map[string]uint32{}, filepath.Join(i.Config().Data, namesakesName)
-	if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &namesakes) != nil {
-		i.logger.Warn("the record of the tokens' makers is damaged, and is begun afresh", "path", path)
-	}
+	namesakes := i.savedNamesakes()
 	for saved := maps.Clone(namesakes); parallel.Sleep(ctx, orphanInterval); {
 		edit, wasShutOut := decision.Edit{Joined: true}, i.users.WatchShutOut()
 		tokens := i.group.Decided().Tokens
 		maps.DeleteFunc(namesakes, func(id string, _ uint32) bool { return tokens[id].ID == "" })
 		for id, token := range tokens {
 			own := token.Node == i.Config().Name
-			if token.Node != "" && !own && namesakes[id] == 0 {
+			if token.Node != "" && !own && namesakes[id] == 0 && i.makerMayStill(token) {
 				namesakes[id] = i.namesake(token)
 			}
 			if own && !i.makerMayStill(token) || namesakes[id] != 0 && !i.users.AdminWith(token.Maker, namesakes[id]) {
@@ -209,7 +219,7 @@ func (i *instance) endOrphanedTokens(ctx context.Context) {
 			}
 		}
 		if !maps.Equal(namesakes, saved) {
-			if text, err := json.Marshal(namesakes); err == nil && atomicfile.Write(path, text, 0o600) == nil {
+			if text, err := json.Marshal(namesakes); err == nil && atomicfile.Write(i.namesakesPath(), text, 0o600) == nil {
 				saved = maps.Clone(namesakes)
 			}
 		}

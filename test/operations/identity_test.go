@@ -151,6 +151,27 @@ func TestATokenEndsWithAPasswordThatChangesWhileThePrimariesAreStopped(t *testin
 	assert.Contains(t, tryJoin(t, 1, token.Token), "has ended")
 }
 
+func TestATokenEndsWithAPasswordThatChangesBeforeAFollowerIsPromoted(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(1, 1, 0))
+	primary, heir := c.Node("primary-1"), c.Node("relay-1")
+	tokens := map[string]string{}
+	for _, maker := range []string{"changed", "unchanged"} {
+		editOwnUsers(t, primary, userPassword, "add", maker, "--role", "admin") // the nodes share one file
+		eventually(t, func(c *assert.CollectT) { assert.NoError(c, connectAs(t, maker, primary, "").Ping()) })
+		tokens[maker] = tokenOf(t, primary, "--user", maker, "--password", userPassword).Token
+	}
+	exits(t, 0, "wait", "--node", primary.HTTP, "--whole")
+	primary.Kill()
+	require.NoError(t, heir.Stop())
+	editOwnUsers(t, heir, "another", "passwd", "changed")
+	exits(t, 0, "promote", "--config", heir.Config, "--dir", string(c.Dir()), "--yes", "--all-named")
+	start(t, c, heir)
+	eventually(t, func(c *assert.CollectT) { assert.FileExists(c, filepath.Join(heir.Data, "TOKEN-MAKERS")) })
+	assert.Contains(t, tryJoin(t, 1, tokens["changed"], "--primary", heir.HTTP), "has ended")
+	tryJoin(t, 0, tokens["unchanged"], "--primary", heir.HTTP)
+}
+
 func TestAServedBackupLetsItsUsersInAndFollowsTheUsersFile(t *testing.T) {
 	t.Parallel()
 	primary := localtest.Up(t, config.Standard(1, 0, 0)).Node("primary-1")
