@@ -101,14 +101,16 @@ func TestReadsGoOnWhileStalledDisksHoldNoWrite(t *testing.T) {
 
 func TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ voters, stalled int }{"alone": {1, 1}, "all": {3, 3}, "all but the leader": {3, 2}} {
+	for name, c := range map[string]struct{ voters, from, to int }{
+		"alone": {1, 0, 1}, "all": {3, 0, 3}, "all but the leader": {3, 0, 2}, "the leader and another": {3, 1, 3},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, c.voters, nil)
 			leader, others := r.roles()
 			main := leader.create("main", small)
 			r.agree(main)
-			resume := r.stall(append(others, leader)[:c.stalled]...)
+			resume := r.stall(append(others, leader)[c.from:c.to]...)
 			leader.giveUpLogged(main)
 			leader.awaitOverdue()
 			var reads sync.WaitGroup
@@ -142,4 +144,21 @@ func TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestALeaderWhoseDiskStallsStaysIfAnotherStallsSoonAfter(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, nil)
+	leader, others := r.roles()
+	main := leader.create("main", small)
+	r.agree(main)
+	r.stall(leader)
+	others[0].edit(new(*main), 1)
+	time.Sleep(time.Second) // so the other still says that it is fit when the leader would give way
+	r.stall(others[1])
+	leader.giveUpLogged(main)
+	time.Sleep(2 * time.Second)
+	found, err := others[0].finds("main", repo.Need{}, patience)
+	require.NoError(t, err)
+	require.True(t, found)
 }

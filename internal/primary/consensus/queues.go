@@ -211,8 +211,11 @@ func (c *Core) learnMembers() {
 }
 
 func (c *Core) diskStalled() bool {
-	return c.disk.full || c.disk.busy && c.now-c.disk.since > stallTicks
+	return c.disk.full || c.diskHangs(stallTicks)
 }
+
+// diskHangs reports whether the write in progress has taken longer than a span.
+func (c *Core) diskHangs(span ticks) bool { return c.disk.busy && c.now-c.disk.since > span }
 
 func (c *Core) stalled() bool {
 	return c.diskStalled() || c.machine.busy() && c.now-c.machine.since > stallTicks

@@ -184,7 +184,23 @@ func (c *Core) handOver(heir string) {
 }
 
 func (c *Core) mayInherit(name string) bool {
+	return c.isOtherFit(name) && (!c.diskHangs(silenceTicks) || c.othersCanElect())
+}
+
+func (c *Core) isOtherFit(name string) bool {
 	return name != c.name && c.live(name) && c.reign.fit[name]
+}
+
+// othersCanElect reports whether a majority without the leader could save its votes. Otherwise an heir would only depose the
+// leader, and end all reads. A voter whose disk has stalled lately still says that it is fit, so it must have saved the log too.
+func (c *Core) othersCanElect() bool {
+	voters, matches, able := c.checkpoint.Voters(), c.matches(), 0
+	for _, name := range voters {
+		if c.isOtherFit(name) && matches[idOf(name)] >= c.reign.lastBeforeStall {
+			able++
+		}
+	}
+	return able > len(voters)/2
 }
 
 // outpaced reports whether the leader's state machine is stuck, and another's is not. A command that is slow on every
