@@ -220,3 +220,33 @@ func TestABigCommitWaitsForFollowersWhileSmallOnesPass(t *testing.T) {
 		return len(route.Announced) == 0
 	})
 }
+
+// The follower's clock stands for the true time, which the group's has been an hour ahead of since before its promotion.
+func TestAPromotionWhoseClockIsStillFastStopsForAFollowerOfAnUnrelatedOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, nil)
+	n := r.nodes[0]
+	main := n.create("main", small)
+	before := n.store.Head()
+	n.stop()
+	n.promote(true)
+	n.start()
+	follower, err := n.join("r1", 1, "here")
+	require.NoError(t, err)
+	slow := time.Now().Add(-time.Hour)
+	hear := func(shown reflog.Mark, clock time.Time) {
+		follower.Shown, follower.MAC = shown, reflog.NewSigner(n.credentials.GroupSecret).Of(shown)
+		follower.UnixMicro = clock.UnixMicro()
+		n.leadership.observe(t.Context(), []protocol.Report{follower.Report})
+	}
+	rival := reflog.BeginEpoch(before, reflog.NextEpoch(0, slow), reflog.Loss{}, slow).Mark
+
+	hear(before.Mark, slow)
+	hear(rival, time.Now())
+	hear(reflog.Mark{Epoch: reflog.Epoch{Number: 1, Start: 2}, Position: 2}, time.UnixMicro(0)) // an earlier release counted it
+	hear(rival, slow.Add(-time.Hour))
+	n.edit(main, 1) // no clock has spoken for the rival yet
+
+	hear(rival, slow)
+	r.await("the stop", func() bool { return n.machine.State().Halted != "" })
+}

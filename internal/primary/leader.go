@@ -158,7 +158,7 @@ func (l *leadership) admit(ctx context.Context, join protocol.Join) (uint64, err
 	if _, member := l.seat.standing().Find(join.Name); member {
 		return 0, fmt.Errorf("%s is in the primary group, and cannot also follow it", join.Name)
 	}
-	if err := l.checkShown(ctx, join.Name, join.Shown, join.MAC); err != nil {
+	if err := l.checkShown(ctx, join.Name, join.Shown, join.MAC, 0); err != nil {
 		return 0, err
 	}
 	if err := l.checkProvenance(join.Name, join.Role, join.Provenance, join.Claim); err != nil {
@@ -191,9 +191,9 @@ func (l *leadership) checkProvenance(name string, role status.Role, from protoco
 }
 
 // checkShown stops the group if a follower has an entry that the group once made and no longer has. The entry's MAC
-// proves that the group made it.
-func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC) error {
-	if l.seat.roster().Rules.Forgets(name) || l.contradiction(name, shown) == "" {
+// proves that the group made it. unixMicro is the follower's clock, or zero.
+func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.Mark, mac reflog.MAC, unixMicro int64) error {
+	if l.seat.roster().Rules.Forgets(name) || l.contradiction(name, shown, unixMicro) == "" {
 		return nil
 	}
 	if mac != reflog.NewSigner(l.opts.Credentials.GroupSecret).Of(shown) {
@@ -206,7 +206,7 @@ func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.M
 	if err := l.seat.checkCurrent(ctx); err != nil {
 		return err
 	}
-	reason := l.contradiction(name, shown)
+	reason := l.contradiction(name, shown, unixMicro)
 	if reason == "" {
 		return nil
 	}
@@ -216,8 +216,14 @@ func (l *leadership) checkShown(ctx context.Context, name string, shown reflog.M
 	return errors.New(reason)
 }
 
-func (l *leadership) contradiction(name string, shown reflog.Mark) string {
-	return cmp.Or(roster.Contradiction(l.store, name, shown), l.seat.roster().Rivalry(l.store.Head(), name, shown.Epoch, time.Now()))
+// contradiction goes by the follower's clock too, since the one that numbered the group's epoch may still be fast.
+func (l *leadership) contradiction(name string, shown reflog.Mark, unixMicro int64) string {
+	rivalryAt := func(now time.Time) string { return l.seat.roster().Rivalry(l.store.Head(), name, shown.Epoch, now) }
+	reason := cmp.Or(roster.Contradiction(l.store, name, shown), rivalryAt(time.Now()))
+	if reason == "" && unixMicro != 0 {
+		return rivalryAt(time.UnixMicro(unixMicro))
+	}
+	return reason
 }
 
 // Report passes followers' reports to the leader.
@@ -241,7 +247,7 @@ func (l *leadership) queue(reports []protocol.Report) {
 func (l *leadership) observe(ctx context.Context, reports []protocol.Report) {
 	isFalse := func(r protocol.Report) bool {
 		// An entry's MAC proves by itself that the group has lost the entry, whoever shows it.
-		return l.checkShown(ctx, r.Name, r.Shown, r.MAC) != nil ||
+		return l.checkShown(ctx, r.Name, r.Shown, r.MAC, r.UnixMicro) != nil ||
 			l.checkProvenance(r.Name, r.Status.Role, r.Provenance, r.Claim) != nil
 	}
 	reports = slices.DeleteFunc(reports, isFalse)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 )
@@ -46,11 +45,8 @@ func TestTheFirstEntryOfAnEpochKeepsItsParentAndWhatWasLost(t *testing.T) {
 	require.False(t, decoded.Epoch.Skips(1))
 }
 
-func TestAClockOrdersOnlyPromotionsThatKnowNothingOfEachOther(t *testing.T) {
+func TestAPromotionExceedsAKnownEpochWhateverTheClock(t *testing.T) {
 	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
 	first, slowClock := reflog.NextEpoch(0, now), now.Add(time.Minute-time.Hour)
-	knownbug.Open(t, "skewed-promotions-stop-newer", "lower number", func(t require.TestingT) {
-		require.Greater(t, reflog.NextEpoch(0, slowClock), first, "the later promotion has the lower number")
-	})
 	require.Greater(t, reflog.NextEpoch(first, slowClock), first, "promoting it again, with --dir, is the cure")
 }

@@ -29,6 +29,6 @@ func (r *Roster) Rivalry(head reflog.Head, name string, shown reflog.Epoch, now 
 		slices.Contains(r.Replaced, shown.Number) {
 		return ""
 	}
-	return fmt.Sprintf("%s is in epoch %d, which may be later than this primary's epoch %d, whose number is ahead of the clock",
+	return fmt.Sprintf("%s is in epoch %d, which may be later than this primary's epoch %d, whose number is ahead of a clock",
 		name, shown.Number, head.Epoch.Number)
 }
