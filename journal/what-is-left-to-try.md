@@ -5,10 +5,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
-- reboot-witnesses-lag: after two partial fixes, it shows a cost, and not that no fix exists. Waiting for every rostered follower is left, as for copies; one dead follower would then need `voter vouch` after each power loss. Where all joined by tokens, waiting for one that was in step costs less. Only the first of its three cases has an expected failure.
 - dump-program-by-pid: holds for a read at another node, but not for the write that is tested. A primary could tell the leader which program wrote before it confirms, and a snapshot asks the leader already.
-- wait-misses-unproven-replica: holds only if nothing but a backup from before the first token is left. In the test the cluster's directory and the configuration survive, so a token could leave a mark there. Without `--dir`, a backup that shows tokens could need `--all-named` too; that case has no test.
-- skewed-promotions-stop-newer: holds once the clock is right again. While it is still fast, both groups could stop when their clocks are seen to differ; that case has no test. The expected failure in `reflog` asks `NextEpoch` for what its arguments cannot tell, so only the one in `roster` could notice a cure.
 - older-formula-differs-from-query: a real attempt, and it holds for stored rows. Untried are refusing a new row on which the two differ, and showing the formula in a spelling of what it computes, as for Turkish. The test would take any failure of its `INSERT` for a cure.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
 - q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.

@@ -38,6 +38,6 @@ The group that stops loses nothing and answers nothing, and a second promotion k
 **Test.** `TestAPromotionFollowsTheLastOneOfItsDirectoryWhateverTheClock` in `test/operations`,
 `TestAPromotionExceedsTheEpochOfTheMilestoneWhateverTheClock` in `internal/primary` and
 `TestANewEpochBeginsAboveEveryPositionThatASurvivorHas` in `internal/cli/operate`, each seen to fail without its bound.
-`TestAClockOrdersOnlyPromotionsThatKnowNothingOfEachOther` in `internal/model/reflog` has the rest as an expected failure.
+The other bug has the expected failure.
 
 **Cost.** None.

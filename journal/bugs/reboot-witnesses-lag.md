@@ -18,13 +18,31 @@ It stays open for such a snapshot in three cases: a follower that reports was in
 followers joined by tokens. A follower that has more still stops the group when it comes, and keeps its own history.
 
 **Test.** `TestAPrimaryThatIsPutBackFromACopyWaitsForEveryFollower` in `test/operations`, and `TestAfterARebootAMemberThatWasInStepMustReport` in
-`internal/replication/roster`. `TestARolledBackPrimaryAnswersNobody` in `internal/primary` has two cases that were seen to fail without the second rule, and the rest as an expected failure.
+`internal/replication/roster`. `TestARolledBackPrimaryAnswersNobody` in `internal/primary` has two cases that were seen to fail without the second rule, and each of the three open ones as an expected failure.
 
 **Cost.** If most primaries move to new machines at once while any follower is down, an admin must vouch. So must one if no follower that was in step
 returns after their reboot. Each change of step takes an entry of the Raft log.
 
-**Tried and failed.** Take a power loss at the moment of the snapshot, with one follower dead. The primary and all who reach it then have the same bytes as after the rollback, and no later write exists. A rule must wait in both cases or in
-neither, and waiting lets one dead follower of hundreds stop the cluster after each power loss. The length of the outage does not tell them apart either.
+**Tried and failed.** Three rules for the wait after a reboot were built. Each ran against the three open cases, and on the real programs against a power loss
+after which one replica never returns: once a listed one beside its relay and a sibling, and once a cluster's only, joined, one.
+
+| Wait for | Open cases cured | After the power loss |
+|---|---|---|
+| every follower in the roster | all three | both groups answer nobody |
+| every follower that was in step | the first and the third | both groups answer nobody |
+| all followers but one | none | both serve |
+
+No rule can do both. Let F be a follower without which the group must serve after a power loss: by "Recovers" that is any one replica, or any minority of the relays.
+
+1. In one history everything loses power at a moment T, and all but F start again.
+2. In another the voters' disks are copied block by block at T, and all followers but F lose power. The voters confirm a write, which reaches F. Then they and F lose
+   power, the copies are put back, and all but F start again.
+
+Every node that runs has the same bytes and clock, and gets the same messages in both, whatever it recorded before T. So the group serves in both, and in the second without the write.
+That holds for each of the three cases. To confirm a write only once most relays have it would rule the second history out, but then followers stop writes.
+
+A bounded wait only moves the moment of that choice. Followers could record when they last heard the voters, and show a disk that is older. That narrows the
+second history to followers that left just after T, to which any write after T narrows it already.
 
 **Checked.** An independent, model-run test of the fix restored the files over the old ones, which keeps their times of birth. The marked file is now made anew at each start
 (`TestAMarkOfAnEarlierRunThatIsCopiedOverTheFileIsACopy`, seen to fail without that). Such a copy still passes if it was taken in the primary's last run.

@@ -10,16 +10,18 @@ confirmed row and showed a deleted branch.
 
 **Cause.** Two promotions that have no directory and no node in common are ordered by their clocks.
 
-**Fix.** In part. A group whose epoch's number is still over a minute ahead of its clock stops too, when it meets a follower of an unrelated
+**Fix.** In part. A group whose epoch's number is still over a minute ahead of its clock, or of the reporting follower's, stops too when it meets a follower of an unrelated
 epoch whose number is not. A promotion records the epochs that it knows of, and their followers never stop it. In the case that showed the bug both groups
 now stop, and lose nothing.
 
-It stays open while the wrong clock is still fast, and once the true time has passed the number. One `--dir` for all promotions avoids it.
+It stays open once the true time has passed the number, and if no such follower with a right clock reports to the abandoned group. One `--dir` for all promotions avoids it.
 
-**Test.** `TestAnAbandonedPromotionWhoseNumberIsAheadOfTheClockDoesNotTakeOver` in `test/operations`, seen to fail without the fix.
+**Test.** `TestAnAbandonedPromotionWhoseNumberIsAheadOfTheClockDoesNotTakeOver` in `test/operations`, and
+`TestAPromotionWhoseClockIsStillFastStopsForAFollowerOfAnUnrelatedOne` in `internal/primary`, each seen to fail without its part.
 `TestAnAbandonedPromotionWithAFastClockGivesWayToALaterOne` in `internal/replication/roster` has the rest as an expected failure.
 
-**Cost.** If the living group is the one whose number is ahead, a follower of a promotion that it never knew of stops it meanwhile. Promote it again.
+**Cost.** If the living group is the one whose number is ahead, a follower of a promotion that it never knew of stops it meanwhile. So does one
+whose own clock shows a time between the two numbers, since nothing says which clock is wrong. Promote it again.
 
 **Tried and failed.** Two more rules were weighed. Always stopping both groups lets one stray replica stop
 production. Preferring the group with the later writes favours whichever a client reached last.

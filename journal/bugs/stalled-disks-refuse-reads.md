@@ -13,7 +13,9 @@
 that was confirmed. Later reads do not wait for that write again.
 
 **Test.** `TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite` in `internal/primary`, seen to fail without the fix.
-Its `latest` read of another branch is an expected failure, for which no fix was tried.
+Its `latest` read of another branch is an expected failure, which stays open. A read takes its position before it knows which
+refs it will touch, and one statement or transaction may touch any. So every later lookup of a ref, list of refs and read of the log would have to be
+checked against the unsaved writes, which a voter that does not lead may not have. That was not built, since a missed check would turn a refusal into a wrong answer.
 
 **Cost.** After a stall of over 5 s, `AS OF` the time of a plain read at a voter can show a write that was then unconfirmed, as it
 can for one at a follower.
