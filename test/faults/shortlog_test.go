@@ -51,3 +51,34 @@ func TestAPromotedReplicaThatHadNotFilledInItsLogLeavesARelayItsHistory(t *testi
 	output, err = r.relaychain("undo", "--node", heir.HTTP, "atlas/survey", "--to", fmt.Sprint(moment), "--yes")
 	require.NoError(t, err, output)
 }
+
+func TestWaitingForWholeNodesIncludesTheCommitsThatARelayHasYetToReclaim(t *testing.T) {
+	r := open(t, shape(config.Overrides{"min_history": "1h", "discover": "false", "max_staleness": "3s", "max_staleness_cap": "3s"},
+		voters("p1"), relay("keeper", "p1"), relay("fresh", "p1"), replica("heir", "p1")))
+	primary, keeper, fresh, heir := r.Node("p1"), r.Node("keeper"), r.Node("fresh"), r.Node("heir")
+	a, draft := r.atlas(primary), places{"draft", 1, 20_000}
+	a.load(draft)
+	hash, last := a.head(draft), a.drop(draft)
+	r.awaitSound(last, keeper, heir)
+	r.collect(heir)
+	require.NoError(t, fresh.Wipe())
+	primary.Kill()
+	r.promote(heir)
+	require.NoError(t, errors.Join(keeper.Follow(heir.Name), fresh.Follow(heir.Name)))
+
+	heal := r.spoil(fresh.Name, nil, bothWays(faultnet.Conditions{BytesPerSecond: 50 << 10}))
+	require.NoError(t, fresh.Start())
+	r.awaitSound(last+1, keeper, fresh)
+	output, err := r.relaychain("wait", "--node", heir.HTTP, "--whole", "--timeout", "4s")
+	require.Error(t, err, output)
+	require.Contains(t, output, fresh.Name)
+
+	require.NoError(t, fresh.Stop())
+	output, _ = r.relaychain("promote", "--config", fresh.Config, "--dir", string(r.Dir()))
+	require.Contains(t, output, "fresh lacks some of the history")
+	heal()
+	require.NoError(t, fresh.Start())
+	output, err = r.relaychain("wait", "--node", heir.HTTP, "--whole")
+	require.NoError(t, err, output)
+	require.NoError(t, a.fetch(r.ctx, fresh, hash, false))
+}

@@ -97,6 +97,9 @@ func Promotion(w io.Writer, p operate.Promotion) {
 		fmt.Fprintf(w, "LOST: no node that answered could give commit %s, so %s/%s %s.\n",
 			lost.Lost, plain(lost.Database), plain(lost.Ref), fate)
 	}
+	if p.LacksHistory {
+		fmt.Fprintf(w, "%s lacks some of the history. It will copy what other relays have, and undo cannot reach the rest.\n", p.Name)
+	}
 	if p.Damage != "" {
 		fmt.Fprintf(w, "LOST: maybe confirmed writes, since %s.\n", plain(p.Damage))
 	}

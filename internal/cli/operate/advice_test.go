@@ -138,3 +138,13 @@ func TestANewEpochBeginsAboveEveryPositionThatASurvivorHas(t *testing.T) {
 	plan := voterAt("voter", 11, 2).planAmong(t, followerAt(aheadOfEveryClock).survivor())
 	assert.EqualValues(t, aheadOfEveryClock, *plan.request.AboveEpoch)
 }
+
+func TestARelayThatLacksHistoryIsNotPromotedOverAVoterThatHasIt(t *testing.T) {
+	relay, other := followerAt(11), voterAt("other", 11, 2).survivor()
+	other.role, other.Whole = status.Primary, 11
+	assert.NoError(t, relay.planAmong(t, other).Objection())
+	relay.plan.LacksHistory = true
+	assert.ErrorContains(t, relay.planAmong(t, other).Objection(), "lacks some of the history, which other may have")
+	other.role = status.Relay
+	assert.NoError(t, relay.planAmong(t, other).Objection(), "it copies from a relay later")
+}

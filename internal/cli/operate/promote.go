@@ -54,6 +54,8 @@ type Promotion struct {
 	Dropped []string `json:"dropped"`
 	// LostRefs are moved back or deleted, because no node that answered could give their commits.
 	LostRefs []promotion.LostRef `json:"lost_refs"`
+	// LacksHistory is that of promotion.Plan.
+	LacksHistory bool `json:"lacks_history,omitempty"`
 	// Damage says why writes may be missing from the node's Raft log, or from its store.
 	Damage string `json:"damage,omitempty"`
 	// SetAside is the path of the data that the node had before it found damage.
@@ -99,6 +101,7 @@ func PlanPromotion(ctx context.Context, candidate Candidate, survivors []Survivo
 		LostRefs: append([]promotion.LostRef{}, self.Lost...), Damage: self.Damage, SetAside: self.SetAside,
 		ShutsOutAll: self.ShutsOutAll, hasOthers: self.Others, flaw: self.Flaw(self.Name), request: request,
 		mayBeOldBackup: self.MayBeOldBackup, isRestore: self.Restored, shortLog: self.ShortLog, logIsComing: self.LogIsComing,
+		LacksHistory: self.LacksHistory,
 	}
 	plan.self.Name, plan.self.running = self.Name, self.Running
 	plan.self.learn(self.Promotion.Plan)
@@ -289,6 +292,10 @@ func (p Promotion) Objection() error {
 			"run this again to go on, or promote another node, or use --force", p.Name, p.shortLog)
 	}
 	for _, s := range p.Survivors {
+		if p.LacksHistory && s.role == status.Primary && s.Whole > 0 { // a former voter is emptied, and never asked for it
+			return fmt.Errorf("%s lacks some of the history, which %s may have; promote that or another relay, or use --force",
+				p.Name, s.Name)
+		}
 		if s.role == status.Relay && s.Position < p.shortLog && (s.Position > 0 || s.Error != "") {
 			return fmt.Errorf("%s has not filled in its log before position %d, so %s may be resynced and lose the history; "+
 				"start a node that has that log, or promote another, or use --force", p.Name, p.shortLog, s.Name)

@@ -90,7 +90,7 @@ func (g Goal) spreadIn(cluster *status.Cluster, waited time.Duration) Spread {
 	for _, member := range cluster.Nodes {
 		unheard := member.Age < 0 || member.Age > waited
 		switch {
-		case g.Whole && (member.Whole < position || unheard):
+		case g.Whole && (member.Whole < position || member.FillsHistory || unheard):
 			spread.Lacking = append(spread.Lacking, member.Name)
 		case member.Role == status.Primary: // a read there is always of the latest position
 		case member.Position >= position && member.Epoch == cluster.Epoch && member.State != status.Stopped:

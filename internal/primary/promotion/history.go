@@ -72,6 +72,19 @@ func (plan *Plan) fillLog(ctx context.Context, opts Options) {
 // spareLogPatience is for a log that the node could copy from a relay later. Having it now spares the other relays a resync.
 const spareLogPatience = 3 * time.Second
 
+// lacksHistory is Plan.LacksHistory. A replica is known to keep none, and no backup has more to copy.
+func lacksHistory(opts Options) (bool, error) {
+	st := opts.Store
+	if opts.IsPrimary || st.IsSeed() || !st.KeepsHistory() {
+		return false, nil
+	}
+	if noted, isNoted := st.NotedFloor(); isNoted && st.Oldest() > max(noted, opts.Floor) {
+		return true, nil
+	}
+	lacked, err := st.LackedOfGivenUp(newFloor(opts))
+	return len(lacked) > 0, err
+}
+
 // bridgePatience bounds how long a promotion is put off for the sake of old commits.
 const bridgePatience = 30 * time.Second
 

@@ -47,6 +47,8 @@ type Plan struct {
 	ShortLog reflog.Position `json:"short_log,omitempty"`
 	// LogIsComing says that the time for filling in a ShortLog ran out. The next plan goes on with it.
 	LogIsComing bool `json:"log_is_coming,omitempty"`
+	// LacksHistory says that a relay lacks some of the log above the floor, or commits that an earlier promotion gave up.
+	LacksHistory bool `json:"lacks_history,omitempty"`
 	// Damage says why writes may be missing from the Raft log, or from the store.
 	Damage string `json:"damage,omitempty"`
 	// Others is set if the node has belonged to a running cluster that has other nodes. A restored backup has not.
@@ -164,6 +166,9 @@ func makePlan(ctx context.Context, opts Options, read tailReader) (plan Plan, er
 	if err == nil {
 		plan.fillLog(ctx, opts)
 		plan.collected, err = collectedCommits(ctx, opts)
+	}
+	if err == nil {
+		plan.LacksHistory, err = lacksHistory(opts)
 	}
 	if err != nil {
 		return plan, fmt.Errorf("fetch what %s lacks: %w", opts.Self.Name, err)

@@ -30,11 +30,15 @@ func (p *Provenance) ComesFrom(caller string, role status.Role, name string) err
 // Claim is the text that a follower signs: all of the report that holds, names, routes and waits depend on.
 func (r *Report) Claim() []byte {
 	n := &r.Status
-	return fmt.Appendf(nil, "report %q %d %d %d %d %d %d %x %d %d %d %t %q %q %d %d %d %d %t %d %d %d %d",
+	claim := fmt.Appendf(nil, "report %q %d %d %d %d %d %d %x %d %d %d %t %q %q %d %d %d %d %t %d %d %d %d",
 		r.Name, r.Start, r.Counter, r.Durable, r.Stored, r.Shown.Epoch.Number, r.Shown.Position, r.MAC, r.Copied,
 		r.Prefetched, r.Rivals, r.Leaving,
 		n.Peer, string(n.State), n.Epoch, n.Position, n.Durable, n.Whole, n.Partial, n.Staleness, n.StalenessLimit,
 		r.UnixMicro, r.NotBefore)
+	if n.FillsHistory {
+		claim = append(claim, " fills history"...)
+	}
+	return claim
 }
 
 // Claim is the text that a follower signs, as for a Report.
