@@ -32,6 +32,8 @@ type history struct {
 	historyEnd atomic.Uint64
 	// hasSought says that no relay is being asked for more, or is about to be.
 	hasSought atomic.Bool
+	// beganComplete says that the voter had all of the history at its start, so that it seeks only for an archive's sake.
+	beganComplete atomic.Bool
 	// uncopied is Route.Keepers. It is set before hasSought, and read after it.
 	uncopied atomic.Pointer[[]protocol.Distributor]
 }

@@ -48,6 +48,8 @@ func (h *history) copyFromKeepers(ctx context.Context) {
 	waits := backoff.Range{Shortest: 100 * time.Millisecond, Longest: time.Minute}
 	var answered, copied, failed []keeper // of those that have answered, copied have nothing more
 	var notBefore time.Time
+	isComplete, _ := h.isComplete() // in doubt it is not
+	h.beganComplete.Store(isComplete)
 	for began, wait := time.Now(), waits.Shortest; parallel.Sleep(ctx, waits.Shortest); {
 		floor := h.seat.roster().Rules.Floor
 		if max(h.store.Oldest(), h.store.Head().Epoch.Start) <= floor || h.lacksHistory() {
@@ -125,6 +127,13 @@ func (h *history) seeksHistory() bool {
 	return !h.hasSought.Load() && max(h.store.Oldest(), h.store.Head().Epoch.Start) > h.seat.roster().Rules.Floor
 }
 
+// isComplete reports whether the voter has the log above the floor, and all of its commits.
+func (h *history) isComplete() (bool, error) {
+	floor := h.seat.roster().Rules.Floor
+	lacked, err := h.store.LackedOfGivenUp(floor)
+	return err == nil && len(lacked) == 0 && h.store.Head().Position > 0 && h.store.Oldest() <= floor, err
+}
+
 // AwaitHistory waits a while for the voter to get what the relays in touch have of the history, if a moment is
 // before the last promotion. The moment is a time if its position is zero.
 func (g *Group) AwaitHistory(ctx context.Context, position reflog.Position, when time.Time) error {
@@ -133,7 +142,7 @@ func (g *Group) AwaitHistory(ctx context.Context, position reflog.Position, when
 	isLater := position >= promoted || position == 0 && !when.Before(view.TimeAt(promoted))
 	if view.Release(); isLater || !g.history.seeksHistory() {
 		return nil
-	} else if lacked, err := g.store.LackedOfGivenUp(floor); err != nil || len(lacked) == 0 && g.store.Oldest() <= floor {
+	} else if isComplete, err := g.history.isComplete(); err != nil || isComplete {
 		return err
 	}
 	return repo.Need{Log: true, LogAfter: floor}.AwaitLog(ctx, func(reflog.Position) bool { return g.history.seeksHistory() })

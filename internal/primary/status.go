@@ -18,7 +18,7 @@ func (g *Group) Status() status.Node {
 		Staleness: -1, Refs: stats.Refs, DiskBytes: stats.DiskBytes, BytesReceived: g.transfer.Received(),
 	}
 	node.Retention, node.SeeksHistory = new(g.settings.Load().Retention()), g.history.seeksHistory()
-	node.FillsHistory = node.SeeksHistory
+	node.FillsHistory = node.SeeksHistory && !g.history.beganComplete.Load()
 	s, refusal, lacksHistory := g.seat.standing(), g.seat.refusal(), g.history.lacksHistory()
 	if !s.provenAt.IsZero() {
 		node.Staleness = time.Since(s.provenAt)
