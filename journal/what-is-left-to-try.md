@@ -34,5 +34,4 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 These come from independent, model-run tests of the fixes.
 
-- Promoting a relay before it has reclaimed old commits seems to lose that history without an objection. It showed at two seeds.
 - A full follower lends its reserve to every writer, so another import might take the loan. That was only read.
