@@ -38,6 +38,10 @@ func TestAViewMeansWhatItMeantWhenItWasMade(t *testing.T) {
 		"WITH w AS (SELECT name, price FROM routes, fares) SELECT name, seq FROM w JOIN stops ON seq = price ORDER BY name",
 		"SELECT doc->>'$[0]', RANK() OVER (PARTITION BY name ORDER BY seq) FROM routes JOIN stops USING (route) ORDER BY 1",
 		"SELECT k FROM fares, LATERAL (SELECT seq AS k FROM stops WHERE seq = price) AS l",
+		"SELECT route, seq k FROM stops ORDER BY -k LIMIT 1",
+		"SELECT route, seq * 2 'k', 0 FROM stops ORDER BY -k LIMIT 1",
+		"SELECT route, name, seq FROM routes NATURAL JOIN stops NATURAL JOIN (SELECT 'Coast' AS name, 7 AS route) AS c ORDER BY seq",
+		"SELECT seq, COUNT(*) FROM (fares, stops) LEFT JOIN stops s USING (seq) GROUP BY seq HAVING seq > 1 ORDER BY seq",
 		"SELECT GROUP_CONCAT(name ORDER BY date) FROM db.routes, fares UNION ALL SELECT price FROM fares, stops WHERE seq = 1",
 	}
 	var want []string

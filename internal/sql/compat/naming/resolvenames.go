@@ -554,8 +554,8 @@ func (r *columnResolver) join(join *sqlparser.JoinTableExpr, left, right fromCol
 			names = append(names, column.name)
 		}
 	}
-	if natural && r.meant != nil {
-		r.meant.shared[join] = slices.Clone(names)
+	if r.meant != nil {
+		r.meant.noteJoin(join, left, right, names)
 	}
 	var on sqlparser.Expr
 	for _, name := range names {

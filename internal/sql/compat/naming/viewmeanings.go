@@ -2,6 +2,7 @@ package naming
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -13,8 +14,10 @@ import (
 type meanings struct {
 	tables  map[*sqlparser.ColName]sqlparser.TableName
 	results map[*sqlparser.ColName]aliasUse
-	// shared has the columns of each NATURAL join.
-	shared map[*sqlparser.JoinTableExpr][]string
+	// conditions has the text that a join by names is to end in. equalities has a better one, which serves unless
+	// leavesSharedBare is set.
+	conditions, equalities map[*sqlparser.JoinTableExpr]string
+	leavesSharedBare       bool
 	// aliases are those that the subqueries of the present clause may mean.
 	aliases []string
 }
@@ -27,6 +30,10 @@ type aliasUse struct {
 
 func (m *meanings) noteColumn(name *sqlparser.ColName, scope *nameScope) {
 	columns := scope.find(name.Name.String())
+	defer func() {
+		_, isPinned := m.tables[name]
+		m.leavesSharedBare = m.leavesSharedBare || !isPinned && len(columns) == 1 && columns[0].shared
+	}()
 	isOwn := len(called(scope.from.shown, name.Name.String())) > 0
 	if len(columns) != 1 || !isOwn && slices.ContainsFunc(m.aliases, name.Name.EqualString) {
 		return
@@ -51,6 +58,30 @@ func (m *meanings) noteColumn(name *sqlparser.ColName, scope *nameScope) {
 	}
 	if hasRival && !table.IsEmpty() {
 		m.tables[name] = table
+	}
+}
+
+// noteJoin is for one by names. Where a side has several tables, another of them may gain such a name, so it is given an ON.
+func (m *meanings) noteJoin(join *sqlparser.JoinTableExpr, left, right fromColumns, names []string) {
+	hasSeveral := func(side fromColumns) bool {
+		return slices.ContainsFunc(side.all, func(c fromColumn) bool { return c.table != side.all[0].table })
+	}
+	var list, equalities []string
+	for _, name := range names {
+		list = append(list, QuoteName(name))
+		if a, b := called(left.shown, name), called(right.shown, name); len(a) == 1 && len(b) == 1 {
+			equalities = append(equalities, quoteColumn(a[0].written, name)+" = "+quoteColumn(b[0].written, name))
+		}
+	}
+	if len(names) == 0 {
+		m.conditions[join] = " ON TRUE "
+		return
+	}
+	if len(join.Condition.Using) == 0 {
+		m.conditions[join] = " USING (" + strings.Join(list, ", ") + ")"
+	}
+	if len(equalities) == len(names) && (hasSeveral(left) || hasSeveral(right)) {
+		m.equalities[join] = " ON " + strings.Join(equalities, " AND ") + " "
 	}
 }
 

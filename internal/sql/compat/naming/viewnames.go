@@ -2,6 +2,7 @@ package naming
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +14,7 @@ import (
 )
 
 // PinNames restates the text of a new view, whose stars are spelt out, so that no column which is added later changes its
-// meaning. A bare name gets its table wherever another is in reach, a NATURAL join its list of columns, and an alias that
+// meaning. A bare name gets its table wherever another is in reach, a join by names its columns, and an alias that
 // a column would come before is replaced by its result.
 func PinNames(ctx context.Context, text string, options sqlparser.ParserOptions, namesOf ColumnNames) (string, error) {
 	v := &viewText{ctx: ctx, options: options}
@@ -23,7 +24,7 @@ func PinNames(ctx context.Context, text string, options sqlparser.ParserOptions,
 	}
 	meant := &meanings{
 		tables: make(map[*sqlparser.ColName]sqlparser.TableName), results: make(map[*sqlparser.ColName]aliasUse),
-		shared: make(map[*sqlparser.JoinTableExpr][]string),
+		conditions: make(map[*sqlparser.JoinTableExpr]string), equalities: make(map[*sqlparser.JoinTableExpr]string),
 	}
 	r := &columnResolver{namesOf: namesOf, meant: meant, copies: syntax.BudgetFor(v.statement)}
 	r.statement(v.statement)
@@ -34,14 +35,13 @@ func PinNames(ctx context.Context, text string, options sqlparser.ParserOptions,
 	pinned, places := slices.Clone(v.tokens), v.placesOfNames()
 	for name, table := range meant.tables {
 		if i, found := places[name]; found {
-			reference := QuoteName(table.Name.String()) + "." + QuoteName(name.Name.String())
-			if !table.DbQualifier.IsEmpty() {
-				reference = QuoteName(table.DbQualifier.String()) + "." + reference
-			}
-			v.replace(pinned, i, reference)
+			v.replace(pinned, i, quoteColumn(table, name.Name.String()))
 		}
 	}
-	v.listSharedColumns(pinned, meant.shared)
+	if !meant.leavesSharedBare {
+		maps.Copy(meant.conditions, meant.equalities)
+	}
+	v.pinJoins(pinned, meant.conditions)
 	for name, use := range meant.results {
 		if i, found := places[name]; found && use.position > 0 {
 			v.replace(pinned, i, " "+strconv.Itoa(use.position))
@@ -51,6 +51,14 @@ func PinNames(ctx context.Context, text string, options sqlparser.ParserOptions,
 	}
 	v.keepNamesOfResults(pinned, text)
 	return SourceOf(pinned) + v.rest, ctx.Err()
+}
+
+func quoteColumn(table sqlparser.TableName, column string) string {
+	reference := QuoteName(table.Name.String()) + "." + QuoteName(column)
+	if !table.DbQualifier.IsEmpty() {
+		return QuoteName(table.DbQualifier.String()) + "." + reference
+	}
+	return reference
 }
 
 // viewText ties the uncorrected syntax of a view to its tokens. The parser tells few positions, so the others are found by
@@ -132,23 +140,42 @@ func (v *viewText) placesOfNames() map[*sqlparser.ColName]int {
 	return places
 }
 
-// listSharedColumns turns each NATURAL into a USING.
-func (v *viewText) listSharedColumns(pinned []lex.Token, shared map[*sqlparser.JoinTableExpr][]string) {
+// pinJoins gives some joins their conditions, in place of a NATURAL or a USING.
+func (v *viewText) pinJoins(pinned []lex.Token, conditions map[*sqlparser.JoinTableExpr]string) {
 	for i, token := range slices.Backward(v.tokens) {
-		if token.Kind != sqlparser.NATURAL {
-			continue
-		}
 		without := strings.TrimSuffix(strings.TrimSuffix(token.Source, token.Value), " ")
-		join, end := v.naturalJoinAt(i, without)
-		if names, found := shared[join]; found && len(names) == 0 {
-			pinned[i].Source, pinned[end].Source = without, pinned[end].Source+" ON TRUE "
-		} else if found {
-			for n, name := range names {
-				names[n] = QuoteName(name)
+		switch token.Kind {
+		case sqlparser.NATURAL:
+			if join, end := v.naturalJoinAt(i, without); conditions[join] != "" {
+				pinned[i].Source, pinned[end].Source = without, pinned[end].Source+conditions[join]
 			}
-			pinned[i].Source, pinned[end].Source = without, pinned[end].Source+" USING ("+strings.Join(names, ", ")+")"
+		case sqlparser.USING:
+			if join, end := v.joinUsingAt(i); conditions[join] != "" {
+				for n := i; n <= end; n++ {
+					pinned[n].Source = ""
+				}
+				pinned[i].Source = without + conditions[join]
+			}
 		}
 	}
+}
+
+// joinUsingAt finds the join that a word USING belongs to, if any, and the last token of its list.
+func (v *viewText) joinUsingAt(word int) (_ *sqlparser.JoinTableExpr, end int) {
+	length := slices.IndexFunc(v.tokens[word:], func(token lex.Token) bool { return token.Kind == ')' })
+	if length < 0 || v.tokens[word+1].Kind != '(' {
+		return nil, 0
+	}
+	joins := nodesOf[*sqlparser.JoinTableExpr](v.statement)
+	found := nodesOf[*sqlparser.JoinTableExpr](v.parse(slices.Concat(v.tokens[:word+2], lex.Tokens("`*`"), v.tokens[word+length:])))
+	if n := slices.IndexFunc(found, hasMarkedList); n >= 0 && len(found) == len(joins) {
+		return joins[n], word + length
+	}
+	return nil, 0
+}
+
+func hasMarkedList(join *sqlparser.JoinTableExpr) bool {
+	return len(join.Condition.Using) == 1 && join.Condition.Using[0].EqualString("*")
 }
 
 // naturalJoinAt finds the join that a word NATURAL belongs to, if any, and its last token.
@@ -159,7 +186,7 @@ func (v *viewText) naturalJoinAt(word int, without string) (_ *sqlparser.JoinTab
 		marked[word].Source, marked[end].Source = without, marked[end].Source+" USING (`*`)"
 		found := nodesOf[*sqlparser.JoinTableExpr](v.parse(marked))
 		for n, join := range found {
-			if using := join.Condition.Using; len(found) == len(joins) && len(using) == 1 && using[0].EqualString("*") &&
+			if len(found) == len(joins) && hasMarkedList(join) &&
 				sqlparser.String(join.RightExpr) == sqlparser.String(joins[n].RightExpr) {
 				return joins[n], end
 			}
@@ -182,24 +209,26 @@ func (v *viewText) tokensBetween(from, to int) (first, end int) {
 	return first, end
 }
 
-// sourceOf gives a result without its alias, or nothing if the parser does not tell where it is.
+// sourceOf gives a result without its alias, or nothing if the parser does not tell where it is. Its positions are off by the
+// token that it has looked ahead, if any.
 func (v *viewText) sourceOf(pinned []lex.Token, result *sqlparser.AliasedExpr) string {
-	first, end := v.tokensBetween(result.StartParsePos, result.EndParsePos)
-	if end--; end > first && v.tokens[end-1].Kind == sqlparser.AS {
-		end--
+	const aliasAndLookahead = 3
+	start, stop := v.tokensBetween(result.StartParsePos, result.EndParsePos)
+	for first := max(start-1, 0); first <= start+1; first++ {
+		for end := min(stop+1, len(v.tokens)); end >= stop-aliasAndLookahead && end > first; end-- {
+			if v.isSourceOf(result.Expr, v.tokens[first:end]) {
+				return strings.TrimSpace(SourceOf(pinned[first:end]))
+			}
+		}
 	}
-	if first < end && v.tokens[first].Kind == ',' {
-		first++
-	}
-	if first >= end {
-		return ""
-	}
-	alone, _ := v.parse(slices.Concat(lex.Tokens("SELECT"), v.tokens[first:end])).(*sqlparser.Select)
-	if alone == nil || len(syntax.PlainResults(alone)) != 1 ||
-		sqlparser.String(syntax.PlainResults(alone)[0].Expr) != sqlparser.String(result.Expr) {
-		return ""
-	}
-	return strings.TrimSpace(SourceOf(pinned[first:end]))
+	return ""
+}
+
+// isSourceOf puts the tokens in parentheses, where they can have no alias.
+func (v *viewText) isSourceOf(e sqlparser.Expr, tokens []lex.Token) bool {
+	alone, _ := v.parse(slices.Concat(lex.Tokens("SELECT ("), tokens, lex.Tokens(")"))).(*sqlparser.Select)
+	return alone != nil && len(syntax.PlainResults(alone)) == 1 &&
+		sqlparser.String(syntax.PlainResults(alone)[0].Expr) == sqlparser.String(&sqlparser.ParenExpr{Expr: e})
 }
 
 // keepNamesOfResults gives an alias to each result that is named by a text which has changed.
