@@ -224,7 +224,13 @@ func TestAChosenFloatIsSpeltWithTheDigitsOfItsDouble(t *testing.T) {
 }
 
 func TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre(t *testing.T) {
-	compattest.Run(t, []string{"CREATE TABLE t (f FLOAT)", "INSERT INTO t VALUES (0.1)"}, compattest.Case{
-		Query: "SELECT CONCAT(MAX(IFNULL(f, 0))) FROM t", Want: "0.10000000149011612", OpenBug: "rare-texts-lack-digits", Wrong: "0.1",
-	})
+	const long = "0.10000000149011612"
+	compattest.Run(t, []string{"CREATE TABLE t (id INT, f FLOAT)", "INSERT INTO t VALUES (1, 0.1)"},
+		asked("SELECT CONCAT(MAX(IFNULL(f, 0))), CONCAT(MIN(f)) FROM t", long+","+long),
+		asked("SELECT CONCAT(MAX(IFNULL(f, 0))), CONCAT(MIN(f)) FROM t GROUP BY id", long+",0.1"),
+		asked("SELECT CONCAT(x), CONCAT((SELECT f FROM t)) FROM (SELECT IFNULL(f, 0) AS x FROM t) d", long+","+long),
+		asked("SELECT CONCAT(x) FROM (SELECT IFNULL(f, 0) AS x FROM t LIMIT 5) d", "0.1"),
+		asked("SELECT CONCAT(IF(id, IFNULL(f, 0), f)), CONCAT(IF(id, f, IFNULL(f, 0))) FROM t", long+",0.1"),
+		asked("SELECT IFNULL(f, 0) FROM t UNION ALL SELECT 'x'", long+"; x"),
+		compattest.Case{Query: "SELECT CONCAT(x) FROM (SELECT IF(id, IFNULL(f, 0), f) AS x FROM t) d", Want: "error: 1235", Refused: true})
 }

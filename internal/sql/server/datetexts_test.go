@@ -5,9 +5,6 @@ import (
 
 	"github.com/dolthub/vitess/go/mysql"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 )
 
 func TestADatetimeParameterThatIsReadAsATextHasSixDigits(t *testing.T) {
@@ -21,6 +18,8 @@ func TestADatetimeParameterThatIsReadAsATextHasSixDigits(t *testing.T) {
 	}
 	assert.Equal(t, "2024-01-02 00:00:00", withMidnight("DELETE FROM days WHERE s LIKE ?"))
 	assert.Equal(t, "2024-01-02 00:00:00.000000", withMidnight("UPDATE days SET s = CONCAT(?)"))
-	length := withMidnight("UPDATE days SET s = LENGTH(?)")
-	knownbug.Open(t, "rare-texts-lack-digits", `"19"`, func(t require.TestingT) { assert.Equal(t, "26", length) })
+	assert.Equal(t, "26", withMidnight("UPDATE days SET s = LENGTH(?)"))
+	assert.Equal(t, "03 00:00:00.000000", withMidnight("UPDATE days SET s = SUBSTRING(? + INTERVAL 1 DAY, 9)"))
+	assert.Equal(t, "2024-01-02 00:00:00", withMidnight("UPDATE days SET s = CAST(? AS CHAR)"))
+	assert.Equal(t, "equal", withMidnight("UPDATE days SET s = IF(s = ?, 'equal', 'other')"))
 }

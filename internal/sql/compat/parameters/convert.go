@@ -44,7 +44,8 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 	if err != nil {
 		return nil, err
 	}
-	places := Places(ctx, root)
+	uses := derived(ctx, root)
+	places := uses.places
 	for name, place := range places {
 		if content, isBytes, found := contentOf(bindings[name]); found {
 			if converted := place.convert(string(content), isBytes); converted != nil {
@@ -56,10 +57,12 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 		case coerce.IsTimespan(place.Type) && types.IsDatetimeType(typ):
 			bindings[name] = moment(text, place.Type)
 		case scalar.HasCollation(place.Type) && !place.IsCompared:
-			if types.IsDatetimeType(typ) && !strings.Contains(text, ".") { // MySQL spells such a parameter with all its digits
-				text += ".000000"
-			}
-			bindings[name] = sqlparser.NewStrVal([]byte(text))
+			bindings[name] = sqlparser.NewStrVal([]byte(withAllDigits(text, typ)))
+		}
+	}
+	for name, isSpelt := range uses.spelt {
+		if text, typ := spellingOf(bindings[name]); isSpelt && typ != nil && !types.IsDateType(typ) {
+			bindings[name] = moment(withAllDigits(text, typ), typ)
 		}
 	}
 	for name, isAlone := range deciding {
@@ -68,6 +71,14 @@ func Convert(ctx *sql.Context, statement sqlparser.Statement, given Bindings, pl
 		}
 	}
 	return bindings, nil
+}
+
+// withAllDigits spells a parameter that has a time as MySQL does.
+func withAllDigits(text string, typ sql.Type) string {
+	if types.IsDateType(typ) || strings.Contains(text, ".") {
+		return text
+	}
+	return text + ".000000"
 }
 
 // convert gives nil for a value that stays as it is.

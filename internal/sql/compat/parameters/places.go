@@ -6,12 +6,14 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
+	"github.com/dolthub/go-mysql-server/sql/expression/function/aggregation"
 	"github.com/dolthub/go-mysql-server/sql/plan"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
 	"github.com/relaychain/relaychain/internal/sql/compat/plantree"
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
+	"github.com/relaychain/relaychain/internal/sql/compat/typing"
 )
 
 // Place is what a statement makes of a parameter.
@@ -23,10 +25,12 @@ type Place struct {
 
 // Places derives the types of a plan's unbound parameters. It leaves out those of which the plan says nothing, and those
 // that are assigned as they stand, which their column converts.
-func Places(ctx *sql.Context, root sql.Node) map[string]Place {
-	d := deriver{ctx: ctx, places: make(map[string]Place), columns: make(map[sql.ColumnId]sql.Type)}
+func Places(ctx *sql.Context, root sql.Node) map[string]Place { return derived(ctx, root).places }
+
+func derived(ctx *sql.Context, root sql.Node) deriver {
+	d := deriver{ctx: ctx, places: make(map[string]Place), columns: make(map[sql.ColumnId]sql.Type), spelt: make(map[string]bool)}
 	d.inPlan(root, nil)
-	return d.places
+	return d
 }
 
 // deriver works the types of expressions out anew, since the engine's are wrong around an unbound parameter.
@@ -35,6 +39,9 @@ type deriver struct {
 	places map[string]Place
 	// columns has the types of the computed columns that have been passed.
 	columns map[sql.ColumnId]sql.Type
+	// spelt has the parameters that were met while inText, which is set inside the arguments of a function of texts.
+	spelt  map[string]bool
+	inText bool
 }
 
 // operand is what is known of an expression.
@@ -159,10 +166,12 @@ func (d deriver) operandsOf(exprs ...sql.Expression) []operand {
 // operandOf settles all the parameters of an expression that it does not return as open.
 func (d deriver) operandOf(e sql.Expression) operand {
 	truth := operand{typ: types.Int64}
+	d.inText = d.spellsOperands(e)
 	switch e := e.(type) {
 	case nil:
 		return operand{}
 	case *expression.BindVar:
+		d.spelt[e.Name] = d.spelt[e.Name] || d.inText
 		return operand{open: []openParameter{{name: e.Name}}}
 	case *expression.GetField:
 		if typ, isComputed := d.columns[e.Id()]; isComputed {
@@ -211,6 +220,20 @@ func (d deriver) operandOf(e sql.Expression) operand {
 	}
 	d.inResults(e.Children(), nil)
 	return operand{typ: d.ownType(e)}
+}
+
+// spellsOperands reports whether the digits of a time among an expression's operands would show in a text.
+func (d deriver) spellsOperands(e sql.Expression) bool {
+	switch e := e.(type) {
+	case *expression.CollatedExpression, *aggregation.GroupConcat, functions.TypedAggregate: // which is spelt in a later node, if at all
+		return true
+	case sql.FunctionExpression:
+		if functions.IsCast(e) && plantree.IsOfType[*expression.BindVar](e.Children()[0]) { // which gives it a type of its own
+			return false
+		}
+		return d.inText || d.ownType(e) != nil && (typing.ReadsTexts(d.ctx, e) || e.FunctionName() == "hex" || e.FunctionName() == "field")
+	}
+	return d.inText
 }
 
 func rowOf(parts []operand) operand {

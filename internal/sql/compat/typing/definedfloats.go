@@ -36,7 +36,7 @@ func SpellFloatsAsInQuery(ctx *sql.Context, columns sql.Schema, defined sql.Expr
 	p := placesRead(ctx, columns, defined)
 	return p.restate(ctx, defined, func(number sql.Expression, use floatUse) (sql.Expression, error) {
 		if use == chosenAsText {
-			return functions.Cast(ctx, number, types.Float64)
+			return writtenAsDouble(ctx, number)
 		}
 		text, err := textsOfBranches(ctx, number)
 		if err != nil || use != placedAsSeconds {
@@ -45,6 +45,21 @@ func SpellFloatsAsInQuery(ctx *sql.Context, columns sql.Schema, defined sql.Expr
 		places, _ := p.of(ctx, number)
 		return functions.Cast(ctx, text, types.MustCreateDecimalType(types.DecimalTypeMaxPrecision, uint8(places))) //nolint:gosec // at most 30
 	})
+}
+
+// writtenAsDouble is asDouble with casts that can be stored.
+func writtenAsDouble(ctx *sql.Context, number sql.Expression) (double sql.Expression, err error) {
+	double = chosenFloats{}.asDouble(ctx, number, func(e sql.Expression, to sql.Type) (cast sql.Expression) {
+		switch {
+		case err != nil:
+		case types.IsText(to):
+			cast, err = functions.BuiltIn(ctx, "concat", e)
+		default:
+			cast, err = functions.Cast(ctx, e, to)
+		}
+		return cast
+	})
+	return double, err
 }
 
 // SpellFloatsAsStored is the reverse of SpellFloatsAsInQuery.
@@ -83,7 +98,7 @@ func (p floatPlaces) restate(
 func (p floatPlaces) useOf(ctx *sql.Context, e sql.Expression, child int) floatUse {
 	number := e.Children()[child]
 	if _, known := p.ofFloat(ctx, number); !known {
-		if spellsChosenFloat(ctx, e, child) {
+		if (chosenFloats{}).areSpeltBy(ctx, e, child) {
 			return chosenAsText
 		}
 		return agreedUse

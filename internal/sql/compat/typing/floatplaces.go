@@ -397,7 +397,8 @@ var (
 	)
 )
 
-func readsTexts(ctx *sql.Context, call sql.FunctionExpression) bool {
+// ReadsTexts reports whether a function takes its arguments as texts, but for those that are counts.
+func ReadsTexts(ctx *sql.Context, call sql.FunctionExpression) bool {
 	name := call.FunctionName()
 	return types.IsText(call.Type(ctx)) && !slices.Contains(textsOfNumbers, name) || slices.Contains(textMeasures, name)
 }
@@ -440,7 +441,7 @@ func (p floatPlaces) mendExpression(
 			return p.withTextsAt(ctx, e, func(i int) bool { return i%2 == 0 })
 		} else if (name == "time" || name == "sec_to_time") && !hook.IsDefining(ctx) {
 			return p.withSeconds(ctx, e)
-		} else if readsTexts(ctx, n) {
+		} else if ReadsTexts(ctx, n) {
 			return p.withTexts(ctx, e, 0)
 		}
 	}
