@@ -1,7 +1,7 @@
 # A chosen float and a `DATETIME` parameter have fewer digits in a text than in MySQL
 
 - **Grade:** 2
-- **State:** open
+- **State:** fixed
 
 **Found by** a model-run [test of leads](../leads-values.md), at d7880a28.
 
@@ -10,13 +10,18 @@
 
 **Cause.** MySQL spells the result of `COALESCE`, `IFNULL`, `LEAST` and `GREATEST` as a double, and such a parameter with six digits.
 
-**Fix.** In part. Those calls are spelt so where a function, a cast or `LIKE` takes them (`typing/chosenfloats.go`), and a new formula that
-would differ is refused. The parameter has its digits in `LIKE`, `CONCAT`, `REPLACE` and a choice among texts.
+**Fix.** Such a float is spelt so where a function, a cast, a JSON key or `LIKE` takes it (`typing/chosenfloats.go`). It is followed through
+`MIN`, `MAX`, `NULLIF`, the branches of `IF` and `CASE`, and a derived table that MySQL would merge. As there, the result of a subquery counts as
+chosen too, and so does the `MAX` of a whole table. A derived table's `IF` between a chosen float and a plain one is refused in a text. A new
+formula is [stored with a cast](new-formula-differs-from-query.md).
 
-Left are a float that passes an aggregate or a derived table on its way, and the parameter in `LEFT`, `LENGTH` and other functions that give it
-no type. Through a derived table MySQL has both answers, by whether that has a `LIMIT`.
+The parameter is a `DATETIME(6)` anywhere inside a function of texts, unless it is cast itself (`parameters/places.go`).
 
-**Test.** `TestAChosenFloatIsSpeltWithTheDigitsOfItsDouble` in `internal/sql/compat`. `TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre` beside it is an
-expected failure, and so is the end of `TestADatetimeParameterThatIsReadAsATextHasSixDigits` in `internal/sql/server`.
+Over 400 such statements were compared with MySQL 9.6. Those that still differ in digits are the spellings of a `TIME` and of a `UNION` of a
+float with a text, which [Types](../../docs/reference/types.md) lists, and a `DATE` parameter that a function first makes a `DATETIME` of, as in
+`CONCAT(TIMESTAMP(?))`. That has no fraction here, and `.000000` there.
 
-**Cost.** Such texts are longer than under 49fb151c.
+**Test.** `TestAChosenFloatIsSpeltWithTheDigitsOfItsDouble` and `TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre` in `internal/sql/compat`, and
+`TestADatetimeParameterThatIsReadAsATextHasSixDigits` in `internal/sql/server`.
+
+**Cost.** Such texts are longer than under 49fb151c. Each plan is walked once more.
