@@ -2,7 +2,6 @@ package repo
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"sync"
 	"time"
@@ -15,9 +14,6 @@ const (
 	maxLeftReaders = 1 << 15
 	maxOpenings    = 256
 )
-
-// Program is a digest of a client's user, host and process.
-type Program [sha256.Size]byte
 
 // RollCaller is a node's way to all the others.
 type RollCaller interface {

@@ -55,7 +55,10 @@ func (s *Session) newLockNote(id string) (_ repo.LockNote, isDue bool) {
 }
 
 func (s *Session) programDigest() repo.Program {
-	return sha256.Sum256(fmt.Appendf(nil, "%#v %#v", s.current.rights.Author, s.client.program()))
+	if author := s.current.rights.Author; s.digest == (repo.Program{}) || s.digestAuthor != author {
+		s.digest, s.digestAuthor = sha256.Sum256(fmt.Appendf(nil, "%#v %#v", author, s.client.program())), author
+	}
+	return s.digest
 }
 
 // retryLeader makes no new try after leaderPatience.

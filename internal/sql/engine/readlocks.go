@@ -187,6 +187,9 @@ func (s boundaries) joinReadLocks(ctx *sql.Context) (err error) {
 	if err := s.mayReadAt(overtaken); err != nil {
 		return err
 	}
+	if err := s.checkWritesSince(ctx, overtaken); err != nil {
+		return err
+	}
 	s.tx.Join(overtaken.view)
 	s.tx.joined = overtaken.current
 	if other, err := s.firstOvertaken(ctx, heeded); other == nil {
@@ -255,6 +258,27 @@ func (s boundaries) mayReadAt(lock *readLock) error {
 		return refusedSnapshot{"that is below @@" + varMinPosition}
 	case bound > 0 && time.Since(lock.current) > bound:
 		return refusedSnapshot{fmt.Sprintf("that is over %s old", bound)}
+	}
+	return nil
+}
+
+// checkWritesSince refuses a lock's position if its program has since written at any primary. A follower may lack such a
+// write anyway, but a primary shows all that is confirmed.
+func (s boundaries) checkWritesSince(ctx *sql.Context, lock *readLock) error {
+	if s.engine.config.Node.Sequencer() == nil {
+		return nil
+	}
+	view, err := s.tx.View(ctx)
+	if err != nil {
+		return err
+	}
+	program := s.programDigest()
+	for event, err := range view.Events(lock.view.Position()) {
+		if err != nil || event.Resync {
+			return refusedSnapshot{"the log since then is gone"}
+		} else if program.Made(event.Request) {
+			return refusedSnapshot{"its program has written"}
+		}
 	}
 	return nil
 }

@@ -75,6 +75,9 @@ type Session struct {
 	namedLocks namedLocks
 	// lockWatch is nil unless the session holds a read lock.
 	lockWatch *lockWatch
+	// digest is programDigest, as it was made for digestAuthor.
+	digest       repo.Program
+	digestAuthor reflog.Author
 	// reader is nil until the session has read as a worker of a dump might.
 	reader *repo.Reader
 	// released is set by COMMIT RELEASE and ROLLBACK RELEASE.

@@ -116,6 +116,8 @@ func (r rules) Wrote(position reflog.Position) {
 	r.s.tellLocksOfWrite()
 }
 
+func (r rules) Program() repo.Program { return r.s.programDigest() }
+
 func (r rules) OwnWrites() *vcs.OwnWrites { return &r.s.ownWrites }
 
 // InTransaction reports whether the next statement continues a transaction.

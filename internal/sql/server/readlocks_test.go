@@ -302,8 +302,26 @@ func TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection(t *testing.T) {
 }
 
 func TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary(t *testing.T) {
+	for _, write := range []string{"UPDATE t SET v = 0", "CALL dolt_branch('new')"} {
+		node := newNode(t)
+		here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
+		writer := there.withTable()
+		here.connect("db").must("FLUSH TABLES WITH READ LOCK")
+		there.connectOtherProgram().must("UPDATE t SET v = v + 1")
+		here.connect("db").must(snapshot)
+		writer.must(write)
+		here.connect("db").refused(snapshot, 1297, "has written")
+	}
+}
+
+func TestANamesakeOfALocksProgramSeesWhatItReadAtAnotherPrimary(t *testing.T) {
 	node := newNode(t)
-	answers := namesakeReadsItsWrite(serve(t, Options{Node: node}), serve(t, Options{Node: node}))
+	here, there := serve(t, Options{Node: node}), serve(t, Options{Node: node})
+	here.withTable().must("FLUSH TABLES WITH READ LOCK")
+	there.connectOtherProgram().must("UPDATE t SET v = 0")
+	there.connect("db").expect(sumOfT, "0")
+	reader := here.connect("db")
+	answers := reader.ask(snapshot) + reader.ask(sumOfT)
 	knownbug.Open(t, "dump-program-by-pid", `"30"`, func(t require.TestingT) { require.Regexp(t, "^0$|error", answers) })
 }
 

@@ -3,7 +3,6 @@ package vcs
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -109,7 +108,7 @@ func (t *Tx) landForOwner(ctx *sql.Context, c *Checkout, d *draft) (landing, err
 }
 
 func (t *Tx) submit(ctx context.Context, p *reflog.Proposal) (reflog.Position, error) {
-	_, _ = rand.Read(p.Request[:])
+	p.Request = t.owner.Program().NewRequest()
 	rights, err := t.owner.Rights()
 	if err != nil {
 		return 0, err

@@ -2,7 +2,6 @@ package vcs
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 
 	"github.com/dolthub/go-mysql-server/sql"
@@ -69,10 +68,8 @@ type branchHead struct {
 }
 
 func (t *Tx) draft(c *Checkout, root chunk.Addr) draft {
-	var request reflog.RequestID
-	_, _ = rand.Read(request[:]) // it never fails
 	return draft{
-		Request: request, Fencing: reflog.Fencing{Tenure: t.owner.Tenure()},
+		Request: t.owner.Program().NewRequest(), Fencing: reflog.Fencing{Tenure: t.owner.Tenure()},
 		Locks: c.Root.Locks(), Exposure: c.Root.Exposure(), ExposedAfter: c.view.Head().Position,
 		Author: t.rights.Author, Ref: c.Source.Ref, Branch: c.Branch, Read: c.Source.State,
 		Position: t.view.Head().Position, Base: c.Commit.Root, Root: root, Footprint: c.Root.Footprint(),

@@ -90,6 +90,8 @@ type Owner interface {
 	MayWrite() error
 	// Tenure is the one in which the session holds named locks, or zero. Its changes land in no other.
 	Tenure() uint64
+	// Program is the client's.
+	Program() repo.Program
 	// Wrote is told the position of each confirmed write.
 	Wrote(reflog.Position)
 	// OwnWrites is kept up to date by the session's transactions.
