@@ -5,7 +5,6 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
-- dump-program-by-pid: holds for a read at another node, but not for the write that is tested. A primary could tell the leader which program wrote before it confirms, and a snapshot asks the leader already.
 - older-formula-differs-from-query: a real attempt, and it holds for stored rows. Untried are refusing a new row on which the two differ, and showing the formula in a spelling of what it computes, as for Turkish. The test would take any failure of its `INSERT` for a cure.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
 - q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.

@@ -11,15 +11,18 @@ connection.
 
 **Cause.** A program is known only by those attributes.
 
-**Fix.** In part. Once any connection of that name has written on the lock's node, or has had a query answered from a newer position, the name's snapshots
-get error 1297. `mysqldump` shares its position with no other connection. A namesake that has done neither sends the same bytes as a worker, and is
+**Fix.** In part. Once any connection of that name has written on the lock's node, or has had a query answered there from a newer position, the name's snapshots
+get error 1297. On a primary, so they do after a write at any primary: a request's ID ends in a check of its random part and the program, and the snapshot
+looks through the log since the lock (`repo.Program`). A follower need not, since it may lack another connection's write anyway.
+`mysqldump` shares its position with no other connection. A namesake that has done none of that sends the same bytes as a worker, and is
 still taken for one. A token for workers would tell them apart, but no dump tool sends one.
 
-**Test.** `TestAReadLockTakesNoNamesakeOfItsProgramBack`, `TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection`, and the expected failure
-`TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary`.
+**Test.** `TestAReadLockTakesNoNamesakeOfItsProgramBack`, `TestANamesakeOfALocksProgramSeesItsOwnWriteOnANewConnection`,
+`TestANamesakeOfALocksProgramSeesItsWriteAtAnotherPrimary`, which failed before, and the expected failure `TestANamesakeOfALocksProgramSeesWhatItReadAtAnotherPrimary`.
 
-**Cost.** A namesake's query or write can make the dump fail. So can a write of the dumping process itself, which in MySQL would wait.
+**Cost.** A namesake's query or write can make the dump fail. So can a write of the dumping process itself, which in MySQL would wait. Each write takes one more
+SHA-256 of 44 bytes, and a request's ID has 96 random bits, not 128.
 
-**Tried and failed.** No fix for the rest keeps all promises. After a write at another node, the lock's node is sent a lock and a consistent snapshot
-under one name, as by any dump under writes. The log does not say which process wrote, and a read elsewhere leaves no trace at all. Only a
+**Why the rest stays.** A read elsewhere leaves no trace in the log. Each worker could call the roll, as `UNLOCK TABLES` does, but a primary that has answered
+the read may since have died. Refusing every worker then would fail sound dumps in an ordinary fault. Only a
 lock that stops writers avoids the choice, and [that breaks others](parallel-dump-still-torn.md).
