@@ -12,6 +12,7 @@ import (
 	"github.com/relaychain/relaychain/internal/base/parallel"
 	"github.com/relaychain/relaychain/internal/model/decision"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/primary/consensus"
 	"github.com/relaychain/relaychain/internal/primary/machine"
@@ -170,7 +171,11 @@ func (g *Group) RemoveVoter(ctx context.Context, name string) error {
 	return g.change(ctx, consensus.Change{Remove: name})
 }
 
+// change waits for the hearing, which goes by what the members remember, so that other members could end or prolong it.
 func (g *Group) change(ctx context.Context, change consensus.Change) error {
+	if err := g.seat.awaitHearing(ctx); err != nil {
+		return fmt.Errorf("%w: %w", repo.ErrUnavailable, err)
+	}
 	return g.seat.execute(ctx, 0, func(core *consensus.Core, _ consensus.ID) { core.SubmitChange(change) }).Err
 }
 

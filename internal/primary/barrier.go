@@ -158,11 +158,17 @@ func (v *seat) beginRound() (r *round, err error) {
 }
 
 func (v *seat) awaitRound(ctx context.Context, r *round) error {
-	err := v.await(ctx, r.done, readPatience)
-	if err == nil && !v.hasHeard() {
-		err = v.await(ctx, v.heard, v.hearingLeft()+readPatience)
+	if err := v.await(ctx, r.done, readPatience); err != nil {
+		return err
 	}
-	return err
+	return v.awaitHearing(ctx)
+}
+
+func (v *seat) awaitHearing(ctx context.Context) error {
+	if v.hasHeard() {
+		return nil
+	}
+	return v.await(ctx, v.heard, v.hearingLeft()+readPatience)
 }
 
 func (v *seat) await(ctx context.Context, done <-chan struct{}, patience time.Duration) error {

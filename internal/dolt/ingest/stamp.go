@@ -18,8 +18,9 @@ type Stamp struct {
 	Version  int    `json:"version"`
 	Database string `json:"database"`
 	reflog.Mark
-	// Earlier is that of reflog.Head. Earlier releases left it out.
-	Earlier []reflog.Epoch `json:"earlier,omitempty"`
+	// Earlier and Setbacks are those of reflog.Head. Earlier releases left them out.
+	Earlier  []reflog.Epoch  `json:"earlier,omitempty"`
+	Setbacks reflog.Setbacks `json:"setbacks,omitempty"`
 	// Cluster is empty in the roots of earlier releases.
 	Cluster string `json:"cluster,omitempty"`
 	// Origins is the database's property of that name.

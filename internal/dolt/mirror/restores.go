@@ -50,6 +50,8 @@ const (
 func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (lineage, error) {
 	if was.Cluster != "" && was.Cluster == at.Cluster {
 		switch head := (reflog.Head{Mark: at.Mark, Earlier: next.stamp.Earlier}); {
+		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && next.stamp.Setbacks.Check(was.Mark.Position) != nil:
+			return broken, nil
 		case head.Includes(was.Mark.Epoch.Number, was.Mark.Position):
 			return later, nil
 		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && head.Excludes(was.Mark):

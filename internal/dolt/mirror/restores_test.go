@@ -548,6 +548,20 @@ func TestARestoredClusterPausesAMirrorAfterAnyNumberOfPromotions(t *testing.T) {
 	}
 }
 
+func TestAMirrorKeepsACommitThatItsSourcesPromotionGaveUp(t *testing.T) {
+	s, g := clusterNode(t), newGroup(t)
+	v := g.start(t.TempDir(), nil)
+	v.insist(s.URL(atlas), true)
+	view, err := s.Read(t.Context(), repo.Need{})
+	require.NoError(t, err)
+	lost := reflog.Ref{Database: atlas, Name: topic}
+	state, err := view.Ref(lost)
+	view.Release()
+	require.NoError(t, err)
+	require.NoError(t, s.Promote(reflog.LiveRef{Ref: lost, State: state}))
+	require.True(t, v.pausesOrLeaves(targets{mainRef: s.main, topic: s.main}))
+}
+
 func TestTheSettingIsNoConsentToLoseTheClustersOwnWrites(t *testing.T) {
 	d, v := newFakeDolt(t), newGroup(t).start(t.TempDir(), nil)
 	d.Collect()

@@ -123,7 +123,7 @@ func (r *roots) build(ctx context.Context, of scope, view repo.View, keepHeads b
 	}
 	next.refs.Source.Chunks = r.rootStore
 	stamp := ingest.Stamp{
-		Database: of.database, Mark: view.Head().Mark, Earlier: view.Head().Earlier,
+		Database: of.database, Mark: view.Head().Mark, Earlier: view.Head().Earlier, Setbacks: view.Head().Setbacks,
 		Cluster: r.cluster, Origins: origins.Text, Grants: of.grants,
 	}
 	data, err := stamp.Attach(serial.EncodeStoreRoot(next.refs.Root.Bytes()))

@@ -2,6 +2,7 @@
 package repotest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -160,6 +161,7 @@ func (n *Node) Promote(lost ...reflog.LiveRef) error {
 	number := reflog.NextEpoch(uint64(next.head.Position), time.Now())
 	var loss reflog.Loss
 	for _, live := range lost {
+		loss.Since = min(cmp.Or(loss.Since, live.Incarnation), live.Incarnation)
 		loss.Changes = append(loss.Changes,
 			reflog.Change{Ref: live.Ref, Incarnation: live.Incarnation, Kind: reflog.Delete, Old: live.Target})
 	}
