@@ -5,7 +5,7 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 
 ## The argument fails, or covers only a part
 
-- older-formula-differs-from-query: a real attempt, and it holds for stored rows. Untried are refusing a new row on which the two differ, and showing the formula in a spelling of what it computes, as for Turkish. The test would take any failure of its `INSERT` for a cure.
+- older-formula-differs-from-query: two real attempts, and it holds for stored rows. Formulas of floats are shown as what they compute. The same is untried for the rest: a `CASE` of texts might be shown with `LIKE`, which also goes letter by letter.
 - q50: holds only for old stored formulas, with a real attempt. Rounding in queries, while old formulas are shown in a spelling of what they compute, is untried. The tested 1/3*3 has no table. The manual of 49fb151c promises 1.0000, so that would break programs which follow it.
 - q46: holds for Dolt's format, and a mark was tried on Dolt. Refusing `JSON_TYPE` on doubtful stored values is declined for cost.
 - stalled-disks-refuse-reads: holds for a read that the unsaved write could change. A `latest` read of another branch has one answer either way, and could be given it.
@@ -33,3 +33,4 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 These come from independent, model-run tests of the fixes.
 
 - A full follower lends its reserve to every writer, so another import might take the loan. That was only read.
+- `CONCAT(TIMESTAMP(?))` of a `DATE` parameter lacks MySQL's `.000000`. Such a parameter is `IN (SELECT ...)` a text of its day with another time, and not in MySQL.
