@@ -10,7 +10,7 @@ the old one into the new one.
 
 **Cause.** Dolt gives the new column the old tag, so the commit has the bytes of plain writes.
 
-**Fix.** In part. RelayChain marks its own landmarks, and distrusts other commits that have a message. An edit clashes if one of them left
+**Fix.** In part. RelayChain marks its own landmarks, and distrusts all other commits. An edit clashes if one of them left
 only defaults in its column. A table counts as replaced if one deleted a row and changed all the others. The case that was reported now
 clashes. What stays open cannot be seen: a column that was empty before, or that the same commit fills, gives the very commit that no
 statement or an `UPDATE` gives, and so does a new table with the old keys. Those writes must merge. The doubt also covers new
@@ -26,7 +26,7 @@ they would miss each table that Dolt has created, and a migration that ran both 
 `TestAColumnThatOneCommitOfDoltsAddsAgainAndFillsGetsNoOldEdit`.
 
 **Cost.** A merge compares each of Dolt's commits with its parent, in the tables that both sides changed. If a plain `UPDATE` there clears a
-column's last value, edits of that column, and new rows with a value in it, need `--ours` or `--theirs`. In a table without any key such an edit has
+column's last value, edits of that column need `--ours` or `--theirs`, and new rows with a value in it need their own side to win. In a table without any key such an edit has
 no winner, since losing its new row would delete the row.
 
 **Tried and failed.** Nothing else was built. A clash for every column that a commit of Dolt's wrote to would refuse edits of different

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/relaychain/relaychain/internal/dolt/format/commit"
 )
 
 const emptiedColumn = "emptied that column"
@@ -39,6 +41,11 @@ func TestWhatStandsForACommitOfDoltsKeepsItsDoubts(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestACommitThatDoltMadeForATransactionIsDoubtedToo(t *testing.T) {
+	c := committedByDolt(t, commit.UnnamedMessage, fillW, dropW, addW)
+	assert.Contains(t, c.ask("CALL dolt_merge('edit')"), emptiedColumn)
 }
 
 func TestASquashOfDoltsPlainWritesHasNoDoubts(t *testing.T) {

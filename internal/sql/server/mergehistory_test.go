@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,6 +31,10 @@ func TestAMergeThatIsTriedAgainKnowsOfAColumnThatWasAddedAgain(t *testing.T) {
 
 // Dolt gives a column that it adds again the tag that it had, so its squash has the bytes of an UPDATE.
 func squashedByDolt(t *testing.T, before string, work ...string) testClient {
+	return committedByDolt(t, "from Dolt", before, work...)
+}
+
+func committedByDolt(t *testing.T, message, before string, work ...string) testClient {
 	ctx, node := t.Context(), newNode(t)
 	c := serve(t, Options{Node: node}).withTable()
 	c.must(strings.Split("ALTER TABLE t ADD w INT; "+before, "; ")...)
@@ -44,7 +49,7 @@ func squashedByDolt(t *testing.T, before string, work ...string) testClient {
 	worked, workErr := commit.Load(ctx, view, refs["refs/heads/work"])
 	require.NoError(t, errors.Join(headErr, workErr))
 	remotetest.Set(t, node, "db", func(stage chunk.ReadWriter) map[string]chunk.Addr {
-		squash, err := commit.Write(ctx, stage, nil, worked.Root, commit.Meta{Message: "from Dolt"}, head)
+		squash, err := commit.Write(ctx, stage, nil, worked.Root, commit.Meta{Message: message}, head)
 		require.NoError(t, err)
 		return map[string]chunk.Addr{"refs/heads/main": squash.Addr}
 	})
@@ -97,7 +102,12 @@ func TestAColumnThatDoltMayHaveAddedAgainGetsNoOldValueWhateverElseChanged(t *te
 				c.must(onMain, "CALL dolt_branch('-f', 'result', '"+into+"')", "USE `db/result`")
 				c.expect("SELECT COUNT(*) FROM dolt_preview_merge_conflicts('result', '"+from+"', '"+table+"')", "1")
 				assert.Contains(t, c.ask("CALL dolt_merge('"+from+"')"), "emptied that column")
-				c.must("CALL dolt_merge('" + from + "', '" + winner + "')")
+				settle := "CALL dolt_merge('" + from + "', '" + winner + "')"
+				if sum == "NULL" && slices.Contains(history.then, newRow) {
+					c.refused(settle, 1105, "let the side with the row win")
+					continue
+				}
+				c.must(settle)
 				c.expect("SELECT SUM(w) FROM "+table, sum)
 			}
 		})

@@ -2,6 +2,7 @@ package table
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/relaychain/relaychain/internal/sql/table/layout"
@@ -129,8 +130,8 @@ func mayBeReload(old, later *layout.Layout) bool {
 }
 
 // recreate is become for a table that was made anew.
-func (l *columnLives) recreate(later *contents, time int, leg Leg) {
-	sources := pairColumns(l.table.layout, later.layout, true, leg.Origins)
+func (l *columnLives) recreate(later *contents, keepsTags bool, time int, leg Leg) {
+	sources := pairColumns(l.table.layout, later.layout, !keepsTags, leg.Origins)
 	l.become(later, sources, time, leg)
 	l.justFilled = later.count > 0
 	for i := range l.buried {
@@ -146,7 +147,7 @@ func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) 
 	for i := range next {
 		column := &later.layout.Columns[i]
 		birth := l.birthOf(column, time, leg)
-		if at := l.revived(column, later, sources[i] < 0, birth.cause); at >= 0 {
+		if at := l.revived(column, later, sources[i] < 0, leg); at >= 0 {
 			next[i], sources[i] = l.buried[at].columnLife, -1
 			l.buried = slices.Delete(l.buried, at, at+1)
 		} else if sources[i] >= 0 {
@@ -166,7 +167,7 @@ func (l *columnLives) become(later *contents, sources []int, time int, leg Leg) 
 	}
 	for i := range next {
 		if name := strings.ToLower(later.layout.Columns[i].Name); name != next[i].name() {
-			l.rename(&next[i], name)
+			l.rename(&next[i], name, leg)
 		}
 	}
 	l.justFilled = l.table.count == 0 && later.count > 0
@@ -197,21 +198,45 @@ func (l *columnLives) birthOf(column *layout.Column, time int, leg Leg) columnLi
 	return life
 }
 
-// revived finds the dropped column that a revert brings back, or gives -1. A revert does that also if it makes the table
-// what it was before the drop.
-func (l *columnLives) revived(column *layout.Column, later *contents, isAdded bool, cause Leg) int {
-	for at, b := range slices.Backward(l.buried) {
-		if cause.IsRevert && b.undone != cause.Undoes && b.before.layout.Columns[b.position].Tag == column.Tag &&
-			(isAdded && strings.EqualFold(b.name(), column.Name) || !b.lookalike && sameContents(b.before, later)) {
+// revived finds the dropped column that a revert brings back, or gives -1. Unless it says otherwise, that is the latest
+// with the tag, under whatever name. A revert does that also if it makes the table what it was before the drop.
+func (l *columnLives) revived(column *layout.Column, later *contents, isAdded bool, leg Leg) int {
+	if !leg.IsRevert {
+		return -1
+	}
+	candidates := l.buriedWith(column.Tag)
+	for _, o := range slices.Backward(leg.Origins) {
+		if o.Kind == BroughtBack && strings.EqualFold(o.Column, column.Name) {
+			if passed, err := strconv.Atoi(o.Text); err == nil && 0 <= passed && passed < len(candidates) {
+				return candidates[passed]
+			}
+			return -1
+		}
+	}
+	for _, at := range candidates {
+		if b := &l.buried[at]; b.undone != leg.Undoes && (isAdded || !b.lookalike && sameContents(b.before, later)) {
 			return at
 		}
 	}
 	return -1
 }
 
-// rename makes a column count as a dropped one whose name it takes, if the two stood side by side.
-func (l *columnLives) rename(c *columnLife, name string) {
-	c.names = append(slices.Clip(c.names), name)
+// buriedWith lists those that had a tag when they were dropped, the latest first.
+func (l *columnLives) buriedWith(tag uint64) (found []int) {
+	for at, b := range slices.Backward(l.buried) {
+		if b.before.layout.Columns[b.position].Tag == tag {
+			found = append(found, at)
+		}
+	}
+	return found
+}
+
+// rename makes a column count as a dropped one whose name it takes, if the two stood side by side. A revert only gives
+// it back its own.
+func (l *columnLives) rename(c *columnLife, name string, leg Leg) {
+	if c.names = append(slices.Clip(c.names), name); leg.Undoes {
+		return
+	}
 	for at, b := range slices.Backward(l.buried) {
 		if b.mayHaveCopyIn(c) && b.hadName(name) {
 			l.buried[at].bequeath(c)

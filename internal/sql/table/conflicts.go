@@ -65,6 +65,11 @@ func (r *rowMerger) settle(ctx *sql.Context, base, theirs layout.Row, winner Sid
 	if !identified {
 		err = r.checkWinnable(ctx, loser, base, lost)
 	}
+	if err == nil && !base.Exists() && !won.Exists() {
+		if err = r.refuseValuesIn(ctx, r.byUs.emptied, base, lost, won, ""); isConflict(err) {
+			err = errDoubtedNewRow
+		}
+	}
 	if err == nil && won.Exists() && !sameRow(won, ours) {
 		err = r.check(ctx, won)
 	}

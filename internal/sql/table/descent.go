@@ -158,6 +158,8 @@ type arrival struct {
 	name, source string
 	table        *contents
 	own, others  []*tableLife
+	// wasVacant says that no table had its name before the leg.
+	wasVacant bool
 }
 
 func (d *descent) take(ctx *sql.Context, leg Leg) error {
@@ -177,7 +179,9 @@ func (d *descent) take(ctx *sql.Context, leg Leg) error {
 	d.time++
 	var arrivals []arrival
 	for _, name := range slices.Sorted(maps.Keys(is)) {
-		arrivals = append(arrivals, d.arrivalOf(name, is[name], sources))
+		a := d.arrivalOf(name, is[name], sources)
+		a.wasVacant = was[name] == nil
+		arrivals = append(arrivals, a)
 	}
 	for name := range was {
 		for _, l := range d.tables[name] {
@@ -237,7 +241,7 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 		}
 	}
 	for _, l := range a.others {
-		l.recreate(a.table, d.time, leg)
+		l.recreate(a.table, a.wasVacant && a.source == "" && l.returnsWithTags(a.table, leg), d.time, leg)
 	}
 	lives := slices.Concat(a.own, a.others)
 	if len(lives) == 0 || lives[0].displaced {
@@ -279,7 +283,7 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 			l.become(a.table, pairColumns(old.layout, a.table.layout, false, leg.Origins), d.time, leg)
 			continue
 		}
-		l.recreate(a.table, d.time, leg)
+		l.recreate(a.table, false, d.time, leg)
 		if !l.passed && (stated || len(leg.Origins) == 0) {
 			l.passed, l.model, l.anew = true, old, false
 		}

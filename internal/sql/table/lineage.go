@@ -76,6 +76,27 @@ func (l *Lineage) livesOf(ctx *sql.Context, store Store, base, side named) (onBa
 	return l.livesOf(ctx, store, base, side)
 }
 
+// ownLives gives those of one table on the two ways, or none if the two are not related. If the side has no table of that
+// name, its life is that of the last one that it had.
+func (l *Lineage) ownLives(ctx *sql.Context, store Store, base, side named) (was, is *tableLife, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var onBase, onSide []*tableLife
+	if side.contents != nil {
+		onBase, onSide, err = l.livesOf(ctx, store, base, side)
+	} else if err = l.load(ctx, store); err == nil {
+		onBase, err = l.behind.livesOf(ctx, base.name, base.contents)
+		onSide = l.ahead.departed[base.name].lives
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if at := slices.IndexFunc(onSide, onBase[0].isSame); at >= 0 {
+		return onBase[0], onSide[at], nil
+	}
+	return nil, nil, nil
+}
+
 // isSame reports whether two ways have a table from one origin. Tables that each created may have had a scratch name.
 func (l *tableLife) isSame(other *tableLife) bool {
 	return l.id == other.id && (!l.id.born || slices.Contains(l.names, other.name) || slices.Contains(other.names, l.name))

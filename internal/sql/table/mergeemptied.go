@@ -11,6 +11,11 @@ import (
 // A merge visits the rows that theirs has changed. If theirs may have dropped a column and added it again, the rows that
 // only ours has changed can clash too.
 
+// errDoubtedNewRow denies the win to the side that has emptied a column. That may have been a plain UPDATE, and the side
+// has never had the row, let alone deleted it.
+const errDoubtedNewRow rowClash = "one side added it with a value in a column that the other may have dropped and added again; " +
+	"clear that value, or let the side with the row win"
+
 // doubtedRow is one that only ours has changed. Theirs has it as base has.
 type doubtedRow struct {
 	base, ours layout.Row
@@ -99,7 +104,9 @@ func (r *rowMerger) settleOldValue(ctx *sql.Context, row doubtedRow, visit func(
 		return nil
 	}
 	var theirs layout.Row
-	if winner != 0 {
+	if winner != 0 && !row.base.Exists() {
+		err = errDoubtedNewRow
+	} else if winner != 0 {
 		_, theirs, err = r.withoutOldValues(ctx, row.restated, row.restated)
 	}
 	if err == nil && theirs.Exists() {

@@ -22,6 +22,8 @@ type Branches struct {
 	ToOurs, ToTheirs *Lineage
 	// ForeignToUs and ForeignToThem are nil if there are none.
 	ForeignToUs, ForeignToThem ForeignSteps
+	// Revert is only for Origins, and nil for other merges.
+	Revert *Revert
 	// InFull, unless it is nil, gives the same with the traces of routine commits, which these may lack. It is slow.
 	InFull func(context.Context) (Branches, error)
 }

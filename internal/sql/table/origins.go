@@ -33,6 +33,8 @@ const (
 	Continues
 	// Began says that a new column had the default Text when it was added.
 	Began
+	// BroughtBack says which dropped column a revert has restored: Text counts the later ones that had its tag.
+	BroughtBack
 	// MayBeAddedAgain says that one commit of Dolt's has left the signs of that. It is no part of a Leg.
 	MayBeAddedAgain
 	// bornElsewhere has the life of a new column. It is not stored.
@@ -90,10 +92,11 @@ func (b Branches) Origins(ctx *sql.Context, store Store, merged chunk.Addr) ([]O
 	origins := tableOrigins(tables, was, is)
 	for _, t := range tables {
 		doubts, err := t.doubts(ctx, store, b.ForeignToThem)
-		if err != nil {
+		revivals, revivalErr := t.revivals(ctx, store, b.Revert)
+		if err = cmp.Or(err, revivalErr); err != nil {
 			return nil, err
 		}
-		origins = slices.Concat(origins, t.columnOrigins(), doubts)
+		origins = slices.Concat(origins, t.columnOrigins(), revivals, doubts)
 	}
 	return origins, nil
 }

@@ -29,6 +29,7 @@ var originLines = []originLine{
 	{table.Continues, false, "Carried over: table %q from %q"},
 	{table.MayBeAddedAgain, true, "Perhaps dropped and added again: column %q of table %q"},
 	{table.MayBeAddedAgain, false, "Perhaps dropped and added again: table %q"},
+	{table.BroughtBack, true, "Brought back: column %q of table %q from before %q others"},
 	{table.Began, true, "First default: column %q of table %q had %q"},
 }
 
@@ -124,7 +125,8 @@ func withOrigins(message string, origins []table.Origin) string {
 func withoutOtherOrigins(message string, origins []table.Origin) string {
 	var kept strings.Builder
 	for line := range strings.Lines(message) {
-		if o := originsIn(line); o == nil || o[0].Kind == table.AddedAgain || slices.Contains(origins, o[0]) {
+		if o := originsIn(line); o == nil || o[0].Kind == table.AddedAgain || o[0].Kind == table.BroughtBack ||
+			slices.Contains(origins, o[0]) {
 			kept.WriteString(line)
 		}
 	}
@@ -141,6 +143,9 @@ func (m merging) fold(
 	branches, err := m.branches(ctx, base, ours, theirs)
 	if err != nil {
 		return nil, err
+	}
+	if _, undoes := foldedIn(meta.Message); isRevert(meta.Message) {
+		branches.Revert = &table.Revert{SinceTheirs: m.fullLineage(theirs, ours), Undoes: undoes}
 	}
 	origins, err := branches.Origins(ctx, m.historyStore(), root)
 	if err != nil {

@@ -69,10 +69,8 @@ func (m merging) tracesOf(ctx context.Context, c *commit.Commit) (table.Traces, 
 // mayHideDrops reports whether a commit may have dropped and added again a column or a table without a trace, or stands
 // for one that may.
 func mayHideDrops(c *commit.Commit) bool {
-	return len(c.Parents) == 1 && (isUntold(c) || doubtsIn(c.Message) != nil)
+	return len(c.Parents) == 1 && (c.IsForeign() || doubtsIn(c.Message) != nil)
 }
-
-func isUntold(c *commit.Commit) bool { return c.IsForeign() && !IsUnnamed(c) }
 
 // foreignSteps takes the traces between the two commits, and like those looks both ways.
 func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) table.ForeignSteps {
@@ -93,7 +91,7 @@ func (m merging) foreignSteps(base, side *commit.Commit, traces table.Traces) ta
 					} else if parent == nil {
 						continue
 					}
-					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: isUntold(c), Doubts: doubtsIn(c.Message)}, nil) {
+					if !yield(table.ForeignStep{Step: stepOf(c.Commit, parent), IsUntold: c.IsForeign(), Doubts: doubtsIn(c.Message)}, nil) {
 						return
 					}
 				}

@@ -36,6 +36,13 @@ func (m merging) lineage(base, side *commit.Commit, traces table.Traces) *table.
 	})
 }
 
+// fullLineage is for commits whose traces are not known.
+func (m merging) fullLineage(base, side *commit.Commit) *table.Lineage {
+	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {
+		return m.wayfinder().ways(ctx, base, side, inFull)
+	})
+}
+
 // Lineage relates the tables of two commits. The transaction must have resolved a name already.
 func (t *Tx) Lineage(from, to *commit.Commit) *table.Lineage {
 	return table.NewLineage(func(ctx *sql.Context, inFull bool) (table.Way, table.Way, error) {

@@ -1,0 +1,79 @@
+package table
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/dolthub/go-mysql-server/sql"
+)
+
+// A revert does not show how far back it went. A later merge assumes that it brings back what was dropped last, with the
+// same tags. The revert knows better, from the way that leads from the commit which it restores, and tells where the two differ.
+
+// Revert describes the commit of a merge whose message says that it is one.
+type Revert struct {
+	// SinceTheirs leads from theirs, to which it goes back, to ours.
+	SinceTheirs *Lineage
+	// Undoes is as in Leg.
+	Undoes bool
+}
+
+// revivals names the columns that a revert brings back, where a later merge would take them for others.
+func (t *broughtTable) revivals(ctx *sql.Context, store Store, revert *Revert) (origins []Origin, _ error) {
+	restored := slices.DeleteFunc(allColumns(t.theirs.layout), func(theirs int) bool { return !t.restores(theirs) })
+	if revert == nil || len(restored) == 0 {
+		return nil, nil
+	}
+	was, is, err := revert.SinceTheirs.ownLives(ctx, store, named{t.name, t.theirs}, t.ours)
+	if err != nil || is == nil {
+		return nil, err
+	}
+	leg := Leg{Step: Step{IsRevert: true}, Undoes: revert.Undoes}
+	isWhole := t.ours.contents == nil
+	assumed := pairColumns(is.table.layout, t.layout, isWhole && !is.returnsWithTags(t.contents, leg), nil)
+	for _, theirs := range restored {
+		at, life := t.layout.ColumnByTag(t.theirs.layout.Columns[theirs].Tag), &was.columns[theirs]
+		if life.born {
+			continue
+		}
+		column := &t.layout.Columns[at]
+		say := func(kind OriginKind, text string) {
+			origins = append(origins, Origin{Kind: kind, Table: t.name, Column: column.Name, Text: text})
+		}
+		isIt := func(c columnLife) bool { return !c.born && c.tag == life.tag }
+		switch source := slices.IndexFunc(is.columns, isIt); {
+		case !isWhole || source == assumed[at]:
+		case source >= 0:
+			say(Continues, is.table.layout.Columns[source].Name)
+		default:
+			say(AddedAgain, "")
+		}
+		candidates := is.buriedWith(column.Tag)
+		passed := slices.IndexFunc(candidates, func(at int) bool { return isIt(is.buried[at].columnLife) })
+		if passed >= 0 && (t.takesPlaceOfCopy(theirs) || candidates[passed] != is.revived(column, t.contents, true, leg)) {
+			say(BroughtBack, strconv.Itoa(passed))
+		}
+	}
+	return origins, nil
+}
+
+// restores reports whether the result has a column of theirs that the base lacks.
+func (t *broughtTable) restores(theirs int) bool {
+	switch {
+	case t.layout.ColumnByTag(t.theirs.layout.Columns[theirs].Tag) < 0:
+		return false
+	case t.byThem.sources == nil:
+		return t.ours.contents == nil
+	}
+	return t.byThem.sources[theirs] < 0 || slices.Contains(t.byThem.replaced, theirs) || t.takesPlaceOfCopy(theirs)
+}
+
+func (t *broughtTable) takesPlaceOfCopy(theirs int) bool {
+	sources := t.byThem.sources
+	return sources != nil && sources[theirs] >= 0 && t.base.layout.Columns[sources[theirs]].Tag != t.theirs.layout.Columns[theirs].Tag
+}
+
+// returnsWithTags takes a table that gets the vacant name of this one. A revert restores it with the tags that it had.
+func (l *tableLife) returnsWithTags(later *contents, leg Leg) bool {
+	return leg.IsRevert && shareTag(l.table.layout, later.layout)
+}
