@@ -160,7 +160,7 @@ func (a *applier) applyEntry(
 	for _, name := range sources {
 		// This helps a full disk too, since the chunks that did not fit may have been deleted since.
 		err = a.rooms.Applying.Run(name, func() error {
-			return a.takeSnapshot(ctx, name, a.store.Head().Position+1)
+			return a.takeSnapshot(ctx, name, a.seat.standing().Leader, a.store.Head().Position+1)
 		})
 		if err == nil || isDiskFull(err) {
 			return machine.Outcome{}, err == nil, err
@@ -169,10 +169,13 @@ func (a *applier) applyEntry(
 	return machine.Outcome{}, false, fmt.Errorf("no other voter could give the chunks of Raft entry %d: %w", e.Index, err)
 }
 
-// takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position.
-func (a *applier) takeSnapshot(ctx context.Context, from string, atLeast reflog.Position) error {
+// takeSnapshot replaces the store's refs and notes with another voter's, if those have reached a position. It gives up once
+// neither that voter leads, nor the leader under which it was chosen. The next snapshot goes on from what was saved.
+func (a *applier) takeSnapshot(ctx context.Context, from, leader string, atLeast reflog.Position) error {
 	before, epoch := a.store.Head().Position, a.seat.standing().Group.Epoch
-	err := a.transfer.Snapshot(ctx, a.links.address(from), machine.Notes(), func(head reflog.Head) error {
+	wanted, cancel := a.seat.endingWhen(ctx, 0, func(s standing) bool { return s.isLedByOtherThan(leader, from) })
+	defer cancel()
+	err := a.transfer.Snapshot(ctx, wanted, a.links.address(from), machine.Notes(), func(head reflog.Head) error {
 		switch {
 		case head.Epoch.Number != epoch || head.Position < atLeast:
 			return fmt.Errorf("it is at position %d of epoch %d", head.Position, head.Epoch.Number)

@@ -96,7 +96,7 @@ func (sp *supply) pullWrite(ctx context.Context, from string, w *command.Write) 
 func (sp *supply) untilBetterSource(ctx context.Context, source string) (context.Context, context.CancelFunc) {
 	former := sp.seat.standing().Leader
 	isBettered := func(s standing) bool {
-		return s.Leader != "" && s.Leader != former && s.Leader != source || s.isCutFrom(source)
+		return s.isLedByOtherThan(former, source) || s.isCutFrom(source)
 	}
 	return sp.seat.endingWhen(ctx, retryInterval, isBettered) // a link that counts as cut may have mended
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/model/repo"
 	"github.com/relaychain/relaychain/internal/model/status"
 	"github.com/relaychain/relaychain/internal/store"
 )
@@ -247,4 +249,35 @@ func kinds(problems []status.Problem) (kinds []status.ProblemKind) {
 		kinds = append(kinds, problem.Kind)
 	}
 	return kinds
+}
+
+func TestASnapshotLeavesAStalledLeaderForTheNextOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3, func(opts *Options) { opts.RaftLogBytes = 64 << 10 })
+	leader, others := r.roles()
+	late, sound, main := others[0], others[1], leader.create("main", small)
+	late.stop()
+	r.await("compaction", func() bool { leader.edit(main, 10); return leader.store.Durable().Position > 300 })
+	r.agree(main)
+	leader.distance.Store(int64(500 * time.Millisecond))
+	late.start()
+	r.await("the snapshot to begin", func() bool { return late.seat.standing().Copying })
+	leader.stallsAll.Store(true)
+	r.stall(leader)
+	sound.giveUpLogged(main)
+	r.await("the others to go on", func() bool {
+		found, _ := sound.finds("main", repo.Need{Latest: true}, time.Second)
+		return found && sound.Leading() && late.store.Head().Position >= leader.store.Head().Position
+	})
+	sound.edit(main, 1)
+}
+
+func TestALeaderWhoseDiskStallsPassesOverAnHeirThatWasRemovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5, nil)
+	leader, others := r.roles()
+	r.agree(leader.create("main", small))
+	r.stall(leader)
+	require.NoError(t, others[1].RemoveVoter(t.Context(), others[0].voter.Name))
+	r.await("another leader", func() bool { return slices.ContainsFunc(others[1:], (*node).Leading) })
 }

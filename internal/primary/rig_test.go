@@ -71,8 +71,10 @@ type node struct {
 	// skew is added to the node's wall clock.
 	skew atomic.Int64
 	// stalled, unless it is nil, holds up each sync until it is closed.
-	stalled  atomic.Pointer[chan struct{}]
-	accepted atomic.Pointer[listener]
+	stalled atomic.Pointer[chan struct{}]
+	// stallsAll extends that to every use of the disk.
+	stallsAll atomic.Bool
+	accepted  atomic.Pointer[listener]
 	// repair is store.Options.Repair.
 	repair  func(context.Context, chunk.Addr) (chunk.Packed, error)
 	stopRun func()
@@ -179,7 +181,7 @@ func (n *node) filesystem() disk.FS {
 
 func (n *node) fs() vfs.FS {
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if stalled := n.stalled.Load(); stalled != nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+		if stalled := n.stalled.Load(); stalled != nil && (n.stallsAll.Load() || op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 			<-*stalled
 		}
 		isFull := n.full.Load() || n.storeFull.Load() && !strings.Contains(op.Path, "raft")

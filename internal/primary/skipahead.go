@@ -81,7 +81,7 @@ func (a *applier) skipTo(ctx context.Context, sources []string) bool {
 		return false
 	}
 	err := a.rooms.Applying.Run(sources[0], func() error {
-		return a.takeSnapshot(ctx, sources[0], a.store.Head().Position+1)
+		return a.takeSnapshot(ctx, sources[0], a.seat.standing().Leader, a.store.Head().Position+1)
 	})
 	return !a.seat.failed(troubleApply, status.Resynced, err)
 }

@@ -110,7 +110,7 @@ func (a *applier) catchUp(ctx context.Context, from string) error {
 		<-filled
 		s.bytes.Close()
 	}()
-	if err := a.takeSnapshot(ctx, from, 0); err != nil {
+	if err := a.takeSnapshot(ctx, from, from, 0); err != nil {
 		return err
 	}
 	for {

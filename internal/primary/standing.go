@@ -61,6 +61,10 @@ func (s standing) others() (names []string) {
 	return names
 }
 
+func (s standing) isLedByOtherThan(names ...string) bool {
+	return s.Leader != "" && !slices.Contains(names, s.Leader)
+}
+
 func (s standing) isCutFrom(name string) bool { return slices.Contains(s.Cut, name) }
 
 // inDirectReach lists the others whose links are not cut, since chunks can take no detour.

@@ -386,11 +386,8 @@ func (c *Core) deliver(m *pb.Message) {
 
 // sign adds what every message says of its sender.
 func (c *Core) sign(m Message) Message {
-	m.Group, m.Fit = c.checkpoint.Group, c.fit() && c.disk.sound
-	if m.Fit && c.lacksHistory {
-		self, _ := c.checkpoint.Find(c.name)
-		m.Fit = !self.Learner
-	}
+	self, isMember := c.checkpoint.Find(c.name) // a leader whose disk hangs has not applied this one's removal
+	m.Group, m.Fit = c.checkpoint.Group, isMember && c.fit() && c.disk.sound && (!self.Learner || !c.lacksHistory)
 	return m
 }
 

@@ -107,8 +107,6 @@ type reign struct {
 	dated       datedEntries
 	// pendingHeir is handed the lead once the end of its log is known, as after resetProgress, and no reads are owed.
 	pendingHeir string
-	// lastBeforeStall is where the log ends, or ended when the leader's disk came to count as stalled.
-	lastBeforeStall uint64
 	// lastChange is the index of the latest change of membership.
 	lastChange uint64
 	// handovers has, by member, the changes that wait for data.
@@ -130,9 +128,6 @@ func (c *Core) tickReign() {
 	if c.wedged() && !c.machine.busy() {
 		c.retract()
 		return
-	}
-	if !c.diskHangs(stallTicks) {
-		c.reign.lastBeforeStall = c.log.last().Index
 	}
 	if c.outpaced() || c.diskStalled() {
 		c.Abdicate()

@@ -184,19 +184,15 @@ func (c *Core) handOver(heir string) {
 }
 
 func (c *Core) mayInherit(name string) bool {
-	return c.isOtherFit(name) && (!c.diskHangs(silenceTicks) || c.othersCanElect())
-}
-
-func (c *Core) isOtherFit(name string) bool {
-	return name != c.name && c.live(name) && c.reign.fit[name]
+	return name != c.name && c.live(name) && c.reign.fit[name] && (!c.diskHangs(silenceTicks) || c.othersCanElect())
 }
 
 // othersCanElect reports whether a majority without the leader could save its votes. Otherwise an heir would only depose the
-// leader, and end all reads. A voter whose disk has stalled lately still says that it is fit, so it must have saved the log too.
+// leader, and end all reads. A voter need not be fit for that: it may be waiting for this leader's data.
 func (c *Core) othersCanElect() bool {
-	voters, matches, able := c.checkpoint.Voters(), c.matches(), 0
+	voters, able := c.checkpoint.Voters(), 0
 	for _, name := range voters {
-		if c.isOtherFit(name) && matches[idOf(name)] >= c.reign.lastBeforeStall {
+		if pulse := c.survey.latest(name, c.now); name != c.name && pulse != nil && !pulse.DiskHangs {
 			able++
 		}
 	}

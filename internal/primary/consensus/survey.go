@@ -27,6 +27,8 @@ type Pulse struct {
 	Largest int64 `cbor:",omitempty"`
 	// Applied is the index up to which the sender has applied the log.
 	Applied uint64 `cbor:",omitempty"`
+	// DiskHangs says that the sender's disk has been busy with one write since its previous pulse.
+	DiskHangs bool `cbor:",omitempty"`
 }
 
 // Stamp names a Pulse. It comes back as an echo, which is bulky so that it waits as long as an entry would.
@@ -215,7 +217,7 @@ func (c *Core) tickSurvey() {
 		return
 	}
 	pulse := &Pulse{Stamp: Stamp{Run: c.run, Sent: c.now}, Delays: c.chart[c.name], Intake: c.survey.takeIntake()}
-	pulse.Applied = c.checkpoint.Applied.Index
+	pulse.Applied, pulse.DiskHangs = c.checkpoint.Applied.Index, c.diskHangs(pulseTicks)
 	if c.reign != nil {
 		pulse.Load = c.log.bytesAfter(c.state.Commit)
 		for _, e := range c.log.after(c.state.Commit) {

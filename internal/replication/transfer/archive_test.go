@@ -19,7 +19,7 @@ func TestAnArchiveGivesOnlyThePastThatLeadsToThisLog(t *testing.T) {
 			history.point(t, commits[i%2])
 		}
 	}
-	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
+	require.NoError(t, p.client.Snapshot(t.Context(), t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
 	read := func(address string, reached reflog.Position) (reflog.Position, error) {
 		for entry, err := range p.client.Archive(address, 0).Entries(t.Context(), reached) {
 			if err != nil {

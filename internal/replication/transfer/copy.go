@@ -311,9 +311,12 @@ func (c *copier) takeCopy(ctx context.Context, roots []chunk.Addr) (more bool, e
 		return c.mayRetry(ctx), ctx.Err()
 	}
 	defer s.Release()
-	if !isFirst {
-		defer s.drop() // nobody else takes it
-	}
+	defer func() {
+		// Nobody else takes a later copy. A voter that has given its source up must not join that one's first copy again.
+		if !isFirst || ctx.Err() != nil && c.role() == status.Primary {
+			s.drop()
+		}
+	}()
 	c.commits, c.lastBig = 0, chunk.Addr{}
 	parts := &partReader{spool: s.spool}
 	if !isFirst {

@@ -42,7 +42,7 @@ func TestACopyEndsAlthoughBothSidesOfAMergeTakeSeveral(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	require.NoError(t, p.client.Snapshot(ctx, p.address, nil, func(reflog.Head) error { return nil }))
+	require.NoError(t, p.client.Snapshot(ctx, ctx, p.address, nil, func(reflog.Head) error { return nil }))
 	p.requireWhole(t, history.Root)
 	require.Less(t, p.client.Received(), uint64(2<<20), "one uncut copy takes 1.85 MiB, and no commit comes twice")
 }
@@ -70,7 +70,7 @@ var importShape = chunktest.Shape{Depth: 2, Fanout: 40, LeafSize: 1000}
 // resync takes a snapshot, and returns the bytes that this cost.
 func (p *pair) resync(t *testing.T, root chunk.Addr) int {
 	before := p.client.Received()
-	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
+	require.NoError(t, p.client.Snapshot(t.Context(), t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
 	p.requireWhole(t, root)
 	return int(p.client.Received() - before)
 }

@@ -163,7 +163,7 @@ func TestASnapshotOutlastsAResetOfEveryConnection(t *testing.T) {
 		link.Heal()
 	}
 	client := newExchange(t, p.credentials, p.to, &countingFormat{limit: int64(len(tree.Chunks)) / 2, reached: reset})
-	require.NoError(t, client.Snapshot(t.Context(), link.Addr(), nil, func(reflog.Head) error { return nil }))
+	require.NoError(t, client.Snapshot(t.Context(), t.Context(), link.Addr(), nil, func(reflog.Head) error { return nil }))
 	p.requireWhole(t, tree.Root)
 	require.Less(t, client.Received(), whole*21/20)
 }
@@ -198,10 +198,10 @@ func TestAnInterruptedSnapshotGoesOnWhereItStopped(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
 	format := &countingFormat{limit: int64(len(tree.Chunks)) * 2 / 3, reached: interrupt}
-	require.Error(t, newExchange(t, p.credentials, p.to, format).Snapshot(ctx, p.address, nil, accept))
+	require.Error(t, newExchange(t, p.credentials, p.to, format).Snapshot(ctx, ctx, p.address, nil, accept))
 	require.Zero(t, p.to.Stats().Chunks)
 
-	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, accept))
+	require.NoError(t, p.client.Snapshot(t.Context(), t.Context(), p.address, nil, accept))
 	p.requireWhole(t, tree.Root)
 	require.Less(t, p.client.Received(), whole*2/3)
 }

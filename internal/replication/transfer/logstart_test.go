@@ -16,7 +16,7 @@ import (
 func TestAResyncIsNotDatedBeforeTheEntriesThatItSkips(t *testing.T) {
 	p := newPair(t)
 	resync := func() {
-		require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
+		require.NoError(t, p.client.Snapshot(t.Context(), t.Context(), p.address, nil, func(reflog.Head) error { return nil }))
 	}
 	shape := chunktest.Shape{Depth: 1, Fanout: 2, LeafSize: 50}
 	p.point(t, p.graph.Tree(shape))

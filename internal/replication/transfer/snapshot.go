@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/codec"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/status"
@@ -86,15 +87,24 @@ func sendRefs(conn *peer.Conn, view *store.View) error {
 // Snapshot durably replaces the store's refs, and the named notes, with those of the node at address. accept sees the
 // head first, and may refuse it. A follower is left with a gap to fill. A voter first fetches the missing chunks, going
 // on from where an earlier call was interrupted. The node at address must be a voter.
-func (x *Exchange) Snapshot(ctx context.Context, address string, notes []string, accept func(reflog.Head) error) error {
-	return x.SnapshotCheckedBy(ctx, noPrimaries{}, address, notes, accept)
+//
+// It gives the source up when wanted ends, which must be derived from ctx. That never interrupts
+// the replacing itself, after which the caller could not tell which refs the store has.
+func (x *Exchange) Snapshot(ctx, wanted context.Context, address string, notes []string, accept func(reflog.Head) error) error {
+	return x.snapshot(ctx, wanted, noPrimaries{}, address, notes, accept)
 }
 
 // SnapshotCheckedBy is Snapshot from a node that may be a relay.
 func (x *Exchange) SnapshotCheckedBy(
 	ctx context.Context, primaries Primaries, address string, notes []string, accept func(reflog.Head) error,
 ) error {
-	conn, err := dialAndAsk(ctx, x.opts.Credentials, address, snapshotService, snapshotRequest{Notes: notes})
+	return x.snapshot(ctx, ctx, primaries, address, notes, accept)
+}
+
+func (x *Exchange) snapshot(
+	ctx, wanted context.Context, primaries Primaries, address string, notes []string, accept func(reflog.Head) error,
+) error {
+	conn, err := dialAndAsk(wanted, x.opts.Credentials, address, snapshotService, snapshotRequest{Notes: notes})
 	if err != nil {
 		return err
 	}
@@ -114,7 +124,9 @@ func (x *Exchange) SnapshotCheckedBy(
 	}
 	var obtain store.Obtain
 	if x.role() == status.Primary {
-		obtain = fetcher{Exchange: x, addresses: []string{address}}.obtain
+		obtain = func(_ context.Context, targets []chunk.Addr) (*store.Lease, error) {
+			return fetcher{Exchange: x, addresses: []string{address}}.obtain(wanted, targets)
+		}
 	}
 	err = x.store.Replace(ctx, header.Head, header.Start.time(), live, header.Notes, obtain)
 	if err != nil {

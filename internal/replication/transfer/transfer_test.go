@@ -137,7 +137,7 @@ func TestASnapshotOutlastsCollectionAtItsSource(t *testing.T) {
 		_, err := p.from.Collect(t.Context(), store.CollectOptions{Floor: 2, Full: true})
 		return err
 	}
-	require.NoError(t, p.client.Snapshot(t.Context(), p.address, nil, func(reflog.Head) error {
+	require.NoError(t, p.client.Snapshot(t.Context(), t.Context(), p.address, nil, func(reflog.Head) error {
 		p.point(t, chunktest.Commit{})
 		return collect()
 	}))
@@ -150,7 +150,7 @@ func TestASnapshotOutlastsCollectionAtItsSource(t *testing.T) {
 func TestNotesAreForVotersOnly(t *testing.T) {
 	p := newPair(t)
 	leaf := newExchange(t, p.cluster.Node(t, "leaf", status.Replica), p.to, chunktest.Format{})
-	err := leaf.Snapshot(t.Context(), p.address, []string{"secrets"}, func(reflog.Head) error { return nil })
+	err := leaf.Snapshot(t.Context(), t.Context(), p.address, []string{"secrets"}, func(reflog.Head) error { return nil })
 	require.ErrorContains(t, err, "only a voter")
 }
 
