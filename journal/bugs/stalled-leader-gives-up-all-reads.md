@@ -9,10 +9,13 @@
 
 **Cause.** The leader handed over as soon as one voter was fit. The heir's term deposed it, but both other votes waited for the stalled disks.
 
-**Fix.** A leader whose disk hangs hands over only if a majority without it is fit, and has saved the log as it was when the stall was declared.
+**Fix.** A leader whose disk hangs hands over only if a majority without it says that its disks do not. Each voter says so five times a second.
 
 **Test.** `TestAVoterAnswersAllButLatestReadsWhileStalledDisksHoldAWrite` and `TestALeaderWhoseDiskStallsStaysIfAnotherStallsSoonAfter` in
-`internal/primary`, each seen to fail without its part.
+`internal/primary`, seen to fail without the fix.
 
-**Cost.** Such a handover waits for a voter that is catching up. Writes needed that voter anyway. An election still needs the disks of a majority, so reads end if
-the leader dies during the stall, or a second disk stalls in the middle of a handover.
+**Cost.** One field in the voters' pulses. An election still needs the disks of a majority, so reads end if
+the leader dies during the stall, or a second disk stalls within half a second of the handover.
+
+**Tried and failed.** At first that majority had to be fit, and to have saved the log. A voter that [copies from the stalled leader](snapshot-from-stalled-leader-stops-group.md) is
+neither, and would have waited for ever.
