@@ -31,7 +31,7 @@ type milestoneKeeper struct {
 	places milestone.Places
 	// remembers says that the voter would know if its disk had gone back, or that the hearing is over.
 	remembers atomic.Bool
-	// isCopy says that the data directory has been copied since its last hearing.
+	// isCopy says that the data directory has been copied since its last hearing, or filled from another voter's.
 	isCopy bool
 	// Each place has a lock of its own, so that no write waits for the file's disk.
 	file, memory keptMilestone
@@ -83,6 +83,7 @@ func (k *milestoneKeeper) advance(kept *keptMilestone, applied consensus.Checkpo
 func (k *milestoneKeeper) checkDiskAge(log consensus.Record) consensus.Point {
 	own := k.machine.Checkpoint().Group
 	if own.IsZero() { // an empty voter takes whichever group has it, and its milestones with that
+		k.isCopy = true
 		return consensus.Point{}
 	}
 	var err error
@@ -158,5 +159,8 @@ func (k *milestoneKeeper) noteStart() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), wal.SyncDir(k.opts.FS, wal.DirIn(k.opts.Dir)))
+	if k.isCopy && k.store.Head().Position > 0 {
+		_, err = file.Write([]byte(milestone.CopyMark))
+	}
+	return errors.Join(err, file.Sync(), file.Close(), wal.SyncDir(k.opts.FS, wal.DirIn(k.opts.Dir)))
 }

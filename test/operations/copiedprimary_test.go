@@ -15,6 +15,7 @@ import (
 	"github.com/relaychain/relaychain/internal/cli/localcluster"
 	"github.com/relaychain/relaychain/internal/cli/localcluster/localtest"
 	"github.com/relaychain/relaychain/internal/node/config"
+	"github.com/relaychain/relaychain/internal/primary/milestone"
 	"github.com/relaychain/relaychain/internal/replication/protocol"
 )
 
@@ -122,4 +123,32 @@ func TestACopyOfAPrimaryAndItsMemoryWaitsForAJoinedReplicaThatIsSilent(t *testin
 		require.Error(t, err, "after %s", time.Since(began))
 	}
 	awaitFinding(t, primary, "unvouched", "reports from ")
+}
+
+func TestEmptyingCopiesOfPrimariesDoesNotEndTheirWait(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, config.Standard(3, 0, 0))
+	primaries := c.Nodes()
+	needTimesOfBirth(t, primaries[0].Data)
+	addPlaces(t, primaries[0], 1, 1)
+	awaitPlaces(t, "1", primaries...)
+	for _, n := range primaries {
+		require.NoError(t, n.Stop())
+	}
+	for _, n := range primaries {
+		copyFiles(t, n)()
+		n.ForgetBoot()
+		require.NoError(t, n.Start())
+	}
+	for _, n := range primaries[1:] {
+		awaitFinding(t, primaries[0], "unvouched", "any follower")
+		require.NoError(t, errors.Join(n.Wipe(), n.Start()))
+		eventually(t, func(c *assert.CollectT) { assert.FileExists(c, milestone.MarkIn(n.Data)) })
+	}
+	require.NoError(t, primaries[1].Restart())
+	awaitFinding(t, primaries[1], "unvouched", "any follower")
+	_, err := connect(t, primaries[0].DSN("")).Exec("CREATE DATABASE lost")
+	require.ErrorContains(t, err, "voter vouch")
+	exits(t, 0, "voter", "vouch", "--node", primaries[0].HTTP)
+	addPlaces(t, primaries[0], 2, 2)
 }

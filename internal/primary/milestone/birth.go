@@ -17,6 +17,9 @@ import (
 // MarkIn names a voter's such file. It is among the Raft log's, so a promotion takes it away with those.
 func MarkIn(dataDir string) string { return filepath.Join(wal.DirIn(dataDir), "STARTED") }
 
+// CopyMark is no time of birth, so a file that holds it counts as a copy.
+const CopyMark = "copy\n"
+
 // birthOf is empty if the file is missing, or its filesystem has no such times.
 func birthOf(path string) string {
 	birth := disk.Birth(path)
