@@ -74,7 +74,7 @@ func (i *instance) runPass(ctx context.Context, options store.CollectOptions) (s
 	}
 	options.Floor = floor
 	if !options.DryRun { // a full node must go on to prune, and the next pass tries again
-		_ = i.store.NoteFloor(ctx, min(i.Floor(), i.Status().Floor, i.store.Head().Position))
+		_ = i.store.NoteFloor(min(i.Floor(), i.Status().Floor, i.store.Head().Position))
 	}
 	if f, follows := i.replicator.(*follower.Follower); follows && !options.DryRun {
 		f.DropSpareCache()

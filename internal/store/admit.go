@@ -68,7 +68,7 @@ func (st *Stage) admitSmall(ctx context.Context, chunks []chunk.Chunk, roots []c
 	s := st.store
 	// Chunks that fill a gap can wait for room on the disk. Others cannot: a voter must store what its group agreed on.
 	if len(chunks) > 0 && s.HasGap() {
-		if err := s.ClaimRoom(chunks); err != nil {
+		if err := s.ClaimRoom(ctx, chunks); err != nil {
 			return nil, err
 		}
 	}

@@ -32,6 +32,11 @@ func (s *Store) Apply(ctx context.Context, b Batch) error {
 	if err := s.flusher.awaitCapacity(ctx); err != nil {
 		return err
 	}
+	return s.applyAtOnce(b)
+}
+
+// applyAtOnce is Apply, however many steps are waiting.
+func (s *Store) applyAtOnce(b Batch) error {
 	p := &step{Step: segment.Step{Entry: b.Entry, Notes: cloneNotes(b.Notes)}}
 	if s.opts.KeepHistory && b.Entry != nil {
 		p.Bundle = b.Bundle

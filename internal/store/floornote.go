@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -10,12 +9,13 @@ import (
 const noteFloor = "promotion.floor"
 
 // NoteFloor records how high the cluster's floor has been, for a promotion. The start of the log does not show that, since an
-// archive prunes later than the cluster, and a new node has yet to fill its log in.
-func (s *Store) NoteFloor(ctx context.Context, floor reflog.Position) error {
+// archive prunes later than the cluster, and a new node has yet to fill its log in. It does not wait for the disk, since it
+// comes before the work that frees room.
+func (s *Store) NoteFloor(floor reflog.Position) error {
 	if noted, isNoted := s.NotedFloor(); isNoted && floor <= noted {
 		return nil
 	}
-	return s.Apply(ctx, Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}})
+	return s.applyAtOnce(Batch{Notes: map[string][]byte{noteFloor: binary.AppendUvarint(nil, uint64(floor))}})
 }
 
 // NotedFloor is the highest that NoteFloor was given.

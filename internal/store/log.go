@@ -144,7 +144,7 @@ func (s *Store) Prepend(ctx context.Context, records []Record, obtain Obtain) er
 		for _, r := range records {
 			weight += r.weight()
 		}
-		if err := s.space.claim(weight); err != nil {
+		if err := s.space.claim(ctx, weight); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // store that keeps no history gives up its log when it gets there. Any other fails with syscall.ENOSPC, until a higher
 // floor lets a pass prune it.
 func (s *Store) ClaimEntry(ctx context.Context, record Record) error {
-	if s.space.claim(record.weight()) == nil || !s.space.isLogInTheWay() {
+	if s.space.claim(ctx, record.weight()) == nil || !s.space.isLogInTheWay() {
 		s.space.logRefusal.Store(nil)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -25,8 +26,6 @@ type space struct {
 	spooled atomic.Int64
 	// promised is what the merges and the pass that are under way have set out to write.
 	promised atomic.Int64
-	// loans counts those that LendReserve has begun and that have not ended.
-	loans atomic.Int32
 	// refused is when a write last found the disk full, or nil. wanted is signalled each time.
 	refused atomic.Pointer[time.Time]
 	wanted  chan struct{}
@@ -78,7 +77,7 @@ type Room struct {
 	Spare, Used, Total int64
 	// Free counts the reserve too.
 	Free int64
-	// Loan is what LendReserve adds to Spare.
+	// Loan is what WithLoan adds to Spare.
 	Loan int64
 	// Capacity is the size to which the store could grow. Its own passing files take nothing from that: spools, stages,
 	// the copies of a pass, and old files that a view still holds.
@@ -121,7 +120,7 @@ const maxAllowance = 16 << 20
 
 // ClaimRoom fails with syscall.ENOSPC if storing chunks would eat into the reserve. A stage on disk checks this by
 // itself.
-func (s *Store) ClaimRoom(chunks []chunk.Chunk) error {
+func (s *Store) ClaimRoom(ctx context.Context, chunks []chunk.Chunk) error {
 	bytes := 0
 	for _, c := range chunks {
 		bytes += len(c.Data)
@@ -129,19 +128,19 @@ func (s *Store) ClaimRoom(chunks []chunk.Chunk) error {
 	if bytes == 0 {
 		return nil
 	}
-	return s.space.claim(bytes)
+	return s.space.claim(ctx, bytes)
 }
 
-func (sp *space) claim(bytes int) error {
+func (sp *space) claim(ctx context.Context, bytes int) error {
 	if sp.allowance.Add(-int64(bytes)) > 0 {
 		return nil
 	}
 	spare, reserve := sp.spare()
-	if sp.loans.Load() > 0 {
-		spare += lendable(reserve)
-	}
 	if spare > int64(bytes) {
 		sp.allowance.Store(min((spare-int64(bytes))/2, maxAllowance))
+		return nil
+	}
+	if ctx.Value(loanKey{}) != nil && spare+lendable(reserve) > int64(bytes) { // with no allowance, which others would use
 		return nil
 	}
 	sp.store.AskForRoom()
@@ -152,14 +151,11 @@ func (sp *space) claim(bytes int) error {
 // lendable leaves a pass the room for one flush, the index and one pack.
 func lendable(reserve int64) int64 { return reserve / 2 }
 
-// LendReserve lets new chunks take a part of the reserve, until end is called. It is for those that will free more than they take.
-func (s *Store) LendReserve() (end func()) {
-	s.space.loans.Add(1)
-	return func() {
-		s.space.loans.Add(-1)
-		s.space.allowance.Store(0)
-	}
-}
+type loanKey struct{}
+
+// WithLoan lets the chunks that are stored under the result take a part of the reserve. It is for those that will free more
+// than they take.
+func WithLoan(ctx context.Context) context.Context { return context.WithValue(ctx, loanKey{}, true) }
 
 // AskForRoom asks for a pass as soon as possible. A write that finds the disk full calls it too.
 func (s *Store) AskForRoom() {

@@ -262,7 +262,7 @@ func TestAFullRelayPrunesItsLogPastAGap(t *testing.T) {
 	f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true})
 	require.True(t, f.has(dead))
 
-	require.ErrorIs(t, f.space.claim(2<<20), syscall.ENOSPC)
+	require.ErrorIs(t, f.space.claim(t.Context(), 2<<20), syscall.ENOSPC)
 	f.mustCollect(CollectOptions{Floor: f.Head().Position, Full: true})
 	require.False(t, f.has(dead))
 	gap, err := f.Gap(f.Head().Position)

@@ -59,7 +59,7 @@ func (sp *spill) add(ctx context.Context, c chunk.Chunk, packed chunk.Packed) (a
 	if !isCompact(c, packed) {
 		packed = chunk.Pack(c.Data)
 	}
-	at, err := sp.append(c.Addr, pack.Record{Block: packed})
+	at, err := sp.append(ctx, c.Addr, pack.Record{Block: packed})
 	if err != nil {
 		return false, err
 	}
@@ -88,8 +88,8 @@ func (sp *spill) record(ctx context.Context, entry index.Entry) error {
 	return sp.writeRun(ctx, limit)
 }
 
-func (sp *spill) append(addr chunk.Addr, record pack.Record) (at pack.Location, err error) {
-	if err := sp.store.space.claim(len(record.Block) + index.EntrySize); err != nil {
+func (sp *spill) append(ctx context.Context, addr chunk.Addr, record pack.Record) (at pack.Location, err error) {
+	if err := sp.store.space.claim(ctx, len(record.Block) + index.EntrySize); err != nil {
 		return at, err
 	}
 	l := sp.lockLane(addr)

@@ -231,7 +231,7 @@ func (r *restaging) formOf(addr chunk.Addr) (entry index.Entry, base chunk.Addr,
 // replace writes a record in the place of a staged one.
 func (r *restaging) replace(ctx context.Context, entry index.Entry, record pack.Record) (err error) {
 	r.live[entry.Pack] -= int64(entry.Length)
-	if entry.Location, err = r.written.append(entry.Addr, record); err != nil {
+	if entry.Location, err = r.written.append(ctx, entry.Addr, record); err != nil {
 		return err
 	}
 	r.live[entry.Pack] += int64(entry.Length)

@@ -37,7 +37,7 @@ func TestAPromotionDoesNotWaitLongForAnOldLogThatARelayKeeps(t *testing.T) {
 
 func TestAPlanSaysThatItsTimeRanOutForALogThatNoRelayInTouchKeeps(t *testing.T) {
 	st, _ := replicaWithShortLog(t)
-	require.NoError(t, st.NoteFloor(t.Context(), 0))
+	require.NoError(t, st.NoteFloor(0))
 	plan, waited := planBehindSlowLink(t, Options{Store: st, Followers: []Follower{{Name: "absent", Role: status.Relay}}})
 	require.Equal(t, Plan{ShortLog: st.Oldest(), LogIsComing: true}, plan)
 	require.Equal(t, bridgePatience, waited)

@@ -371,44 +371,93 @@ func (o *origin) startSmall(role status.Role, diskBytes int64) (*node, disk.FS) 
 	return n, fs
 }
 
-// forceOnFullReplica forces a branch of 4 MB to other data, on a replica that has no room to spare.
-func forceOnFullReplica(t *testing.T, to chunktest.Shape) (leaf *node, old chunk.Addr) {
-	o := newOrigin(t)
-	leaf, fs := o.startSmall(status.Replica, 16<<20)
-	force := func(id uint64, shape chunktest.Shape) chunk.Addr {
-		commit, notice := o.graph.Tree(shape), o.notice(id, "import")
-		o.ship(notice, commit)
-		o.set("import", commit.Root, nil, notice.Reference)
-		return commit.Root
-	}
-	old = force(0, fourMB)
-	leaf.requireCurrent()
-	require.NoError(t, leaf.store.Sync(t.Context()))
-	ballast, err := fs.Create("/node/ballast")
-	require.NoError(t, err)
-	_, err = ballast.Write(make([]byte, leaf.store.Room().Spare))
-	require.NoError(t, errors.Join(err, ballast.Close()))
-	leaf.store.AskForRoom() // so that it looks at the disk
-	force(1, to)
-	return leaf, old
+// fullReplica has a branch of 4 MB, which is forced to other data again and again.
+type fullReplica struct {
+	*node
+	disk   disk.FS
+	forces uint64
+	// target is the branch's commit upstream.
+	target chunk.Addr
 }
 
 var fourMB = chunktest.Shape{Depth: 2, Fanout: 45, LeafSize: 4000}
 
-func TestAFullReplicaFollowsAForceToLittleData(t *testing.T) {
-	leaf, old := forceOnFullReplica(t, chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 4000})
+func newFullReplica(t *testing.T) *fullReplica {
+	r := &fullReplica{}
+	r.node, r.disk = newOrigin(t).startSmall(status.Replica, 16<<20)
+	r.force(fourMB)
+	r.requireCurrent()
+	return r
+}
+
+func (r *fullReplica) force(to chunktest.Shape) (old chunk.Addr) {
+	commit, notice := r.origin.graph.Tree(to), r.origin.notice(r.forces, "import")
+	r.origin.ship(notice, commit)
+	r.origin.set("import", commit.Root, nil, notice.Reference)
+	old, r.target = r.target, commit.Root
+	r.forces++
+	return old
+}
+
+// forceWhenFull first takes all the room that the replica has to spare.
+func (r *fullReplica) forceWhenFull(to chunktest.Shape) (old chunk.Addr) {
+	require.NoError(r.origin.t, r.store.Sync(r.origin.t.Context()))
+	ballast, err := r.disk.Create("/node/ballast" + strconv.FormatUint(r.forces, 10))
+	require.NoError(r.origin.t, err)
+	_, err = ballast.Write(make([]byte, max(r.store.Room().Spare, 0)))
+	require.NoError(r.origin.t, errors.Join(err, ballast.Close()))
+	r.store.AskForRoom() // so that it looks at the disk
+	return r.force(to)
+}
+
+var littleData = chunktest.Shape{Depth: 2, Fanout: 12, LeafSize: 4000}
+
+func TestAFullReplicaFollowsForcesToLittleData(t *testing.T) {
+	leaf := newFullReplica(t)
+	old := leaf.forceWhenFull(littleData)
 	leaf.requireCurrent()
 	eventually(t, func() bool { return !leaf.holds(old) && leaf.store.Room().Spare > 3<<20 }, "the old data goes")
+
+	old = leaf.forceWhenFull(chunktest.Shape{Depth: 2, Fanout: 9, LeafSize: 4000})
+	leaf.requireCurrent()
+	eventually(t, func() bool { return !leaf.holds(old) && leaf.store.Room().Spare > 0 }, "the next old data goes too")
+}
+
+func TestAFullReplicaLendsItsReserveOnlyToAForcedBranch(t *testing.T) {
+	leaf := newFullReplica(t)
+	leaf.stop()
+	other := leaf.origin.graph.Tree(chunktest.Shape{LeafSize: 400_000}).Chunks
+	var lentToOther atomic.Bool
+	old, open := leaf.forceWhenFull(littleData), make(chan struct{})
+	close(open)
+	leaf.format = gatedFormat{open: open, reach: func() {
+		if leaf.store.ClaimRoom(t.Context(), other) == nil && leaf.holds(old) {
+			lentToOther.Store(true)
+		}
+	}}
+	leaf.run(leaf.origin.address)
+	leaf.requireCurrent()
+	require.False(t, lentToOther.Load())
 }
 
 func TestAFullReplicaKeepsAForcedBranchsDataUntilItHasTheNew(t *testing.T) {
-	follower.PauseForGoodWhenFull(t)
-	leaf, old := forceOnFullReplica(t, fourMB)
-	eventually(t, func() bool { return leaf.has(status.Disk) }, "the import does not fit")
-	leaf.MakeRoom(t.Context())
-	require.True(t, leaf.holds(old), "a promotion would delete the branch")
+	leaf := newFullReplica(t)
+	first, isWhole := leaf.target, true
+	for range 2 {
+		leaf.forceWhenFull(fourMB)
+		leaf.requireShown()
+		eventually(t, func() bool { return leaf.has(status.Disk) || !leaf.store.HasGap() }, "the replica has tried")
+		leaf.MakeRoom(t.Context())
+		for deadline := time.Now().Add(3 * time.Second); leaf.store.HasGap() && time.Now().Before(deadline); {
+			require.True(t, leaf.holds(first) || leaf.holds(leaf.target), "a promotion would delete the branch")
+			time.Sleep(5 * time.Millisecond)
+		}
+		if isWhole = isWhole && !leaf.store.HasGap(); isWhole {
+			first = leaf.target
+		}
+	}
 	knownbug.Open(t, "forced-branch-keeps-replica-full", "it stays full", func(t require.TestingT) {
-		require.False(t, leaf.store.HasGap(), "it stays full")
+		require.True(t, isWhole, "it stays full")
 	})
 }
 

@@ -46,10 +46,9 @@ func (f *Follower) tradeFootholds(ctx context.Context) error {
 	if room := f.store.Room(); err != nil || room.Spare+min(gain, room.Loan) < needed {
 		return err
 	}
-	endLoan := f.store.LendReserve()
-	fetched, err := f.transfer.Fill(ctx, targets)
+	fetched, err := f.transfer.Fill(store.WithLoan(ctx), targets)
 	fetched.Release() // their refs hold them
-	if endLoan(); err != nil {
+	if err != nil {
 		return err
 	}
 	_, err = f.store.Collect(ctx, store.CollectOptions{Full: true})

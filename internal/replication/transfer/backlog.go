@@ -187,7 +187,7 @@ func (x *Exchange) applyBundle(ctx context.Context, packed []byte) (root chunk.A
 	if err != nil || len(contents.Chunks) == 0 {
 		return root, err
 	}
-	if err := x.store.ClaimRoom(contents.Chunks); err != nil {
+	if err := x.store.ClaimRoom(ctx, contents.Chunks); err != nil {
 		return root, err
 	}
 	return contents.Chunks[0].Addr, x.store.Apply(ctx, store.Batch{Chunks: contents.Chunks, Edits: contents.Edits})
