@@ -25,12 +25,11 @@ not built. A test asserts the right behaviour unless its line says otherwise.
 - reboot-waits-for-relays: holds. Its test can pass only if old disks take writes again.
 - delete-on-write-passes-as-by-hand: holds for old releases and cut connections, which are all that a partial fix has left.
 - q34: holds, and was shown with Dolt's own files.
-- forced-branch-keeps-replica-full: holds, and two real attempts lost data. Its test looks once, with retries paused, so it would miss a cure that takes time.
+- forced-branch-keeps-replica-full: holds, and two real attempts lost data.
 - q28: holds by arithmetic, with a real attempt. It needs no expected failure.
 
 ## Leads without a script
 
 These come from independent, model-run tests of the fixes.
 
-- A full follower lends its reserve to every writer, so another import might take the loan. That was only read.
 - `CONCAT(TIMESTAMP(?))` of a `DATE` parameter lacks MySQL's `.000000`. Such a parameter is `IN (SELECT ...)` a text of its day with another time, and not in MySQL.

@@ -19,7 +19,8 @@ the branch is deleted and made again.
 **Why the rest stays.** A disk that cannot hold both commits has neither at some moment between the two. If the other nodes are lost then,
 the branch is gone, and no node can know beforehand that they will not be.
 
-**Test.** `TestAFullReplicaFollowsAForceToLittleData` in `internal/replication/follower`. The test after it has the expected failure.
+**Test.** `TestAFullReplicaFollowsForcesToLittleData` in `internal/replication/follower`. `TestAFullReplicaKeepsAForcedBranchsDataUntilItHasTheNew` has the
+expected failure. Both force twice.
 
 **Cost.** That data crosses the link twice. A survey gives up past 1,024 commits in a row or four million chunks.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/relaychain/relaychain/internal/base/disk/disktest"
+	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
@@ -168,6 +169,28 @@ func TestASalvageOfTheLogKeepsWhatCameInTimeAndTheNextGoesOn(t *testing.T) {
 	require.Less(t, p.to.Oldest(), p.to.Head().Position)
 	replica.SalvageLog(t.Context(), []string{p.address}, 0)
 	require.Zero(t, p.to.Oldest())
+}
+
+func TestALogThatIsSalvagedFromARelayKnowsSinceWhenItIsComplete(t *testing.T) {
+	p := newPair(t)
+	var tip chunktest.Commit
+	for range 3 {
+		tip = p.graph.Tree(chunktest.Shape{LeafSize: 10})
+		p.point(t, tip)
+	}
+	_, err := p.from.Collect(t.Context(), store.CollectOptions{Floor: 1})
+	require.NoError(t, err)
+	p.resync(t, tip.Root)
+	relay := serve(t, p.cluster.Node(t, "relay", status.Relay), p.from)
+	newExchange(t, p.cluster.Node(t, "replica", status.Replica), p.to, chunktest.Format{}).SalvageLog(t.Context(), []string{relay}, 1)
+	source, salvaged := p.from.View(), p.to.View()
+	defer source.Release()
+	defer salvaged.Release()
+	require.EqualValues(t, 1, salvaged.OldestEvent())
+	require.NotZero(t, source.PrunedUntil())
+	knownbug.Open(t, "promoted-log-start-is-undated", "it has no date", func(t require.TestingT) {
+		require.WithinDuration(t, source.PrunedUntil(), salvaged.PrunedUntil(), time.Microsecond, "it has no date")
+	})
 }
 
 func TestAReplicaWithNoRoomToLoadFromItsCourierTakesACopyFromItsUpstream(t *testing.T) {
