@@ -89,7 +89,7 @@ func (sp *spill) record(ctx context.Context, entry index.Entry) error {
 }
 
 func (sp *spill) append(ctx context.Context, addr chunk.Addr, record pack.Record) (at pack.Location, err error) {
-	if err := sp.store.space.claim(ctx, len(record.Block) + index.EntrySize); err != nil {
+	if err := sp.store.space.claim(ctx, len(record.Block)+index.EntrySize); err != nil {
 		return at, err
 	}
 	l := sp.lockLane(addr)
