@@ -10,9 +10,10 @@ the mirror followed without a pause.
 
 **Cause.** The mirror's position was in the log that the promotion kept, which passed for proof that the source had gone on from there.
 
-**Fix.** A root's stamp lists the setbacks. A cursor within one counts as lost, as after a restore.
+**Fix.** A root's stamp lists the setbacks. A cursor within one counts as lost, as after a restore,
+if the source lacks a commit that the mirror would drop.
 
 **Test.** `TestAMirrorKeepsACommitThatItsSourcesPromotionGaveUp`, seen to fail.
 
-**Cost.** A setback does not name its database. So a delete or a force that reaches a mirror together with such a promotion can pause
-it needlessly, once.
+**Cost.** A setback does not name its database. So a mirror that was away from such a promotion until the source had collected a deleted
+branch pauses needlessly, once.

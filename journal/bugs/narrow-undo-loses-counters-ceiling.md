@@ -10,8 +10,7 @@
 
 **Cause.** [The ceilings came back](undone-drop-loses-counter-ceiling.md) only if the pattern named the whole database.
 
-**Fix.** The pattern no longer matters. All ceilings return with a database that is gone, and otherwise each returns with a ref that
-has its table (`undo/counters.go`).
+**Fix.** The pattern no longer matters (`undo/counters.go`).
 
 **Test.** `TestADatabaseComesBackWithTheLastCeilingsOfItsCounters`, seen to fail with the narrow pattern.
 

@@ -10,8 +10,11 @@
 **Cause.** An undo of the whole database restored every ceiling that had been deleted since, though `CREATE TABLE` had deleted this one
 on purpose.
 
-**Fix.** In a database that exists, a ceiling returns only with a ref that has its table.
+**Fix.** A ceiling returns only if no branch has a table of that name now.
 
-**Test.** `TestACeilingComesBackOnlyWithItsTable`, seen to fail.
+**Test.** `TestNoCeilingComesBackOverANewTable`, seen to fail.
 
-**Cost.** An undo that looks back past a deleted ceiling reads the list of tables of each ref that it restores.
+**Cost.** An undo that looks back past a deleted ceiling may read the list of tables of each branch.
+
+**Tried and failed.** A ceiling first returned with any restored ref that had its table. [That missed cases, and made a new
+one.](undo-of-branch-uses-up-new-counter.md)

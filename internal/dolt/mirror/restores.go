@@ -47,11 +47,12 @@ const (
 	broken
 )
 
-func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (lineage, error) {
+func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor, updates []reflog.Update) (lineage, error) {
 	if was.Cluster != "" && was.Cluster == at.Cluster {
 		switch head := (reflog.Head{Mark: at.Mark, Earlier: next.stamp.Earlier}); {
-		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && next.stamp.Setbacks.Check(was.Mark.Position) != nil:
-			return broken, nil
+		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && head.Includes(was.Mark.Epoch.Number, was.Mark.Position) &&
+			next.stamp.Setbacks.Check(was.Mark.Position) != nil:
+			return c.lineageInSetback(ctx, updates)
 		case head.Includes(was.Mark.Epoch.Number, was.Mark.Position):
 			return later, nil
 		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && head.Excludes(was.Mark):
@@ -97,6 +98,21 @@ func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor) (l
 	return unknown, nil
 }
 
+// lineageInSetback looks at the commits that the updates drop, since the promotion may have lost only another database's.
+func (c *copier) lineageInSetback(ctx context.Context, updates []reflog.Update) (lineage, error) {
+	var dropped []chunk.Addr
+	for _, u := range updates {
+		if drops(u) {
+			dropped = append(dropped, u.Expect.Target)
+		}
+	}
+	absent, err := c.store.Lacks(ctx, dropped)
+	if err != nil || slices.ContainsFunc(dropped, func(addr chunk.Addr) bool { return absent[addr] }) {
+		return broken, err
+	}
+	return later, nil
+}
+
 func (c *copier) lacks(ctx context.Context, addr chunk.Addr) (bool, error) {
 	absent, err := c.store.Lacks(ctx, []chunk.Addr{addr})
 	return absent[addr], err
@@ -110,7 +126,7 @@ func (c *copier) checkRestored(
 		return nil
 	}
 	e := evidence{copier: c, view: view, next: next, was: was, at: at, updates: updates}
-	if e.lineage, err = c.lineageOf(ctx, next, was, at); e.lineage == later || err != nil {
+	if e.lineage, err = c.lineageOf(ctx, next, was, at, updates); e.lineage == later || err != nil {
 		return err
 	}
 	if e.past, err = readPast(view, c.database); err != nil {

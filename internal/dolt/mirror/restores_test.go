@@ -549,17 +549,23 @@ func TestARestoredClusterPausesAMirrorAfterAnyNumberOfPromotions(t *testing.T) {
 }
 
 func TestAMirrorKeepsACommitThatItsSourcesPromotionGaveUp(t *testing.T) {
-	s, g := clusterNode(t), newGroup(t)
-	v := g.start(t.TempDir(), nil)
-	v.insist(s.URL(atlas), true)
-	view, err := s.Read(t.Context(), repo.Need{})
-	require.NoError(t, err)
-	lost := reflog.Ref{Database: atlas, Name: topic}
-	state, err := view.Ref(lost)
-	view.Release()
-	require.NoError(t, err)
-	require.NoError(t, s.Promote(reflog.LiveRef{Ref: lost, State: state}))
-	require.True(t, v.pausesOrLeaves(targets{mainRef: s.main, topic: s.main}))
+	for content, isLost := range map[string]bool{"work": false, "other work": true} {
+		s, promoted, g := clusterNode(t), clusterNode(t), newGroup(t)
+		s.commit(topic, "work")
+		promoted.commit(topic, content)
+		v := g.start(t.TempDir(), nil)
+		v.insist(s.URL(atlas), true)
+		copied := refsOf(t, v)
+		view, err := promoted.Read(t.Context(), repo.Need{})
+		require.NoError(t, err)
+		lost := reflog.Ref{Database: atlas, Name: topic}
+		state, err := view.Ref(lost)
+		view.Release()
+		require.NoError(t, err)
+		require.NoError(t, promoted.Promote(reflog.LiveRef{Ref: lost, State: state}))
+		s.answerFrom(promoted)
+		require.Equal(t, isLost, v.pausesOrLeaves(copied))
+	}
 }
 
 func TestTheSettingIsNoConsentToLoseTheClustersOwnWrites(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/relaychain/relaychain/internal/dolt/defaultbranch"
 	"github.com/relaychain/relaychain/internal/dolt/format/commit"
+	"github.com/relaychain/relaychain/internal/dolt/format/refname"
 	"github.com/relaychain/relaychain/internal/dolt/format/tree"
 	"github.com/relaychain/relaychain/internal/dolt/property"
 	"github.com/relaychain/relaychain/internal/model/chunk"
@@ -36,34 +36,19 @@ func (u *undoing) noteCounters(event reflog.Event) {
 	}
 }
 
-// restoreCounters brings all back with a database that is gone. Otherwise a ceiling returns only with a ref that has its
-// table, since a new table of that name must count from 1.
+// restoreCounters leaves out the tables that some branch has. Those were made again since, and count from 1.
 func (u *undoing) restoreCounters(ctx context.Context, view repo.View, p *reflog.Proposal) error {
-	if len(u.counters) == 0 {
-		return nil
-	}
-	current, err := defaultbranch.Find(ctx, view, u.database)
-	if err != nil {
-		return err
-	}
-	staysGone := map[string][]reflog.Change{}
-	if current.Exists() {
-		staysGone = maps.Clone(u.counters)
-	}
-	for _, update := range p.Updates {
-		if len(staysGone) == 0 || update.Target.IsZero() || strings.HasPrefix(update.Name, reflog.PropertyPrefix) {
-			continue
+	gone := maps.Clone(u.counters)
+	for branch, err := range view.Refs(u.database, refname.BranchPrefix) {
+		if err != nil || len(gone) == 0 {
+			return err
 		}
-		err := eachTable(ctx, view, update.Target, func(name string) { delete(staysGone, property.CounterKey(name)) })
-		if err != nil && !chunk.IsMissing(err) { // the plan says that of the ref
+		if err := eachTable(ctx, view, branch.Target, func(name string) { delete(gone, property.CounterKey(name)) }); err != nil {
 			return err
 		}
 	}
-	for _, table := range slices.Sorted(maps.Keys(u.counters)) {
-		if staysGone[table] != nil {
-			continue
-		}
-		for _, deleted := range u.counters[table] {
+	for _, table := range slices.Sorted(maps.Keys(gone)) {
+		for _, deleted := range gone[table] {
 			p.Updates = append(p.Updates, reflog.Update{Name: deleted.Ref.Name, Target: deleted.Old})
 		}
 	}
@@ -71,7 +56,7 @@ func (u *undoing) restoreCounters(ctx context.Context, view repo.View, p *reflog
 }
 
 func eachTable(ctx context.Context, view repo.View, target chunk.Addr, use func(name string)) error {
-	head, err := commit.Peel(ctx, view, target)
+	head, err := commit.Load(ctx, view, target)
 	if err != nil {
 		return err
 	}

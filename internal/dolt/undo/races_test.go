@@ -109,24 +109,29 @@ func textOf(t *testing.T, node repo.Node, p property.Property) string {
 	return value.Text
 }
 
-// addTable gives main a table named "content".
-func addTable(t *testing.T, node repo.Node) {
+// addTable gives a branch a table named "content".
+func addTable(t *testing.T, node repo.Node, branch, rows string) {
 	remotetest.Set(t, node, "atlas", func(stage chunk.ReadWriter) map[string]chunk.Addr {
-		return map[string]chunk.Addr{"refs/heads/main": dolttest.Commit(t, stage, "rows")}
+		return map[string]chunk.Addr{"refs/heads/" + branch: dolttest.Commit(t, stage, rows)}
 	})
 }
 
-func TestACeilingComesBackOnlyWithItsTable(t *testing.T) {
+func TestNoCeilingComesBackOverANewTable(t *testing.T) {
 	const ceiling = property.Property(property.CounterPrefix + "/content")
-	for to, left := range map[reflog.Position]string{3: "100", 4: ""} {
-		node := newNode(t)
-		addTable(t, node)
-		setProperty(t, node, ceiling, "100")
-		point(t, node, "main")
-		point(t, node, "junk")
-		setProperty(t, node, ceiling, "")
-		undoAfter(t, node, to, func() {})
-		assert.Equal(t, left, textOf(t, node, ceiling), to)
+	for _, pattern := range []access.Pattern{"atlas", "atlas/edit"} {
+		for isMadeAgain, left := range map[bool]string{false: "100", true: ""} {
+			node := newNode(t)
+			addTable(t, node, "edit", "old")
+			setProperty(t, node, ceiling, "100")
+			point(t, node, "edit")
+			setProperty(t, node, ceiling, "")
+			if isMadeAgain {
+				addTable(t, node, "main", "new")
+			}
+			_, err := Run(t.Context(), node, reflog.Author{}, Request{Pattern: pattern, Position: 3, Apply: true})
+			require.NoError(t, err)
+			assert.Equal(t, left, textOf(t, node, ceiling), pattern)
+		}
 	}
 }
 
@@ -137,7 +142,6 @@ func TestACountersGapsComeBackOnlyWithTheCeilingThatTheyWentWith(t *testing.T) {
 		left                          string
 	}{{isDropped: true, left: "1 50"}, {isUsed: true}, {isUsed: true, isDropped: true}, {isDropped: true, countsAnew: true}} {
 		node := newNode(t)
-		addTable(t, node)
 		setProperty(t, node, ceiling, "100")
 		setProperty(t, node, gaps, "1 50")
 		if c.isUsed {
@@ -149,7 +153,7 @@ func TestACountersGapsComeBackOnlyWithTheCeilingThatTheyWentWith(t *testing.T) {
 		if point(t, node, "junk"); c.countsAnew {
 			setProperty(t, node, ceiling, "10")
 		}
-		undoAfter(t, node, 4, func() {})
+		undoAfter(t, node, 3, func() {})
 		assert.Equal(t, c.left, textOf(t, node, gaps), c)
 	}
 }
