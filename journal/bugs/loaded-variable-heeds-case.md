@@ -17,3 +17,6 @@ planned before the variable has a type.
 **Test.** `TestALoadedVariableIsComparedWithoutCase` in `internal/sql/server`.
 
 **Cost.** A load that relied on the case of a variable needs `COLLATE`.
+
+**Tried and failed.** The first version made a `?` of the bytes of any character that a file of `utf8mb3` or `ascii` should not have. Where bytes
+matter, such a variable is `utf8mb4` (`TestLoadDataKeepsTheBytesOfValues`).

@@ -6,6 +6,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/expression"
 	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"github.com/relaychain/relaychain/internal/sql/compat/coerce"
 	"github.com/relaychain/relaychain/internal/sql/compat/functions"
@@ -13,17 +14,30 @@ import (
 	"github.com/relaychain/relaychain/internal/sql/compat/scalar"
 )
 
-// noteBytes remembers the variables of an assignment that could tell that they have been recoded.
-func (r *Rows) noteBytes(ctx *sql.Context, column *sql.Column, value sql.Expression) {
+// heedBytes remembers the variables of an assignment that could tell that they have been recoded. In a file that is said to be
+// ascii or utf8mb3 it makes them utf8mb4 there, which keeps the bytes of any other character.
+func (r *Rows) heedBytes(ctx *sql.Context, column *sql.Column, value sql.Expression) (sql.Expression, error) {
 	if !functions.IsBytes(column.Type) && !transform.InspectExpr(ctx, value, functions.GoesByBytes) {
-		return
+		return value, nil
 	}
-	transform.InspectExpr(ctx, value, func(_ *sql.Context, e sql.Expression) bool {
-		if variable, ok := e.(*expression.UserVar); ok {
-			r.readAsBytes[strings.ToLower(variable.Name)] = true
+	value, _, err := transform.Expr(ctx, value, func(ctx *sql.Context, e sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		variable, ok := e.(*expression.UserVar)
+		if !ok {
+			return e, transform.SameTree, nil
 		}
-		return false
+		r.readAsBytes[strings.ToLower(variable.Name)] = true
+		if typ, isText := variable.Type(ctx).(sql.StringType); isText &&
+			(typ.CharacterSet() == sql.CharacterSet_ascii || typ.CharacterSet() == sql.CharacterSet_utf8mb3) {
+			_, order, _ := strings.Cut(typ.Collation().Name(), "_")
+			wider, err := sql.ParseCollation("", "utf8mb4_"+order, false)
+			if err != nil {
+				wider = sql.Collation_utf8mb4_general_ci
+			}
+			return expression.NewUserVarWithType(variable.Name, types.CreateLongText(wider)), transform.NewTree, nil
+		}
+		return e, transform.SameTree, nil
 	})
+	return value, err
 }
 
 // recode gives a field of a latin1 file as UTF-8. MySQL would keep a variable in latin1.

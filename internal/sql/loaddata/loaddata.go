@@ -133,8 +133,10 @@ func (r *Rows) resolve(ctx *sql.Context, ast *sqlparser.Load) (err error) {
 			defaulted = append(defaulted, column) // which a column gets if it is given no value
 			continue
 		}
-		r.noteBytes(ctx, schema[column], r.node.SetExprs[column])
-		value, err := inSchemaOrder(ctx, r.node.SetExprs[column], schema)
+		value, err := r.heedBytes(ctx, schema[column], r.node.SetExprs[column])
+		if err == nil {
+			value, err = inSchemaOrder(ctx, value, schema)
+		}
 		if err != nil {
 			return err
 		}

@@ -171,4 +171,6 @@ func TestALoadedVariableIsComparedWithoutCase(t *testing.T) {
 			" (@on, note) SET a = @on = 'true', b = LEAST(@on, 9)")
 		assert.Equal(t, want, c.ask("SELECT a, b FROM folded.l"), charset)
 	}
+	assert.Contains(t, c.ask("LOAD DATA LOCAL INFILE 'Reader::capitals' INTO TABLE folded.l CHARACTER SET sjis (@on, note) SET a = @on = 1"),
+		"error 1105")
 }

@@ -33,6 +33,8 @@ func TestLoadDataKeepsTheBytesOfValues(t *testing.T) {
 		{"BLOB", "1\t\xc3\xa9\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(LEFT(@v, 1), CHAR_LENGTH(@v))", "C332"},
 		{"INT", "1\t12\n2\t\n", "CHARACTER SET binary (id, @v) SET v = IF(id, @v, 0)", "C; NULL"},
 		{"TEXT", "1\t65\n", "CHARACTER SET binary (id, @v) SET v = CONCAT(ST_X(POINT(TRIM(@v), 0)), CHAR(@v))", "363541"},
+		{"BLOB", "1\t😀\n", "CHARACTER SET utf8 (id, @v) SET v = TRIM(@v)", "F09F9880"},
+		{"TEXT", "1\té\n", "CHARACTER SET ascii (id, @v) SET v = LENGTH(@v)", "32"},
 		{"BLOB", "1\t\xe9\x81\n", "CHARACTER SET latin1", "E981"},
 		{"VARCHAR(9)", "1\t\xc3\x81\x80\n2\t\xc3\xa9\n", "CHARACTER SET latin1", "C383C281E282AC; C383C2A9"},
 		{"TEXT", "1\xa7\xe9\n", "CHARACTER SET latin1 FIELDS TERMINATED BY '§' (id, @v) SET v = @v", "C3A9"},

@@ -62,11 +62,10 @@ func newLoadedVariable(ctx *sql.Context, args ...sql.Expression) (sql.Expression
 // current database, or else one of Unicode like it, since it is read as UTF-8.
 func LoadedType(ctx *sql.Context, charset string) (sql.Type, error) {
 	if charset != "" {
-		named, err := sql.ParseCharacterSet(strings.ToLower(charset))
-		if err != nil {
-			return nil, err
+		if named, err := sql.ParseCharacterSet(strings.ToLower(charset)); err == nil && named.Encoder() != nil {
+			return LongStringOf(named.DefaultCollation()), nil
 		}
-		return LongStringOf(named.DefaultCollation()), nil
+		return types.LongText, nil // the load is refused, with the names of those that it reads
 	}
 	session, ours := ctx.Session.(hook.Session)
 	if !ours || ctx.GetCurrentDatabase() == "" {
