@@ -241,6 +241,7 @@ func (d *descent) arrive(ctx *sql.Context, a arrival, leg Leg) error {
 		}
 	}
 	for _, l := range a.others {
+		l.noteStranger(a.table, leg)
 		l.recreate(a.table, a.wasVacant && a.source == "" && l.returnsWithTags(a.table, leg), d.time, leg)
 	}
 	lives := slices.Concat(a.own, a.others)
@@ -283,6 +284,7 @@ func (d *descent) carryOn(ctx *sql.Context, a arrival, leg Leg) error {
 			l.become(a.table, pairColumns(old.layout, a.table.layout, false, leg.Origins), d.time, leg)
 			continue
 		}
+		l.noteStranger(a.table, leg)
 		l.recreate(a.table, false, d.time, leg)
 		if !l.passed && (stated || len(leg.Origins) == 0) {
 			l.passed, l.model, l.anew = true, old, false

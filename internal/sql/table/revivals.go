@@ -77,3 +77,9 @@ func (t *broughtTable) takesPlaceOfCopy(theirs int) bool {
 func (l *tableLife) returnsWithTags(later *contents, leg Leg) bool {
 	return leg.IsRevert && shareTag(l.table.layout, later.layout)
 }
+
+// noteStranger takes a table that gets the name of this one. If a revert restores it with other tags, the two were created
+// under different names, as if a rename had put it there.
+func (l *tableLife) noteStranger(later *contents, leg Leg) {
+	l.displaced = l.displaced || leg.IsRevert && !shareTag(l.table.layout, later.layout)
+}
