@@ -14,5 +14,5 @@
 **Test.** `TestADescendingIndexIsShownAsSuch` in `internal/sql/table`, seen to fail without the fix. Its schema is built by the test,
 and not by such a Dolt.
 
-**Cost.** One more lookup of the table for each row of the statistics. An index that our own SQL declares with `DESC` is still stored,
-and shown, as ascending.
+**Cost.** One more lookup of the table for each row of the statistics. An index that our own SQL declares with `DESC` [is still stored,
+and shown, as ascending](own-descending-index-is-ascending.md).
