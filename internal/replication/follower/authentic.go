@@ -112,7 +112,7 @@ func (f *Follower) mayReceive(ctx context.Context, e *reflog.Entry) (bool, error
 	waiting, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	if parallel.Await(waiting, asked.ended) != nil {
-		return false, nil
+		return false, slowInquiry{asked.ended}
 	}
 	f.mu.Lock()
 	if f.inquiry == asked {

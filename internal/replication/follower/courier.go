@@ -188,6 +188,7 @@ func (l *link) pickUp(ctx context.Context, p protocol.Pickup) error {
 	if err := peer.SendValue(conn, kindUp, pickupRequest{Upstream: p.Upstream, After: p.After}); err != nil {
 		return err
 	}
+	var waiting unchecked // it has no room, since nothing but records would come meanwhile
 	for {
 		_, body, err := conn.Receive()
 		if err != nil {
@@ -202,7 +203,7 @@ func (l *link) pickUp(ctx context.Context, p protocol.Pickup) error {
 		case !signedRecord(body).isSignedBy(p.Key):
 			err = fmt.Errorf("%s sent a record that %s has not signed", conn.Peer.Name, p.Upstream)
 		default:
-			err = f.receive(l.life, arrival{Record: record, address: l.address})
+			err = waiting.receive(l.life, f, arrival{Record: record, address: l.address})
 		}
 		if err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/relaychain/relaychain/internal/base/knownbug"
 	"github.com/relaychain/relaychain/internal/model/chunk/chunktest"
 	"github.com/relaychain/relaychain/internal/model/reflog"
 	"github.com/relaychain/relaychain/internal/model/repo"
@@ -282,16 +281,19 @@ func TestALinkIsReadWhileThePrimariesAreAskedAboutAnUnsignedEntry(t *testing.T) 
 	var asked atomic.Int32
 	withheld, answer := context.WithCancel(t.Context())
 	defer answer()
-	leaf := o.start("leaf", status.Replica, meddler{reply: func(service string, body []byte) []byte {
+	upstream := meddler{reply: func(service string, body []byte) []byte {
 		if service == "hashes" {
 			asked.Add(1)
 			<-withheld.Done()
 		}
 		return body
-	}}.serve(o))
+	}}.serve(o)
+	leaf := o.start("leaf", status.Replica, upstream)
 	leaf.requireCurrent()
+	leaf.stop() // so that one answer covers both entries
 	o.secret = nil
 	o.create("old", 2)
+	leaf.run(upstream)
 	eventually(t, func() bool { return asked.Load() > 0 }, "the leaf asks")
 	o.steer(func(r *protocol.Route) { r.Rules.Floor = 1 })
 	eventually(t, func() bool { return leaf.Floor() == 1 }, "the leaf hears an offer meanwhile")
@@ -325,7 +327,5 @@ func TestNoBacklogIsAskedForAgainWhileThePrimariesAreAskedAboutIt(t *testing.T) 
 	leaf.requireCurrent()
 	o.steer(func(r *protocol.Route) { r.Rules.Floor = 1 })
 	eventually(t, func() bool { return leaf.Floor() == 1 }, "the leaf hears a later offer")
-	knownbug.Open(t, "unsigned-backlog-is-sent-again-and-again", "it is sent again", func(t require.TestingT) {
-		require.Equal(t, first, offer.Load().Subscription, "it is sent again")
-	})
+	require.Equal(t, first, offer.Load().Subscription, "it is sent again")
 }

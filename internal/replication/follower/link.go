@@ -258,6 +258,7 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		l.framed.Store(0)
 		l.f.core.Connected(now, l.address, conn.Peer.Name)
 	})
+	waiting := unchecked{room: maxUncheckedBytes}
 	for {
 		kind, body, err := conn.Receive()
 		if err != nil {
@@ -265,7 +266,7 @@ func (l *link) talk(ctx context.Context, conn *peer.Conn, helpers *sync.WaitGrou
 		}
 		l.framed.Store(conn.Received())
 		l.f.received.Add(uint64(len(body)))
-		if err := l.handle(ctx, conn, kind, body); err != nil {
+		if err := l.handle(ctx, conn, &waiting, kind, body); err != nil {
 			return err
 		}
 	}
@@ -298,7 +299,7 @@ func (l *link) send(ctx context.Context, conn *peer.Conn) {
 	}
 }
 
-func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body []byte) error {
+func (l *link) handle(ctx context.Context, conn *peer.Conn, waiting *unchecked, kind peer.Kind, body []byte) error {
 	f, isVoter := l.f, conn.Peer.Role == status.Primary
 	switch kind {
 	case kindRecord:
@@ -306,15 +307,18 @@ func (l *link) handle(ctx context.Context, conn *peer.Conn, kind peer.Kind, body
 		if err != nil {
 			return err
 		}
-		return f.receive(ctx, arrival{Record: record, address: l.address, isFirstHand: isVoter})
+		return waiting.receive(ctx, f, arrival{Record: record, address: l.address, isFirstHand: isVoter})
 	case kindSignedRecord:
 		record, err := signedRecord(body).decode()
 		if err != nil {
 			return err
 		}
 		l.satchel.add(record.Entry.Position, body) // only this goroutine replaces it
-		return f.receive(ctx, arrival{Record: record, address: l.address, isFirstHand: isVoter})
+		return waiting.receive(ctx, f, arrival{Record: record, address: l.address, isFirstHand: isVoter})
 	case kindOffer:
+		if err := waiting.flush(ctx, f); err != nil { // or else the offer would show them as lost
+			return err
+		}
 		offer, err := peer.Decode[protocol.Offer](body)
 		if err == nil {
 			f.tell(func(now time.Duration) { f.core.Offered(now, l.address, offer) })

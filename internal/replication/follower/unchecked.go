@@ -1,0 +1,56 @@
+package follower
+
+import (
+	"context"
+	"errors"
+
+	"github.com/relaychain/relaychain/internal/base/parallel"
+)
+
+// maxUncheckedBytes bounds the records of one link that wait for an inquiry.
+const maxUncheckedBytes = 16 << 20
+
+// slowInquiry says that an entry was not taken, because the primaries have yet to answer about it.
+type slowInquiry struct{ ended <-chan struct{} }
+
+func (slowInquiry) Error() string { return "the primaries are still being asked about an entry" }
+
+// unchecked holds the records of a connection from the first about which the primaries are being asked, so that its offers
+// and proofs are read meanwhile, and nothing is sent twice. It belongs to the goroutine that reads the connection.
+type unchecked struct {
+	arrivals []arrival
+	// bytes is their size. While it is over room, the connection waits too.
+	bytes, room int
+	// awaited is the inquiry about the first, if any.
+	awaited <-chan struct{}
+}
+
+// receive is Follower.receive, after the records that wait.
+func (u *unchecked) receive(ctx context.Context, f *Follower, next arrival) error {
+	u.arrivals, u.bytes = append(u.arrivals, next), u.bytes+recordSize(next.Record)
+	return u.flush(ctx, f)
+}
+
+// flush hands on the records that need not wait any longer.
+func (u *unchecked) flush(ctx context.Context, f *Follower) error {
+	for len(u.arrivals) > 0 {
+		if u.awaited != nil {
+			if u.bytes <= u.room && !parallel.IsClosed(u.awaited) {
+				return nil
+			} else if err := parallel.Await(ctx, u.awaited); err != nil {
+				return err
+			}
+		}
+		err := f.receive(ctx, u.arrivals[0])
+		slow, waits := errors.AsType[slowInquiry](err)
+		if u.awaited = slow.ended; waits {
+			continue
+		}
+		u.bytes -= recordSize(u.arrivals[0].Record)
+		u.arrivals[0], u.arrivals = arrival{}, u.arrivals[1:]
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
