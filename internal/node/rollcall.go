@@ -41,8 +41,12 @@ func (i *instance) answerRollCalls(ctx context.Context) {
 
 func (i *instance) answerRollCall(ctx context.Context, call repo.RollCall) {
 	for {
-		answer := repo.RollAnswer{Call: call.ID, Node: i.config.Load().Name, ClearFor: i.readers.Answer(call)}
-		if i.AnswerRoll(ctx, answer) == nil || !parallel.Sleep(ctx, rollRetry) {
+		made := time.Now()
+		counted, err := i.AnswerRoll(ctx, repo.RollAnswer{Call: call.ID, Node: i.config.Load().Name, ClearFor: i.readers.Answer(call)})
+		if err == nil && counted {
+			i.readers.Counted(call, made)
+		}
+		if err == nil || !parallel.Sleep(ctx, rollRetry) {
 			return
 		}
 	}

@@ -28,7 +28,7 @@ type leaderCalls struct {
 	prefetched leaderCall[prefetchWait, prefetchCount]
 	lock       leaderCall[repo.LockNote, repo.LockNews]
 	roll       leaderCall[repo.RollOrder, repo.Roll]
-	rollAnswer leaderCall[repo.RollAnswer, struct{}]
+	rollAnswer leaderCall[repo.RollAnswer, bool]
 	vouch      leaderCall[struct{}, struct{}]
 }
 

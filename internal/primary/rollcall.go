@@ -37,9 +37,8 @@ func (g *Group) CallRoll(ctx context.Context, order repo.RollOrder) (repo.Roll, 
 }
 
 // AnswerRoll hands the leader a node's answer.
-func (g *Group) AnswerRoll(ctx context.Context, answer repo.RollAnswer) error {
-	_, err := g.calls.rollAnswer.askOneLeader(ctx, answer)
-	return err
+func (g *Group) AnswerRoll(ctx context.Context, answer repo.RollAnswer) (counted bool, _ error) {
+	return g.calls.rollAnswer.askOneLeader(ctx, answer)
 }
 
 func (l *leadership) callRoll(ctx context.Context, order repo.RollOrder) (roll repo.Roll, err error) {
@@ -95,13 +94,15 @@ func (t *term) countRoll(call *rollCall, age time.Duration) (roll repo.Roll, wai
 	return roll, waits || len(roll.Absent) > 0
 }
 
-func (l *leadership) takeRollAnswer(_ context.Context, answer repo.RollAnswer) (struct{}, error) {
-	return struct{}{}, l.leading(func(t *term) {
+func (l *leadership) takeRollAnswer(_ context.Context, answer repo.RollAnswer) (counted bool, _ error) {
+	err := l.leading(func(t *term) {
 		if call := t.rollCalls[answer.Call]; call != nil && len(call.clearSince) < 2*roster.MaxMembers {
 			call.clearSince[answer.Node] = time.Now().Add(-answer.ClearFor)
+			counted = true
 			parallel.Wake(call.answered)
 		}
 	})
+	return counted, err
 }
 
 func (t *term) listRollCalls() (calls []repo.RollCall) {

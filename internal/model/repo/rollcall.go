@@ -30,13 +30,13 @@ type Attended interface {
 // RollCall asks for how long a program has read no other position than that of its read lock.
 type RollCall struct {
 	// ID is random, and new for each call.
-	ID string
-	// Lock and Server are as LockNote's ID and Server.
-	Lock, Server string
-	Program      Program
-	Position     reflog.Position
-	// Opens says that the lock is yet to be granted, so that no read until now counts against it.
-	Opens bool
+	ID       string
+	Server   string
+	Program  Program
+	Position reflog.Position
+	// Opening, if not empty, is the ID of a call that had ended before the lock was granted. A read that came before a node's
+	// answer to it, if that was counted, is none of a worker. Ages alone would be off by the time that messages take.
+	Opening string
 }
 
 // RollOrder asks the leader for a RollCall.
@@ -87,7 +87,7 @@ type readerName struct {
 }
 
 type opening struct {
-	lock string
+	call string
 	at   time.Time
 }
 
@@ -168,14 +168,17 @@ func (r *Reader) Close() {
 	rs.left[r.name] = rs.left[r.name].with(r.reads)
 }
 
+// Counted notes that the leader has taken an answer, which was made at some time, before its call ended.
+func (rs *Readers) Counted(call RollCall, made time.Time) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.openings = append(rs.openings[max(0, len(rs.openings)+1-maxOpenings):], opening{call.ID, made})
+}
+
 // Answer gives a RollAnswer's ClearFor. The lock's own server watches its sessions itself.
 func (rs *Readers) Answer(call RollCall) time.Duration {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if call.Opens {
-		rs.openings = append(rs.openings[max(0, len(rs.openings)+1-maxOpenings):], opening{call.Lock, time.Now()})
-		return AlwaysClear
-	}
 	counts := func(name readerName) bool { return name.program == call.Program && name.server != call.Server }
 	last := rs.horizon
 	for r := range rs.open {
@@ -195,7 +198,7 @@ func (rs *Readers) Answer(call RollCall) time.Duration {
 			}
 		}
 	}
-	if last.IsZero() || slices.ContainsFunc(rs.openings, func(o opening) bool { return o.lock == call.Lock && o.at.After(last) }) {
+	if last.IsZero() || slices.ContainsFunc(rs.openings, func(o opening) bool { return o.call == call.Opening && o.at.After(last) }) {
 		return AlwaysClear
 	}
 	return time.Since(last)

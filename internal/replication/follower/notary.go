@@ -81,9 +81,7 @@ func serveQuestions(server *peer.Server, source Source) {
 	})
 	serveQuestion(server, source, lockQuestion, (*notary).PostLock)
 	serveQuestion(server, source, rollQuestion, (*notary).CallRoll)
-	serveQuestion(server, source, presentQuestion, func(n *notary, ctx context.Context, answer repo.RollAnswer) (struct{}, error) {
-		return struct{}{}, n.AnswerRoll(ctx, answer)
-	})
+	serveQuestion(server, source, presentQuestion, (*notary).AnswerRoll)
 	serveQuestion(server, source, attestQuestion, (*notary).attest)
 	serveQuestion(server, source, dateQuestion, (*notary).dateLog)
 	serveQuestion(server, source, hashesQuestion, (*notary).hashesAfter)

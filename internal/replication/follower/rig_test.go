@@ -111,7 +111,9 @@ func (o *origin) CallRoll(context.Context, repo.RollOrder) (repo.Roll, error) {
 	return repo.Roll{}, errors.ErrUnsupported
 }
 
-func (o *origin) AnswerRoll(context.Context, repo.RollAnswer) error { return errors.ErrUnsupported }
+func (o *origin) AnswerRoll(context.Context, repo.RollAnswer) (bool, error) {
+	return false, errors.ErrUnsupported
+}
 
 func (o *origin) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
 	return repo.LockNews{}, errors.ErrUnsupported

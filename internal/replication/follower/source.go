@@ -31,8 +31,8 @@ type Source interface {
 	AwaitLanding(ctx context.Context) (repo.Landing, error)
 	repo.LockPoster
 	repo.RollCaller
-	// AnswerRoll hands the leader a node's answer to a call in the route.
-	AnswerRoll(ctx context.Context, answer repo.RollAnswer) error
+	// AnswerRoll hands the leader a node's answer to a call in the route. It is counted unless the call has ended.
+	AnswerRoll(ctx context.Context, answer repo.RollAnswer) (counted bool, _ error)
 }
 
 // A Follower is the Source of the nodes below it.
@@ -97,9 +97,8 @@ func (f *Follower) CallRoll(ctx context.Context, order repo.RollOrder) (repo.Rol
 }
 
 // AnswerRoll passes the answer up.
-func (f *Follower) AnswerRoll(ctx context.Context, answer repo.RollAnswer) error {
-	_, err := presentQuestion.put(ctx, f, answer)
-	return err
+func (f *Follower) AnswerRoll(ctx context.Context, answer repo.RollAnswer) (counted bool, _ error) {
+	return presentQuestion.put(ctx, f, answer)
 }
 
 type hopsKey struct{}

@@ -114,7 +114,9 @@ func (t *Tracker) Lingering(r *Roster, now time.Duration) (names []string) {
 
 // servesUntil is when a follower answers its last read, unless it is heard again.
 func (t *Tracker) servesUntil(r *Roster, name string) time.Duration {
-	if t.saidGoodbye(name) {
+	member, _ := r.Member(name)
+	_, isHeard := t.latest[name]
+	if stopped := r.Traits[name].Stopped; t.saidGoodbye(name) || !isHeard && stopped != 0 && stopped == member.Start {
 		return t.heardAt(name)
 	}
 	return t.heardAt(name) + t.proofLife(r, name)

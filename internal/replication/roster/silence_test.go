@@ -339,3 +339,14 @@ func TestAFollowerCountsAsServingUntilItIsTooStaleOrHasStopped(t *testing.T) {
 	require.Equal(t, []string{"silent"}, l.tracker.ServingSince(&l.Roster, goodbye+time.Minute, l.now))
 	require.Empty(t, l.tracker.ServingSince(&l.Roster, goodbye+time.Minute+protocol.Silence, l.now))
 }
+
+func TestANewLeaderKnowsThatAFollowerWhichSaidGoodbyeServesNoMore(t *testing.T) {
+	l := newLeader(Limits{Hold: time.Hour})
+	l.hear(protocol.Report{Process: l.mustJoin(t, "stopped", 1), Leaving: true})
+	l.pass(5)
+	absences := l.tracker.Absences(&l.Roster, l.now)
+	l.tracker = NewTracker(l.now)
+	l.tracker.UsualLimit = time.Minute
+	l.tracker.Inherit(absences, l.now)
+	require.Empty(t, l.tracker.ServingSince(&l.Roster, l.now-time.Second, l.now))
+}

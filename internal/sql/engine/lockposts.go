@@ -34,7 +34,7 @@ const (
 
 // lockPost keeps a read lock known to the leader.
 type lockPost struct {
-	note repo.LockNote
+	call repo.RollCall
 	// began is when the lock was granted.
 	began time.Time
 	// ended is closed when the lock ends, and withdrawn once the leader has been told so.
@@ -48,9 +48,9 @@ type lockPost struct {
 
 // newLockNote reports false if no connection elsewhere can be known as one of the session's program, or if an operator
 // has the node serve without the primaries.
-func (s *Session) newLockNote(id string) (_ repo.LockNote, isDue bool) {
+func (s *Session) newLockNote() (_ repo.LockNote, isDue bool) {
 	_, inCluster := s.engine.config.Node.(repo.LockPoster)
-	return repo.LockNote{Program: s.programDigest(), Server: s.engine.id, ID: id},
+	return repo.LockNote{Program: s.programDigest(), Server: s.engine.id, ID: rand.Text()},
 		inCluster && s.client.Process != "" && !s.tx.Unproven()
 }
 
@@ -121,9 +121,12 @@ func (e *Engine) askLeaderBriefly(ctx context.Context, note repo.LockNote) (repo
 }
 
 // postLock tells the leader of a lock at the transaction's position. The lock is granted even without an answer.
-func (s *Session) postLock(ctx context.Context, note repo.LockNote) *lockPost {
+func (s *Session) postLock(ctx context.Context, note repo.LockNote, opening string) *lockPost {
 	note.Position, note.Held = s.tx.Position(), true
-	post := &lockPost{note: note, ended: make(chan struct{}), withdrawn: make(chan struct{}), told: time.Now()}
+	post := &lockPost{
+		call:  repo.RollCall{Server: note.Server, Program: note.Program, Position: note.Position, Opening: opening},
+		ended: make(chan struct{}), withdrawn: make(chan struct{}), told: time.Now(),
+	}
 	news, err := s.engine.askLeaderBriefly(ctx, note)
 	post.began, post.term, note.Follows = time.Now(), news.Term, true
 	post.missed.Store(err != nil)
@@ -170,8 +173,8 @@ func (p *lockPost) awaitWithdrawal(ctx context.Context) (missed bool) {
 
 // matchLocksElsewhere refuses a new snapshot unless it is at the position of its program's read locks on other nodes.
 func (s boundaries) matchLocksElsewhere(ctx *sql.Context) (err error) {
-	note, isDue := s.newLockNote(rand.Text())
-	if !isDue || s.worksForOwnLock() {
+	note, isDue := s.newLockNote()
+	if !isDue || s.lockWatch != nil && s.tx.sharesLocks { // a holder works for its own lock
 		return nil
 	}
 	defer func() {

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/relaychain/relaychain/internal/model/reflog"
+	"github.com/relaychain/relaychain/internal/sql/compat/syntax"
 	"github.com/relaychain/relaychain/internal/sql/table"
 )
 
@@ -78,14 +79,15 @@ func (s *Session) tellLockWatches() {
 	watches, ast := s.engine.lockWatches.all(), s.current.meant.AST
 	_, begins := ast.(*sqlparser.Begin)
 	_, locks := ast.(*sqlparser.LockTables)
-	mayBeWorker := begins || s.current.namesTable && !locks && !writesTables(ast)
+	_, isQuery := ast.(sqlparser.SelectStatement)
+	mayBeWorker := begins || s.current.namesTable && !locks && !writesTables(ast) ||
+		isQuery && callsTableFunction(ast)
 	if mayBeWorker {
 		s.noteReader()
 	}
 	if len(watches) == 0 {
 		return
 	}
-	_, isQuery := ast.(sqlparser.SelectStatement)
 	_, isSet := ast.(*sqlparser.Set)
 	isShown := (ast == nil || isQuery || isSet) && readsData(ast)
 	for _, w := range watches {
@@ -111,6 +113,14 @@ func (s *Session) tellLockWatches() {
 			w.usedByProgram.Store(true)
 		}
 	}
+}
+
+func callsTableFunction(ast sqlparser.Statement) (found bool) {
+	syntax.Inspect(ast, func(node sqlparser.SQLNode) {
+		_, calls := node.(*sqlparser.TableFuncExpr)
+		found = found || calls
+	})
+	return found
 }
 
 // tellLocksOfWrite comes before the client learns of its write.

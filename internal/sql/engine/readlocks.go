@@ -90,7 +90,7 @@ func (o *offeredLock) take() *readLock {
 }
 
 // offerReadLock publishes the position of the session's transaction.
-func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, id string) error {
+func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, opening string) error {
 	view, err := s.tx.Share(ctx)
 	if err != nil {
 		return err
@@ -104,8 +104,8 @@ func (s *Session) offerReadLock(ctx *sql.Context, tables []lockedTable, id strin
 	}
 	if s.lockWatch == nil {
 		var post *lockPost
-		if note, isDue := s.newLockNote(id); isDue {
-			post = s.postLock(ctx, note)
+		if note, isDue := s.newLockNote(); isDue {
+			post = s.postLock(ctx, note, opening)
 		}
 		if err := ctx.Err(); err != nil {
 			post.end()

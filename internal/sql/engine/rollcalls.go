@@ -27,7 +27,7 @@ func unvouchedLock(format string, args ...any) error {
 func (s *Session) noteReader() {
 	node, inCluster := s.engine.config.Node.(repo.Attended)
 	position := s.tx.Position()
-	if position == s.tx.noted || position == 0 || !inCluster || s.client.Process == "" || s.worksForOwnLock() {
+	if position == s.tx.noted || position == 0 || !inCluster || s.client.Process == "" {
 		return
 	}
 	if s.reader == nil {
@@ -37,10 +37,6 @@ func (s *Session) noteReader() {
 	s.reader.Took(position, s.lastWrite)
 }
 
-func (s *Session) worksForOwnLock() bool {
-	return s.lockWatch != nil && (s.tx.sharesLocks || s.locks.onlyRead())
-}
-
 func (s *Session) closeReader() {
 	if s.reader != nil {
 		s.reader.Close()
@@ -48,29 +44,31 @@ func (s *Session) closeReader() {
 	}
 }
 
-func (e *Engine) callRoll(ctx context.Context, note repo.LockNote, opens bool, began time.Time) (roll repo.Roll, err error) {
+// callRoll fills in the call's ID.
+func (e *Engine) callRoll(ctx context.Context, call *repo.RollCall, began time.Time) (roll repo.Roll, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*leaderPatience)
 	defer cancel()
 	err = retryLeader(ctx, func() (err error) {
-		call := repo.RollCall{
-			ID: rand.Text(), Lock: note.ID, Server: note.Server, Program: note.Program, Position: note.Position, Opens: opens,
-		}
-		roll, err = e.config.Node.(repo.Attended).CallRoll(ctx, repo.RollOrder{RollCall: call, Age: time.Since(began)})
+		call.ID = rand.Text()
+		roll, err = e.config.Node.(repo.Attended).CallRoll(ctx, repo.RollOrder{RollCall: *call, Age: time.Since(began)})
 		return err
 	})
 	return roll, err
 }
 
 // awaitAbsent comes before a global lock takes its position, so that a follower which has just died costs the dump only
-// time. The lock is granted whatever comes of it.
-func (e *Engine) awaitAbsent(ctx context.Context, note repo.LockNote) {
+// time. The lock is granted whatever comes of it. It returns a RollCall.Opening.
+func (e *Engine) awaitAbsent(ctx context.Context, note repo.LockNote) (opening string) {
 	note.Follows = true // of a lock that is not held, which only shows whether the leader answers
 	if _, err := e.askLeaderBriefly(ctx, note); err != nil {
-		return
+		return ""
 	}
-	for began := time.Now(); time.Since(began) < absencePatience; {
-		if roll, err := e.callRoll(ctx, note, true, time.Now()); err != nil || len(roll.Absent) == 0 {
-			return
+	var call repo.RollCall
+	for began := time.Now(); ; {
+		if roll, err := e.callRoll(ctx, &call, time.Now()); err != nil {
+			return ""
+		} else if len(roll.Absent) == 0 || time.Since(began) > absencePatience {
+			return call.ID
 		}
 	}
 }
@@ -80,7 +78,7 @@ func (e *Engine) checkElsewhere(ctx context.Context, p *lockPost) error {
 	if p == nil {
 		return nil
 	}
-	roll, err := e.callRoll(ctx, p.note, false, p.began)
+	roll, err := e.callRoll(ctx, &p.call, p.began)
 	switch {
 	case err != nil:
 		return unvouchedLock("the leader cannot ask the nodes: %v", err)

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"crypto/rand"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -66,7 +65,7 @@ func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 		locks.tables = append(locks.tables, lockedTable{database: s.locate(db.name), name: name, version: version})
 	}
 	if !locks.writes && len(locks.tables) > 0 {
-		if err := s.offerReadLock(ctx, locks.tables, rand.Text()); err != nil {
+		if err := s.offerReadLock(ctx, locks.tables, ""); err != nil {
 			return nil, err
 		}
 	}
@@ -77,18 +76,18 @@ func (s executor) lockTables(ctx *sql.Context, node *plan.LockTables) (_ sql.Row
 // lockEverything runs FLUSH TABLES WITH READ LOCK. If it can, it takes the position of the program's other read locks,
 // so that two dumps may begin at once.
 func (s boundaries) lockEverything(ctx *sql.Context) error {
-	id := rand.Text()
 	if _, err := s.tx.View(ctx); err != nil {
 		return err
 	}
-	if note, isDue := s.newLockNote(id); isDue && s.lockWatch == nil {
+	var opening string
+	if note, isDue := s.newLockNote(); isDue && s.lockWatch == nil {
 		s.tx.Leave()
-		s.engine.awaitAbsent(ctx, note)
+		opening = s.engine.awaitAbsent(ctx, note)
 	}
 	if err := s.joinReadLocks(ctx); err != nil && !is[refusedSnapshot](err) {
 		return err
 	}
-	if err := s.offerReadLock(ctx, nil, id); err != nil {
+	if err := s.offerReadLock(ctx, nil, opening); err != nil {
 		return err
 	}
 	s.locks, s.current.commit = &tableLocks{}, false

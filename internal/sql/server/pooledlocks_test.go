@@ -44,3 +44,28 @@ func TestUnlockingFailsIfASnapshotElsewhereWentOnWithoutTheLeader(t *testing.T) 
 		holder.refused("UNLOCK TABLES", 1213, "another position")
 	}
 }
+
+// lateNode answers the first roll call only when the second comes, and the leader has given up on it by then.
+type lateNode struct {
+	*repotest.Node
+	first *repo.RollCall
+}
+
+func (n lateNode) CallRoll(ctx context.Context, order repo.RollOrder) (repo.Roll, error) {
+	if n.first.ID == "" {
+		*n.first = order.RollCall
+		return repo.Roll{}, nil
+	}
+	n.Readers().Answer(*n.first)
+	return n.Node.CallRoll(ctx, order)
+}
+
+func TestARollCallThatArrivesLateForgivesNoWorker(t *testing.T) {
+	node := newNode(t)
+	here, there := serve(t, Options{Node: lateNode{node, new(repo.RollCall)}}), serve(t, Options{Node: node})
+	holder := here.withTable()
+	holder.must("FLUSH TABLES WITH READ LOCK")
+	there.connectOtherProgram().must("UPDATE t SET v = 0")
+	there.connect("db").must("BEGIN")
+	holder.refused("UNLOCK TABLES", 1213, "another position")
+}

@@ -338,6 +338,8 @@ func TestUnlockingFailsIfAPlainReaderOnAnotherNodeHasReadPastTheLock(t *testing.
 		{global, "BEGIN", true},
 		{global, sumOfT, true},
 		{global, "SELECT v FROM t WHERE id = 1; COMMIT RELEASE", true},
+		{global, ofTable + "; " + sumOfT + "; UNLOCK TABLES", true},
+		{global, "SELECT to_v FROM dolt_diff('HEAD~1', 'HEAD', 't')", true},
 		{ofTable, "BEGIN", true},
 
 		{global, "SELECT 1; USE db", false},

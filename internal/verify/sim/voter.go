@@ -117,7 +117,9 @@ func (v *voter) CallRoll(context.Context, repo.RollOrder) (repo.Roll, error) {
 	return repo.Roll{}, errors.ErrUnsupported
 }
 
-func (v *voter) AnswerRoll(context.Context, repo.RollAnswer) error { return errors.ErrUnsupported }
+func (v *voter) AnswerRoll(context.Context, repo.RollAnswer) (bool, error) {
+	return false, errors.ErrUnsupported
+}
 
 func (v *voter) PostLock(context.Context, repo.LockNote) (repo.LockNews, error) {
 	return repo.LockNews{}, errors.ErrUnsupported

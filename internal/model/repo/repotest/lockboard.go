@@ -26,5 +26,6 @@ func (n *Node) Readers() *repo.Readers { return &n.locks.readers }
 
 // CallRoll implements repo.RollCaller, for a cluster of the SQL servers that share this node.
 func (n *Node) CallRoll(_ context.Context, order repo.RollOrder) (repo.Roll, error) {
+	defer n.Readers().Counted(order.RollCall, time.Now())
 	return repo.Roll{Worst: repo.RollAnswer{Node: "another server", ClearFor: n.Readers().Answer(order.RollCall)}}, nil
 }
