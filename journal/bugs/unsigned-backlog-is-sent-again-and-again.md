@@ -1,7 +1,7 @@
 # After an upgrade, a backlog of unsigned entries crosses a link more than once
 
 - **Grade:** 3
-- **State:** open
+- **State:** fixed
 
 **Found by** an independent, model-run test of upgrades. No release has it.
 
@@ -11,11 +11,11 @@ signed entries take 2.1 MB.
 **Cause.** If the primaries take over half a second to vouch for an unsigned entry, the follower drops it and all behind it. It took
 that for a loss, and at once asked for them all again.
 
-**Fix.** In part. It asks again only after the answer (`Follower.Checking`), and that case takes 4.1 MB. What arrives during a slow answer is
-still dropped, once for each 4,096 entries.
+**Fix.** A connection keeps what arrives during the question, and hands it on after the answer (`follower/unchecked.go`). Meanwhile it reads offers and
+proofs, and asks for nothing again (`Follower.Checking`). That case takes 1.5 MB.
 
-**Test.** `TestNoBacklogIsAskedForAgainWhileThePrimariesAreAskedAboutIt`, which ends with the rest as an expected failure.
+**Test.** `TestNoBacklogIsAskedForAgainWhileThePrimariesAreAskedAboutIt`, whose last assertion failed before.
 
-**Cost.** None.
+**Cost.** Up to 16 MiB for each link. Beyond that the link is not read until the answer comes, and a courier's is not read at all.
 
-**Left to try.** Ask for the hashes before the entries, and subscribe only as far as they reach.
+**Tried and failed.** Only asking again later still dropped all that arrived during a slow answer, and took 4.1 MB.
