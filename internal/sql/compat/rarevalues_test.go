@@ -231,6 +231,8 @@ func TestAnAggregateOfChosenFloatsIsSpeltAsTheyAre(t *testing.T) {
 		asked("SELECT CONCAT(x), CONCAT((SELECT f FROM t)) FROM (SELECT IFNULL(f, 0) AS x FROM t) d", long+","+long),
 		asked("SELECT CONCAT(x) FROM (SELECT IFNULL(f, 0) AS x FROM t LIMIT 5) d", "0.1"),
 		asked("SELECT CONCAT(IF(id, IFNULL(f, 0), f)), CONCAT(IF(id, f, IFNULL(f, 0))) FROM t", long+",0.1"),
+		asked("SELECT CONCAT(x) FROM (SELECT (SELECT f FROM t u WHERE u.id = t.id) AS x FROM t) d", "0.1"),
+		asked("SELECT CONCAT(x) FROM (SELECT MAX(IF(id, f, IFNULL(f, 0))) AS x FROM t GROUP BY id) d", long),
 		asked("SELECT IFNULL(f, 0) FROM t UNION ALL SELECT 'x'", long+"; x"),
 		compattest.Case{Query: "SELECT CONCAT(x) FROM (SELECT IF(id, IFNULL(f, 0), f) AS x FROM t) d", Want: "error: 1235", Refused: true})
 }

@@ -43,6 +43,8 @@ const (
 	notChosen choice = iota
 	// chosenInQuery is the MIN or MAX of a whole table's plain floats, which is one until it passes a derived table.
 	chosenInQuery
+	// heldAsDouble is the MIN or MAX of a computed float, which is one in a temporary table too.
+	heldAsDouble
 	chosen
 	// partlyChosen is an IF or a CASE of which only some results are.
 	partlyChosen
@@ -54,13 +56,8 @@ var errPartlyChosen = hook.Unsupported("a FLOAT that an IF or a CASE of a derive
 func (c chosenFloats) widenInNode(ctx *sql.Context, node sql.Node) (sql.Node, transform.TreeIdentity, error) {
 	switch n := node.(type) {
 	case *plan.SubqueryAlias:
-		if len(c.columns) > 0 && !plantree.HasNode(n.Child, fillsTemporaryTable) {
-			fields, results := plantree.FieldsOf(ctx, n), floatPlaces{}.resultsOf(ctx, n.Child)
-			for i := 0; len(fields) == len(results) && i < len(fields); i++ {
-				if kind := c.of(ctx, results[i]); kind != chosenInQuery {
-					c.note(ctx, fields[i], kind)
-				}
-			}
+		if len(c.columns) > 0 {
+			c.noteDerived(ctx, n)
 		}
 		return node, transform.SameTree, nil
 	case *plan.Project:
@@ -92,14 +89,34 @@ func (c chosenFloats) widenInNode(ctx *sql.Context, node sql.Node) (sql.Node, tr
 	return node, same, err
 }
 
-func fillsTemporaryTable(node sql.Node) bool {
+func (c chosenFloats) noteDerived(ctx *sql.Context, table *plan.SubqueryAlias) {
+	fields, results := plantree.FieldsOf(ctx, table), floatPlaces{}.resultsOf(ctx, table.Child)
+	isMerged := !fillsTemporaryTable(ctx, table.Child)
+	for i := 0; len(fields) == len(results) && i < len(fields); i++ {
+		if kind := c.of(ctx, results[i]); kind == heldAsDouble || isMerged && kind != chosenInQuery {
+			c.note(ctx, fields[i], kind)
+		}
+	}
+}
+
+// fillsTemporaryTable picks the query of a derived table that MySQL does not merge into its reader's.
+func fillsTemporaryTable(ctx *sql.Context, node sql.Node) bool {
 	switch n := node.(type) {
-	case *plan.GroupBy:
-		return len(n.GroupByExprs) > 0
-	case *plan.Limit, *plan.Distinct, *plan.Window:
+	case *plan.GroupBy, *plan.Having, *plan.Limit, *plan.Distinct, *plan.Window:
 		return true
+	case *plan.Project:
+		return fillsTemporaryTable(ctx, n.Child) || slices.ContainsFunc(n.Projections, func(result sql.Expression) bool {
+			return plantree.HasPart(ctx, result, isCorrelated)
+		})
+	case *plan.Sort, *plan.Filter:
+		return fillsTemporaryTable(ctx, n.Children()[0])
 	}
 	return plantree.IsSetOp(node)
+}
+
+func isCorrelated(e sql.Expression) bool {
+	query, ok := e.(*plan.Subquery)
+	return ok && !query.Correlated().Empty()
 }
 
 func isExtreme(e sql.Expression) bool {
@@ -149,7 +166,7 @@ func (c chosenFloats) asDouble(ctx *sql.Context, number sql.Expression, cast fun
 		if branches := withResults(ctx, number, func(result sql.Expression) sql.Expression { return c.asDouble(ctx, result, cast) }); branches != nil {
 			return branches
 		}
-	case chosen, chosenInQuery:
+	case chosen, chosenInQuery, heldAsDouble:
 	}
 	return cast(number, types.Float64)
 }
@@ -173,7 +190,10 @@ func (c chosenFloats) areSpeltBy(ctx *sql.Context, e sql.Expression, child int) 
 // of looks through what a correction has put around a call, and not at types.
 func (c chosenFloats) of(ctx *sql.Context, e sql.Expression) choice {
 	if isExtreme(e) {
-		return c.of(ctx, e.Children()[0])
+		if argument := e.Children()[0]; plantree.IsOfType[*expression.GetField](argument) && c.of(ctx, argument) == notChosen {
+			return notChosen
+		}
+		return heldAsDouble
 	}
 	switch e := e.(type) {
 	case *expression.GetField:
