@@ -32,6 +32,8 @@ type cursor struct {
 	Cluster string      `json:"cluster,omitempty"`
 	Mark    reflog.Mark `json:"mark,omitzero"`
 	Grants  string      `json:"grants,omitempty"`
+	// earlier is that of the stamp too, but is not stored.
+	earlier []reflog.Epoch
 	// Gap is the After of the database's last gap, when a cursor with a Mark was written. A leader of 9cc68fa copies
 	// such a source with gaps, and without moving the cursor.
 	Gap reflog.Position `json:"gap,omitempty"`
@@ -43,8 +45,11 @@ type cursor struct {
 
 // stateCursor is the cursor for a state that no journal leads on from.
 func stateCursor(state *synced) cursor {
-	return cursor{Root: state.root, Cluster: state.stamp.Cluster, Mark: state.stamp.Mark, Grants: state.stamp.Grants}
+	stamp := state.stamp
+	return cursor{Root: state.root, Cluster: stamp.Cluster, Mark: stamp.Mark, Grants: stamp.Grants, earlier: stamp.Earlier}
 }
+
+func (c cursor) head() reflog.Head { return reflog.Head{Mark: c.Mark, Earlier: c.earlier} }
 
 func (c cursor) root() chunk.Addr { return cmp.Or(c.Last.Addr, c.Root) }
 
@@ -67,8 +72,7 @@ func (c cursor) isBehind(was cursor) bool {
 
 // continues reports whether c is a state of the same cluster as was, and in the same history.
 func (c cursor) continues(was cursor) bool {
-	return c.Cluster != "" && c.Cluster == was.Cluster &&
-		reflog.Head{Mark: c.Mark}.Includes(was.Mark.Epoch.Number, was.Mark.Position)
+	return c.Cluster != "" && c.Cluster == was.Cluster && c.head().Includes(was.Mark.Epoch.Number, was.Mark.Position)
 }
 
 // mayPrecede is false for the first root of the cursor's own journal, and of an older one.

@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -61,6 +62,10 @@ func TestARefThatAnotherClusterCreatedAgainIsANewIncarnation(t *testing.T) {
 	}{
 		{func() { remotetest.Point(t, s, atlas, topic, s.main) }, "delete topic, create topic, gap"},
 		{func() { s.commit(topic, "other") }, "delete topic, create topic, gap"},
+		{func() {
+			assert.NoError(t, errors.Join(s.Promote(), s.Promote()))
+			remotetest.Point(t, s, atlas, topic, s.main)
+		}, "delete topic, create topic, gap"},
 		{func() {}, "delete topic, gap"},
 	} {
 		v.await(mirror.Following, "")

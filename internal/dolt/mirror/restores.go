@@ -49,13 +49,12 @@ const (
 
 func (c *copier) lineageOf(ctx context.Context, next *synced, was, at cursor, updates []reflog.Update) (lineage, error) {
 	if was.Cluster != "" && was.Cluster == at.Cluster {
-		switch head := (reflog.Head{Mark: at.Mark, Earlier: next.stamp.Earlier}); {
-		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && head.Includes(was.Mark.Epoch.Number, was.Mark.Position) &&
-			next.stamp.Setbacks.Check(was.Mark.Position) != nil:
+		switch isPromoted := was.Mark.Epoch.Number < at.Mark.Epoch.Number; {
+		case at.continues(was) && isPromoted && next.stamp.Setbacks.Check(was.Mark.Position) != nil:
 			return c.lineageInSetback(ctx, updates)
-		case head.Includes(was.Mark.Epoch.Number, was.Mark.Position):
+		case at.continues(was):
 			return later, nil
-		case was.Mark.Epoch.Number < at.Mark.Epoch.Number && head.Excludes(was.Mark):
+		case isPromoted && at.head().Excludes(was.Mark):
 			return broken, nil
 		}
 		return unknown, nil // the stamp of an earlier release tells only of the last promotion
